@@ -1,0 +1,97 @@
+// IP addresses, prefixes and the address plan of a chain.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "chainkeeper/bytes.h"
+
+namespace chainkeeper {
+
+// An IPv6 address, or an IPv4 address in its IPv4-mapped form (RFC 4291 section 2.5.5.2).
+struct IpAddress {
+  std::array<std::uint8_t, 16> bytes{};
+
+  // `address` is in host byte order.
+  static IpAddress from_ipv4(std::uint32_t address) {
+    IpAddress result;
+    store_unaligned(result.bytes.data() + 8,
+                    (std::uint64_t{__builtin_bswap32(address)} << 32U) | 0xffff0000U);
+    return result;
+  }
+
+  bool is_ipv4() const {
+    return load_unaligned<std::uint64_t>(bytes.data()) == 0 &&
+           load_unaligned<std::uint32_t>(bytes.data() + 8) == 0xffff0000U;
+  }
+
+  // Returns the address in host byte order. Requires is_ipv4().
+  std::uint32_t to_ipv4() const { return load_big_endian32(bytes.data() + 12); }
+
+  friend bool operator==(const IpAddress& left, const IpAddress& right) {
+    return std::memcmp(left.bytes.data(), right.bytes.data(), 16) == 0;
+  }
+  friend auto operator<=>(const IpAddress&, const IpAddress&) = default;
+};
+
+struct Prefix {
+  IpAddress address;        // The bits after `length` are zero.
+  std::uint8_t length = 0;  // Counts bits of the 16-byte form: an IPv4 /24 has length 120.
+
+  // An IPv6 prefix, even ::/0, contains no IPv4 address.
+  bool contains(const IpAddress& candidate) const {
+    const auto load_bits = [](const IpAddress& value) {
+      const auto high = __builtin_bswap64(load_unaligned<std::uint64_t>(value.bytes.data()));
+      const auto low = __builtin_bswap64(load_unaligned<std::uint64_t>(value.bytes.data() + 8));
+      return (static_cast<__uint128_t>(high) << 64U) | low;
+    };
+    if (length < 96 && candidate.is_ipv4()) return false;
+    return length == 0 || ((load_bits(address) ^ load_bits(candidate)) >> (128U - length)) == 0;
+  }
+
+  friend auto operator<=>(const Prefix&, const Prefix&) = default;
+};
+
+std::optional<IpAddress> parse_address(std::string_view text);
+
+// Accepts "address/length" or a single address, and clears the host bits.
+std::optional<Prefix> parse_prefix(std::string_view text);
+
+std::string to_string(const IpAddress& address);
+std::string to_string(const Prefix& prefix);
+
+// Returns the identity of the host that uses `address`: the IPv4 address, or the IPv6 /64.
+inline IpAddress get_host_key(IpAddress address) {
+  if (!address.is_ipv4()) std::memset(address.bytes.data() + 8, 0, 8);
+  return address;
+}
+
+// Formats a host key: "100.64.0.7" or "2001:db8::/64".
+std::string format_host_key(const IpAddress& host_key);
+
+// The addresses of a chain, and the partition that owns each.
+struct AddressPlan {
+  std::uint32_t partition_count = 1;
+  std::vector<Prefix> subscriber_prefixes;
+  // Disjoint IPv4 prefixes. Pool address i, counted in list order, belongs to partition
+  // i % partition_count, so appending a prefix moves no address.
+  std::vector<Prefix> public_prefixes;
+
+  bool is_subscriber(const IpAddress& address) const;
+
+  // Returns the index of `address` in the public pool, or nothing if it is not a pool address.
+  std::optional<std::uint32_t> find_public_index(const IpAddress& address) const;
+
+  // Returns the partition of a packet whose local address, as it arrives, is `local_address`.
+  std::uint32_t get_partition(const IpAddress& local_address) const;
+
+  // Returns the pool addresses of `partition` in pool order, in host byte order.
+  std::vector<std::uint32_t> get_public_addresses(std::uint32_t partition) const;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,81 @@
+// What a function can do while it handles a packet, a timer or a command.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "chainkeeper/packet.h"
+#include "chainkeeper/shared.h"
+#include "chainkeeper/table.h"
+#include "chainkeeper/time.h"
+
+namespace chainkeeper {
+
+// Nothing that a function does is visible outside the cluster until its state changes are on a
+// majority of replicas. A method that is called where it is not allowed throws std::logic_error.
+class Context {
+ public:
+  // The stamp's time, or the deadline in a timer callback.
+  Time get_time() const { return time_; }
+
+  // Returns the next value of a keyed hash of the stamp. A replay gets the same values.
+  virtual std::uint64_t generate_random() = 0;
+
+  // Publishes an event exactly once. `fields` is an object; the runtime adds `event_type`,
+  // `timestamp`, `partition` and `sequence`.
+  virtual void emit_event(std::string_view event_type, const Json& fields) = 0;
+
+  // Executes `operation` exactly once and passes the result to complete_packet or complete_timer.
+  // Allowed only in the process phase.
+  template <SharedOperation Operation>
+  void call(const Operation& operation) {
+    issue_operation(Operation::kCode, operation.get_shard_key(), get_bytes(operation), true);
+  }
+
+  // Executes `operation` exactly once and discards the result.
+  template <SharedOperation Operation>
+  void post(const Operation& operation) {
+    issue_operation(Operation::kCode, operation.get_shard_key(), get_bytes(operation), false);
+  }
+
+  // The remaining methods apply to the current packet. A packet is forwarded unless it is dropped.
+
+  // Requests complete_packet for a packet that calls no operation.
+  virtual void defer() = 0;
+
+  // `reason` is an enumerator whose value indexes FunctionType::drop_reasons. Only the first drop
+  // of a packet counts.
+  template <typename Reason>
+  void drop(Reason reason, DropState state = DropState::kRefused) {
+    drop_packet(static_cast<std::uint8_t>(reason), state);
+  }
+
+  // Replaces the local IPv4 address and port (host byte order): the source of an outbound packet,
+  // or the destination of an inbound one. It covers the quote of an ICMP error and all checksums.
+  // `port` is ignored if the packet has no ports.
+  virtual void translate(std::uint32_t address, std::uint16_t port) = 0;
+
+  // Replaces the IPv4 identification.
+  virtual void set_ip_id(std::uint16_t ip_id) = 0;
+
+  // Sends the sender of this IPv4 packet an ICMP error from `source_address` that quotes it.
+  virtual void send_icmp_error(std::uint8_t type, std::uint8_t code,
+                               std::uint32_t source_address) = 0;
+
+  // Releases a new IP packet together with this one, as if it travelled in `direction`. It does not
+  // pass through the chain. The packets emitted for one packet may total 1,500 bytes.
+  virtual void emit_packet(Direction direction, ByteView ip_packet) = 0;
+
+ protected:
+  ~Context() = default;
+
+  void set_time(Time time) { time_ = time; }
+  virtual void issue_operation(std::uint8_t code, std::uint64_t shard_key, ByteView operation,
+                               bool needs_result) = 0;
+  virtual void drop_packet(std::uint8_t reason, DropState state) = 0;
+
+ private:
+  Time time_;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,78 @@
+// A network function: sequential, deterministic code with no locks, sockets, clocks or recovery.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "chainkeeper/address.h"
+#include "chainkeeper/config.h"
+#include "chainkeeper/context.h"
+#include "chainkeeper/packet.h"
+#include "chainkeeper/shared.h"
+#include "chainkeeper/table.h"
+
+namespace chainkeeper {
+
+// Handles the packets of one partition. Its results must depend only on its configuration, its
+// tables and the arguments of its callbacks: the runtime may replace the object between any two
+// packets, and runs the process phase ahead of the complete phase. An exception from a packet
+// callback drops the packet with the reason "exception"; earlier table changes remain.
+class Function {
+ public:
+  virtual ~Function() = default;
+
+  // Process phase. Runs for each packet in stamp order.
+  virtual void process_packet(const Packet& packet, Context& context) = 0;
+
+  // Complete phase. Runs in stamp order for each packet that called an operation or was deferred.
+  // `results` is in call order.
+  virtual void complete_packet(const Packet& /*packet*/,
+                               std::span<const OperationResult> /*results*/, Context& /*context*/) {
+  }
+
+  // Complete phase. Runs for each timer, command or reload callback that called an operation.
+  virtual void complete_timer(std::span<const OperationResult> /*results*/, Context& /*context*/) {}
+
+  // Process phase. Runs for an operator's command, at one stamp.
+  virtual void process_command(const Json& /*command*/, Context& /*context*/) {}
+
+  // Process phase. Runs at the stamp of a reload, on the object that has the new configuration and
+  // the existing tables.
+  virtual void process_reload(Context& /*context*/) {}
+
+  // Run shortly before process_packet, in this order, for groups of packets. They may call
+  // Table::prefetch and Table::peek, and affect only speed. The second is for rows whose keys are
+  // stored in the rows of the first.
+  virtual void prefetch_rows(const Packet& /*packet*/) {}
+  virtual void prefetch_dependent_rows(const Packet& /*packet*/) {}
+};
+
+// Creates the Function of a partition. It is called from several threads, and outlives the
+// functions that it creates, so it owns immutable data such as compiled rules.
+using FunctionFactory =
+    std::function<std::unique_ptr<Function>(TableSetup& setup, std::uint32_t partition)>;
+
+// Describes a value of `type` in the chain configuration.
+struct FunctionType {
+  std::string name;
+  std::vector<std::string> drop_reasons;  // At most 200.
+  bool needs_payload = false;
+  bool sees_dropped_packets = false;
+  // The function must come first, and its `public_prefixes` key sets AddressPlan::public_prefixes.
+  bool owns_public_prefixes = false;
+
+  // Validates the configuration and does the expensive preparation. Throws InputError.
+  std::function<FunctionFactory(ConfigReader& config, const AddressPlan& plan)> load;
+
+  // Empty if the function has no shared state.
+  std::function<std::unique_ptr<SharedState>(SharedSetup& setup)> create_shared_state;
+};
+
+// The function types that a program offers.
+using FunctionRegistry = std::vector<FunctionType>;
+
+}  // namespace chainkeeper

@@ -1,0 +1,86 @@
+// Runs a chain in one thread with no cluster, for the tests of a function.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <nlohmann/json.hpp>
+
+#include "chainkeeper/function.h"
+
+namespace chainkeeper {
+
+struct GeneratedPacket {
+  Direction direction = Direction::kOutbound;
+  std::vector<std::uint8_t> bytes;
+};
+
+struct HarnessResult {
+  bool is_forwarded = false;
+  std::string drop_function;
+  std::string drop_reason;
+  std::vector<std::uint8_t> bytes;  // The rewritten packet if is_forwarded.
+  std::vector<GeneratedPacket> generated_packets;
+};
+
+struct HarnessInput {
+  Direction direction = Direction::kOutbound;
+  std::vector<std::uint8_t> bytes;
+};
+
+class Harness {
+ public:
+  using Files = std::map<std::string, std::string>;
+
+  // `config` is a chain configuration in TOML, and `files` has the content of each file that it
+  // names. Throws InputError.
+  Harness(FunctionRegistry registry, std::string_view config, const Files& files = {});
+  Harness(Harness&&) noexcept;
+  ~Harness();
+
+  // Passes one IP packet through the chain at the current time.
+  HarnessResult send_packet(Direction direction, ByteView ip_packet);
+
+  // Passes the packets as one batch per partition, so that each function's process phase runs
+  // ahead of its complete phase, as it does under load.
+  std::vector<HarnessResult> send_batch(const std::vector<HarnessInput>& packets);
+
+  // Advances the time of every partition and runs the timers that are due.
+  void advance_time(Duration duration);
+  Time get_time() const;
+
+  void send_command(std::string_view function_name, const Json& command,
+                    std::uint32_t partition = 0);
+
+  // Activates a new configuration of the same chain. Throws InputError and then changes nothing.
+  void reload(std::string_view config, const Files& files = {});
+
+  // Replaces every function object by one whose tables are rebuilt from the replicated changes.
+  // A function that keeps state outside its tables behaves differently afterwards.
+  void fail_over();
+
+  // Returns the events since the previous call.
+  std::vector<Json> take_events();
+
+  // Returns the listed rows: objects with `function`, `table`, `key` and `value`.
+  std::vector<Json> get_state();
+
+  // Returns the number of rows, listed or not, of one table in all partitions or shards.
+  std::size_t count_rows(std::string_view function_name, std::string_view table_name) const;
+
+  // Returns the size of all rows, and of all replicated changes so far.
+  std::size_t count_state_bytes() const;
+  std::size_t count_delta_bytes() const;
+
+  const std::vector<std::string>& get_warnings() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace chainkeeper

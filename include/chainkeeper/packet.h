@@ -1,0 +1,122 @@
+// A parsed packet, as a function sees it.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "chainkeeper/address.h"
+#include "chainkeeper/bytes.h"
+#include "chainkeeper/time.h"
+
+namespace chainkeeper {
+
+enum class Direction : std::uint8_t {
+  kOutbound,  // Entered on the inside: from a subscriber.
+  kInbound,   // Entered on the outside: towards a subscriber.
+};
+
+inline constexpr std::uint8_t kIcmp = 1;
+inline constexpr std::uint8_t kTcp = 6;
+inline constexpr std::uint8_t kUdp = 17;
+inline constexpr std::uint8_t kIcmpV6 = 58;
+
+inline constexpr std::uint8_t kTcpFin = 0x01;
+inline constexpr std::uint8_t kTcpSyn = 0x02;
+inline constexpr std::uint8_t kTcpRst = 0x04;
+inline constexpr std::uint8_t kTcpPsh = 0x08;
+inline constexpr std::uint8_t kTcpAck = 0x10;
+inline constexpr std::uint8_t kTcpUrg = 0x20;
+
+// The value of Packet::tcp_window_scale when a segment has no window scale option.
+inline constexpr std::uint8_t kNoWindowScale = 0xff;
+
+// Identifies a flow; equal for both of its directions. "Local" is the subscriber's end.
+// An ICMP echo identifier is the port of the end that sends the requests, and the other port is 0.
+struct FlowKey {
+  IpAddress local_address;
+  IpAddress remote_address;
+  std::uint16_t local_port = 0;
+  std::uint16_t remote_port = 0;
+  std::uint8_t protocol = 0;
+  std::array<std::uint8_t, 3> reserved{};
+
+  friend bool operator==(const FlowKey&, const FlowKey&) = default;
+};
+
+// What an earlier function of the chain decided.
+enum class DropState : std::uint8_t {
+  kNone,
+  kRefused,      // Dropped by policy or at a limit.
+  kUnreachable,  // Dropped because nothing is at its destination, such as an unmapped public port.
+};
+
+struct Packet {
+  // The flow as the subscriber sees it. An inbound packet shows the public address and port as its
+  // local end until a function translates it. For an ICMP error this is the quoted flow.
+  FlowKey flow;
+  Time time;
+  std::uint64_t sequence = 0;  // With the partition, the stamp.
+
+  // The IP packet as it arrived, before any rewrite, and the bytes after its transport header. The
+  // payload of a fragment, even the first, is its whole fragment data. Both are empty unless the
+  // function's type sets `needs_payload`.
+  ByteView bytes;
+  ByteView payload;
+
+  IpAddress icmp_error_source;       // The outer source address if is_icmp_error.
+  std::uint32_t public_address = 0;  // IPv4 in host byte order; set if is_translated.
+  std::uint32_t tcp_sequence = 0;
+  std::uint32_t tcp_acknowledgement = 0;
+  std::uint32_t ip_id = 0;  // The IPv4 identification, or that of an IPv6 fragment header.
+  std::uint16_t public_port = 0;
+  std::uint16_t ip_byte_count = 0;
+  std::uint16_t payload_byte_count = 0;
+  std::uint16_t fragment_offset = 0;  // In bytes.
+  std::uint16_t tcp_window = 0;
+  std::uint8_t protocol = 0;  // Differs from flow.protocol only for an ICMP error.
+  std::uint8_t tcp_flags = 0;
+  std::uint8_t tcp_window_scale = kNoWindowScale;  // Read only from segments with SYN.
+  std::uint8_t icmp_type = 0;
+  std::uint8_t icmp_code = 0;
+  std::uint8_t ttl = 0;
+  Direction direction = Direction::kOutbound;
+  DropState drop_state = DropState::kNone;  // kNone unless the type sets `sees_dropped_packets`.
+
+  bool has_ports : 1 = false;  // TCP, UDP or ICMP echo, or an error that quotes one.
+  bool is_translated : 1 = false;
+  bool is_icmp_error : 1 = false;          // With a usable quote of a packet of the local end.
+  bool has_bad_icmp_checksum : 1 = false;  // Computed only for ICMP errors.
+  bool has_more_fragments : 1 = false;
+  bool has_dont_fragment : 1 = false;
+
+  bool is_outbound() const { return direction == Direction::kOutbound; }
+  bool is_ipv4() const { return flow.local_address.is_ipv4(); }
+  bool is_fragment() const { return has_more_fragments || fragment_offset != 0; }
+
+  // The sender and the receiver, on the subscriber's side of any translation.
+  const IpAddress& get_source_address() const {
+    if (is_icmp_error) return icmp_error_source;
+    return is_outbound() ? flow.local_address : flow.remote_address;
+  }
+  const IpAddress& get_destination_address() const {
+    return is_outbound() ? flow.remote_address : flow.local_address;
+  }
+  std::uint16_t get_source_port() const {
+    return is_outbound() ? flow.local_port : flow.remote_port;
+  }
+  std::uint16_t get_destination_port() const {
+    return is_outbound() ? flow.remote_port : flow.local_port;
+  }
+};
+
+// Returns the packet that `first_fragment` starts, given the joined data of all its fragments. The
+// result keeps the fragment's translation, its payload points into `data`, and its `bytes` is
+// empty. Returns nothing if `data` has no valid transport header.
+std::optional<Packet> parse_reassembled(const Packet& first_fragment, ByteView data);
+
+// Returns whether the TCP, UDP or ICMP checksum of `packet` is valid or absent. Requires
+// `packet.bytes`, and a packet that is not a fragment.
+bool has_valid_checksum(const Packet& packet);
+
+}  // namespace chainkeeper

@@ -1,0 +1,172 @@
+// Replicated tables: the only mutable state that a function may keep.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <new>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "chainkeeper/bytes.h"
+#include "chainkeeper/detail/raw_table.h"
+#include "chainkeeper/time.h"
+
+namespace chainkeeper {
+
+using Json = nlohmann::json;
+
+class Context;
+
+// The two phases of a function. Each table belongs to one, and the other must not use it.
+enum class Phase : std::uint8_t { kProcess, kComplete };
+
+struct TableOptions {
+  // The bound for one partition or shard.
+  std::uint32_t max_row_count = std::numeric_limits<std::uint32_t>::max();
+  Phase phase = Phase::kProcess;
+};
+
+// Receives the table declarations of a function or of its shared state.
+class TableSetup {
+ public:
+  using ExpiryHandler = std::function<void(detail::RawRow, Context&)>;
+  using RowDescriber = std::function<void(const std::uint8_t* row, Time, Json& key, Json& value)>;
+
+  struct Declaration {
+    RawTable* table = nullptr;
+    ExpiryHandler expiry_handler;
+    RowDescriber row_describer;
+  };
+
+  virtual ~TableSetup() = default;
+
+  // Called by Table. The result is valid for the lifetime of the declaring object.
+  virtual Declaration& declare_table(std::string_view name, std::size_t key_byte_count,
+                                     std::size_t value_byte_count, Phase phase) = 0;
+};
+
+// A hash table whose rows expire. The runtime finds the words that changed and replicates them, so
+// a function just assigns to a row. Key and value together hold at most 248 bytes.
+//
+// Declare tables as members, in the same order for every configuration.
+template <PlainData Key, PlainData Value>
+class Table {
+  static constexpr std::size_t kKeyBytes = detail::round_up_to_words(sizeof(Key));
+  static constexpr std::size_t kValueOffset = detail::kWordBytes + kKeyBytes;
+  static_assert(kValueOffset + sizeof(Value) <= detail::kMaxRowBytes, "use BlobTable");
+  static_assert(alignof(Key) <= detail::kWordBytes && alignof(Value) <= detail::kWordBytes);
+
+ public:
+  // Refers to a row until it is erased or the current callback returns. False if there is no row.
+  class Row {
+   public:
+    Row() = default;
+    explicit Row(detail::RawRow raw) : raw_(raw) {}
+
+    explicit operator bool() const { return raw_.data != nullptr; }
+    Value* operator->() const { return reinterpret_cast<Value*>(raw_.data + kValueOffset); }
+    Value& operator*() const { return *operator->(); }
+    Key get_key() const { return load_unaligned<Key>(raw_.data + detail::kWordBytes); }
+    Time get_deadline() const { return detail::get_row_deadline(raw_.data); }
+
+    // Extending a deadline is as cheap as any other assignment.
+    void set_deadline(Time deadline) const {
+      deadline = std::clamp(deadline, Time{}, kNever);
+      if (deadline < get_deadline()) detail::reschedule_row(raw_, deadline);
+      const auto flags = load_unaligned<std::uint64_t>(raw_.data) & ~detail::kDeadlineMask;
+      store_unaligned(raw_.data,
+                      flags | static_cast<std::uint64_t>(deadline.time_since_epoch().count()));
+    }
+
+    // Does not call the expiry handler.
+    void erase() const { detail::erase_row(raw_); }
+
+   private:
+    detail::RawRow raw_;
+  };
+
+  Table(TableSetup& setup, std::string_view name, TableOptions options = {})
+      : declaration_(setup.declare_table(name, sizeof(Key), sizeof(Value), options.phase)),
+        table_(*declaration_.table),
+        max_row_count_(options.max_row_count) {}
+
+  Row find(const Key& key) {
+    const PaddedKey padded = pad_key(key);
+    return Row(detail::find_row(table_, padded.data(), hash_bytes(padded, seed_)));
+  }
+
+  // Returns the value for reading, or null. Cheaper than find(). The pointer is valid until the
+  // next call of find() or insert().
+  const Value* peek(const Key& key) const {
+    const PaddedKey padded = pad_key(key);
+    const std::uint8_t* row = detail::peek_row(table_, padded.data(), hash_bytes(padded, seed_));
+    return row == nullptr ? nullptr : reinterpret_cast<const Value*>(row + kValueOffset);
+  }
+
+  // Adds a row with the value `Value{}`. Returns no row if the table is full. Throws
+  // std::logic_error if `key` is present.
+  Row insert(const Key& key, Time deadline = kNever) {
+    if (is_full()) return Row();
+    const PaddedKey padded = pad_key(key);
+    const Row row(detail::insert_row(table_, padded.data(), hash_bytes(padded, seed_),
+                                     std::clamp(deadline, Time{}, kNever)));
+    *row = Value{};
+    return row;
+  }
+
+  // `deadline` applies only to a new row. Returns no row if `key` is absent and the table is full.
+  Row find_or_insert(const Key& key, Time deadline = kNever) {
+    const Row row = find(key);
+    return row ? row : insert(key, deadline);
+  }
+
+  // Starts loading the row into the CPU cache. Call it from Function::prefetch_rows.
+  void prefetch(const Key& key) { detail::prefetch_row(table_, hash_bytes(pad_key(key), seed_)); }
+
+  std::size_t get_row_count() const { return detail::get_row_count(table_); }
+  bool is_full() const { return get_row_count() >= max_row_count_; }
+
+  // Sets the timer callback `void(Row, Context&)`. It runs when time reaches a row's deadline, in
+  // (deadline, key) order and before any packet of that time; the context's time is the deadline.
+  // The row is then erased, unless the handler set a later deadline.
+  template <typename Handler>
+  void set_expiry_handler(Handler handler) {
+    declaration_.expiry_handler = [handler](detail::RawRow raw, Context& context) {
+      handler(Row(raw), context);
+    };
+  }
+
+  // Sets `void(const Key&, const Value&, Time now, Json& key, Json& value)`, which presents a row
+  // in state listings. Rows of a table without a describer, and rows for which it leaves `key`
+  // null, are not listed.
+  template <typename Describer>
+  void set_describer(Describer describer) {
+    declaration_.row_describer = [describer](const std::uint8_t* row, Time now, Json& key,
+                                             Json& value) {
+      describer(load_unaligned<Key>(row + detail::kWordBytes),
+                load_unaligned<Value>(row + kValueOffset), now, key, value);
+    };
+  }
+
+ private:
+  using PaddedKey = std::array<std::uint8_t, kKeyBytes>;
+
+  static PaddedKey pad_key(const Key& key) {
+    PaddedKey padded{};
+    store_unaligned(padded.data(), key);
+    return padded;
+  }
+
+  TableSetup::Declaration& declaration_;
+  RawTable& table_;
+  std::uint32_t max_row_count_;
+  std::uint64_t seed_ = detail::get_table_hash_seed();
+};
+
+}  // namespace chainkeeper

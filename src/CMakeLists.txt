@@ -1,0 +1,58 @@
+# Modules in dependency order: each links only to modules above it.
+
+chainkeeper_add_module(api api fmt::fmt nlohmann_json::nlohmann_json)
+target_include_directories(chainkeeper_api PUBLIC ${PROJECT_SOURCE_DIR}/include)
+
+# The built-in functions have no include path to src/, so they can use only the public API.
+chainkeeper_add_module(nat functions/nat chainkeeper_api)
+
+chainkeeper_add_module(scan_detector functions/scan_detector chainkeeper_api)
+
+chainkeeper_add_module(rate_limiter functions/rate_limiter chainkeeper_api)
+
+chainkeeper_add_module(ids functions/ids chainkeeper_api PkgConfig::vectorscan PkgConfig::pcre2
+  PkgConfig::xxhash)
+
+chainkeeper_add_module(functions functions chainkeeper_nat chainkeeper_scan_detector
+  chainkeeper_rate_limiter chainkeeper_ids)
+
+chainkeeper_add_module(base base chainkeeper_api Boost::headers absl::flat_hash_map spdlog::spdlog
+  PkgConfig::xxhash Threads::Threads)
+target_include_directories(chainkeeper_base PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+
+chainkeeper_add_module(packet packet chainkeeper_base)
+
+chainkeeper_add_module(config config chainkeeper_base tomlplusplus::tomlplusplus ZLIB::ZLIB)
+
+chainkeeper_add_module(state state chainkeeper_base)
+
+chainkeeper_add_module(runtime runtime chainkeeper_state chainkeeper_packet)
+
+chainkeeper_add_module(testing testing chainkeeper_runtime chainkeeper_config)
+
+chainkeeper_add_module(net net chainkeeper_base)
+
+chainkeeper_add_module(raft raft chainkeeper_base)
+
+chainkeeper_add_module(protocol protocol chainkeeper_net chainkeeper_runtime chainkeeper_config)
+
+chainkeeper_add_module(store store chainkeeper_protocol chainkeeper_raft)
+
+chainkeeper_add_module(instance instance chainkeeper_protocol)
+
+chainkeeper_add_module(edge edge chainkeeper_protocol)
+
+chainkeeper_add_module(gateway gateway chainkeeper_edge)
+
+chainkeeper_add_module(control control chainkeeper_protocol PkgConfig::httplib PkgConfig::sodium)
+
+chainkeeper_add_module(verify verify chainkeeper_protocol)
+
+chainkeeper_add_module(traffic traffic chainkeeper_edge chainkeeper_verify PkgConfig::pcap)
+
+chainkeeper_add_module(bench bench chainkeeper_traffic)
+
+chainkeeper_add_module(launcher launcher chainkeeper_control)
+
+chainkeeper_add_module(cli cli chainkeeper_store chainkeeper_instance chainkeeper_gateway
+  chainkeeper_launcher chainkeeper_bench CLI11::CLI11)

@@ -1,0 +1,101 @@
+#include "chainkeeper/address.h"
+
+#include <arpa/inet.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include <fmt/format.h>
+
+namespace chainkeeper {
+namespace {
+
+constexpr unsigned kIpv4MappedBits = 96;
+
+std::uint64_t count_addresses(const Prefix& ipv4_prefix) {
+  return std::uint64_t{1} << (128U - ipv4_prefix.length);
+}
+
+}  // namespace
+
+std::optional<IpAddress> parse_address(std::string_view text) {
+  if (text.find('\0') != std::string_view::npos) return std::nullopt;
+  const std::string terminated(text);
+  IpAddress address;
+  if (inet_pton(AF_INET6, terminated.c_str(), address.bytes.data()) == 1) return address;
+  in_addr ipv4{};
+  if (inet_pton(AF_INET, terminated.c_str(), &ipv4) != 1) return std::nullopt;
+  return IpAddress::from_ipv4(ntohl(ipv4.s_addr));
+}
+
+std::optional<Prefix> parse_prefix(std::string_view text) {
+  const std::size_t slash = text.find('/');
+  const std::optional<IpAddress> address = parse_address(text.substr(0, slash));
+  if (!address) return std::nullopt;
+  unsigned length = 128;
+  if (slash != std::string_view::npos) {
+    const char* end = text.data() + text.size();
+    const auto [parsed_end, error] = std::from_chars(text.data() + slash + 1, end, length);
+    if (error != std::errc{} || parsed_end != end || length > 128) return std::nullopt;
+    if (text.find(':') == std::string_view::npos) length += kIpv4MappedBits;
+    if (length > 128) return std::nullopt;
+  }
+  Prefix prefix{*address, static_cast<std::uint8_t>(length)};
+  for (unsigned bit = length; bit < 128; ++bit) {
+    prefix.address.bytes[bit / 8] &= static_cast<std::uint8_t>(~(0x80U >> (bit % 8)));
+  }
+  return prefix;
+}
+
+std::string to_string(const IpAddress& address) {
+  const auto& bytes = address.bytes;
+  if (address.is_ipv4())
+    return fmt::format("{}.{}.{}.{}", bytes[12], bytes[13], bytes[14], bytes[15]);
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  return inet_ntop(AF_INET6, bytes.data(), text.data(), text.size());
+}
+
+std::string to_string(const Prefix& prefix) {
+  return fmt::format("{}/{}", to_string(prefix.address),
+                     prefix.length - (prefix.address.is_ipv4() ? kIpv4MappedBits : 0));
+}
+
+std::string format_host_key(const IpAddress& host_key) {
+  return host_key.is_ipv4() ? to_string(host_key) : to_string(Prefix{host_key, 64});
+}
+
+bool AddressPlan::is_subscriber(const IpAddress& address) const {
+  return std::ranges::any_of(subscriber_prefixes,
+                             [&](const Prefix& prefix) { return prefix.contains(address); });
+}
+
+std::optional<std::uint32_t> AddressPlan::find_public_index(const IpAddress& address) const {
+  if (!address.is_ipv4()) return std::nullopt;
+  std::uint64_t first_index = 0;
+  for (const Prefix& prefix : public_prefixes) {
+    const std::uint32_t offset = address.to_ipv4() - prefix.address.to_ipv4();
+    if (offset < count_addresses(prefix)) return static_cast<std::uint32_t>(first_index + offset);
+    first_index += count_addresses(prefix);
+  }
+  return std::nullopt;
+}
+
+std::uint32_t AddressPlan::get_partition(const IpAddress& local_address) const {
+  if (const auto index = find_public_index(local_address)) return *index % partition_count;
+  return static_cast<std::uint32_t>(
+      ((hash_value(get_host_key(local_address)) >> 32U) * partition_count) >> 32U);
+}
+
+std::vector<std::uint32_t> AddressPlan::get_public_addresses(std::uint32_t partition) const {
+  std::vector<std::uint32_t> addresses;
+  std::uint64_t offset = partition;
+  for (const Prefix& prefix : public_prefixes) {
+    for (; offset < count_addresses(prefix); offset += partition_count) {
+      addresses.push_back(prefix.address.to_ipv4() + static_cast<std::uint32_t>(offset));
+    }
+    offset -= count_addresses(prefix);
+  }
+  return addresses;
+}
+
+}  // namespace chainkeeper

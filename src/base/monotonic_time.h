@@ -1,0 +1,16 @@
+#pragma once
+
+#include <chrono>
+
+#include "chainkeeper/time.h"
+
+namespace chainkeeper {
+
+// A reading of one process's monotonic clock. Protocol code receives it as a parameter.
+using MonotonicTime = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+
+using std::chrono_literals::operator""us;  // NOLINT(misc-unused-using-decls)
+using std::chrono_literals::operator""ms;  // NOLINT(misc-unused-using-decls)
+using std::chrono_literals::operator""s;   // NOLINT(misc-unused-using-decls)
+
+}  // namespace chainkeeper

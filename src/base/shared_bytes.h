@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <new>
+#include <utility>
+
+#include "base/invariant.h"
+#include "chainkeeper/bytes.h"
+
+namespace chainkeeper {
+
+// A reference-counted byte range. The count is not atomic: all references to one allocation must
+// stay in one thread at a time.
+class SharedBytes {
+ public:
+  SharedBytes() = default;
+  SharedBytes(const SharedBytes& other) : block_(other.block_), bytes_(other.bytes_) {
+    if (block_ != nullptr) ++block_->reference_count;
+  }
+  SharedBytes(SharedBytes&& other) noexcept
+      : block_(std::exchange(other.block_, nullptr)), bytes_(std::exchange(other.bytes_, {})) {}
+  SharedBytes& operator=(SharedBytes other) noexcept {
+    std::swap(block_, other.block_);
+    std::swap(bytes_, other.bytes_);
+    return *this;
+  }
+  ~SharedBytes() {
+    if (block_ != nullptr && --block_->reference_count == 0) ::operator delete(block_);
+  }
+
+  // The content is uninitialized and aligned to 16 bytes.
+  static SharedBytes allocate(std::size_t byte_count) {
+    SharedBytes result;
+    result.block_ = new (::operator new(sizeof(Block) + byte_count)) Block;
+    result.bytes_ = {reinterpret_cast<std::uint8_t*>(result.block_ + 1), byte_count};
+    return result;
+  }
+
+  static SharedBytes copy_from(ByteView source) {
+    if (source.empty()) return {};
+    SharedBytes result = allocate(source.size());
+    std::memcpy(result.bytes_.data(), source.data(), source.size());
+    return result;
+  }
+
+  const std::uint8_t* data() const { return bytes_.data(); }
+  std::size_t size() const { return bytes_.size(); }
+  bool empty() const { return bytes_.empty(); }
+  ByteView get_view() const { return bytes_; }
+  bool is_unique() const { return block_ == nullptr || block_->reference_count == 1; }
+
+  // The caller ensures that no other reference expects the content to be constant.
+  std::uint8_t* get_mutable_data() const { return bytes_.data(); }
+
+  // Returns a reference to `part`, which lies within this range.
+  SharedBytes slice(ByteView part) const {
+    if (part.empty()) return {};
+    CHECK_INVARIANT(part.data() >= data() && part.data() + part.size() <= data() + size(),
+                    "a slice of {} bytes is outside a range of {} bytes", part.size(), size());
+    SharedBytes result = *this;
+    result.bytes_ = bytes_.subspan(part.data() - data(), part.size());
+    return result;
+  }
+
+ private:
+  struct alignas(16) Block {
+    std::size_t reference_count = 1;
+  };
+
+  Block* block_ = nullptr;
+  MutableByteView bytes_;
+};
+
+}  // namespace chainkeeper

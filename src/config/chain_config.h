@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "chainkeeper/function.h"
+
+namespace chainkeeper {
+
+// A configuration file with every file that it names: all that a node needs to load it.
+struct ConfigBundle {
+  std::string path;  // For messages.
+  std::string text;
+  std::map<std::string, std::string> files;  // By the path as written in `text`.
+};
+
+// Identifies the content of a ConfigBundle. Never zero.
+enum class ConfigVersion : std::uint64_t {};
+
+ConfigVersion compute_config_version(const ConfigBundle& bundle);
+
+// The [cluster] table.
+struct ClusterConfig {
+  std::uint32_t partition_count = 16;  // partitions: 1 to 4,096
+  std::uint32_t replica_count = 3;     // replicas: 1, 3 or 5
+  std::uint32_t store_node_count = 3;  // store_nodes: at least replicas; default replicas
+  std::uint32_t host_count = 3;        // hosts: at least replicas; default replicas
+  // window: the bound on one partition's stamped packets that no receiver has acknowledged.
+  std::uint64_t window_byte_count = std::uint64_t{64} << 20U;
+};
+
+inline constexpr std::size_t kMaxFunctionCount = 16;
+
+// The keys that every [[function]] table has.
+struct FunctionConfig {
+  std::string name;
+  std::string type;
+  std::uint32_t instance_count = 2;  // instances
+  std::uint32_t shard_count = 0;     // shards: 1 (default) to 64; 0 if the type has no shared state
+};
+
+struct ChainConfig {
+  ClusterConfig cluster;
+  AddressPlan plan;
+  std::vector<FunctionConfig> functions;
+};
+
+// A fully validated configuration with its functions ready to run.
+struct LoadedChain {
+  ConfigBundle bundle;
+  ConfigVersion version{};
+  ChainConfig config;
+  std::vector<FunctionType> types;         // Parallel to config.functions.
+  std::vector<FunctionFactory> factories;  // Parallel to config.functions.
+  std::vector<std::string> warnings;
+};
+
+// All functions below throw InputError.
+
+// Reads the file at `path` and the files that it names.
+LoadedChain load_chain_file(const std::filesystem::path& path, const FunctionRegistry& registry);
+
+LoadedChain load_chain(const ConfigBundle& bundle, const FunctionRegistry& registry);
+
+// Reads only the keys of ChainConfig. Quick, because it loads no function.
+ChainConfig parse_chain_config(const ConfigBundle& bundle, const FunctionRegistry& registry);
+
+// Loads only the function at `function_index`.
+FunctionFactory load_function(const ConfigBundle& bundle, const FunctionRegistry& registry,
+                              std::size_t function_index);
+
+// Checks that a running chain can change from `current` to `next`: the same partitions, functions
+// and shards, and public prefixes only appended.
+void check_reload(const ChainConfig& current, const ChainConfig& next);
+
+const FunctionType& get_function_type(const FunctionRegistry& registry, std::string_view name);
+
+}  // namespace chainkeeper

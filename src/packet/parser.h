@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "chainkeeper/packet.h"
+
+namespace chainkeeper {
+
+// The drop reasons of malformed packets.
+enum class ParseError : std::uint8_t {
+  kNone,
+  kTruncatedIpHeader,
+  kBadIpVersion,
+  kBadIpLength,
+  kBadIpAddress,  // An IPv4-mapped address in an IPv6 header.
+  kBadExtensionHeader,
+  kBadFragment,
+  kTruncatedTransportHeader,
+  kBadTransportLength,
+};
+
+std::string_view get_name(ParseError error);
+
+// Overwrites every field of `packet` except `time` and `sequence`. Safe on any bytes. Bytes after
+// the IP length are padding, and are left out of `packet.bytes`.
+ParseError parse_packet(ByteView bytes, Direction direction, Packet& packet);
+
+// Returns the partition of a packet as it arrives: that of its parsed `flow.local_address`. Safe on
+// any bytes; a packet without a complete IP header belongs to partition 0.
+std::uint32_t steer_packet(const AddressPlan& plan, ByteView bytes, Direction direction);
+
+}  // namespace chainkeeper

@@ -1,0 +1,15 @@
+find_package(GTest REQUIRED)
+include(GoogleTest)
+
+add_library(chainkeeper_test_include INTERFACE)
+target_include_directories(chainkeeper_test_include INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
+chainkeeper_add_module(test_support support chainkeeper_test_include chainkeeper_base GTest::gmock)
+
+foreach(module api base packet config state net raft store instance edge gateway control launcher)
+  chainkeeper_add_test(${module} unit/${module} chainkeeper_${module})
+endforeach()
+
+foreach(module runtime nat scan_detector rate_limiter ids verify traffic bench)
+  chainkeeper_add_test(${module} unit/${module} chainkeeper_${module} chainkeeper_testing
+    chainkeeper_functions)
+endforeach()
