@@ -73,6 +73,8 @@ struct Packet {
   std::uint16_t ip_byte_count = 0;
   std::uint16_t payload_byte_count = 0;
   std::uint16_t fragment_offset = 0;  // In bytes.
+  // In a first IPv6 fragment: the bytes of extension headers at the start of the fragment data.
+  std::uint16_t fragment_transport_offset = 0;
   std::uint16_t tcp_window = 0;
   std::uint8_t protocol = 0;  // Differs from flow.protocol only for an ICMP error.
   std::uint8_t tcp_flags = 0;

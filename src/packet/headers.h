@@ -1,0 +1,105 @@
+// Sizes, field offsets and type numbers of the IP, TCP, UDP and ICMP headers.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+
+#include "chainkeeper/packet.h"
+
+namespace chainkeeper {
+
+inline constexpr std::size_t kMaxIpPacketBytes = 65535;
+
+// RFC 791 section 3.1.
+namespace ipv4 {
+inline constexpr std::size_t kMinHeaderBytes = 20;
+inline constexpr std::size_t kLengthOffset = 2;
+inline constexpr std::size_t kIdOffset = 4;
+inline constexpr std::size_t kFragmentOffset = 6;
+inline constexpr std::size_t kTtlOffset = 8;
+inline constexpr std::size_t kProtocolOffset = 9;
+inline constexpr std::size_t kChecksumOffset = 10;
+inline constexpr std::size_t kSourceOffset = 12;
+inline constexpr std::size_t kDestinationOffset = 16;
+inline constexpr std::uint16_t kDontFragment = 0x4000;
+inline constexpr std::uint16_t kMoreFragments = 0x2000;
+inline constexpr std::uint16_t kFragmentOffsetMask = 0x1fff;
+
+// Returns the size of the IPv4 header at the start of `bytes`, or 0 if there is no complete one.
+inline std::size_t get_header_byte_count(ByteView bytes) {
+  if (bytes.size() < kMinHeaderBytes || bytes[0] >> 4U != 4) return 0;
+  const std::size_t byte_count = (bytes[0] & 0xfU) * 4;
+  return byte_count >= kMinHeaderBytes && byte_count <= bytes.size() ? byte_count : 0;
+}
+}  // namespace ipv4
+
+// RFC 8200 sections 3 and 4.
+namespace ipv6 {
+inline constexpr std::size_t kHeaderBytes = 40;
+inline constexpr std::size_t kPayloadLengthOffset = 4;
+inline constexpr std::size_t kNextHeaderOffset = 6;
+inline constexpr std::size_t kHopLimitOffset = 7;
+inline constexpr std::size_t kSourceOffset = 8;
+inline constexpr std::size_t kDestinationOffset = 24;
+inline constexpr std::size_t kFragmentHeaderBytes = 8;
+inline constexpr std::uint8_t kHopByHopHeader = 0;
+inline constexpr std::uint8_t kRoutingHeader = 43;
+inline constexpr std::uint8_t kFragmentHeader = 44;
+inline constexpr std::uint8_t kAuthenticationHeader = 51;
+inline constexpr std::uint8_t kDestinationOptionsHeader = 60;
+}  // namespace ipv6
+
+// RFC 9293 section 3.1.
+namespace tcp {
+inline constexpr std::size_t kMinHeaderBytes = 20;
+inline constexpr std::size_t kSequenceOffset = 4;
+inline constexpr std::size_t kAcknowledgementOffset = 8;
+inline constexpr std::size_t kHeaderLengthOffset = 12;
+inline constexpr std::size_t kFlagsOffset = 13;
+inline constexpr std::size_t kWindowOffset = 14;
+inline constexpr std::size_t kChecksumOffset = 16;
+}  // namespace tcp
+
+// RFC 768.
+namespace udp {
+inline constexpr std::size_t kHeaderBytes = 8;
+inline constexpr std::size_t kLengthOffset = 4;
+inline constexpr std::size_t kChecksumOffset = 6;
+}  // namespace udp
+
+// RFC 792 and RFC 4443. `protocol` is kIcmp or kIcmpV6.
+namespace icmp {
+inline constexpr std::size_t kHeaderBytes = 8;
+inline constexpr std::size_t kChecksumOffset = 2;
+inline constexpr std::size_t kIdentifierOffset = 4;
+
+inline bool is_echo_request(std::uint8_t protocol, std::uint8_t type) {
+  return type == (protocol == kIcmp ? 8 : 128);
+}
+
+inline bool is_echo_reply(std::uint8_t protocol, std::uint8_t type) {
+  return type == (protocol == kIcmp ? 0 : 129);
+}
+
+// Source quench (RFC 6633) and redirect (RFC 5508 REQ-9) are not errors that a NAT forwards.
+inline bool is_error(std::uint8_t protocol, std::uint8_t type) {
+  return protocol == kIcmp ? type == 3 || type == 11 || type == 12 : type >= 1 && type <= 4;
+}
+}  // namespace icmp
+
+inline Direction get_opposite(Direction direction) {
+  return direction == Direction::kOutbound ? Direction::kInbound : Direction::kOutbound;
+}
+
+// Gives every field of `packet` its default, except the stamp and `direction`.
+[[gnu::always_inline]] inline void reset_packet(Direction direction, Packet& packet) {
+  const Time time = packet.time;
+  const std::uint64_t sequence = packet.sequence;
+  std::construct_at(&packet);
+  packet.time = time;
+  packet.sequence = sequence;
+  packet.direction = direction;
+}
+
+}  // namespace chainkeeper

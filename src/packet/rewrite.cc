@@ -1,0 +1,136 @@
+#include "packet/rewrite.h"
+
+#include <algorithm>
+
+#include "packet/checksum.h"
+#include "packet/headers.h"
+#include "packet/parser.h"
+
+namespace chainkeeper {
+namespace {
+
+// The one's complement sum of the new words and the complements of the old ones (RFC 1624).
+using SumChange = std::uint64_t;
+
+// `value` is in memory order.
+template <typename Word>
+SumChange replace_field(std::uint8_t* field, Word value) {
+  const auto complement = static_cast<Word>(~load_unaligned<Word>(field));
+  store_unaligned(field, value);
+  return SumChange{complement} + value;
+}
+
+// RFC 1624 equation 3. Returns the change that the new checksum makes to an enclosing checksum.
+SumChange adjust_checksum(std::uint8_t* field, SumChange change) {
+  const auto complement = static_cast<std::uint16_t>(~load_unaligned<std::uint16_t>(field));
+  return replace_field(field, finish_checksum(complement + change));
+}
+
+// RFC 768: 0 means that there is no checksum, and a computed 0 is sent as 0xffff.
+SumChange adjust_udp_checksum(std::uint8_t* field, SumChange change) {
+  if (load_unaligned<std::uint16_t>(field) == 0) return 0;
+  const SumChange checksum_change = adjust_checksum(field, change);
+  if (load_unaligned<std::uint16_t>(field) == 0) store_unaligned(field, std::uint16_t{0xffff});
+  return checksum_change;
+}
+
+// `transport` has at least 8 bytes.
+SumChange rewrite_transport(MutableByteView transport, std::uint8_t protocol, bool is_source,
+                            SumChange address_change, std::uint16_t port) {
+  const std::uint16_t port_word = __builtin_bswap16(port);
+  if (protocol == kIcmp) {
+    // The identifier is the port of the end that sends the requests.
+    if (!(is_source ? icmp::is_echo_request(kIcmp, transport[0])
+                    : icmp::is_echo_reply(kIcmp, transport[0]))) {
+      return 0;
+    }
+    const SumChange change = replace_field(&transport[icmp::kIdentifierOffset], port_word);
+    return change + adjust_checksum(&transport[icmp::kChecksumOffset], change);
+  }
+  if (protocol != kTcp && protocol != kUdp) return 0;
+  const SumChange change = replace_field(&transport[is_source ? 0 : 2], port_word);
+  if (protocol == kUdp) {
+    return change + adjust_udp_checksum(&transport[udp::kChecksumOffset], change + address_change);
+  }
+  if (transport.size() < tcp::kChecksumOffset + 2) return change;  // A quote may end before it.
+  return change + adjust_checksum(&transport[tcp::kChecksumOffset], change + address_change);
+}
+
+// Rewrites one end of a packet or a quote that has a complete IPv4 header. Returns the change to
+// the sum of `bytes`.
+[[gnu::always_inline]] inline SumChange rewrite_endpoint(MutableByteView bytes, bool is_source,
+                                                         std::uint32_t address,
+                                                         std::uint16_t port) {
+  const MutableByteView transport = bytes.subspan((bytes[0] & 0xfU) * 4);
+  const bool has_transport_header =
+      (load_big_endian16(&bytes[ipv4::kFragmentOffset]) & ipv4::kFragmentOffsetMask) == 0 &&
+      transport.size() >= 8;
+  const SumChange address_change =
+      replace_field(&bytes[is_source ? ipv4::kSourceOffset : ipv4::kDestinationOffset],
+                    __builtin_bswap32(address));
+  const SumChange change =
+      address_change + adjust_checksum(&bytes[ipv4::kChecksumOffset], address_change);
+  if (!has_transport_header) return change;
+  return change + rewrite_transport(transport, bytes[ipv4::kProtocolOffset], is_source,
+                                    address_change, port);
+}
+
+// RFC 5508 REQ-4 and REQ-5. The parser decides whether there is a quote of the local end.
+[[gnu::noinline]] void rewrite_quote(MutableByteView bytes, Direction direction,
+                                     std::uint32_t address, std::uint16_t port) {
+  Packet packet;
+  if (parse_packet(bytes, direction, packet) != ParseError::kNone || !packet.is_icmp_error) return;
+  const std::size_t quote_offset = packet.payload.data() - bytes.data();
+  const SumChange change = rewrite_endpoint(bytes.subspan(quote_offset, packet.payload.size()),
+                                            !packet.is_outbound(), address, port);
+  adjust_checksum(&bytes[quote_offset - icmp::kHeaderBytes + icmp::kChecksumOffset], change);
+}
+
+}  // namespace
+
+void rewrite_local_endpoint(MutableByteView bytes, Direction direction, std::uint32_t address,
+                            std::uint16_t port) {
+  const std::size_t header_byte_count = ipv4::get_header_byte_count(bytes);
+  if (header_byte_count == 0) return;
+  const std::size_t ip_byte_count = load_big_endian16(&bytes[ipv4::kLengthOffset]);
+  bytes = bytes.first(std::clamp(ip_byte_count, header_byte_count, bytes.size()));
+  if (bytes[ipv4::kProtocolOffset] == kIcmp) rewrite_quote(bytes, direction, address, port);
+  rewrite_endpoint(bytes, direction == Direction::kOutbound, address, port);
+}
+
+void rewrite_ip_id(MutableByteView bytes, std::uint16_t ip_id) {
+  if (ipv4::get_header_byte_count(bytes) == 0) return;
+  adjust_checksum(&bytes[ipv4::kChecksumOffset],
+                  replace_field(&bytes[ipv4::kIdOffset], __builtin_bswap16(ip_id)));
+}
+
+void build_icmp_error(ByteView original, std::uint8_t type, std::uint8_t code,
+                      std::uint32_t source_address, ByteWriter& writer) {
+  constexpr std::size_t kQuoteOffset = ipv4::kMinHeaderBytes + icmp::kHeaderBytes;
+  const std::size_t header_byte_count = ipv4::get_header_byte_count(original);
+  CHECK_INVARIANT(header_byte_count != 0, "original has {} bytes and no IPv4 header",
+                  original.size());
+  const std::size_t quote_byte_count =
+      std::min({header_byte_count + 8, original.size(),
+                std::size_t{load_big_endian16(&original[ipv4::kLengthOffset])}});
+  const std::size_t byte_count = kQuoteOffset + quote_byte_count;
+  const MutableByteView bytes(writer.extend(byte_count), byte_count);
+  std::fill_n(bytes.begin(), kQuoteOffset, 0);
+  std::copy_n(original.begin(), quote_byte_count, bytes.begin() + kQuoteOffset);
+  bytes[0] = 0x45;
+  bytes[1] = 0xc0;  // RFC 1812 section 4.3.2.5: precedence 6.
+  store_big_endian16(&bytes[ipv4::kLengthOffset], byte_count);
+  // RFC 6864: an atomic datagram needs no unique identification.
+  store_big_endian16(&bytes[ipv4::kFragmentOffset], ipv4::kDontFragment);
+  bytes[ipv4::kTtlOffset] = 64;
+  bytes[ipv4::kProtocolOffset] = kIcmp;
+  store_big_endian32(&bytes[ipv4::kSourceOffset], source_address);
+  std::copy_n(&original[ipv4::kSourceOffset], 4, &bytes[ipv4::kDestinationOffset]);
+  set_ipv4_checksum(bytes.first(ipv4::kMinHeaderBytes));
+  const MutableByteView message = bytes.subspan(ipv4::kMinHeaderBytes);
+  message[0] = type;
+  message[1] = code;
+  set_transport_checksum({}, {}, kIcmp, message);
+}
+
+}  // namespace chainkeeper
