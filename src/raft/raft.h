@@ -1,0 +1,252 @@
+// One replica of an in-memory Raft group, with pre-vote, check-quorum, learners, joint consensus
+// and leadership transfer. It performs no I/O and reads no clock.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "base/monotonic_time.h"
+#include "base/node_id.h"
+#include "base/shared_bytes.h"
+#include "raft/log.h"
+#include "raft/membership.h"
+#include "raft/messages.h"
+
+namespace chainkeeper {
+
+struct RaftOptions {
+  // Applied entries beyond this size are discarded even if a slow, dead or snapshot-fetching
+  // follower needs them. That follower then needs a new snapshot.
+  std::uint64_t max_log_byte_count = 128 << 20;
+  // One entry may exceed each of these two limits.
+  std::uint64_t max_in_flight_byte_count = 4 << 20;  // Per follower.
+  std::uint64_t max_message_byte_count = 1 << 20;
+
+  // These two detect only the failures that RaftHost::is_peer_alive misses.
+  Duration heartbeat_interval = 100ms;
+  Duration election_timeout = 1s;
+
+  Duration commit_announcement_delay = 5ms;  // Applies if no entry carries the commit index.
+  Duration probe_interval = 20ms;            // Applies while entries are unacknowledged.
+  Duration snapshot_offer_interval = 500ms;
+  Duration pre_vote_retry_interval = 2ms;  // Doubles per attempt, up to heartbeat_interval.
+  Duration vote_timeout = 40ms;            // The time allowed for one candidate to win.
+  Duration quorum_loss_timeout = 20ms;     // A leader without a live quorum then steps down.
+  Duration transfer_timeout = 100ms;
+};
+
+// The functions of the host may call only the const functions of Raft.
+class RaftHost {
+ public:
+  virtual ~RaftHost() = default;
+
+  // May lose, duplicate or reorder `message`.
+  virtual void send_raft_message(const NodeId& to, RaftMessage&& message) = 0;
+
+  // Receives each committed proposal once, in index order, and only from Raft::poll. Raft's own
+  // entries are omitted, so the indexes have gaps.
+  virtual void apply_entry(LogIndex index, const SharedBytes& data) = 0;
+
+  // The node-pair failure detector. A wrong answer costs only time. `peer` is never this node.
+  virtual bool is_peer_alive(const NodeId& peer) const = 0;
+
+  // Asks the host to offer `to` a snapshot of its current state, which `at_applied_index`
+  // describes. The host may instead repeat an earlier offer that `to` is still fetching.
+  virtual void offer_snapshot(const NodeId& to, Term leader_term,
+                              const SnapshotMetadata& at_applied_index) = 0;
+};
+
+// A replica starts empty: it has no log and no membership, and neither votes nor campaigns until
+// bootstrap or restore succeeds.
+class Raft {
+ public:
+  Raft(const RaftOptions& options, const NodeId& self, std::uint64_t seed, RaftHost& host);
+
+  // Creates the group, unless this replica has ever had a term. The host's initial state is the
+  // state at index 1, so a later member always needs a snapshot. voters[0] campaigns at once.
+  bool bootstrap(const Membership& membership, MonotonicTime now);
+
+  // Disaster recovery: makes this replica the only voter and the leader, and commits its whole log.
+  // Any other survivor becomes empty when it hears from it. Does nothing in an empty replica.
+  void force_membership(MonotonicTime now);
+
+  // Empties a replica that the committed membership at `removal_index` excludes. Refuses if its own
+  // membership is newer. It keeps its term and vote, and never restores a snapshot older than its
+  // commit index or `removal_index`, so the same object may join the group again.
+  bool clear(LogIndex removal_index);
+
+  void handle_message(const NodeId& from, RaftMessage&& message, MonotonicTime now);
+
+  // Messages in flight to `peer` may be lost.
+  void handle_disconnect(const NodeId& peer);
+
+  // Runs timers, applies committed entries, and sends appends and acknowledgements. Returns the
+  // next deadline. Call it also after any other non-const call, and when a peer's liveness changes.
+  MonotonicTime poll(MonotonicTime now);
+
+  // Requires can_propose(). Returns the index of the entry.
+  LogIndex propose(SharedBytes data);
+
+  // Makes the leader add the missing nodes as learners, wait until they catch up, and swap the
+  // voters by joint consensus. A leader that is not in `voters` hands over before the last step.
+  // The target replaces any earlier one, and is forgotten when leadership ends.
+  void set_target_voters(std::vector<NodeId> voters);
+
+  // Does nothing unless `target` is another caught-up voter. Aborts after transfer_timeout.
+  void transfer_leadership(const NodeId& target, MonotonicTime now);
+
+  // Returns whether the host should fetch the snapshot.
+  bool accept_snapshot_offer(const NodeId& from, Term leader_term, const SnapshotMetadata& metadata,
+                             MonotonicTime now);
+
+  // Reports a completely fetched snapshot. Returns whether the host must now install it.
+  bool restore(const SnapshotMetadata& metadata, MonotonicTime now);
+
+  bool is_empty() const { return log_.get_compacted_index() == 0; }
+  bool is_leader() const { return leadership_.has_value(); }
+  // A ready leader has applied every entry of earlier terms.
+  bool is_ready_leader() const { return is_leader() && applied_index_ >= leadership_->no_op_index; }
+  bool can_propose() const { return is_ready_leader() && !leadership_->transfer; }
+
+  NodeId get_leader() const { return leader_; }  // Empty if unknown.
+  Term get_term() const { return term_; }
+  LogIndex get_commit_index() const { return commit_index_; }
+  LogIndex get_applied_index() const { return applied_index_; }
+  LogIndex get_last_index() const { return log_.get_last_index(); }
+  std::uint64_t get_log_byte_count() const { return log_.get_byte_count(); }
+
+  // Returns the latest membership, which may be uncommitted.
+  const Membership& get_membership() const { return log_.get_membership(); }
+  // Returns whether the membership is committed, is not joint and has no learners.
+  bool is_membership_stable() const;
+  // Returns the leader and each live voter that lacks at most max_in_flight_byte_count of the
+  // committed log. Returns nothing in a follower.
+  std::vector<NodeId> get_caught_up_voters() const;
+
+ private:
+  // What the leader knows about one other member.
+  struct Follower {
+    NodeId id;
+    std::uint64_t epoch = 0;
+    LogIndex match_index = 0;
+    LogIndex sent_index = 0;
+    LogIndex sent_commit_index = 0;
+    LogIndex retained_index = 0;  // The entries after it are kept, within max_log_byte_count.
+    std::uint64_t acknowledged_offset = 0;  // The log offset at which the bytes in flight begin.
+    MonotonicTime last_send_time;
+    std::optional<MonotonicTime> last_offer_time;
+    int silent_interval_count = 0;  // Heartbeat intervals since the last response.
+    bool is_alive = true;
+    bool is_probe_due = true;
+    bool needs_snapshot = false;
+    bool is_offer_due = false;
+  };
+
+  struct Transfer {
+    NodeId target;
+    MonotonicTime deadline;
+    bool is_requested = false;
+  };
+
+  struct Leadership {
+    LogIndex no_op_index = 0;
+    std::vector<Follower> followers;
+    std::vector<NodeId> target_voters;  // Empty if there is no target.
+    std::optional<Transfer> transfer;
+    MonotonicTime next_handover_time;
+    MonotonicTime next_interval_time;
+    std::optional<MonotonicTime> quorum_loss_time;
+  };
+
+  // A candidate that times out starts a pre-vote but still counts late votes, so both may be open.
+  struct Election {
+    std::vector<NodeId> pre_votes;  // For term_ + 1. Empty unless a pre-vote is open.
+    std::vector<NodeId> votes;      // For term_. Empty unless this replica is a candidate.
+    int attempt_count = 0;
+    bool has_deferred = false;  // Whether it has already waited for another replica's campaign.
+  };
+
+  // raft.cc: the life cycle and the follower.
+  void adopt_term(Term term, MonotonicTime now);
+  void become_follower(MonotonicTime election_deadline);
+  bool accept_leader(const NodeId& from, Term term, MonotonicTime now);
+  void reset_log(const SnapshotMetadata& base);
+  void handle(const NodeId& from, AppendRequest& request, MonotonicTime now);
+  void append_from_leader(AppendRequest& request);
+  void send_acknowledgement();
+  void apply_committed_entries();
+  void trim_log();
+
+  // election.cc
+  MonotonicTime poll_election(MonotonicTime now);
+  void start_pre_vote(MonotonicTime now);
+  void start_election(MonotonicTime now);
+  void request_votes(Term term, bool is_pre_vote);
+  void count_votes(MonotonicTime now);
+  void handle(const NodeId& from, const VoteRequest& request, MonotonicTime now);
+  void handle(const NodeId& from, const VoteResponse& response, MonotonicTime now);
+  void handle(const NodeId& from, const CampaignRequest& request, MonotonicTime now);
+  bool decide_pre_vote(const NodeId& from, const VoteRequest& request, MonotonicTime now);
+  bool decide_vote(const NodeId& from, const VoteRequest& request, MonotonicTime now);
+  std::strong_ordering compare_log(const VoteRequest& request) const;
+  Duration add_jitter(Duration duration);
+
+  // replication.cc: the leader.
+  void become_leader(MonotonicTime now);
+  void update_followers();
+  Follower* find_follower(const NodeId& id);
+  const Follower* find_follower(const NodeId& id) const;
+  void rewind(Follower& follower, LogIndex sent_index);
+  void require_snapshot(Follower& follower);
+  void handle(const NodeId& from, const AppendResponse& response, MonotonicTime now);
+  void handle_acceptance(Follower& follower, LogIndex match_index);
+  void handle_rejection(Follower& follower, const AppendResponse& response);
+  void check_quorum(MonotonicTime now);
+  void advance_commit_index();
+  MonotonicTime poll_leader(MonotonicTime now);
+  MonotonicTime replicate(Follower& follower, MonotonicTime now);
+  bool can_send_entry(const Follower& follower) const;
+  MonotonicTime get_probe_time(const Follower& follower) const;
+  void send_append(Follower& follower, MonotonicTime now);
+  void offer_snapshot(Follower& follower, MonotonicTime now);
+
+  // reconfiguration.cc
+  bool is_caught_up(const NodeId& id) const;
+  void append_membership(Membership membership);
+  void advance_membership(MonotonicTime now);
+  void leave_joint_membership(MonotonicTime now);
+  void approach_target_voters();
+  void advance_transfer(MonotonicTime now);
+
+  RaftOptions options_;
+  NodeId self_;
+  RaftHost& host_;
+  std::minstd_rand random_;
+
+  Term term_ = 0;
+  NodeId voted_for_;
+  NodeId leader_;
+
+  // Invariant: compacted index <= applied_index_ <= commit_index_ <= last index.
+  RaftLog log_;
+  LogIndex commit_index_ = 0;
+  LogIndex applied_index_ = 0;
+  LogIndex trim_index_ = 0;
+  LogIndex min_snapshot_index_ = 0;
+
+  std::uint64_t leader_epoch_ = 0;  // The epoch of the leader's latest request.
+  std::optional<LogIndex> unsent_match_index_;
+  bool was_append_rejected_ = false;
+  MonotonicTime leader_contact_time_;
+
+  Election election_;
+  MonotonicTime election_deadline_;
+  MonotonicTime last_pre_vote_time_;
+
+  std::optional<Leadership> leadership_;
+  std::uint64_t last_epoch_ = 0;
+};
+
+}  // namespace chainkeeper
