@@ -92,7 +92,7 @@ class Raft {
   // Makes the leader add the missing nodes as learners, wait until they catch up, and swap the
   // voters by joint consensus. A leader that is not in `voters` hands over before the last step.
   // The target replaces any earlier one, and is forgotten when leadership ends.
-  void set_target_voters(std::vector<NodeId> voters);
+  void set_target_voters(const std::vector<NodeId>& voters);
 
   // Does nothing unless `target` is another caught-up voter. Aborts after transfer_timeout.
   void transfer_leadership(const NodeId& target, MonotonicTime now);
@@ -214,7 +214,7 @@ class Raft {
 
   // reconfiguration.cc
   bool is_caught_up(const NodeId& id) const;
-  void append_membership(Membership membership);
+  void append_membership(const Membership& membership);
   void advance_membership(MonotonicTime now);
   void leave_joint_membership(MonotonicTime now);
   void approach_target_voters();

@@ -1,0 +1,104 @@
+// Membership changes and leadership transfer. A leader appends a membership only after the previous
+// one and its own no-op have committed, and never appends one in which it has no vote.
+#include "base/codec.h"
+#include "raft/raft.h"
+
+namespace chainkeeper {
+
+void Raft::set_target_voters(const std::vector<NodeId>& voters) {
+  if (!is_leader()) return;
+  leadership_->target_voters.clear();
+  for (const NodeId& voter : voters) {
+    if (contains_node(leadership_->target_voters, voter)) continue;
+    leadership_->target_voters.push_back(voter);
+  }
+}
+
+void Raft::transfer_leadership(const NodeId& target, MonotonicTime now) {
+  if (!can_propose() || target == self_) return;
+  if (!contains_node(get_membership().voters, target) || !is_caught_up(target)) return;
+  leadership_->transfer = Transfer{.target = target, .deadline = now + options_.transfer_timeout};
+}
+
+bool Raft::is_membership_stable() const {
+  const Membership& membership = get_membership();
+  return !is_empty() && membership.index <= commit_index_ && !membership.is_joint() &&
+         membership.learners.empty();
+}
+
+std::vector<NodeId> Raft::get_caught_up_voters() const {
+  if (!is_leader()) return {};
+  std::vector<NodeId> voters = get_membership().voters;
+  std::erase_if(voters, [&](const NodeId& voter) { return !is_caught_up(voter); });
+  return voters;
+}
+
+bool Raft::is_caught_up(const NodeId& id) const {
+  if (id == self_) return true;
+  const Follower* follower = find_follower(id);
+  return follower != nullptr && follower->is_alive && !follower->needs_snapshot &&
+         follower->match_index >= log_.get_compacted_index() &&
+         log_.get_end_offset(follower->match_index) + options_.max_in_flight_byte_count >=
+             log_.get_end_offset(commit_index_);
+}
+
+void Raft::append_membership(const Membership& membership) {
+  log_.append({term_, RaftEntryKind::kMembership, encode_to_bytes(membership)});
+  update_followers();
+}
+
+void Raft::advance_membership(MonotonicTime now) {
+  if (!can_propose() || get_membership().index > commit_index_) return;
+  if (get_membership().is_joint()) {
+    leave_joint_membership(now);
+  } else if (!leadership_->target_voters.empty()) {
+    approach_target_voters();
+  }
+}
+
+// An outgoing leader hands over inside the joint membership, which its successor then leaves
+// without having to know the target.
+void Raft::leave_joint_membership(MonotonicTime now) {
+  const std::vector<NodeId>& voters = get_membership().voters;
+  if (contains_node(voters, self_)) return append_membership({.voters = voters});
+  if (now < leadership_->next_handover_time) return;
+  const std::vector<NodeId> candidates = get_caught_up_voters();
+  if (candidates.empty()) return;
+  transfer_leadership(candidates.front(), now);
+  // Proposals get at least half of the time while transfers fail.
+  leadership_->next_handover_time = now + 2 * options_.transfer_timeout;
+}
+
+void Raft::approach_target_voters() {
+  const Membership& membership = get_membership();
+  const std::vector<NodeId>& target = leadership_->target_voters;
+  std::vector<NodeId> learners = target;
+  std::erase_if(learners, [&](const NodeId& id) { return membership.is_voter(id); });
+  if (!std::ranges::is_permutation(learners, membership.learners)) {
+    return append_membership({.voters = membership.voters, .learners = learners});
+  }
+  if (std::ranges::is_permutation(target, membership.voters)) {
+    return leadership_->target_voters.clear();
+  }
+  // A learner that holds the entry that added it refuses to be cleared for an earlier removal.
+  const auto can_vote = [&](const NodeId& id) {
+    return id == self_ || (is_caught_up(id) && find_follower(id)->match_index >= membership.index);
+  };
+  if (std::ranges::all_of(learners, can_vote) && has_majority(target, can_vote)) {
+    append_membership({.voters = target, .outgoing_voters = membership.voters});
+  }
+}
+
+void Raft::advance_transfer(MonotonicTime now) {
+  std::optional<Transfer>& transfer = leadership_->transfer;
+  if (!transfer) return;
+  const Follower& target = *find_follower(transfer->target);
+  if (now >= transfer->deadline || !target.is_alive) {
+    transfer.reset();
+  } else if (!transfer->is_requested && target.match_index == get_last_index()) {
+    transfer->is_requested = true;
+    host_.send_raft_message(target.id, CampaignRequest{term_});
+  }
+}
+
+}  // namespace chainkeeper
