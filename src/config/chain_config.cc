@@ -1,0 +1,273 @@
+#include "config/chain_config.h"
+
+#include <algorithm>
+#include <array>
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "config/text_file.h"
+#include "config/toml_reader.h"
+
+namespace chainkeeper {
+namespace {
+
+// The bound on all files of one configuration, which every node receives.
+constexpr std::size_t kMaxBundleFileBytes = std::size_t{128} << 20U;
+constexpr std::int64_t kMaxProcessCount = 4096;
+constexpr std::size_t kMaxNameLength = 40;
+constexpr std::uint64_t kMaxPublicAddressCount = 1U << 24U;
+
+// Fault targets, process names and drop records use these beside the function names.
+constexpr std::array<std::string_view, 6> kReservedNames{"store", "host",      "controller",
+                                                         "etcd",  "collector", "parser"};
+
+ClusterConfig read_cluster(ConfigReader& reader) {
+  constexpr std::uint64_t kMinWindowBytes = 1U << 20U;
+  ClusterConfig cluster;
+  cluster.partition_count = reader.get_integer("partitions", cluster.partition_count, 1, 4096);
+  const std::int64_t replica_count = reader.get_integer("replicas", cluster.replica_count, 1, 5);
+  if (replica_count % 2 == 0) {
+    reader.reject("replicas", fmt::format("is {}, expected 1, 3 or 5", replica_count));
+  }
+  if (replica_count == 1) reader.warn("replicas", "is 1, so a store node's crash loses its state");
+  cluster.replica_count = replica_count;
+  const auto read_at_least_replicas = [&](std::string_view key) {
+    const std::int64_t count = reader.get_integer(key, replica_count, 1, kMaxProcessCount);
+    if (count < replica_count) {
+      reader.reject(key, fmt::format("is {}, expected at least replicas ({})", count, replica_count));
+    }
+    return count;
+  };
+  cluster.store_node_count = read_at_least_replicas("store_nodes");
+  cluster.host_count = read_at_least_replicas("hosts");
+  cluster.window_byte_count = reader.get_byte_count("window", cluster.window_byte_count);
+  if (cluster.window_byte_count < kMinWindowBytes) {
+    reader.reject("window",
+                  fmt::format("is {} bytes, expected at least 1MiB", cluster.window_byte_count));
+  }
+  return cluster;
+}
+
+std::vector<Prefix> read_required_prefixes(ConfigReader& reader, std::string_view key) {
+  std::vector<Prefix> prefixes = reader.get_prefixes(key);
+  if (prefixes.empty()) reader.reject(key, "is required, with at least one prefix");
+  return prefixes;
+}
+
+void read_public_prefixes(ConfigReader& reader, AddressPlan& plan) {
+  constexpr std::string_view kKey = "public_prefixes";
+  std::uint64_t address_count = 0;
+  for (const Prefix& prefix : read_required_prefixes(reader, kKey)) {
+    if (!prefix.address.is_ipv4()) {
+      reader.reject(kKey, fmt::format("{} is not an IPv4 prefix", to_string(prefix)));
+    }
+    const auto check_disjoint = [&](const std::vector<Prefix>& others, std::string_view kind) {
+      for (const Prefix& other : others) {
+        if (!prefix.contains(other.address) && !other.contains(prefix.address)) continue;
+        reader.reject(kKey, fmt::format("{} overlaps the {} prefix {}", to_string(prefix), kind,
+                                        to_string(other)));
+      }
+    };
+    check_disjoint(plan.subscriber_prefixes, "subscriber");
+    check_disjoint(plan.public_prefixes, "public");
+    plan.public_prefixes.push_back(prefix);
+    address_count += std::uint64_t{1} << (128U - prefix.length);
+  }
+  if (address_count < plan.partition_count) {
+    reader.reject(kKey, fmt::format("has {} addresses, expected at least one for each of the {} "
+                                    "partitions (cluster.partitions)",
+                                    address_count, plan.partition_count));
+  }
+  if (address_count > kMaxPublicAddressCount) {
+    reader.reject(kKey, fmt::format("has {} addresses, expected at most {}", address_count,
+                                    kMaxPublicAddressCount));
+  }
+}
+
+const FunctionType& read_function_type(ConfigReader& reader, const FunctionRegistry& registry) {
+  if (!reader.has_key("type")) reader.reject("type", "is required");
+  const std::string name = reader.get_string("type", "");
+  try {
+    return get_function_type(registry, name);
+  } catch (const InputError& error) {
+    reader.reject("type", error.what());
+  }
+}
+
+std::string read_function_name(ConfigReader& reader, const FunctionType& type,
+                               const std::vector<FunctionConfig>& earlier_functions) {
+  std::string name = reader.get_string("name", type.name);
+  const auto is_name_character = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '_' || character == '-';
+  };
+  if (name.empty() || name.size() > kMaxNameLength || name.front() == '-' ||
+      !std::ranges::all_of(name, is_name_character)) {
+    reader.reject("name", fmt::format("is \"{}\", expected 1 to {} letters, digits, '_' or "
+                                      "non-leading '-'",
+                                      name, kMaxNameLength));
+  }
+  if (std::ranges::count(kReservedNames, name) != 0) {
+    reader.reject("name", fmt::format("\"{}\" is reserved; the reserved names are {}", name,
+                                      fmt::join(kReservedNames, ", ")));
+  }
+  if (std::ranges::count(earlier_functions, name, &FunctionConfig::name) != 0) {
+    reader.reject("name", fmt::format("an earlier function is named \"{}\" too; give each "
+                                      "function a distinct name",
+                                      name));
+  }
+  return name;
+}
+
+void read_function(ConfigReader& reader, const FunctionRegistry& registry, ChainConfig& config) {
+  const FunctionType& type = read_function_type(reader, registry);
+  if (type.owns_public_prefixes) {
+    if (!config.functions.empty()) {
+      reader.reject("type", fmt::format("\"{}\" must be the first function", type.name));
+    }
+    read_public_prefixes(reader, config.plan);
+  }
+  FunctionConfig function{read_function_name(reader, type, config.functions), type.name};
+  function.instance_count =
+      reader.get_integer("instances", function.instance_count, 1, kMaxProcessCount);
+  if (type.create_shared_state) function.shard_count = reader.get_integer("shards", 1, 1, 64);
+  config.functions.push_back(std::move(function));
+}
+
+ChainConfig read_chain_config(ConfigReader& root, const FunctionRegistry& registry) {
+  ChainConfig config;
+  config.cluster = read_cluster(root.get_table("cluster"));
+  config.plan.partition_count = config.cluster.partition_count;
+  if (!root.has_key("network")) root.reject("network", "is required, with subscriber_prefixes");
+  config.plan.subscriber_prefixes =
+      read_required_prefixes(root.get_table("network"), "subscriber_prefixes");
+  const std::vector<ConfigReader*> readers = root.get_tables("function");
+  if (readers.size() > kMaxFunctionCount) {
+    root.reject("function", fmt::format("has {} tables, expected at most {}", readers.size(),
+                                        kMaxFunctionCount));
+  }
+  for (ConfigReader* reader : readers) read_function(*reader, registry, config);
+  return config;
+}
+
+FileLoader make_bundle_loader(const ConfigBundle& bundle) {
+  return [&bundle](const std::string& path) {
+    const auto file = bundle.files.find(path);
+    if (file == bundle.files.end()) {
+      throw InputError(fmt::format("the configuration does not include the file {}", path));
+    }
+    return file->second;
+  };
+}
+
+// Fills `chain` from `chain.bundle`, to which `load_file` may add files.
+void load_functions(LoadedChain& chain, const FunctionRegistry& registry, FileLoader load_file) {
+  TomlDocument document(chain.bundle.path, chain.bundle.text, std::move(load_file));
+  chain.config = read_chain_config(document.get_root(), registry);
+  for (ConfigReader* reader : document.get_root().get_tables("function")) {
+    chain.types.push_back(read_function_type(*reader, registry));
+    chain.factories.push_back(chain.types.back().load(*reader, chain.config.plan));
+  }
+  document.reject_unknown_keys();
+  chain.warnings = document.get_warnings();
+  chain.version = compute_config_version(chain.bundle);
+}
+
+template <typename T>
+void check_unchanged(std::string_view key, const T& current, const T& next) {
+  if (current == next) return;
+  throw InputError(fmt::format("{} cannot change in a running chain: it is {}, and the new value is {}",
+                               key, current, next));
+}
+
+std::string format_functions(const ChainConfig& config) {
+  std::vector<std::string> functions;
+  functions.reserve(config.functions.size());
+  for (const FunctionConfig& function : config.functions) {
+    functions.push_back(fmt::format("{} ({})", function.name, function.type));
+  }
+  return fmt::format("[{}]", fmt::join(functions, ", "));
+}
+
+}  // namespace
+
+ConfigVersion compute_config_version(const ConfigBundle& bundle) {
+  std::uint64_t hash = 0;
+  const auto add_text = [&](std::string_view text) {
+    hash = XXH3_64bits_withSeed(text.data(), text.size(), hash);
+  };
+  add_text(bundle.text);
+  for (const auto& [path, content] : bundle.files) {
+    add_text(path);
+    add_text(content);
+  }
+  return ConfigVersion{std::max<std::uint64_t>(hash, 1)};
+}
+
+LoadedChain load_chain_file(const std::filesystem::path& path, const FunctionRegistry& registry) {
+  LoadedChain chain{.bundle = {path.string(), read_text_file(path, kMaxTomlBytes)}};
+  std::size_t remaining_byte_count = kMaxBundleFileBytes;
+  load_functions(chain, registry, [&](const std::string& file_path) {
+    auto file = chain.bundle.files.find(file_path);
+    if (file == chain.bundle.files.end()) {
+      std::string content = read_text_file(path.parent_path() / file_path, remaining_byte_count);
+      remaining_byte_count -= content.size();
+      file = chain.bundle.files.emplace(file_path, std::move(content)).first;
+    }
+    return file->second;
+  });
+  return chain;
+}
+
+LoadedChain load_chain(const ConfigBundle& bundle, const FunctionRegistry& registry) {
+  LoadedChain chain{.bundle = bundle};
+  load_functions(chain, registry, make_bundle_loader(bundle));
+  return chain;
+}
+
+ChainConfig parse_chain_config(const ConfigBundle& bundle, const FunctionRegistry& registry) {
+  TomlDocument document(bundle.path, bundle.text);
+  return read_chain_config(document.get_root(), registry);
+}
+
+FunctionFactory load_function(const ConfigBundle& bundle, const FunctionRegistry& registry,
+                              std::size_t function_index) {
+  TomlDocument document(bundle.path, bundle.text, make_bundle_loader(bundle));
+  const ChainConfig config = read_chain_config(document.get_root(), registry);
+  if (function_index >= config.functions.size()) {
+    throw InputError(fmt::format("{}: has {} functions, so there is none with index {}",
+                                 bundle.path, config.functions.size(), function_index));
+  }
+  ConfigReader& reader = *document.get_root().get_tables("function")[function_index];
+  return read_function_type(reader, registry).load(reader, config.plan);
+}
+
+void check_reload(const ChainConfig& current, const ChainConfig& next) {
+  check_unchanged("cluster.partitions", current.cluster.partition_count,
+                  next.cluster.partition_count);
+  check_unchanged("cluster.replicas", current.cluster.replica_count, next.cluster.replica_count);
+  check_unchanged("the list of functions", format_functions(current), format_functions(next));
+  for (std::size_t index = 0; index < current.functions.size(); ++index) {
+    check_unchanged(fmt::format("function[{}].shards", index), current.functions[index].shard_count,
+                    next.functions[index].shard_count);
+  }
+  const std::vector<Prefix>& prefixes = current.plan.public_prefixes;
+  const auto changed_prefix = std::ranges::mismatch(prefixes, next.plan.public_prefixes).in1;
+  if (changed_prefix != prefixes.end()) {
+    throw InputError(fmt::format(
+        "public_prefixes can only be appended to in a running chain: {} must stay at index {}",
+        to_string(*changed_prefix), changed_prefix - prefixes.begin()));
+  }
+}
+
+const FunctionType& get_function_type(const FunctionRegistry& registry, std::string_view name) {
+  std::vector<std::string_view> known_names;
+  for (const FunctionType& type : registry) {
+    if (type.name == name) return type;
+    known_names.push_back(type.name);
+  }
+  throw InputError(fmt::format("unknown function type \"{}\"; the known types are {}", name,
+                               fmt::join(known_names, ", ")));
+}
+
+}  // namespace chainkeeper
