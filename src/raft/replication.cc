@@ -174,7 +174,8 @@ MonotonicTime Raft::replicate(Follower& follower, MonotonicTime now) {
   while (can_send_entry(follower) || follower.is_probe_due || now >= get_probe_time(follower)) {
     send_append(follower, now);
   }
-  if (follower.is_offer_due && is_ready_leader()) offer_snapshot(follower, now);
+  // A leader that is not ready offers too: its no-op may be unable to commit without this follower.
+  if (follower.is_offer_due) offer_snapshot(follower, now);
   return get_probe_time(follower);
 }
 
