@@ -84,10 +84,10 @@ bool Raft::decide_pre_vote(const NodeId& from, const VoteRequest& request, Monot
   if (has_live_leader) return false;
 
   const std::strong_ordering order = compare_log(request);
-  const bool wins_tie = order == 0 && !election_.pre_votes.empty() &&
+  const bool wins_tie = std::is_eq(order) && !election_.pre_votes.empty() &&
                         election_.attempt_count <= kMaxTieBreakAttemptCount &&
                         is_ranked_before(get_membership(), self_, from);
-  if (order < 0 || wins_tie) {
+  if (std::is_lt(order) || wins_tie) {
     // The sender has no leader either, so it would now grant this replica's pre-vote.
     if (election_.votes.empty()) {
       election_deadline_ = std::min(
@@ -105,7 +105,7 @@ bool Raft::decide_pre_vote(const NodeId& from, const VoteRequest& request, Monot
 
 bool Raft::decide_vote(const NodeId& from, const VoteRequest& request, MonotonicTime now) {
   adopt_term(request.term, now);
-  if (request.term < term_ || is_empty() || compare_log(request) < 0) return false;
+  if (request.term < term_ || is_empty() || std::is_lt(compare_log(request))) return false;
   if (voted_for_.is_empty()) voted_for_ = from;
   return voted_for_ == from;
 }
