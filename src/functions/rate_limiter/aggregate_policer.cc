@@ -1,0 +1,45 @@
+#include "aggregate_policer.h"
+
+#include <chrono>
+
+namespace chainkeeper::rate_limiter {
+namespace {
+
+constexpr std::uint32_t kMaxSubscriberBucketCount = 2'000'000;
+constexpr std::chrono::seconds kSubscriberBucketRetention{60};
+
+}  // namespace
+
+AggregatePolicer::AggregatePolicer(SharedSetup& setup)
+    : aggregate_buckets_(setup, "aggregate_buckets"),
+      subscriber_buckets_(setup, "shared_subscriber_buckets",
+                          {.max_row_count = kMaxSubscriberBucketCount}) {
+  setup.add_operation<PolicePacket>(
+      [this](const PolicePacket& operation, Time now) { return police_packet(operation, now); });
+  setup.add_prefetcher<PolicePacket>([this](const PolicePacket& operation) {
+    subscriber_buckets_.prefetch({operation.subscriber, operation.direction});
+  });
+}
+
+Verdict AggregatePolicer::police_packet(const PolicePacket& operation, Time now) {
+  const SubscriberKey key{operation.subscriber, operation.direction};
+  auto row = subscriber_buckets_.find(key);
+  TokenBucket bucket = row && operation.replaces_bucket == 0 ? *row : operation.lower_bound;
+  TokenBucket charged_bucket = bucket;
+  Verdict verdict = Verdict::kPass;
+  if (!charged_bucket.try_take(operation.byte_count, operation.stamp_time)) {
+    verdict = Verdict::kOverSubscriberRate;
+  } else if (aggregate_buckets_.take_tokens(operation.get_aggregate_operation(), now) != true) {
+    verdict = Verdict::kOverAggregateRate;
+  } else {
+    bucket = charged_bucket;
+  }
+  if (!row) row = subscriber_buckets_.insert(key, now + kSubscriberBucketRetention);
+  if (row) {
+    *row = bucket;
+    row.set_deadline(now + kSubscriberBucketRetention);
+  }
+  return verdict;
+}
+
+}  // namespace chainkeeper::rate_limiter

@@ -1,0 +1,50 @@
+#include "counters.h"
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "chainkeeper/context.h"
+
+namespace chainkeeper::rate_limiter {
+namespace {
+
+const char* get_direction_name(Direction direction) {
+  return direction == Direction::kOutbound ? "outbound" : "inbound";
+}
+
+Json describe_counters(const Plan& plan, const Counters& counters) {
+  return {{"plan", plan.name},
+          {"passed_packets", counters.passed.get_packet_count()},
+          {"passed_bytes", counters.passed.get_byte_count()},
+          {"dropped_packets", counters.dropped.get_packet_count()},
+          {"dropped_bytes", counters.dropped.get_byte_count()}};
+}
+
+}  // namespace
+
+void describe_subscriber(const SubscriberKey& subscriber, const Counters& counters,
+                         const Settings& settings, Json& key, Json& value) {
+  if (counters.is_zero()) return;
+  key = fmt::format("{} {}", to_string(subscriber.id), get_direction_name(subscriber.direction));
+  value = describe_counters(settings.get_plan(subscriber.id), counters);
+}
+
+PlanTable::PlanTable(TableSetup& setup, std::string_view name, Phase phase,
+                     const Settings& settings, std::uint32_t partition)
+    : plans_(setup, name, {.phase = phase}) {
+  plans_.set_expiry_handler([&settings](const auto& row, const Context& context) {
+    if (settings.find_plan(row.get_key().id) != nullptr) {
+      row.set_deadline(context.get_time() + kCheckInterval);
+    }
+  });
+  plans_.set_describer([&settings, partition](const PlanKey& plan_key, const Value& row, Time,
+                                              Json& key, Json& value) {
+    const Plan* plan = settings.find_plan(plan_key.id);
+    if (plan == nullptr || row.counters.is_zero()) return;
+    key = fmt::format("{} {} {}", plan->name, get_direction_name(plan_key.direction), partition);
+    value = describe_counters(*plan, row.counters);
+    value["untracked_packets"] = row.untracked_packet_count;
+  });
+}
+
+}  // namespace chainkeeper::rate_limiter

@@ -1,0 +1,51 @@
+#include "plan_history.h"
+
+namespace chainkeeper::rate_limiter {
+namespace {
+
+// Every bucket is used or reaches its deadline, and so applies a reload, within this time.
+constexpr Duration kRetention = 2 * kMaxIdleTimeout;
+
+constexpr std::size_t kMaxSegmentCount = 250'000;
+
+}  // namespace
+
+PlanHistory::PlanHistory(TableSetup& setup)
+    : generation_(setup, "generation"), reloads_(setup, "reloads"), segments_(setup, "segments") {}
+
+std::uint32_t PlanHistory::record_reload(const Settings& settings, Time now) {
+  const std::uint32_t generation = ++*generation_.find_or_insert(0);
+  const bool has_capacity =
+      segments_.get_row_count() + settings.segments.size() <= kMaxSegmentCount;
+  const std::size_t segment_count = has_capacity ? settings.segments.size() : 0;
+  *reloads_.insert(generation, now + kRetention) = {now, segment_count};
+  for (std::uint32_t index = 0; index < segment_count; ++index) {
+    const PlanSegment& segment = settings.segments[index];
+    *segments_.insert({generation, index}, now + kRetention) = {
+        segment.first_host, settings.plans[segment.plan_index].limit};
+  }
+  return generation;
+}
+
+void PlanHistory::apply_reload(std::uint32_t generation, HostId subscriber,
+                               const RateLimit& fallback, TokenBucket& bucket) const {
+  const Reload* reload = reloads_.peek(generation);
+  if (reload == nullptr) return;
+  // Binary search for the last segment that starts at or before `subscriber`.
+  RateLimit limit = fallback;
+  std::uint32_t begin = 0;
+  auto end = static_cast<std::uint32_t>(reload->segment_count);
+  while (begin < end) {
+    const std::uint32_t middle = begin + (end - begin) / 2;
+    const Segment& segment = *segments_.peek({generation, middle});
+    if (segment.first_host <= subscriber) {
+      limit = segment.limit;
+      begin = middle + 1;
+    } else {
+      end = middle;
+    }
+  }
+  bucket.set_limit(limit, reload->time);
+}
+
+}  // namespace chainkeeper::rate_limiter

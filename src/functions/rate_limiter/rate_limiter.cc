@@ -1,0 +1,208 @@
+#include "rate_limiter.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "aggregate_policer.h"
+#include "counters.h"
+#include "plan_history.h"
+
+namespace chainkeeper {
+namespace rate_limiter {
+namespace {
+
+enum class DropReason : std::uint8_t { kOverSubscriberRate, kOverAggregateRate };
+
+struct Subscriber {
+  std::uint64_t generation = 0;
+  // Under an aggregate plan the shard has the subscriber's bucket, and this one is charged for
+  // every packet, passed or not. It therefore never has more tokens than the shard's, and either
+  // side can continue from it without granting a burst.
+  TokenBucket bucket;
+  Counters counters;
+  PlanId shared_plan{};  // The plan under which the shard's bucket is current, or 0.
+};
+
+class RateLimiter final : public Function {
+ public:
+  RateLimiter(TableSetup& setup, const Settings& settings, std::uint32_t partition)
+      : settings_(settings),
+        subscribers_(setup, "subscribers", {.max_row_count = settings.max_bucket_count}),
+        plans_(setup, "plans", Phase::kProcess, settings, partition),
+        history_(setup),
+        aggregate_subscribers_(setup, "aggregate_subscribers", {.phase = Phase::kComplete}),
+        aggregate_plans_(setup, "aggregate_plans", Phase::kComplete, settings, partition) {
+    subscribers_.set_expiry_handler([this](SubscriberRow row, Context& context) {
+      expire_subscriber(row, context.get_time());
+    });
+    subscribers_.set_describer(
+        [this](const SubscriberKey& row_key, const Subscriber& row, Time, Json& key, Json& value) {
+          describe_subscriber(row_key, row.counters, settings_, key, value);
+        });
+    aggregate_subscribers_.set_describer(
+        [this](const SubscriberKey& row_key, const Counters& row, Time, Json& key, Json& value) {
+          describe_subscriber(row_key, row, settings_, key, value);
+        });
+  }
+
+  void prefetch_rows(const Packet& packet) override {
+    subscribers_.prefetch(get_subscriber_key(packet));
+  }
+
+  void process_packet(const Packet& packet, Context& context) override {
+    const Time now = context.get_time();
+    const SubscriberKey key = get_subscriber_key(packet);
+    const Plan& plan = settings_.get_plan(key.id);
+    PlanTable::Value& plan_row = plans_.get_value({plan.id, key.direction}, now);
+    if (const SubscriberRow row = find_or_add_row(subscribers_, key, now, [&] {
+          return Subscriber{plan_row.generation, TokenBucket(plan.limit, now)};
+        })) {
+      apply_reloads(key.id, *row, plan, plan_row.generation, now);
+      police_packet(packet, *row, plan, plan_row, context);
+      return;
+    }
+    // The table is full: the packet gets a full bucket, and only an aggregate limit applies.
+    Subscriber untracked{.bucket = TokenBucket(plan.limit, now)};
+    if (!plan.aggregate_limit) ++plan_row.untracked_packet_count;
+    police_packet(packet, untracked, plan, plan_row, context);
+  }
+
+  void complete_packet(const Packet& packet, std::span<const OperationResult> results,
+                       Context& context) override {
+    const Time now = context.get_time();
+    const Verdict verdict = results.front().get_result<PolicePacket>().value();
+    const bool has_passed = verdict == Verdict::kPass;
+    if (!has_passed) {
+      context.drop(verdict == Verdict::kOverSubscriberRate ? DropReason::kOverSubscriberRate
+                                                           : DropReason::kOverAggregateRate);
+    }
+    const PlanId plan = results.front().get_operation<PolicePacket>().plan;
+    PlanTable::Value& plan_row = aggregate_plans_.get_value({plan, packet.direction}, now);
+    plan_row.counters.add_packet(packet, has_passed);
+    if (const auto row = find_or_add_row(aggregate_subscribers_, get_subscriber_key(packet), now,
+                                         [] { return Counters{}; })) {
+      row->add_packet(packet, has_passed);
+    } else {
+      ++plan_row.untracked_packet_count;
+    }
+  }
+
+  void process_reload(Context& context) override {
+    const Time now = context.get_time();
+    const std::uint32_t generation = history_.record_reload(settings_, now);
+    for (const Plan& plan : settings_.plans) {
+      for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
+        const PlanKey key{plan.id, direction};
+        plans_.get_value(key, now).generation = generation;
+        // An idle aggregate must not continue to refill at its previous rate.
+        if (plan.aggregate_limit) context.post(AggregateBuckets::Take{key, *plan.aggregate_limit});
+      }
+    }
+  }
+
+ private:
+  using SubscriberRow = Table<SubscriberKey, Subscriber>::Row;
+
+  // Returns the row with a refreshed deadline, or no row if `table` has no capacity for it. The
+  // deadline is rounded up so that it changes only four times per idle timeout.
+  template <typename Value, typename MakeValue>
+  typename Table<SubscriberKey, Value>::Row find_or_add_row(Table<SubscriberKey, Value>& table,
+                                                            const SubscriberKey& key, Time now,
+                                                            MakeValue make_value) {
+    const Time idle_end = now + settings_.idle_timeout;
+    const Time deadline = idle_end + settings_.idle_timeout / 4;
+    auto row = table.find(key);
+    if (row) {
+      if (row.get_deadline() < idle_end) row.set_deadline(deadline);
+    } else if (has_capacity(table, key)) {
+      row = table.insert(key, deadline);
+      *row = make_value();
+    }
+    return row;
+  }
+
+  // Remote hosts can send to any unused address of the subscriber prefixes. Half of the table is
+  // therefore reserved for subscribers that send.
+  template <typename Value>
+  bool has_capacity(const Table<SubscriberKey, Value>& table, const SubscriberKey& key) const {
+    if (table.get_row_count() < settings_.max_bucket_count / 2) return true;
+    return table.get_row_count() < settings_.max_bucket_count &&
+           (key.direction == Direction::kOutbound ||
+            table.peek({key.id, Direction::kOutbound}) != nullptr);
+  }
+
+  void apply_reloads(HostId host, Subscriber& subscriber, const Plan& plan,
+                     std::uint64_t generation, Time now) const {
+    if (subscriber.generation == generation && subscriber.bucket.get_limit() == plan.limit) return;
+    while (subscriber.generation < generation) {
+      const RateLimit previous_limit = subscriber.bucket.get_limit();
+      history_.apply_reload(static_cast<std::uint32_t>(++subscriber.generation), host, plan.limit,
+                            subscriber.bucket);
+      if (subscriber.bucket.get_limit() != previous_limit) subscriber.shared_plan = {};
+    }
+    // The configuration can also change without a reload, when a cluster restores its state.
+    if (subscriber.bucket.get_limit() != plan.limit) subscriber.shared_plan = {};
+    subscriber.bucket.set_limit(plan.limit, now);
+  }
+
+  static void police_packet(const Packet& packet, Subscriber& subscriber, const Plan& plan,
+                            PlanTable::Value& plan_row, Context& context) {
+    const Time now = context.get_time();
+    if (plan.aggregate_limit) {
+      context.call(PolicePacket{.plan = plan.id,
+                                .aggregate_limit = *plan.aggregate_limit,
+                                .subscriber = get_subscriber_key(packet).id,
+                                .stamp_time = now,
+                                .lower_bound = subscriber.bucket,
+                                .byte_count = packet.ip_byte_count,
+                                .direction = packet.direction,
+                                .replaces_bucket = subscriber.shared_plan != plan.id});
+      subscriber.bucket.take_saturating(packet.ip_byte_count, now);
+      subscriber.shared_plan = plan.id;
+      return;
+    }
+    const bool has_passed = subscriber.bucket.try_take(packet.ip_byte_count, now);
+    subscriber.shared_plan = {};
+    subscriber.counters.add_packet(packet, has_passed);
+    plan_row.counters.add_packet(packet, has_passed);
+    if (!has_passed) context.drop(DropReason::kOverSubscriberRate);
+  }
+
+  // A new row starts full, so a row expires only once it is full under the current plan.
+  void expire_subscriber(SubscriberRow row, Time now) {
+    const SubscriberKey key = row.get_key();
+    const Plan& plan = settings_.get_plan(key.id);
+    apply_reloads(key.id, *row, plan, plans_.get_value({plan.id, key.direction}, now).generation,
+                  now);
+    row.set_deadline(std::min<Time>(row->bucket.get_full_time(now), now + kMaxIdleTimeout));
+  }
+
+  const Settings& settings_;
+  Table<SubscriberKey, Subscriber> subscribers_;
+  PlanTable plans_;
+  PlanHistory history_;
+  // The verdicts of aggregate plans are known only in the complete phase, which counts them here.
+  Table<SubscriberKey, Counters> aggregate_subscribers_;
+  PlanTable aggregate_plans_;
+};
+
+FunctionFactory load_limiter(ConfigReader& config, const AddressPlan& /*plan*/) {
+  return [settings = std::make_shared<const Settings>(read_settings(config))](
+             TableSetup& setup, std::uint32_t partition) {
+    return std::make_unique<RateLimiter>(setup, *settings, partition);
+  };
+}
+
+}  // namespace
+}  // namespace rate_limiter
+
+FunctionType make_rate_limiter_type() {
+  return {.name = "rate_limiter",
+          .drop_reasons = {"over_subscriber_rate", "over_aggregate_rate"},
+          .load = rate_limiter::load_limiter,
+          .create_shared_state = [](SharedSetup& setup) {
+            return std::make_unique<rate_limiter::AggregatePolicer>(setup);
+          }};
+}
+
+}  // namespace chainkeeper

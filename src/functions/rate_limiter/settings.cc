@@ -1,0 +1,134 @@
+#include "settings.h"
+
+#include <limits>
+#include <map>
+
+#include <fmt/format.h>
+
+namespace chainkeeper::rate_limiter {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kMtuByteCount = 1500;
+constexpr RateLimit kDefaultLimit{.bits_per_second = 50'000'000, .burst_byte_count = 1'000'000};
+
+struct PlanPrefix {
+  HostRange hosts;
+  std::size_t plan_index = 0;
+};
+
+// By length, then by address.
+using PlanPrefixes = std::map<std::pair<std::uint8_t, IpAddress>, PlanPrefix>;
+
+// Returns the bytes that pass in 100 ms.
+std::uint64_t get_recommended_burst(std::uint64_t bits_per_second) { return bits_per_second / 80; }
+
+RateLimit read_limit(ConfigReader& config, std::string_view rate_key, std::string_view burst_key,
+                     const RateLimit& fallback) {
+  const RateLimit limit{config.get_bits_per_second(rate_key, fallback.bits_per_second),
+                        config.get_byte_count(burst_key, fallback.burst_byte_count)};
+  if (limit.bits_per_second == 0) config.reject(rate_key, "expected a rate above 0");
+  if (limit.burst_byte_count < kMtuByteCount) {
+    config.reject(burst_key, fmt::format("{} bytes is below one MTU of {} bytes, so a full-size "
+                                         "packet could never pass",
+                                         limit.burst_byte_count, kMtuByteCount));
+  }
+  return limit;
+}
+
+RateLimit read_subscriber_limit(ConfigReader& config, const RateLimit& fallback) {
+  const RateLimit limit = read_limit(config, "rate", "burst", fallback);
+  const std::uint64_t recommended_burst = get_recommended_burst(limit.bits_per_second);
+  if (limit.burst_byte_count < recommended_burst) {
+    config.warn("burst", fmt::format("{} bytes is below 100 ms of the rate ({} bytes), so TCP will "
+                                     "fall short of the rate",
+                                     limit.burst_byte_count, recommended_burst));
+  }
+  return limit;
+}
+
+// Many flows share an aggregate, so it needs less burst than one TCP flow and gets no warning.
+std::optional<RateLimit> read_aggregate_limit(ConfigReader& config, const RateLimit& plan_limit) {
+  if (!config.has_key("aggregate_rate")) {
+    if (config.has_key("aggregate_burst")) config.reject("aggregate_burst", "needs aggregate_rate");
+    return std::nullopt;
+  }
+  const std::uint64_t burst =
+      get_recommended_burst(config.get_bits_per_second("aggregate_rate", 0));
+  return read_limit(config, "aggregate_rate", "aggregate_burst",
+                    {.burst_byte_count = std::max(burst, plan_limit.burst_byte_count)});
+}
+
+PlanId get_plan_id(std::string_view name) {
+  return PlanId{hash_bytes(get_text_bytes(name), name.size())};
+}
+
+void read_plan(ConfigReader& config, Settings& settings, PlanPrefixes& plan_prefixes) {
+  const std::vector<Prefix> prefixes = config.get_prefixes("prefixes");
+  if (prefixes.empty()) config.reject("prefixes", "expected at least one prefix");
+  const std::size_t plan_index = settings.plans.size();
+  for (const Prefix& prefix : prefixes) {
+    if (!prefix.address.is_ipv4() && prefix.length > 64) {
+      config.reject("prefixes", fmt::format("{} is longer than the /64 of an IPv6 subscriber",
+                                            to_string(prefix)));
+    }
+    const auto entry = plan_prefixes.try_emplace({prefix.length, prefix.address},
+                                                 PlanPrefix{get_host_range(prefix), plan_index});
+    if (entry.first->second.plan_index != plan_index) {
+      config.reject("prefixes", fmt::format("{} is also in an earlier plan", to_string(prefix)));
+    }
+  }
+  Plan plan{.name = config.get_string("name", to_string(prefixes.front()))};
+  plan.id = get_plan_id(plan.name);
+  if (settings.find_plan(plan.id) != nullptr) {
+    config.reject("name", fmt::format("another plan is named \"{}\"", plan.name));
+  }
+  plan.limit = read_subscriber_limit(config, settings.plans.front().limit);
+  plan.aggregate_limit = read_aggregate_limit(config, plan.limit);
+  settings.plans.push_back(std::move(plan));
+}
+
+// Shorter prefixes come first, so each prefix lies within one segment and splits it.
+std::vector<PlanSegment> build_segments(const PlanPrefixes& plan_prefixes) {
+  std::map<HostId, std::size_t> plan_indexes{{HostId{}, 0}};
+  for (const auto& [key, prefix] : plan_prefixes) {
+    const auto last = static_cast<std::uint64_t>(prefix.hosts.last);
+    if (last != std::numeric_limits<std::uint64_t>::max()) {
+      plan_indexes.try_emplace(HostId{last + 1},
+                               std::prev(plan_indexes.upper_bound(prefix.hosts.last))->second);
+    }
+    plan_indexes[prefix.hosts.first] = prefix.plan_index;
+  }
+  std::vector<PlanSegment> segments;
+  for (const auto& [first_host, plan_index] : plan_indexes) {
+    if (segments.empty() || segments.back().plan_index != plan_index) {
+      segments.push_back({first_host, plan_index});
+    }
+  }
+  return segments;
+}
+
+}  // namespace
+
+const Plan* Settings::find_plan(PlanId id) const {
+  const auto plan = std::ranges::find(plans, id, &Plan::id);
+  return plan == plans.end() ? nullptr : &*plan;
+}
+
+Settings read_settings(ConfigReader& config) {
+  Settings settings{
+      .plans = {{"default", get_plan_id("default"), read_subscriber_limit(config, kDefaultLimit)}},
+      .idle_timeout = config.get_duration("idle_timeout", 300s),
+      .max_bucket_count =
+          static_cast<std::uint32_t>(config.get_integer("max_buckets", 500'000, 4, 1'000'000'000))};
+  if (settings.idle_timeout < 1s || settings.idle_timeout > kMaxIdleTimeout) {
+    config.reject("idle_timeout", "expected a duration from 1s to 1h");
+  }
+  PlanPrefixes plan_prefixes;
+  for (ConfigReader* plan : config.get_tables("plan")) read_plan(*plan, settings, plan_prefixes);
+  settings.segments = build_segments(plan_prefixes);
+  return settings;
+}
+
+}  // namespace chainkeeper::rate_limiter

@@ -1,0 +1,175 @@
+#include "attempt_tracker.h"
+
+#include <algorithm>
+#include <chrono>
+
+namespace chainkeeper::scan_detector {
+namespace {
+
+using std::chrono::seconds;
+
+std::uint32_t get_second(Time time) {
+  return static_cast<std::uint32_t>(time.time_since_epoch() / seconds{1});
+}
+
+}  // namespace
+
+AttemptTracker::AttemptTracker(TableSetup& setup, const Settings& settings, std::uint32_t partition,
+                               Direction direction)
+    : settings_(settings),
+      partition_(static_cast<std::uint16_t>(partition)),
+      direction_(direction),
+      max_flow_count_(direction == Direction::kOutbound ? settings.max_subscriber_flow_count
+                                                        : settings.max_remote_flow_count),
+      flows_(setup, direction == Direction::kOutbound ? "subscriber_flows" : "remote_flows",
+             {.max_row_count = max_flow_count_}) {
+  flows_.set_expiry_handler([this](FlowRow flow, Context& context) {
+    if (flow->state == State::kPending) handle_timeout(flow, context);
+  });
+}
+
+bool AttemptTracker::update_flow(const Packet& packet, PacketKind kind, Context& context) {
+  if (packet.flow.protocol != kTcp) {
+    const Flow* flow = flows_.peek(packet.flow);
+    if (flow == nullptr) return false;
+    if (flow->state == State::kAnswered && get_second(context.get_time()) < flow->refresh_second) {
+      return true;
+    }
+  }
+  const FlowRow flow = flows_.find(packet.flow);
+  if (!flow) return false;
+  const bool is_from_source = packet.direction == direction_;
+  if (kind == PacketKind::kOpen && is_from_source) {
+    // Another initial sequence number is a new connection on the same ports (RFC 9293
+    // section 3.4.1).
+    if (flow->state != State::kPending && flow->tcp_initial_sequence != packet.tcp_sequence) {
+      flow.erase();
+      return false;
+    }
+    handle_repeated_open(flow, packet, context);
+  } else if (kind == PacketKind::kOpen || kind == PacketKind::kAnswer) {
+    if (!is_from_source) handle_answer(flow, context);
+  } else if (flow->state == State::kAnswered) {
+    if (packet.protocol == kTcp) flow.erase();
+  } else if (flow->state == State::kPending && kind == PacketKind::kRejection && !is_from_source) {
+    report_failure(flow, context);
+    set_state(flow, State::kUnanswered, context.get_time());
+  }
+  return true;
+}
+
+void AttemptTracker::start_flow(const Packet& packet, Context& context) {
+  const Time now = context.get_time();
+  const bool is_dropped = packet.drop_state != DropState::kNone;
+  const bool is_counted = is_attempt(packet);
+  // The row of an uncounted flow keeps its first UDP reply from counting as an attempt.
+  if (!is_counted && (is_dropped || packet.protocol != kUdp)) return;
+  // The last quarter of the table is reserved for flows that can still be answered.
+  const bool needs_row = !is_dropped || flows_.get_row_count() < max_flow_count_ / 4 * 3;
+  const FlowRow flow =
+      needs_row ? flows_.insert(packet.flow, now + settings_.attempt_timeout) : FlowRow();
+  const auto sequence = static_cast<std::uint32_t>(packet.sequence);
+  if (flow) {
+    *flow = {.attempt_sequence = sequence,
+             .tcp_initial_sequence = packet.tcp_sequence,
+             .refresh_second = get_second(now) + 1};
+  }
+  if (!is_counted) {
+    if (flow) set_state(flow, State::kAnswered, now);
+  } else if (is_dropped) {
+    if (flow) set_state(flow, State::kDropped, now);
+    report_dropped_attempt(packet, context);
+  } else {
+    const HostId source = get_source(packet.flow);
+    context.call(BeginAttempt{{source},
+                              settings_.get_source_parameters(direction_),
+                              sequence,
+                              partition_,
+                              settings_.get_enforcement(source),
+                              static_cast<bool>(flow)});
+  }
+}
+
+// A packet between two subscribers passes the chain twice, and counts on its outbound pass. Any
+// other packet with an address from the wrong side is forged, and is not held against that address.
+bool AttemptTracker::is_attempt(const Packet& packet) const {
+  const IpAddress& source = packet.get_source_address();
+  if (settings_.plan.is_subscriber(source)) return packet.is_outbound();
+  return !packet.is_outbound() && !settings_.plan.find_public_index(source);
+}
+
+HostId AttemptTracker::get_source(const FlowKey& key) const {
+  return get_host_id(direction_ == Direction::kOutbound ? key.local_address : key.remote_address);
+}
+
+// The flow may be refused until it is answered, so its retransmissions ask whether the block still
+// exists: each SYN, and one datagram per second.
+void AttemptTracker::handle_repeated_open(FlowRow flow, const Packet& packet, Context& context) {
+  const Time now = context.get_time();
+  const bool is_dropped = packet.drop_state != DropState::kNone;
+  const bool is_new_flow = flow->state == State::kDropped && !is_dropped;
+  if (!is_new_flow && packet.protocol != kTcp && get_second(now) < flow->refresh_second) return;
+  if (flow->state != State::kAnswered && !is_dropped) {
+    const HostId source = get_source(packet.flow);
+    context.call(QueryBlock{{source}, settings_.get_enforcement(source), is_new_flow});
+  }
+  set_state(flow, is_new_flow ? State::kUnanswered : flow->state, now);
+}
+
+void AttemptTracker::handle_answer(FlowRow flow, Context& context) {
+  if (flow->state == State::kPending) {
+    context.post(RecordAnswer{{get_source(flow.get_key())}, {flow->attempt_sequence, partition_}});
+  }
+  set_state(flow, State::kAnswered, context.get_time());
+}
+
+// The row stays in order to recognize retransmissions, unless pending attempts may need the space.
+void AttemptTracker::handle_timeout(FlowRow flow, Context& context) {
+  report_failure(flow, context);
+  if (flows_.get_row_count() <= max_flow_count_ / 4 * 3) {
+    set_state(flow, State::kUnanswered, context.get_time());
+  }
+}
+
+// The deadline includes the refresh interval, so an answered flow writes to its row only four times
+// per idle timeout.
+void AttemptTracker::set_state(FlowRow flow, State state, Time now) const {
+  const Duration idle_timeout = settings_.get_idle_timeout(flow.get_key());
+  const seconds refresh_interval =
+      state == State::kAnswered ? std::chrono::ceil<seconds>(idle_timeout / 4) : seconds{1};
+  flow->state = state;
+  flow->refresh_second = get_second(now + refresh_interval);
+  if (state != State::kPending) flow.set_deadline(now + refresh_interval + idle_timeout);
+}
+
+void AttemptTracker::report_dropped_attempt(const Packet& packet, Context& context) const {
+  if (packet.drop_state == DropState::kRefused) {
+    context.post(
+        RecordRefusal{{get_source(packet.flow)}, settings_.get_source_parameters(direction_)});
+    return;
+  }
+  RecordFailure failure = make_failure(packet.flow);
+  failure.is_new_attempt = 1;
+  context.call(failure);
+}
+
+void AttemptTracker::report_failure(FlowRow flow, Context& context) const {
+  RecordFailure failure = make_failure(flow.get_key());
+  failure.attempt = {flow->attempt_sequence, partition_};
+  context.call(failure);
+}
+
+RecordFailure AttemptTracker::make_failure(const FlowKey& key) const {
+  RecordFailure failure;
+  failure.source = get_source(key);
+  failure.parameters = settings_.get_source_parameters(direction_);
+  failure.block_duration = settings_.block_duration;
+  failure.max_target_row_count = settings_.get_max_target_row_count(direction_);
+  failure.target = direction_ == Direction::kOutbound ? Target{key.remote_address, key.remote_port}
+                                                      : Target{key.local_address, key.local_port};
+  failure.threshold = settings_.threshold;
+  failure.block_kind = settings_.get_block_kind(failure.source);
+  return failure;
+}
+
+}  // namespace chainkeeper::scan_detector

@@ -1,0 +1,68 @@
+// The process phase of the scan detector: finds attempts and their first outcomes.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "chainkeeper/context.h"
+#include "packet_kind.h"
+#include "settings.h"
+
+namespace chainkeeper::scan_detector {
+
+// Tracks the flows of one partition that started in one direction. Each direction has its own
+// table, so that flows from forged remote addresses cannot displace those of subscribers.
+//
+// A TCP flow has a row only while its SYN can be retransmitted: its data needs no lookup.
+class AttemptTracker {
+ public:
+  AttemptTracker(TableSetup& setup, const Settings& settings, std::uint32_t partition,
+                 Direction direction);
+
+  void prefetch_flow(const FlowKey& key) { flows_.prefetch(key); }
+
+  // Returns false if `packet` belongs to no flow of this tracker.
+  bool update_flow(const Packet& packet, PacketKind kind, Context& context);
+
+  // Requires a packet of kind kOpen in this tracker's direction that belongs to no flow.
+  void start_flow(const Packet& packet, Context& context);
+
+ private:
+  enum class State : std::uint8_t {
+    kPending,     // The shard awaits the outcome. The row's deadline is the attempt's timeout.
+    kAnswered,    // Also the state of a flow that is not an attempt.
+    kUnanswered,  // The attempt has an outcome, and the destination has not answered.
+    kDropped,     // As kUnanswered, and an earlier function dropped every packet.
+  };
+
+  struct Flow {
+    std::uint32_t attempt_sequence = 0;
+    std::uint32_t tcp_initial_sequence = 0;
+    // Packets before this second of stamp time do not write to the row.
+    std::uint32_t refresh_second = 0;
+    State state = State::kPending;
+    std::array<std::uint8_t, 3> reserved{};
+  };
+
+  using FlowRow = Table<FlowKey, Flow>::Row;
+
+  bool is_attempt(const Packet& packet) const;
+  HostId get_source(const FlowKey& key) const;
+
+  void handle_repeated_open(FlowRow flow, const Packet& packet, Context& context);
+  void handle_answer(FlowRow flow, Context& context);
+  void handle_timeout(FlowRow flow, Context& context);
+  void set_state(FlowRow flow, State state, Time now) const;
+
+  void report_dropped_attempt(const Packet& packet, Context& context) const;
+  void report_failure(FlowRow flow, Context& context) const;
+  RecordFailure make_failure(const FlowKey& key) const;
+
+  const Settings& settings_;
+  std::uint16_t partition_;
+  Direction direction_;
+  std::uint32_t max_flow_count_;
+  Table<FlowKey, Flow> flows_;
+};
+
+}  // namespace chainkeeper::scan_detector

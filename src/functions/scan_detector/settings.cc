@@ -1,0 +1,92 @@
+#include "settings.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include <fmt/format.h>
+
+namespace chainkeeper::scan_detector {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint16_t kDnsPort = 53;
+
+// Remote addresses can be forged, so they are added to a shared table only while it is less than
+// half full. The other half is always available to subscribers.
+std::uint32_t get_row_limit(std::uint32_t max_row_count, Direction direction) {
+  return direction == Direction::kOutbound ? max_row_count : max_row_count / 2;
+}
+
+Milliseconds read_duration(ConfigReader& config, std::string_view key, Duration fallback,
+                           std::chrono::seconds maximum) {
+  const Duration value = config.get_duration(key, fallback);
+  if (value < 1ms || value > maximum || value % 1ms != 0ms) {
+    config.reject(key, fmt::format("expected a whole number of milliseconds from 1ms to {}s",
+                                   maximum.count()));
+  }
+  return std::chrono::duration_cast<Milliseconds>(value);
+}
+
+std::uint32_t read_row_count(ConfigReader& config, std::string_view key, std::int64_t fallback) {
+  return static_cast<std::uint32_t>(config.get_integer(key, fallback, 2, 1'000'000'000));
+}
+
+}  // namespace
+
+bool Settings::is_allowlisted(HostId source) const {
+  return std::ranges::any_of(allowlist,
+                             [source](const HostRange& range) { return range.contains(source); });
+}
+
+Enforcement Settings::get_enforcement(HostId source) const {
+  if (is_allowlisted(source)) return Enforcement::kNone;
+  return is_alert_only ? Enforcement::kManualBlocks : Enforcement::kAllBlocks;
+}
+
+BlockKind Settings::get_block_kind(HostId source) const {
+  if (is_allowlisted(source)) return BlockKind::kNone;
+  return is_alert_only ? BlockKind::kAlert : BlockKind::kAutomatic;
+}
+
+SourceParameters Settings::get_source_parameters(Direction direction) const {
+  return {.window = window, .max_row_count = get_row_limit(max_source_count, direction)};
+}
+
+std::uint32_t Settings::get_max_target_row_count(Direction direction) const {
+  return get_row_limit(max_target_count, direction);
+}
+
+Duration Settings::get_idle_timeout(const FlowKey& flow) const {
+  return flow.protocol == kUdp && flow.remote_port != kDnsPort ? udp_timeout : short_flow_timeout;
+}
+
+Settings read_settings(ConfigReader& config, const AddressPlan& plan) {
+  constexpr std::chrono::days kMaxDuration{30};
+  Settings settings{
+      .plan = plan,
+      .threshold =
+          static_cast<std::uint16_t>(config.get_integer("threshold", 100, 1, kMaxTargetsPerSource)),
+      .window = read_duration(config, "window", 60s, kMaxDuration),
+      // The maximum keeps the 32-bit sequences of pending attempts distinct.
+      .attempt_timeout = read_duration(config, "attempt_timeout", 3s, 10min),
+      .block_duration = read_duration(config, "block_duration", 300s, kMaxDuration),
+      .udp_timeout = read_duration(config, "udp_timeout", 300s, kMaxDuration),
+      .short_flow_timeout = read_duration(config, "short_flow_timeout", 60s, kMaxDuration),
+      .is_alert_only = config.get_choice("mode", {"block", "alert"}) == 1,
+      .max_subscriber_flow_count = read_row_count(config, "max_subscriber_flows", 1'000'000),
+      .max_remote_flow_count = read_row_count(config, "max_remote_flows", 250'000),
+      .max_source_count = read_row_count(config, "max_sources", 2'000'000),
+      .max_target_count = read_row_count(config, "max_targets", 4'000'000),
+  };
+  for (const Prefix& prefix : config.get_prefixes("allowlist")) {
+    settings.allowlist.push_back(get_host_range(prefix));
+  }
+  if (settings.max_target_count / 2 < settings.threshold) {
+    config.reject("max_targets", fmt::format("{} is less than twice the threshold of {}",
+                                             settings.max_target_count, settings.threshold));
+  }
+  return settings;
+}
+
+}  // namespace chainkeeper::scan_detector
