@@ -13,3 +13,5 @@ foreach(module runtime nat scan_detector rate_limiter ids verify traffic bench)
   chainkeeper_add_test(${module} unit/${module} chainkeeper_${module} chainkeeper_testing
     chainkeeper_functions)
 endforeach()
+
+add_subdirectory(fuzz)
