@@ -12,6 +12,9 @@ option(CHAINKEEPER_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSa
 option(CHAINKEEPER_FUZZ "Instrument every module for libFuzzer, and link the fuzzers" OFF)
 
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  add_compile_options(-march=x86-64-v2)  # Vectorscan needs this level too.
+endif()
 if(CHAINKEEPER_SANITIZE)
   add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=address,undefined)

@@ -26,15 +26,16 @@ chainkeeper_add_module(config config chainkeeper_base tomlplusplus::tomlplusplus
 
 chainkeeper_add_module(state state chainkeeper_base)
 
-chainkeeper_add_module(runtime runtime chainkeeper_state chainkeeper_packet)
+chainkeeper_add_module(runtime runtime chainkeeper_state chainkeeper_packet chainkeeper_config
+  PkgConfig::sodium)
 
-chainkeeper_add_module(testing testing chainkeeper_runtime chainkeeper_config)
+chainkeeper_add_module(testing testing chainkeeper_runtime)
 
 chainkeeper_add_module(net net chainkeeper_base)
 
 chainkeeper_add_module(raft raft chainkeeper_base)
 
-chainkeeper_add_module(protocol protocol chainkeeper_net chainkeeper_runtime chainkeeper_config)
+chainkeeper_add_module(protocol protocol chainkeeper_net chainkeeper_runtime)
 
 chainkeeper_add_module(store store chainkeeper_protocol chainkeeper_raft)
 
@@ -44,7 +45,7 @@ chainkeeper_add_module(edge edge chainkeeper_protocol)
 
 chainkeeper_add_module(gateway gateway chainkeeper_edge)
 
-chainkeeper_add_module(control control chainkeeper_protocol PkgConfig::httplib PkgConfig::sodium)
+chainkeeper_add_module(control control chainkeeper_protocol PkgConfig::httplib)
 
 chainkeeper_add_module(verify verify chainkeeper_protocol)
 

@@ -30,6 +30,7 @@ struct HarnessResult {
 struct HarnessInput {
   Direction direction = Direction::kOutbound;
   std::vector<std::uint8_t> bytes;
+  bool is_hairpin = false;  // Only for an inbound packet.
 };
 
 class Harness {

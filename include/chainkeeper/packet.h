@@ -91,6 +91,7 @@ struct Packet {
   bool has_bad_icmp_checksum : 1 = false;  // Computed only for ICMP errors.
   bool has_more_fragments : 1 = false;
   bool has_dont_fragment : 1 = false;
+  bool is_hairpin : 1 = false;  // Inbound, and sent by a subscriber: it has left the chain once.
 
   bool is_outbound() const { return direction == Direction::kOutbound; }
   bool is_ipv4() const { return flow.local_address.is_ipv4(); }

@@ -1,0 +1,56 @@
+// Actions: what a function decided for the packets of a batch. A packet with none is forwarded.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "config/chain_config.h"
+
+namespace chainkeeper {
+
+enum class ActionKind : std::uint8_t {
+  kDrop,       // code: the reason. port: the DropState.
+  kTranslate,  // address, port.
+  kSetIpId,    // port: the identification.
+  kIcmpError,  // code: the ICMP type. port: the ICMP code. address: the source.
+  kEmit,       // code: the Direction. address, port: offset and size in the emitted bytes.
+};
+
+struct Action {
+  std::uint16_t record_index = 0;
+  ActionKind kind = ActionKind::kDrop;
+  std::uint8_t code = 0;
+  std::uint32_t address = 0;
+  std::uint16_t port = 0;
+  std::uint16_t reserved = 0;
+};
+
+// Encoded actions in record order.
+struct ActionList {
+  ByteView actions;
+  ByteView emitted_bytes;
+
+  std::size_t size() const { return actions.size() / sizeof(Action); }
+  Action operator[](std::size_t index) const {
+    return load_unaligned<Action>(actions.data() + index * sizeof(Action));
+  }
+};
+
+inline ByteView get_action_bytes(std::span<const Action> actions) {
+  return {reinterpret_cast<const std::uint8_t*>(actions.data()), actions.size_bytes()};
+}
+
+// A stage is the parser (0) or a function (its index plus 1).
+inline constexpr std::size_t kParserStage = 0;
+inline constexpr std::uint8_t kExceptionReason = 0xff;
+
+// The bound on the packets generated for one packet, with their headers in an outcome.
+inline constexpr std::size_t kMaxEmittedBytes = 1500;
+
+std::string_view get_stage_name(const ChainConfig& config, std::size_t stage);
+
+// `type` is null for the parser stage.
+std::string_view get_drop_reason_name(const FunctionType* type, std::uint8_t reason);
+
+}  // namespace chainkeeper

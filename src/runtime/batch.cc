@@ -1,0 +1,142 @@
+#include "runtime/batch.h"
+
+#include <limits>
+
+#include "packet/descriptor.h"
+
+namespace chainkeeper {
+namespace {
+
+// A record's descriptor starts with a byte that holds its kind and these flags. The time follows
+// as 8 bytes, as a 4-byte increment, or not at all if it is that of the previous record.
+constexpr std::uint8_t kKindMask = 0x0f;
+constexpr std::uint8_t kHasFullTime = 0x10;
+constexpr std::uint8_t kHasTimeIncrement = 0x20;
+constexpr std::uint8_t kIsMalformed = 0x40;
+
+}  // namespace
+
+inline ParsedRecord& ParsedBatch::add_record() {
+  if (record_count_ == records_.size()) [[unlikely]] {
+    if (record_count_ == kMaxBatchRecordCount) {
+      throw DecodeError(fmt::format("batch has more than {} records", kMaxBatchRecordCount));
+    }
+    records_.emplace_back();
+  }
+  ParsedRecord& record = records_[record_count_++];
+  record.parse_error = ParseError::kNone;
+  return record;
+}
+
+inline void ParsedBatch::stamp_record(ParsedRecord& record, RecordKind kind, Time time) {
+  record.kind = kind;
+  record.packet.time = time;
+  record.packet.sequence = next_sequence_;
+  record.packet.is_hairpin = kind == RecordKind::kHairpinPacket;
+  next_sequence_ += kind == RecordKind::kTick ? 0 : 1;
+}
+
+void ParsedBatch::parse_records(ByteView records, std::uint64_t first_sequence, Time end_time) {
+  record_count_ = 0;
+  next_sequence_ = first_sequence;
+  end_time_ = end_time;
+  for (ByteReader reader(records); !reader.is_at_end();) {
+    const Record input = read_record(reader);
+    ParsedRecord& record = add_record();
+    if (is_packet(input.kind)) {
+      record.parse_error = parse_packet(input.body, get_direction(input.kind), record.packet);
+    } else {
+      record.packet.bytes = input.body;
+    }
+    stamp_record(record, input.kind, input.time);
+  }
+}
+
+void ParsedBatch::parse_descriptors(ByteView descriptors, std::uint64_t first_sequence,
+                                    Time end_time) {
+  record_count_ = 0;
+  next_sequence_ = first_sequence;
+  end_time_ = end_time;
+  std::uint64_t nanoseconds = 0;
+  for (ByteReader reader(descriptors); !reader.is_at_end();) {
+    const auto flags = reader.read<std::uint8_t>();
+    const auto kind = static_cast<RecordKind>(flags & kKindMask);
+    if ((flags & kHasTimeIncrement) != 0) nanoseconds += reader.read<std::uint32_t>();
+    if ((flags & kHasFullTime) != 0) nanoseconds = reader.read<std::uint64_t>();
+    ParsedRecord& record = add_record();
+    if (!is_packet(kind)) {
+      record.packet.bytes = reader.read_bytes(reader.read<std::uint16_t>());
+      check_record(kind, record.packet.bytes.size());
+    } else if ((flags & kIsMalformed) != 0) {
+      record.parse_error = ParseError::kBadIpVersion;  // Functions need no exact reason.
+    } else {
+      decode_descriptor(reader, record.packet);
+    }
+    stamp_record(record, kind, Time{Duration{nanoseconds & detail::kDeadlineMask}});
+  }
+}
+
+void ParsedBatch::write_descriptors(ByteWriter& writer) const {
+  Time previous_time;
+  for (const ParsedRecord& record : get_records()) {
+    const auto increment = static_cast<std::uint64_t>((record.packet.time - previous_time).count());
+    previous_time = record.packet.time;
+    const bool is_malformed = record.parse_error != ParseError::kNone;
+    const std::uint8_t flags =
+        static_cast<std::uint8_t>(record.kind) | (is_malformed ? kIsMalformed : 0);
+    if (increment == 0) {
+      writer.write(flags);
+    } else if (increment <= std::numeric_limits<std::uint32_t>::max()) {
+      writer.write<std::uint8_t>(flags | kHasTimeIncrement);
+      writer.write(static_cast<std::uint32_t>(increment));
+    } else {
+      writer.write<std::uint8_t>(flags | kHasFullTime);
+      writer.write(record.packet.time);
+    }
+    if (!is_packet(record.kind)) {
+      writer.write(static_cast<std::uint16_t>(record.packet.bytes.size()));
+      writer.write_bytes(record.packet.bytes);
+    } else if (!is_malformed) {
+      encode_descriptor(record.packet, writer);
+    }
+  }
+}
+
+void ParsedBatch::write_parser_actions(ByteWriter& writer) const {
+  for (std::size_t index = 0; index < record_count_; ++index) {
+    if (records_[index].parse_error == ParseError::kNone) continue;
+    writer.write(Action{.record_index = static_cast<std::uint16_t>(index),
+                        .kind = ActionKind::kDrop,
+                        .code = static_cast<std::uint8_t>(records_[index].parse_error)});
+  }
+}
+
+void ParsedBatch::apply_actions(ActionList actions) {
+  for (std::size_t index = 0; index < actions.size(); ++index) {
+    const Action action = actions[index];
+    if (action.record_index >= record_count_) [[unlikely]] {
+      throw DecodeError(
+          fmt::format("action names record {} of {}", action.record_index, record_count_));
+    }
+    Packet& packet = records_[action.record_index].packet;
+    if (action.kind == ActionKind::kDrop) {
+      const bool is_unreachable =
+          action.port == static_cast<std::uint16_t>(DropState::kUnreachable);
+      packet.drop_state = is_unreachable ? DropState::kUnreachable : DropState::kRefused;
+    } else if (action.kind == ActionKind::kTranslate && packet.is_outbound()) {
+      packet.is_translated = true;
+      packet.public_address = action.address;
+      packet.public_port = packet.has_ports ? action.port : 0;
+    } else if (action.kind == ActionKind::kTranslate) {
+      if (!packet.is_translated) {
+        packet.is_translated = true;
+        packet.public_address = packet.flow.local_address.to_ipv4();
+        packet.public_port = packet.flow.local_port;
+      }
+      packet.flow.local_address = IpAddress::from_ipv4(action.address);
+      if (packet.has_ports) packet.flow.local_port = action.port;
+    }
+  }
+}
+
+}  // namespace chainkeeper

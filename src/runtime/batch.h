@@ -1,0 +1,52 @@
+// A batch of stamped records, parsed for a function.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "packet/parser.h"
+#include "runtime/action.h"
+#include "runtime/record.h"
+
+namespace chainkeeper {
+
+struct ParsedRecord {
+  // `time` and `sequence` are set for every kind; a tick has the sequence of the next record. For
+  // other kinds than packets, `bytes` is the record's body.
+  Packet packet;
+  RecordKind kind = RecordKind::kTick;
+  ParseError parse_error = ParseError::kNone;  // No function sees a malformed packet.
+};
+
+// Refers to the bytes that it was read from. The readers throw DecodeError.
+class ParsedBatch {
+ public:
+  // `end_time` is at or after the time of the last record.
+  void parse_records(ByteView records, std::uint64_t first_sequence, Time end_time);
+
+  // The same for the output of write_descriptors. The packets then have no bytes or payload.
+  void parse_descriptors(ByteView descriptors, std::uint64_t first_sequence, Time end_time);
+  void write_descriptors(ByteWriter& writer) const;
+
+  // Appends the actions of the parser stage: a drop for each malformed packet.
+  void write_parser_actions(ByteWriter& writer) const;
+
+  // Makes the packets show the drops and translations of an earlier function.
+  void apply_actions(ActionList actions);
+
+  std::span<const ParsedRecord> get_records() const { return {records_.data(), record_count_}; }
+  std::uint64_t get_next_sequence() const { return next_sequence_; }
+  Time get_end_time() const { return end_time_; }
+
+ private:
+  ParsedRecord& add_record();
+  void stamp_record(ParsedRecord& record, RecordKind kind, Time time);
+
+  std::vector<ParsedRecord> records_;  // Never shrinks, so that reuse initializes nothing.
+  std::size_t record_count_ = 0;
+  std::uint64_t next_sequence_ = 0;
+  Time end_time_;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,118 @@
+#include "runtime/callback_context.h"
+
+#include <sodium/crypto_shorthash.h>
+
+#include <stdexcept>
+
+#include <nlohmann/json.hpp>
+
+#include "runtime/event.h"
+#include "runtime/operation.h"
+
+namespace chainkeeper {
+
+void CallbackContext::handle_exception(const std::exception& exception) {
+  if (packet_ != nullptr) drop_packet(kExceptionReason, DropState::kRefused);
+  emit_event("function_error",
+             {{"function_index", position_.function_index}, {"message", exception.what()}});
+}
+
+std::uint64_t CallbackContext::generate_random() {
+  const std::array<std::uint64_t, 2> key{position_.random_seed,
+                                         (std::uint64_t{position_.partition} << 32U) |
+                                             (position_.function_index << 1U) | to_index(phase_)};
+  const std::array<std::uint64_t, 3> input{
+      sequence_, static_cast<std::uint64_t>(get_time().time_since_epoch().count()),
+      random_state_++};
+  std::array<std::uint8_t, crypto_shorthash_BYTES> output{};
+  crypto_shorthash(output.data(), get_bytes(input).data(), sizeof(input), get_bytes(key).data());
+  return load_unaligned<std::uint64_t>(output.data());
+}
+
+void CallbackContext::emit_event(std::string_view event_type, const Json& fields) {
+  if (!fields.is_object() && !fields.is_null()) {
+    throw std::logic_error("Context::emit_event requires an object as `fields`");
+  }
+  const auto dump = [](const Json& value) {
+    return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+  };
+  std::string json =
+      fmt::format(R"({{"timestamp":"{}","event_type":{},"partition":{},"sequence":{})",
+                  format_time(get_time()), dump(event_type), position_.partition, sequence_);
+  json += fields.empty() ? "}" : dump(fields).replace(0, 1, ",");
+  encode(output_.events,
+         LoggedEvent{FunctionEvent{static_cast<std::uint8_t>(position_.function_index), phase_,
+                                   std::move(json)}});
+}
+
+void CallbackContext::defer() {
+  require_packet("defer");
+  is_deferred_ = true;
+}
+
+void CallbackContext::translate(std::uint32_t address, std::uint16_t port) {
+  require_ipv4_packet("translate");
+  add_action(ActionKind::kTranslate, 0, address, port);
+}
+
+void CallbackContext::set_ip_id(std::uint16_t ip_id) {
+  require_ipv4_packet("set_ip_id");
+  add_action(ActionKind::kSetIpId, 0, 0, ip_id);
+}
+
+void CallbackContext::send_icmp_error(std::uint8_t type, std::uint8_t code,
+                                      std::uint32_t source_address) {
+  require_ipv4_packet("send_icmp_error");
+  add_action(ActionKind::kIcmpError, type, source_address, code);
+}
+
+void CallbackContext::emit_packet(Direction direction, ByteView ip_packet) {
+  require_packet("emit_packet");
+  emitted_byte_count_ += ip_packet.size();
+  if (emitted_byte_count_ > kMaxEmittedBytes) {
+    throw std::logic_error(fmt::format("Context::emit_packet received {} bytes, the limit is {}",
+                                       emitted_byte_count_, kMaxEmittedBytes));
+  }
+  add_action(ActionKind::kEmit, static_cast<std::uint8_t>(direction), output_.emitted_bytes.size(),
+             ip_packet.size());
+  output_.emitted_bytes.write_bytes(ip_packet);
+}
+
+void CallbackContext::issue_operation(std::uint8_t code, std::uint64_t shard_key,
+                                      ByteView operation, bool needs_result) {
+  if (position_.shard_count == 0) throw std::logic_error("the function type has no shared state");
+  if (needs_result && phase_ == Phase::kComplete) {
+    throw std::logic_error("Context::call is not allowed in the complete phase");
+  }
+  const std::uint32_t shard = position_.shard_count == 1 ? 0 : shard_key % position_.shard_count;
+  ShardOperations& operations = output_.operations[to_index(phase_)][shard];
+  if (needs_result)
+    output_.calls.push_back({shard, static_cast<std::uint32_t>(operations.bytes.size())});
+  write_operation(operations.bytes, {get_time(), code, needs_result, operation});
+  ++operations.count;
+}
+
+void CallbackContext::drop_packet(std::uint8_t reason, DropState state) {
+  require_packet("drop");
+  if (std::exchange(is_dropped_, true)) return;
+  add_action(ActionKind::kDrop, reason, 0, static_cast<std::uint16_t>(state));
+}
+
+void CallbackContext::require_packet(const char* method) const {
+  if (packet_ == nullptr) [[unlikely]] {
+    throw std::logic_error(fmt::format("Context::{} is allowed only for a packet", method));
+  }
+}
+
+void CallbackContext::require_ipv4_packet(const char* method) const {
+  if (packet_ == nullptr || !packet_->is_ipv4()) [[unlikely]] {
+    throw std::logic_error(fmt::format("Context::{} is allowed only for an IPv4 packet", method));
+  }
+}
+
+void CallbackContext::add_action(ActionKind kind, std::uint8_t code, std::uint32_t address,
+                                 std::uint16_t port) {
+  output_.actions.push_back({static_cast<std::uint16_t>(record_index_), kind, code, address, port});
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+
+#include "chainkeeper/context.h"
+#include "runtime/function_output.h"
+
+namespace chainkeeper {
+
+// Identifies one function in one partition.
+struct FunctionPosition {
+  std::uint32_t partition = 0;
+  std::uint32_t function_index = 0;
+  std::uint32_t shard_count = 0;
+  std::uint64_t random_seed = 0;  // The cluster's key for Context::generate_random.
+};
+
+// The Context of one phase of one batch. It collects what the callbacks do in a FunctionOutput.
+class CallbackContext final : public Context {
+ public:
+  CallbackContext(const FunctionPosition& position, Phase phase, FunctionOutput& output)
+      : position_(position), phase_(phase), output_(output) {}
+
+  // Starts a callback at or before the record `record_index`. `packet` is null unless it is a
+  // packet callback. `salt` distinguishes the random values of callbacks with the same stamp.
+  void begin_callback(std::size_t record_index, std::uint64_t sequence, Time time,
+                      const Packet* packet, std::uint64_t salt = 0) {
+    set_time(std::max(get_time(), time));
+    record_index_ = record_index;
+    sequence_ = sequence;
+    packet_ = packet;
+    random_state_ = salt;
+    first_call_ = output_.calls.size();
+    emitted_byte_count_ = 0;
+    is_deferred_ = false;
+    is_dropped_ = packet != nullptr && packet->drop_state != DropState::kNone;
+  }
+
+  // Ends a callback of the process phase, and notes whether it needs the complete phase.
+  void end_callback(bool is_timer) {
+    if (output_.calls.size() == first_call_ && !is_deferred_) return;
+    output_.completions.push_back({static_cast<std::uint32_t>(record_index_),
+                                   static_cast<std::uint32_t>(output_.calls.size() - first_call_),
+                                   get_time(), is_timer, is_dropped_});
+  }
+
+  void mark_dropped() { is_dropped_ = true; }
+
+  // Drops the current packet, if there is one, and reports the exception in an event.
+  void handle_exception(const std::exception& exception);
+
+  std::uint64_t generate_random() override;
+  void emit_event(std::string_view event_type, const Json& fields) override;
+  void defer() override;
+  void translate(std::uint32_t address, std::uint16_t port) override;
+  void set_ip_id(std::uint16_t ip_id) override;
+  void send_icmp_error(std::uint8_t type, std::uint8_t code, std::uint32_t source_address) override;
+  void emit_packet(Direction direction, ByteView ip_packet) override;
+
+ private:
+  void issue_operation(std::uint8_t code, std::uint64_t shard_key, ByteView operation,
+                       bool needs_result) override;
+  void drop_packet(std::uint8_t reason, DropState state) override;
+
+  void require_packet(const char* method) const;
+  void require_ipv4_packet(const char* method) const;
+  void add_action(ActionKind kind, std::uint8_t code, std::uint32_t address, std::uint16_t port);
+
+  const FunctionPosition& position_;
+  Phase phase_;
+  FunctionOutput& output_;
+
+  std::size_t record_index_ = 0;
+  std::uint64_t sequence_ = 0;
+  const Packet* packet_ = nullptr;
+  std::uint64_t random_state_ = 0;
+  std::size_t first_call_ = 0;
+  std::size_t emitted_byte_count_ = 0;
+  bool is_deferred_ = false;
+  bool is_dropped_ = false;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,39 @@
+// The entries of a partition's event log.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <variant>
+
+#include "base/codec.h"
+#include "chainkeeper/table.h"
+
+namespace chainkeeper {
+
+// Events of one partition, function and phase are in stamp order.
+struct FunctionEvent {
+  std::uint8_t function_index = 0;
+  Phase phase = Phase::kProcess;
+  std::string json;  // One complete EVE object, without a newline.
+};
+
+// Says when a shard executed the next `operation_count` operations of this partition, function and
+// phase. Together, these entries of all partitions give each shard's whole order.
+struct SharedOrder {
+  std::uint8_t function_index = 0;
+  Phase phase = Phase::kProcess;
+  std::uint16_t shard = 0;
+  std::uint32_t operation_count = 0;
+  std::uint64_t first_position = 0;  // The number of operations that the shard had executed before.
+  std::optional<Time> time;          // The `logged_time` of ShardExecutor::execute_operations.
+};
+
+using LoggedEvent = std::variant<FunctionEvent, SharedOrder>;
+
+// Calls `visit(LoggedEvent&&)` for each encoded event. Throws DecodeError.
+template <typename Visitor>
+void visit_logged_events(ByteView events, Visitor visit) {
+  for (ByteReader reader(events); !reader.is_at_end();) visit(decode<LoggedEvent>(reader));
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,237 @@
+#include "runtime/function_executor.h"
+
+#include <algorithm>
+
+#include <nlohmann/json.hpp>
+
+#include "runtime/operation.h"
+
+namespace chainkeeper {
+namespace {
+
+// Enough lookups to keep the memory system busy, and few enough that their rows stay in L1.
+constexpr std::size_t kPrefetchGroupSize = 48;
+
+template <typename Callback>
+void run_guarded(CallbackContext& context, Callback callback) {
+  try {
+    callback();
+  } catch (const std::bad_alloc&) {
+    throw;  // Not deterministic, so it must not become a verdict.
+  } catch (const std::exception& exception) {
+    context.handle_exception(exception);
+  }
+}
+
+}  // namespace
+
+FunctionExecutor::FunctionExecutor(const FunctionType& type, const FunctionPosition& position,
+                                   FactoryResolver resolve_factory, ConfigVersion version,
+                                   bool tracks_changes)
+    : type_(type),
+      position_(position),
+      resolve_factory_(std::move(resolve_factory)),
+      tables_(tracks_changes) {
+  select_config(version);
+}
+
+void FunctionExecutor::select_config(ConfigVersion version) {
+  if (current_ && version == version_) return;
+  version_ = version;
+  operation_counts_.clear();
+  current_ = std::make_shared<BoundFunction>();
+  current_->factory = resolve_factory_(version);
+  TableSetup& setup = *this;
+  operation_counts_.emplace_back(setup, "_process_operations",
+                                 TableOptions{.phase = Phase::kProcess});
+  operation_counts_.emplace_back(setup, "_complete_operations",
+                                 TableOptions{.phase = Phase::kComplete});
+  current_->function = (*current_->factory)(setup, position_.partition);
+}
+
+TableSetup::Declaration& FunctionExecutor::declare_table(std::string_view name,
+                                                         std::size_t key_byte_count,
+                                                         std::size_t value_byte_count,
+                                                         Phase phase) {
+  return tables_.declare_table(current_->declarations, name, key_byte_count, value_byte_count,
+                               phase);
+}
+
+inline bool FunctionExecutor::is_visible(const ParsedRecord& record) const {
+  return is_packet(record.kind) && record.parse_error == ParseError::kNone &&
+         (record.packet.drop_state == DropState::kNone || type_.sees_dropped_packets);
+}
+
+void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& output) {
+  reset_output(output);
+  CallbackContext context(position_, Phase::kProcess, output);
+  const std::span<const ParsedRecord> records = batch.get_records();
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    if (index % kPrefetchGroupSize == 0) {
+      prefetch_rows(records.subspan(index, std::min(kPrefetchGroupSize, records.size() - index)));
+    }
+    const ParsedRecord& record = records[index];
+    const Packet& packet = record.packet;
+    if (tables_.has_due_rows(Phase::kProcess, packet.time)) {
+      run_timers(Phase::kProcess, *current_, index, packet.sequence, packet.time, context);
+    }
+    if (is_visible(record)) {
+      context.begin_callback(index, packet.sequence, packet.time, &packet);
+      run_guarded(context, [&] { current_->function->process_packet(packet, context); });
+      context.end_callback(/*is_timer=*/false);
+    } else if (!is_packet(record.kind)) {
+      context.begin_callback(index, packet.sequence, packet.time, nullptr);
+      process_control_record(record, context, output);
+      context.end_callback(/*is_timer=*/false);
+    }
+  }
+  run_timers(Phase::kProcess, *current_, records.size(), batch.get_next_sequence(),
+             batch.get_end_time(), context);
+  finish_phase(Phase::kProcess, output);
+}
+
+void FunctionExecutor::complete_batch(const ParsedBatch& batch, std::span<const ByteView> results,
+                                      FunctionOutput& output) {
+  if (!output.completions.empty() || tables_.has_due_rows(Phase::kComplete, batch.get_end_time())) {
+    const std::size_t process_action_count = output.actions.size();
+    run_completions(batch, results, output);
+    std::ranges::inplace_merge(output.actions, output.actions.begin() + process_action_count, {},
+                               &Action::record_index);
+    finish_phase(Phase::kComplete, output);
+  }
+  output.functions.clear();
+}
+
+void FunctionExecutor::describe_rows(Time now, const RowVisitor& visit) const {
+  tables_.describe_rows(current_->declarations, now, visit);
+}
+
+void FunctionExecutor::reset_output(FunctionOutput& output) const {
+  for (const Phase phase : kPhases) {
+    output.operations[to_index(phase)].resize(position_.shard_count);
+    for (ShardOperations& operations : output.operations[to_index(phase)]) {
+      operations.bytes.clear();
+      operations.count = 0;
+    }
+    output.deltas[to_index(phase)].clear();
+  }
+  output.actions.clear();
+  output.emitted_bytes.clear();
+  output.events.clear();
+  output.calls.clear();
+  output.completions.clear();
+  output.functions.assign(1, current_);
+}
+
+void FunctionExecutor::prefetch_rows(std::span<const ParsedRecord> records) {
+  Function& function = *current_->function;
+  for (const ParsedRecord& record : records) {
+    if (is_visible(record)) function.prefetch_rows(record.packet);
+  }
+  tables_.prefetch_found_rows();
+  for (const ParsedRecord& record : records) {
+    if (is_visible(record)) function.prefetch_dependent_rows(record.packet);
+  }
+  tables_.prefetch_found_rows();
+}
+
+void FunctionExecutor::run_timers(Phase phase, const BoundFunction& bound, std::size_t record_index,
+                                  std::uint64_t sequence, Time now, CallbackContext& context) {
+  if (!tables_.has_due_rows(phase, now)) return;
+  tables_.expire_rows(phase, now, [&](std::size_t table_index, detail::RawRow row) {
+    const ExpiryHandler& handler = bound.declarations[table_index].expiry_handler;
+    if (!handler) return;
+    context.begin_callback(record_index, sequence, detail::get_row_deadline(row.data), nullptr,
+                           hash_bytes(row.table->get_key(row.data), table_index));
+    run_guarded(context, [&] { handler(row, context); });
+    if (phase == Phase::kProcess) context.end_callback(/*is_timer=*/true);
+  });
+}
+
+void FunctionExecutor::process_control_record(const ParsedRecord& record, CallbackContext& context,
+                                              FunctionOutput& output) {
+  const ByteView body = record.packet.bytes;
+  if (record.kind == RecordKind::kReload) {
+    select_config(get_reload_version(body));
+    output.functions.push_back(current_);
+    run_guarded(context, [&] { current_->function->process_reload(context); });
+  } else if (record.kind == RecordKind::kCommand && body[0] == position_.function_index) {
+    run_guarded(context, [&] {
+      current_->function->process_command(Json::parse(get_text(body.subspan(1))), context);
+    });
+  }
+}
+
+void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const ByteView> results,
+                                       FunctionOutput& output) {
+  result_readers_.clear();
+  for (const ByteView shard_results : results) result_readers_.emplace_back(shard_results);
+  CallbackContext context(position_, Phase::kComplete, output);
+  auto bound = output.functions.begin();
+  auto call = output.calls.begin();
+  auto completion = output.completions.begin();
+
+  const auto run_completion = [&](std::uint64_t sequence, const Packet* packet) {
+    callback_results_.clear();
+    for (const auto end = call + completion->call_count; call != end; ++call) {
+      ByteReader operations(
+          output.operations[to_index(Phase::kProcess)][call->shard].bytes.get_view().subspan(
+              call->offset));
+      const EncodedOperation operation = read_operation(operations);
+      ByteReader& reader = result_readers_[call->shard];
+      callback_results_.push_back(
+          {operation.code, operation.bytes, reader.read_bytes(reader.read<std::uint8_t>())});
+    }
+    const std::uint64_t salt =
+        packet == nullptr ? hash_bytes(callback_results_.front().operation_bytes) : 0;
+    context.begin_callback(completion->record_index, sequence, completion->time, packet, salt);
+    if (completion->is_dropped) context.mark_dropped();
+    run_guarded(context, [&] {
+      if (packet != nullptr) {
+        (*bound)->function->complete_packet(*packet, callback_results_, context);
+      } else {
+        (*bound)->function->complete_timer(callback_results_, context);
+      }
+    });
+    ++completion;
+  };
+
+  const std::span<const ParsedRecord> records = batch.get_records();
+  for (std::size_t index = 0;; ++index) {
+    const bool is_end = index == records.size();
+    const std::uint64_t sequence =
+        is_end ? batch.get_next_sequence() : records[index].packet.sequence;
+    const auto has_completion = [&] {
+      return completion != output.completions.end() && completion->record_index == index;
+    };
+    while (has_completion() && completion->is_timer) {
+      run_timers(Phase::kComplete, **bound, index, sequence, completion->time, context);
+      run_completion(sequence, nullptr);
+    }
+    const Time time = is_end ? batch.get_end_time() : records[index].packet.time;
+    if (tables_.has_due_rows(Phase::kComplete, time)) {
+      run_timers(Phase::kComplete, **bound, index, sequence, time, context);
+    }
+    if (is_end) return;
+    if (records[index].kind == RecordKind::kReload) ++bound;
+    if (has_completion()) {
+      run_completion(sequence, is_packet(records[index].kind) ? &records[index].packet : nullptr);
+    }
+  }
+}
+
+void FunctionExecutor::finish_phase(Phase phase, FunctionOutput& output) {
+  std::vector<ShardOperations>& shards = output.operations[to_index(phase)];
+  for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+    if (shards[shard].count == 0) continue;
+    OperationCounts& counts = operation_counts_[to_index(phase)];
+    // All rows are inserted together, so that their slots do not depend on batch boundaries.
+    for (std::size_t key = counts.get_row_count(); key < shards.size(); ++key) counts.insert(key);
+    const OperationCounts::Row total = counts.find(shard);
+    shards[shard].first_index = *total;
+    *total += shards[shard].count;
+  }
+  tables_.write_delta(phase, output.deltas[to_index(phase)]);
+}
+
+}  // namespace chainkeeper

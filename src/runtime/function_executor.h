@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "runtime/batch.h"
+#include "runtime/callback_context.h"
+#include "runtime/function_output.h"
+
+namespace chainkeeper {
+
+// Returns the loaded function of a configuration. It must not return null.
+using FactoryResolver = std::function<std::shared_ptr<const FunctionFactory>(ConfigVersion)>;
+
+// Runs one function over the batches of one partition. Tables, actions, events and operations do
+// not depend on where the batches are cut, or on how far the process phase is ahead.
+class FunctionExecutor : private TableSetup {
+ public:
+  // `type` must outlive the executor. Deltas are empty unless `tracks_changes`.
+  FunctionExecutor(const FunctionType& type, const FunctionPosition& position,
+                   FactoryResolver resolve_factory, ConfigVersion version, bool tracks_changes);
+
+  // Sets the configuration for the next batch, for a caller that skipped a reload by applying
+  // deltas. It does not call Function::process_reload.
+  void select_config(ConfigVersion version);
+
+  // Runs the process phase, and overwrites `output`.
+  void process_batch(const ParsedBatch& batch, FunctionOutput& output);
+
+  // Runs the complete phase; call it once for each batch, in order. `results` has, by shard, the
+  // results of the process phase's operations. Throws DecodeError if they are too few.
+  void complete_batch(const ParsedBatch& batch, std::span<const ByteView> results,
+                      FunctionOutput& output);
+
+  void describe_rows(Time now, const RowVisitor& visit) const;
+  TableSet& get_tables() { return tables_; }
+
+ private:
+  using OperationCounts = Table<std::uint64_t, std::uint64_t>;  // By shard.
+
+  Declaration& declare_table(std::string_view name, std::size_t key_byte_count,
+                             std::size_t value_byte_count, Phase phase) override;
+
+  bool is_visible(const ParsedRecord& record) const;
+  void reset_output(FunctionOutput& output) const;
+  void prefetch_rows(std::span<const ParsedRecord> records);
+  void run_timers(Phase phase, const BoundFunction& bound, std::size_t record_index,
+                  std::uint64_t sequence, Time now, CallbackContext& context);
+  void process_control_record(const ParsedRecord& record, CallbackContext& context,
+                              FunctionOutput& output);
+  void run_completions(const ParsedBatch& batch, std::span<const ByteView> results,
+                       FunctionOutput& output);
+  void finish_phase(Phase phase, FunctionOutput& output);
+
+  const FunctionType& type_;
+  FunctionPosition position_;
+  FactoryResolver resolve_factory_;
+  TableSet tables_;
+  std::shared_ptr<BoundFunction> current_;  // Of the process phase.
+  ConfigVersion version_{};
+  std::vector<OperationCounts> operation_counts_;  // By phase; declared with current_.
+  std::vector<ByteReader> result_readers_;
+  std::vector<OperationResult> callback_results_;
+};
+
+}  // namespace chainkeeper

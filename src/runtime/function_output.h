@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/byte_writer.h"
+#include "runtime/action.h"
+#include "state/table_set.h"
+
+namespace chainkeeper {
+
+// The operations that one phase of one batch sends to one shard.
+struct ShardOperations {
+  ByteWriter bytes;
+  std::uint32_t count = 0;
+  // The number of earlier operations from this partition and phase to this shard.
+  std::uint64_t first_index = 0;
+};
+
+// A function object and the callbacks that it attached to its tables.
+struct BoundFunction {
+  std::shared_ptr<const FunctionFactory> factory;
+  TableDeclarations declarations;
+  std::unique_ptr<Function> function;
+};
+
+// What one function produced for one batch. It can be reused for another batch.
+struct FunctionOutput {
+  // Valid after the process phase for that phase, and after the complete phase for both.
+  std::array<std::vector<ShardOperations>, kPhaseCount> operations;  // By phase and shard.
+  std::array<ByteWriter, kPhaseCount> deltas;
+  std::vector<Action> actions;
+  ByteWriter emitted_bytes;
+  ByteWriter events;  // Encoded LoggedEvent values.
+
+  ActionList get_action_list() const {
+    return {get_action_bytes(actions), emitted_bytes.get_view()};
+  }
+
+  // The rest passes from the process phase to the complete phase.
+
+  // An operation whose result is needed.
+  struct Call {
+    std::uint32_t shard = 0;
+    std::uint32_t offset = 0;  // In the shard's operation bytes.
+  };
+
+  // A callback of the process phase that has a counterpart in the complete phase.
+  struct Completion {
+    std::uint32_t record_index = 0;  // For a timer, the record that follows it.
+    std::uint32_t call_count = 0;
+    Time time;
+    bool is_timer = false;
+    bool is_dropped = false;
+  };
+
+  std::vector<Call> calls;
+  std::vector<Completion> completions;
+  // The function object at the start of the batch, then the one after each reload.
+  std::vector<std::shared_ptr<BoundFunction>> functions;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,83 @@
+// Records: the input of a partition. An edge sends them, and the leader stamps them.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "base/byte_reader.h"
+#include "base/byte_writer.h"
+#include "chainkeeper/packet.h"
+#include "config/chain_config.h"
+
+namespace chainkeeper {
+
+enum class RecordKind : std::uint8_t {
+  kOutboundPacket,
+  kInboundPacket,
+  kHairpinPacket,  // An inbound packet that a subscriber sent.
+  kTick,           // Only advances the time; has no body and takes no sequence number.
+  kCommand,        // The body is a function index (1 byte) and JSON text.
+  kReload,         // The body is a ConfigVersion.
+};
+
+// A packet of this size and its outcome header fit one UDP datagram.
+inline constexpr std::size_t kMaxPacketBytes = 65'360;
+inline constexpr std::size_t kMaxBatchRecordCount = 8192;
+
+constexpr bool is_packet(RecordKind kind) { return kind <= RecordKind::kHairpinPacket; }
+
+constexpr Direction get_direction(RecordKind kind) {
+  return kind == RecordKind::kOutboundPacket ? Direction::kOutbound : Direction::kInbound;
+}
+
+constexpr RecordKind get_record_kind(Direction direction) {
+  return direction == Direction::kOutbound ? RecordKind::kOutboundPacket
+                                           : RecordKind::kInboundPacket;
+}
+
+struct Record {
+  RecordKind kind = RecordKind::kTick;
+  Time time;
+  ByteView body;
+};
+
+// Encoded as the time (8 bytes), the body size (2), the kind (1) and the body.
+inline constexpr std::size_t kRecordHeaderBytes = 11;
+
+// Appends a record and returns its uninitialized body.
+inline MutableByteView append_record(ByteWriter& writer, RecordKind kind, Time time,
+                                     std::size_t body_byte_count) {
+  std::uint8_t* output = writer.extend(kRecordHeaderBytes + body_byte_count);
+  store_unaligned(output, time);
+  store_unaligned(output + 8, static_cast<std::uint16_t>(body_byte_count));
+  store_unaligned(output + 10, kind);
+  return {output + kRecordHeaderBytes, body_byte_count};
+}
+
+inline void write_record(ByteWriter& writer, const Record& record) {
+  const MutableByteView body = append_record(writer, record.kind, record.time, record.body.size());
+  if (!body.empty()) std::memcpy(body.data(), record.body.data(), body.size());
+}
+
+// Throws DecodeError unless `kind` is known and `body_byte_count` fits it.
+void check_record(RecordKind kind, std::size_t body_byte_count);
+
+// Throws DecodeError.
+inline Record read_record(ByteReader& reader) {
+  const std::uint8_t* header = reader.read_bytes(kRecordHeaderBytes).data();
+  const Record record{load_unaligned<RecordKind>(header + 10), load_unaligned<Time>(header),
+                      reader.read_bytes(load_unaligned<std::uint16_t>(header + 8))};
+  if (!is_packet(record.kind) || record.body.size() > kMaxPacketBytes) [[unlikely]] {
+    check_record(record.kind, record.body.size());
+  }
+  return record;
+}
+
+std::vector<std::uint8_t> make_command_body(std::size_t function_index, std::string_view json);
+
+inline ConfigVersion get_reload_version(ByteView body) {
+  return load_unaligned<ConfigVersion>(body.data());
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,66 @@
+#include "state/delta.h"
+
+namespace chainkeeper {
+
+void prefetch_row_changes(const RowStore& rows, ByteView changes) {
+  visit_row_changes(changes, rows.get_row_byte_count(), [&](const RowChange& change) {
+    if (change.slot >= rows.get_slot_count()) return;
+    const std::uint8_t* row = rows.get_row(change.slot);
+    const std::uint32_t mask = change.word_mask == 0 ? 1 : change.word_mask;
+    __builtin_prefetch(row + std::countr_zero(mask) * detail::kWordBytes, 1);
+    __builtin_prefetch(row + (std::bit_width(mask) - 1) * detail::kWordBytes, 1);
+  });
+}
+
+void ReplicatedTables::validate_delta(ByteView delta) const {
+  visit_delta_sections(delta, [&](const DeltaSection& section, ByteView changes) {
+    const std::size_t known_byte_count = section.table_index < tables_.size()
+                                             ? tables_[section.table_index].get_row_byte_count()
+                                             : 0;
+    if (known_byte_count != 0 && known_byte_count != section.row_byte_count) {
+      throw DecodeError(fmt::format("delta has rows of {} bytes for table {}, expected {}",
+                                    section.row_byte_count, section.table_index, known_byte_count));
+    }
+    visit_row_changes(changes, section.row_byte_count, [](const RowChange&) {});
+  });
+}
+
+void ReplicatedTables::prefetch_delta(ByteView delta) const {
+  visit_delta_sections(delta, [&](const DeltaSection& section, ByteView changes) {
+    if (section.table_index < tables_.size() && tables_[section.table_index].get_slot_count() > 0) {
+      prefetch_row_changes(tables_[section.table_index], changes);
+    }
+  });
+}
+
+void ReplicatedTables::apply_delta(ByteView delta) {
+  visit_delta_sections(delta, [&](const DeltaSection& section, ByteView changes) {
+    RowStore& rows = get_or_create_table(section.table_index, section.row_byte_count);
+    const std::size_t row_byte_count = rows.get_row_byte_count();
+    visit_row_changes(changes, row_byte_count, [&](const RowChange& change) {
+      change.apply_to(rows.get_mutable_row(change.slot), row_byte_count);
+    });
+  });
+}
+
+void ReplicatedTables::append_page(std::size_t table_index, SharedBytes page) {
+  RowStore& rows = get_or_create_table(table_index, page.size() / RowStore::kPageRowCount);
+  rows.append_page(std::move(page));
+}
+
+std::size_t ReplicatedTables::count_bytes() const {
+  std::size_t byte_count = 0;
+  for (const RowStore& rows : tables_)
+    byte_count += rows.get_slot_count() * rows.get_row_byte_count();
+  return byte_count;
+}
+
+RowStore& ReplicatedTables::get_or_create_table(std::size_t table_index,
+                                                std::size_t row_byte_count) {
+  if (table_index >= tables_.size()) tables_.resize(table_index + 1);
+  if (tables_[table_index].get_row_byte_count() == 0)
+    tables_[table_index] = RowStore(row_byte_count);
+  return tables_[table_index];
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+#include <vector>
+
+namespace chainkeeper {
+
+// Tracks used slots and offers the lowest free one. The choice depends only on which slots are
+// used, so an instance that loaded a snapshot allocates exactly as the one that wrote the rows.
+class SlotAllocator {
+ public:
+  std::uint32_t find_free_slot() {
+    while (first_open_group_ < full_words_.size() && ~full_words_[first_open_group_] == 0) {
+      ++first_open_group_;
+    }
+    std::size_t word = first_open_group_ * 64;
+    if (first_open_group_ < full_words_.size())
+      word += std::countr_one(full_words_[first_open_group_]);
+    return word * 64 + (word < used_.size() ? std::countr_one(used_[word]) : 0);
+  }
+
+  void mark_used(std::uint32_t slot) {
+    const std::size_t word = slot / 64;
+    if (word >= used_.size()) {
+      used_.resize(word + 1);
+      full_words_.resize(word / 64 + 1);
+    }
+    used_[word] |= get_bit(slot);
+    if (~used_[word] == 0) full_words_[word / 64] |= get_bit(word);
+  }
+
+  void mark_free(std::uint32_t slot) {
+    const std::size_t word = slot / 64;
+    used_[word] &= ~get_bit(slot);
+    full_words_[word / 64] &= ~get_bit(word);
+    first_open_group_ = std::min(first_open_group_, word / 64);
+  }
+
+ private:
+  static std::uint64_t get_bit(std::size_t index) { return std::uint64_t{1} << (index % 64); }
+
+  std::vector<std::uint64_t> used_;        // One bit per slot.
+  std::vector<std::uint64_t> full_words_;  // One bit per word of used_.
+  std::size_t first_open_group_ = 0;       // Every earlier word of full_words_ is all ones.
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,106 @@
+#include "state/table_set.h"
+
+#include <xxhash.h>
+
+#include <stdexcept>
+
+#include <nlohmann/json.hpp>
+
+namespace chainkeeper {
+
+TableSetup::Declaration& TableSet::declare_table(TableDeclarations& declarations,
+                                                 std::string_view name, std::size_t key_byte_count,
+                                                 std::size_t value_byte_count, Phase phase) {
+  const std::size_t index = declarations.size();
+  if (index == kMaxTableCount) {
+    throw std::logic_error(fmt::format("a function has at most {} tables", kMaxTableCount));
+  }
+  if (index == entries_.size()) {
+    entries_.push_back(
+        {std::string(name), phase,
+         std::make_unique<RawTable>(key_byte_count, value_byte_count, tracks_changes_,
+                                    earliest_deadlines_[to_index(phase)])});
+  } else if (entries_[index].name != name) {
+    throw std::logic_error(fmt::format("table {} is declared as '{}', but was '{}'", index, name,
+                                       entries_[index].name));
+  }
+  return declarations.emplace_back(TableSetup::Declaration{.table = entries_[index].table.get()});
+}
+
+void TableSet::expire_rows(Phase phase, Time now,
+                           const std::function<void(std::size_t, detail::RawRow)>& handler) {
+  Time& earliest = earliest_deadlines_[to_index(phase)];
+  while (true) {
+    earliest = kNever;
+    std::size_t earliest_index = 0;
+    for (std::size_t index = 0; index < entries_.size(); ++index) {
+      if (entries_[index].phase != phase) continue;
+      const Time deadline = entries_[index].table->find_next_deadline(now);
+      if (deadline < earliest) {
+        earliest = deadline;
+        earliest_index = index;
+      }
+    }
+    if (earliest > now || earliest == kNever) return;
+    entries_[earliest_index].table->expire_rows(
+        earliest, [&](detail::RawRow row) { handler(earliest_index, row); });
+  }
+}
+
+void TableSet::prefetch_found_rows() {
+  for (Entry& entry : entries_) entry.table->prefetch_found_rows();
+}
+
+void TableSet::write_delta(Phase phase, ByteWriter& writer) {
+  for (std::size_t index = 0; index < entries_.size(); ++index) {
+    if (entries_[index].phase == phase) entries_[index].table->write_delta(index, writer);
+  }
+}
+
+void TableSet::apply_delta(ByteView delta, Time time) {
+  visit_delta_sections(delta, [&](const DeltaSection& section, ByteView changes) {
+    RawTable& table = get_table(section.table_index);
+    table.apply_changes(section, changes);
+    // A standby discards outdated timer entries now, so that a takeover finds no backlog.
+    table.find_next_deadline(time);
+  });
+}
+
+void TableSet::append_page(std::size_t table_index, SharedBytes page) {
+  get_table(table_index).append_page(std::move(page));
+}
+
+std::uint64_t TableSet::compute_digest() const {
+  std::uint64_t digest = 0;
+  for (const Entry& entry : entries_) {
+    entry.table->visit_rows([&](std::uint32_t slot, ByteView row) {
+      digest = XXH3_64bits_withSeed(row.data(), row.size(), 0) + mix_hash(digest, slot);
+    });
+    digest = mix_hash(digest, entry.table->get_row_count());
+  }
+  return digest;
+}
+
+void TableSet::describe_rows(const TableDeclarations& declarations, Time now,
+                             const RowVisitor& visit) const {
+  for (std::size_t index = 0; index < declarations.size(); ++index) {
+    const TableSetup::RowDescriber& describer = declarations[index].row_describer;
+    if (!describer) continue;
+    entries_[index].table->visit_rows([&](std::uint32_t, ByteView row) {
+      Json key;
+      Json value;
+      describer(row.data(), now, key, value);
+      if (!key.is_null()) visit(entries_[index].name, key, value);
+    });
+  }
+}
+
+RawTable& TableSet::get_table(std::size_t table_index) {
+  if (table_index >= entries_.size()) {
+    throw DecodeError(fmt::format("table index is {}, but the function has {} tables", table_index,
+                                  entries_.size()));
+  }
+  return *entries_[table_index].table;
+}
+
+}  // namespace chainkeeper

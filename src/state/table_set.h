@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "chainkeeper/table.h"
+#include "state/raw_table.h"
+
+namespace chainkeeper {
+
+inline constexpr std::size_t kPhaseCount = 2;
+inline constexpr std::array<Phase, kPhaseCount> kPhases{Phase::kProcess, Phase::kComplete};
+
+constexpr std::size_t to_index(Phase phase) { return static_cast<std::size_t>(phase); }
+
+// The callbacks that one function object attached to the tables, by table index.
+using TableDeclarations = std::deque<TableSetup::Declaration>;
+
+using RowVisitor = std::function<void(std::string_view table, const Json& key, const Json& value)>;
+
+// The tables of one function in one partition or shard. They outlive a function object, so a
+// reload keeps them.
+class TableSet {
+ public:
+  struct Entry {
+    std::string name;
+    Phase phase = Phase::kProcess;
+    std::unique_ptr<RawTable> table;
+  };
+
+  explicit TableSet(bool tracks_changes) : tracks_changes_(tracks_changes) {}
+  TableSet(const TableSet&) = delete;
+  TableSet& operator=(const TableSet&) = delete;
+
+  // Appends to `declarations` the table at its next index, and creates the table if it is new.
+  // Throws std::logic_error if an earlier object declared another table at that index.
+  TableSetup::Declaration& declare_table(TableDeclarations& declarations, std::string_view name,
+                                         std::size_t key_byte_count, std::size_t value_byte_count,
+                                         Phase phase);
+
+  bool has_due_rows(Phase phase, Time now) const {
+    return earliest_deadlines_[to_index(phase)] <= now;
+  }
+
+  // Expires the rows of `phase` that are due at `now`, in (deadline, table, key) order, and calls
+  // `handler(table_index, row)` for each.
+  void expire_rows(Phase phase, Time now,
+                   const std::function<void(std::size_t, detail::RawRow)>& handler);
+
+  void prefetch_found_rows();
+  void write_delta(Phase phase, ByteWriter& writer);
+
+  // `time` is the end time of the delta's batch. Throws DecodeError.
+  void apply_delta(ByteView delta, Time time);
+
+  // Throws DecodeError.
+  void append_page(std::size_t table_index, SharedBytes page);
+
+  // Returns a hash of all rows and their slots. Equal histories give equal digests.
+  std::uint64_t compute_digest() const;
+
+  void describe_rows(const TableDeclarations& declarations, Time now,
+                     const RowVisitor& visit) const;
+
+  const std::vector<Entry>& get_entries() const { return entries_; }
+
+ private:
+  RawTable& get_table(std::size_t table_index);
+
+  bool tracks_changes_;
+  std::vector<Entry> entries_;
+  std::array<Time, kPhaseCount> earliest_deadlines_{kNever, kNever};  // Lower bounds.
+};
+
+}  // namespace chainkeeper

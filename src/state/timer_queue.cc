@@ -1,0 +1,52 @@
+#include "state/timer_queue.h"
+
+#include <algorithm>
+
+namespace chainkeeper {
+
+void TimerQueue::schedule(std::uint32_t slot, Time deadline) {
+  if (deadline == kNever) return;
+  if (slot >= positions_.size()) positions_.resize(slot + 1, kAbsent);
+  std::size_t position = positions_[slot];
+  if (position == kAbsent) {
+    position = heap_.size();
+    heap_.emplace_back();
+  } else if (heap_[position].deadline <= deadline) {
+    return;
+  }
+  while (position > 0 && heap_[(position - 1) / kArity].deadline > deadline) {
+    const std::size_t parent = (position - 1) / kArity;
+    store_entry(position, heap_[parent]);
+    position = parent;
+  }
+  store_entry(position, {deadline, slot});
+}
+
+void TimerQueue::postpone_first(Time deadline) {
+  Entry entry{deadline, heap_.front().slot};
+  if (deadline == kNever) {
+    positions_[entry.slot] = kAbsent;
+    entry = heap_.back();
+    heap_.pop_back();
+    if (heap_.empty()) return;
+  }
+  std::size_t position = 0;
+  while (position * kArity + 1 < heap_.size()) {
+    std::size_t earliest = position * kArity + 1;
+    const std::size_t end = std::min(earliest + kArity, heap_.size());
+    for (std::size_t child = earliest + 1; child < end; ++child) {
+      if (heap_[child].deadline < heap_[earliest].deadline) earliest = child;
+    }
+    if (heap_[earliest].deadline >= entry.deadline) break;
+    store_entry(position, heap_[earliest]);
+    position = earliest;
+  }
+  store_entry(position, entry);
+}
+
+void TimerQueue::store_entry(std::size_t position, Entry entry) {
+  heap_[position] = entry;
+  positions_[entry.slot] = position;
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,322 @@
+#include "chainkeeper/harness.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/event.h"
+#include "runtime/function_executor.h"
+#include "runtime/outcome.h"
+#include "runtime/shard_executor.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr Time kStartTime{std::chrono::seconds{1'700'000'000}};
+constexpr std::uint64_t kRandomSeed = 1;
+
+}  // namespace
+
+class Harness::Implementation {
+ public:
+  struct Stage {
+    std::unique_ptr<FunctionExecutor> executor;
+    ReplicatedTables replica;
+    FunctionOutput output;
+  };
+
+  struct Partition {
+    std::vector<Stage> stages;
+    std::uint64_t next_sequence = 0;
+  };
+
+  Implementation(FunctionRegistry function_registry, std::string_view text, const Files& files)
+      : registry(std::move(function_registry)), chain(load(text, files)) {
+    add_factories(chain);
+    const std::size_t function_count = chain.config.functions.size();
+    shards.resize(function_count);
+    partitions.resize(chain.config.cluster.partition_count);
+    for (std::size_t function = 0; function < function_count; ++function) {
+      for (std::size_t shard = 0; shard < chain.config.functions[function].shard_count; ++shard) {
+        shards[function].push_back(std::make_unique<ShardExecutor>(get_type(function)));
+      }
+      for (std::size_t partition = 0; partition < partitions.size(); ++partition) {
+        partitions[partition].stages.emplace_back().executor = make_executor(partition, function);
+      }
+    }
+  }
+
+  LoadedChain load(std::string_view text, const Files& files) const {
+    return load_chain({"chain.toml", std::string(text), files}, registry);
+  }
+
+  void add_factories(const LoadedChain& loaded) {
+    for (std::size_t function = 0; function < loaded.factories.size(); ++function) {
+      factories[{loaded.version, function}] =
+          std::make_shared<FunctionFactory>(loaded.factories[function]);
+    }
+  }
+
+  const FunctionType& get_type(std::size_t function) const {
+    return get_function_type(registry, chain.config.functions[function].type);
+  }
+
+  std::size_t find_function(std::string_view name) const {
+    const auto& functions = chain.config.functions;
+    const auto found = std::ranges::find(functions, name, &FunctionConfig::name);
+    if (found == functions.end()) {
+      throw std::invalid_argument(fmt::format("the chain has no function '{}'", name));
+    }
+    return found - functions.begin();
+  }
+
+  std::unique_ptr<FunctionExecutor> make_executor(std::uint32_t partition, std::uint32_t function) {
+    return std::make_unique<FunctionExecutor>(
+        get_type(function),
+        FunctionPosition{partition, function, chain.config.functions[function].shard_count,
+                         kRandomSeed},
+        [this, function](ConfigVersion version) {
+          return factories.at({version, function});
+        },
+        chain.version, /*tracks_changes=*/true);
+  }
+
+  // Passes one batch through every function, and returns the outcome of each record.
+  std::vector<HarnessResult> run_batch(std::size_t partition_index, ByteView records) {
+    Partition& partition = partitions[partition_index];
+    full_batch_.parse_records(records, partition.next_sequence, time);
+    ByteWriter descriptors;
+    full_batch_.write_descriptors(descriptors);
+    header_batch_.parse_descriptors(descriptors.get_view(), partition.next_sequence, time);
+    ByteWriter parser_actions;
+    full_batch_.write_parser_actions(parser_actions);
+
+    std::vector<ActionList> actions{{parser_actions.get_view(), {}}};
+    for (std::size_t function = 0; function < partition.stages.size(); ++function) {
+      Stage& stage = partition.stages[function];
+      run_stage(function, stage, get_type(function).needs_payload ? full_batch_ : header_batch_);
+      actions.push_back(stage.output.get_action_list());
+      full_batch_.apply_actions(actions.back());
+      header_batch_.apply_actions(actions.back());
+    }
+
+    std::vector<HarnessResult> results;
+    for (OutcomeWriter outcomes(records, actions, partition.next_sequence);
+         !outcomes.is_at_end();) {
+      ByteWriter writer;
+      outcomes.write_next(writer);
+      ByteReader reader(writer.get_view());
+      results.push_back(make_result(read_outcome(reader, partition.next_sequence)));
+    }
+    return results;
+  }
+
+  void run_control_record(std::size_t partition, RecordKind kind, ByteView body) {
+    ByteWriter records;
+    write_record(records, {kind, time, body});
+    run_batch(partition, records.get_view());
+  }
+
+  // Calls `visit(function_index, TableSet&)` for every partition and shard.
+  template <typename Visitor>
+  void visit_table_sets(Visitor visit) {
+    for (std::size_t function = 0; function < shards.size(); ++function) {
+      for (Partition& partition : partitions) {
+        visit(function, partition.stages[function].executor->get_tables());
+      }
+      for (const auto& shard : shards[function]) visit(function, shard->get_tables());
+    }
+  }
+
+  FunctionRegistry registry;
+  LoadedChain chain;
+  std::map<std::pair<ConfigVersion, std::size_t>, std::shared_ptr<const FunctionFactory>> factories;
+  std::vector<Partition> partitions;
+  std::vector<std::vector<std::unique_ptr<ShardExecutor>>> shards;  // By function.
+  std::vector<Json> events;
+  Time time = kStartTime;
+  std::size_t delta_byte_count = 0;
+
+ private:
+  void run_stage(std::size_t function, Stage& stage, const ParsedBatch& batch) {
+    std::vector<ByteWriter> results(shards[function].size());
+    std::vector<ByteView> result_views(results.size());
+    const auto execute_operations = [&](Phase phase) {
+      for (std::size_t shard = 0; shard < results.size(); ++shard) {
+        shards[function][shard]->execute_operations(
+            stage.output.operations[to_index(phase)][shard].bytes.get_view(), std::nullopt,
+            results[shard]);
+        result_views[shard] = results[shard].get_view();
+      }
+    };
+    stage.executor->process_batch(batch, stage.output);
+    execute_operations(Phase::kProcess);
+    stage.executor->complete_batch(batch, result_views, stage.output);
+    execute_operations(Phase::kComplete);
+    for (const ByteWriter& delta : stage.output.deltas) {
+      stage.replica.apply_delta(delta.get_view());
+      delta_byte_count += delta.size();
+    }
+    visit_logged_events(stage.output.events.get_view(), [&](const LoggedEvent& event) {
+      events.push_back(Json::parse(std::get<FunctionEvent>(event).json));
+    });
+  }
+
+  HarnessResult make_result(const Outcome& outcome) const {
+    HarnessResult result{.is_forwarded = outcome.verdict == Verdict::kForward,
+                         .bytes = {outcome.packet.begin(), outcome.packet.end()}};
+    if (!result.is_forwarded) {
+      result.drop_function = get_stage_name(chain.config, outcome.drop_stage);
+      result.drop_reason = get_drop_reason_name(
+          outcome.drop_stage == kParserStage ? nullptr : &get_type(outcome.drop_stage - 1),
+          outcome.drop_reason);
+    }
+    visit_generated_packets(outcome, [&](Direction direction, ByteView bytes) {
+      result.generated_packets.push_back({direction, {bytes.begin(), bytes.end()}});
+    });
+    return result;
+  }
+
+  ParsedBatch full_batch_;
+  ParsedBatch header_batch_;
+};
+
+Harness::Harness(FunctionRegistry registry, std::string_view config, const Files& files)
+    : implementation_(std::make_unique<Implementation>(std::move(registry), config, files)) {}
+
+Harness::Harness(Harness&&) noexcept = default;
+Harness::~Harness() = default;
+
+HarnessResult Harness::send_packet(Direction direction, ByteView ip_packet) {
+  return send_batch({{direction, {ip_packet.begin(), ip_packet.end()}}}).front();
+}
+
+std::vector<HarnessResult> Harness::send_batch(const std::vector<HarnessInput>& packets) {
+  std::map<std::uint32_t, std::vector<std::size_t>> indexes_by_partition;
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    const HarnessInput& input = packets[index];
+    if (input.bytes.size() > kMaxPacketBytes) {
+      throw std::invalid_argument(fmt::format("packet {} has {} bytes, the limit is {}", index,
+                                              input.bytes.size(), kMaxPacketBytes));
+    }
+    indexes_by_partition[steer_packet(implementation_->chain.config.plan, input.bytes,
+                                      input.direction)]
+        .push_back(index);
+  }
+  std::vector<HarnessResult> results(packets.size());
+  for (const auto& [partition, indexes] : indexes_by_partition) {
+    for (std::size_t first = 0; first < indexes.size(); first += kMaxBatchRecordCount) {
+      const auto batch =
+          std::span(indexes).subspan(first, std::min(kMaxBatchRecordCount, indexes.size() - first));
+      ByteWriter records;
+      for (const std::size_t index : batch) {
+        const HarnessInput& input = packets[index];
+        const RecordKind kind =
+            input.is_hairpin ? RecordKind::kHairpinPacket : get_record_kind(input.direction);
+        write_record(records, {kind, get_time(), input.bytes});
+      }
+      auto index = batch.begin();
+      for (HarnessResult& result : implementation_->run_batch(partition, records.get_view())) {
+        results[*index++] = std::move(result);
+      }
+    }
+  }
+  return results;
+}
+
+void Harness::advance_time(Duration duration) {
+  implementation_->time += std::max(duration, Duration::zero());
+  for (std::size_t partition = 0; partition < implementation_->partitions.size(); ++partition) {
+    implementation_->run_control_record(partition, RecordKind::kTick, {});
+  }
+  for (const auto& function_shards : implementation_->shards) {
+    for (const auto& shard : function_shards) shard->advance_time(get_time());
+  }
+}
+
+Time Harness::get_time() const { return implementation_->time; }
+
+void Harness::send_command(std::string_view function_name, const Json& command,
+                           std::uint32_t partition) {
+  implementation_->run_control_record(
+      partition, RecordKind::kCommand,
+      make_command_body(implementation_->find_function(function_name), command.dump()));
+}
+
+void Harness::reload(std::string_view config, const Files& files) {
+  LoadedChain next = implementation_->load(config, files);
+  check_reload(implementation_->chain.config, next.config);
+  implementation_->add_factories(next);
+  implementation_->chain = std::move(next);
+  for (std::size_t partition = 0; partition < implementation_->partitions.size(); ++partition) {
+    implementation_->run_control_record(partition, RecordKind::kReload,
+                                        get_bytes(implementation_->chain.version));
+  }
+}
+
+void Harness::fail_over() {
+  for (std::size_t partition = 0; partition < implementation_->partitions.size(); ++partition) {
+    auto& stages = implementation_->partitions[partition].stages;
+    for (std::size_t function = 0; function < stages.size(); ++function) {
+      stages[function].executor = implementation_->make_executor(partition, function);
+      std::vector<RowStore>& tables = stages[function].replica.get_tables();
+      for (std::size_t table = 0; table < tables.size(); ++table) {
+        for (const SharedBytes& page : tables[table].share_pages()) {
+          stages[function].executor->get_tables().append_page(table, page);
+        }
+      }
+    }
+  }
+}
+
+std::vector<Json> Harness::take_events() { return std::exchange(implementation_->events, {}); }
+
+std::vector<Json> Harness::get_state() {
+  std::vector<Json> rows;
+  for (std::size_t function = 0; function < implementation_->shards.size(); ++function) {
+    const RowVisitor add_row = [&](std::string_view table, const Json& key, const Json& value) {
+      rows.push_back({{"function", implementation_->chain.config.functions[function].name},
+                      {"table", table},
+                      {"key", key},
+                      {"value", value}});
+    };
+    for (const auto& partition : implementation_->partitions) {
+      partition.stages[function].executor->describe_rows(get_time(), add_row);
+    }
+    for (const auto& shard : implementation_->shards[function]) shard->describe_rows(add_row);
+  }
+  return rows;
+}
+
+std::size_t Harness::count_rows(std::string_view function_name, std::string_view table_name) const {
+  const std::size_t expected_function = implementation_->find_function(function_name);
+  std::optional<std::size_t> row_count;
+  implementation_->visit_table_sets([&](std::size_t function, const TableSet& tables) {
+    for (const TableSet::Entry& entry : tables.get_entries()) {
+      if (function == expected_function && entry.name == table_name) {
+        row_count = row_count.value_or(0) + entry.table->get_row_count();
+      }
+    }
+  });
+  if (!row_count) {
+    throw std::invalid_argument(fmt::format("'{}' has no table '{}'", function_name, table_name));
+  }
+  return *row_count;
+}
+
+std::size_t Harness::count_state_bytes() const {
+  std::size_t byte_count = 0;
+  implementation_->visit_table_sets([&](std::size_t, const TableSet& tables) {
+    for (const TableSet::Entry& entry : tables.get_entries()) {
+      byte_count += entry.table->get_row_count() * entry.table->get_row_byte_count();
+    }
+  });
+  return byte_count;
+}
+
+std::size_t Harness::count_delta_bytes() const { return implementation_->delta_byte_count; }
+
+const std::vector<std::string>& Harness::get_warnings() const {
+  return implementation_->chain.warnings;
+}
+
+}  // namespace chainkeeper
