@@ -1,0 +1,42 @@
+#include "edge/cluster_client.h"
+
+#include <algorithm>
+
+namespace chainkeeper {
+
+ClusterClient::ClusterClient(Transport& transport, const ClusterAccess& access,
+                             const EdgeOptions& options)
+    : locator_(transport, access.layout.cluster_id),
+      edge_(transport, locator_, access.layout, options),
+      event_reader_(transport, locator_, access.layout),
+      snapshot_reader_(transport, locator_) {
+  locator_.add_seeds(access.store_addresses);
+  locator_.add_routes(access.routes);
+}
+
+void ClusterClient::handle_message(const NodeId& from, ByteView message, MonotonicTime now) {
+  const bool is_handled = dispatch(
+      message, [&](const EventChunk& chunk) { event_reader_.handle_chunk(chunk, now); },
+      [&](const SnapshotOffer& offer) { snapshot_reader_.handle_offer(from, offer, now); },
+      [&](Pieces pieces) { snapshot_reader_.handle_pieces(from, pieces, now); });
+  if (!is_handled && handle_other_message_) handle_other_message_(from, message);
+}
+
+void ClusterClient::handle_datagram(const SocketAddress& from, ByteView datagram,
+                                    MonotonicTime now) {
+  if (ByteReader(datagram).read<DatagramType>() == EgressHeader::kType) {
+    edge_.handle_frame(from, datagram, now);
+    return;
+  }
+  dispatch(datagram, [&](const GroupLocation& location) {
+    if (locator_.handle_location(location) && location.group.is_partition()) {
+      edge_.handle_new_leader(location, now);
+    }
+  });
+}
+
+MonotonicTime ClusterClient::poll(MonotonicTime now) {
+  return std::min({edge_.poll(now), event_reader_.poll(now), snapshot_reader_.poll(now)});
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "edge/edge_client.h"
+#include "edge/event_reader.h"
+#include "edge/snapshot_reader.h"
+#include "net/node.h"
+
+namespace chainkeeper {
+
+// All that a client needs to use a running cluster, with or without its controller.
+struct ClusterAccess {
+  ClusterLayout layout;
+  std::vector<SocketAddress> store_addresses;  // Any one that is alive suffices.
+  std::vector<GroupRoute> routes;              // Optional; they save a round trip.
+};
+
+// The client side of a cluster: traffic, events and state. One thread drives it, with a Transport
+// of its own, for example by calling SocketTransport::run_once in a loop.
+class ClusterClient final : public Node {
+ public:
+  using MessageHandler = std::function<void(const NodeId& from, ByteView message)>;
+
+  ClusterClient(Transport& transport, const ClusterAccess& access, const EdgeOptions& options = {});
+
+  EdgeClient& get_edge() { return edge_; }
+  EventReader& get_event_reader() { return event_reader_; }
+  SnapshotReader& get_snapshot_reader() { return snapshot_reader_; }
+  GroupLocator& get_locator() { return locator_; }
+
+  // Receives the messages that are not for the parts above, such as NodeReport.
+  void set_message_handler(MessageHandler handler) { handle_other_message_ = std::move(handler); }
+
+  void handle_message(const NodeId& from, ByteView message, MonotonicTime now) override;
+  void handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) override;
+  void handle_disconnect(const NodeId& /*peer*/, MonotonicTime /*now*/) override {}
+  MonotonicTime poll(MonotonicTime now) override;
+
+ private:
+  GroupLocator locator_;
+  EdgeClient edge_;
+  EventReader event_reader_;
+  SnapshotReader snapshot_reader_;
+  MessageHandler handle_other_message_;
+};
+
+}  // namespace chainkeeper

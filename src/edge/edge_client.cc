@@ -1,0 +1,225 @@
+#include "edge/edge_client.h"
+
+#include <algorithm>
+#include <array>
+#include <tuple>
+
+namespace chainkeeper {
+namespace {
+
+// Feedback waits this long for an ingress frame that can carry it.
+constexpr Duration kFeedbackDelay = 1ms;
+constexpr Duration kProbeInterval = 8ms;
+constexpr Duration kFullWindowDelay = 2ms;
+
+}  // namespace
+
+EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const ClusterLayout& layout,
+                       const EdgeOptions& options)
+    : transport_(transport),
+      locator_(locator),
+      cluster_id_(layout.cluster_id),
+      options_(options),
+      streams_(layout.partition_count) {
+  options_.max_datagram_byte_count = std::min(options.max_datagram_byte_count, kMaxDatagramBytes);
+  for (std::size_t index = 0; index < streams_.size(); ++index) streams_[index].partition = index;
+}
+
+MutableByteView EdgeClient::append_record(std::uint32_t partition, RecordKind kind, Time time,
+                                          std::size_t body_byte_count) {
+  CHECK_INVARIANT(body_byte_count <= kMaxPacketBytes, "record has {} bytes", body_byte_count);
+  Stream& stream = streams_[partition];
+  const std::size_t byte_count = kRecordHeaderBytes + body_byte_count;
+  if (stream.open_frame.size() + byte_count > options_.max_datagram_byte_count) {
+    close_frame(stream);
+    send_frames(stream);
+  }
+  if (stream.open_frame.empty()) {
+    stream.open_frame.reserve(options_.max_datagram_byte_count);
+    stream.open_frame.extend(kIngressHeaderBytes);
+    if (stream.appended == stream.received) stream.progress_time = now_;
+  }
+  ++stream.appended;
+  stream.queued_byte_count += byte_count;
+  return chainkeeper::append_record(stream.open_frame, kind, time, body_byte_count);
+}
+
+bool EdgeClient::submit_record(std::uint32_t partition, const Record& record) {
+  if (!has_capacity(partition)) return false;
+  std::ranges::copy(record.body,
+                    append_record(partition, record.kind, record.time, record.body.size()).begin());
+  return true;
+}
+
+void EdgeClient::flush() {
+  for (Stream& stream : streams_) {
+    if (stream.open_frame.empty()) continue;
+    close_frame(stream);
+    send_frames(stream);
+  }
+}
+
+std::uint64_t EdgeClient::get_pending_count() const {
+  std::uint64_t count = 0;
+  for (const Stream& stream : streams_) count += stream.appended - stream.received;
+  return count;
+}
+
+void EdgeClient::handle_frame(const SocketAddress& from, ByteView datagram, MonotonicTime now) {
+  now_ = now;
+  ByteReader reader(datagram.subspan(1));
+  const auto header = decode<EgressHeader>(reader);
+  if (header.edge_incarnation != transport_.get_id().incarnation ||
+      header.partition >= streams_.size()) {
+    return;
+  }
+  Stream& stream = streams_[header.partition];
+  if (!adopt_leader(stream, header.generation, header.term, from)) return;
+  if (std::max({header.stamped, header.feedback.received, header.position.base}) >
+      stream.transmitted) {
+    throw DecodeError("egress frame acknowledges records that were not sent");
+  }
+  discard_stamped_frames(stream, header.stamped);
+  if (stream.window.handle_feedback(header.feedback) && header.is_window_full) {
+    stream.resume_time = now + kFullWindowDelay;
+  }
+  receive_outcomes(stream, header, reader);
+  send_frames(stream);
+}
+
+void EdgeClient::handle_new_leader(const GroupLocation& location, MonotonicTime now) {
+  now_ = now;
+  Stream& stream = streams_.at(location.group.index);
+  adopt_leader(stream, location.generation, location.term, location.leader.address);
+  send_frames(stream);
+}
+
+MonotonicTime EdgeClient::poll(MonotonicTime now) {
+  now_ = now;
+  MonotonicTime deadline = MonotonicTime::max();
+  for (Stream& stream : streams_) {
+    if (stream.closed > stream.received) {
+      send_frames(stream);
+      if (stream.resume_time > now) deadline = std::min(deadline, stream.resume_time);
+      if (!stream.leader || now - stream.progress_time >= kProbeInterval) {
+        locator_.refresh(GroupId::for_partition(stream.partition), now);
+        if (stream.leader && now - stream.probe_time >= kProbeInterval) {
+          stream.probe_time = now;
+          send_empty_frame(stream, /*is_probe=*/true);
+        }
+      }
+      deadline = std::min(deadline, now + kProbeInterval / 4);
+    }
+    if (stream.feedback_deadline && now >= *stream.feedback_deadline) {
+      send_empty_frame(stream, /*is_probe=*/false);
+    }
+    if (stream.feedback_deadline) deadline = std::min(deadline, *stream.feedback_deadline);
+  }
+  return deadline;
+}
+
+void EdgeClient::close_frame(Stream& stream) {
+  if (stream.open_frame.empty()) return;
+  // A queued frame must not hold much more memory than it counts for.
+  const bool is_small = stream.open_frame.size() < options_.max_datagram_byte_count / 8;
+  stream.frames.push_back({stream.closed, stream.appended,
+                           is_small ? SharedBytes::copy_from(stream.open_frame.get_view())
+                                    : stream.open_frame.release()});
+  stream.open_frame.clear();
+  stream.closed = stream.appended;
+}
+
+void EdgeClient::send_frames(Stream& stream) {
+  const EdgeSequence next = std::max(stream.window.get_next(), stream.stamped);
+  if (!stream.leader || next >= stream.closed || now_ < stream.resume_time) return;
+  for (auto frame = std::ranges::upper_bound(stream.frames, next, {}, &Frame::end);
+       frame != stream.frames.end() && stream.window.is_open(); ++frame) {
+    if (frame->end <= stream.transmitted)
+      counters_.resent_record_count += frame->end - frame->first;
+    stream.transmitted = std::max(stream.transmitted, frame->end);
+    stream.window.add_frame(frame->end, frame->datagram.size());
+    send_frame(stream, frame->first, {frame->datagram.get_mutable_data(), frame->datagram.size()},
+               /*is_probe=*/!stream.window.is_open());
+  }
+}
+
+void EdgeClient::send_frame(Stream& stream, EdgeSequence first, MutableByteView datagram,
+                            bool is_probe) {
+  header_.clear();
+  header_.write(IngressHeader::kType);
+  encode(header_, IngressHeader{cluster_id_,
+                                transport_.get_id().incarnation,
+                                stream.partition,
+                                stream.generation,
+                                static_cast<std::uint16_t>(options_.max_datagram_byte_count),
+                                {stream.stamped, first, stream.window.get_epoch(), is_probe},
+                                {stream.received, std::exchange(stream.gap_epoch, 0)}});
+  CHECK_INVARIANT(header_.size() == kIngressHeaderBytes, "header has {} bytes", header_.size());
+  std::ranges::copy(header_.get_view(), datagram.begin());
+  stream.feedback_deadline.reset();
+  transport_.send_encoded_datagram(*stream.leader, datagram);
+}
+
+void EdgeClient::send_empty_frame(Stream& stream, bool is_probe) {
+  std::array<std::uint8_t, kIngressHeaderBytes> datagram{};
+  send_frame(stream, std::max(stream.window.get_next(), stream.stamped), datagram, is_probe);
+}
+
+// Returns false if a newer leader is known.
+bool EdgeClient::adopt_leader(Stream& stream, Generation generation, std::uint64_t term,
+                              const SocketAddress& leader) {
+  const auto order = std::tie(generation, term) <=> std::tie(stream.generation, stream.term);
+  if (order <= 0) return order == 0 && stream.leader;
+  const bool was_recovered = generation != stream.generation;
+  stream.generation = generation;
+  stream.term = term;
+  stream.leader = leader;
+  stream.gap_epoch = 0;
+  // After a recovery nobody knows which records were stamped, so none may be sent again.
+  if (was_recovered) discard_stamped_frames(stream, stream.transmitted);
+  stream.window.restart(stream.stamped);
+  if (was_recovered) report_lost_records(stream, stream.transmitted);
+  return true;
+}
+
+void EdgeClient::discard_stamped_frames(Stream& stream, EdgeSequence stamped) {
+  stream.stamped = std::max(stream.stamped, stamped);
+  for (; !stream.frames.empty() && stream.frames.front().end <= stamped;
+       stream.frames.pop_front()) {
+    stream.queued_byte_count -= stream.frames.front().datagram.size() - kIngressHeaderBytes;
+  }
+}
+
+void EdgeClient::receive_outcomes(Stream& stream, const EgressHeader& header, ByteReader& reader) {
+  report_lost_records(stream, header.position.base);
+  const bool has_gap = header.position.first > stream.received;
+  if (has_gap) stream.gap_epoch = header.position.epoch;
+  if (has_gap || header.position.is_probe) {
+    stream.feedback_deadline = now_;
+  } else if (!reader.is_at_end() && !stream.feedback_deadline) {
+    stream.feedback_deadline = now_ + kFeedbackDelay;
+  }
+  if (has_gap) return;
+  std::uint64_t stamp_sequence = header.first_stamp_sequence;
+  for (EdgeSequence sequence = header.position.first;
+       !reader.is_at_end() && sequence < stream.stamped; ++sequence) {
+    const Outcome outcome = read_outcome(reader, stamp_sequence);
+    if (sequence < stream.received) {
+      ++counters_.repeated_outcome_count;
+      continue;
+    }
+    ++stream.received;
+    stream.progress_time = now_;
+    handle_outcome_(stream.partition, outcome);
+  }
+}
+
+void EdgeClient::report_lost_records(Stream& stream, EdgeSequence end) {
+  while (stream.received < end) {
+    ++stream.received;
+    ++counters_.lost_record_count;
+    handle_outcome_(stream.partition, Outcome{.verdict = Verdict::kLost});
+  }
+}
+
+}  // namespace chainkeeper

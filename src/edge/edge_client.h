@@ -1,0 +1,125 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "protocol/edge_frames.h"
+#include "protocol/group_locator.h"
+#include "protocol/send_window.h"
+#include "runtime/outcome.h"
+
+namespace chainkeeper {
+
+struct EdgeOptions {
+  // For frames in both directions. A larger packet travels alone in a larger datagram.
+  std::size_t max_datagram_byte_count = kMaxDatagramBytes;
+  // The bound, for each partition, on the records that are queued and not yet stamped.
+  std::size_t max_queued_byte_count = std::size_t{16} << 20U;
+};
+
+struct EdgeCounters {
+  std::uint64_t resent_record_count = 0;
+  std::uint64_t repeated_outcome_count = 0;  // Received again and discarded.
+  std::uint64_t lost_record_count = 0;       // Reported with Verdict::kLost.
+};
+
+// Receives exactly one outcome for each appended record, in the order of appending within its
+// partition. The views are valid during the call. It may append records.
+using OutcomeHandler = std::function<void(std::uint32_t partition, const Outcome& outcome)>;
+
+// Sends records to the leaders of their partitions until they are stamped, exactly once, and
+// receives their outcomes. Use it through ClusterClient.
+class EdgeClient {
+ public:
+  EdgeClient(Transport& transport, GroupLocator& locator, const ClusterLayout& layout,
+             const EdgeOptions& options);
+
+  void set_outcome_handler(OutcomeHandler handler) { handle_outcome_ = std::move(handler); }
+
+  bool has_capacity(std::uint32_t partition) const {
+    return streams_[partition].queued_byte_count < options_.max_queued_byte_count;
+  }
+
+  // Queues a record and returns its body, which the caller fills at once. Requires has_capacity and
+  // at most kMaxPacketBytes. `time` matters only with ClockMode::kCapture.
+  MutableByteView append_record(std::uint32_t partition, RecordKind kind, Time time,
+                                std::size_t body_byte_count);
+
+  // Returns false, and queues nothing, if the partition has no capacity.
+  bool submit_record(std::uint32_t partition, const Record& record);
+
+  // Sends the partly filled frames. Nothing else does, so the caller chooses the batch size.
+  void flush();
+
+  // Returns the number of records without an outcome, in one partition or in all.
+  std::uint64_t get_pending_count(std::uint32_t partition) const {
+    return streams_[partition].appended - streams_[partition].received;
+  }
+  std::uint64_t get_pending_count() const;
+
+  // Returns the number of appended records that are known to be stamped.
+  std::uint64_t get_stamped_count(std::uint32_t partition) const {
+    return streams_[partition].stamped;
+  }
+
+  const EdgeCounters& get_counters() const { return counters_; }
+
+  void handle_frame(const SocketAddress& from, ByteView datagram, MonotonicTime now);
+  void handle_new_leader(const GroupLocation& location, MonotonicTime now);
+  MonotonicTime poll(MonotonicTime now);
+
+ private:
+  struct Frame {
+    EdgeSequence first = 0;
+    EdgeSequence end = 0;
+    SharedBytes datagram;  // Starts with room for the header.
+  };
+
+  struct Stream {
+    std::uint16_t partition = 0;
+    Generation generation = 0;
+    std::uint64_t term = 0;
+    std::optional<SocketAddress> leader;
+
+    ByteWriter open_frame;
+    std::deque<Frame> frames;  // Closed and not yet stamped.
+    std::size_t queued_byte_count = 0;
+    EdgeSequence appended = 0;
+    EdgeSequence closed = 0;
+    EdgeSequence transmitted = 0;  // The highest that was ever sent.
+    EdgeSequence stamped = 0;
+    SendWindow window;
+    MonotonicTime resume_time;  // After the leader's window was full.
+
+    EdgeSequence received = 0;
+    std::uint32_t gap_epoch = 0;
+    std::optional<MonotonicTime> feedback_deadline;
+    MonotonicTime progress_time;
+    MonotonicTime probe_time;
+  };
+
+  void close_frame(Stream& stream);
+  void send_frames(Stream& stream);
+  void send_frame(Stream& stream, EdgeSequence first, MutableByteView datagram, bool is_probe);
+  void send_empty_frame(Stream& stream, bool is_probe);
+  bool adopt_leader(Stream& stream, Generation generation, std::uint64_t term,
+                    const SocketAddress& leader);
+  void discard_stamped_frames(Stream& stream, EdgeSequence stamped);
+  void receive_outcomes(Stream& stream, const EgressHeader& header, ByteReader& reader);
+  void report_lost_records(Stream& stream, EdgeSequence end);
+
+  Transport& transport_;
+  GroupLocator& locator_;
+  std::uint64_t cluster_id_;
+  EdgeOptions options_;
+  OutcomeHandler handle_outcome_ = [](std::uint32_t, const Outcome&) {};
+  std::vector<Stream> streams_;  // By partition.
+  ByteWriter header_;
+  EdgeCounters counters_;
+  MonotonicTime now_;
+};
+
+}  // namespace chainkeeper

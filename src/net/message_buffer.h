@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstddef>
+#include <utility>
+#include <vector>
+
+#include "base/byte_writer.h"
+
+namespace chainkeeper {
+
+// An encoded message. Large byte ranges are kept by reference, and reach the socket uncopied.
+class MessageBuffer {
+ public:
+  template <PlainData T>
+  void write(const T& value) {
+    inline_bytes_.write(value);
+  }
+
+  void write_bytes(ByteView bytes) { inline_bytes_.write_bytes(bytes); }
+
+  void write_shared_bytes(const SharedBytes& bytes) {
+    if (bytes.size() < kMinReferenceBytes) {
+      write_bytes(bytes.get_view());
+      return;
+    }
+    references_.emplace_back(inline_bytes_.size(), bytes);
+    referenced_byte_count_ += bytes.size();
+  }
+
+  void append(const MessageBuffer& other) {
+    for (const auto& [offset, bytes] : other.references_) {
+      references_.emplace_back(inline_bytes_.size() + offset, bytes);
+    }
+    referenced_byte_count_ += other.referenced_byte_count_;
+    write_bytes(other.inline_bytes_.get_view());
+  }
+
+  // Calls `visit(ByteView)` for the consecutive parts of the content.
+  template <typename Visitor>
+  void visit_parts(Visitor visit) const {
+    std::size_t start = 0;
+    for (const auto& [offset, bytes] : references_) {
+      if (offset > start) visit(inline_bytes_.get_view().subspan(start, offset - start));
+      visit(bytes.get_view());
+      start = offset;
+    }
+    if (inline_bytes_.size() > start) visit(inline_bytes_.get_view().subspan(start));
+  }
+
+  std::size_t size() const { return inline_bytes_.size() + referenced_byte_count_; }
+
+  void clear() {
+    inline_bytes_.clear();
+    references_.clear();
+    referenced_byte_count_ = 0;
+  }
+
+ private:
+  static constexpr std::size_t kMinReferenceBytes = 1024;
+
+  ByteWriter inline_bytes_;
+  std::vector<std::pair<std::size_t, SharedBytes>> references_;  // With their inline offsets.
+  std::size_t referenced_byte_count_ = 0;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,99 @@
+// The boundary between protocol code and I/O. Real sockets and the simulator both implement it.
+#pragma once
+
+#include <cstdint>
+
+#include "base/codec.h"
+#include "base/monotonic_time.h"
+#include "base/node_id.h"
+#include "net/message_buffer.h"
+
+namespace chainkeeper {
+
+inline constexpr std::size_t kMaxDatagramBytes = 65'507;
+inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20U;
+
+// Datagrams whose first byte is at least this carry traffic. They have their own receive queue, so
+// that heartbeats never wait behind them.
+inline constexpr std::uint8_t kFirstBulkDatagramType = 128;
+
+// Messages usually arrive once and in order, but may be lost, repeated or reordered. A message
+// reaches only the incarnation that it names. No method calls back into the Node.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  virtual const NodeId& get_id() const = 0;
+  virtual void send_encoded_message(const NodeId& to, const MessageBuffer& message) = 0;
+  virtual void send_encoded_datagram(const SocketAddress& to, ByteView datagram) = 0;
+
+  // Discards the connection to `peer` and the messages that wait for it.
+  virtual void disconnect(const NodeId& peer) = 0;
+
+  // Sends the byte `Message::kType` and the encoded message.
+  template <typename Message>
+  void send_message(const NodeId& to, const Message& message) {
+    message_.write(Message::kType);
+    encode(message_, message);
+    send_encoded_message(to, message_);
+    message_.clear();
+  }
+
+  template <typename Datagram>
+  void send_datagram(const SocketAddress& to, const Datagram& datagram) {
+    datagram_.clear();
+    datagram_.write(Datagram::kType);
+    encode(datagram_, datagram);
+    send_encoded_datagram(to, datagram_.get_view());
+  }
+
+ private:
+  MessageBuffer message_;
+  ByteWriter datagram_;
+};
+
+// Protocol code: it performs no I/O and reads no clock. The handlers throw DecodeError for
+// malformed input, which the caller then discards. The bytes are valid only during the call.
+class Node {
+ public:
+  virtual ~Node() = default;
+
+  virtual void handle_message(const NodeId& from, ByteView message, MonotonicTime now) = 0;
+  virtual void handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) = 0;
+
+  // The connection to `peer` was refused or closed, so messages may have been lost.
+  virtual void handle_disconnect(const NodeId& peer, MonotonicTime now) = 0;
+
+  // Does the work that the input since the previous call made possible. It must be called after
+  // each group of inputs, and no later than the time that it returns.
+  virtual MonotonicTime poll(MonotonicTime now) = 0;
+};
+
+namespace detail {
+
+template <typename Handler>
+struct HandledType : HandledType<decltype(&Handler::operator())> {};
+
+template <typename Class, typename Argument>
+struct HandledType<void (Class::*)(Argument) const> {
+  using Type = std::remove_cvref_t<Argument>;
+};
+
+}  // namespace detail
+
+// Decodes a message or datagram and calls the lambda whose parameter has its type. Returns false
+// if there is none. Throws DecodeError.
+template <typename... Handlers>
+bool dispatch(ByteView bytes, const Handlers&... handlers) {
+  ByteReader reader(bytes);
+  const auto type = reader.read<std::uint8_t>();
+  const auto try_handler = [&]<typename Handler>(const Handler& handler) {
+    using Message = typename detail::HandledType<Handler>::Type;
+    if (type != static_cast<std::uint8_t>(Message::kType)) return false;
+    handler(decode<Message>(reader));
+    return true;
+  };
+  return (try_handler(handlers) || ...);
+}
+
+}  // namespace chainkeeper

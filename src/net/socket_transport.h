@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "net/connection.h"
+#include "net/node.h"
+#include "net/sockets.h"
+
+namespace chainkeeper {
+
+// Asks a SocketTransport that allows fault injection to discard its traffic for a time.
+struct InjectIsolation {
+  static constexpr std::uint8_t kType = 0;
+  Duration duration{};
+  bool blocks_input = true;
+  bool blocks_output = true;
+};
+
+// A single-threaded event loop. Messages travel on one TCP connection per peer, and all messages
+// that one iteration queues for a peer share one write.
+class SocketTransport final : public Transport {
+ public:
+  // Listens on `address`, which peers must be able to reach; port 0 selects a free port. The node
+  // gets a new incarnation. Throws std::system_error.
+  explicit SocketTransport(const SocketAddress& address, bool allows_fault_injection = false);
+
+  const NodeId& get_id() const override { return id_; }
+  void send_encoded_message(const NodeId& to, const MessageBuffer& message) override;
+  void send_encoded_datagram(const SocketAddress& to, ByteView datagram) override;
+  void disconnect(const NodeId& peer) override;
+
+  // Polls `node`, writes its output, waits for input until the node's deadline or at most
+  // `max_wait`, and passes the input to the node.
+  void run_once(Node& node, Duration max_wait);
+
+  // Calls `on_readable` from run_once whenever `descriptor` is readable.
+  void watch_descriptor(int descriptor, std::function<void()> on_readable);
+
+  // Writes the queued messages. run_once does this too.
+  void flush();
+
+ private:
+  struct Link {
+    Connection connection;
+    NodeId peer;  // Empty until the first message of an accepted connection names it.
+    bool awaits_writability = false;
+    bool is_closed = false;
+  };
+
+  Link& add_link(FileDescriptor socket, const NodeId& peer);
+  void close_link(Link& link, bool notifies_node);
+  void set_interest(int operation, int descriptor, std::uint32_t events);
+  void receive_messages(Link& link, Node& node, MonotonicTime now);
+  void handle_link_message(Link& link, ByteView message, Node& node, MonotonicTime now);
+  void receive_datagrams(int descriptor, Node& node, MonotonicTime now);
+
+  NodeSockets sockets_;
+  NodeId id_;
+  bool allows_fault_injection_;
+  FileDescriptor epoll_;
+  absl::flat_hash_map<int, std::unique_ptr<Link>> links_;  // By descriptor.
+  absl::flat_hash_map<NodeId, Link*> links_by_peer_;       // The link that is used for sending.
+  std::vector<int> unflushed_descriptors_;
+  std::vector<int> closed_descriptors_;
+  std::vector<NodeId> disconnected_peers_;
+  std::map<int, std::function<void()>> watchers_;
+  std::vector<std::uint8_t> scratch_;
+  InjectIsolation isolation_{.blocks_input = false, .blocks_output = false};
+  MonotonicTime isolation_end_;
+};
+
+inline MonotonicTime get_monotonic_time() { return std::chrono::steady_clock::now(); }
+
+}  // namespace chainkeeper

@@ -1,0 +1,123 @@
+#include "net/sockets.h"
+
+#include <linux/filter.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "net/node.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr int kSocketBufferBytes = 32 << 20;
+constexpr int kMaxBindAttempts = 100;
+
+FileDescriptor create_socket(int type) {
+  return FileDescriptor(
+      check_system_call(socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+}
+
+int set_option(const FileDescriptor& socket, int level, int name, int value) {
+  return setsockopt(socket.get(), level, name, &value, sizeof(value));
+}
+
+void bind_socket(const FileDescriptor& socket, const SocketAddress& address) {
+  const sockaddr_in native = to_sockaddr(address);
+  check_system_call(bind(socket.get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
+                    "cannot listen on " + to_string(address));
+}
+
+FileDescriptor open_shared_datagram_socket(const SocketAddress& address) {
+  FileDescriptor socket = create_socket(SOCK_DGRAM);
+  check_system_call(set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1), "SO_REUSEPORT");
+  enlarge_socket_buffers(socket);
+  bind_socket(socket, address);
+  return socket;
+}
+
+// Makes the kernel choose between the two sockets of a port by the first byte of the datagram.
+void steer_bulk_datagrams(const FileDescriptor& socket) {
+  std::array<sock_filter, 4> instructions{{
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, kFirstBulkDatagramType, 1, 0),
+      BPF_STMT(BPF_RET | BPF_K, 0),
+      BPF_STMT(BPF_RET | BPF_K, 1),
+  }};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  check_system_call(
+      setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program)),
+      "SO_ATTACH_REUSEPORT_CBPF");
+}
+
+NodeSockets bind_node_sockets(const SocketAddress& address) {
+  NodeSockets sockets;
+  // The exclusive TCP port keeps a second node from joining the shared UDP port.
+  sockets.listener = create_socket(SOCK_STREAM);
+  check_system_call(set_option(sockets.listener, SOL_SOCKET, SO_REUSEADDR, 1), "SO_REUSEADDR");
+  bind_socket(sockets.listener, address);
+  check_system_call(listen(sockets.listener.get(), SOMAXCONN),
+                    "cannot listen on " + to_string(address));
+  const SocketAddress bound_address = get_local_address(sockets.listener);
+  sockets.control_datagrams = open_shared_datagram_socket(bound_address);
+  sockets.bulk_datagrams = open_shared_datagram_socket(bound_address);
+  steer_bulk_datagrams(sockets.control_datagrams);
+  return sockets;
+}
+
+}  // namespace
+
+sockaddr_in to_sockaddr(const SocketAddress& address) {
+  return {.sin_family = AF_INET, .sin_port = htons(address.port), .sin_addr = {htonl(address.ip)}};
+}
+
+SocketAddress from_sockaddr(const sockaddr_in& address) {
+  return {ntohl(address.sin_addr.s_addr), ntohs(address.sin_port)};
+}
+
+SocketAddress get_local_address(const FileDescriptor& socket) {
+  sockaddr_in native{};
+  socklen_t size = sizeof(native);
+  check_system_call(getsockname(socket.get(), reinterpret_cast<sockaddr*>(&native), &size),
+                    "getsockname");
+  return from_sockaddr(native);
+}
+
+NodeSockets open_node_sockets(const SocketAddress& address) {
+  for (int attempt = 1;; ++attempt) {
+    try {
+      return bind_node_sockets(address);
+    } catch (const std::system_error& error) {
+      // A port that is free for TCP can be in use for UDP.
+      if (address.port != 0 || error.code() != std::errc::address_in_use ||
+          attempt == kMaxBindAttempts) {
+        throw;
+      }
+    }
+  }
+}
+
+FileDescriptor start_connection(const SocketAddress& address) {
+  FileDescriptor socket = create_socket(SOCK_STREAM);
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  const sockaddr_in native = to_sockaddr(address);
+  const int result =
+      connect(socket.get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native));
+  return result == 0 || errno == EINPROGRESS ? std::move(socket) : FileDescriptor();
+}
+
+FileDescriptor accept_connection(const FileDescriptor& listener) {
+  FileDescriptor socket(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (socket.is_open()) set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  return socket;
+}
+
+void enlarge_socket_buffers(const FileDescriptor& socket) {
+  // The first two are capped by net.core.rmem_max and wmem_max; the others need CAP_NET_ADMIN.
+  for (const int name : {SO_RCVBUF, SO_SNDBUF, SO_RCVBUFFORCE, SO_SNDBUFFORCE}) {
+    set_option(socket, SOL_SOCKET, name, kSocketBufferBytes);
+  }
+}
+
+}  // namespace chainkeeper

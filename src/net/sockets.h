@@ -1,0 +1,34 @@
+// Creation of non-blocking IPv4 sockets.
+#pragma once
+
+#include <netinet/in.h>
+
+#include "base/node_id.h"
+#include "net/file_descriptor.h"
+
+namespace chainkeeper {
+
+sockaddr_in to_sockaddr(const SocketAddress& address);
+SocketAddress from_sockaddr(const sockaddr_in& address);
+SocketAddress get_local_address(const FileDescriptor& socket);
+
+// The sockets of one node, all on one port.
+struct NodeSockets {
+  FileDescriptor listener;
+  FileDescriptor control_datagrams;
+  FileDescriptor bulk_datagrams;  // Receives the types from kFirstBulkDatagramType.
+};
+
+// Port 0 selects a free port. Throws std::system_error.
+NodeSockets open_node_sockets(const SocketAddress& address);
+
+// Returns a closed descriptor if the connection fails at once.
+FileDescriptor start_connection(const SocketAddress& address);
+
+// Returns a closed descriptor if no connection is waiting.
+FileDescriptor accept_connection(const FileDescriptor& listener);
+
+// Asks for large kernel buffers, beyond the system's limit if the process may exceed it.
+void enlarge_socket_buffers(const FileDescriptor& socket);
+
+}  // namespace chainkeeper

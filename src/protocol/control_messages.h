@@ -1,0 +1,208 @@
+// Messages between the controller and the store nodes and instances.
+//
+// Every command is idempotent, has no reply, and is safe whenever it arrives and whoever sent it:
+// an outdated controller can cost time, but not state. The sender repeats a command until a
+// NodeReport shows its effect. A command for another cluster is ignored.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/shared_bytes.h"
+#include "protocol/types.h"
+
+namespace chainkeeper {
+
+enum class NodeRole : std::uint8_t { kStore, kInstance };
+
+// For each function, the instances that the leader keeps warm, in order of preference. It
+// dispatches to the first one that is warm and healthy.
+using InstanceAssignment = std::vector<std::vector<NodeId>>;
+
+struct DropCount {
+  std::uint8_t stage = 0;
+  std::uint8_t reason = 0;
+  std::uint64_t packet_count = 0;
+};
+
+struct StageReport {
+  NodeId active_instance;                  // Empty if there is none.
+  std::vector<NodeId> warm_instances;      // Includes the active one.
+  std::uint64_t pending_record_count = 0;  // Dispatched and not yet committed.
+};
+
+// Known only to the leader of a partition.
+struct PartitionReport {
+  InstanceAssignment assignment;
+  std::vector<StageReport> stages;           // By function.
+  ConfigVersion config_version{};            // As of the checkpoint.
+  Time time;                                 // As of the checkpoint.
+  std::uint64_t stamped_record_count = 0;    // Without ticks.
+  std::uint64_t committed_record_count = 0;  // Without ticks.
+  std::uint64_t window_byte_count = 0;       // In use.
+  std::uint64_t unacknowledged_event_byte_count = 0;
+  std::vector<DropCount> drop_counts;
+  std::string alarm;  // Why the partition is halted or suspended; empty if it is not.
+};
+
+struct ReplicaReport {
+  GroupId group;
+  Generation generation = 0;
+  bool is_empty = false;  // It holds no state yet, or no longer.
+  bool is_leader = false;
+  NodeId leader;
+  std::uint64_t term = 0;
+  std::uint64_t last_index = 0;
+  std::uint64_t applied_index = 0;
+  // The latest membership that this replica knows.
+  std::vector<NodeId> voters;
+  std::vector<NodeId> outgoing_voters;
+  std::vector<NodeId> learners;
+  std::uint64_t membership_index = 0;
+  bool is_membership_stable = false;     // Committed, not joint, and without learners.
+  std::vector<NodeId> caught_up_voters;  // Only from the leader.
+  std::uint64_t state_byte_count = 0;
+  std::optional<PartitionReport> partition;
+  // Only for a shard. Both counts are replicated.
+  std::uint64_t shared_operation_count = 0;
+  std::uint64_t suppressed_operation_count = 0;
+};
+
+// Totals since the process started.
+struct NodeCounters {
+  std::uint64_t processed_record_count = 0;   // Stamped by this store, or run by this instance.
+  std::uint64_t refused_record_count = 0;     // Dropped before stamping because a window was full.
+  std::uint64_t replayed_record_count = 0;    // Dispatched again after a switch or an election.
+  std::uint64_t instance_failover_count = 0;  // One per partition and function.
+  std::uint64_t instance_move_count = 0;      // Planned switches.
+  std::uint64_t moved_record_count = 0;  // In flight at the old instance during planned switches.
+  std::uint64_t leader_failover_count = 0;  // Elections won after a leader failed.
+};
+
+// A node sends this to its controller regularly and soon after a change, and answers
+// RequestReport with it.
+struct NodeReport {
+  static constexpr MessageType kType = MessageType::kNodeReport;
+  NodeRole role = NodeRole::kStore;
+  std::string name;
+  std::string failure_domain;
+  std::uint64_t cluster_id = 0;  // 0 until the node has joined a cluster.
+  std::uint64_t routes_revision = 0;
+  NodeCounters counters;
+
+  // Only from a store node.
+  std::uint64_t document_revision = 0;
+  std::vector<ReplicaReport> replicas;
+
+  // Only from an instance.
+  std::string requested_function;  // The name given on its command line; empty for a spare.
+  std::optional<std::uint8_t> function_index;
+  std::vector<ConfigVersion> loading_versions;
+  std::vector<ConfigVersion> loaded_versions;
+  std::string load_error;
+  std::uint32_t cached_partition_count = 0;
+};
+
+struct RequestReport {
+  static constexpr MessageType kType = MessageType::kRequestReport;
+};
+
+// A node joins one cluster, once. It ignores every other command until then.
+struct JoinCluster {
+  static constexpr MessageType kType = MessageType::kJoinCluster;
+  ClusterLayout layout;
+};
+
+// Store nodes pass routes on to edges. An instance needs only those of its function's shards.
+struct UpdateRoutes {
+  static constexpr MessageType kType = MessageType::kUpdateRoutes;
+  std::uint64_t cluster_id = 0;
+  std::uint64_t revision = 0;  // Only reported back, so it may be a hash of `routes`.
+  std::vector<GroupRoute> routes;
+};
+
+// Creates an empty group. For one cluster, group and generation the sender must never use two
+// different `voters` lists. A generation above 0 replaces a group that has no replica left.
+struct BootstrapGroup {
+  static constexpr MessageType kType = MessageType::kBootstrapGroup;
+  std::uint64_t cluster_id = 0;
+  GroupId group;
+  Generation generation = 0;
+  std::vector<NodeId> voters;  // The first becomes the leader.
+  ConfigVersion config_version{};
+};
+
+// To the leader. It adds the new members as learners and switches by joint consensus.
+struct SetVoters {
+  static constexpr MessageType kType = MessageType::kSetVoters;
+  std::uint64_t cluster_id = 0;
+  GroupId group;
+  std::vector<NodeId> voters;
+};
+
+struct TransferLeadership {
+  static constexpr MessageType kType = MessageType::kTransferLeadership;
+  std::uint64_t cluster_id = 0;
+  GroupId group;
+  NodeId target;
+};
+
+// Frees a replica that the stable membership at `membership_index` excludes, or one of an older
+// generation.
+struct RemoveReplica {
+  static constexpr MessageType kType = MessageType::kRemoveReplica;
+  std::uint64_t cluster_id = 0;
+  GroupId group;
+  Generation generation = 0;
+  std::uint64_t membership_index = 0;
+};
+
+// Makes a surviving replica the only voter of a new generation. This can lose committed state, so
+// it is sent only on an operator's order, and to one node per generation.
+struct RecoverGroup {
+  static constexpr MessageType kType = MessageType::kRecoverGroup;
+  std::uint64_t cluster_id = 0;
+  GroupId group;
+  Generation generation = 0;
+};
+
+// To the leader of a partition, which replicates the assignment.
+struct AssignInstances {
+  static constexpr MessageType kType = MessageType::kAssignInstances;
+  std::uint64_t cluster_id = 0;
+  std::uint16_t partition = 0;
+  InstanceAssignment assignment;
+};
+
+// Makes an instance load a configuration in the background. The first one fixes its function. An
+// instance waits for a version that a batch needs, and keeps the last few that it loaded.
+struct LoadFunction {
+  static constexpr MessageType kType = MessageType::kLoadFunction;
+  std::uint64_t cluster_id = 0;
+  std::uint8_t function_index = 0;
+  ConfigBundle bundle;
+};
+
+// The controller's description of the cluster, opaque to nodes. A store node keeps the highest
+// revision, and answers RequestDocument with it, so that the description outlives etcd.
+struct ClusterDocument {
+  static constexpr MessageType kType = MessageType::kClusterDocument;
+  std::uint64_t cluster_id = 0;
+  std::uint64_t revision = 0;
+  SharedBytes content;
+};
+
+struct RequestDocument {
+  static constexpr MessageType kType = MessageType::kRequestDocument;
+};
+
+// Makes a store node that allows fault injection append no commit entries for `duration`, so that
+// the functions run ahead of the checkpoint. A zero duration ends that.
+struct WithholdCommits {
+  static constexpr MessageType kType = MessageType::kWithholdCommits;
+  Duration duration{};
+};
+
+}  // namespace chainkeeper

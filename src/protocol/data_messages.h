@@ -1,0 +1,170 @@
+// Messages between partition leaders, instances and shard leaders.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/shared_bytes.h"
+#include "protocol/snapshot.h"
+#include "protocol/types.h"
+#include "runtime/action.h"
+#include "state/table_set.h"
+
+namespace chainkeeper {
+
+// Starts each message from a leader to an instance. The instance ignores an outdated leader.
+struct LeaderHeader {
+  std::uint16_t partition = 0;
+  Generation generation = 0;
+  std::uint64_t term = 0;
+  std::uint32_t epoch = 0;    // Counts the times that the leader went back to resend.
+  BatchIndex checkpoint = 0;  // The last batch whose commit entry is on a majority.
+};
+
+// Asks for an InstancePosition.
+struct ProbeInstance {
+  static constexpr MessageType kType = MessageType::kProbeInstance;
+  LeaderHeader header;
+  std::uint8_t function_index = 0;
+  ConfigVersion config_version{};  // At the checkpoint.
+  // What the leader has sent so far, so that the instance can tell whether it lost a message.
+  BatchIndex last_followed_batch = 0;
+  BatchIndex last_dispatched_batch = 0;
+};
+
+enum class CacheState : std::uint8_t { kUnavailable, kAbsent, kLoading, kLoaded };
+
+struct InstancePosition {
+  static constexpr MessageType kType = MessageType::kInstancePosition;
+  std::uint16_t partition = 0;
+  Generation generation = 0;
+  std::uint64_t term = 0;
+  std::uint32_t epoch = 0;
+  CacheState state = CacheState::kUnavailable;  // kUnavailable: the function is not loaded.
+  BatchIndex finished_batch = 0;   // Both phases and all operations are done up to here.
+  BatchIndex processed_batch = 0;  // The process phase is done up to here.
+  bool has_gap = false;            // A message of this epoch is missing.
+};
+
+// Replaces the instance's cache by the function's tables as of the header's checkpoint.
+struct LoadState {
+  static constexpr MessageType kType = MessageType::kLoadState;
+  LeaderHeader header;
+  ConfigVersion config_version{};
+  SnapshotHandle snapshot;
+};
+
+// What one function produced for one batch. Every instance produces the same bytes.
+struct FunctionResult {
+  ByteView actions;
+  ByteView emitted_bytes;
+  ByteView events;
+  std::array<ByteView, kPhaseCount> deltas;
+
+  ActionList get_action_list() const { return {actions, emitted_bytes}; }
+};
+
+// The changes of a committed batch, for an instance that did not produce them.
+struct FollowBatch {
+  static constexpr MessageType kType = MessageType::kFollowBatch;
+  LeaderHeader header;
+  BatchIndex batch = 0;
+  Time end_time;
+  std::array<ByteView, kPhaseCount> deltas;
+};
+
+struct ProcessBatch {
+  static constexpr MessageType kType = MessageType::kProcessBatch;
+  LeaderHeader header;
+  BatchIndex batch = 0;
+  std::uint64_t first_sequence = 0;
+  Time end_time;
+  ConfigVersion config_version{};  // At the start of the batch.
+  SharedBytes input;  // Records for a function that needs payload; otherwise descriptors.
+  std::vector<ByteView> earlier_actions;  // Of each earlier function.
+};
+
+// Sent once all shared operations of the batch are committed.
+struct BatchResult {
+  static constexpr MessageType kType = MessageType::kBatchResult;
+  std::uint16_t partition = 0;
+  Generation generation = 0;
+  BatchIndex batch = 0;
+  SharedBytes result;  // An encoded FunctionResult.
+};
+
+struct DetachInstance {
+  static constexpr MessageType kType = MessageType::kDetachInstance;
+  LeaderHeader header;
+};
+
+// Reports a determinism violation.
+struct HaltPartition {
+  static constexpr MessageType kType = MessageType::kHaltPartition;
+  std::uint16_t partition = 0;
+  Generation generation = 0;
+  std::string reason;
+};
+
+// Identifies the operations of one batch and phase for one shard.
+struct ShardRequestId {
+  GroupId shard;
+  std::uint16_t partition = 0;
+  Generation partition_generation = 0;
+  Phase phase = Phase::kProcess;
+  BatchIndex batch = 0;
+  std::uint32_t epoch = 0;  // Counts the times that the instance resent; only echoed.
+};
+
+struct ShardRequest {
+  static constexpr MessageType kType = MessageType::kShardRequest;
+  ShardRequestId id;
+  // The number of earlier operations from this partition and phase, so the shard can refuse a gap.
+  std::uint64_t first_index = 0;
+  BatchIndex checkpoint = 0;  // The shard may forget the results of batches up to here.
+  ByteView operations;
+};
+
+enum class ShardStatus : std::uint8_t {
+  kExecuted,  // Now or earlier.
+  kGap,       // An earlier request is missing.
+  kStale,     // The batch is committed and its results are forgotten.
+  kMismatch,  // An earlier request for these operations had other bytes.
+};
+
+// Sent only after the request is committed.
+struct ShardReply {
+  static constexpr MessageType kType = MessageType::kShardReply;
+  ShardRequestId id;
+  ShardStatus status = ShardStatus::kExecuted;
+  std::uint64_t first_position = 0;
+  std::optional<Time> time;
+  SharedBytes results;
+};
+
+// Asks the leader of a partition for its event log, whose entries are numbered from 0.
+struct ReadEvents {
+  static constexpr MessageType kType = MessageType::kReadEvents;
+  std::uint16_t partition = 0;
+  Generation generation = 0;
+  // Absent: start at the first entry that is not acknowledged.
+  std::optional<std::uint64_t> first_index;
+  std::uint64_t acknowledged_index = 0;  // The entries before this one may be discarded.
+};
+
+struct EventChunk {
+  static constexpr MessageType kType = MessageType::kEventChunk;
+  std::uint16_t partition = 0;
+  Generation generation = 0;
+  std::uint64_t first_index = 0;     // Above the requested one if entries were discarded.
+  std::vector<SharedBytes> entries;  // Each has the encoded LoggedEvent values of one batch.
+  bool has_more = false;
+  // The checkpoint that the log is complete up to.
+  std::uint64_t next_sequence = 0;
+  Time time;
+};
+
+}  // namespace chainkeeper

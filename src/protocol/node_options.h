@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "protocol/types.h"
+
+namespace chainkeeper {
+
+// The settings that store nodes and instances have in common.
+struct NodeOptions {
+  std::string name;
+  std::string failure_domain;
+  Timeouts timeouts;
+  Duration report_interval = 200ms;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,94 @@
+#include "protocol/snapshot.h"
+
+namespace chainkeeper {
+namespace {
+
+// Small enough that loading one reply delays the packets of other partitions only briefly.
+constexpr std::size_t kMaxReplyBytes = std::size_t{256} << 10U;
+constexpr Duration kRequestTimeout = 100ms;
+constexpr Duration kAbandonTimeout = 2s;
+
+}  // namespace
+
+void append_pages(Snapshot& snapshot, std::size_t function_index, std::size_t table_index,
+                  const std::vector<SharedBytes>& pages) {
+  for (const SharedBytes& page : pages) {
+    snapshot.push_back({PieceKind::kPage, static_cast<std::uint8_t>(function_index),
+                        static_cast<std::uint8_t>(table_index), page});
+  }
+}
+
+void load_pages(const Snapshot& snapshot, std::size_t function_index, TableSet& tables) {
+  for (const SnapshotPiece& piece : snapshot) {
+    if (piece.kind == PieceKind::kPage && piece.function_index == function_index) {
+      tables.append_page(piece.table_index, piece.bytes);
+    }
+  }
+}
+
+SnapshotHandle SnapshotServer::offer(Snapshot snapshot, MonotonicTime now) {
+  const SnapshotHandle handle{++last_id_, static_cast<std::uint32_t>(snapshot.size())};
+  if (!snapshot.empty()) offers_[handle.id] = {std::move(snapshot), now};
+  return handle;
+}
+
+void SnapshotServer::handle_fetch(const NodeId& from, const FetchPieces& fetch, MonotonicTime now) {
+  Pieces reply{fetch.snapshot_id, fetch.first_piece};
+  if (const auto found = offers_.find(fetch.snapshot_id); found != offers_.end()) {
+    const Snapshot& snapshot = found->second.snapshot;
+    if (fetch.first_piece >= snapshot.size()) {
+      offers_.erase(found);
+      return;
+    }
+    found->second.last_use = now;
+    std::size_t byte_count = 0;
+    for (std::size_t index = fetch.first_piece;
+         index < snapshot.size() && byte_count < kMaxReplyBytes; ++index) {
+      reply.pieces.push_back(snapshot[index]);
+      byte_count += snapshot[index].bytes.size();
+    }
+  }
+  transport_.send_message(from, reply);
+}
+
+void SnapshotServer::expire_offers(MonotonicTime now) {
+  std::erase_if(offers_,
+                [&](const auto& offer) { return now - offer.second.last_use > kAbandonTimeout; });
+}
+
+SnapshotFetcher::SnapshotFetcher(Transport& transport, const NodeId& source,
+                                 const SnapshotHandle& handle, MonotonicTime now)
+    : transport_(&transport), source_(source), handle_(handle), progress_time_(now) {
+  if (!is_complete()) send_request(now);
+}
+
+void SnapshotFetcher::handle_pieces(const NodeId& from, Pieces& pieces, MonotonicTime now,
+                                    const std::function<void(SnapshotPiece&&)>& consume) {
+  if (from != source_ || pieces.snapshot_id != handle_.id || pieces.first_piece != next_piece_ ||
+      is_withdrawn_ || is_complete()) {
+    return;
+  }
+  // The flag also stays set if `consume` throws, which leaves the snapshot incomplete.
+  is_withdrawn_ = true;
+  if (pieces.pieces.empty() || pieces.pieces.size() > handle_.piece_count - next_piece_) return;
+  for (SnapshotPiece& piece : pieces.pieces) consume(std::move(piece));
+  is_withdrawn_ = false;
+  next_piece_ += pieces.pieces.size();
+  progress_time_ = now;
+  send_request(now);
+}
+
+void SnapshotFetcher::poll(MonotonicTime now) {
+  if (!is_complete() && now - request_time_ >= kRequestTimeout) send_request(now);
+}
+
+bool SnapshotFetcher::has_failed(MonotonicTime now) const {
+  return is_withdrawn_ || now - progress_time_ > kAbandonTimeout;
+}
+
+void SnapshotFetcher::send_request(MonotonicTime now) {
+  request_time_ = now;
+  transport_->send_message(source_, FetchPieces{handle_.id, next_piece_});
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,141 @@
+// Snapshots: the state of a group as of one log index, in pieces that share the live pages.
+// The receiver pulls the pieces, so it sets the pace.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "net/node.h"
+#include "protocol/types.h"
+#include "state/table_set.h"
+
+namespace chainkeeper {
+
+enum class PieceKind : std::uint8_t {
+  kSummary,   // Always first: a PartitionSummary or a ShardSummary.
+  kPage,      // The next page of a table.
+  kInternal,  // Needed only by replicas.
+};
+
+struct SnapshotPiece {
+  PieceKind kind = PieceKind::kSummary;
+  std::uint8_t function_index = 0;
+  std::uint8_t table_index = 0;
+  SharedBytes bytes;
+};
+
+using Snapshot = std::vector<SnapshotPiece>;
+
+// The checkpoint that a partition's tables are at.
+struct PartitionSummary {
+  BatchIndex batch = 0;
+  std::uint64_t next_sequence = 0;
+  Time time;
+  ConfigVersion config_version{};
+};
+
+struct ShardSummary {
+  std::uint64_t operation_count = 0;
+  std::uint64_t suppressed_operation_count = 0;
+  Time time;
+};
+
+// Appends the pages of one table.
+void append_pages(Snapshot& snapshot, std::size_t function_index, std::size_t table_index,
+                  const std::vector<SharedBytes>& pages);
+
+// Loads the pages of one function into empty tables. Throws DecodeError.
+void load_pages(const Snapshot& snapshot, std::size_t function_index, TableSet& tables);
+
+// Names a snapshot that a node offers.
+struct SnapshotHandle {
+  std::uint64_t id = 0;
+  std::uint32_t piece_count = 0;
+
+  friend bool operator==(const SnapshotHandle&, const SnapshotHandle&) = default;
+};
+
+// A `first_piece` at the end releases the snapshot.
+struct FetchPieces {
+  static constexpr MessageType kType = MessageType::kFetchPieces;
+  std::uint64_t snapshot_id = 0;
+  std::uint32_t first_piece = 0;
+};
+
+struct Pieces {
+  static constexpr MessageType kType = MessageType::kPieces;
+  std::uint64_t snapshot_id = 0;
+  std::uint32_t first_piece = 0;
+  std::vector<SnapshotPiece> pieces;  // Empty if the snapshot is no longer offered.
+};
+
+// Asks the leader of a group for its summary and tables.
+struct RequestSnapshot {
+  static constexpr MessageType kType = MessageType::kRequestSnapshot;
+  GroupId group;
+  std::uint64_t request_id = 0;
+};
+
+struct SnapshotOffer {
+  static constexpr MessageType kType = MessageType::kSnapshotOffer;
+  GroupId group;
+  std::uint64_t request_id = 0;
+  SnapshotHandle snapshot;
+};
+
+// Holds the snapshots that a node offers, until they are fetched or abandoned.
+class SnapshotServer {
+ public:
+  explicit SnapshotServer(Transport& transport) : transport_(transport) {}
+
+  SnapshotHandle offer(Snapshot snapshot, MonotonicTime now);
+  bool is_offered(const SnapshotHandle& handle) const { return offers_.contains(handle.id); }
+  void handle_fetch(const NodeId& from, const FetchPieces& fetch, MonotonicTime now);
+  void expire_offers(MonotonicTime now);
+
+ private:
+  struct Offer {
+    Snapshot snapshot;
+    MonotonicTime last_use;
+  };
+
+  Transport& transport_;
+  std::map<std::uint64_t, Offer> offers_;
+  std::uint64_t last_id_ = 0;
+};
+
+// Pulls one snapshot, with one request in flight.
+class SnapshotFetcher {
+ public:
+  SnapshotFetcher(Transport& transport, const NodeId& source, const SnapshotHandle& handle,
+                  MonotonicTime now);
+
+  bool is_fetching(const NodeId& source, const SnapshotHandle& handle) const {
+    return source == source_ && handle == handle_;
+  }
+
+  // Passes the pieces to `consume` if they are the next ones of this snapshot.
+  void handle_pieces(const NodeId& from, Pieces& pieces, MonotonicTime now,
+                     const std::function<void(SnapshotPiece&&)>& consume);
+
+  // Repeats a request that got no answer.
+  void poll(MonotonicTime now);
+
+  bool is_complete() const { return next_piece_ == handle_.piece_count; }
+  bool has_failed(MonotonicTime now) const;
+
+ private:
+  void send_request(MonotonicTime now);
+
+  Transport* transport_;
+  NodeId source_;
+  SnapshotHandle handle_;
+  std::uint32_t next_piece_ = 0;
+  MonotonicTime request_time_;
+  MonotonicTime progress_time_;
+  bool is_withdrawn_ = false;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,44 @@
+#include "protocol/types.h"
+
+#include <fmt/core.h>
+
+namespace chainkeeper {
+
+bool ClusterLayout::has_group(const GroupId& group) const {
+  if (group.is_partition()) return group.index < partition_count;
+  return group.function_index < functions.size() &&
+         group.index < functions[group.function_index].shard_count;
+}
+
+std::vector<GroupId> ClusterLayout::list_groups() const {
+  std::vector<GroupId> groups;
+  groups.reserve(partition_count);
+  for (std::size_t partition = 0; partition < partition_count; ++partition) {
+    groups.push_back(GroupId::for_partition(partition));
+  }
+  for (std::size_t function = 0; function < functions.size(); ++function) {
+    for (std::size_t shard = 0; shard < functions[function].shard_count; ++shard) {
+      groups.push_back(GroupId::for_shard(function, shard));
+    }
+  }
+  return groups;
+}
+
+std::string ClusterLayout::format_group(const GroupId& group) const {
+  if (group.is_partition()) return fmt::format("partition {}", group.index);
+  return fmt::format("{} shard {}", functions.at(group.function_index).name, group.index);
+}
+
+ClusterLayout make_cluster_layout(const ChainConfig& config, ConfigVersion version,
+                                  ClockMode clock_mode, std::uint64_t cluster_id,
+                                  std::uint64_t random_seed) {
+  return {cluster_id,
+          random_seed,
+          clock_mode,
+          config.cluster.partition_count,
+          config.cluster.window_byte_count,
+          config.functions,
+          version};
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,136 @@
+// Identifiers and descriptions that all roles share.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/monotonic_time.h"
+#include "base/node_id.h"
+#include "config/chain_config.h"
+
+namespace chainkeeper {
+
+// Numbers the batches of a partition from 1.
+using BatchIndex = std::uint64_t;
+
+// Counts the disaster recoveries of a group. State of different generations is unrelated.
+using Generation = std::uint32_t;
+
+// A replication group: a partition, or a shard of a function.
+struct GroupId {
+  static constexpr std::uint8_t kNoFunction = 0xff;
+
+  std::uint8_t function_index = kNoFunction;
+  std::uint16_t index = 0;
+
+  static GroupId for_partition(std::size_t partition) {
+    return {kNoFunction, static_cast<std::uint16_t>(partition)};
+  }
+  static GroupId for_shard(std::size_t function, std::size_t shard) {
+    return {static_cast<std::uint8_t>(function), static_cast<std::uint16_t>(shard)};
+  }
+  bool is_partition() const { return function_index == kNoFunction; }
+
+  friend auto operator<=>(const GroupId&, const GroupId&) = default;
+};
+
+enum class ClockMode : std::uint8_t {
+  kLive,     // Leaders assign times.
+  kCapture,  // Time comes only from the records that edges send.
+};
+
+// What `init` fixes for the life of a cluster.
+struct ClusterLayout {
+  std::uint64_t cluster_id = 0;
+  std::uint64_t random_seed = 0;
+  ClockMode clock_mode = ClockMode::kLive;
+  std::uint32_t partition_count = 0;
+  std::uint64_t window_byte_count = 0;
+  std::vector<FunctionConfig> functions;  // Their instance counts are only the initial ones.
+  ConfigVersion initial_config_version{};
+
+  bool has_group(const GroupId& group) const;
+
+  // Returns the partitions, then the shards of each function.
+  std::vector<GroupId> list_groups() const;
+
+  // Returns "partition 3" or "scan_detector shard 0".
+  std::string format_group(const GroupId& group) const;
+};
+
+ClusterLayout make_cluster_layout(const ChainConfig& config, ConfigVersion version,
+                                  ClockMode clock_mode, std::uint64_t cluster_id,
+                                  std::uint64_t random_seed);
+
+// A hint at the members of a group. An outdated one costs only time.
+struct GroupRoute {
+  GroupId group;
+  std::vector<NodeId> members;
+
+  friend bool operator==(const GroupRoute&, const GroupRoute&) = default;
+};
+
+struct Timeouts {
+  Duration heartbeat_interval = 10ms;
+  // A peer that answers no heartbeat for this long is treated as failed.
+  Duration failure_timeout = 50ms;
+  // A leader switches away from a live instance that leaves a batch unprocessed for this long.
+  Duration stall_timeout = 250ms;
+  // The outcomes that wait for an edge are discarded once it has been silent for this long.
+  Duration edge_timeout = 30s;
+};
+
+// The first byte of a message.
+enum class MessageType : std::uint8_t {
+  kRaft = 1,
+  kRaftSnapshotOffer,
+  kFetchPieces,
+  kPieces,
+  kRequestSnapshot,
+  kSnapshotOffer,
+  kReadEvents,
+  kEventChunk,
+
+  kProbeInstance = 16,
+  kInstancePosition,
+  kLoadState,
+  kFollowBatch,
+  kProcessBatch,
+  kBatchResult,
+  kDetachInstance,
+  kHaltPartition,
+  kShardRequest,
+  kShardReply,
+
+  kRequestReport = 32,
+  kNodeReport,
+  kJoinCluster,
+  kUpdateRoutes,
+  kBootstrapGroup,
+  kSetVoters,
+  kTransferLeadership,
+  kRemoveReplica,
+  kRecoverGroup,
+  kAssignInstances,
+  kLoadFunction,
+  kRequestDocument,
+  kClusterDocument,
+  kWithholdCommits,
+
+  kFirstControllerMessage = 64,  // The controller's own requests and replies start here.
+};
+
+// The first byte of a datagram.
+enum class DatagramType : std::uint8_t {
+  kPing = 1,
+  kPong,
+  kLocateGroup,
+  kGroupLocation,
+
+  kIngressFrame = 128,
+  kEgressFrame,
+};
+
+}  // namespace chainkeeper
