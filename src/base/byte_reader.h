@@ -24,8 +24,7 @@ class ByteReader {
 
   ByteView read_bytes(std::size_t byte_count) {
     if (byte_count > remaining_.size()) [[unlikely]] {
-      throw DecodeError(
-          fmt::format("input has {} more bytes, expected {}", remaining_.size(), byte_count));
+      throw_truncated(byte_count);
     }
     const ByteView result = remaining_.first(byte_count);
     remaining_ = remaining_.subspan(byte_count);
@@ -46,6 +45,12 @@ class ByteReader {
   bool is_at_end() const { return remaining_.empty(); }
 
  private:
+  // Out of line, so that read_bytes is small enough to be inlined.
+  [[noreturn, gnu::noinline, gnu::cold]] void throw_truncated(std::size_t byte_count) const {
+    throw DecodeError(
+        fmt::format("input has {} more bytes, expected {}", remaining_.size(), byte_count));
+  }
+
   ByteView remaining_;
   const SharedBytes* owner_ = nullptr;
 };
