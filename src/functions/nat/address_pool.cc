@@ -1,0 +1,108 @@
+#include "address_pool.h"
+
+#include <nlohmann/json.hpp>
+
+#include "translation.h"
+
+namespace chainkeeper::nat {
+namespace {
+
+// choose_address compares this many addresses, in round-robin order.
+constexpr std::size_t kCandidateCount = 8;
+
+}  // namespace
+
+AddressPool::AddressPool(TableSetup& setup, const NatConfig& config, std::uint32_t partition)
+    : config_(config),
+      usable_addresses_(config.get_usable_addresses(partition)),
+      addresses_(setup, "addresses"),
+      totals_(setup, "address_totals"),
+      block_indexes_(setup, "block_bitmaps"),
+      alarm_(setup, config, partition) {
+  addresses_.set_describer(
+      [this](std::uint32_t address, const AddressUsage& usage, Time, Json& key, Json& value) {
+        key = format_ipv4(address);
+        value = {{"used_blocks", usage.block_count},
+                 {"total_blocks", usage.get_capacity()},
+                 {"drained", config_.drained_addresses.contains(address)}};
+      });
+}
+
+std::optional<std::uint32_t> AddressPool::choose_address() {
+  Totals& totals = *totals_.find_or_insert(0);
+  const std::size_t address_count = usable_addresses_.size();
+  // A refusal costs one row. The search below is long only if it is about to succeed.
+  if (totals.full_address_count == address_count) return std::nullopt;
+  std::optional<std::size_t> best_index;
+  std::uint32_t best_block_count = 0;
+  for (std::size_t step = 0; step < address_count; ++step) {
+    if (best_index && (step >= kCandidateCount || best_block_count == 0)) break;
+    const std::size_t index = (totals.next_address_index + step) % address_count;
+    const AddressUsage* usage = addresses_.peek(usable_addresses_[index]);
+    if (usage != nullptr && is_full(*usage)) continue;
+    const std::uint32_t block_count = usage != nullptr ? usage->block_count : 0;
+    if (!best_index || block_count < best_block_count) {
+      best_index = index;
+      best_block_count = block_count;
+    }
+  }
+  totals.next_address_index = best_index.value() + 1;
+  return usable_addresses_[*best_index];
+}
+
+PortBlock AddressPool::allocate_block(std::uint32_t address, Context& context) {
+  AddressUsage& usage = *addresses_.find_or_insert(address);
+  if (usage.block_count == 0) usage.block_size = config_.port_block_size;
+  if (usage.block_count == usage.get_capacity()) return {};
+  const std::uint16_t index =
+      block_indexes_.allocate_index({address}, 0, usage.get_capacity(), context.generate_random())
+          .value();
+  change_block_count(address, usage, +1, context);
+  return {address, static_cast<std::uint16_t>(kFirstPublicPort + index * usage.block_size),
+          usage.block_size};
+}
+
+void AddressPool::release_block(const PortBlock& block, Context& context) {
+  block_indexes_.release_index({block.address},
+                               (block.first_port - kFirstPublicPort) / block.port_count);
+  const auto usage = addresses_.find(block.address);
+  change_block_count(block.address, *usage, -1, context);
+  if (usage->block_count == 0) usage.erase();
+}
+
+void AddressPool::recount_usage(Context& context) {
+  Totals& totals = *totals_.find_or_insert(0);
+  totals.block_count = 0;
+  totals.full_address_count = 0;
+  for (const std::uint32_t address : usable_addresses_) {
+    if (const AddressUsage* usage = addresses_.peek(address)) {
+      totals.block_count += usage->block_count;
+      totals.full_address_count += static_cast<int>(is_full(*usage));
+    }
+  }
+  update_alarm(totals, context);
+}
+
+// A full address accepts no new subscriber. Its reserved blocks are for those that it has.
+bool AddressPool::is_full(const AddressUsage& usage) const {
+  return usage.block_count != 0 &&
+         usage.block_count + config_.reserved_blocks_per_address >= usage.get_capacity();
+}
+
+void AddressPool::change_block_count(std::uint32_t address, AddressUsage& usage, int change,
+                                     Context& context) {
+  const bool was_full = is_full(usage);
+  usage.block_count += change;
+  if (config_.drained_addresses.contains(address)) return;
+  Totals& totals = *totals_.find_or_insert(0);
+  totals.block_count += change;
+  totals.full_address_count += static_cast<int>(is_full(usage)) - static_cast<int>(was_full);
+  update_alarm(totals, context);
+}
+
+void AddressPool::update_alarm(const Totals& totals, Context& context) {
+  alarm_.update_usage(totals.block_count,
+                      usable_addresses_.size() * config_.get_blocks_per_address(), context);
+}
+
+}  // namespace chainkeeper::nat

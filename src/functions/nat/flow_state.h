@@ -1,0 +1,74 @@
+// The state of one flow, which selects its idle timeout.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "chainkeeper/packet.h"
+#include "nat_config.h"
+
+namespace chainkeeper::nat {
+
+class FlowState {
+ public:
+  // Applies a TCP segment of the flow.
+  void add_segment(Direction direction, std::uint8_t tcp_flags) {
+    const bool is_outbound = direction == Direction::kOutbound;
+    if ((tcp_flags & kTcpRst) != 0) {
+      bits_ |= is_outbound ? kOutboundReset : kInboundReset;
+      return;
+    }
+    const bool has_ack = (tcp_flags & kTcpAck) != 0;
+    if ((tcp_flags & kTcpSyn) != 0 && !has_ack && allows_new_connection(is_outbound)) bits_ = 0;
+    // RFC 7857 section 2.2: an inbound RST may be forged, so any later segment cancels it. Data
+    // that was in flight must not cancel the subscriber's own RST.
+    bits_ &= ~(is_outbound ? kInboundReset | kOutboundReset : kInboundReset);
+    if (has_ack) bits_ |= is_outbound ? kOutboundAck : kInboundAck;
+    if ((tcp_flags & kTcpFin) != 0) bits_ |= is_outbound ? kOutboundFin : kInboundFin;
+  }
+
+  // `is_dns_only`: the mapping of this UDP flow has sent only to port 53 (RFC 4787 REQ-5a).
+  void set_dns_only(bool is_dns_only) { bits_ = is_dns_only ? kDnsOnly : 0; }
+
+  Duration get_timeout(std::uint8_t protocol, const IdleTimeouts& timeouts) const {
+    if (protocol == kTcp) {
+      return is_established() ? timeouts.tcp_established : timeouts.tcp_transitory;
+    }
+    if (protocol == kUdp) return bits_ == kDnsOnly ? timeouts.dns : timeouts.udp;
+    return timeouts.icmp;
+  }
+
+  std::string_view get_tcp_state_name() const {
+    if (is_closed()) return "closed";
+    return is_established() ? "established" : "opening";
+  }
+
+ private:
+  static constexpr std::uint8_t kOutboundAck = 0x01;
+  static constexpr std::uint8_t kInboundAck = 0x02;
+  static constexpr std::uint8_t kOutboundFin = 0x04;
+  static constexpr std::uint8_t kInboundFin = 0x08;
+  static constexpr std::uint8_t kOutboundReset = 0x10;
+  static constexpr std::uint8_t kInboundReset = 0x20;
+  static constexpr std::uint8_t kDnsOnly = 0x40;
+
+  bool has_all(std::uint8_t mask) const { return (bits_ & mask) == mask; }
+  bool has_any(std::uint8_t mask) const { return (bits_ & mask) != 0; }
+
+  // A half-closed connection still carries data, so it counts as established.
+  bool is_closed() const {
+    return has_all(kOutboundFin | kInboundFin) || has_any(kOutboundReset | kInboundReset);
+  }
+
+  // An ACK from each side ends every kind of handshake, and picks up a connection in mid-stream.
+  bool is_established() const { return has_all(kOutboundAck | kInboundAck) && !is_closed(); }
+
+  // On an open connection, a SYN is a late duplicate or forged, and must not shorten the timeout.
+  bool allows_new_connection(bool is_outbound) const {
+    return is_closed() || (is_outbound && has_any(kOutboundFin | kInboundFin));
+  }
+
+  std::uint8_t bits_ = 0;
+};
+
+}  // namespace chainkeeper::nat

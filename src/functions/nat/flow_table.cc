@@ -1,0 +1,240 @@
+#include "flow_table.h"
+
+#include <algorithm>
+#include <limits>
+#include <string>
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "idle_deadline.h"
+
+namespace chainkeeper::nat {
+namespace {
+
+constexpr std::uint16_t kDnsPort = 53;
+constexpr std::uint8_t kIcmpEchoRequest = 8;
+
+TransportAddress get_local_end(const Packet& packet) {
+  return {packet.flow.local_address.to_ipv4(), packet.flow.local_port, packet.flow.protocol};
+}
+
+bool has_tcp_flag(const Packet& packet, std::uint8_t flag) {
+  return packet.protocol == kTcp && (packet.tcp_flags & flag) != 0;
+}
+
+// RFC 7857 section 7: the RST or ICMP error that answers an unsolicited packet must not keep a
+// mapping alive. Any other TCP segment starts a flow, which picks up a connection in mid-stream.
+bool can_start_flow(const Packet& packet) {
+  if (packet.protocol == kIcmp) return packet.icmp_type == kIcmpEchoRequest;
+  return !has_tcp_flag(packet, kTcpRst);
+}
+
+std::string format_end(std::uint32_t address, std::uint32_t port) {
+  return fmt::format("{}:{}", format_ipv4(address), port);
+}
+
+std::string format_transport_address(const TransportAddress& end) {
+  const char* protocol = end.protocol == kTcp ? "TCP" : end.protocol == kUdp ? "UDP" : "ICMP";
+  return fmt::format("{} {}", protocol, format_end(end.address, end.port));
+}
+
+}  // namespace
+
+FlowTable::FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable& subscribers)
+    : config_(config),
+      subscribers_(subscribers),
+      flows_(setup, "flows", {.max_row_count = config.max_flows_per_partition}),
+      mappings_(setup, "mappings"),
+      reverse_mappings_(setup, "reverse_mappings"),
+      peers_(setup, "peers") {
+  flows_.set_expiry_handler(
+      [this](const FlowRow& flow, Context& context) { expire_flow(flow, context); });
+  set_describers();
+}
+
+void FlowTable::set_describers() {
+  mappings_.set_describer(
+      [](const TransportAddress& inside, const Mapping& mapping, Time, Json& key, Json& value) {
+        key = format_transport_address(inside);
+        value = {{"public_ip", format_ipv4(mapping.public_address)},
+                 {"public_port", mapping.public_port}};
+      });
+  flows_.set_describer(
+      [](const PublicFlowKey& flow_key, const Flow& flow, Time, Json& key, Json& value) {
+        key = fmt::format("{} {}", format_transport_address(flow_key.public_end),
+                          format_end(flow_key.remote_address, flow_key.remote_port));
+        value = {{"subscriber_ip", format_ipv4(flow.inside_address)},
+                 {"subscriber_port", flow.inside_port}};
+        if (flow_key.public_end.protocol == kTcp) value["state"] = flow.state.get_tcp_state_name();
+      });
+}
+
+FlowTable::PublicFlowKey FlowTable::make_inbound_key(const Packet& packet) {
+  return {get_local_end(packet), packet.flow.remote_address.to_ipv4(), packet.flow.remote_port};
+}
+
+FlowTable::PublicFlowKey FlowTable::make_outbound_key(const Packet& packet,
+                                                      const Mapping& mapping) {
+  return {{mapping.public_address, mapping.public_port, packet.flow.protocol},
+          packet.flow.remote_address.to_ipv4(),
+          packet.flow.remote_port};
+}
+
+Translation FlowTable::translate_outbound(const Packet& packet, Context& context) {
+  // RFC 4787 REQ-1: the key has no destination, so the mapping is endpoint-independent.
+  const Mapping* existing_mapping = mappings_.peek(get_local_end(packet));
+  if (existing_mapping == nullptr) return create_mapping(packet, context);
+  const Mapping mapping = *existing_mapping;
+  if (must_leave_address(mapping.public_address, packet.flow.protocol)) {
+    const Translation translation = create_mapping(packet, context);
+    if (!translation.is_dropped()) return translation;
+  }
+  return use_mapping(packet, mapping);
+}
+
+Translation FlowTable::translate_inbound(const Packet& packet) {
+  const PublicFlowKey key = make_inbound_key(packet);
+  if (const FlowRow flow = flows_.find(key)) {
+    // RFC 5508 REQ-6: an ICMP error neither refreshes nor ends a flow.
+    if (!packet.is_icmp_error && !must_leave_address(key.public_end.address, packet.protocol)) {
+      refresh_flow(flow, packet);
+    }
+    return {flow->inside_address, flow->inside_port};
+  }
+  // An unsolicited packet changes no state (RFC 7857 section 7).
+  const ReverseMapping* mapping = reverse_mappings_.peek(key.public_end);
+  if (mapping == nullptr) return Translation::from_drop(DropReason::kNoMapping);
+  if (config_.has_address_dependent_filtering && peers_.peek(key.get_peer_key()) == nullptr) {
+    return Translation::from_drop(DropReason::kFiltered);
+  }
+  return {mapping->inside_address, mapping->inside_port};
+}
+
+// Keepalives would hold a UDP mapping on a drained address forever, and UDP applications survive a
+// new mapping. A TCP connection does not, so it stays until it ends.
+bool FlowTable::must_leave_address(std::uint32_t public_address, std::uint8_t protocol) const {
+  return config_.drained_addresses.contains(public_address) && protocol != kTcp;
+}
+
+// RFC 6888 REQ-11: at a limit, the new flow is refused and no existing one is evicted.
+DropReason FlowTable::check_flow_limits(std::uint32_t subscriber_address) const {
+  if (subscribers_.is_at_flow_quota(subscriber_address)) return DropReason::kFlowQuota;
+  return flows_.is_full() ? DropReason::kTableFull : DropReason::kNone;
+}
+
+Translation FlowTable::create_mapping(const Packet& packet, Context& context) {
+  if (!can_start_flow(packet)) return Translation::from_drop(DropReason::kNoMapping);
+  const TransportAddress inside = get_local_end(packet);
+  if (const DropReason limit = check_flow_limits(inside.address); limit != DropReason::kNone) {
+    return Translation::from_drop(limit);
+  }
+  const Translation translation = subscribers_.allocate_port(inside, context);
+  if (translation.is_dropped()) return translation;
+
+  const Mapping mapping{translation.address, translation.port,
+                        inside.protocol == kUdp && packet.flow.remote_port == kDnsPort};
+  const PublicFlowKey key = make_outbound_key(packet, mapping);
+  *mappings_.find_or_insert(inside) = mapping;
+  ReverseMapping& reverse_mapping = *reverse_mappings_.insert(key.public_end);
+  reverse_mapping = {inside.address, inside.port};
+  insert_flow(key, reverse_mapping, packet, mapping.is_dns_only);
+  return translation;
+}
+
+Translation FlowTable::use_mapping(const Packet& packet, Mapping mapping) {
+  const Translation translation{mapping.public_address, mapping.public_port};
+  if (packet.is_icmp_error) return translation;
+  if (packet.protocol == kIcmp && !can_start_flow(packet)) {
+    return Translation::from_drop(DropReason::kNoMapping);
+  }
+  const PublicFlowKey key = make_outbound_key(packet, mapping);
+  if (const FlowRow flow = flows_.find(key)) {
+    if (packet.protocol == kUdp) flow->state.set_dns_only(mapping.is_dns_only);
+    refresh_flow(flow, packet);
+    return translation;
+  }
+  if (!can_start_flow(packet)) return translation;
+
+  ReverseMapping& reverse_mapping = *reverse_mappings_.find(key.public_end);
+  const DropReason limit = reverse_mapping.flow_count == std::numeric_limits<std::uint16_t>::max()
+                               ? DropReason::kFlowQuota
+                               : check_flow_limits(reverse_mapping.inside_address);
+  if (limit != DropReason::kNone) return Translation::from_drop(limit);
+  if (mapping.is_dns_only && packet.flow.remote_port != kDnsPort) {
+    mapping.is_dns_only = false;
+    *mappings_.find(get_local_end(packet)) = mapping;
+  }
+  insert_flow(key, reverse_mapping, packet, mapping.is_dns_only);
+  return translation;
+}
+
+void FlowTable::insert_flow(const PublicFlowKey& key, ReverseMapping& reverse_mapping,
+                            const Packet& packet, bool is_dns_only) {
+  Flow flow{.inside_address = reverse_mapping.inside_address,
+            .inside_port = reverse_mapping.inside_port,
+            .is_counted_in_peer = config_.has_address_dependent_filtering};
+  flow.state.set_dns_only(is_dns_only);
+  if (packet.protocol == kTcp) flow.state.add_segment(packet.direction, packet.tcp_flags);
+  const Duration timeout = flow.state.get_timeout(packet.protocol, config_.timeouts);
+  *flows_.insert(key, get_idle_deadline(packet.time, timeout)) = flow;
+  ++reverse_mapping.flow_count;
+  subscribers_.change_flow_count(flow.inside_address, +1);
+  if (flow.is_counted_in_peer) ++*peers_.find_or_insert(key.get_peer_key());
+}
+
+void FlowTable::refresh_flow(const FlowRow& flow, const Packet& packet) const {
+  if (packet.protocol == kTcp) flow->state.add_segment(packet.direction, packet.tcp_flags);
+  const Duration timeout = flow->state.get_timeout(packet.protocol, config_.timeouts);
+  if (has_tcp_flag(packet, kTcpRst)) {
+    // RFC 7857 section 2.2: a RST only shortens the timer.
+    flow.set_deadline(std::min(flow.get_deadline(), get_idle_deadline(packet.time, timeout)));
+  } else {
+    refresh_deadline(flow, packet.time, timeout);
+  }
+}
+
+void FlowTable::expire_flow(const FlowRow& flow, Context& context) {
+  const PublicFlowKey key = flow.get_key();
+  const TransportAddress inside{flow->inside_address, flow->inside_port, key.public_end.protocol};
+  // These rows are independent, so their cache misses can overlap.
+  reverse_mappings_.prefetch(key.public_end);
+  mappings_.prefetch(inside);
+  subscribers_.change_flow_count(inside.address, -1);
+  if (flow->is_counted_in_peer) {
+    const auto peer = peers_.find(key.get_peer_key());
+    if (--*peer == 0) peer.erase();
+  }
+  const auto reverse_mapping = reverse_mappings_.find(key.public_end);
+  if (--reverse_mapping->flow_count != 0) return;
+  reverse_mapping.erase();
+  // After a drain, `inside` may have a newer mapping or none.
+  const auto mapping = mappings_.find(inside);
+  if (mapping && mapping->public_address == key.public_end.address &&
+      mapping->public_port == key.public_end.port) {
+    mapping.erase();
+  }
+  subscribers_.release_port(inside.address, key.public_end, context);
+}
+
+void FlowTable::prefetch_rows(const Packet& packet) {
+  if (!packet.is_outbound()) {
+    flows_.prefetch(make_inbound_key(packet));
+    return;
+  }
+  const TransportAddress inside = get_local_end(packet);
+  mappings_.prefetch(inside);
+  if (has_tcp_flag(packet, kTcpSyn)) subscribers_.prefetch_subscriber(inside.address);
+}
+
+void FlowTable::prefetch_dependent_rows(const Packet& packet) {
+  if (!packet.is_outbound()) return;
+  const TransportAddress inside = get_local_end(packet);
+  if (const Mapping* mapping = mappings_.peek(inside)) {
+    flows_.prefetch(make_outbound_key(packet, *mapping));
+  } else {
+    subscribers_.prefetch_first_block(inside);
+  }
+}
+
+}  // namespace chainkeeper::nat

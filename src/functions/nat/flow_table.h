@@ -1,0 +1,82 @@
+// Mappings, and the flows that keep them alive.
+#pragma once
+
+#include <cstdint>
+
+#include "chainkeeper/context.h"
+#include "flow_state.h"
+#include "nat_config.h"
+#include "subscriber_table.h"
+#include "translation.h"
+
+namespace chainkeeper::nat {
+
+// Only flows have deadlines; a mapping exists while it has a flow. Flows are keyed by their public
+// side, because most packets are inbound: those read one row, and outbound packets read two.
+class FlowTable {
+ public:
+  FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable& subscribers);
+
+  // Both require an IPv4 packet that has ports.
+  Translation translate_outbound(const Packet& packet, Context& context);
+  Translation translate_inbound(const Packet& packet);
+
+  void prefetch_rows(const Packet& packet);
+  void prefetch_dependent_rows(const Packet& packet);
+
+ private:
+  // Keyed by the inside end.
+  struct Mapping {
+    std::uint32_t public_address = 0;
+    std::uint16_t public_port = 0;
+    bool is_dns_only = false;
+    std::uint8_t reserved = 0;
+  };
+
+  // Keyed by the public end.
+  struct ReverseMapping {
+    std::uint32_t inside_address = 0;
+    std::uint16_t inside_port = 0;
+    std::uint16_t flow_count = 0;
+  };
+
+  struct PublicFlowKey {
+    TransportAddress public_end;
+    std::uint32_t remote_address = 0;
+    std::uint32_t remote_port = 0;
+
+    PublicFlowKey get_peer_key() const { return {public_end, remote_address, 0}; }
+  };
+
+  struct Flow {
+    std::uint32_t inside_address = 0;
+    std::uint16_t inside_port = 0;
+    FlowState state;
+    bool is_counted_in_peer = false;
+  };
+
+  using FlowRow = Table<PublicFlowKey, Flow>::Row;
+
+  static PublicFlowKey make_inbound_key(const Packet& packet);
+  static PublicFlowKey make_outbound_key(const Packet& packet, const Mapping& mapping);
+
+  bool must_leave_address(std::uint32_t public_address, std::uint8_t protocol) const;
+  DropReason check_flow_limits(std::uint32_t subscriber_address) const;
+  Translation create_mapping(const Packet& packet, Context& context);
+  Translation use_mapping(const Packet& packet, Mapping mapping);
+  void insert_flow(const PublicFlowKey& key, ReverseMapping& reverse_mapping, const Packet& packet, bool is_dns_only);
+  void refresh_flow(const FlowRow& flow, const Packet& packet) const;
+  void expire_flow(const FlowRow& flow, Context& context);
+  void set_describers();
+
+  const NatConfig& config_;
+  SubscriberTable& subscribers_;
+  Table<PublicFlowKey, Flow> flows_;
+  // The bound of flows_ also bounds these tables.
+  Table<TransportAddress, Mapping> mappings_;
+  Table<TransportAddress, ReverseMapping> reverse_mappings_;
+  // The flow count per mapping and remote address. Used only for address-dependent filtering.
+  Table<PublicFlowKey, std::uint32_t> peers_;
+};
+
+}  // namespace chainkeeper::nat

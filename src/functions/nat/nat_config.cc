@@ -1,0 +1,141 @@
+#include "nat_config.h"
+
+#include <chrono>
+
+#include <fmt/format.h>
+
+namespace chainkeeper::nat {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kMaxCount = 1'000'000'000;
+
+bool overlaps_any(const Prefix& prefix, const std::vector<Prefix>& others) {
+  return std::ranges::any_of(others, [&](const Prefix& other) {
+    return prefix.contains(other.address) || other.contains(prefix.address);
+  });
+}
+
+Duration read_timeout(ConfigReader& reader, std::string_view key, Duration fallback) {
+  const Duration timeout = reader.get_duration(key, fallback);
+  if (timeout <= Duration::zero()) reader.reject(key, "the timeout must be greater than 0");
+  return timeout;
+}
+
+// Carriers run with values below those of the RFCs, so such a value only gets a warning.
+Duration warn_if_below(ConfigReader& reader, std::string_view key, Duration value,
+                       std::chrono::seconds minimum, std::string_view requirement) {
+  if (value < minimum) {
+    reader.warn(key, fmt::format("{} requires at least {}s", requirement, minimum.count()));
+  }
+  return value;
+}
+
+void read_durations(ConfigReader& reader, NatConfig& config) {
+  const auto read_idle_timeout = [&](std::string_view key, Duration fallback,
+                                     std::chrono::seconds minimum, std::string_view requirement) {
+    return warn_if_below(reader, key, read_timeout(reader, key, fallback), minimum, requirement);
+  };
+  IdleTimeouts& timeouts = config.timeouts;
+  timeouts.udp = read_idle_timeout("udp_timeout", 300s, 120s, "RFC 4787 REQ-5");
+  timeouts.dns = read_timeout(reader, "dns_timeout", std::min<Duration>(15s, timeouts.udp));
+  timeouts.tcp_established =
+      read_idle_timeout("tcp_established_timeout", 7440s, 7440s, "RFC 5382 REQ-5");
+  timeouts.tcp_transitory =
+      read_idle_timeout("tcp_transitory_timeout", 240s, 240s, "RFC 5382 REQ-5");
+  timeouts.icmp = read_idle_timeout("icmp_timeout", 60s, 60s, "RFC 5508 REQ-2");
+  config.fragment_timeout = read_timeout(reader, "fragment_timeout", 2s);
+  config.block_reuse_delay =
+      warn_if_below(reader, "block_reuse_delay", reader.get_duration("block_reuse_delay", 120s),
+                    120s, "RFC 6888 REQ-8");
+}
+
+void read_limits(ConfigReader& reader, NatConfig& config) {
+  const auto read_count = [&](std::string_view key, std::uint32_t fallback,
+                              std::uint32_t minimum = 1, std::uint32_t maximum = kMaxCount) {
+    return static_cast<std::uint32_t>(reader.get_integer(key, fallback, minimum, maximum));
+  };
+  config.port_block_size = read_count("port_block_size", 512, 1, kPublicPortCount);
+  config.reserved_blocks_per_address =
+      read_count("reserved_blocks_per_address", 0, 0, config.get_blocks_per_address() - 1);
+  config.pool_alarm_percent = read_count("pool_alarm_percent", 80, 10, 100);
+  config.min_path_mtu = read_count("min_path_mtu", 576, 68, 65535);
+  config.max_blocks_per_subscriber = read_count("max_blocks_per_subscriber", 4, 1, 1024);
+  config.max_flows_per_subscriber = read_count("max_flows_per_subscriber", 8192);
+  config.max_mappings_per_second = read_count("max_mappings_per_second", 0, 0, 1'000'000);
+  config.max_fragmented_datagrams_per_subscriber =
+      read_count("max_fragmented_datagrams_per_subscriber", 512);
+  config.max_flows_per_partition = read_count("max_flows_per_partition", 4'000'000);
+  config.max_subscribers_per_partition = read_count("max_subscribers_per_partition", 500'000);
+  config.max_fragmented_datagrams_per_partition =
+      read_count("max_fragmented_datagrams_per_partition", 65536);
+}
+
+void read_bypass_prefixes(ConfigReader& reader, NatConfig& config) {
+  constexpr std::string_view kKey = "bypass_prefixes";
+  const std::vector<Prefix> prefixes = reader.get_prefixes(kKey);
+  for (const Prefix& prefix : prefixes) {
+    if (!prefix.address.is_ipv4()) {
+      reader.reject(kKey, fmt::format("{} is not IPv4; IPv6 is never translated", to_string(prefix)));
+    }
+    if (overlaps_any(prefix, config.plan.public_prefixes)) {
+      reader.reject(kKey, fmt::format("{} overlaps public_prefixes", to_string(prefix)));
+    }
+  }
+  config.bypass_addresses.add_prefixes(prefixes);
+}
+
+void read_drained_prefixes(ConfigReader& reader, NatConfig& config) {
+  constexpr std::string_view kKey = "drained_prefixes";
+  const std::vector<Prefix> prefixes = reader.get_prefixes(kKey);
+  for (const Prefix& prefix : prefixes) {
+    if (!overlaps_any(prefix, config.plan.public_prefixes)) {
+      reader.reject(kKey, fmt::format("{} has no address of public_prefixes", to_string(prefix)));
+    }
+  }
+  config.drained_addresses.add_prefixes(prefixes);
+  for (std::uint32_t partition = 0; partition < config.plan.partition_count; ++partition) {
+    const std::size_t address_count = config.get_usable_addresses(partition).size();
+    if (address_count == 0) {
+      reader.reject(prefixes.empty() ? "public_prefixes" : kKey,
+                    fmt::format("partition {} has no usable address; append a prefix to "
+                                "public_prefixes",
+                                partition));
+    }
+    config.usable_address_count += address_count;
+  }
+}
+
+}  // namespace
+
+void Ipv4PrefixSet::add_prefixes(std::span<const Prefix> prefixes) {
+  for (const Prefix& prefix : prefixes) {
+    if (!prefix.address.is_ipv4()) continue;
+    const auto mask = static_cast<std::uint32_t>(~std::uint64_t{0} << (128U - prefix.length));
+    networks_.push_back({prefix.address.to_ipv4(), mask});
+  }
+}
+
+std::vector<std::uint32_t> NatConfig::get_usable_addresses(std::uint32_t partition) const {
+  std::vector<std::uint32_t> addresses = plan.get_public_addresses(partition);
+  std::erase_if(addresses,
+                [this](std::uint32_t address) { return drained_addresses.contains(address); });
+  return addresses;
+}
+
+NatConfig load_config(ConfigReader& reader, const AddressPlan& plan) {
+  NatConfig config;
+  config.plan = plan;
+  config.subscriber_addresses.add_prefixes(plan.subscriber_prefixes);
+  config.public_addresses.add_prefixes(plan.public_prefixes);
+  config.has_address_dependent_filtering =
+      reader.get_choice("filtering", {"endpoint_independent", "address_dependent"}) == 1;
+  read_durations(reader, config);
+  read_limits(reader, config);
+  read_bypass_prefixes(reader, config);
+  read_drained_prefixes(reader, config);
+  return config;
+}
+
+}  // namespace chainkeeper::nat

@@ -1,0 +1,106 @@
+#include "pool_alarm.h"
+
+#include <algorithm>
+#include <optional>
+#include <string_view>
+
+#include <nlohmann/json.hpp>
+
+namespace chainkeeper::nat {
+namespace {
+
+// An alarm clears this far below its threshold, so that usage near it causes no flapping.
+constexpr std::uint64_t kHysteresisPercent = 5;
+
+// A partition reports when its usage has moved by this fraction of its blocks. So few packets wait
+// for the shared shard, and the pool-wide sum is accurate to 0.4%.
+constexpr std::uint64_t kReportStepDivisor = 256;
+
+constexpr std::uint32_t kMaxPartitionCount = 65536;
+
+struct AlarmChange {
+  std::uint64_t used_block_count = 0;
+  std::uint64_t total_block_count = 0;
+  std::uint64_t is_raised = 0;
+};
+
+// Has a result only if the pool-wide alarm changes.
+struct ReportUsage {
+  static constexpr std::uint8_t kCode = 1;
+  using Result = AlarmChange;
+
+  std::uint64_t used_block_count = 0;
+  std::uint64_t pool_block_count = 0;
+  std::uint32_t partition = 0;
+  std::uint32_t alarm_percent = 0;
+
+  static std::uint64_t get_shard_key() { return 0; }
+};
+
+std::optional<AlarmChange> update_alarm(std::uint64_t& is_raised, std::uint64_t used_block_count,
+                                        std::uint64_t total_block_count,
+                                        std::uint64_t alarm_percent) {
+  const std::uint64_t percent = is_raised != 0 ? alarm_percent - kHysteresisPercent : alarm_percent;
+  const std::uint64_t is_above = used_block_count * 100 >= total_block_count * percent ? 1 : 0;
+  if (is_above == is_raised) return std::nullopt;
+  is_raised = is_above;
+  return AlarmChange{used_block_count, total_block_count, is_raised};
+}
+
+void emit_alarm_event(std::string_view scope, const AlarmChange& change, Context& context) {
+  context.emit_event("nat_pool", {{"action", change.is_raised != 0 ? "raise" : "clear"},
+                                  {"scope", scope},
+                                  {"used_blocks", change.used_block_count},
+                                  {"total_blocks", change.total_block_count}});
+}
+
+}  // namespace
+
+PoolAlarm::PoolAlarm(TableSetup& setup, const NatConfig& config, std::uint32_t partition)
+    : config_(config), partition_(partition), state_(setup, "pool_alarm") {}
+
+void PoolAlarm::update_usage(std::uint64_t used_block_count, std::uint64_t total_block_count,
+                             Context& context) {
+  State& state = *state_.find_or_insert(0);
+  if (const auto change = update_alarm(state.is_raised, used_block_count, total_block_count,
+                                       config_.pool_alarm_percent)) {
+    emit_alarm_event("partition", *change, context);
+  }
+  const std::uint64_t pool_block_count =
+      config_.usable_address_count * config_.get_blocks_per_address();
+  const auto [lower_count, higher_count] =
+      std::minmax(used_block_count, state.reported_used_block_count);
+  if (higher_count - lower_count <= total_block_count / kReportStepDivisor &&
+      pool_block_count == state.reported_pool_block_count) {
+    return;
+  }
+  state.reported_used_block_count = used_block_count;
+  state.reported_pool_block_count = pool_block_count;
+  context.call(
+      ReportUsage{used_block_count, pool_block_count, partition_, config_.pool_alarm_percent});
+}
+
+void PoolAlarm::emit_pool_events(std::span<const OperationResult> results, Context& context) {
+  for (const OperationResult& result : results) {
+    if (const auto change = result.get_result<ReportUsage>()) {
+      emit_alarm_event("pool", *change, context);
+    }
+  }
+}
+
+SharedPoolUsage::SharedPoolUsage(SharedSetup& setup)
+    : partition_block_counts_(setup, "partition_usage", {.max_row_count = kMaxPartitionCount}),
+      total_(setup, "pool_usage") {
+  setup.add_operation<ReportUsage>(
+      [this](const ReportUsage& report, Time) -> std::optional<AlarmChange> {
+        const auto partition_count = partition_block_counts_.find_or_insert(report.partition);
+        if (!partition_count) return std::nullopt;
+        Total& total = *total_.find_or_insert(0);
+        total.used_block_count += report.used_block_count - *partition_count;
+        *partition_count = report.used_block_count;
+        return update_alarm(total.is_raised, total.used_block_count, report.pool_block_count,
+                            report.alarm_percent);
+      });
+}
+
+}  // namespace chainkeeper::nat

@@ -1,0 +1,52 @@
+// Alarms on the share of port blocks in use, for one partition and for the whole pool.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "chainkeeper/context.h"
+#include "chainkeeper/shared.h"
+#include "nat_config.h"
+
+namespace chainkeeper::nat {
+
+// Emits the `nat_pool` events of one partition, and reports its usage to SharedPoolUsage.
+class PoolAlarm {
+ public:
+  PoolAlarm(TableSetup& setup, const NatConfig& config, std::uint32_t partition);
+
+  // Takes the partition's current block counts. Process phase.
+  void update_usage(std::uint64_t used_block_count, std::uint64_t total_block_count,
+                    Context& context);
+
+  // Emits the pool-wide events among the results of update_usage's operations. Complete phase.
+  static void emit_pool_events(std::span<const OperationResult> results, Context& context);
+
+ private:
+  struct State {
+    std::uint64_t reported_used_block_count = 0;
+    std::uint64_t reported_pool_block_count = 0;
+    std::uint64_t is_raised = 0;
+  };
+
+  const NatConfig& config_;
+  std::uint32_t partition_;
+  Table<std::uint8_t, State> state_;  // One row, with key 0.
+};
+
+// Sums the usage of all partitions, and decides when the pool-wide alarm changes.
+class SharedPoolUsage final : public SharedState {
+ public:
+  explicit SharedPoolUsage(SharedSetup& setup);
+
+ private:
+  struct Total {
+    std::uint64_t used_block_count = 0;
+    std::uint64_t is_raised = 0;
+  };
+
+  Table<std::uint32_t, std::uint64_t> partition_block_counts_;
+  Table<std::uint8_t, Total> total_;  // One row, with key 0.
+};
+
+}  // namespace chainkeeper::nat

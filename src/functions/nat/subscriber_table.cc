@@ -1,0 +1,169 @@
+#include "subscriber_table.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+namespace chainkeeper::nat {
+namespace {
+
+// A subscriber may create the mappings of this interval at once.
+constexpr Duration kMappingBurstInterval = std::chrono::seconds(1);
+
+// RFC 6888 REQ-12: the record has no destination.
+void emit_block_event(std::string_view action, const PortBlock& block,
+                      std::uint32_t subscriber_address, Context& context) {
+  context.emit_event("nat_block", {{"action", action},
+                                   {"subscriber_ip", format_ipv4(subscriber_address)},
+                                   {"public_ip", format_ipv4(block.address)},
+                                   {"first_port", block.first_port},
+                                   {"last_port", block.get_last_port()}});
+}
+
+}  // namespace
+
+SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config, AddressPool& pool)
+    : config_(config),
+      pool_(pool),
+      subscribers_(setup, "subscribers", {.max_row_count = config.max_subscribers_per_partition}),
+      blocks_(setup, "blocks"),
+      ports_(setup, "port_bitmaps") {
+  blocks_.set_expiry_handler(
+      [this](const BlockRow& row, Context& context) { return_block_to_pool(row, context); });
+  subscribers_.set_describer(
+      [](std::uint32_t address, const Subscriber& subscriber, Time, Json& key, Json& value) {
+        if (subscriber.flow_count == 0) return;
+        key = format_ipv4(address);
+        value = {{"public_ip", format_ipv4(subscriber.public_address)},
+                 {"flows", subscriber.flow_count}};
+      });
+  blocks_.set_describer(
+      [](const PortBlock& block, const BlockOwner& owner, Time, Json& key, Json& value) {
+        if (owner.mapping_count == 0) return;
+        key = fmt::format("{}:{}-{}", format_ipv4(block.address), block.first_port,
+                          block.get_last_port());
+        value = {{"subscriber_ip", format_ipv4(owner.subscriber_address)},
+                 {"mappings", owner.mapping_count}};
+      });
+}
+
+Translation SubscriberTable::allocate_port(const TransportAddress& inside, Context& context) {
+  auto subscriber = subscribers_.find(inside.address);
+  if (!subscriber && subscribers_.is_full()) return Translation::from_drop(DropReason::kTableFull);
+
+  Time mapping_rate_time;
+  if (config_.max_mappings_per_second != 0) {
+    const Time now = context.get_time();
+    mapping_rate_time = (subscriber ? std::max(now, subscriber->mapping_rate_time) : now) +
+                        kMappingBurstInterval / config_.max_mappings_per_second;
+    if (mapping_rate_time > now + kMappingBurstInterval) {
+      return Translation::from_drop(DropReason::kMappingRate);
+    }
+  }
+
+  // RFC 6888 REQ-2: all mappings use one address. Only a drain changes it.
+  if (!subscriber || config_.drained_addresses.contains(subscriber->public_address)) {
+    const std::optional<std::uint32_t> address = pool_.choose_address();
+    if (!address) return Translation::from_drop(DropReason::kPoolExhausted);
+    if (!subscriber) subscriber = subscribers_.insert(inside.address);
+    subscriber->public_address = *address;
+  }
+
+  const Translation translation = allocate_from_blocks(*subscriber, inside, context);
+  if (!translation.is_dropped()) subscriber->mapping_rate_time = mapping_rate_time;
+  return translation;
+}
+
+// Tries the active blocks, then a released block of this subscriber, then a new block.
+Translation SubscriberTable::allocate_from_blocks(Subscriber& subscriber,
+                                                  const TransportAddress& inside,
+                                                  Context& context) {
+  BlockRow row_to_activate;
+  std::uint32_t active_block_count = 0;
+  for (PortBlock block = subscriber.first_block; block;) {
+    const BlockRow row = blocks_.find(block);
+    const bool is_on_current_address = block.address == subscriber.public_address;
+    block = row->next_block;
+    if (!is_on_current_address) continue;
+    if (row->mapping_count == 0) {
+      row_to_activate = row;
+      continue;
+    }
+    const Translation translation = allocate_from_block(row, inside.protocol, context);
+    if (!translation.is_dropped()) return translation;
+    ++active_block_count;
+  }
+  if (active_block_count >= config_.max_blocks_per_subscriber) {
+    return Translation::from_drop(DropReason::kPortQuota);
+  }
+
+  if (!row_to_activate) {
+    const PortBlock block = pool_.allocate_block(subscriber.public_address, context);
+    // RFC 7857 section 4: refuse the flow rather than use a second address.
+    if (!block) return Translation::from_drop(DropReason::kAddressFull);
+    row_to_activate = blocks_.insert(block);
+    *row_to_activate = {.next_block = subscriber.first_block, .subscriber_address = inside.address};
+    subscriber.first_block = block;
+  }
+  row_to_activate.set_deadline(kNever);
+  emit_block_event("allocate", row_to_activate.get_key(), inside.address, context);
+  return allocate_from_block(row_to_activate, inside.protocol, context);
+}
+
+Translation SubscriberTable::allocate_from_block(const BlockRow& row, std::uint8_t protocol,
+                                                 Context& context) {
+  const PortBlock block = row.get_key();
+  const std::optional<std::uint16_t> port = ports_.allocate_index(
+      {block.address, protocol}, block.first_port, block.port_count, context.generate_random());
+  if (!port) return Translation::from_drop(DropReason::kPortQuota);
+  ++row->mapping_count;
+  return {block.address, *port};
+}
+
+void SubscriberTable::release_port(std::uint32_t subscriber_address,
+                                   const TransportAddress& public_end, Context& context) {
+  ports_.release_index({public_end.address, public_end.protocol}, public_end.port);
+  PortBlock block = subscribers_.peek(subscriber_address)->first_block;
+  while (!block.contains(public_end.address, public_end.port)) {
+    block = blocks_.peek(block)->next_block;
+  }
+  const BlockRow row = blocks_.find(block);
+  if (--row->mapping_count != 0) return;
+  emit_block_event("release", block, subscriber_address, context);
+  row.set_deadline(context.get_time() + config_.block_reuse_delay);
+}
+
+void SubscriberTable::return_block_to_pool(const BlockRow& row, Context& context) {
+  const PortBlock block = row.get_key();
+  const auto subscriber = subscribers_.find(row->subscriber_address);
+  PortBlock* link = &subscriber->first_block;
+  while (*link != block) link = &blocks_.find(*link)->next_block;
+  *link = row->next_block;
+  if (!subscriber->first_block) subscriber.erase();
+  pool_.release_block(block, context);
+}
+
+bool SubscriberTable::is_at_flow_quota(std::uint32_t subscriber_address) const {
+  const Subscriber* subscriber = subscribers_.peek(subscriber_address);
+  return subscriber != nullptr && subscriber->flow_count >= config_.max_flows_per_subscriber;
+}
+
+void SubscriberTable::change_flow_count(std::uint32_t subscriber_address, int change) {
+  subscribers_.find(subscriber_address)->flow_count += change;
+}
+
+void SubscriberTable::prefetch_subscriber(std::uint32_t subscriber_address) {
+  subscribers_.prefetch(subscriber_address);
+}
+
+void SubscriberTable::prefetch_first_block(const TransportAddress& inside) {
+  const Subscriber* subscriber = subscribers_.peek(inside.address);
+  if (subscriber == nullptr) return;
+  const PortBlock block = subscriber->first_block;
+  blocks_.prefetch(block);
+  ports_.prefetch_index({block.address, inside.protocol}, block.first_port);
+}
+
+}  // namespace chainkeeper::nat

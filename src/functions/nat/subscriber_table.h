@@ -1,0 +1,66 @@
+// Each subscriber's public address, port blocks and quotas.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "address_pool.h"
+#include "chainkeeper/context.h"
+#include "index_allocator.h"
+#include "nat_config.h"
+#include "translation.h"
+
+namespace chainkeeper::nat {
+
+// A block is active while it has a mapping. After its release it stays in its subscriber's list for
+// `block_reuse_delay`, in which only that subscriber can take it again (RFC 6888 REQ-8). A
+// subscriber has a row while its list is not empty.
+class SubscriberTable {
+ public:
+  SubscriberTable(TableSetup& setup, const NatConfig& config, AddressPool& pool);
+
+  // Returns a public address and port for `inside`, or the limit that refuses it.
+  Translation allocate_port(const TransportAddress& inside, Context& context);
+
+  void release_port(std::uint32_t subscriber_address, const TransportAddress& public_end,
+                    Context& context);
+
+  bool is_at_flow_quota(std::uint32_t subscriber_address) const;
+
+  // Requires that the subscriber has a port.
+  void change_flow_count(std::uint32_t subscriber_address, int change);
+
+  // The two stages of prefetching for allocate_port.
+  void prefetch_subscriber(std::uint32_t subscriber_address);
+  void prefetch_first_block(const TransportAddress& inside);
+
+ private:
+  struct Subscriber {
+    PortBlock first_block;  // The newest.
+    // Differs from the address of a block in the list only if that address was drained.
+    std::uint32_t public_address = 0;
+    std::uint32_t flow_count = 0;
+    Time mapping_rate_time;  // The theoretical arrival time of the generic cell rate algorithm.
+  };
+
+  struct BlockOwner {
+    PortBlock next_block;
+    std::uint32_t subscriber_address = 0;
+    std::uint32_t mapping_count = 0;  // 0 after the release.
+  };
+
+  using BlockRow = Table<PortBlock, BlockOwner>::Row;
+
+  Translation allocate_from_blocks(Subscriber& subscriber, const TransportAddress& inside,
+                                   Context& context);
+  Translation allocate_from_block(const BlockRow& row, std::uint8_t protocol, Context& context);
+  void return_block_to_pool(const BlockRow& row, Context& context);
+
+  const NatConfig& config_;
+  AddressPool& pool_;
+  Table<std::uint32_t, Subscriber> subscribers_;
+  Table<PortBlock, BlockOwner> blocks_;
+  IndexAllocator ports_;
+};
+
+}  // namespace chainkeeper::nat

@@ -1,0 +1,66 @@
+// The values that the parts of the NAT exchange. Addresses are IPv4 in host byte order.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "chainkeeper/address.h"
+
+namespace chainkeeper::nat {
+
+enum class DropReason : std::uint8_t {
+  kNoMapping,
+  kFiltered,
+  kSpoofedSource,
+  kPrivateDestination,
+  kUnsupportedProtocol,
+  kBadIcmpChecksum,
+  kUnknownFragment,
+  kFragmentQuota,
+  // From here on, a limit refused a new flow.
+  kPortQuota,
+  kFlowQuota,
+  kMappingRate,
+  kAddressFull,
+  // From here on, the limit belongs to the partition.
+  kPoolExhausted,
+  kTableFull,
+  kNone,
+};
+
+inline constexpr std::array<std::string_view, static_cast<std::size_t>(DropReason::kNone)>
+    kDropReasonNames{"no_mapping",          "filtered",
+                     "spoofed_source",      "private_destination",
+                     "unsupported_protocol", "bad_icmp_checksum",
+                     "unknown_fragment",    "fragment_quota",
+                     "port_quota",          "flow_quota",
+                     "mapping_rate",        "address_full",
+                     "pool_exhausted",      "table_full"};
+
+// One end of a mapping. The protocol separates the port spaces (RFC 7857 section 5).
+struct TransportAddress {
+  std::uint32_t address = 0;
+  std::uint16_t port = 0;
+  std::uint8_t protocol = 0;
+  std::uint8_t reserved = 0;
+};
+
+// The new local end of a packet, or the reason to drop it.
+struct Translation {
+  std::uint32_t address = 0;
+  std::uint16_t port = 0;
+  DropReason drop_reason = DropReason::kNone;
+
+  static Translation from_drop(DropReason reason) { return {.drop_reason = reason}; }
+
+  bool is_dropped() const { return drop_reason != DropReason::kNone; }
+  bool is_refused_at_limit() const { return is_dropped() && drop_reason >= DropReason::kPortQuota; }
+};
+
+inline std::string format_ipv4(std::uint32_t address) {
+  return to_string(IpAddress::from_ipv4(address));
+}
+
+}  // namespace chainkeeper::nat

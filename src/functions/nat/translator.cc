@@ -1,0 +1,90 @@
+#include "translator.h"
+
+#include "pool_alarm.h"
+
+namespace chainkeeper::nat {
+
+Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t partition)
+    : config_(config),
+      pool_(setup, config, partition),
+      subscribers_(setup, config, pool_),
+      flows_(setup, config, subscribers_),
+      fragments_(setup, config),
+      refusal_reporter_(setup, config, pool_.get_first_address()) {}
+
+void Translator::process_packet(const Packet& packet, Context& context) {
+  if (has_spoofed_source(packet)) return context.drop(DropReason::kSpoofedSource);
+  if (!packet.is_ipv4() || is_bypassed(packet)) return;
+
+  const Translation translation = find_translation(packet, context);
+  if (translation.is_dropped()) {
+    const bool is_unreachable =
+        translation.drop_reason == DropReason::kNoMapping && !packet.is_outbound();
+    context.drop(translation.drop_reason,
+                 is_unreachable ? DropState::kUnreachable : DropState::kRefused);
+    if (translation.is_refused_at_limit()) {
+      refusal_reporter_.report_refusal(packet, translation.drop_reason, context);
+    }
+    return;
+  }
+  context.translate(translation.address, translation.port);
+  // RFC 6864 section 5.3.1: a packet that a later router may fragment needs a unique ID too.
+  if (packet.is_outbound() && !packet.has_dont_fragment && !packet.is_fragment() &&
+      packet.ip_byte_count > config_.min_path_mtu) {
+    context.set_ip_id(fragments_.allocate_ip_id(translation.address, packet, context));
+  }
+}
+
+bool Translator::has_spoofed_source(const Packet& packet) const {
+  if (packet.is_outbound()) {
+    return packet.is_ipv4() &&
+           !config_.subscriber_addresses.contains(packet.flow.local_address.to_ipv4());
+  }
+  if (packet.is_hairpin) return false;
+  const IpAddress& source = packet.get_source_address();
+  if (!source.is_ipv4()) return config_.plan.is_subscriber(source);
+  return config_.subscriber_addresses.contains(source.to_ipv4()) ||
+         config_.public_addresses.contains(source.to_ipv4());
+}
+
+// RFC 6888 REQ-6. The replies of a listed destination are addressed to the subscriber itself.
+bool Translator::is_bypassed(const Packet& packet) const {
+  return config_.bypass_addresses.contains(packet.flow.remote_address.to_ipv4()) &&
+         config_.subscriber_addresses.contains(packet.flow.local_address.to_ipv4());
+}
+
+Translation Translator::find_translation(const Packet& packet, Context& context) {
+  const std::uint32_t destination = packet.get_destination_address().to_ipv4();
+  if (config_.subscriber_addresses.contains(destination)) {
+    return Translation::from_drop(DropReason::kPrivateDestination);
+  }
+  if (packet.fragment_offset != 0) return fragments_.translate_later_fragment(packet, context);
+  if (packet.has_bad_icmp_checksum) return Translation::from_drop(DropReason::kBadIcmpChecksum);
+  if (!packet.has_ports) return Translation::from_drop(DropReason::kUnsupportedProtocol);
+
+  const Translation translation = packet.is_outbound() ? flows_.translate_outbound(packet, context)
+                                                       : flows_.translate_inbound(packet);
+  if (translation.is_dropped() || !packet.has_more_fragments) return translation;
+  return fragments_.add_first_fragment(packet, translation, context);
+}
+
+void Translator::complete_packet(const Packet& /*packet*/, std::span<const OperationResult> results,
+                                 Context& context) {
+  PoolAlarm::emit_pool_events(results, context);
+}
+
+void Translator::complete_timer(std::span<const OperationResult> results, Context& context) {
+  PoolAlarm::emit_pool_events(results, context);
+}
+
+void Translator::process_reload(Context& context) { pool_.recount_usage(context); }
+
+void Translator::prefetch_rows(const Packet& packet) {
+  if (packet.is_ipv4()) flows_.prefetch_rows(packet);
+}
+
+void Translator::prefetch_dependent_rows(const Packet& packet) {
+  if (packet.is_ipv4()) flows_.prefetch_dependent_rows(packet);
+}
+
+}  // namespace chainkeeper::nat

@@ -1,0 +1,43 @@
+// The NAT of one partition: decides which packets are translated, passed or dropped.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "address_pool.h"
+#include "chainkeeper/function.h"
+#include "flow_table.h"
+#include "fragment_table.h"
+#include "nat_config.h"
+#include "refusal_reporter.h"
+#include "subscriber_table.h"
+#include "translation.h"
+
+namespace chainkeeper::nat {
+
+class Translator final : public Function {
+ public:
+  Translator(TableSetup& setup, const NatConfig& config, std::uint32_t partition);
+
+  void process_packet(const Packet& packet, Context& context) override;
+  void complete_packet(const Packet& packet, std::span<const OperationResult> results,
+                       Context& context) override;
+  void complete_timer(std::span<const OperationResult> results, Context& context) override;
+  void process_reload(Context& context) override;
+  void prefetch_rows(const Packet& packet) override;
+  void prefetch_dependent_rows(const Packet& packet) override;
+
+ private:
+  bool has_spoofed_source(const Packet& packet) const;
+  bool is_bypassed(const Packet& packet) const;
+  Translation find_translation(const Packet& packet, Context& context);
+
+  const NatConfig& config_;
+  AddressPool pool_;
+  SubscriberTable subscribers_;
+  FlowTable flows_;
+  FragmentTable fragments_;
+  RefusalReporter refusal_reporter_;
+};
+
+}  // namespace chainkeeper::nat

@@ -1,0 +1,132 @@
+// ICMP errors, checksums and the header fields that must not change. The expected packets are built
+// anew, so equal bytes mean that each checksum equals one computed in full.
+#include "nat_fixture.h"
+#include "packet/checksum.h"
+
+namespace chainkeeper::nat_test {
+namespace {
+
+constexpr std::size_t kIpHeaderBytes = 20;
+constexpr std::size_t kUdpChecksumOffset = kIpHeaderBytes + 6;
+
+// Includes https://github.com/FDio/vpp/issues/3587: Time Exceeded that quotes an echo request.
+TEST_F(NatTest, N8TranslatesInboundErrorsFromAnyRouter) {
+  for (const std::uint8_t protocol : {kTcp, kUdp, kIcmp}) {
+    const PacketBytes original = build_message(Direction::kOutbound, protocol, kClient, kServer);
+    const PacketBytes sent = send_outbound(original).bytes;
+    const Endpoint public_end = get_local_endpoint(Direction::kOutbound, sent);
+    for (const std::uint8_t type : {3, 11, 12}) {
+      for (const std::size_t quote_byte_count : {kIpHeaderBytes + 8, sent.size()}) {
+        EXPECT_EQ(
+            send_inbound(build_icmp_error(kRouter, public_end, type, 0,
+                                          ByteView(sent).first(quote_byte_count)))
+                .bytes,
+            build_icmp_error(kRouter, kClient, type, 0, ByteView(original).first(quote_byte_count)));
+      }
+    }
+  }
+}
+
+TEST_F(NatTest, N8TranslatesOutboundErrorsOfTheSubscriberOrAnInsideRouter) {
+  for (const std::uint8_t protocol : {kTcp, kUdp, kIcmp}) {
+    const Endpoint public_end = open_flow(protocol);
+    const PacketBytes original = build_message(Direction::kInbound, protocol, public_end, kServer);
+    const PacketBytes delivered = send_inbound(original).bytes;
+    for (const Endpoint& source : {kClient, make_endpoint("10.0.0.1")}) {
+      EXPECT_EQ(send_outbound(build_icmp_error(source, kServer, 3, 3, delivered)).bytes,
+                build_icmp_error(public_end, kServer, 3, 3, original));
+    }
+  }
+}
+
+// https://github.com/cilium/cilium/issues/12968
+TEST_F(NatTest, N8DeliversFragmentationNeededWithItsMtu) {
+  const std::string payload(1400, 'x');
+  const PacketBytes original = build_packet({.source = kClient,
+                                             .destination = kServer,
+                                             .protocol = kTcp,
+                                             .payload = payload,
+                                             .has_dont_fragment = true});
+  const PacketBytes sent = send_outbound(original).bytes;
+  const Endpoint public_end = get_local_endpoint(Direction::kOutbound, sent);
+  EXPECT_EQ(
+      send_inbound(build_icmp_error(kRouter, public_end, 3, 4, ByteView(sent).first(548), 1280))
+          .bytes,
+      build_icmp_error(kRouter, kClient, 3, 4, ByteView(original).first(548), 1280));
+}
+
+TEST_F(NatTest, N8DropsErrorsWithABadChecksumOrWithoutAMapping) {
+  const Endpoint public_end = open_flow(kUdp);
+  PacketBytes corrupt_error = build_icmp_error(
+      kRouter, public_end, 11, 0, build_message(Direction::kOutbound, kUdp, public_end, kServer));
+  corrupt_error.back() ^= 1U;
+  EXPECT_EQ(send_inbound(corrupt_error).drop_reason, "bad_icmp_checksum");
+
+  const PacketBytes sent = build_message(Direction::kOutbound, kTcp, public_end, kServer);
+  const PacketBytes received = build_message(Direction::kInbound, kTcp, kClient, kServer);
+  EXPECT_EQ(send_inbound(build_icmp_error(kRouter, public_end, 3, 1, sent)).drop_reason,
+            "no_mapping");
+  EXPECT_EQ(send_outbound(build_icmp_error(kClient, kServer, 3, 3, received)).drop_reason,
+            "no_mapping");
+  EXPECT_EQ(count_rows("mappings"), 1U);
+}
+
+TEST_F(NatTest, N11KeepsAnInvalidChecksumInvalid) {
+  const Endpoint public_end = open_flow(kTcp);
+  PacketBytes packet = build_message(Direction::kOutbound, kTcp, kClient, kServer);
+  PacketBytes expected_packet = build_message(Direction::kOutbound, kTcp, public_end, kServer);
+  packet.back() ^= 1U;
+  expected_packet.back() ^= 1U;
+  EXPECT_EQ(send_outbound(packet).bytes, expected_packet);
+}
+
+// https://github.com/OpenVPN/openvpn/issues/1037
+TEST_F(NatTest, N11KeepsAnAbsentUdpChecksumAbsent) {
+  const Endpoint public_end = open_flow(kUdp);
+  const auto build_without_checksum = [](Direction direction, const Endpoint& local) {
+    PacketBytes packet = build_message(direction, kUdp, local, kServer);
+    store_big_endian16(&packet[kUdpChecksumOffset], 0);
+    return packet;
+  };
+  EXPECT_EQ(send_outbound(build_without_checksum(Direction::kOutbound, kClient)).bytes,
+            build_without_checksum(Direction::kOutbound, public_end));
+  EXPECT_EQ(send_inbound(build_without_checksum(Direction::kInbound, public_end)).bytes,
+            build_without_checksum(Direction::kInbound, kClient));
+}
+
+TEST_F(NatTest, N11SendsAComputedUdpChecksumOfZeroAsAllOnes) {
+  const Endpoint public_end = open_flow(kUdp);
+  const auto build_datagram = [](const Endpoint& source, ByteView payload) {
+    return build_packet({.source = source, .destination = kServer, .payload = get_text(payload)});
+  };
+  // A payload word that equals the checksum of the rest makes the checksum 0.
+  const PacketBytes reference = build_datagram(public_end, PacketBytes(2));
+  const ByteView payload = ByteView(reference).subspan(kUdpChecksumOffset, 2);
+  const PacketBytes sent = send_outbound(build_datagram(kClient, payload)).bytes;
+  EXPECT_EQ(load_big_endian16(&sent.at(kUdpChecksumOffset)), 0xffff);
+}
+
+// Includes https://github.com/FDio/vpp/issues/3211: a probe with TTL 1 is forwarded.
+TEST_F(NatTest, N11KeepsTtlDscpEcnDontFragmentAndOptions) {
+  const auto build_probe = [](const Endpoint& source) {
+    PacketBytes packet = build_packet({.source = source,
+                                       .destination = kServer,
+                                       .payload = "probe",
+                                       .ttl = 1,
+                                       .ip_id = 77,
+                                       .has_dont_fragment = true});
+    const PacketBytes router_alert_option{0x94, 0x04, 0x00, 0x00};
+    packet.insert(packet.begin() + kIpHeaderBytes, router_alert_option.begin(),
+                  router_alert_option.end());
+    packet[0] = 0x46;
+    packet[1] = 0xbb;
+    store_big_endian16(&packet[2], packet.size());
+    set_ipv4_checksum(MutableByteView(packet).first(kIpHeaderBytes + router_alert_option.size()));
+    return packet;
+  };
+  const Endpoint public_end = open_flow(kUdp);
+  EXPECT_EQ(send_outbound(build_probe(kClient)).bytes, build_probe(public_end));
+}
+
+}  // namespace
+}  // namespace chainkeeper::nat_test
