@@ -1,6 +1,7 @@
 #include "packet/rewrite.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "packet/checksum.h"
 #include "packet/headers.h"
@@ -45,7 +46,11 @@ SumChange rewrite_transport(MutableByteView transport, std::uint8_t protocol, bo
       return 0;
     }
     const SumChange change = replace_field(&transport[icmp::kIdentifierOffset], port_word);
-    return change + adjust_checksum(&transport[icmp::kChecksumOffset], change);
+    std::uint8_t* checksum = &transport[icmp::kChecksumOffset];
+    const SumChange checksum_change = adjust_checksum(checksum, change);
+    // RFC 1624 assumes a nonzero word. An echo reply can have none, and then needs 0xffff.
+    if (std::ranges::all_of(transport, std::logical_not())) store_big_endian16(checksum, 0xffff);
+    return change + checksum_change;
   }
   if (protocol != kTcp && protocol != kUdp) return 0;
   const SumChange change = replace_field(&transport[is_source ? 0 : 2], port_word);

@@ -6,21 +6,22 @@
 #include <vector>
 
 #include "base/invariant.h"
+#include "packet/checksum.h"
 #include "packet/descriptor.h"
+#include "packet/headers.h"
 #include "packet/parser.h"
 #include "packet/rewrite.h"
 
 namespace chainkeeper {
 
 inline auto get_descriptor_fields(const Packet& packet) {
-  return std::make_tuple(packet.flow, packet.icmp_error_source, packet.tcp_sequence,
-                         packet.tcp_acknowledgement, packet.ip_id, packet.ip_byte_count,
-                         packet.payload_byte_count, packet.fragment_offset,
-                         packet.fragment_transport_offset, packet.tcp_window, packet.protocol,
-                         packet.tcp_flags, packet.tcp_window_scale, packet.icmp_type,
-                         packet.icmp_code, packet.ttl, packet.direction, packet.has_ports,
-                         packet.is_icmp_error, packet.has_bad_icmp_checksum,
-                         packet.has_more_fragments, packet.has_dont_fragment);
+  return std::make_tuple(
+      packet.flow, packet.icmp_error_source, packet.tcp_sequence, packet.tcp_acknowledgement,
+      packet.ip_id, packet.ip_byte_count, packet.payload_byte_count, packet.fragment_offset,
+      packet.fragment_transport_offset, packet.tcp_window, packet.protocol, packet.tcp_flags,
+      packet.tcp_window_scale, packet.icmp_type, packet.icmp_code, packet.ttl, packet.direction,
+      packet.has_ports, packet.is_icmp_error, packet.has_bad_icmp_checksum,
+      packet.has_more_fragments, packet.has_dont_fragment);
 }
 
 inline void check_descriptor_round_trip(const Packet& packet) {
@@ -40,15 +41,20 @@ inline void check_rewritten_packet(const Packet& original, ByteView bytes, std::
   CHECK_INVARIANT(parse_packet(bytes, original.direction, rewritten) == ParseError::kNone,
                   "a rewritten packet is malformed");
   const IpAddress expected_address = IpAddress::from_ipv4(address);
-  CHECK_INVARIANT(rewritten.flow.local_address == expected_address &&
-                      (!original.is_outbound() || rewritten.get_source_address() == expected_address),
-                  "the untranslated address {} remains", to_string(original.flow.local_address));
+  CHECK_INVARIANT(
+      rewritten.flow.local_address == expected_address &&
+          (!original.is_outbound() || rewritten.get_source_address() == expected_address),
+      "the untranslated address {} remains", to_string(original.flow.local_address));
   CHECK_INVARIANT(rewritten.flow.remote_address == original.flow.remote_address &&
                       rewritten.flow.remote_port == original.flow.remote_port,
                   "the remote end changed");
-  CHECK_INVARIANT(
-      original.is_fragment() || has_valid_checksum(rewritten) == has_valid_checksum(original),
-      "the validity of the checksum of protocol {} changed", original.protocol);
+  // An echo reply of zeros only is invalid just because its checksum is +0 and not -0.
+  const bool is_zero_message =
+      original.protocol == kIcmp &&
+      sum_words(original.bytes.subspan(ipv4::get_header_byte_count(original.bytes))) == 0;
+  CHECK_INVARIANT(original.is_fragment() || is_zero_message ||
+                      has_valid_checksum(rewritten) == has_valid_checksum(original),
+                  "the validity of the checksum of protocol {} changed", original.protocol);
 }
 
 // Aborts on a violation. Returns whether `bytes` is a well-formed packet.
@@ -64,7 +70,8 @@ inline bool check_packet_properties(ByteView bytes, Direction direction, std::ui
   if (!is_valid) return false;
 
   CHECK_INVARIANT(partition == plan.get_partition(packet.flow.local_address),
-                  "partition {} is not that of {}", partition, to_string(packet.flow.local_address));
+                  "partition {} is not that of {}", partition,
+                  to_string(packet.flow.local_address));
   check_descriptor_round_trip(packet);
   if (packet.is_fragment()) parse_reassembled(packet, packet.payload);
   if (!packet.is_ipv4()) {

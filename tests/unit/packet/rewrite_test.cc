@@ -142,6 +142,12 @@ TEST(RewriteTest, KeepsEchoIdentifierOfRemoteRequester) {
             build_query(kServer, local, 8, 5));
 }
 
+TEST(RewriteTest, KeepsChecksumValidWhenEchoReplyBecomesAllZeros) {
+  const Endpoint local = make_endpoint("100.64.0.7", 0);
+  EXPECT_EQ(rewrite(build_query(kServer, make_endpoint("198.18.0.1"), 0, 1234), kInbound, local),
+            build_query(kServer, local, 0, 0));
+}
+
 TEST(RewriteTest, BuildsIcmpErrorThatQuotesHeaderAndEightBytes) {
   const PacketBytes original = add_ipv4_options(build_packet({kSubscriber, kServer, kTcp}), 10);
   ByteWriter writer;
