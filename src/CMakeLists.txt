@@ -45,7 +45,7 @@ chainkeeper_add_module(edge edge chainkeeper_protocol)
 
 chainkeeper_add_module(gateway gateway chainkeeper_edge)
 
-chainkeeper_add_module(control control chainkeeper_protocol PkgConfig::httplib)
+chainkeeper_add_module(control control chainkeeper_edge PkgConfig::httplib)
 
 chainkeeper_add_module(verify verify chainkeeper_protocol)
 
@@ -57,3 +57,10 @@ chainkeeper_add_module(launcher launcher chainkeeper_control)
 
 chainkeeper_add_module(cli cli chainkeeper_store chainkeeper_instance chainkeeper_gateway
   chainkeeper_launcher chainkeeper_bench CLI11::CLI11)
+target_compile_definitions(chainkeeper_cli PRIVATE CHAINKEEPER_VERSION="${PROJECT_VERSION}")
+
+add_executable(chainkeeper cli/main/main.cc)
+target_link_libraries(chainkeeper PRIVATE chainkeeper_cli chainkeeper_functions)
+if(NOT CHAINKEEPER_SANITIZE)
+  target_link_libraries(chainkeeper PRIVATE PkgConfig::jemalloc)
+endif()

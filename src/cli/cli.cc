@@ -1,0 +1,30 @@
+#include "cli/cli.h"
+
+#include <csignal>
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/commands.h"
+
+namespace chainkeeper {
+
+int run_cli(int argc, const char* const* argv, [[maybe_unused]] const FunctionRegistry& registry) {
+  // Standard output is reserved for results.
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("chainkeeper"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
+  // A write to a closed connection then fails with EPIPE.
+  std::signal(SIGPIPE, SIG_IGN);
+
+  Command program("chainkeeper", "Runs chains of stateful network functions with replicated state",
+                  CHAINKEEPER_VERSION);
+  // Traffic.
+
+  // Nodes.
+
+  // Operations.
+
+  return program.run(argc, argv);
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,28 @@
+// How a command finds a running cluster.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+#include "control/cluster_lookup.h"
+
+namespace chainkeeper {
+
+struct ClusterOptions {
+  std::vector<std::string> etcd_lists;  // The values of --etcd.
+  std::filesystem::path directory;      // Of a local cluster; empty for the default.
+};
+
+// Adds --etcd and --cluster-dir.
+void add_cluster_options(Command& command, ClusterOptions& options);
+
+// Returns the directory of the local cluster that `options` selects. It may not exist.
+std::filesystem::path get_cluster_directory(const ClusterOptions& options);
+
+// Returns --etcd, or else the etcd of the local cluster that `up` started. Throws if there is
+// neither. Pass the result to the functions of control/cluster_lookup.h.
+EtcdEndpoints get_etcd_endpoints(const ClusterOptions& options);
+
+}  // namespace chainkeeper

@@ -1,0 +1,73 @@
+#include "cli/command.h"
+
+#include <cstdio>
+
+#include <fmt/core.h>
+#include <CLI/CLI.hpp>
+
+#include "chainkeeper/config.h"
+
+namespace chainkeeper {
+
+Command::Command(const std::string& name, const std::string& description,
+                 const std::string& version)
+    : root_app_(std::make_unique<CLI::App>(description, name)), app_(*root_app_) {
+  app_.set_version_flag("--version", fmt::format("{} {}", name, version));
+  app_.require_subcommand(0, 1);
+}
+
+Command::Command(CLI::App& app) : app_(app) {}
+
+Command::~Command() = default;
+
+Command& Command::add_subcommand(const std::string& name, const std::string& description) {
+  return subcommands_.emplace_back(*app_.add_subcommand(name, description));
+}
+
+void Command::add_flag(const std::string& name, bool& value, const std::string& help) {
+  app_.add_flag(name, value, help);
+}
+
+void Command::set_footer(const std::string& text) { app_.footer(text); }
+
+void Command::add_parser(const std::string& name, const std::string& help, bool is_required,
+                         bool is_repeatable, Parser parse) {
+  const std::size_t space = name.find(' ');
+  const std::string flag = name.substr(0, space);
+  const auto parse_all = [flag, parse = std::move(parse)](const CLI::results_t& texts) {
+    try {
+      for (const std::string& text : texts) parse(text);
+    } catch (const InputError& error) {
+      throw CLI::ValidationError(flag, error.what());
+    }
+    return true;
+  };
+  CLI::Option* option = app_.add_option(flag, parse_all, help)->required(is_required);
+  if (flag.starts_with('-')) {
+    option->type_name(space == std::string::npos ? "VALUE" : name.substr(space + 1));
+  }
+  if (is_repeatable) option->take_all();
+}
+
+int Command::run(int argc, const char* const* argv) {
+  const auto report_error = [&](const std::exception& error, int exit_status) {
+    fmt::print(stderr, "{}: {}\n", app_.get_name(), error.what());
+    return exit_status;
+  };
+  try {
+    app_.parse(argc, argv);
+    for (const Command& subcommand : subcommands_) {
+      if (subcommand.app_.parsed()) return subcommand.action_();
+    }
+    fmt::print(stderr, "{}", app_.help());
+    return kExitBadInput;
+  } catch (const CLI::ParseError& error) {
+    return app_.exit(error) == 0 ? kExitSuccess : kExitBadInput;
+  } catch (const InputError& error) {
+    return report_error(error, kExitBadInput);
+  } catch (const std::exception& error) {
+    return report_error(error, kExitFailure);
+  }
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,20 @@
+// What the commands print.
+#pragma once
+
+#include <filesystem>
+
+#include "config/chain_config.h"
+
+namespace chainkeeper {
+
+// Prints `value` as one line of standard output. Invalid UTF-8 becomes U+FFFD.
+void print_json(const Json& value);
+
+// Prints the first and the last few of `warnings` to standard error.
+void print_warnings(const std::vector<std::string>& warnings);
+
+// Calls load_chain_file and print_warnings.
+LoadedChain load_chain_and_warn(const std::filesystem::path& path,
+                                const FunctionRegistry& registry);
+
+}  // namespace chainkeeper

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <future>
+#include <vector>
+
+#include "launcher/fault_schedule.h"
+#include "launcher/local_cluster.h"
+
+namespace chainkeeper {
+
+// Injects the faults of a schedule into a local cluster. Each fault runs in a thread of its own, so
+// faults overlap. One thread at a time calls the methods.
+class FaultInjector {
+ public:
+  FaultInjector(LocalCluster& cluster, FaultSchedule schedule);
+  // Abandons the faults that have not finished.
+  ~FaultInjector();
+
+  // Starts each fault whose `at` is at most `sent_fraction`, and waits, for at most 20 ms each,
+  // until its signal or request has been sent. Costs one comparison otherwise.
+  void report_progress(double sent_fraction) {
+    if (sent_fraction >= next_fraction_) [[unlikely]] {
+      start_due_faults(sent_fraction);
+    }
+  }
+
+  // Returns whether every fault has been started and has finished. Does not block.
+  bool is_finished() const;
+
+  // Starts the remaining faults, and waits until pauses have ended, restarted processes run, and,
+  // if a controller is alive, `scale`, `move` and `drain` are complete. Throws std::runtime_error
+  // if a fault failed.
+  void finish();
+
+  std::size_t get_injected_count() const { return tasks_.size(); }
+
+ private:
+  void start_due_faults(double sent_fraction);
+
+  LocalCluster& cluster_;
+  FaultSchedule schedule_;
+  double next_fraction_ = 0;
+  std::vector<std::future<void>> tasks_;  // One for each fault that has been started.
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,40 @@
+// Clean-up when SIGINT, SIGTERM or SIGHUP ends the process.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <list>
+#include <optional>
+
+namespace chainkeeper {
+
+// While this object exists, one of the three signals runs `clean_up` in a separate thread, after
+// that of any newer object, and then ends the process with the signal's default action.
+class InterruptCleanup {
+ public:
+  explicit InterruptCleanup(std::function<void()> clean_up);
+  InterruptCleanup(const InterruptCleanup&) = delete;
+  InterruptCleanup& operator=(const InterruptCleanup&) = delete;
+  // Never returns if an interrupt is being handled.
+  ~InterruptCleanup();
+
+ private:
+  std::list<std::function<void()>>::iterator position_;
+};
+
+// A new directory under $TMPDIR, removed on destruction or on an interrupt.
+class TemporaryDirectory {
+ public:
+  TemporaryDirectory();
+  ~TemporaryDirectory() { remove_directory(); }
+
+  const std::filesystem::path& get_path() const { return path_; }
+
+ private:
+  void remove_directory() const;
+
+  std::filesystem::path path_;
+  std::optional<InterruptCleanup> cleanup_;
+};
+
+}  // namespace chainkeeper
