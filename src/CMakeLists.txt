@@ -47,7 +47,7 @@ chainkeeper_add_module(gateway gateway chainkeeper_edge)
 
 chainkeeper_add_module(control control chainkeeper_edge PkgConfig::httplib)
 
-chainkeeper_add_module(verify verify chainkeeper_protocol)
+chainkeeper_add_module(verify verify chainkeeper_edge)
 
 chainkeeper_add_module(traffic traffic chainkeeper_edge chainkeeper_verify PkgConfig::pcap)
 

@@ -26,6 +26,10 @@ struct SharedOrder {
   std::uint32_t operation_count = 0;
   std::uint64_t first_position = 0;  // The number of operations that the shard had executed before.
   std::optional<Time> time;          // The `logged_time` of ShardExecutor::execute_operations.
+  // Where the batch that issued the operations ends. Operations of the complete phase can precede
+  // those of the next batch's process phase, so a re-execution must end a batch there too.
+  std::uint64_t batch_next_sequence = 0;
+  Time batch_end_time;
 };
 
 using LoggedEvent = std::variant<FunctionEvent, SharedOrder>;
