@@ -22,7 +22,10 @@ AttemptTracker::AttemptTracker(TableSetup& setup, const Settings& settings, std:
       max_flow_count_(direction == Direction::kOutbound ? settings.max_subscriber_flow_count
                                                         : settings.max_remote_flow_count),
       flows_(setup, direction == Direction::kOutbound ? "subscriber_flows" : "remote_flows",
-             {.max_row_count = max_flow_count_}) {
+             {.max_row_count = max_flow_count_}),
+      untracked_subscribers_(
+          setup, direction == Direction::kOutbound ? "untracked_senders" : "untracked_receivers",
+          {.max_row_count = max_flow_count_}) {
   flows_.set_expiry_handler([this](FlowRow flow, Context& context) {
     if (flow->state == State::kPending) handle_timeout(flow, context);
   });
@@ -58,22 +61,13 @@ bool AttemptTracker::update_flow(const Packet& packet, PacketKind kind, Context&
   return true;
 }
 
-void AttemptTracker::start_flow(const Packet& packet, Context& context) {
+void AttemptTracker::start_flow(const Packet& packet, bool may_be_reply, Context& context) {
   const Time now = context.get_time();
   const bool is_dropped = packet.drop_state != DropState::kNone;
-  const bool is_counted = is_attempt(packet);
+  const bool is_counted = !may_be_reply && is_attempt(packet);
   // The row of an uncounted flow keeps its first UDP reply from counting as an attempt.
   if (!is_counted && (is_dropped || packet.protocol != kUdp)) return;
-  // The last quarter of the table is reserved for flows that can still be answered.
-  const bool needs_row = !is_dropped || flows_.get_row_count() < max_flow_count_ / 4 * 3;
-  const FlowRow flow =
-      needs_row ? flows_.insert(packet.flow, now + settings_.attempt_timeout) : FlowRow();
-  const auto sequence = static_cast<std::uint32_t>(packet.sequence);
-  if (flow) {
-    *flow = {.attempt_sequence = sequence,
-             .tcp_initial_sequence = packet.tcp_sequence,
-             .refresh_second = get_second(now) + 1};
-  }
+  const FlowRow flow = insert_flow(packet, now);
   if (!is_counted) {
     if (flow) set_state(flow, State::kAnswered, now);
   } else if (is_dropped) {
@@ -83,11 +77,17 @@ void AttemptTracker::start_flow(const Packet& packet, Context& context) {
     const HostId source = get_source(packet.flow);
     context.call(BeginAttempt{{source},
                               settings_.get_source_parameters(direction_),
-                              sequence,
+                              static_cast<std::uint32_t>(packet.sequence),
                               partition_,
                               settings_.get_enforcement(source),
                               static_cast<bool>(flow)});
   }
+}
+
+bool AttemptTracker::may_have_untracked_flow(const Packet& packet) const {
+  return packet.protocol == kUdp && packet.drop_state != DropState::kUnreachable &&
+         (untracked_subscribers_.peek(get_host_id(packet.flow.local_address)) != nullptr ||
+          untracked_subscribers_.is_full());
 }
 
 // A packet between two subscribers passes the chain twice, and counts on its outbound pass. Any
@@ -100,6 +100,27 @@ bool AttemptTracker::is_attempt(const Packet& packet) const {
 
 HostId AttemptTracker::get_source(const FlowKey& key) const {
   return get_host_id(direction_ == Direction::kOutbound ? key.local_address : key.remote_address);
+}
+
+// Returns no row if the table has no capacity.
+AttemptTracker::FlowRow AttemptTracker::insert_flow(const Packet& packet, Time now) {
+  // The last quarter of the table is reserved for flows that can still be answered.
+  if (packet.drop_state != DropState::kNone && flows_.get_row_count() >= max_flow_count_ / 4 * 3) {
+    return {};
+  }
+  const FlowRow flow = flows_.insert(packet.flow, now + settings_.attempt_timeout);
+  if (flow) {
+    *flow = {.attempt_sequence = static_cast<std::uint32_t>(packet.sequence),
+             .tcp_initial_sequence = packet.tcp_sequence,
+             .refresh_second = get_second(now) + 1};
+  } else if (packet.protocol == kUdp) {
+    const Time deadline = std::chrono::ceil<seconds>(now + settings_.short_flow_timeout);
+    const HostId subscriber = get_host_id(packet.flow.local_address);
+    if (const auto row = untracked_subscribers_.find_or_insert(subscriber, deadline)) {
+      row.set_deadline(deadline);
+    }
+  }
+  return flow;
 }
 
 // The flow may be refused until it is answered, so its retransmissions ask whether the block still

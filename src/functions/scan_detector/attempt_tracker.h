@@ -24,8 +24,12 @@ class AttemptTracker {
   // Returns false if `packet` belongs to no flow of this tracker.
   bool update_flow(const Packet& packet, PacketKind kind, Context& context);
 
-  // Requires a packet of kind kOpen in this tracker's direction that belongs to no flow.
-  void start_flow(const Packet& packet, Context& context);
+  // Requires a packet of kind kOpen in this tracker's direction that belongs to no flow. It is not
+  // an attempt if it `may_be_reply`.
+  void start_flow(const Packet& packet, bool may_be_reply, Context& context);
+
+  // Returns whether `packet` may belong to a UDP flow for which the table had no capacity.
+  bool may_have_untracked_flow(const Packet& packet) const;
 
  private:
   enum class State : std::uint8_t {
@@ -49,6 +53,7 @@ class AttemptTracker {
   bool is_attempt(const Packet& packet) const;
   HostId get_source(const FlowKey& key) const;
 
+  FlowRow insert_flow(const Packet& packet, Time now);
   void handle_repeated_open(FlowRow flow, const Packet& packet, Context& context);
   void handle_answer(FlowRow flow, Context& context);
   void handle_timeout(FlowRow flow, Context& context);
@@ -63,6 +68,7 @@ class AttemptTracker {
   Direction direction_;
   std::uint32_t max_flow_count_;
   Table<FlowKey, Flow> flows_;
+  Table<HostId, bool> untracked_subscribers_;  // Those with a recent UDP flow that got no row.
 };
 
 }  // namespace chainkeeper::scan_detector

@@ -36,7 +36,10 @@ class ScanDetector final : public Function {
         remote_attempts_.update_flow(packet, kind, context) || kind != PacketKind::kOpen) {
       return;
     }
-    (packet.is_outbound() ? subscriber_attempts_ : remote_attempts_).start_flow(packet, context);
+    AttemptTracker& tracker = packet.is_outbound() ? subscriber_attempts_ : remote_attempts_;
+    const AttemptTracker& opposite = packet.is_outbound() ? remote_attempts_ : subscriber_attempts_;
+    // Counting the replies of untracked flows would let a flood get its victims blocked.
+    tracker.start_flow(packet, opposite.may_have_untracked_flow(packet), context);
   }
 
   // A packet calls at most one operation.

@@ -74,7 +74,7 @@ Settings read_settings(ConfigReader& config, const AddressPlan& plan) {
       .udp_timeout = read_duration(config, "udp_timeout", 300s, kMaxDuration),
       .short_flow_timeout = read_duration(config, "short_flow_timeout", 60s, kMaxDuration),
       .is_alert_only = config.get_choice("mode", {"block", "alert"}) == 1,
-      .max_subscriber_flow_count = read_row_count(config, "max_subscriber_flows", 1'000'000),
+      .max_subscriber_flow_count = read_row_count(config, "max_subscriber_flows", 2'000'000),
       .max_remote_flow_count = read_row_count(config, "max_remote_flows", 250'000),
       .max_source_count = read_row_count(config, "max_sources", 2'000'000),
       .max_target_count = read_row_count(config, "max_targets", 4'000'000),
