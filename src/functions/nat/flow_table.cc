@@ -135,6 +135,9 @@ Translation FlowTable::create_mapping(const Packet& packet, Context& context) {
   const Mapping mapping{translation.address, translation.port,
                         inside.protocol == kUdp && packet.flow.remote_port == kDnsPort};
   const PublicFlowKey key = make_outbound_key(packet, mapping);
+  // The port was unknown until now. Overlap the cache misses of the two rows that it selects.
+  flows_.prefetch(key);
+  reverse_mappings_.prefetch(key.public_end);
   *mappings_.find_or_insert(inside) = mapping;
   ReverseMapping& reverse_mapping = *reverse_mappings_.insert(key.public_end);
   reverse_mapping = {inside.address, inside.port};
@@ -200,6 +203,8 @@ void FlowTable::expire_flow(const FlowRow& flow, Context& context) {
   // These rows are independent, so their cache misses can overlap.
   reverse_mappings_.prefetch(key.public_end);
   mappings_.prefetch(inside);
+  flows_.prefetch(key);
+  subscribers_.prefetch_port(key.public_end);
   subscribers_.change_flow_count(inside.address, -1);
   if (flow->is_counted_in_peer) {
     const auto peer = peers_.find(key.get_peer_key());

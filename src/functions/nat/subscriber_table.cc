@@ -15,11 +15,14 @@ constexpr Duration kMappingBurstInterval = std::chrono::seconds(1);
 // RFC 6888 REQ-12: the record has no destination.
 void emit_block_event(std::string_view action, const PortBlock& block,
                       std::uint32_t subscriber_address, Context& context) {
-  context.emit_event("nat_block", {{"action", action},
-                                   {"subscriber_ip", format_ipv4(subscriber_address)},
-                                   {"public_ip", format_ipv4(block.address)},
-                                   {"first_port", block.first_port},
-                                   {"last_port", block.get_last_port()}});
+  // An initializer list would allocate a temporary array for each field.
+  Json fields;
+  fields["action"] = action;
+  fields["subscriber_ip"] = format_ipv4(subscriber_address);
+  fields["public_ip"] = format_ipv4(block.address);
+  fields["first_port"] = block.first_port;
+  fields["last_port"] = block.get_last_port();
+  context.emit_event("nat_block", fields);
 }
 
 }  // namespace
@@ -163,7 +166,11 @@ void SubscriberTable::prefetch_first_block(const TransportAddress& inside) {
   if (subscriber == nullptr) return;
   const PortBlock block = subscriber->first_block;
   blocks_.prefetch(block);
-  ports_.prefetch_index({block.address, inside.protocol}, block.first_port);
+  prefetch_port({block.address, block.first_port, inside.protocol});
+}
+
+void SubscriberTable::prefetch_port(const TransportAddress& public_end) {
+  ports_.prefetch_index({public_end.address, public_end.protocol}, public_end.port);
 }
 
 }  // namespace chainkeeper::nat

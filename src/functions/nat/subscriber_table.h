@@ -34,6 +34,9 @@ class SubscriberTable {
   void prefetch_subscriber(std::uint32_t subscriber_address);
   void prefetch_first_block(const TransportAddress& inside);
 
+  // Prefetches for release_port.
+  void prefetch_port(const TransportAddress& public_end);
+
  private:
   struct Subscriber {
     PortBlock first_block;  // The newest.
