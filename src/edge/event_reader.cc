@@ -50,9 +50,11 @@ void EventReader::handle_chunk(const EventChunk& chunk, MonotonicTime now) {
   log.cursor.index = next_index;
   if (!chunk.has_more) {
     log.has_checkpoint = true;
+    log.ends_at_checkpoint |= next_index == chunk.first_index + chunk.entries.size();
     log.next_sequence = std::max(log.next_sequence, chunk.next_sequence);
     log.time = std::max(log.time, chunk.time);
   } else if (has_new_entries) {
+    log.ends_at_checkpoint = false;
     send_request(chunk.partition, now);
   }
 }

@@ -41,6 +41,13 @@ class EventReader {
   // stamps before `next_sequence`, and of the timers due at `time`.
   bool has_read_up_to(std::uint32_t partition, std::uint64_t next_sequence, Time time) const;
 
+  // Returns the time of the checkpoint at which the received events end, or nothing while the
+  // reader is between checkpoints.
+  std::optional<Time> get_end_time(std::uint32_t partition) const {
+    const Log& log = logs_[partition];
+    return log.ends_at_checkpoint ? std::optional(log.time) : std::nullopt;
+  }
+
   // Returns the number of log entries that were discarded before this reader got them.
   std::uint64_t get_missed_count() const { return missed_count_; }
 
@@ -54,6 +61,7 @@ class EventReader {
     std::uint64_t next_sequence = 0;
     Time time;
     bool has_checkpoint = false;
+    bool ends_at_checkpoint = false;
     bool awaits_reply = false;
     MonotonicTime request_time;
   };

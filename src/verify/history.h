@@ -48,6 +48,8 @@ struct StampPosition {
     next_sequence = outcome.sequence + (outcome.kind == RecordKind::kTick ? 0 : 1);
     time = outcome.time;
   }
+
+  friend auto operator<=>(const StampPosition&, const StampPosition&) = default;
 };
 
 struct PartitionEvents {

@@ -19,7 +19,7 @@ class HistoryCollector {
 
   // Starts reading snapshots that are at or after `positions`, which is by partition. Call it once,
   // after the last outcome.
-  void read_final_state(std::vector<StampPosition> positions);
+  void read_final_state(const std::vector<StampPosition>& positions);
 
   // Returns true once the history is complete; it then no longer changes.
   bool poll();
@@ -45,7 +45,6 @@ class HistoryCollector {
   // The operations of one shard that the events received so far account for.
   struct OrderCoverage {
     std::uint64_t operation_count = 0;
-    std::uint64_t first_position = UINT64_MAX;
     std::uint64_t end_position = 0;
   };
 
@@ -57,6 +56,7 @@ class HistoryCollector {
 
   ClusterClient& client_;
   ClusterLayout layout_;
+  std::vector<GroupId> groups_;
   Step step_ = Step::kTraffic;
   StoreHistory history_;
   std::map<GroupId, OrderCoverage> coverages_;

@@ -1,0 +1,227 @@
+#include "verify/partition_reexecutor.h"
+
+#include "verify/chain_executors.h"
+#include "verify/table_comparison.h"
+
+namespace chainkeeper {
+namespace {
+
+// A batch fits the L2 cache, and the pipeline hides the usual waits for other partitions.
+constexpr std::uint64_t kBatchRecordCount = 256;
+constexpr std::size_t kPipelineDepth = 8;
+
+}  // namespace
+
+PartitionReexecutor::PartitionReexecutor(ReexecutionContext& context, std::uint32_t partition,
+                                         PartitionSource& source, const ShardsByFunction& shards)
+    : context_(context),
+      partition_(partition),
+      source_(source),
+      shards_(shards),
+      final_snapshot_(context.get_final_snapshot(GroupId::for_partition(partition))),
+      final_summary_(read_summary<PartitionSummary>(final_snapshot_)),
+      event_checker_(context.layout, context.history.partitions[partition].events),
+      config_version_(context.layout.initial_config_version) {
+  const Snapshot* initial = context.find_initial_snapshot(GroupId::for_partition(partition));
+  if (initial != nullptr) {
+    const auto summary = read_summary<PartitionSummary>(*initial);
+    position_ = {summary.next_sequence, summary.time};
+    config_version_ = summary.config_version;
+  }
+  for (std::size_t function = 0; function < shards.size(); ++function) {
+    executors_.push_back(make_function_executor(context.chains, config_version_, partition,
+                                                function, context.layout.random_seed));
+    if (initial != nullptr) load_pages(*initial, function, executors_.back()->get_tables());
+  }
+
+  const PartitionEvents& log = context.history.partitions[partition];
+  for (const LoggedEvent& event : log.events) {
+    const auto* order = std::get_if<SharedOrder>(&event);
+    if (order != nullptr && order->phase == Phase::kComplete) {
+      boundaries_.push_back({order->batch_next_sequence, order->batch_end_time});
+    }
+  }
+  boundaries_.push_back({final_summary_.next_sequence, final_summary_.time});
+  boundaries_.push_back({final_summary_.next_sequence, std::max(final_summary_.time, log.end_time)});
+  std::ranges::sort(boundaries_);
+}
+
+bool PartitionReexecutor::advance() {
+  const bool has_new_batch = read_batch();
+  run_steps();
+  while (!batches_.empty() && batches_.front()->next_step == get_step_count() &&
+         batches_.front()->pending_request_counts[to_index(Phase::kComplete)] == 0) {
+    check_outcomes(*batches_.front());
+    if (free_batches_.size() < kPipelineDepth) free_batches_.push_back(std::move(batches_.front()));
+    batches_.pop_front();
+    if (batches_.empty() && boundaries_.empty()) {
+      source_.check_end();
+      event_checker_.check_end();
+    }
+  }
+  return has_new_batch || (!boundaries_.empty() && batches_.size() < kPipelineDepth);
+}
+
+bool PartitionReexecutor::extend_pipeline() {
+  // Geometric growth keeps the number of stalls small.
+  extra_batch_count_ = batches_.size() / 2 + 1;
+  return !boundaries_.empty();
+}
+
+bool PartitionReexecutor::awaits_results(std::size_t function_index) const {
+  return std::ranges::any_of(batches_, [&](const auto& batch) {
+    return batch->next_step == kPhaseCount * function_index + 1;
+  });
+}
+
+bool PartitionReexecutor::read_batch() {
+  if (boundaries_.empty()) return false;
+  if (batches_.size() >= kPipelineDepth) {
+    if (extra_batch_count_ == 0) return false;
+    --extra_batch_count_;
+  }
+  if (free_batches_.empty()) free_batches_.push_back(std::make_unique<Batch>());
+  Batch& batch = *batches_.emplace_back(std::move(free_batches_.back()));
+  free_batches_.pop_back();
+
+  batch.first_sequence = position_.next_sequence;
+  batch.records.clear();
+  batch.precedes_snapshot = !has_read_snapshot_batch_;
+  batch.ends_at_snapshot = false;
+  if (const StampPosition boundary = boundaries_.front();
+      position_.next_sequence < boundary.next_sequence) {
+    read_records(batch);
+  } else {
+    boundaries_.pop_front();
+    position_.time = std::max(position_.time, boundary.time);
+    batch.ends_at_snapshot =
+        batch.precedes_snapshot &&
+        boundary == StampPosition{final_summary_.next_sequence, final_summary_.time};
+  }
+  if (batch.ends_at_snapshot) check_end_of_records();
+  has_read_snapshot_batch_ |= batch.ends_at_snapshot;
+
+  batch.parsed.parse_records(batch.records.get_view(), batch.first_sequence, position_.time);
+  batch.parser_actions.clear();
+  batch.parsed.write_parser_actions(batch.parser_actions);
+  batch.outputs.resize(executors_.size());
+  batch.next_step = 0;
+  return true;
+}
+
+void PartitionReexecutor::read_records(Batch& batch) {
+  source_.read_records(batch.records, std::min(kBatchRecordCount, boundaries_.front().next_sequence -
+                                                                      position_.next_sequence));
+  if (batch.records.empty()) {
+    throw Violation(fmt::format("sequence {}: no outcome was received, but the store stamped {}",
+                                position_.next_sequence, final_summary_.next_sequence));
+  }
+  for (ByteReader reader(batch.records.get_view()); !reader.is_at_end();) {
+    const Record record = read_record(reader);
+    if (record.kind == RecordKind::kTick) throw DecodeError("the records include a tick");
+    if (record.time < position_.time || record.time >= kNever) {
+      throw Violation(fmt::format("sequence {}: the stamp time {} does not follow {}",
+                                  position_.next_sequence, format_time(record.time),
+                                  format_time(position_.time)));
+    }
+    if (record.kind == RecordKind::kReload) config_version_ = get_reload_version(record.body);
+    position_ = {position_.next_sequence + 1, record.time};
+  }
+}
+
+void PartitionReexecutor::check_end_of_records() {
+  ByteWriter rest;
+  source_.read_records(rest, 1);
+  if (!rest.empty() || position_.next_sequence != final_summary_.next_sequence) {
+    throw Violation(fmt::format("sequence {}: an outcome was received, but the store ends before it",
+                                final_summary_.next_sequence));
+  }
+  if (position_.time != final_summary_.time || config_version_ != final_summary_.config_version) {
+    throw Violation(fmt::format(
+        "the store ends at time {} with configuration {:016x}, expected at least {} and {:016x}",
+        format_time(final_summary_.time), static_cast<std::uint64_t>(final_summary_.config_version),
+        format_time(position_.time), static_cast<std::uint64_t>(config_version_)));
+  }
+}
+
+void PartitionReexecutor::run_steps() {
+  // A batch takes a step only after the batch before it has taken that step.
+  std::size_t step_limit = get_step_count();
+  for (const auto& batch : batches_) {
+    while (batch->next_step < step_limit &&
+           batch->pending_request_counts[to_index(Phase::kProcess)] == 0) {
+      run_step(*batch);
+    }
+    step_limit = batch->next_step;
+  }
+}
+
+void PartitionReexecutor::run_step(Batch& batch) {
+  const std::size_t function = batch.next_step / kPhaseCount;
+  const Phase phase = kPhases[batch.next_step % kPhaseCount];
+  ++batch.next_step;
+  FunctionOutput& output = batch.outputs[function];
+  if (phase == Phase::kProcess) {
+    executors_[function]->process_batch(batch.parsed, output);
+    batch.results.resize(std::max(batch.results.size(), shards_[function].size()));
+    for (ByteWriter& results : batch.results) results.clear();
+  } else {
+    std::vector<ByteView> results;
+    results.reserve(batch.results.size());
+    for (const ByteWriter& shard_results : batch.results) {
+      results.push_back(shard_results.get_view());
+    }
+    executors_[function]->complete_batch(batch.parsed, results, output);
+    batch.parsed.apply_actions(output.get_action_list());
+  }
+  if (batch.ends_at_snapshot) compare_state(function, phase);
+  submit_operations(batch, function, phase);
+}
+
+void PartitionReexecutor::submit_operations(Batch& batch, std::size_t function_index, Phase phase) {
+  const auto& operations = batch.outputs[function_index].operations[to_index(phase)];
+  std::atomic<std::uint32_t>& pending_count = batch.pending_request_counts[to_index(phase)];
+  for (std::size_t shard = 0; shard < operations.size(); ++shard) {
+    if (operations[shard].count == 0) continue;
+    ++pending_count;
+    shards_[function_index][shard]->submit_request(
+        partition_, phase,
+        {operations[shard].bytes.get_view(), operations[shard].count, batch.first_sequence,
+         batch.precedes_snapshot, phase == Phase::kProcess ? &batch.results[shard] : nullptr,
+         &pending_count});
+  }
+}
+
+void PartitionReexecutor::compare_state(std::size_t function_index, Phase phase) {
+  try {
+    context_.row_count += compare_tables(executors_[function_index]->get_tables(), phase,
+                                         final_snapshot_, function_index);
+  } catch (const Violation& violation) {
+    // A wrong outcome explains a wrong row, and names a sequence, so it is reported first.
+    if (!state_violation_) {
+      state_violation_ = fmt::format("final state of {}, before sequence {}: {}",
+                                     context_.layout.functions[function_index].name,
+                                     final_summary_.next_sequence, violation.what());
+    }
+  }
+}
+
+void PartitionReexecutor::check_outcomes(const Batch& batch) {
+  std::vector<ActionList> stages{{batch.parser_actions.get_view(), {}}};
+  for (const FunctionOutput& output : batch.outputs) stages.push_back(output.get_action_list());
+  std::uint64_t sequence = batch.first_sequence;
+  for (OutcomeWriter writer(batch.records.get_view(), stages, sequence); !writer.is_at_end();) {
+    outcome_.clear();
+    writer.write_next(outcome_);
+    ByteReader reader(outcome_.get_view());
+    source_.check_outcome(read_outcome(reader, sequence));
+  }
+  context_.record_count += sequence - batch.first_sequence;
+  for (const FunctionOutput& output : batch.outputs) {
+    if (output.events.empty()) continue;
+    context_.event_count += event_checker_.check_events(output.events.get_view());
+  }
+  if (batch.ends_at_snapshot && state_violation_) throw Violation(*state_violation_);
+}
+
+}  // namespace chainkeeper

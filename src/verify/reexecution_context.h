@@ -1,0 +1,65 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <functional>
+#include <span>
+
+#include "verify/history.h"
+
+namespace chainkeeper {
+
+// What the partitions and shards of one verification share.
+struct ReexecutionContext {
+  const ClusterLayout& layout;
+  std::span<const LoadedChain* const> chains;
+  const StoreHistory& history;
+  // Makes a partition run again. Safe in any thread.
+  std::function<void(std::uint32_t partition)> wake_partition;
+
+  std::atomic<std::uint64_t> record_count = 0;
+  std::atomic<std::uint64_t> event_count = 0;
+  std::atomic<std::uint64_t> operation_count = 0;
+  std::atomic<std::uint64_t> row_count = 0;
+
+  const FunctionType& get_type(std::size_t function_index) const {
+    return chains.front()->types[function_index];
+  }
+
+  const Snapshot& get_final_snapshot(const GroupId& group) const {
+    const auto found = history.final_snapshots.find(group);
+    if (found == history.final_snapshots.end()) throw Violation("the final snapshot is missing");
+    return found->second;
+  }
+
+  // Returns null for a new cluster.
+  const Snapshot* find_initial_snapshot(const GroupId& group) const {
+    const auto found = history.initial_snapshots.find(group);
+    return found == history.initial_snapshots.end() ? nullptr : &found->second;
+  }
+};
+
+// A Violation whose message starts with its group.
+class LocatedViolation : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Calls `action`, and attributes a Violation or DecodeError from it to `group`.
+template <typename Action>
+void run_in_group(const ClusterLayout& layout, const GroupId& group, Action action) {
+  try {
+    action();
+  } catch (const Violation& violation) {
+    throw LocatedViolation(fmt::format("{}: {}", layout.format_group(group), violation.what()));
+  } catch (const DecodeError& error) {
+    throw LocatedViolation(
+        fmt::format("{}: malformed history: {}", layout.format_group(group), error.what()));
+  }
+}
+
+inline std::string_view get_phase_name(Phase phase) {
+  return phase == Phase::kProcess ? "process" : "complete";
+}
+
+}  // namespace chainkeeper

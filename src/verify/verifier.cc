@@ -1,0 +1,197 @@
+#include "verify/verifier.h"
+
+#include <condition_variable>
+#include <deque>
+#include <exception>
+#include <mutex>
+#include <thread>
+
+#include "verify/partition_reexecutor.h"
+
+namespace chainkeeper {
+namespace {
+
+// Runs the partitions that can advance, on any number of threads. A shard runs in the thread that
+// submits operations to it.
+class Verifier {
+ public:
+  Verifier(ReexecutionContext& context, std::span<PartitionSource* const> sources,
+           const VerifierOptions& options)
+      : context_(context), sources_(sources), options_(options), tasks_(sources.size()) {
+    context.wake_partition = [this](std::uint32_t partition) {
+      const std::lock_guard lock(mutex_);
+      schedule_partition(partition);
+    };
+  }
+
+  void run() {
+    create_shards();
+    for (std::size_t partition = 0; partition < tasks_.size(); ++partition) {
+      schedule_partition(partition);
+    }
+    {
+      std::vector<std::jthread> threads;
+      while (threads.size() + 1 < std::min(options_.thread_count, tasks_.size())) {
+        threads.emplace_back([this] { run_worker(); });
+      }
+      run_worker();
+    }
+    if (error_) std::rethrow_exception(error_);
+  }
+
+ private:
+  struct Task {
+    std::unique_ptr<PartitionReexecutor> reexecutor;
+    bool is_running = false;
+    bool is_scheduled = false;  // It is in the queue, or enters it when it stops running.
+  };
+
+  void create_shards() {
+    const ClusterLayout& layout = context_.layout;
+    std::map<GroupId, std::vector<ShardReexecutor::OrderEntry>> orders;
+    for (std::uint32_t partition = 0; partition < layout.partition_count; ++partition) {
+      for (const LoggedEvent& event : context_.history.partitions[partition].events) {
+        const auto* order = std::get_if<SharedOrder>(&event);
+        if (order == nullptr) continue;
+        const GroupId group = GroupId::for_shard(order->function_index, order->shard);
+        if (group.is_partition() || !layout.has_group(group) ||
+            to_index(order->phase) >= kPhaseCount) {
+          throw LocatedViolation(fmt::format(
+              "partition {}: the log names the unknown shard {} of function {} in phase {}",
+              partition, order->shard, order->function_index, to_index(order->phase)));
+        }
+        orders[group].push_back({partition, order});
+      }
+    }
+    shards_.resize(layout.functions.size());
+    for (const GroupId& group : layout.list_groups()) {
+      if (group.is_partition()) continue;
+      run_in_group(layout, group, [&] {
+        shards_[group.function_index].push_back(
+            std::make_unique<ShardReexecutor>(context_, group, std::move(orders[group])));
+      });
+    }
+  }
+
+  // Requires `mutex_` once threads run.
+  void schedule_partition(std::uint32_t partition) {
+    Task& task = tasks_[partition];
+    if (std::exchange(task.is_scheduled, true) || task.is_running) return;
+    queue_.push_back(partition);
+    condition_.notify_one();
+  }
+
+  void run_worker() {
+    std::unique_lock lock(mutex_);
+    try {
+      while (!is_finished_) {
+        if (!queue_.empty()) {
+          run_next_task(lock);
+          if (options_.report_progress) options_.report_progress(context_.record_count);
+        } else if (running_count_ > 0) {
+          condition_.wait(lock);
+        } else if (!resolve_stall()) {
+          is_finished_ = true;
+        }
+      }
+    } catch (...) {
+      if (!lock.owns_lock()) lock.lock();
+      if (!error_) error_ = std::current_exception();
+      is_finished_ = true;
+    }
+    condition_.notify_all();
+  }
+
+  void run_next_task(std::unique_lock<std::mutex>& lock) {
+    const std::uint32_t partition = queue_.front();
+    queue_.pop_front();
+    Task& task = tasks_[partition];
+    task.is_scheduled = false;
+    task.is_running = true;
+    ++running_count_;
+    lock.unlock();
+    bool has_more_work = false;
+    run_in_group(context_.layout, GroupId::for_partition(partition), [&] {
+      if (!task.reexecutor) {
+        task.reexecutor = std::make_unique<PartitionReexecutor>(context_, partition,
+                                                                *sources_[partition], shards_);
+      }
+      has_more_work = task.reexecutor->advance();
+    });
+    lock.lock();
+    --running_count_;
+    task.is_running = false;
+    if (std::exchange(task.is_scheduled, false) || has_more_work) schedule_partition(partition);
+  }
+
+  // Called when no partition can advance. Returns false if the verification is complete.
+  //
+  // The shards of a function wait only for that function and earlier ones. So the first function
+  // with queued requests waits for batches that a partition has yet to read, or the order is wrong.
+  // Growing a pipeline only then keeps memory near the skew that the recorded run really had.
+  bool resolve_stall() {
+    for (const auto& function_shards : shards_) {
+      const ShardReexecutor* blocked_shard = nullptr;
+      for (const auto& shard : function_shards) {
+        if (!shard->has_queued_requests()) continue;
+        blocked_shard = shard.get();
+        extend_awaited_partition(*shard);
+      }
+      if (!queue_.empty()) return true;
+      if (blocked_shard != nullptr) check_shard_end(*blocked_shard);
+    }
+    for (const auto& function_shards : shards_) {
+      for (const auto& shard : function_shards) check_shard_end(*shard);
+    }
+    return false;
+  }
+
+  void extend_awaited_partition(const ShardReexecutor& shard) {
+    const ShardReexecutor::OrderEntry* entry = shard.find_awaited_entry();
+    if (entry == nullptr) return;
+    PartitionReexecutor& partition = *tasks_[entry->partition].reexecutor;
+    const bool awaits_other_shard = entry->order->phase == Phase::kComplete &&
+                                    partition.awaits_results(shard.get_group().function_index);
+    if (!awaits_other_shard && partition.extend_pipeline()) schedule_partition(entry->partition);
+  }
+
+  void check_shard_end(const ShardReexecutor& shard) const {
+    run_in_group(context_.layout, shard.get_group(), [&] { shard.check_end(); });
+  }
+
+  ReexecutionContext& context_;
+  std::span<PartitionSource* const> sources_;
+  const VerifierOptions& options_;
+  ShardsByFunction shards_;
+
+  std::mutex mutex_;  // Guards the rest. It is taken after a shard's mutex.
+  std::condition_variable condition_;
+  std::vector<Task> tasks_;  // By partition.
+  std::deque<std::uint32_t> queue_;
+  std::size_t running_count_ = 0;
+  bool is_finished_ = false;
+  std::exception_ptr error_;
+};
+
+}  // namespace
+
+VerificationResult verify_history(const ClusterLayout& layout,
+                                  std::span<const LoadedChain* const> chains,
+                                  std::span<PartitionSource* const> sources,
+                                  const StoreHistory& history, const VerifierOptions& options) {
+  CHECK_INVARIANT(!chains.empty() && sources.size() == layout.partition_count &&
+                      history.partitions.size() == layout.partition_count,
+                  "{} chains, {} sources and {} event logs for {} partitions", chains.size(),
+                  sources.size(), history.partitions.size(), layout.partition_count);
+  ReexecutionContext context{layout, chains, history};
+  std::optional<std::string> violation;
+  try {
+    Verifier(context, sources, options).run();
+  } catch (const LocatedViolation& error) {
+    violation = error.what();
+  }
+  return {violation, context.record_count, context.event_count, context.operation_count,
+          context.row_count};
+}
+
+}  // namespace chainkeeper
