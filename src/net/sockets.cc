@@ -19,22 +19,10 @@ FileDescriptor create_socket(int type) {
       check_system_call(socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
 }
 
-int set_option(const FileDescriptor& socket, int level, int name, int value) {
-  return setsockopt(socket.get(), level, name, &value, sizeof(value));
-}
-
 void bind_socket(const FileDescriptor& socket, const SocketAddress& address) {
   const sockaddr_in native = to_sockaddr(address);
   check_system_call(bind(socket.get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
                     "cannot listen on " + to_string(address));
-}
-
-FileDescriptor open_shared_datagram_socket(const SocketAddress& address) {
-  FileDescriptor socket = create_socket(SOCK_DGRAM);
-  check_system_call(set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1), "SO_REUSEPORT");
-  enlarge_socket_buffers(socket);
-  bind_socket(socket, address);
-  return socket;
 }
 
 // Makes the kernel choose between the two sockets of a port by the first byte of the datagram.
@@ -82,6 +70,18 @@ SocketAddress get_local_address(const FileDescriptor& socket) {
   check_system_call(getsockname(socket.get(), reinterpret_cast<sockaddr*>(&native), &size),
                     "getsockname");
   return from_sockaddr(native);
+}
+
+int set_option(const FileDescriptor& socket, int level, int name, int value) {
+  return setsockopt(socket.get(), level, name, &value, sizeof(value));
+}
+
+FileDescriptor open_shared_datagram_socket(const SocketAddress& address) {
+  FileDescriptor socket = create_socket(SOCK_DGRAM);
+  check_system_call(set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1), "SO_REUSEPORT");
+  enlarge_socket_buffers(socket);
+  bind_socket(socket, address);
+  return socket;
 }
 
 NodeSockets open_node_sockets(const SocketAddress& address) {

@@ -12,6 +12,12 @@ sockaddr_in to_sockaddr(const SocketAddress& address);
 SocketAddress from_sockaddr(const sockaddr_in& address);
 SocketAddress get_local_address(const FileDescriptor& socket);
 
+// Returns the result of setsockopt.
+int set_option(const FileDescriptor& socket, int level, int name, int value);
+
+// Returns a UDP socket with large buffers, whose address others may bind too (SO_REUSEPORT).
+FileDescriptor open_shared_datagram_socket(const SocketAddress& address);
+
 // The sockets of one node, all on one port.
 struct NodeSockets {
   FileDescriptor listener;
