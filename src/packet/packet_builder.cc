@@ -60,14 +60,30 @@ void write_transport_header(const PacketSpec& spec, MutableByteView message) {
   set_transport_checksum(spec.source.address, spec.destination.address, spec.protocol, message);
 }
 
+// RFC 791 section 3.2: fragments after the first carry only the options with the copied flag.
+void erase_uncopied_options(MutableByteView options) {
+  constexpr std::uint8_t kNoOperation = 1;
+  constexpr std::uint8_t kCopiedFlag = 0x80;
+  while (options.size() >= 2 && options[0] != 0) {
+    const std::size_t byte_count =
+        options[0] == kNoOperation ? 1 : std::clamp<std::size_t>(options[1], 2, options.size());
+    if ((options[0] & kCopiedFlag) == 0) std::fill_n(options.begin(), byte_count, kNoOperation);
+    options = options.subspan(byte_count);
+  }
+}
+
 PacketBytes build_ipv4_fragment(ByteView header, ByteView data, std::size_t offset, bool has_more,
                                 std::uint32_t ip_id) {
   PacketBytes bytes(header.begin(), header.end());
+  if (offset != 0) erase_uncopied_options(MutableByteView(bytes).subspan(ipv4::kMinHeaderBytes));
   bytes.insert(bytes.end(), data.begin(), data.end());
+  // The original may itself be a fragment.
+  const std::uint16_t original_field = load_big_endian16(&header[ipv4::kFragmentOffset]) &
+                                       (ipv4::kMoreFragments | ipv4::kFragmentOffsetMask);
   store_big_endian16(&bytes[ipv4::kLengthOffset], bytes.size());
   store_big_endian16(&bytes[ipv4::kIdOffset], static_cast<std::uint16_t>(ip_id));
   store_big_endian16(&bytes[ipv4::kFragmentOffset],
-                     offset / 8 | (has_more ? ipv4::kMoreFragments : 0U));
+                     (original_field + offset / 8) | (has_more ? ipv4::kMoreFragments : 0U));
   set_ipv4_checksum(MutableByteView(bytes).first(header.size()));
   return bytes;
 }
