@@ -1,0 +1,139 @@
+#include "gateway/batched_udp_socket.h"
+
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+
+#include "net/node.h"
+#include "net/sockets.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr std::size_t kReceiveSlotCount = 32;
+// One more cache line than 64 KiB, so that the slots do not share their cache sets.
+constexpr std::size_t kReceiveSlotBytes = 65'536 + 64;
+constexpr std::size_t kSendBufferBytes = std::size_t{256} << 10U;
+constexpr std::size_t kMaxRunCount = 64;
+constexpr std::size_t kMaxRunDatagrams = 64;  // UDP_MAX_SEGMENTS in Linux before 6.9.
+
+// What one mmsghdr points to.
+struct MessageParts {
+  msghdr get_header(std::size_t control_byte_count) {
+    return {&address, sizeof(address), &data, 1, control.data(), control_byte_count};
+  }
+
+  sockaddr_in address;
+  iovec data;
+  alignas(cmsghdr) std::array<std::uint8_t, 2 * CMSG_SPACE(sizeof(int))> control;
+};
+
+}  // namespace
+
+BatchedUdpSocket::BatchedUdpSocket(const SocketAddress& address)
+    : socket_(open_shared_datagram_socket(address)),
+      receive_buffer_(kReceiveSlotCount * kReceiveSlotBytes),
+      send_buffer_(kSendBufferBytes) {
+  check_system_call(set_option(socket_, SOL_UDP, UDP_GRO, 1), "UDP_GRO");
+  check_system_call(set_option(socket_, SOL_SOCKET, SO_RXQ_OVFL, 1), "SO_RXQ_OVFL");
+  check_system_call(set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO),
+                    "IP_MTU_DISCOVER");
+}
+
+void BatchedUdpSocket::receive_datagrams(std::size_t max_count,
+                                         const DatagramHandler& handle_datagram) {
+  std::array<MessageParts, kReceiveSlotCount> parts;
+  std::array<mmsghdr, kReceiveSlotCount> messages;
+  for (std::size_t datagram_count = 0; datagram_count < max_count;) {
+    for (std::size_t index = 0; index < kReceiveSlotCount; ++index) {
+      parts[index].data = {&receive_buffer_[index * kReceiveSlotBytes], kReceiveSlotBytes};
+      messages[index].msg_hdr = parts[index].get_header(parts[index].control.size());
+    }
+    const int count = recvmmsg(socket_.get(), messages.data(), messages.size(), 0, nullptr);
+    for (int index = 0; index < count; ++index) {
+      const std::size_t segment_byte_count = read_control_messages(messages[index].msg_hdr);
+      ByteView rest(&receive_buffer_[index * kReceiveSlotBytes], messages[index].msg_len);
+      do {
+        const ByteView datagram = rest.first(std::min(rest.size(), segment_byte_count));
+        rest = rest.subspan(datagram.size());
+        ++datagram_count;
+        handle_datagram(from_sockaddr(parts[index].address), datagram);
+      } while (!rest.empty());
+    }
+    if (count < std::ssize(messages)) return;
+  }
+}
+
+// Returns the size of the datagrams that the kernel joined in this message.
+std::size_t BatchedUdpSocket::read_control_messages(msghdr& header) {
+  std::size_t segment_byte_count = kReceiveSlotBytes;
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
+       control = CMSG_NXTHDR(&header, control)) {
+    const auto value = load_unaligned<std::uint32_t>(CMSG_DATA(control));
+    if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) segment_byte_count = value;
+    if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SO_RXQ_OVFL) {
+      receive_drop_count_ += value - std::exchange(kernel_drop_total_, value);
+    }
+  }
+  return segment_byte_count;
+}
+
+bool BatchedUdpSocket::Run::can_append(const SocketAddress& address,
+                                       std::size_t datagram_byte_count) const {
+  return address == to && datagram_byte_count <= segment_byte_count &&
+         byte_count == datagram_count * segment_byte_count && datagram_count < kMaxRunDatagrams &&
+         byte_count + datagram_byte_count <= kMaxDatagramBytes;
+}
+
+MutableByteView BatchedUdpSocket::append_datagram(const SocketAddress& to, std::size_t byte_count) {
+  if (queued_byte_count_ + byte_count > send_buffer_.size()) flush();
+  if (runs_.empty() || !runs_.back().can_append(to, byte_count)) {
+    if (runs_.size() == kMaxRunCount) flush();
+    runs_.push_back({to, queued_byte_count_, byte_count});
+  }
+  runs_.back().byte_count += byte_count;
+  ++runs_.back().datagram_count;
+  queued_byte_count_ += byte_count;
+  return {&send_buffer_[queued_byte_count_ - byte_count], byte_count};
+}
+
+void BatchedUdpSocket::flush() {
+  std::array<MessageParts, kMaxRunCount> parts;
+  std::array<mmsghdr, kMaxRunCount> messages;
+  for (std::size_t index = 0; index < runs_.size(); ++index) {
+    const Run& run = runs_[index];
+    parts[index] = {to_sockaddr(run.to), {&send_buffer_[run.offset], run.byte_count}};
+    msghdr& header = messages[index].msg_hdr;
+    header = parts[index].get_header(run.datagram_count > 1 ? CMSG_SPACE(sizeof(std::uint16_t)) : 0);
+    if (cmsghdr* control = CMSG_FIRSTHDR(&header)) {
+      control->cmsg_len = CMSG_LEN(sizeof(std::uint16_t));
+      control->cmsg_level = SOL_UDP;
+      control->cmsg_type = UDP_SEGMENT;
+      store_unaligned<std::uint16_t>(CMSG_DATA(control), run.segment_byte_count);
+    }
+  }
+  for (std::size_t index = 0; index < runs_.size();) {
+    const int count = sendmmsg(socket_.get(), &messages[index], runs_.size() - index, 0);
+    // The call stops before a message that fails, and reports the error when that one is first.
+    if (count <= 0) send_failure_count_ += runs_[index].datagram_count;
+    index += std::max(count, 1);
+  }
+  runs_.clear();
+  queued_byte_count_ = 0;
+}
+
+Route find_route(std::uint32_t source_ip, const SocketAddress& peer) {
+  const FileDescriptor socket = open_shared_datagram_socket({source_ip, 0});
+  const sockaddr_in address = to_sockaddr(peer);
+  check_system_call(
+      connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+      "cannot find a route to " + to_string(peer));
+  int mtu = 0;
+  socklen_t size = sizeof(mtu);
+  check_system_call(getsockopt(socket.get(), IPPROTO_IP, IP_MTU, &mtu, &size), "IP_MTU");
+  return {get_local_address(socket).ip, static_cast<std::size_t>(mtu)};
+}
+
+}  // namespace chainkeeper

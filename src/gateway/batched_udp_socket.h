@@ -1,0 +1,70 @@
+// Batched UDP I/O: several datagrams per system call, and per pass through the kernel's stack.
+#pragma once
+
+#include <netinet/in.h>
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "base/node_id.h"
+#include "chainkeeper/bytes.h"
+#include "net/file_descriptor.h"
+
+namespace chainkeeper {
+
+class BatchedUdpSocket {
+ public:
+  using DatagramHandler = std::function<void(const SocketAddress& from, ByteView datagram)>;
+
+  // Other processes of this user may bind the same address; the kernel then divides the flows among
+  // them. Datagrams are never fragmented. Throws std::system_error.
+  explicit BatchedUdpSocket(const SocketAddress& address);
+
+  int get_descriptor() const { return socket_.get(); }
+
+  // Reads until no datagram waits, or until it has read at least `max_count`.
+  void receive_datagrams(std::size_t max_count, const DatagramHandler& handle_datagram);
+
+  // Queues a datagram and returns its bytes, which the caller fills at once.
+  MutableByteView append_datagram(const SocketAddress& to, std::size_t byte_count);
+  void flush();
+
+  // Each returns the number of datagrams that were lost since its previous call.
+  std::uint64_t take_receive_drop_count() { return std::exchange(receive_drop_count_, 0); }
+  std::uint64_t take_send_failure_count() { return std::exchange(send_failure_count_, 0); }
+
+ private:
+  // Consecutive datagrams for one address, which the kernel splits (UDP_SEGMENT): all but the last
+  // have `segment_byte_count` bytes.
+  struct Run {
+    bool can_append(const SocketAddress& address, std::size_t datagram_byte_count) const;
+
+    SocketAddress to;
+    std::size_t offset = 0;  // In send_buffer_.
+    std::size_t segment_byte_count = 0;
+    std::size_t byte_count = 0;
+    std::size_t datagram_count = 0;
+  };
+
+  std::size_t read_control_messages(msghdr& header);
+
+  FileDescriptor socket_;
+  std::vector<std::uint8_t> receive_buffer_;
+  std::vector<std::uint8_t> send_buffer_;
+  std::size_t queued_byte_count_ = 0;
+  std::vector<Run> runs_;
+  std::uint32_t kernel_drop_total_ = 0;
+  std::uint64_t receive_drop_count_ = 0;
+  std::uint64_t send_failure_count_ = 0;
+};
+
+struct Route {
+  std::uint32_t source_ip = 0;
+  std::size_t mtu = 0;
+};
+
+// With `source_ip` 0 the kernel chooses the source. Sends nothing. Throws std::system_error.
+Route find_route(std::uint32_t source_ip, const SocketAddress& peer);
+
+}  // namespace chainkeeper

@@ -1,0 +1,171 @@
+#include "gateway/forwarder.h"
+
+#include <algorithm>
+
+#include "chainkeeper/packet_builder.h"
+#include "packet/headers.h"
+#include "packet/parser.h"
+
+namespace chainkeeper {
+namespace {
+
+// RFC 1812 section 4.3.2.8 and RFC 4443 section 2.4: ICMP errors are rate-limited.
+constexpr Duration kErrorInterval = 1ms;
+constexpr int kErrorBurstCount = 100;
+
+bool has_icmp_error_type(const Packet& packet) {
+  return (packet.protocol == kIcmp || packet.protocol == kIcmpV6) &&
+         icmp::is_error(packet.protocol, packet.icmp_type);
+}
+
+// RFC 1191 section 4 and RFC 4443 section 3.2. The gateway has no address, so the error comes from
+// the destination of `packet`, which also satisfies the sender's reverse-path filter.
+PacketBytes build_too_big_error(const Packet& packet, std::size_t mtu) {
+  constexpr std::size_t kMaxIpv4QuoteBytes = 548;
+  constexpr std::size_t kMaxIpv6QuoteBytes = 1232;
+  const bool is_ipv4 = packet.is_ipv4();
+  return build_packet({.source = {packet.get_destination_address()},
+                       .destination = {packet.get_source_address()},
+                       .protocol = is_ipv4 ? kIcmp : kIcmpV6,
+                       .payload = get_text(packet.bytes)
+                                      .substr(0, is_ipv4 ? kMaxIpv4QuoteBytes : kMaxIpv6QuoteBytes),
+                       .icmp_type = static_cast<std::uint8_t>(is_ipv4 ? 3 : 2),
+                       .icmp_code = static_cast<std::uint8_t>(is_ipv4 ? 4 : 0),
+                       .icmp_rest = static_cast<std::uint32_t>(mtu),
+                       .has_dont_fragment = true});
+}
+
+// Returns nothing if `bytes` has no complete IP header.
+std::optional<IpAddress> read_destination_address(ByteView bytes) {
+  if (ipv4::get_header_byte_count(bytes) != 0) {
+    return IpAddress::from_ipv4(load_big_endian32(&bytes[ipv4::kDestinationOffset]));
+  }
+  if (bytes.size() < ipv6::kHeaderBytes || bytes[0] >> 4U != 6) return std::nullopt;
+  return load_unaligned<IpAddress>(&bytes[ipv6::kDestinationOffset]);
+}
+
+}  // namespace
+
+Forwarder::Forwarder(AddressPlan plan, Interfaces& interfaces, RecordSink submit_record,
+                     GatewayCounters& counters)
+    : plan_(std::move(plan)),
+      interfaces_(interfaces),
+      mtus_{std::min(interfaces.get_mtu(Side::kInside), kMaxPacketBytes),
+            std::min(interfaces.get_mtu(Side::kOutside), kMaxPacketBytes)},
+      submit_record_(std::move(submit_record)),
+      counters_(counters),
+      orderer_([this](ByteView bytes, Direction direction, std::uint64_t /*tag*/) {
+        submit_packet(get_record_kind(direction), bytes);
+      }) {}
+
+void Forwarder::advance_time(MonotonicTime now) {
+  now_ = now.time_since_epoch();
+  orderer_.advance_time(now_);
+}
+
+void Forwarder::handle_received_packet(Side side, ByteView bytes) {
+  counters_.received[side].add_packet(bytes);
+  const Direction direction = side == Side::kInside ? Direction::kOutbound : Direction::kInbound;
+  Packet packet;
+  if (parse_packet(bytes, direction, packet) != ParseError::kNone) {
+    counters_.add_drops(GatewayDrop::kMalformed);
+  } else if (const std::optional<GatewayDrop> reason = check_addresses(packet)) {
+    counters_.add_drops(*reason);
+  } else if (const std::size_t mtu = get_egress_mtu(packet); packet.bytes.size() > mtu) {
+    handle_oversized_packet(side, packet, mtu);
+  } else if (packet.is_fragment()) {
+    orderer_.submit_packet(packet.bytes, direction, 0, now_);
+  } else {
+    submit_packet(get_record_kind(direction), packet.bytes);
+  }
+}
+
+void Forwarder::handle_outcome(const Outcome& outcome) {
+  if (outcome.verdict == Verdict::kForward) {
+    deliver_packet(get_direction(outcome.kind), outcome.packet);
+  } else if (outcome.verdict == Verdict::kDrop) {
+    ++counters_.chain_drop_counts[{outcome.drop_stage, outcome.drop_reason}];
+  } else {
+    counters_.add_drops(GatewayDrop::kLostInCluster);
+  }
+  visit_generated_packets(
+      outcome, [this](Direction direction, ByteView bytes) { deliver_packet(direction, bytes); });
+}
+
+bool Forwarder::is_local(const IpAddress& address) const {
+  return plan_.is_subscriber(address) || plan_.find_public_index(address);
+}
+
+std::optional<GatewayDrop> Forwarder::check_addresses(const Packet& packet) const {
+  if (packet.is_outbound()) {
+    // An inside router's IPv4 error has the quoted subscriber as its local address. Its IPv6 error
+    // has the router's own, and path MTU discovery needs that one too.
+    if (plan_.is_subscriber(packet.flow.local_address) ||
+        (!packet.is_ipv4() && has_icmp_error_type(packet))) {
+      return std::nullopt;
+    }
+    return GatewayDrop::kNotFromSubscriber;
+  }
+  // RFC 2827. Only a hairpinned packet may enter inbound with such a source.
+  if (is_local(packet.get_source_address())) return GatewayDrop::kSpoofedSource;
+  if (!is_local(packet.flow.local_address)) return GatewayDrop::kUnknownDestination;
+  return std::nullopt;
+}
+
+std::size_t Forwarder::get_egress_mtu(const Packet& packet) const {
+  if (mtus_.inside == mtus_.outside || !packet.is_outbound()) return mtus_.inside;
+  return is_local(packet.flow.remote_address) ? mtus_.inside : mtus_.outside;
+}
+
+// The chain never changes a packet's size, so the MTU is enforced before it. An error then quotes
+// the addresses that its receiver knows, and the NAT keeps the identifications of fragments unique.
+void Forwarder::handle_oversized_packet(Side side, const Packet& packet, std::size_t mtu) {
+  if (packet.is_ipv4() && !packet.has_dont_fragment) {
+    ++counters_.fragmented_count;
+    const std::size_t data_byte_count = (mtu - ipv4::get_header_byte_count(packet.bytes)) / 8 * 8;
+    for (const PacketBytes& bytes : fragment_packet(packet.bytes, data_byte_count, packet.ip_id)) {
+      orderer_.submit_packet(bytes, packet.direction, 0, now_);
+    }
+    return;
+  }
+  counters_.add_drops(GatewayDrop::kTooBig);
+  // RFC 1812 section 4.3.2.7: no error about an error or about a later fragment.
+  if (has_icmp_error_type(packet) || packet.fragment_offset != 0 || !take_error_token()) return;
+  ++counters_.too_big_error_count;
+  send_packet(side, build_too_big_error(packet, mtu));
+}
+
+bool Forwarder::take_error_token() {
+  const Duration full_time = std::max(error_bucket_full_time_, now_) + kErrorInterval;
+  if (full_time > now_ + kErrorBurstCount * kErrorInterval) return false;
+  error_bucket_full_time_ = full_time;
+  return true;
+}
+
+void Forwarder::submit_packet(RecordKind kind, ByteView bytes) {
+  if (!submit_record_(steer_packet(plan_, bytes, get_direction(kind)), {kind, Time(), bytes})) {
+    counters_.add_drops(GatewayDrop::kQueueFull);
+  }
+}
+
+void Forwarder::deliver_packet(Direction direction, ByteView bytes) {
+  const std::optional<IpAddress> destination = read_destination_address(bytes);
+  if (!destination || bytes.size() > kMaxPacketBytes) {
+    counters_.add_drops(GatewayDrop::kMalformed);  // A function may emit any bytes.
+  } else if (direction == Direction::kInbound) {
+    send_packet(Side::kInside, bytes);
+  } else if (is_local(*destination)) {
+    // RFC 4787 REQ-9. It enters the receiver's partition, and leaves that on the inside.
+    ++counters_.hairpin_count;
+    submit_packet(RecordKind::kHairpinPacket, bytes);
+  } else {
+    send_packet(Side::kOutside, bytes);
+  }
+}
+
+void Forwarder::send_packet(Side side, ByteView bytes) {
+  counters_.sent[side].add_packet(bytes);
+  interfaces_.send_packet(side, bytes);
+}
+
+}  // namespace chainkeeper

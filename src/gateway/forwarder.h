@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+
+#include "edge/fragment_orderer.h"
+#include "gateway/interfaces.h"
+#include "runtime/outcome.h"
+
+namespace chainkeeper {
+
+// Decides which packets enter the chain, and where those that leave it go. It performs no I/O of
+// its own and holds no function state.
+class Forwarder {
+ public:
+  // Queues a record for the cluster. Returns false if the queue of `partition` is full.
+  using RecordSink = std::function<bool(std::uint32_t partition, const Record& record)>;
+
+  Forwarder(AddressPlan plan, Interfaces& interfaces, RecordSink submit_record,
+            GatewayCounters& counters);
+  Forwarder(const Forwarder&) = delete;
+  Forwarder& operator=(const Forwarder&) = delete;
+
+  // After a reload, which may add prefixes.
+  void set_plan(AddressPlan plan) { plan_ = std::move(plan); }
+
+  void advance_time(MonotonicTime now);
+  void handle_received_packet(Side side, ByteView bytes);
+  void handle_outcome(const Outcome& outcome);
+
+  const FragmentCounters& get_fragment_counters() const { return orderer_.get_counters(); }
+
+ private:
+  bool is_local(const IpAddress& address) const;
+  std::optional<GatewayDrop> check_addresses(const Packet& packet) const;
+  std::size_t get_egress_mtu(const Packet& packet) const;
+  void handle_oversized_packet(Side side, const Packet& packet, std::size_t mtu);
+  bool take_error_token();
+  void submit_packet(RecordKind kind, ByteView bytes);
+  void deliver_packet(Direction direction, ByteView bytes);
+  void send_packet(Side side, ByteView bytes);
+
+  AddressPlan plan_;
+  Interfaces& interfaces_;
+  BySide<std::size_t> mtus_;
+  RecordSink submit_record_;
+  GatewayCounters& counters_;
+  FragmentOrderer orderer_;
+  Duration now_{};
+  Duration error_bucket_full_time_{};
+};
+
+}  // namespace chainkeeper

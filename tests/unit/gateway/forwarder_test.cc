@@ -1,0 +1,186 @@
+#include "gateway/forwarder.h"
+
+#include <gmock/gmock.h>
+
+#include "unit/packet/test_packets.h"
+
+namespace chainkeeper {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::IsEmpty;
+using enum RecordKind;
+
+const Endpoint kPublic = make_endpoint("198.18.0.5", 2000);
+
+class ForwarderTest : public testing::Test, public Interfaces {
+ protected:
+  struct Submitted {
+    std::uint32_t partition;
+    RecordKind kind;
+    PacketBytes bytes;
+  };
+
+  std::size_t get_mtu(Side side) const override { return side == Side::kInside ? 1400 : 1500; }
+  std::vector<int> get_descriptors() const override { return {}; }
+  void receive_packets(int /*descriptor*/, const PacketHandler& /*handle_packet*/) override {}
+  void flush() override {}
+  void send_packet(Side side, ByteView packet) override {
+    sent_[side].emplace_back(packet.begin(), packet.end());
+  }
+
+  void receive(Side side, const PacketSpec& spec) {
+    forwarder_.handle_received_packet(side, build_packet(spec));
+  }
+
+  const AddressPlan plan_{16,
+                          {*parse_prefix("100.64.0.0/10"), *parse_prefix("2001:db8::/48")},
+                          {*parse_prefix("198.18.0.0/24")}};
+  const std::string large_payload_ = std::string(1440, 'x');
+  bool has_capacity_ = true;
+  std::vector<Submitted> submitted_;
+  BySide<std::vector<PacketBytes>> sent_;
+  GatewayCounters counters_;
+  Forwarder forwarder_{plan_, *this,
+                       [this](std::uint32_t partition, const Record& record) {
+                         submitted_.push_back(
+                             {partition, record.kind, {record.body.begin(), record.body.end()}});
+                         return has_capacity_;
+                       },
+                       counters_};
+};
+
+TEST_F(ForwarderTest, SteersEachSideToItsLocalAddressWithoutPadding) {
+  const PacketBytes outbound = build_packet({kSubscriber, kServer});
+  PacketBytes padded = outbound;
+  padded.resize(46);
+  forwarder_.handle_received_packet(Side::kInside, padded);
+  receive(Side::kOutside, {kServer, kPublic});
+  EXPECT_THAT(
+      submitted_,
+      ElementsAre(FieldsAre(plan_.get_partition(kSubscriber.address), kOutboundPacket, outbound),
+                  FieldsAre(5, kInboundPacket, build_packet({kServer, kPublic}))));
+}
+
+TEST_F(ForwarderTest, N13DropsAndCountsPacketsWithWrongAddresses) {
+  receive(Side::kOutside, {kSubscriber, kPublic});
+  receive(Side::kOutside, {kPublic, kPublic});
+  receive(Side::kOutside, {kSubscriberV6, kSubscriberV6});
+  forwarder_.handle_received_packet(
+      Side::kOutside, build_error(kSubscriber, kPublic, build_packet({kPublic, kServer})));
+  receive(Side::kOutside, {kServer, kServer});
+  receive(Side::kInside, {kPublic, kServer});
+  receive(Side::kInside, {kServerV6, kServerV6});
+  forwarder_.handle_received_packet(Side::kInside, PacketBytes{0x45});
+  EXPECT_THAT(submitted_, IsEmpty());
+  EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kSpoofedSource), 4);
+  EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kUnknownDestination), 1);
+  EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kNotFromSubscriber), 2);
+  EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kMalformed), 1);
+}
+
+TEST_F(ForwarderTest, AcceptsErrorsOfInsideRouters) {
+  forwarder_.handle_received_packet(
+      Side::kInside,
+      build_error(make_endpoint("10.0.0.1"), kServer, build_packet({kServer, kSubscriber})));
+  forwarder_.handle_received_packet(Side::kInside,
+                                    build_error(make_endpoint("2001:db8:aaaa::1"), kServerV6,
+                                                build_packet({kServerV6, kSubscriberV6})));
+  EXPECT_EQ(submitted_.size(), 2);
+}
+
+TEST_F(ForwarderTest, N10SendsPacketsForLocalAddressesThroughTheChainAgain) {
+  const PacketBytes to_pool = build_packet({make_endpoint("198.18.0.9", 3000), kPublic});
+  const PacketBytes to_subscriber = build_packet({kSubscriberV6, kSubscriberV6});
+  const PacketBytes to_server = build_packet({kPublic, kServer});
+  for (const PacketBytes* bytes : {&to_pool, &to_subscriber, &to_server}) {
+    forwarder_.handle_outcome({.kind = kOutboundPacket, .packet = *bytes});
+  }
+  forwarder_.handle_outcome({.kind = kHairpinPacket, .packet = to_subscriber});
+  EXPECT_THAT(submitted_, ElementsAre(FieldsAre(5, kHairpinPacket, to_pool),
+                                      FieldsAre(plan_.get_partition(kSubscriberV6.address),
+                                                kHairpinPacket, to_subscriber)));
+  EXPECT_THAT(sent_.outside, ElementsAre(to_server));
+  EXPECT_THAT(sent_.inside, ElementsAre(to_subscriber));
+}
+
+TEST_F(ForwarderTest, CountsDropsAndDeliversGeneratedPackets) {
+  const PacketBytes error = build_error(kPublic, kSubscriber, build_packet({kSubscriber, kServer}));
+  ByteWriter generated;
+  generated.write(static_cast<std::uint16_t>(error.size()));
+  generated.write(Direction::kInbound);
+  generated.write_bytes(error);
+  forwarder_.handle_outcome({.kind = kOutboundPacket,
+                             .verdict = Verdict::kDrop,
+                             .drop_stage = 1,
+                             .drop_reason = 3,
+                             .generated = generated.get_view()});
+  forwarder_.handle_outcome({.verdict = Verdict::kLost});
+  has_capacity_ = false;
+  receive(Side::kInside, {kSubscriber, kServer});
+  EXPECT_THAT(sent_.inside, ElementsAre(error));
+  EXPECT_THAT(counters_.chain_drop_counts, ElementsAre(FieldsAre(FieldsAre(1, 3), 1)));
+  EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kLostInCluster), 1);
+  EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kQueueFull), 1);
+}
+
+TEST_F(ForwarderTest, AnswersOversizedPacketsWithTheEgressMtu) {
+  const auto make_spec = [&](const Endpoint& source, const Endpoint& destination) {
+    return PacketSpec{.source = source, .destination = destination, .payload = large_payload_, .has_dont_fragment = true};
+  };
+  receive(Side::kOutside, make_spec(kServer, kPublic));
+  receive(Side::kOutside, make_spec(kServerV6, kSubscriberV6));
+  receive(Side::kInside, make_spec(kSubscriber, kPublic));
+  receive(Side::kInside, make_spec(kSubscriber, kServer));
+  EXPECT_EQ(submitted_.size(), 1);
+  ASSERT_EQ(sent_.outside.size(), 2);
+  ASSERT_EQ(sent_.inside.size(), 1);
+
+  const auto check_error = [](const PacketBytes& bytes, const Endpoint& sender, int type) {
+    const Packet error = parse_valid(bytes, Direction::kInbound);
+    EXPECT_TRUE(error.is_icmp_error && has_valid_checksum(error));
+    EXPECT_EQ((Endpoint{error.flow.local_address, error.flow.local_port}), sender);
+    EXPECT_EQ(error.icmp_type, type);
+    EXPECT_EQ(load_big_endian32(error.payload.data() - 4), 1400);
+    EXPECT_LE(bytes.size(), error.is_ipv4() ? 576 : 1280);
+  };
+  check_error(sent_.outside[0], kServer, 3);
+  check_error(sent_.outside[1], kServerV6, 2);
+  check_error(sent_.inside[0], kSubscriber, 3);
+}
+
+TEST_F(ForwarderTest, LimitsTheRateOfTooBigErrors) {
+  for (const Duration now : {10'000ms, 10'050ms}) {
+    forwarder_.advance_time(MonotonicTime(now));
+    for (int index = 0; index < 500; ++index) {
+      receive(Side::kOutside, {kServerV6, kSubscriberV6, kUdp, large_payload_});
+    }
+  }
+  EXPECT_EQ(sent_.outside.size(), 150);
+  EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kTooBig), 1000);
+}
+
+TEST_F(ForwarderTest, N9RefragmentsAndOrdersFragmentsThatExceedTheMtu) {
+  const std::string payload(3000, 'y');
+  PacketBytes whole = add_ipv4_options(build_packet({kServer, kPublic, kUdp, payload}), 1);
+  store_big_endian32(&whole[20], 0x07030400);  // Record route, which is not copied.
+  const std::vector<PacketBytes> fragments = fragment_packet(whole, 1472, 9);
+  for (const std::size_t index : {1, 0, 2}) {
+    forwarder_.handle_received_packet(Side::kOutside, fragments[index]);
+  }
+  ASSERT_EQ(submitted_.size(), 5);
+  EXPECT_EQ(parse_valid(submitted_[0].bytes).fragment_offset, 0);
+  PacketBytes data(3008);
+  for (const Submitted& record : submitted_) {
+    const Packet fragment = parse_valid(record.bytes);
+    EXPECT_LE(record.bytes.size(), 1400);
+    EXPECT_EQ(record.bytes[20], fragment.fragment_offset == 0 ? 7 : 1);
+    EXPECT_EQ(fragment.has_more_fragments, fragment.fragment_offset != 2944);
+    std::ranges::copy(fragment.payload, data.begin() + fragment.fragment_offset);
+  }
+  EXPECT_EQ(data, PacketBytes(whole.begin() + 24, whole.end()));
+}
+
+}  // namespace
+}  // namespace chainkeeper

@@ -1,0 +1,132 @@
+#include "gateway/vxlan_interfaces.h"
+
+#include <poll.h>
+
+#include <gmock/gmock.h>
+
+#include "chainkeeper/config.h"
+#include "gateway/batched_udp_socket.h"
+#include "net/sockets.h"
+#include "unit/packet/test_packets.h"
+
+namespace chainkeeper {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr std::uint32_t kLoopback = 0x7f000001;
+constexpr MacAddress kPeerMac{2, 0, 0, 0, 0, 1};
+
+SocketAddress find_free_address() {
+  return get_local_address(open_shared_datagram_socket({kLoopback, 0}));
+}
+
+bool wait_until_readable(int descriptor) {
+  pollfd request{descriptor, POLLIN};
+  return poll(&request, 1, /*timeout=*/10'000) == 1;
+}
+
+PacketBytes build_frame(std::uint8_t vni, const MacAddress& destination, const MacAddress& source,
+                        std::uint16_t ether_type, const PacketBytes& payload) {
+  PacketBytes bytes{8, 0, 0, 0, 0, 0, vni, 0};
+  bytes.insert(bytes.end(), destination.begin(), destination.end());
+  bytes.insert(bytes.end(), source.begin(), source.end());
+  bytes.push_back(ether_type >> 8U);
+  bytes.push_back(ether_type & 0xffU);
+  bytes.insert(bytes.end(), payload.begin(), payload.end());
+  return bytes;
+}
+
+class VxlanInterfacesTest : public testing::Test {
+ protected:
+  void send_datagram(const PacketBytes& bytes) {
+    std::ranges::copy(bytes, peer_.append_datagram(address_, bytes.size()).begin());
+    peer_.flush();
+    const int descriptor = interfaces_->get_descriptors().at(0);
+    ASSERT_TRUE(wait_until_readable(descriptor));
+    interfaces_->receive_packets(descriptor, [&](Side side, ByteView packet) {
+      received_.emplace_back(side, PacketBytes(packet.begin(), packet.end()));
+    });
+  }
+
+  void send_frame(std::uint8_t vni, std::uint16_t ether_type, const PacketBytes& payload) {
+    send_datagram(build_frame(vni, kGatewayMacAddress, kPeerMac, ether_type, payload));
+  }
+
+  std::vector<PacketBytes> receive_frames(std::size_t count) {
+    interfaces_->flush();
+    std::vector<PacketBytes> frames;
+    while (frames.size() < count && wait_until_readable(peer_.get_descriptor())) {
+      peer_.receive_datagrams(count, [&](const SocketAddress&, ByteView datagram) {
+        frames.emplace_back(datagram.begin(), datagram.end());
+      });
+    }
+    return frames;
+  }
+
+  const SocketAddress peer_address_ = find_free_address();
+  BatchedUdpSocket peer_{peer_address_};
+  const SocketAddress address_ = find_free_address();
+  GatewayCounters counters_;
+  // The outside peer is another loopback address, so frames of the test on VNI 2 are not its own.
+  BySide<VxlanOptions> options_{{peer_address_, kPeerMac, 1, 1450},
+                                {{kLoopback + 1, peer_address_.port}, kPeerMac, 2}};
+  std::unique_ptr<Interfaces> interfaces_ = open_vxlan_interfaces(address_, options_, counters_);
+  std::vector<std::pair<Side, PacketBytes>> received_;
+};
+
+TEST_F(VxlanInterfacesTest, AcceptsOnlyIpFramesOfThePeerOfTheirSegment) {
+  const PacketBytes packet = build_packet({kSubscriber, kServer});
+  send_frame(1, kIpv4EtherType, packet);
+  send_frame(2, kIpv4EtherType, packet);
+  send_frame(3, kIpv4EtherType, packet);
+  send_frame(1, 0x88cc, packet);
+  send_datagram(PacketBytes(40));
+  send_datagram({8});
+  EXPECT_THAT(received_, ElementsAre(std::pair(Side::kInside, packet)));
+  EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kUnknownVxlanPeer), 2);
+  EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kNotIp), 1);
+  EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kBadVxlanHeader), 2);
+}
+
+TEST_F(VxlanInterfacesTest, KeepsBoundariesAndOrderOfBatchedPackets) {
+  std::vector<PacketBytes> expected_frames;
+  for (std::size_t index = 0; index < 150; ++index) {
+    const std::string payload(index < 70 ? 100 : index * 7 % 50, static_cast<char>(index));
+    const PacketBytes packet = build_packet({kServerV6, kSubscriberV6, kUdp, payload});
+    interfaces_->send_packet(Side::kInside, packet);
+    expected_frames.push_back(build_frame(1, kPeerMac, kGatewayMacAddress, kIpv6EtherType, packet));
+  }
+  EXPECT_TRUE(receive_frames(expected_frames.size()) == expected_frames);
+}
+
+TEST_F(VxlanInterfacesTest, AnswersArpRequestsButNotProbes) {
+  // clang-format off
+  send_frame(1, kArpEtherType, {0, 1, 8, 0, 6, 4, 0, 1,  2, 0, 0, 0, 0, 1,  0, 0, 0, 0,
+                                0, 0, 0, 0, 0, 0,  10, 0, 0, 1});
+  send_frame(1, kArpEtherType, {0, 1, 8, 0, 6, 4, 0, 1,  2, 0, 0, 0, 0, 1,  10, 0, 0, 1,
+                                0, 0, 0, 0, 0, 0,  10, 0, 0, 2});
+  const PacketBytes expected_reply{0, 1, 8, 0, 6, 4, 0, 2,  2, 0x43, 0x4b, 0, 0, 0,  10, 0, 0, 2,
+                                   2, 0, 0, 0, 0, 1,  10, 0, 0, 1};
+  // clang-format on
+  EXPECT_THAT(receive_frames(1), ElementsAre(build_frame(1, kPeerMac, kGatewayMacAddress,
+                                                         kArpEtherType, expected_reply)));
+}
+
+TEST_F(VxlanInterfacesTest, DerivesMtuFromRouteAndRejectsImpossibleOptions) {
+  EXPECT_EQ(interfaces_->get_mtu(Side::kOutside), find_route(0, peer_address_).mtu - 50);
+  options_.inside.mtu = 65535;
+  EXPECT_THROW(open_vxlan_interfaces(address_, options_, counters_), InputError);
+  options_.inside = options_.outside;
+  EXPECT_THROW(open_vxlan_interfaces(address_, options_, counters_), InputError);
+}
+
+TEST(MacAddressTest, ParsesOnlyTheColonForm) {
+  EXPECT_EQ(parse_mac_address("02:43:4B:00:00:00"), kGatewayMacAddress);
+  for (const char* text : {"", "02-43-4b-00-00-00", "02:43:4b:00:00:0g", "2:43:4b:00:00:000"}) {
+    EXPECT_FALSE(parse_mac_address(text)) << text;
+  }
+}
+
+}  // namespace
+}  // namespace chainkeeper
