@@ -125,6 +125,7 @@ struct ShardRequest {
   // The number of earlier operations from this partition and phase, so the shard can refuse a gap.
   std::uint64_t first_index = 0;
   BatchIndex checkpoint = 0;  // The shard may forget the results of batches up to here.
+  bool is_oldest = false;     // Every earlier request is known to have been executed.
   ByteView operations;
 };
 

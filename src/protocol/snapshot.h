@@ -92,6 +92,7 @@ class SnapshotServer {
 
   SnapshotHandle offer(Snapshot snapshot, MonotonicTime now);
   bool is_offered(const SnapshotHandle& handle) const { return offers_.contains(handle.id); }
+  std::size_t get_offer_count() const { return offers_.size(); }
   void handle_fetch(const NodeId& from, const FetchPieces& fetch, MonotonicTime now);
   void expire_offers(MonotonicTime now);
 

@@ -29,6 +29,23 @@ std::string ClusterLayout::format_group(const GroupId& group) const {
   return fmt::format("{} shard {}", functions.at(group.function_index).name, group.index);
 }
 
+std::vector<const FunctionType*> find_function_types(const ClusterLayout& layout,
+                                                     const FunctionRegistry& registry) {
+  if (layout.functions.empty() || layout.functions.size() > kMaxFunctionCount) {
+    throw InputError(fmt::format("the chain has {} functions, expected 1 to {}",
+                                 layout.functions.size(), kMaxFunctionCount));
+  }
+  std::vector<const FunctionType*> types;
+  for (const FunctionConfig& function : layout.functions) {
+    types.push_back(&get_function_type(registry, function.type));
+    if ((function.shard_count > 0) != static_cast<bool>(types.back()->create_shared_state)) {
+      throw InputError(fmt::format("function '{}' has {} shards, which its type does not allow",
+                                   function.name, function.shard_count));
+    }
+  }
+  return types;
+}
+
 ClusterLayout make_cluster_layout(const ChainConfig& config, ConfigVersion version,
                                   ClockMode clock_mode, std::uint64_t cluster_id,
                                   std::uint64_t random_seed) {

@@ -64,6 +64,10 @@ ClusterLayout make_cluster_layout(const ChainConfig& config, ConfigVersion versi
                                   ClockMode clock_mode, std::uint64_t cluster_id,
                                   std::uint64_t random_seed);
 
+// Returns the type of each function. Throws InputError if this program cannot run the chain.
+std::vector<const FunctionType*> find_function_types(const ClusterLayout& layout,
+                                                     const FunctionRegistry& registry);
+
 // A hint at the members of a group. An outdated one costs only time.
 struct GroupRoute {
   GroupId group;

@@ -45,11 +45,13 @@ struct Record {
 // Encoded as the time (8 bytes), the body size (2), the kind (1) and the body.
 inline constexpr std::size_t kRecordHeaderBytes = 11;
 
+inline void set_record_time(std::uint8_t* record, Time time) { store_unaligned(record, time); }
+
 // Appends a record and returns its uninitialized body.
 inline MutableByteView append_record(ByteWriter& writer, RecordKind kind, Time time,
                                      std::size_t body_byte_count) {
   std::uint8_t* output = writer.extend(kRecordHeaderBytes + body_byte_count);
-  store_unaligned(output, time);
+  set_record_time(output, time);
   store_unaligned(output + 8, static_cast<std::uint16_t>(body_byte_count));
   store_unaligned(output + 10, kind);
   return {output + kRecordHeaderBytes, body_byte_count};
@@ -72,6 +74,13 @@ inline Record read_record(ByteReader& reader) {
     check_record(record.kind, record.body.size());
   }
   return record;
+}
+
+// Throws DecodeError.
+inline std::size_t count_records(ByteView records) {
+  std::size_t count = 0;
+  for (ByteReader reader(records); !reader.is_at_end(); ++count) read_record(reader);
+  return count;
 }
 
 std::vector<std::uint8_t> make_command_body(std::size_t function_index, std::string_view json);

@@ -28,6 +28,7 @@ class ShardExecutor : private SharedSetup {
 
   void describe_rows(const RowVisitor& visit) const;
   TableSet& get_tables() { return tables_; }
+  const TableSet& get_tables() const { return tables_; }
 
  private:
   struct Handler {

@@ -1,0 +1,202 @@
+#include "instance/batch_pipeline.h"
+
+#include <algorithm>
+#include <set>
+
+#include "runtime/event.h"
+
+namespace chainkeeper {
+namespace {
+
+// After this long without a reply the instance looks for a new leader of the shard.
+constexpr Duration kLocateDelay = 6ms;
+// A new leader or a closed connection causes a resend at once; this covers the remaining losses.
+constexpr Duration kResendTimeout = 200ms;
+constexpr std::size_t kMaxFreeBatchCount = 64;
+
+}  // namespace
+
+BatchPipeline::BatchPipeline(InstanceContext& context, std::uint16_t partition,
+                             Generation generation, BatchIndex batch, ConfigVersion version,
+                             ResultHandler handle_result)
+    : context_(context),
+      partition_(partition),
+      generation_(generation),
+      function_index_(*context.loader.get_function_index()),
+      executor_(
+          *context.function_types[function_index_],
+          {partition, function_index_, context.layout.functions[function_index_].shard_count,
+           context.layout.random_seed},
+          [&context](ConfigVersion needed) { return context.loader.find_factory(needed); }, version,
+          /*tracks_changes=*/true),
+      handle_result_(std::move(handle_result)),
+      finished_(batch),
+      completed_(batch),
+      shard_results_(context.layout.functions[function_index_].shard_count) {}
+
+void BatchPipeline::process_batch(ProcessBatch& message) {
+  if (context_.free_batches.empty()) context_.free_batches.push_back(std::make_unique<OpenBatch>());
+  OpenBatch& batch = *context_.free_batches.back();
+  if (context_.function_types[function_index_]->needs_payload) {
+    batch.parsed.parse_records(message.input.get_view(), message.first_sequence, message.end_time);
+  } else {
+    batch.parsed.parse_descriptors(message.input.get_view(), message.first_sequence,
+                                   message.end_time);
+  }
+  for (const ByteView actions : message.earlier_actions) batch.parsed.apply_actions({actions, {}});
+  if (!has_configs(message, batch.parsed)) return;
+
+  open_batches_.push_back(std::move(context_.free_batches.back()));
+  context_.free_batches.pop_back();
+  batch.index = message.batch;
+  batch.input = std::move(message.input);
+  executor_.select_config(message.config_version);
+  executor_.process_batch(batch.parsed, batch.output);
+  context_.counters.processed_record_count +=
+      batch.parsed.get_next_sequence() - message.first_sequence;
+  add_requests(batch, Phase::kProcess);
+  advance();
+}
+
+void BatchPipeline::follow_batch(const FollowBatch& message) {
+  if (open_batches_.empty()) {
+    get_tables().apply_delta(message.deltas[to_index(Phase::kProcess)], message.end_time);
+  }
+  if (completed_ == finished_) {
+    get_tables().apply_delta(message.deltas[to_index(Phase::kComplete)], message.end_time);
+    ++completed_;
+  }
+  if (!open_batches_.empty()) retire_first_batch();
+  ++finished_;
+  advance();
+}
+
+void BatchPipeline::handle_reply(ShardReply& reply) {
+  if (reply.id.batch <= finished_ || reply.id.batch > get_processed_batch()) return;
+  if (reply.status == ShardStatus::kGap && reply.id.epoch == epoch_) resend_requests();
+  // A stale batch is committed, so the partition's leader sends its deltas.
+  if (reply.status != ShardStatus::kExecuted) return;
+  OpenBatch& batch = *open_batches_[reply.id.batch - finished_ - 1];
+  for (OpenBatch::Request& request : batch.requests) {
+    if (request.phase != reply.id.phase || request.shard != reply.id.shard.index || request.reply)
+      continue;
+    request.reply = std::move(reply);
+    --batch.unanswered_count;
+    --unanswered_count_;
+    progress_time_ = context_.now;
+    return advance();
+  }
+}
+
+void BatchPipeline::resend_requests() {
+  ++epoch_;
+  resend_time_ = context_.now;
+  std::set<std::pair<Phase, std::uint16_t>> started_streams;
+  for (const auto& batch : open_batches_) {
+    for (const OpenBatch::Request& request : batch->requests) {
+      if (request.reply) continue;
+      send_request(*batch, request, started_streams.emplace(request.phase, request.shard).second);
+    }
+  }
+}
+
+MonotonicTime BatchPipeline::poll() {
+  if (unanswered_count_ == 0) return MonotonicTime::max();
+  if (context_.now < progress_time_ + kLocateDelay) return progress_time_ + kLocateDelay;
+  for (const OpenBatch::Request& request : open_batches_.front()->requests) {
+    if (!request.reply)
+      context_.locator->refresh(GroupId::for_shard(function_index_, request.shard), context_.now);
+  }
+  if (context_.now - std::max(progress_time_, resend_time_) >= kResendTimeout) resend_requests();
+  return context_.now + kLocateDelay / 2;
+}
+
+bool BatchPipeline::has_configs(const ProcessBatch& message, const ParsedBatch& parsed) const {
+  const auto is_loaded = [&](ConfigVersion version) {
+    return context_.loader.find_factory(version) != nullptr;
+  };
+  return is_loaded(message.config_version) &&
+         std::ranges::all_of(parsed.get_records(), [&](const ParsedRecord& record) {
+           return record.kind != RecordKind::kReload ||
+                  is_loaded(get_reload_version(record.packet.bytes));
+         });
+}
+
+void BatchPipeline::add_requests(OpenBatch& batch, Phase phase) {
+  const std::vector<ShardOperations>& shards = batch.output.operations[to_index(phase)];
+  for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+    if (shards[shard].count == 0) continue;
+    if (unanswered_count_ == 0) progress_time_ = context_.now;
+    batch.requests.push_back({phase, static_cast<std::uint16_t>(shard)});
+    send_request(batch, batch.requests.back(), /*is_oldest=*/unanswered_count_ == 0);
+    ++batch.unanswered_count;
+    ++unanswered_count_;
+  }
+}
+
+void BatchPipeline::send_request(const OpenBatch& batch, const OpenBatch::Request& request,
+                                 bool is_oldest) {
+  const GroupId shard = GroupId::for_shard(function_index_, request.shard);
+  const NodeId& leader = context_.locator->get_location(shard).leader;
+  if (leader.is_empty()) return context_.locator->refresh(shard, context_.now);
+  const ShardOperations& operations =
+      batch.output.operations[to_index(request.phase)][request.shard];
+  context_.transport.send_message(
+      leader, ShardRequest{{shard, partition_, generation_, request.phase, batch.index, epoch_},
+                           operations.first_index,
+                           checkpoint_,
+                           is_oldest,
+                           operations.bytes.get_view()});
+}
+
+void BatchPipeline::advance() {
+  while (completed_ < get_processed_batch() &&
+         open_batches_[completed_ - finished_]->unanswered_count == 0) {
+    complete_batch(*open_batches_[completed_ - finished_]);
+  }
+  while (finished_ < completed_ && open_batches_.front()->unanswered_count == 0) {
+    SharedBytes result = encode_result(*open_batches_.front());
+    retire_first_batch();
+    handle_result_(++finished_, std::move(result));
+  }
+}
+
+void BatchPipeline::complete_batch(OpenBatch& batch) {
+  std::ranges::fill(shard_results_, ByteView{});
+  for (const OpenBatch::Request& request : batch.requests) {
+    shard_results_[request.shard] = request.reply->results.get_view();
+  }
+  executor_.complete_batch(batch.parsed, shard_results_, batch.output);
+  ++completed_;
+  add_requests(batch, Phase::kComplete);
+}
+
+SharedBytes BatchPipeline::encode_result(OpenBatch& batch) const {
+  FunctionOutput& output = batch.output;
+  for (const OpenBatch::Request& request : batch.requests) {
+    encode(output.events,
+           LoggedEvent{SharedOrder{function_index_, request.phase, request.shard,
+                                   output.operations[to_index(request.phase)][request.shard].count,
+                                   request.reply->first_position, request.reply->time}});
+  }
+  const FunctionResult result{get_action_bytes(output.actions),
+                              output.emitted_bytes.get_view(),
+                              output.events.get_view(),
+                              {output.deltas[0].get_view(), output.deltas[1].get_view()}};
+  return encode_to_bytes(result, 32 + result.actions.size() + result.emitted_bytes.size() +
+                                     result.events.size() + result.deltas[0].size() +
+                                     result.deltas[1].size());
+}
+
+void BatchPipeline::retire_first_batch() {
+  std::unique_ptr<OpenBatch> batch = std::move(open_batches_.front());
+  open_batches_.pop_front();
+  unanswered_count_ -= std::exchange(batch->unanswered_count, 0);
+  batch->input = {};
+  batch->requests.clear();
+  batch->output.functions.clear();
+  if (context_.free_batches.size() < kMaxFreeBatchCount)
+    context_.free_batches.push_back(std::move(batch));
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,164 @@
+#include "instance/instance_node.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/peer_monitor.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr Duration kPollInterval = 20ms;
+
+// Runs `handle`. Malformed input may have changed the cache in part, so it is then discarded.
+template <typename Handler>
+void run_on_cache(PartitionCache& cache, Handler handle) {
+  try {
+    handle(cache);
+  } catch (const DecodeError&) {
+    cache.discard();
+    throw;
+  }
+}
+
+}  // namespace
+
+InstanceNode::InstanceNode(Transport& transport, const FunctionRegistry& registry,
+                           InstanceOptions options)
+    : registry_(registry),
+      options_(std::move(options)),
+      context_{transport, FunctionLoader(registry, options_.loads_in_background)},
+      reports_(options_.node.report_interval) {}
+
+NodeReport InstanceNode::make_report() const {
+  NodeReport report{.role = NodeRole::kInstance,
+                    .name = options_.node.name,
+                    .failure_domain = options_.node.failure_domain,
+                    .cluster_id = context_.layout.cluster_id,
+                    .routes_revision = routes_revision_,
+                    .counters = context_.counters,
+                    .requested_function = options_.requested_function};
+  context_.loader.fill_report(report);
+  report.cached_partition_count =
+      std::ranges::count_if(caches_, [](const auto& cache) { return cache.second.is_loaded(); });
+  return report;
+}
+
+void InstanceNode::handle_message(const NodeId& from, ByteView message, MonotonicTime now) {
+  context_.now = now;
+  if (!handle_data_message(from, message)) handle_control_message(from, message);
+}
+
+void InstanceNode::handle_datagram(const SocketAddress& from, ByteView datagram,
+                                   MonotonicTime now) {
+  context_.now = now;
+  dispatch(
+      datagram, [&](const Ping& ping) { answer_ping(context_.transport, from, ping); },
+      [&](const GroupLocation& location) {
+        if (!context_.locator) return;
+        const bool is_new_leader = context_.locator->handle_location(location);
+        // A leader that answers after its connection closed is alive, and may have missed requests.
+        if (is_new_leader || (!location.leader.is_empty() && has_lost_shard_connection_)) {
+          has_lost_shard_connection_ = false;
+          for (auto& [partition, cache] : caches_) cache.resend_requests();
+        }
+      });
+}
+
+void InstanceNode::handle_disconnect(const NodeId& peer, MonotonicTime /*now*/) {
+  const std::optional<std::uint8_t> function_index = context_.loader.get_function_index();
+  if (!function_index) return;
+  for (std::size_t shard = 0; shard < context_.layout.functions[*function_index].shard_count;
+       ++shard) {
+    has_lost_shard_connection_ |=
+        context_.locator->get_location(GroupId::for_shard(*function_index, shard)).leader == peer;
+  }
+}
+
+MonotonicTime InstanceNode::poll(MonotonicTime now) {
+  context_.now = now;
+  if (context_.loader.poll()) reports_.note_change();
+  MonotonicTime deadline = now + kPollInterval;
+  for (auto& [partition, cache] : caches_) deadline = std::min(deadline, cache.poll());
+  if (reports_.take_turn(now))
+    context_.transport.send_message(reports_.get_controller(), make_report());
+  return deadline;
+}
+
+template <typename Handler>
+void InstanceNode::handle_leader_message(const NodeId& from, const LeaderHeader& header,
+                                         Handler handle) {
+  if (header.partition >= context_.layout.partition_count) return;
+  PartitionCache& cache =
+      caches_.try_emplace(header.partition, context_, header.partition).first->second;
+  if (cache.accept_header(from, header)) run_on_cache(cache, handle);
+}
+
+bool InstanceNode::handle_data_message(const NodeId& from, ByteView message) {
+  return dispatch(
+      message,
+      [&](ProcessBatch batch) {
+        handle_leader_message(from, batch.header,
+                              [&](PartitionCache& cache) { cache.handle_process(batch); });
+      },
+      [&](const FollowBatch& batch) {
+        handle_leader_message(from, batch.header,
+                              [&](PartitionCache& cache) { cache.handle_follow(batch); });
+      },
+      [&](ShardReply reply) {
+        const auto found = caches_.find(reply.id.partition);
+        if (found == caches_.end()) return;
+        run_on_cache(found->second, [&](PartitionCache& cache) { cache.handle_reply(reply); });
+      },
+      [&](const ProbeInstance& probe) {
+        handle_leader_message(from, probe.header,
+                              [&](PartitionCache& cache) { cache.handle_probe(probe); });
+      },
+      [&](const LoadState& load) {
+        handle_leader_message(from, load.header,
+                              [&](PartitionCache& cache) { cache.handle_load(load); });
+      },
+      [&](const DetachInstance& detach) {
+        handle_leader_message(from, detach.header, [](PartitionCache& cache) { cache.discard(); });
+      },
+      [&](Pieces pieces) {
+        for (auto& [partition, cache] : caches_) cache.handle_pieces(from, pieces);
+      });
+}
+
+void InstanceNode::handle_control_message(const NodeId& from, ByteView message) {
+  const auto is_own_cluster = [&](std::uint64_t cluster_id) {
+    return context_.locator && cluster_id == context_.layout.cluster_id;
+  };
+  dispatch(
+      message, [&](const RequestReport&) { context_.transport.send_message(from, make_report()); },
+      [&](const JoinCluster& command) { join_cluster(command.layout); },
+      [&](const UpdateRoutes& command) {
+        if (!is_own_cluster(command.cluster_id)) return;
+        routes_revision_ = command.revision;
+        context_.locator->add_routes(command.routes);
+        reports_.note_change();
+      },
+      [&](LoadFunction command) {
+        if (!is_own_cluster(command.cluster_id) ||
+            command.function_index >= context_.layout.functions.size())
+          return;
+        context_.loader.start_load(command.function_index, std::move(command.bundle));
+        reports_.note_change();
+      });
+}
+
+void InstanceNode::join_cluster(const ClusterLayout& layout) {
+  if (context_.locator || layout.cluster_id == 0) return;
+  try {
+    context_.function_types = find_function_types(layout, registry_);
+    context_.layout = layout;
+    context_.locator.emplace(context_.transport, layout.cluster_id);
+    reports_.note_change();
+  } catch (const InputError& error) {
+    spdlog::error("cannot join cluster {:016x}: {}", layout.cluster_id, error.what());
+  }
+}
+
+}  // namespace chainkeeper

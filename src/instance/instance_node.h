@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "instance/partition_cache.h"
+#include "protocol/report_schedule.h"
+
+namespace chainkeeper {
+
+struct InstanceOptions {
+  NodeOptions node;
+  std::string requested_function;  // Only reported; the controller assigns the function.
+  bool loads_in_background = true;
+};
+
+// A process that runs one function for any number of partitions.
+class InstanceNode final : public Node {
+ public:
+  // `registry` must outlive the node.
+  InstanceNode(Transport& transport, const FunctionRegistry& registry, InstanceOptions options);
+
+  void set_controller(const NodeId& controller) { reports_.set_controller(controller); }
+  NodeReport make_report() const;
+
+  void handle_message(const NodeId& from, ByteView message, MonotonicTime now) override;
+  void handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) override;
+  void handle_disconnect(const NodeId& peer, MonotonicTime now) override;
+  MonotonicTime poll(MonotonicTime now) override;
+
+ private:
+  bool handle_data_message(const NodeId& from, ByteView message);
+  void handle_control_message(const NodeId& from, ByteView message);
+  void join_cluster(const ClusterLayout& layout);
+
+  // Runs `handle` on the cache of the header's partition, unless the header is outdated.
+  template <typename Handler>
+  void handle_leader_message(const NodeId& from, const LeaderHeader& header, Handler handle);
+
+  const FunctionRegistry& registry_;
+  InstanceOptions options_;
+  InstanceContext context_;
+  ReportSchedule reports_;
+  std::map<std::uint16_t, PartitionCache> caches_;  // By partition.
+  std::uint64_t routes_revision_ = 0;
+  bool has_lost_shard_connection_ = false;
+};
+
+}  // namespace chainkeeper

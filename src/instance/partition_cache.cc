@@ -1,0 +1,145 @@
+#include "instance/partition_cache.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace chainkeeper {
+namespace {
+
+// A leader probes even an idle instance far more often than this.
+constexpr Duration kAbandonTimeout = 20s;
+
+}  // namespace
+
+bool PartitionCache::accept_header(const NodeId& from, const LeaderHeader& header) {
+  const auto order = std::tie(header.generation, header.term, header.epoch) <=>
+                     std::tie(header_.generation, header_.term, header_.epoch);
+  if (order < 0) return false;
+  if (order > 0) {
+    has_reported_gap_ = false;
+    if (header.generation != header_.generation || (fetcher_ && from != leader_)) discard();
+  }
+  leader_ = from;
+  header_ = header;
+  contact_time_ = context_.now;
+  while (!results_.empty() && results_.front().first <= header.checkpoint) results_.pop_front();
+  if (pipeline_) pipeline_->set_checkpoint(header.checkpoint);
+  return true;
+}
+
+void PartitionCache::handle_probe(const ProbeInstance& probe) {
+  const bool is_available = context_.loader.get_function_index() == probe.function_index &&
+                            context_.loader.find_factory(probe.config_version);
+  if (!is_available) {
+    context_.transport.send_message(
+        leader_, InstancePosition{partition_, header_.generation, header_.term, header_.epoch,
+                                  CacheState::kUnavailable});
+    return;
+  }
+  send_position(is_loaded() && (pipeline_->get_finished_batch() < probe.last_followed_batch ||
+                                pipeline_->get_processed_batch() < probe.last_dispatched_batch));
+}
+
+void PartitionCache::handle_load(const LoadState& load) {
+  const bool is_repeat = (fetcher_ && fetcher_->is_fetching(leader_, load.snapshot)) ||
+                         (is_loaded() && pipeline_->get_finished_batch() >= load.header.checkpoint);
+  if (is_repeat || !context_.loader.find_factory(load.config_version)) return;
+  discard();
+  pipeline_.emplace(context_, partition_, header_.generation, load.header.checkpoint,
+                    load.config_version, [this](BatchIndex batch, SharedBytes result) {
+                      send_result(batch, result);
+                      results_.emplace_back(batch, std::move(result));
+                    });
+  if (load.snapshot.piece_count == 0) return send_position(/*has_gap=*/false);
+  fetcher_.emplace(context_.transport, leader_, load.snapshot, context_.now);
+}
+
+void PartitionCache::handle_follow(const FollowBatch& message) {
+  if (!is_loaded() || message.batch > pipeline_->get_finished_batch() + 1) return report_gap();
+  if (message.batch > pipeline_->get_finished_batch()) pipeline_->follow_batch(message);
+}
+
+void PartitionCache::handle_process(ProcessBatch& message) {
+  if (!is_loaded()) return report_gap();
+  if (message.batch == pipeline_->get_processed_batch() + 1) {
+    pipeline_->process_batch(message);
+    // If the configuration is missing, only a probe reports the gap, which paces the resends.
+    has_reported_gap_ |= pipeline_->get_processed_batch() < message.batch;
+  } else if (message.batch > pipeline_->get_processed_batch()) {
+    report_gap();
+  } else {
+    const auto found = std::ranges::lower_bound(results_, message.batch, {},
+                                                &std::pair<BatchIndex, SharedBytes>::first);
+    if (found != results_.end() && found->first == message.batch)
+      send_result(found->first, found->second);
+  }
+}
+
+void PartitionCache::discard() {
+  pipeline_.reset();
+  fetcher_.reset();
+  results_.clear();
+}
+
+void PartitionCache::handle_pieces(const NodeId& from, Pieces& pieces) {
+  if (!fetcher_) return;
+  fetcher_->handle_pieces(from, pieces, context_.now, [&](SnapshotPiece&& piece) {
+    pipeline_->get_tables().append_page(piece.table_index, std::move(piece.bytes));
+  });
+  if (!fetcher_->is_complete()) return;
+  fetcher_.reset();
+  send_position(/*has_gap=*/false);
+}
+
+void PartitionCache::handle_reply(ShardReply& reply) {
+  if (!is_loaded() || reply.id.partition_generation != header_.generation) return;
+  if (reply.status == ShardStatus::kMismatch) {
+    context_.transport.send_message(
+        leader_,
+        HaltPartition{
+            partition_, header_.generation,
+            fmt::format("function {} is not deterministic: batch {} issued other "
+                        "shared operations than in its first execution",
+                        context_.layout.functions[*context_.loader.get_function_index()].name,
+                        reply.id.batch)});
+  }
+  pipeline_->handle_reply(reply);
+}
+
+void PartitionCache::resend_requests() {
+  if (pipeline_) pipeline_->resend_requests();
+}
+
+MonotonicTime PartitionCache::poll() {
+  if (!pipeline_) return MonotonicTime::max();
+  if (context_.now - contact_time_ > kAbandonTimeout ||
+      (fetcher_ && fetcher_->has_failed(context_.now))) {
+    discard();
+    return MonotonicTime::max();
+  }
+  if (fetcher_) fetcher_->poll(context_.now);
+  return pipeline_->poll();
+}
+
+void PartitionCache::send_position(bool has_gap) {
+  InstancePosition position{partition_, header_.generation, header_.term, header_.epoch,
+                            pipeline_ ? CacheState::kLoading : CacheState::kAbsent};
+  if (is_loaded()) {
+    position.state = CacheState::kLoaded;
+    position.finished_batch = pipeline_->get_finished_batch();
+    position.processed_batch = pipeline_->get_processed_batch();
+    position.has_gap = has_gap;
+  }
+  context_.transport.send_message(leader_, position);
+}
+
+void PartitionCache::report_gap() {
+  if (!std::exchange(has_reported_gap_, true)) send_position(/*has_gap=*/true);
+}
+
+void PartitionCache::send_result(BatchIndex batch, const SharedBytes& result) {
+  context_.transport.send_message(leader_,
+                                  BatchResult{partition_, header_.generation, batch, result});
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "instance/batch_pipeline.h"
+
+namespace chainkeeper {
+
+// An instance's end of the link to one partition's leader. The cache is never authoritative: it is
+// labelled with a batch index, and takes only the batch that follows, so no packet meets stale or
+// partial state (P5). The handlers throw DecodeError.
+class PartitionCache {
+ public:
+  PartitionCache(InstanceContext& context, std::uint16_t partition)
+      : context_(context), partition_(partition) {}
+  PartitionCache(const PartitionCache&) = delete;
+  PartitionCache& operator=(const PartitionCache&) = delete;
+
+  // Must precede each handler of a leader's message. Returns false if the message is outdated.
+  bool accept_header(const NodeId& from, const LeaderHeader& header);
+
+  void handle_probe(const ProbeInstance& probe);
+  void handle_load(const LoadState& load);
+  void handle_follow(const FollowBatch& message);
+  void handle_process(ProcessBatch& message);
+  void discard();
+
+  void handle_pieces(const NodeId& from, Pieces& pieces);
+  void handle_reply(ShardReply& reply);
+  void resend_requests();
+  MonotonicTime poll();
+
+  bool is_loaded() const { return pipeline_ && !fetcher_; }
+
+ private:
+  void send_position(bool has_gap);
+  void report_gap();
+  void send_result(BatchIndex batch, const SharedBytes& result);
+
+  InstanceContext& context_;
+  std::uint16_t partition_;
+  NodeId leader_;
+  LeaderHeader header_;  // The newest one.
+  MonotonicTime contact_time_;
+  bool has_reported_gap_ = false;  // In this epoch.
+
+  std::optional<BatchPipeline> pipeline_;
+  std::optional<SnapshotFetcher> fetcher_;
+  // The results after the checkpoint, for a leader that asks again.
+  std::deque<std::pair<BatchIndex, SharedBytes>> results_;
+};
+
+}  // namespace chainkeeper

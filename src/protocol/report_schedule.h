@@ -1,0 +1,39 @@
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/node_options.h"
+
+namespace chainkeeper {
+
+// Decides when a node reports to its controller: regularly, and soon after a change.
+class ReportSchedule {
+ public:
+  explicit ReportSchedule(Duration interval) : interval_(interval) {}
+
+  void set_controller(const NodeId& controller) {
+    if (std::exchange(controller_, controller) != controller) note_change();
+  }
+  const NodeId& get_controller() const { return controller_; }
+
+  void note_change() { has_changed_ = true; }
+
+  // Returns true if the caller must send a report now.
+  bool take_turn(MonotonicTime now) {
+    const Duration delay = has_changed_ ? std::min(kChangeDelay, interval_) : interval_;
+    if (controller_.is_empty() || now - last_time_ < delay) return false;
+    has_changed_ = false;
+    last_time_ = now;
+    return true;
+  }
+
+ private:
+  static constexpr Duration kChangeDelay = 20ms;
+
+  Duration interval_;
+  NodeId controller_;
+  bool has_changed_ = false;
+  MonotonicTime last_time_;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "store/stage_router.h"
+
+namespace chainkeeper {
+
+// Sends each stamped batch through the functions in turn, holds their results, and proposes the
+// commit entry when the last one has answered. Many batches are in flight at once.
+class Dispatcher {
+ public:
+  explicit Dispatcher(LeaderContext& context);
+
+  void handle_position(const NodeId& from, const InstancePosition& position);
+  // Throws DecodeError.
+  void handle_result(const NodeId& from, BatchResult& result);
+  void handle_halt(const HaltPartition& halt);
+  void handle_disconnect(const NodeId& peer);
+  MonotonicTime poll();
+
+  void fill_report(PartitionReport& report) const;
+
+ private:
+  struct InFlightBatch {
+    SharedBytes descriptors;
+    CommitEntry commit;  // Has the results so far.
+  };
+
+  InFlightBatch& get_in_flight_batch(BatchIndex batch);
+  // Returns the last batch that is ready for a function.
+  BatchIndex get_input_batch(std::size_t function_index) const;
+  // These two return true if they stopped with work left.
+  bool dispatch_batches(std::size_t function_index);
+  bool propose_commits();
+
+  LeaderContext& context_;
+  std::vector<StageRouter> stages_;              // By function.
+  std::deque<InFlightBatch> in_flight_batches_;  // Consecutive, and after the checkpoint.
+  BatchIndex proposed_batch_;
+  ProcessBatch message_;  // Reused for its vector.
+  std::string halt_reason_;
+};
+
+}  // namespace chainkeeper

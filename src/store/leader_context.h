@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "store/partition_state.h"
+#include "store/store_context.h"
+
+namespace chainkeeper {
+
+// What the parts of a partition's leader share during one term.
+struct LeaderContext {
+  StoreContext& store;
+  PartitionState& state;
+  const GroupClock& clock;
+  std::uint16_t partition = 0;
+  Generation generation = 0;
+  std::uint64_t term = 0;
+  // Encoded entries. They enter the log in this order, or never if the term ends first.
+  std::vector<SharedBytes> proposals;
+  std::uint32_t last_epoch = 0;
+
+  // Epochs increase across all links, so a new link to an instance supersedes an earlier one.
+  std::uint32_t allocate_epoch() { return ++last_epoch; }
+
+  void propose(const PartitionEntry& entry, std::size_t expected_byte_count = 0) {
+    proposals.push_back(encode_to_bytes(entry, expected_byte_count));
+  }
+};
+
+}  // namespace chainkeeper

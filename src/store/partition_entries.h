@@ -1,0 +1,54 @@
+// The entries of a partition's log.
+#pragma once
+
+#include <cstdint>
+#include <variant>
+#include <vector>
+
+#include "protocol/control_messages.h"
+#include "protocol/edge_frames.h"
+
+namespace chainkeeper {
+
+// An edge's incarnation; 0 for the ticks that a leader creates.
+using EdgeId = std::uint64_t;
+
+// Fixes the order and the times of one batch: consecutive records of one edge.
+struct StampEntry {
+  EdgeId edge = 0;
+  SocketAddress edge_address;
+  EdgeSequence first_edge_sequence = 0;
+  EdgeSequence acknowledged = 0;  // As in AcknowledgeEntry.
+  std::uint32_t record_count = 0;
+  std::uint32_t sequence_count = 0;  // The records that are not ticks.
+  Time end_time;
+  ConfigVersion reloaded_version{};  // Of the last reload record; zero if there is none.
+  SharedBytes records;
+};
+
+// The results of the whole chain for the batch after the checkpoint.
+struct CommitEntry {
+  BatchIndex batch = 0;
+  BatchIndex followed_batch = 0;  // Every assigned instance has the deltas up to here.
+  SharedBytes parser_actions;
+  std::vector<SharedBytes> results;  // An encoded FunctionResult for each function.
+};
+
+// The edge has, or has forfeited, the outcomes before `sequence`.
+struct AcknowledgeEntry {
+  EdgeId edge = 0;
+  EdgeSequence sequence = 0;
+};
+
+struct AcknowledgeEventsEntry {
+  std::uint64_t index = 0;
+};
+
+struct AssignEntry {
+  InstanceAssignment assignment;
+};
+
+using PartitionEntry =
+    std::variant<StampEntry, CommitEntry, AcknowledgeEntry, AcknowledgeEventsEntry, AssignEntry>;
+
+}  // namespace chainkeeper

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "store/dispatcher.h"
+#include "store/edge_server.h"
+
+namespace chainkeeper {
+
+// The volatile state of a partition's leader. It exists from the moment that the leader has applied
+// all entries of earlier terms until its term ends, and nothing in it is needed by the next leader.
+class PartitionLeader {
+ public:
+  explicit PartitionLeader(LeaderContext context)
+      : context_(std::move(context)), edges_(context_), dispatcher_(context_) {}
+  PartitionLeader(const PartitionLeader&) = delete;
+  PartitionLeader& operator=(const PartitionLeader&) = delete;
+
+  EdgeServer& get_edge_server() { return edges_; }
+  Dispatcher& get_dispatcher() { return dispatcher_; }
+  std::vector<SharedBytes>& get_proposals() { return context_.proposals; }
+
+  void handle_read_events(const NodeId& from, const ReadEvents& request);
+  void handle_assignment(const InstanceAssignment& assignment);
+  MonotonicTime poll();
+  void fill_report(PartitionReport& report) const;
+
+ private:
+  LeaderContext context_;
+  EdgeServer edges_;
+  Dispatcher dispatcher_;
+  std::uint64_t proposed_event_index_ = 0;
+};
+
+}  // namespace chainkeeper

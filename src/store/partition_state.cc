@@ -1,0 +1,219 @@
+#include "store/partition_state.h"
+
+#include <algorithm>
+#include <array>
+
+#include "protocol/data_messages.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr std::size_t kMaxRetainedBytes = std::size_t{64} << 20U;
+constexpr std::size_t kMaxSessionCount = 4096;
+
+// Distinguishes the internal pieces of a snapshot, in their table_index.
+enum InternalPiece : std::uint8_t { kCorePiece, kBufferPiece };
+
+std::size_t count_bytes(const RetainedBatch& batch) {
+  std::size_t byte_count = kBatchOverheadBytes;
+  for (const SharedBytes& result : batch.results) byte_count += result.size();
+  return byte_count;
+}
+
+}  // namespace
+
+PartitionSummary StampedBatch::get_end() const {
+  const bool has_reload = stamp.reloaded_version != ConfigVersion{};
+  return {get_index(), start.next_sequence + stamp.sequence_count, stamp.end_time,
+          has_reload ? stamp.reloaded_version : start.config_version};
+}
+
+PartitionState::PartitionState(std::size_t function_count, ConfigVersion config_version)
+    : checkpoint_{.config_version = config_version}, tables_(function_count) {
+  core_.assignment.resize(function_count);
+}
+
+PartitionSummary PartitionState::get_stamped() const {
+  return core_.pending_batches.empty() ? checkpoint_ : core_.pending_batches.back().get_end();
+}
+
+void PartitionState::apply_entry(const SharedBytes& entry) {
+  auto decoded = decode_from_bytes<PartitionEntry>(entry);
+  std::visit([this](auto& alternative) { this->apply(alternative); }, decoded);
+}
+
+void PartitionState::apply(StampEntry& entry) {
+  const PartitionSummary start = get_stamped();
+  CHECK_INVARIANT(entry.end_time >= start.time, "batch {} goes back in time", start.batch + 1);
+  if (entry.edge != 0) {
+    if (!core_.sessions.contains(entry.edge)) evict_idle_session();
+    EdgeSession& session = core_.sessions[entry.edge];
+    CHECK_INVARIANT(entry.first_edge_sequence >= session.stamped,
+                    "edge sequence {} is stamped again; the session is at {}",
+                    entry.first_edge_sequence, session.stamped);
+    // The edge skips records only if this partition has lost them, or has forgotten the session.
+    const bool has_skipped = entry.first_edge_sequence > session.stamped;
+    session.address = entry.edge_address;
+    session.stamped = entry.first_edge_sequence + entry.record_count;
+    session.last_time = entry.end_time;
+    apply(
+        AcknowledgeEntry{entry.edge, has_skipped ? entry.first_edge_sequence : entry.acknowledged});
+  }
+  core_.stamped_byte_count += entry.records.size() + kBatchOverheadBytes;
+  core_.pending_batches.push_back({start, std::move(entry)});
+}
+
+void PartitionState::apply(CommitEntry& entry) {
+  CHECK_INVARIANT(entry.batch == checkpoint_.batch + 1 && !core_.pending_batches.empty(),
+                  "commit entry is for batch {}, the checkpoint is {}", entry.batch,
+                  checkpoint_.batch);
+  StampedBatch batch = std::move(core_.pending_batches.front());
+  core_.pending_batches.pop_front();
+  checkpoint_ = batch.get_end();
+  apply_results(entry);
+  retain_deltas(entry);
+
+  const auto session = core_.sessions.find(batch.stamp.edge);
+  if (session == core_.sessions.end() || batch.get_edge_end() <= session->second.acknowledged) {
+    free_batch(batch);
+    return;
+  }
+  batch.commit = std::move(entry);
+  session->second.batches.push_back(std::move(batch));
+}
+
+void PartitionState::apply(const AcknowledgeEntry& entry) {
+  const auto found = core_.sessions.find(entry.edge);
+  if (found == core_.sessions.end()) return;
+  EdgeSession& session = found->second;
+  session.acknowledged = std::max(session.acknowledged, std::min(entry.sequence, session.stamped));
+  while (!session.batches.empty() &&
+         session.batches.front().get_edge_end() <= session.acknowledged) {
+    free_batch(session.batches.front());
+    session.batches.pop_front();
+  }
+}
+
+void PartitionState::apply_results(const CommitEntry& entry) {
+  std::array<FunctionResult, kMaxFunctionCount> storage;
+  const std::span results = std::span(storage).first(tables_.size());
+  std::size_t event_byte_count = 0;
+  for (std::size_t function = 0; function < results.size(); ++function) {
+    results[function] = decode_from_bytes<FunctionResult>(entry.results.at(function));
+    for (const ByteView delta : results[function].deltas) tables_[function].prefetch_delta(delta);
+    event_byte_count += results[function].events.size();
+  }
+  if (event_byte_count > 0) {
+    ByteWriter events(event_byte_count);
+    for (const FunctionResult& result : results) events.write_bytes(result.events);
+    core_.event_log.append(events.release());
+  }
+  count_drops(kParserStage, {entry.parser_actions.get_view(), {}});
+  for (std::size_t function = 0; function < results.size(); ++function) {
+    count_drops(function + 1, results[function].get_action_list());
+    for (const ByteView delta : results[function].deltas) tables_[function].apply_delta(delta);
+  }
+}
+
+void PartitionState::count_drops(std::size_t stage, ActionList actions) {
+  for (std::size_t index = 0; index < actions.size(); ++index) {
+    if (actions[index].kind == ActionKind::kDrop)
+      ++core_.drop_counts[stage << 8U | actions[index].code];
+  }
+}
+
+void PartitionState::retain_deltas(const CommitEntry& entry) {
+  retained_batches_.push_back({checkpoint_.time, entry.results});
+  retained_byte_count_ += count_bytes(retained_batches_.back());
+  while (!retained_batches_.empty() &&
+         (get_retained_base() < entry.followed_batch || retained_byte_count_ > kMaxRetainedBytes)) {
+    retained_byte_count_ -= count_bytes(retained_batches_.front());
+    retained_batches_.pop_front();
+  }
+}
+
+void PartitionState::evict_idle_session() {
+  if (core_.sessions.size() < kMaxSessionCount) return;
+  const auto oldest = std::ranges::min_element(
+      core_.sessions, {}, [](const auto& session) { return session.second.last_time; });
+  for (const StampedBatch& batch : oldest->second.batches) free_batch(batch);
+  core_.sessions.erase(oldest);
+}
+
+void PartitionState::free_batch(const StampedBatch& batch) {
+  core_.freed_byte_count += batch.stamp.records.size() + kBatchOverheadBytes;
+}
+
+// The large buffers travel as pieces of their own, by reference.
+std::vector<SharedBytes*> PartitionState::list_buffers(Core& core) {
+  std::vector<SharedBytes*> buffers;
+  const auto add_batches = [&](std::deque<StampedBatch>& batches) {
+    for (StampedBatch& batch : batches) {
+      buffers.push_back(&batch.stamp.records);
+      for (SharedBytes& result : batch.commit.results) buffers.push_back(&result);
+    }
+  };
+  add_batches(core.pending_batches);
+  for (auto& [edge, session] : core.sessions) add_batches(session.batches);
+  for (SharedBytes& entry : core.event_log.entries) buffers.push_back(&entry);
+  return buffers;
+}
+
+Snapshot PartitionState::take_snapshot(bool is_for_replica) {
+  Snapshot snapshot{{.kind = PieceKind::kSummary, .bytes = encode_to_bytes(checkpoint_)}};
+  if (is_for_replica) {
+    Core core = core_;
+    snapshot.push_back({.kind = PieceKind::kInternal, .table_index = kCorePiece});
+    for (SharedBytes* buffer : list_buffers(core)) {
+      snapshot.push_back({PieceKind::kInternal, 0, kBufferPiece, std::move(*buffer)});
+    }
+    snapshot[1].bytes = encode_to_bytes(core);
+  }
+  for (std::size_t function = 0; function < tables_.size(); ++function) {
+    share_function_pages(function, snapshot);
+  }
+  return snapshot;
+}
+
+void PartitionState::share_function_pages(std::size_t function_index, Snapshot& snapshot) {
+  std::vector<RowStore>& tables = tables_[function_index].get_tables();
+  for (std::size_t table = 0; table < tables.size(); ++table) {
+    append_pages(snapshot, function_index, table, tables[table].share_pages());
+  }
+}
+
+void PartitionState::load_piece(SnapshotPiece&& piece) {
+  if (piece.kind == PieceKind::kSummary) {
+    checkpoint_ = decode_from_bytes<PartitionSummary>(piece.bytes);
+  } else if (piece.kind == PieceKind::kPage && piece.function_index < tables_.size()) {
+    tables_[piece.function_index].append_page(piece.table_index, std::move(piece.bytes));
+  } else if (piece.kind == PieceKind::kInternal && piece.table_index == kCorePiece) {
+    unloaded_buffers_.clear();
+    core_ = decode_from_bytes<Core>(piece.bytes);
+    for (SharedBytes* buffer : list_buffers(core_)) unloaded_buffers_.push_back(buffer);
+  } else if (piece.kind == PieceKind::kInternal && !unloaded_buffers_.empty()) {
+    *unloaded_buffers_.front() = std::move(piece.bytes);
+    unloaded_buffers_.pop_front();
+  } else {
+    throw DecodeError("partition snapshot has an unexpected piece");
+  }
+}
+
+void PartitionState::fill_report(ReplicaReport& report) const {
+  for (const ReplicatedTables& tables : tables_) report.state_byte_count += tables.count_bytes();
+  if (!report.is_leader) return;
+  PartitionReport& partition = report.partition.emplace();
+  partition.assignment = core_.assignment;
+  partition.config_version = checkpoint_.config_version;
+  partition.time = checkpoint_.time;
+  partition.stamped_record_count = get_stamped().next_sequence;
+  partition.committed_record_count = checkpoint_.next_sequence;
+  partition.window_byte_count = core_.stamped_byte_count - core_.freed_byte_count;
+  partition.unacknowledged_event_byte_count = core_.event_log.unacknowledged_byte_count;
+  for (const auto& [key, packet_count] : core_.drop_counts) {
+    partition.drop_counts.push_back(
+        {static_cast<std::uint8_t>(key >> 8U), static_cast<std::uint8_t>(key), packet_count});
+  }
+}
+
+}  // namespace chainkeeper

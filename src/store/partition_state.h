@@ -1,0 +1,117 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "runtime/action.h"
+#include "state/delta.h"
+#include "store/event_log.h"
+#include "store/partition_entries.h"
+#include "store/state_machine.h"
+
+namespace chainkeeper {
+
+// What a batch counts for in the window beyond its records.
+inline constexpr std::size_t kBatchOverheadBytes = 1024;
+
+struct StampedBatch {
+  PartitionSummary start;  // The partition's position before this batch.
+  StampEntry stamp;
+  CommitEntry commit;  // Set once the batch is committed.
+
+  BatchIndex get_index() const { return start.batch + 1; }
+  EdgeSequence get_edge_end() const { return stamp.first_edge_sequence + stamp.record_count; }
+  PartitionSummary get_end() const;
+};
+
+struct EdgeSession {
+  SocketAddress address;
+  EdgeSequence stamped = 0;
+  EdgeSequence acknowledged = 0;
+  Time last_time;
+  std::deque<StampedBatch> batches;  // Committed, and not completely acknowledged.
+};
+
+// The deltas of a committed batch, kept for standbys.
+struct RetainedBatch {
+  Time end_time;
+  std::vector<SharedBytes> results;
+};
+
+// The replicated state of a partition. Its tables are always at the checkpoint: one batch, for all
+// functions.
+class PartitionState final : public StateMachine {
+ public:
+  PartitionState(std::size_t function_count, ConfigVersion config_version);
+
+  void apply_entry(const SharedBytes& entry) override;
+  Time get_time() const override { return get_stamped().time; }
+  Snapshot take_snapshot(bool is_for_replica) override;
+  void load_piece(SnapshotPiece&& piece) override;
+  void fill_report(ReplicaReport& report) const override;
+
+  // Appends the pages of one function.
+  void share_function_pages(std::size_t function_index, Snapshot& snapshot);
+
+  const PartitionSummary& get_checkpoint() const { return checkpoint_; }
+  PartitionSummary get_stamped() const;
+
+  // Requires checkpoint < `batch` <= get_stamped().batch.
+  const StampedBatch& get_pending_batch(BatchIndex batch) const {
+    return core_.pending_batches[batch - checkpoint_.batch - 1];
+  }
+
+  // The deltas of the batches after this one, up to the checkpoint, are available.
+  BatchIndex get_retained_base() const { return checkpoint_.batch - retained_batches_.size(); }
+  const RetainedBatch& get_retained_batch(BatchIndex batch) const {
+    return retained_batches_[batch - get_retained_base() - 1];
+  }
+
+  const std::map<EdgeId, EdgeSession>& get_sessions() const { return core_.sessions; }
+  const EventLog& get_event_log() const { return core_.event_log; }
+  const InstanceAssignment& get_assignment() const { return core_.assignment; }
+  const ReplicatedTables& get_tables(std::size_t function_index) const {
+    return tables_[function_index];
+  }
+
+  // The window size of all batches that were ever stamped, and of those that are gone again.
+  std::uint64_t get_stamped_byte_count() const { return core_.stamped_byte_count; }
+  std::uint64_t get_freed_byte_count() const { return core_.freed_byte_count; }
+
+ private:
+  // Everything that a snapshot has besides the checkpoint and the tables.
+  struct Core {
+    std::deque<StampedBatch> pending_batches;  // Stamped, and not committed.
+    std::map<EdgeId, EdgeSession> sessions;
+    EventLog event_log;
+    InstanceAssignment assignment;
+    std::map<std::uint16_t, std::uint64_t> drop_counts;  // By stage << 8 | reason.
+    std::uint64_t stamped_byte_count = 0;
+    std::uint64_t freed_byte_count = 0;
+  };
+
+  static std::vector<SharedBytes*> list_buffers(Core& core);
+
+  void apply(StampEntry& entry);
+  void apply(CommitEntry& entry);
+  void apply(const AcknowledgeEntry& entry);
+  void apply(const AcknowledgeEventsEntry& entry) { core_.event_log.acknowledge(entry.index); }
+  void apply(AssignEntry& entry) { core_.assignment = std::move(entry.assignment); }
+
+  void apply_results(const CommitEntry& entry);
+  void count_drops(std::size_t stage, ActionList actions);
+  void retain_deltas(const CommitEntry& entry);
+  void evict_idle_session();
+  void free_batch(const StampedBatch& batch);
+
+  PartitionSummary checkpoint_;
+  Core core_;
+  std::vector<ReplicatedTables> tables_;  // By function.
+  std::deque<RetainedBatch> retained_batches_;
+  std::size_t retained_byte_count_ = 0;
+  std::deque<SharedBytes*> unloaded_buffers_;  // Of core_, while a snapshot is being loaded.
+};
+
+}  // namespace chainkeeper

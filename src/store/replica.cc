@@ -1,0 +1,222 @@
+#include "store/replica.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+namespace chainkeeper {
+namespace {
+
+constexpr Duration kShardTickInterval = 250ms;
+
+}  // namespace
+
+Replica::Replica(StoreContext& store, const GroupId& group, Generation generation)
+    : store_(store),
+      group_(group),
+      generation_(generation),
+      raft_(
+          {}, store.transport.get_id(),
+          mix_hash(store.transport.get_id().incarnation, group.function_index << 16U | group.index),
+          *this) {}
+
+void Replica::bootstrap(const BootstrapGroup& command) {
+  if (std::ranges::find(command.voters, store_.transport.get_id()) == command.voters.end()) return;
+  if (raft_.bootstrap({.voters = command.voters}, store_.now))
+    state_ = make_state(command.config_version);
+}
+
+void Replica::recover(Generation generation) {
+  if (generation <= generation_ || raft_.is_empty()) return;
+  spdlog::warn("{} is recovered from this replica alone", store_.layout.format_group(group_));
+  generation_ = generation;
+  leading_term_ = 0;
+  download_.reset();
+  offers_.clear();
+  raft_.force_membership(store_.now);
+}
+
+void Replica::remove(LogIndex membership_index) {
+  if (raft_.clear(membership_index)) download_.reset();
+}
+
+void Replica::handle_snapshot_offer(const NodeId& from, const RaftSnapshotOffer& offer) {
+  if (!raft_.accept_snapshot_offer(from, offer.leader_term, offer.metadata, store_.now) ||
+      offer.snapshot.piece_count == 0 ||
+      (download_ && download_->fetcher.is_fetching(from, offer.snapshot))) {
+    return;
+  }
+  download_ = {offer.metadata, SnapshotFetcher(store_.transport, from, offer.snapshot, store_.now),
+               make_state({})};
+}
+
+void Replica::handle_pieces(const NodeId& from, Pieces& pieces) {
+  if (!download_) return;
+  download_->fetcher.handle_pieces(from, pieces, store_.now, [&](SnapshotPiece&& piece) {
+    download_->state->load_piece(std::move(piece));
+  });
+  if (!download_->fetcher.is_complete()) return;
+  if (raft_.restore(download_->metadata, store_.now)) {
+    partition_leader_.reset();
+    leading_term_ = 0;
+    state_ = std::move(download_->state);
+    observe_time();
+  }
+  download_.reset();
+}
+
+void Replica::handle_snapshot_request(const NodeId& from, const RequestSnapshot& request) {
+  if (!is_leading()) return;
+  store_.transport.send_message(
+      from, SnapshotOffer{group_, request.request_id,
+                          store_.snapshots.offer(state_->take_snapshot(/*is_for_replica=*/false),
+                                                 store_.now)});
+}
+
+void Replica::handle_shard_request(const NodeId& from, const ShardRequest& request) {
+  if (group_.is_partition() || !is_leading() || !raft_.can_propose()) return;
+  if (count_operations(request.operations) == 0 || request.id.phase > Phase::kComplete ||
+      request.id.partition >= store_.layout.partition_count) {
+    throw DecodeError("shard request has no operations, or an unknown origin");
+  }
+  propose_shard_entry(from, request);
+}
+
+void Replica::handle_disconnect(const NodeId& peer) {
+  raft_.handle_disconnect(peer);
+  if (PartitionLeader* leader = get_partition_leader())
+    leader->get_dispatcher().handle_disconnect(peer);
+}
+
+MonotonicTime Replica::poll() {
+  MonotonicTime deadline = raft_.poll(store_.now);
+  update_role();
+  const LogIndex last_index = raft_.get_last_index();
+  if (partition_leader_) {
+    deadline = std::min(deadline, partition_leader_->poll());
+    if (raft_.can_propose()) {
+      for (SharedBytes& entry : partition_leader_->get_proposals()) raft_.propose(std::move(entry));
+      partition_leader_->get_proposals().clear();
+    }
+  } else if (raft_.can_propose() && store_.layout.clock_mode == ClockMode::kLive &&
+             store_.now - last_shard_entry_time_ >= kShardTickInterval) {
+    propose_shard_entry({}, std::nullopt);
+  }
+  if (raft_.get_last_index() != last_index) {
+    const LogIndex applied_index = raft_.get_applied_index();
+    deadline = std::min(deadline, raft_.poll(store_.now));
+    // A group with one voter commits at once, which gives the leader more to do.
+    if (raft_.get_applied_index() != applied_index) deadline = store_.now;
+  }
+  if (download_ && download_->fetcher.has_failed(store_.now)) download_.reset();
+  if (download_) download_->fetcher.poll(store_.now);
+  note_changes();
+  return deadline;
+}
+
+GroupLocation Replica::get_location() const {
+  return {store_.layout.cluster_id,
+          group_,
+          generation_,
+          raft_.get_term(),
+          is_leading() ? store_.transport.get_id() : NodeId{},
+          raft_.get_membership().voters};
+}
+
+ReplicaReport Replica::make_report() const {
+  const Membership& membership = raft_.get_membership();
+  ReplicaReport report{.group = group_,
+                       .generation = generation_,
+                       .is_empty = raft_.is_empty(),
+                       .is_leader = is_leading(),
+                       .leader = raft_.get_leader(),
+                       .term = raft_.get_term(),
+                       .last_index = raft_.get_last_index(),
+                       .applied_index = raft_.get_applied_index(),
+                       .voters = membership.voters,
+                       .outgoing_voters = membership.outgoing_voters,
+                       .learners = membership.learners,
+                       .membership_index = membership.index,
+                       .is_membership_stable = raft_.is_membership_stable(),
+                       .caught_up_voters = raft_.get_caught_up_voters()};
+  if (state_) state_->fill_report(report);
+  if (report.partition) partition_leader_->fill_report(*report.partition);
+  return report;
+}
+
+void Replica::send_raft_message(const NodeId& to, RaftMessage&& message) {
+  store_.transport.send_message(to, RaftEnvelope{group_, generation_, std::move(message)});
+}
+
+void Replica::apply_entry(LogIndex /*index*/, const SharedBytes& data) {
+  state_->apply_entry(data);
+  observe_time();
+}
+
+void Replica::offer_snapshot(const NodeId& to, Term leader_term, const SnapshotMetadata& metadata) {
+  std::erase_if(offers_, [&](const auto& offer) {
+    return offer.second.leader_term != leader_term ||
+           !store_.snapshots.is_offered(offer.second.snapshot);
+  });
+  if (!offers_.contains(to)) {
+    offers_[to] = {
+        group_, generation_, leader_term, metadata,
+        store_.snapshots.offer(state_->take_snapshot(/*is_for_replica=*/true), store_.now)};
+  }
+  store_.transport.send_message(to, offers_[to]);
+}
+
+std::unique_ptr<StateMachine> Replica::make_state(ConfigVersion config_version) {
+  if (group_.is_partition()) {
+    return std::make_unique<PartitionState>(store_.layout.functions.size(), config_version);
+  }
+  return std::make_unique<ShardState>(*store_.function_types[group_.function_index],
+                                      group_.function_index,
+                                      [this](const NodeId& requester, const ShardReply& reply) {
+                                        if (raft_.is_leader())
+                                          store_.transport.send_message(requester, reply);
+                                      });
+}
+
+void Replica::observe_time() {
+  if (state_->get_time() != Time{}) clock_.observe(state_->get_time(), store_.now);
+}
+
+void Replica::update_role() {
+  if (!is_leading()) {
+    partition_leader_.reset();
+    leading_term_ = 0;
+  }
+  if (raft_.is_empty()) state_.reset();
+  if (!raft_.is_leader() && !raft_.get_leader().is_empty()) previous_leader_ = raft_.get_leader();
+  if (is_leading() || !raft_.is_ready_leader()) return;
+
+  leading_term_ = raft_.get_term();
+  if (!previous_leader_.is_empty() && !is_peer_alive(previous_leader_))
+    ++store_.counters.leader_failover_count;
+  previous_leader_ = {};
+  if (store_.layout.clock_mode == ClockMode::kLive && !clock_.is_set()) {
+    clock_.observe(store_.options.read_wall_clock(), store_.now);
+  }
+  if (group_.is_partition()) {
+    partition_leader_ = std::make_unique<PartitionLeader>(
+        LeaderContext{store_, static_cast<PartitionState&>(*state_), clock_, group_.index,
+                      generation_, leading_term_});
+  }
+}
+
+void Replica::propose_shard_entry(const NodeId& requester,
+                                  const std::optional<ShardRequest>& request) {
+  ShardEntry entry{std::nullopt, generation_ > 0, requester, request};
+  if (store_.layout.clock_mode == ClockMode::kLive) entry.time = clock_.get_time(store_.now);
+  raft_.propose(encode_to_bytes(entry, 128 + (request ? request->operations.size() : 0)));
+  last_shard_entry_time_ = store_.now;
+}
+
+void Replica::note_changes() {
+  const std::tuple status{leading_term_, raft_.is_empty(), raft_.get_membership().index,
+                          raft_.is_membership_stable()};
+  if (std::exchange(reported_status_, status) != status) store_.reports.note_change();
+}
+
+}  // namespace chainkeeper

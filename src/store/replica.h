@@ -1,0 +1,96 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <tuple>
+
+#include "protocol/group_locator.h"
+#include "raft/raft.h"
+#include "store/partition_leader.h"
+#include "store/shard_state.h"
+
+namespace chainkeeper {
+
+struct RaftEnvelope {
+  static constexpr MessageType kType = MessageType::kRaft;
+  GroupId group;
+  Generation generation = 0;
+  RaftMessage message;
+};
+
+struct RaftSnapshotOffer {
+  static constexpr MessageType kType = MessageType::kRaftSnapshotOffer;
+  GroupId group;
+  Generation generation = 0;
+  Term leader_term = 0;
+  SnapshotMetadata metadata;
+  SnapshotHandle snapshot;
+};
+
+// One member of a group: its Raft, its state machine, and the leader's role while it leads.
+class Replica final : private RaftHost {
+ public:
+  // The replica starts empty.
+  Replica(StoreContext& store, const GroupId& group, Generation generation);
+
+  Generation get_generation() const { return generation_; }
+  Raft& get_raft() { return raft_; }
+  // Null unless this is the ready leader of a partition.
+  PartitionLeader* get_partition_leader() {
+    return is_leading() ? partition_leader_.get() : nullptr;
+  }
+
+  void bootstrap(const BootstrapGroup& command);
+  void recover(Generation generation);
+  void remove(LogIndex membership_index);
+
+  void handle_snapshot_offer(const NodeId& from, const RaftSnapshotOffer& offer);
+  void handle_pieces(const NodeId& from, Pieces& pieces);
+  void handle_snapshot_request(const NodeId& from, const RequestSnapshot& request);
+  // Throws DecodeError.
+  void handle_shard_request(const NodeId& from, const ShardRequest& request);
+  void handle_disconnect(const NodeId& peer);
+  MonotonicTime poll();
+
+  GroupLocation get_location() const;
+  ReplicaReport make_report() const;
+
+ private:
+  struct Download {
+    SnapshotMetadata metadata;
+    SnapshotFetcher fetcher;
+    std::unique_ptr<StateMachine> state;
+  };
+
+  void send_raft_message(const NodeId& to, RaftMessage&& message) override;
+  void apply_entry(LogIndex index, const SharedBytes& data) override;
+  bool is_peer_alive(const NodeId& peer) const override { return store_.peers.is_alive(peer); }
+  void offer_snapshot(const NodeId& to, Term leader_term,
+                      const SnapshotMetadata& metadata) override;
+
+  bool is_leading() const { return raft_.is_ready_leader() && leading_term_ == raft_.get_term(); }
+  std::unique_ptr<StateMachine> make_state(ConfigVersion config_version);
+  void observe_time();
+  void update_role();
+  void propose_shard_entry(const NodeId& requester, const std::optional<ShardRequest>& request);
+  void note_changes();
+
+  StoreContext& store_;
+  GroupId group_;
+  Generation generation_;
+  Raft raft_;
+  std::unique_ptr<StateMachine> state_;  // Null while the replica is empty.
+  GroupClock clock_;
+
+  Term leading_term_ = 0;  // 0 unless this replica is the ready leader.
+  std::unique_ptr<PartitionLeader> partition_leader_;
+  MonotonicTime last_shard_entry_time_;
+  NodeId previous_leader_;
+
+  std::map<NodeId, RaftSnapshotOffer> offers_;  // By receiver.
+  std::optional<Download> download_;
+  std::tuple<Term, bool, LogIndex, bool> reported_status_;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "protocol/data_messages.h"
+#include "runtime/shard_executor.h"
+#include "store/state_machine.h"
+
+namespace chainkeeper {
+
+// An entry of a shard's log. Repeats are logged too, so deduplication has one place: apply_entry.
+struct ShardEntry {
+  std::optional<Time> time;  // The leader's, with ClockMode::kLive.
+  bool is_shard_recovered = false;
+  NodeId requester;
+  std::optional<ShardRequest> request;  // Absent in an entry that only advances the time.
+};
+
+// The replicated state of a shard: its tables, and what makes each request execute exactly once.
+class ShardState final : public StateMachine {
+ public:
+  using ReplySender = std::function<void(const NodeId& requester, const ShardReply& reply)>;
+
+  ShardState(const FunctionType& type, std::size_t function_index, ReplySender send_reply)
+      : executor_(type), function_index_(function_index), send_reply_(std::move(send_reply)) {}
+
+  void apply_entry(const SharedBytes& entry) override;
+  Time get_time() const override { return executor_.get_time(); }
+  Snapshot take_snapshot(bool is_for_replica) override;
+  void load_piece(SnapshotPiece&& piece) override;
+  void fill_report(ReplicaReport& report) const override;
+
+ private:
+  struct ExecutedRequest {
+    BatchIndex batch = 0;
+    std::uint64_t digest = 0;
+    std::uint64_t first_position = 0;
+    std::optional<Time> time;
+    SharedBytes results;
+  };
+
+  // The requests of one partition and phase.
+  struct Origin {
+    Generation generation = 0;
+    std::uint64_t next_index = 0;  // The high-water mark of its operations.
+    BatchIndex checkpoint = 0;
+    std::deque<ExecutedRequest> requests;  // Those after the checkpoint, in batch order.
+  };
+
+  ShardReply answer_request(const ShardEntry& entry);
+  ExecutedRequest execute_request(const ShardEntry& entry, std::uint64_t digest);
+
+  ShardExecutor executor_;
+  std::size_t function_index_;
+  ReplySender send_reply_;
+  ShardSummary summary_;  // Its time is set only in snapshots.
+  std::map<std::pair<std::uint16_t, Phase>, Origin> origins_;
+  ByteWriter results_;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,181 @@
+#include "store/stage_router.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+namespace chainkeeper {
+namespace {
+
+constexpr int kSuspendingCrashCount = 2;
+constexpr Duration kMinSuspension = 100ms;
+constexpr int kMaxSuspensionDoublings = 9;
+constexpr BatchIndex kMaxSavedBatchCount = 16;
+
+}  // namespace
+
+StageRouter::StageRouter(LeaderContext& context, std::size_t function_index)
+    : context_(context),
+      function_index_(function_index),
+      accepted_batch_(context.state.get_checkpoint().batch),
+      dispatched_batch_(context.state.get_stamped().batch) {}
+
+BatchIndex StageRouter::get_followed_batch() const {
+  BatchIndex batch = accepted_batch_;
+  for (const auto& link : links_)
+    batch = std::min(batch, link->get_followed_batch().value_or(batch));
+  return batch;
+}
+
+void StageRouter::handle_position(const NodeId& from, const InstancePosition& position) {
+  if (InstanceLink* link = find_link(from)) {
+    link->handle_position(position, accepted_batch_, /*is_urgent=*/active_ == nullptr);
+  }
+}
+
+void StageRouter::handle_result(const NodeId& from, BatchIndex batch) {
+  if (InstanceLink* link = find_link(from)) link->handle_result(batch);
+}
+
+void StageRouter::handle_disconnect(const NodeId& peer) {
+  if (active_ == nullptr || active_->get_id() != peer || dispatched_batch_ <= accepted_batch_)
+    return;
+  if (accepted_batch_ >= suspect_batch_) {
+    crash_count_ = 0;
+    suspect_batch_ = dispatched_batch_;
+  }
+  if (++crash_count_ >= kSuspendingCrashCount) suspend();
+  active_->penalize();
+  has_lost_instance_ = true;
+  switch_to(nullptr);
+}
+
+MonotonicTime StageRouter::poll() {
+  update_links();
+  MonotonicTime deadline = MonotonicTime::max();
+  for (const auto& link : links_) deadline = std::min(deadline, link->poll(accepted_batch_));
+  select_active_link();
+  return deadline;
+}
+
+std::optional<BatchIndex> StageRouter::get_next_batch() const {
+  if (active_ == nullptr || context_.store.now < suspension_end_) return std::nullopt;
+  return active_->get_next_batch();
+}
+
+void StageRouter::dispatch(ProcessBatch& message, std::size_t record_count) {
+  if (message.batch <= dispatched_batch_)
+    context_.store.counters.replayed_record_count += record_count;
+  dispatched_batch_ = std::max(dispatched_batch_, message.batch);
+  active_->dispatch(message);
+}
+
+void StageRouter::fill_report(StageReport& report, std::string& alarm) const {
+  if (active_ != nullptr) report.active_instance = active_->get_id();
+  for (const auto& link : links_) {
+    if (link->is_warm()) report.warm_instances.push_back(link->get_id());
+  }
+  report.pending_record_count = count_uncommitted_records();
+  if (crash_count_ >= kSuspendingCrashCount && accepted_batch_ < suspect_batch_) {
+    alarm = fmt::format("suspended: {} instances of {} crashed on batches {} to {}", crash_count_,
+                        context_.store.layout.functions[function_index_].name, accepted_batch_ + 1,
+                        suspect_batch_);
+  }
+}
+
+InstanceLink* StageRouter::find_link(const NodeId& id) const {
+  const auto found = std::ranges::find(links_, id, &InstanceLink::get_id);
+  return found == links_.end() ? nullptr : found->get();
+}
+
+void StageRouter::update_links() {
+  const std::vector<NodeId>& ids = context_.state.get_assignment()[function_index_];
+  const bool has_unused_link = links_.size() > ids.size() && links_.back().get() != active_;
+  if (ids == assigned_ids_ && !has_unused_link) return;
+  assigned_ids_ = ids;
+  auto old_links = std::exchange(links_, {});
+  for (const NodeId& id : ids) {
+    const auto found = std::ranges::find_if(
+        old_links, [&](const auto& link) { return link && link->get_id() == id; });
+    links_.push_back(found != old_links.end()
+                         ? std::move(*found)
+                         : std::make_unique<InstanceLink>(context_, function_index_, id));
+  }
+  for (auto& link : old_links) {
+    if (link && link.get() == active_) links_.push_back(std::move(link));
+    if (link) link->detach();
+  }
+  context_.store.reports.note_change();
+}
+
+void StageRouter::select_active_link() {
+  NodeCounters& counters = context_.store.counters;
+  const bool has_failed = active_ != nullptr && !active_->is_warm();
+  if (active_ != nullptr && !has_failed) {
+    const bool is_stalled = active_->is_stalled();
+    for (const auto& link : links_) {
+      if (link.get() == active_ && !is_stalled) return;
+      if (link.get() == active_ || !link->is_ready_to_take_over()) continue;
+      if (is_stalled) {
+        active_->penalize();
+        ++counters.instance_failover_count;
+      } else {
+        ++counters.instance_move_count;
+        counters.moved_record_count += count_uncommitted_records();
+      }
+      return switch_to(link.get());
+    }
+    return;
+  }
+  if (has_failed) active_->penalize();
+  has_lost_instance_ |= has_failed;
+  InstanceLink* replacement = find_replacement();
+  if (replacement != nullptr && std::exchange(has_lost_instance_, false))
+    ++counters.instance_failover_count;
+  switch_to(replacement);
+}
+
+InstanceLink* StageRouter::find_replacement() const {
+  for (const auto& link : links_) {
+    if (link->is_warm() && context_.store.peers.is_alive(link->get_id())) return link.get();
+    if (link->awaits_first_position() && !has_lost_instance_) break;
+  }
+  return nullptr;
+}
+
+void StageRouter::switch_to(InstanceLink* link) {
+  if (link == active_) return;
+  if (active_ != nullptr) active_->deactivate();
+  active_ = link;
+  if (active_ != nullptr) active_->activate(accepted_batch_);
+  context_.store.reports.note_change();
+}
+
+// Every partition of the crashed instances is a suspect. Each waits for a different time, so the
+// innocent ones pass their batches before or after the guilty one crashes the next instance.
+void StageRouter::suspend() {
+  const int doublings = std::min(crash_count_ - kSuspendingCrashCount, kMaxSuspensionDoublings);
+  const Duration base = kMinSuspension * (1 << doublings);
+  const Duration suspension =
+      base + base * static_cast<int>(mix_hash(context_.partition, crash_count_) % 128) / 128;
+  suspension_end_ = context_.store.now + suspension;
+  spdlog::error(
+      "partition {} is suspended for {} ms: {} instances of {} crashed on batches {} to {}",
+      context_.partition, suspension / 1ms, crash_count_,
+      context_.store.layout.functions[function_index_].name, accepted_batch_ + 1, suspect_batch_);
+  const auto& save = context_.store.options.save_suspended_batch;
+  const BatchIndex last = std::min(suspect_batch_, accepted_batch_ + kMaxSavedBatchCount);
+  for (BatchIndex batch = accepted_batch_ + 1; save && batch <= last; ++batch) {
+    save(context_.partition, batch,
+         context_.state.get_pending_batch(batch).stamp.records.get_view());
+  }
+}
+
+std::uint64_t StageRouter::count_uncommitted_records() const {
+  const PartitionSummary& checkpoint = context_.state.get_checkpoint();
+  if (dispatched_batch_ <= checkpoint.batch) return 0;
+  return context_.state.get_pending_batch(dispatched_batch_).get_end().next_sequence -
+         checkpoint.next_sequence;
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,108 @@
+#include "store/stamper.h"
+
+#include <algorithm>
+
+namespace chainkeeper {
+namespace {
+
+constexpr std::size_t kMaxBatchBytes = std::size_t{256} << 10U;
+constexpr Duration kTickInterval = 100ms;
+
+// The encoded size of a StampEntry before its records, which is the same for all.
+std::size_t get_header_byte_count() {
+  static const std::size_t byte_count = encode_to_bytes(PartitionEntry{StampEntry{}}).size();
+  return byte_count;
+}
+
+}  // namespace
+
+Stamper::Stamper(LeaderContext& context)
+    : context_(context),
+      time_(context.state.get_time()),
+      accepted_byte_count_(context.state.get_stamped_byte_count()) {}
+
+bool Stamper::has_capacity() const {
+  return get_window_byte_count() < context_.store.layout.window_byte_count &&
+         !context_.state.get_event_log().is_full();
+}
+
+bool Stamper::is_window_half_full() const {
+  return get_window_byte_count() >= context_.store.layout.window_byte_count / 2;
+}
+
+std::size_t Stamper::add_records(const StampEntry& header, ByteView records) {
+  const std::size_t record_count = count_records(records);
+  const bool continues_batch =
+      !open_entry_.empty() && header.edge == open_header_.edge &&
+      header.first_edge_sequence == open_header_.first_edge_sequence + open_header_.record_count &&
+      open_entry_.size() + records.size() <= kMaxBatchBytes &&
+      open_header_.record_count + record_count <= kMaxBatchRecordCount;
+  if (!continues_batch) open_batch(header, records.size());
+  open_header_.acknowledged = header.acknowledged;
+  open_header_.record_count += record_count;
+  accepted_byte_count_ += records.size();
+
+  const bool is_live = context_.store.layout.clock_mode == ClockMode::kLive;
+  if (is_live) time_ = std::max(time_, context_.clock.get_time(context_.store.now));
+  std::uint8_t* copy = open_entry_.extend(records.size());
+  std::memcpy(copy, records.data(), records.size());
+  for (ByteReader reader(records); !reader.is_at_end();) {
+    const std::size_t offset = records.size() - reader.get_remaining().size();
+    const Record record = read_record(reader);
+    if (!is_live) time_ = std::clamp(record.time, time_, kNever - Duration{1});
+    if (record.time != time_) set_record_time(copy + offset, time_);
+    if (record.kind != RecordKind::kTick) ++open_header_.sequence_count;
+    if (record.kind == RecordKind::kReload)
+      open_header_.reloaded_version = get_reload_version(record.body);
+  }
+  return record_count;
+}
+
+void Stamper::poll() {
+  const MonotonicTime now = context_.store.now;
+  const bool is_idle = open_entry_.empty() && now - last_batch_time_ >= kTickInterval &&
+                       accepted_byte_count_ == context_.state.get_stamped_byte_count() &&
+                       context_.state.get_stamped().batch == context_.state.get_checkpoint().batch;
+  if (is_idle && context_.store.layout.clock_mode == ClockMode::kLive && has_capacity()) {
+    time_ = std::max(time_, context_.clock.get_time(now));
+    open_batch({}, 0);
+  }
+  close_batch();
+}
+
+std::uint64_t Stamper::get_window_byte_count() const {
+  return accepted_byte_count_ - context_.state.get_freed_byte_count();
+}
+
+void Stamper::open_batch(const StampEntry& header, std::size_t record_byte_count) {
+  close_batch();
+  open_header_ = header;
+  accepted_byte_count_ += kBatchOverheadBytes;
+  open_entry_.reserve(
+      std::max(get_header_byte_count() + record_byte_count, previous_entry_byte_count_));
+  open_entry_.extend(get_header_byte_count());
+}
+
+// The header is written in front of the records, so that they are copied only once.
+void Stamper::close_batch() {
+  if (open_entry_.empty()) return;
+  const std::size_t record_byte_count = open_entry_.size() - get_header_byte_count();
+  open_header_.end_time = time_;
+  ByteWriter& header = context_.store.scratch_bytes;
+  header.clear();
+  encode(header, PartitionEntry{open_header_});
+  store_unaligned(header.data() + header.size() - sizeof(std::uint32_t),
+                  static_cast<std::uint32_t>(record_byte_count));
+  std::memcpy(open_entry_.data(), header.data(), header.size());
+
+  context_.store.counters.processed_record_count += open_header_.sequence_count;
+  last_batch_time_ = context_.store.now;
+  // An entry must not hold much more memory than it counts for in the window.
+  const bool is_sparse = open_entry_.size() * 4 < previous_entry_byte_count_;
+  previous_entry_byte_count_ = open_entry_.size();
+  SharedBytes entry = open_entry_.release();
+  context_.proposals.push_back(is_sparse ? SharedBytes::copy_from(entry.get_view())
+                                         : std::move(entry));
+}
+
+}  // namespace chainkeeper

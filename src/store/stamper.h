@@ -1,0 +1,40 @@
+#pragma once
+
+#include "store/leader_context.h"
+
+namespace chainkeeper {
+
+// Gathers the records that a leader accepts into batches, assigns their times, and proposes them.
+class Stamper {
+ public:
+  explicit Stamper(LeaderContext& context);
+
+  // Returns false if the window or the event log is full.
+  bool has_capacity() const;
+  bool is_window_half_full() const;
+
+  // Adds `records`, which `header` describes up to its record count. Returns their number. Throws
+  // DecodeError and then adds nothing.
+  std::size_t add_records(const StampEntry& header, ByteView records);
+
+  // PartitionState::get_stamped_byte_count reaches this once all records added so far are stamped.
+  std::uint64_t get_accepted_byte_count() const { return accepted_byte_count_; }
+
+  // Proposes the open batch, or a tick if the partition is idle.
+  void poll();
+
+ private:
+  std::uint64_t get_window_byte_count() const;
+  void open_batch(const StampEntry& header, std::size_t record_byte_count);
+  void close_batch();
+
+  LeaderContext& context_;
+  StampEntry open_header_;
+  ByteWriter open_entry_;  // Starts with room for the encoded header.
+  std::size_t previous_entry_byte_count_ = 0;
+  Time time_;
+  std::uint64_t accepted_byte_count_;
+  MonotonicTime last_batch_time_;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "protocol/control_messages.h"
+#include "protocol/snapshot.h"
+
+namespace chainkeeper {
+
+// The replicated state of a group. It is a pure function of the log.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  virtual void apply_entry(const SharedBytes& entry) = 0;
+
+  // Returns the latest time in the log, or zero.
+  virtual Time get_time() const = 0;
+
+  // Without `is_for_replica` the snapshot has only the summary and the tables.
+  virtual Snapshot take_snapshot(bool is_for_replica) = 0;
+
+  // Loads the next piece of a replica's snapshot into a new object. Throws DecodeError.
+  virtual void load_piece(SnapshotPiece&& piece) = 0;
+
+  virtual void fill_report(ReplicaReport& report) const = 0;
+};
+
+// Continues a group's time with this process's monotonic clock, so that neither a new leader nor a
+// step of any wall clock makes it jump.
+class GroupClock {
+ public:
+  // Notes that the group's time was at least `time` at `now`.
+  void observe(Time time, MonotonicTime now) {
+    const Duration offset = time.time_since_epoch() - now.time_since_epoch();
+    offset_ = std::max(offset_.value_or(offset), offset);
+  }
+
+  bool is_set() const { return offset_.has_value(); }
+  Time get_time(MonotonicTime now) const { return Time{now.time_since_epoch() + *offset_}; }
+
+ private:
+  std::optional<Duration> offset_;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "protocol/control_messages.h"
+#include "protocol/node_options.h"
+#include "protocol/peer_monitor.h"
+#include "protocol/report_schedule.h"
+#include "protocol/snapshot.h"
+#include "runtime/batch.h"
+
+namespace chainkeeper {
+
+struct StoreOptions {
+  NodeOptions node;
+  bool allows_fault_injection = false;
+  // Read once in the life of a group, for its first time with ClockMode::kLive.
+  std::function<Time()> read_wall_clock;
+  // Receives the stamped records of each batch that may be crashing instances. Optional.
+  std::function<void(std::uint32_t partition, BatchIndex batch, ByteView records)>
+      save_suspended_batch;
+};
+
+// What the replicas of one store node share.
+struct StoreContext {
+  StoreContext(Transport& node_transport, StoreOptions node_options)
+      : transport(node_transport),
+        options(std::move(node_options)),
+        peers(transport, options.node.timeouts),
+        snapshots(transport),
+        reports(options.node.report_interval) {}
+
+  Transport& transport;
+  StoreOptions options;
+  PeerMonitor peers;
+  SnapshotServer snapshots;
+  ReportSchedule reports;
+  ClusterLayout layout;
+  std::vector<const FunctionType*> function_types;  // Parallel to layout.functions.
+  NodeCounters counters;
+
+  MonotonicTime now;
+  MonotonicTime withhold_commits_until;
+  // Standbys are not urgent, so all of them get their deltas together, at intervals.
+  bool is_standby_turn = false;
+  bool has_standby_backlog = false;
+
+  ParsedBatch scratch_batch;
+  ByteWriter scratch_bytes;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,237 @@
+#include "store/store_node.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+namespace chainkeeper {
+namespace {
+
+constexpr Duration kStandbyInterval = 2ms;
+
+}  // namespace
+
+NodeReport StoreNode::make_report() const {
+  NodeReport report{.role = NodeRole::kStore,
+                    .name = store_.options.node.name,
+                    .failure_domain = store_.options.node.failure_domain,
+                    .cluster_id = store_.layout.cluster_id,
+                    .routes_revision = routes_revision_,
+                    .counters = store_.counters,
+                    .document_revision = document_.revision};
+  for (const auto& [group, replica] : replicas_) report.replicas.push_back(replica->make_report());
+  return report;
+}
+
+void StoreNode::handle_message(const NodeId& from, ByteView message, MonotonicTime now) {
+  store_.now = now;
+  if (!handle_data_message(from, message) && !handle_snapshot_message(from, message)) {
+    handle_control_message(from, message);
+  }
+}
+
+void StoreNode::handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) {
+  store_.now = now;
+  ByteReader reader(datagram);
+  if (reader.read<DatagramType>() == IngressHeader::kType) {
+    const auto header = decode<IngressHeader>(reader);
+    PartitionLeader* leader = find_leader(header.partition);
+    if (leader != nullptr && is_own_cluster(header.cluster_id)) {
+      leader->get_edge_server().handle_frame(from, header, reader.get_remaining());
+    }
+    return;
+  }
+  dispatch(
+      datagram, [&](const Ping& ping) { answer_ping(store_.transport, from, ping); },
+      [&](const Pong& pong) { store_.peers.handle_pong(pong, now); },
+      [&](const LocateGroup& query) { answer_location_query(from, query); });
+}
+
+void StoreNode::handle_disconnect(const NodeId& peer, MonotonicTime now) {
+  store_.now = now;
+  store_.peers.handle_disconnect(peer);
+  for (const auto& [group, replica] : replicas_) replica->handle_disconnect(peer);
+}
+
+MonotonicTime StoreNode::poll(MonotonicTime now) {
+  store_.now = now;
+  MonotonicTime deadline = store_.peers.poll(now);
+  store_.is_standby_turn = now >= next_standby_turn_;
+  store_.has_standby_backlog = false;
+  if (store_.is_standby_turn) {
+    next_standby_turn_ = now + kStandbyInterval;
+    store_.snapshots.expire_offers(now);
+  }
+  for (const auto& [group, replica] : replicas_) deadline = std::min(deadline, replica->poll());
+  if (store_.has_standby_backlog) deadline = std::min(deadline, next_standby_turn_);
+  if (store_.reports.take_turn(now)) {
+    store_.transport.send_message(store_.reports.get_controller(), make_report());
+  }
+  return deadline;
+}
+
+bool StoreNode::handle_data_message(const NodeId& from, ByteView message) {
+  return dispatch(
+      message,
+      [&](RaftEnvelope envelope) {
+        // Only a leader can introduce a group, so a vote request never preempts its bootstrap.
+        Replica* replica = std::holds_alternative<AppendRequest>(envelope.message)
+                               ? find_or_add_replica(envelope.group, envelope.generation)
+                               : find_replica(envelope.group, envelope.generation);
+        if (replica != nullptr)
+          replica->get_raft().handle_message(from, std::move(envelope.message), store_.now);
+      },
+      [&](BatchResult result) {
+        if (Dispatcher* dispatcher = find_dispatcher(result.partition, result.generation)) {
+          dispatcher->handle_result(from, result);
+        }
+      },
+      [&](const ShardRequest& request) {
+        if (Replica* replica = find_replica(request.id.shard))
+          replica->handle_shard_request(from, request);
+      },
+      [&](const InstancePosition& position) {
+        if (Dispatcher* dispatcher = find_dispatcher(position.partition, position.generation)) {
+          dispatcher->handle_position(from, position);
+        }
+      },
+      [&](const HaltPartition& halt) {
+        if (Dispatcher* dispatcher = find_dispatcher(halt.partition, halt.generation))
+          dispatcher->handle_halt(halt);
+      },
+      [&](const ReadEvents& request) {
+        if (PartitionLeader* leader = find_leader(request.partition))
+          leader->handle_read_events(from, request);
+      });
+}
+
+bool StoreNode::handle_snapshot_message(const NodeId& from, ByteView message) {
+  return dispatch(
+      message,
+      [&](const FetchPieces& fetch) { store_.snapshots.handle_fetch(from, fetch, store_.now); },
+      [&](Pieces pieces) {
+        for (const auto& [group, replica] : replicas_) replica->handle_pieces(from, pieces);
+      },
+      [&](const RaftSnapshotOffer& offer) {
+        if (Replica* replica = find_or_add_replica(offer.group, offer.generation)) {
+          replica->handle_snapshot_offer(from, offer);
+        }
+      },
+      [&](const RequestSnapshot& request) {
+        if (Replica* replica = find_replica(request.group))
+          replica->handle_snapshot_request(from, request);
+      });
+}
+
+void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
+  const auto find_target = [&](const auto& command) {
+    return is_own_cluster(command.cluster_id) ? find_replica(command.group) : nullptr;
+  };
+  const auto find_or_add_target = [&](const auto& command) {
+    return is_own_cluster(command.cluster_id)
+               ? find_or_add_replica(command.group, command.generation)
+               : nullptr;
+  };
+  const bool is_command = dispatch(
+      message, [&](const JoinCluster& command) { join_cluster(command.layout); },
+      [&](const UpdateRoutes& command) {
+        if (!is_own_cluster(command.cluster_id)) return;
+        routes_revision_ = command.revision;
+        for (const GroupRoute& route : command.routes) routes_[route.group] = route.members;
+      },
+      [&](const BootstrapGroup& command) {
+        if (Replica* replica = find_or_add_target(command)) replica->bootstrap(command);
+      },
+      [&](const SetVoters& command) {
+        Replica* replica = find_target(command);
+        if (replica != nullptr && replica->get_raft().is_leader() && !command.voters.empty()) {
+          replica->get_raft().set_target_voters(command.voters);
+        }
+      },
+      [&](const TransferLeadership& command) {
+        Replica* replica = find_target(command);
+        if (replica != nullptr && replica->get_raft().is_leader()) {
+          replica->get_raft().transfer_leadership(command.target, store_.now);
+        }
+      },
+      [&](const RemoveReplica& command) {
+        if (Replica* replica = find_or_add_target(command))
+          replica->remove(command.membership_index);
+      },
+      [&](const RecoverGroup& command) {
+        if (Replica* replica = find_target(command)) replica->recover(command.generation);
+      },
+      [&](const AssignInstances& command) {
+        PartitionLeader* leader = find_leader(command.partition);
+        if (leader != nullptr && is_own_cluster(command.cluster_id))
+          leader->handle_assignment(command.assignment);
+      },
+      [&](ClusterDocument document) {
+        if (is_own_cluster(document.cluster_id) && document.revision > document_.revision) {
+          document_ = std::move(document);
+        }
+      });
+  if (is_command) return store_.reports.note_change();
+  dispatch(
+      message, [&](const RequestReport&) { store_.transport.send_message(from, make_report()); },
+      [&](const RequestDocument&) { store_.transport.send_message(from, document_); },
+      [&](const WithholdCommits& command) {
+        if (!store_.options.allows_fault_injection) return;
+        store_.withhold_commits_until =
+            store_.now + std::clamp<Duration>(command.duration, 0s, 86'400s);
+      });
+}
+
+void StoreNode::join_cluster(const ClusterLayout& layout) {
+  if (store_.layout.cluster_id != 0) return;
+  try {
+    store_.function_types = find_function_types(layout, registry_);
+    store_.layout = layout;
+  } catch (const InputError& error) {
+    spdlog::error("cannot join cluster {:016x}: {}", layout.cluster_id, error.what());
+  }
+}
+
+void StoreNode::answer_location_query(const SocketAddress& from, const LocateGroup& query) {
+  if (!is_own_cluster(query.cluster_id)) return;
+  Replica* replica = find_replica(query.group);
+  if (replica != nullptr && !replica->get_raft().is_empty()) {
+    store_.transport.send_datagram(from, replica->get_location());
+  } else if (const auto route = routes_.find(query.group); route != routes_.end()) {
+    store_.transport.send_datagram(
+        from, GroupLocation{
+                  .cluster_id = query.cluster_id, .group = query.group, .members = route->second});
+  }
+}
+
+Replica* StoreNode::find_replica(const GroupId& group) {
+  const auto found = replicas_.find(group);
+  return found == replicas_.end() ? nullptr : found->second.get();
+}
+
+Replica* StoreNode::find_replica(const GroupId& group, Generation generation) {
+  Replica* replica = find_replica(group);
+  return replica != nullptr && replica->get_generation() == generation ? replica : nullptr;
+}
+
+Replica* StoreNode::find_or_add_replica(const GroupId& group, Generation generation) {
+  if (!store_.layout.has_group(group)) return nullptr;
+  std::unique_ptr<Replica>& replica = replicas_[group];
+  if (!replica || replica->get_generation() < generation) {
+    replica = std::make_unique<Replica>(store_, group, generation);
+  }
+  return replica->get_generation() == generation ? replica.get() : nullptr;
+}
+
+PartitionLeader* StoreNode::find_leader(std::uint16_t partition) {
+  Replica* replica = find_replica(GroupId::for_partition(partition));
+  return replica == nullptr ? nullptr : replica->get_partition_leader();
+}
+
+Dispatcher* StoreNode::find_dispatcher(std::uint16_t partition, Generation generation) {
+  Replica* replica = find_replica(GroupId::for_partition(partition), generation);
+  PartitionLeader* leader = replica == nullptr ? nullptr : replica->get_partition_leader();
+  return leader == nullptr ? nullptr : &leader->get_dispatcher();
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "store/replica.h"
+
+namespace chainkeeper {
+
+// A process that hosts replicas of partitions and shards.
+class StoreNode final : public Node {
+ public:
+  // `registry` must outlive the node.
+  StoreNode(Transport& transport, const FunctionRegistry& registry, StoreOptions options)
+      : registry_(registry), store_(transport, std::move(options)) {}
+
+  void set_controller(const NodeId& controller) { store_.reports.set_controller(controller); }
+  NodeReport make_report() const;
+
+  void handle_message(const NodeId& from, ByteView message, MonotonicTime now) override;
+  void handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) override;
+  void handle_disconnect(const NodeId& peer, MonotonicTime now) override;
+  MonotonicTime poll(MonotonicTime now) override;
+
+ private:
+  bool handle_data_message(const NodeId& from, ByteView message);
+  bool handle_snapshot_message(const NodeId& from, ByteView message);
+  void handle_control_message(const NodeId& from, ByteView message);
+  void join_cluster(const ClusterLayout& layout);
+  void answer_location_query(const SocketAddress& from, const LocateGroup& query);
+
+  bool is_own_cluster(std::uint64_t cluster_id) const {
+    return cluster_id != 0 && cluster_id == store_.layout.cluster_id;
+  }
+  Replica* find_replica(const GroupId& group);
+  Replica* find_replica(const GroupId& group, Generation generation);
+  // Creates an empty replica if there is none, or only one of an older generation.
+  Replica* find_or_add_replica(const GroupId& group, Generation generation);
+  PartitionLeader* find_leader(std::uint16_t partition);
+  Dispatcher* find_dispatcher(std::uint16_t partition, Generation generation);
+
+  const FunctionRegistry& registry_;
+  StoreContext store_;
+  std::map<GroupId, std::unique_ptr<Replica>> replicas_;
+  std::map<GroupId, std::vector<NodeId>> routes_;
+  std::uint64_t routes_revision_ = 0;
+  ClusterDocument document_;
+  MonotonicTime next_standby_turn_;
+};
+
+}  // namespace chainkeeper
