@@ -1,0 +1,152 @@
+#include "state/table_set.h"
+
+#include <map>
+#include <random>
+#include <set>
+
+#include <gtest/gtest.h>
+
+#include "base/monotonic_time.h"
+
+namespace chainkeeper {
+namespace {
+
+using Key = std::array<std::uint8_t, 3>;
+using Value = std::array<std::uint64_t, 3>;
+using Expiry = std::pair<Time, Key>;
+
+class Tables : public TableSetup {
+ public:
+  explicit Tables(TableOptions options = {}) : table(*this, "rows", options) {}
+
+  Declaration& declare_table(std::string_view name, std::size_t key_byte_count,
+                             std::size_t value_byte_count, Phase phase) override {
+    return set.declare_table(declarations, name, key_byte_count, value_byte_count, phase);
+  }
+
+  SharedBytes take_delta() {
+    ByteWriter writer;
+    set.write_delta(Phase::kProcess, writer);
+    return writer.release();
+  }
+
+  std::vector<Expiry> expire(Time now) {
+    std::vector<Expiry> expired;
+    set.expire_rows(Phase::kProcess, now, [&](std::size_t, detail::RawRow raw) {
+      const Table<Key, Value>::Row row(raw);
+      expired.emplace_back(row.get_deadline(), row.get_key());
+    });
+    return expired;
+  }
+
+  TableSet set{/*tracks_changes=*/true};
+  TableDeclarations declarations;
+  Table<Key, Value> table;
+};
+
+std::unique_ptr<Tables> load_tables(const std::vector<SharedBytes>& pages) {
+  auto tables = std::make_unique<Tables>();
+  for (const SharedBytes& page : pages) tables->set.append_page(0, page);
+  return tables;
+}
+
+struct ModelRow {
+  Value value{};
+  Time deadline;
+};
+
+void change_random_row(std::mt19937_64& random, Time now, Tables& tables,
+                       std::map<Key, ModelRow>& model) {
+  const Key key{static_cast<std::uint8_t>(random() % 8), 0, static_cast<std::uint8_t>(random())};
+  const Time deadline =
+      random() % 8 == 0 ? kNever : now + 1ms * static_cast<int>(1 + random() % 200);
+  const auto row = tables.table.find(key);
+  ASSERT_EQ(static_cast<bool>(row), model.contains(key));
+  if (!row) {
+    tables.table.insert(key, deadline);
+    model[key] = {{}, deadline};
+    return;
+  }
+  ASSERT_EQ(*row, model[key].value);
+  const std::size_t choice = random() % 5;
+  if (choice == 3) {
+    row.erase();
+    model.erase(key);
+  } else if (choice == 4) {
+    row.set_deadline(model[key].deadline = deadline);
+  } else {
+    (*row)[choice] = model[key].value[choice] = random() % 3;
+  }
+}
+
+std::vector<Expiry> expire_model(std::map<Key, ModelRow>& model, Time now) {
+  std::set<Expiry> expired;
+  for (const auto& [key, row] : model) {
+    if (row.deadline <= now) expired.emplace(row.deadline, key);
+  }
+  for (const Expiry& expiry : expired) model.erase(expiry.second);
+  return {expired.begin(), expired.end()};
+}
+
+TEST(TableSetTest, ActiveStandbyAndReplicaMatchAModelThroughTakeovers) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    auto active = std::make_unique<Tables>();
+    auto standby = std::make_unique<Tables>();
+    ReplicatedTables replica;
+    std::map<Key, ModelRow> model;
+    Time now{1s};
+    for (int batch = 0; batch < 200; ++batch) {
+      for (std::size_t count = 1 + random() % 100; count > 0; --count) {
+        ASSERT_NO_FATAL_FAILURE(change_random_row(random, now, *active, model));
+      }
+      now += 1ms * (random() % 5);
+      ASSERT_EQ(active->expire(now), expire_model(model, now));
+      const SharedBytes delta = active->take_delta();
+      replica.apply_delta(delta.get_view());
+      standby->set.apply_delta(delta.get_view(), now);
+      ASSERT_EQ(standby->set.compute_digest(), active->set.compute_digest());
+      if (random() % 10 == 0) std::swap(active, standby);
+      if (random() % 20 == 0) standby = load_tables(replica.get_tables()[0].share_pages());
+    }
+    EXPECT_EQ(active->table.get_row_count(), model.size());
+  }
+}
+
+TEST(TableSetTest, SnapshotKeepsItsContentWhileRowsChange) {
+  Tables tables;
+  (*tables.table.insert({1}))[0] = 10;
+  tables.take_delta();
+  const std::vector<SharedBytes> pages = tables.set.get_entries()[0].table->share_pages();
+  (*tables.table.find({1}))[0] = 11;
+  EXPECT_EQ((*load_tables(pages)->table.find({1}))[0], 10);
+}
+
+TEST(TableSetTest, DeltaHasOnlyTheWordsThatChanged) {
+  Tables tables;
+  tables.table.insert({1});
+  tables.take_delta();
+  (*tables.table.find({1}))[1] = 0;
+  tables.table.insert({2}).erase();
+  EXPECT_TRUE(tables.take_delta().empty());
+  for (int count = 0; count < 5; ++count) ++(*tables.table.find({1}))[1];
+  EXPECT_EQ(tables.take_delta().size(), sizeof(DeltaSection) + sizeof(RowChangeHeader) + 8);
+}
+
+TEST(TableSetTest, FullTableRefusesNewRowsAndKeepsOldOnes) {
+  Tables tables({.max_row_count = 1});
+  EXPECT_TRUE(tables.table.insert({1}));
+  EXPECT_FALSE(tables.table.find_or_insert({2}));
+  EXPECT_TRUE(tables.table.find_or_insert({1}));
+}
+
+TEST(TableSetTest, RejectsADeltaForAnotherRowSize) {
+  Tables tables;
+  ByteWriter delta;
+  delta.write(DeltaSection{.table_index = 0, .row_byte_count = 16});
+  EXPECT_THROW(tables.set.apply_delta(delta.get_view(), {}), DecodeError);
+}
+
+}  // namespace
+}  // namespace chainkeeper
