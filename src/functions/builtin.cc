@@ -1,5 +1,6 @@
 #include "builtin.h"
 
+#include "ids/ids.h"
 #include "nat/nat.h"
 #include "rate_limiter/rate_limiter.h"
 #include "scan_detector/scan_detector.h"
@@ -11,6 +12,7 @@ FunctionRegistry get_builtin_functions() {
   registry.push_back(make_nat_type());
   registry.push_back(make_scan_detector_type());
   registry.push_back(make_rate_limiter_type());
+  registry.push_back(make_ids_type());
   return registry;
 }
 

@@ -1,0 +1,118 @@
+#include "buffer_store.h"
+
+#include <cstring>
+
+namespace chainkeeper::ids {
+namespace {
+
+// Each change rewrites the list of ranges, so its length bounds the work for a packet.
+constexpr std::size_t kMaxHeldRangeCount = 2048;
+
+}  // namespace
+
+BufferStore::BufferStore(TableSetup& setup, QuotaTable& quotas)
+    : quotas_(quotas), blobs_(setup, "blobs"), pages_(setup, "pages") {}
+
+template <typename Visit>
+void BufferStore::visit_pages(const BufferOwner& owner, Range range, Visit visit) {
+  if (range.is_empty()) return;
+  for (Position index = range.begin / kPageBytes; index * kPageBytes < range.end; ++index) {
+    const Range part = range.intersect({index * kPageBytes, (index + 1) * kPageBytes});
+    visit(PageKey{make_key(owner, BlobKind::kHeldRanges), index}, part.begin % kPageBytes, part);
+  }
+}
+
+std::int64_t BufferStore::count_page_bytes(const RangeSet& ranges) {
+  Position page_count = 0;
+  Position next_index = 0;
+  for (const Range& range : ranges.intervals) {
+    const Position end_index = (range.end + kPageBytes - 1) / kPageBytes;
+    page_count += end_index - std::max(next_index, range.begin / kPageBytes);
+    next_index = end_index;
+  }
+  return page_count * static_cast<Position>(sizeof(std::uint64_t) + sizeof(PageKey) + sizeof(Page));
+}
+
+bool BufferStore::charge(const BufferOwner& owner, std::int64_t byte_count) {
+  return owner.allocation.id != 0 &&
+         quotas_.charge(owner.key, owner.allocation.get_pool(), Resource::kBufferBytes, byte_count);
+}
+
+bool BufferStore::store_bytes(const BufferOwner& owner, BlobKind kind, ByteView bytes) {
+  if (bytes.empty() && !owner.has_blob(kind)) return true;
+  const std::uint64_t key = make_key(owner, kind);
+  const std::size_t old_byte_count = owner.has_blob(kind) ? blobs_.get_byte_count(key) : 0;
+  if (!charge(owner, static_cast<std::int64_t>(Blobs::count_storage_bytes(bytes.size()) -
+                                               Blobs::count_storage_bytes(old_byte_count)))) {
+    return false;
+  }
+  blobs_.write(key, bytes);
+  if (bytes.empty() == owner.has_blob(kind)) owner.allocation.blob_mask ^= 1U << owner.get_slot(kind);
+  return true;
+}
+
+void BufferStore::erase_all(const BufferOwner& owner) {
+  if (owner.allocation.blob_mask == 0) return;
+  RangeSet held;
+  load(owner, BlobKind::kHeldRanges, held.intervals);
+  release_held(owner, held, kUnbounded);
+  for (int kind = 0; kind <= static_cast<int>(BlobKind::kFlowbits); ++kind) {
+    erase(owner, static_cast<BlobKind>(kind));
+  }
+}
+
+bool BufferStore::hold(const BufferOwner& owner, RangeSet& held, Position begin, std::string_view bytes) {
+  const Range range{begin, begin + static_cast<Position>(bytes.size())};
+  RangeSet& merged = scratch_ranges_;
+  merged = held;
+  merged.add(range);
+  const std::int64_t page_byte_count = count_page_bytes(merged) - count_page_bytes(held);
+  if (merged.intervals.size() > kMaxHeldRangeCount || !charge(owner, page_byte_count)) return false;
+  if (!store(owner, BlobKind::kHeldRanges, merged.intervals)) {
+    charge(owner, -page_byte_count);
+    return false;
+  }
+  scratch_bytes_ = bytes;
+  copy_held(owner, held, range, scratch_bytes_.data());
+  visit_pages(owner, range, [&](const PageKey& key, Position offset, Range part) {
+    std::memcpy(pages_.find_or_insert(key)->data() + offset, &scratch_bytes_[part.begin - begin], part.get_size());
+  });
+  std::swap(held, merged);
+  return true;
+}
+
+void BufferStore::copy_held(const BufferOwner& owner, const RangeSet& held, Range range,
+                            char* destination) const {
+  for (const Range& held_range : held.intervals) {
+    visit_pages(owner, held_range.intersect(range), [&](const PageKey& key, Position offset, Range part) {
+      std::memcpy(destination + (part.begin - range.begin), pages_.peek(key)->data() + offset, part.get_size());
+    });
+  }
+}
+
+bool BufferStore::conflicts_with_held(const BufferOwner& owner, const RangeSet& held, Position begin,
+                                      std::string_view bytes) {
+  const Range range{begin, begin + static_cast<Position>(bytes.size())};
+  if (!held.overlaps(range)) return false;
+  scratch_bytes_ = bytes;
+  copy_held(owner, held, range, scratch_bytes_.data());
+  return scratch_bytes_ != bytes;
+}
+
+void BufferStore::release_held(const BufferOwner& owner, RangeSet& held, Position position) {
+  const auto kept = std::ranges::find_if(held.intervals, [&](Range range) { return range.end > position; });
+  if (kept == held.intervals.begin()) return;
+  const Position first_kept_index = kept == held.intervals.end() ? kUnbounded : kept->begin / kPageBytes;
+  for (const Range& range : std::span(held.intervals.begin(), kept)) {
+    visit_pages(owner, range, [&](const PageKey& key, Position /*offset*/, Range /*part*/) {
+      if (key.index >= first_kept_index) return;
+      if (const auto page = pages_.find(key)) page.erase();
+    });
+  }
+  const std::int64_t old_byte_count = count_page_bytes(held);
+  held.intervals.erase(held.intervals.begin(), kept);
+  charge(owner, count_page_bytes(held) - old_byte_count);
+  store(owner, BlobKind::kHeldRanges, held.intervals);
+}
+
+}  // namespace chainkeeper::ids

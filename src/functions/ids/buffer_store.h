@@ -1,0 +1,116 @@
+// The variable-size state of flows and fragmented datagrams. Most flows have none.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "chainkeeper/blob_table.h"
+#include "interval_set.h"
+#include "quota_table.h"
+
+namespace chainkeeper::ids {
+
+enum class BlobKind : std::uint8_t {
+  kRetainedBytes,    // The final stream bytes, if an undecided match needs more than the tail.
+  kPartialMatches,   // The stages that rules have reached.
+  kHeldRanges,       // The out-of-order bytes, or fragments, that are in pages.
+  kSkippedRanges,    // Gaps that reassembly has passed.
+  kReportedMatches,  // Matches in held bytes.
+  kAcknowledgement,  // The receiver's highest acknowledgement, while bytes are held.
+  kMessageBytes,     // An incomplete DNS message or TLS ClientHello.
+  kFlowbits,         // Stored under the outbound direction.
+};
+
+// The part of an owner's row that describes its buffers.
+struct Allocation {
+  std::uint64_t id : 47 = 0;  // Unique in the partition. 0 if the owner has no row.
+  std::uint64_t is_inbound_pool : 1 = 0;
+  std::uint64_t blob_mask : 16 = 0;  // Says which blobs exist, which saves the lookup of the others.
+
+  Direction get_pool() const { return is_inbound_pool ? Direction::kInbound : Direction::kOutbound; }
+};
+
+// One direction of a flow, or a datagram.
+struct BufferOwner {
+  const FlowKey& key;
+  Allocation& allocation;
+  Direction direction;
+
+  std::uint8_t get_slot(BlobKind kind) const {
+    return static_cast<int>(kind) * 2 + static_cast<int>(direction);
+  }
+  bool has_blob(BlobKind kind) const { return ((allocation.blob_mask >> get_slot(kind)) & 1U) != 0; }
+};
+
+// A method that returns false has changed nothing, because a quota has no room.
+class BufferStore {
+ public:
+  BufferStore(TableSetup& setup, QuotaTable& quotas);
+
+  template <PlainData Element>
+  void load(const BufferOwner& owner, BlobKind kind, std::vector<Element>& elements) const {
+    elements.clear();
+    if (owner.has_blob(kind)) blobs_.read(make_key(owner, kind), elements);
+  }
+
+  template <typename Container>
+  bool store(const BufferOwner& owner, BlobKind kind, const Container& elements) {
+    static_assert(PlainData<typename Container::value_type>);
+    return store_bytes(owner, kind, {reinterpret_cast<const std::uint8_t*>(elements.data()),
+                                     elements.size() * sizeof(typename Container::value_type)});
+  }
+
+  void erase(const BufferOwner& owner, BlobKind kind) { store_bytes(owner, kind, {}); }
+
+  // Frees everything in the owner's direction.
+  void erase_all(const BufferOwner& owner);
+
+  // The next methods take `held`, the owner's kHeldRanges, and keep it equal to the stored one.
+
+  // Stores the bytes at the positions that are not held yet: the first bytes win.
+  bool hold(const BufferOwner& owner, RangeSet& held, Position begin, std::string_view bytes);
+
+  // Copies the held bytes within `range` to `destination`, which stands for all of `range`.
+  void copy_held(const BufferOwner& owner, const RangeSet& held, Range range, char* destination) const;
+
+  // Returns whether `bytes` differs from the held bytes at the same positions.
+  bool conflicts_with_held(const BufferOwner& owner, const RangeSet& held, Position begin,
+                           std::string_view bytes);
+
+  // Frees the ranges that end at or before `position`.
+  void release_held(const BufferOwner& owner, RangeSet& held, Position position);
+
+ private:
+  static constexpr Position kPageBytes = 232;
+
+  struct PageKey {
+    std::uint64_t owner_key = 0;
+    Position index = 0;
+  };
+  using Page = std::array<char, kPageBytes>;
+  using Blobs = BlobTable<std::uint64_t>;
+
+  static std::uint64_t make_key(const BufferOwner& owner, BlobKind kind) {
+    return (std::uint64_t{owner.allocation.id} << 4U) | owner.get_slot(kind);
+  }
+  static std::int64_t count_page_bytes(const RangeSet& ranges);
+
+  // Calls `visit(PageKey, offset_in_page, part)` for each page that `range` touches.
+  template <typename Visit>
+  static void visit_pages(const BufferOwner& owner, Range range, Visit visit);
+
+  bool charge(const BufferOwner& owner, std::int64_t byte_count);
+  bool store_bytes(const BufferOwner& owner, BlobKind kind, ByteView bytes);
+
+  QuotaTable& quotas_;
+  Blobs blobs_;
+  Table<PageKey, Page> pages_;
+  RangeSet scratch_ranges_;
+  std::string scratch_bytes_;
+};
+
+}  // namespace chainkeeper::ids

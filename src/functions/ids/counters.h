@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+
+#include "chainkeeper/table.h"
+
+namespace chainkeeper::ids {
+
+// The totals of one partition. docs/functions/ids.md describes each.
+struct Counters {
+  std::uint64_t payload_bytes = 0;
+  std::uint64_t inspected_bytes = 0;
+  std::uint64_t beyond_depth_bytes = 0;
+  std::uint64_t flows = 0;
+  std::uint64_t datagrams = 0;
+  std::uint64_t matches = 0;
+  std::uint64_t suppressed_matches = 0;
+  std::uint64_t out_of_order_segments = 0;
+  std::uint64_t stream_gaps = 0;
+  std::uint64_t overlap_conflicts = 0;
+  std::uint64_t bad_checksums = 0;
+  std::uint64_t fragment_timeouts = 0;
+  std::uint64_t flow_limit_hits = 0;
+  std::uint64_t buffer_limit_hits = 0;
+  std::uint64_t out_of_order_limit_hits = 0;
+  std::uint64_t step_limit_hits = 0;
+};
+
+class CounterTable {
+ public:
+  explicit CounterTable(TableSetup& setup);
+
+  // The result is valid until the current callback returns.
+  Counters& get_counters() { return *table_.find_or_insert(0); }
+
+ private:
+  Table<std::uint64_t, Counters> table_;
+};
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,125 @@
+#include "endpoint_set.h"
+
+#include <utility>
+
+#include <fmt/format.h>
+
+#include "rule_syntax.h"
+
+namespace chainkeeper::ids {
+namespace {
+
+constexpr int kMaxNestingDepth = 32;
+
+EndpointParser::Variables make_default_variables(const std::vector<Prefix>& subscriber_prefixes) {
+  std::string home;
+  for (const Prefix& prefix : subscriber_prefixes) home += to_string(prefix) + ",";
+  EndpointParser::Variables variables{
+      {"HOME_NET", "[" + home + "]"}, {"EXTERNAL_NET", "!$HOME_NET"},
+      {"AIM_SERVERS", "$EXTERNAL_NET"}, {"HTTP_PORTS", "80"},
+      {"SHELLCODE_PORTS", "!80"}, {"ORACLE_PORTS", "1521"},
+      {"SSH_PORTS", "22"}, {"FTP_PORTS", "21"},
+      {"DNP3_PORTS", "20000"}, {"MODBUS_PORTS", "502"},
+      {"FILE_DATA_PORTS", "[$HTTP_PORTS,110,143]"}};
+  for (const char* name : {"HTTP_SERVERS", "SQL_SERVERS", "SMTP_SERVERS", "DNS_SERVERS",
+                           "TELNET_SERVERS", "DC_SERVERS"}) {
+    variables.emplace(name, "$HOME_NET");
+  }
+  return variables;
+}
+
+NumberSet parse_addresses(std::string_view text) {
+  if (const auto prefix = parse_prefix(text)) return make_address_set({*prefix});
+  const std::vector<std::string_view> ends = split_items(text, "-");
+  const auto first = ends.size() == 2 ? parse_address(ends[0]) : std::nullopt;
+  const auto last = ends.size() == 2 ? parse_address(ends[1]) : std::nullopt;
+  if (!first || !last || *last < *first || first->is_ipv4() != last->is_ipv4()) {
+    throw_unexpected("an address, a prefix or a range 'first-last'", text);
+  }
+  return {{{to_number(*first), to_number(*last) + 1}}};
+}
+
+NumberSet parse_ports(std::string_view text) {
+  const std::size_t colon = text.find(':');
+  const std::string_view first_text = text.substr(0, colon);
+  const std::string_view last_text = colon == std::string_view::npos ? text : text.substr(colon + 1);
+  const std::uint32_t first = colon == 0 ? 0 : parse_integer(first_text, 0, kPortLimit - 1);
+  const std::uint32_t last =
+      last_text.empty() ? kPortLimit - 1 : parse_integer(last_text, first, kPortLimit - 1);
+  return {{{first, last + 1}}};
+}
+
+}  // namespace
+
+NumberSet make_address_set(const std::vector<Prefix>& prefixes) {
+  const __uint128_t first_ipv4 = to_number(IpAddress::from_ipv4(0));
+  NumberSet addresses;
+  for (const Prefix& prefix : prefixes) {
+    const __uint128_t first = to_number(prefix.address);
+    const __uint128_t host_mask = prefix.length == 128 ? 0 : kAddressLimit >> prefix.length;
+    NumberSet members{{{first, std::min(first | host_mask, kAddressLimit - 1) + 1}}};
+    if (prefix.length < 96) members.remove({first_ipv4, first_ipv4 + (std::uint64_t{1} << 32U)});
+    addresses.add(members);
+  }
+  return addresses;
+}
+
+EndpointParser::EndpointParser(const std::vector<Prefix>& subscriber_prefixes, Variables variables)
+    : variables_(std::move(variables)) {
+  variables_.merge(make_default_variables(subscriber_prefixes));
+}
+
+EndpointSet EndpointParser::parse_endpoint(std::string_view addresses, std::string_view ports) {
+  return {parse_cached(addresses, Domain::kAddress, 0), parse_cached(ports, Domain::kPort, 0)};
+}
+
+std::shared_ptr<const NumberSet> EndpointParser::parse_cached(std::string_view text, Domain domain,
+                                                              int depth) {
+  if (depth > kMaxNestingDepth) {
+    throw_unexpected(fmt::format("at most {} nested lists and variables", kMaxNestingDepth), text);
+  }
+  auto& cached = cache_[{domain, std::string(text)}];
+  if (!cached) cached = std::make_shared<NumberSet>(parse_expression(text, domain, depth + 1));
+  return cached;
+}
+
+NumberSet EndpointParser::parse_expression(std::string_view text, Domain domain, int depth) {
+  text = trim_spaces(text);
+  if (text == "any") return {{{0, domain == Domain::kAddress ? kAddressLimit : kPortLimit}}};
+  if (text.starts_with('$')) return *parse_cached(expand_variable(text), domain, depth);
+  if (consume_prefix(text, "!")) {
+    NumberSet values = *parse_cached("any", domain, depth);
+    values.remove(*parse_cached(text, domain, depth));
+    return values;
+  }
+  if (text.starts_with('[') && text.ends_with(']')) return parse_list(text, domain, depth);
+  return domain == Domain::kAddress ? parse_addresses(text) : parse_ports(text);
+}
+
+// A negated item is an exception to the other items, or to "any" if all are negated.
+NumberSet EndpointParser::parse_list(std::string_view text, Domain domain, int depth) {
+  const std::vector<std::string_view> items = split_items(text.substr(1, text.size() - 2), ",");
+  if (items.empty()) throw_unexpected("a list with at least one item", text);
+  NumberSet included;
+  NumberSet excluded;
+  bool has_positive_item = false;
+  for (std::string_view item : items) {
+    const bool is_negated = consume_prefix(item, "!");
+    has_positive_item |= !is_negated;
+    (is_negated ? excluded : included).add(*parse_cached(item, domain, depth));
+  }
+  if (!has_positive_item) included = *parse_cached("any", domain, depth);
+  included.remove(excluded);
+  return included;
+}
+
+std::string_view EndpointParser::expand_variable(std::string_view text) const {
+  const auto variable = variables_.find(text.substr(1));
+  if (variable == variables_.end()) {
+    throw RuleSyntaxError(fmt::format(
+        "variable {} is not defined; define it in the table 'variables'", quote_text(text)));
+  }
+  return variable->second;
+}
+
+}  // namespace chainkeeper::ids

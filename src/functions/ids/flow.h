@@ -1,0 +1,108 @@
+// The row of a flow, and the packet that is being inspected.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "buffer_store.h"
+#include "chainkeeper/context.h"
+#include "counters.h"
+#include "match_plan.h"
+
+namespace chainkeeper::ids {
+
+// The position of a stream's first byte. In a stream that was joined midway, it is that of the
+// first byte seen, and earlier bytes that arrive late have lower positions.
+inline constexpr Position kOrigin = 1 << 16;
+
+inline constexpr std::uint16_t kDnsPort = 53;
+
+// One direction of a flow. An in-order segment changes only the first two words.
+struct Stream {
+  std::array<char, kTailBytes> tail{};  // The bytes before the next position.
+  std::uint8_t tail_size = 0;
+
+  std::uint32_t next_position_low = 0;
+  // Describe the latest in-order segment, to detect a retransmission with other bytes.
+  std::uint16_t last_segment_size = 0;
+  std::uint16_t last_segment_hash = 0;
+
+  std::uint32_t origin_sequence = 0;  // The sequence number at kOrigin.
+  std::uint16_t next_position_high = 0;
+  std::uint16_t has_sent : 1 = 0;
+  std::uint16_t has_origin : 1 = 0;
+  std::uint16_t has_fin : 1 = 0;
+  // The partial matches must be examined on the next segment even if it contains no trigger.
+  std::uint16_t needs_polling : 1 = 0;
+  std::uint16_t has_finished_names : 1 = 0;
+  std::uint16_t reserved : 11 = 0;
+
+  // The position of the first byte that was not delivered in order.
+  Position get_next_position() const { return (Position{next_position_high} << 32U) | next_position_low; }
+
+  void set_next_position(Position position) {
+    next_position_low = static_cast<std::uint32_t>(position);
+    next_position_high = static_cast<std::uint16_t>(position >> 32U);
+  }
+
+  // Returns the nearest position with this sequence number (RFC 9293 section 3.4).
+  Position get_position(std::uint32_t sequence) const {
+    const auto next_sequence = static_cast<std::uint32_t>(origin_sequence + next_position_low - kOrigin);
+    return get_next_position() + static_cast<std::int32_t>(sequence - next_sequence);
+  }
+};
+
+struct Flow {
+  std::array<Stream, 2> streams;  // By Direction.
+  Allocation allocation;
+  Direction client_direction = Direction::kOutbound;
+  bool is_established = false;
+  bool is_reset = false;
+  bool is_reopening = false;  // A SYN has proposed a new connection on this tuple.
+  bool is_tls = false;
+  bool is_blocked = false;
+  bool is_passed = false;
+  bool may_be_blocked = false;  // A drop rule with a detection_filter has matched.
+
+  Stream& get_stream(Direction direction) { return streams[static_cast<int>(direction)]; }
+  bool is_answered() const { return streams[0].has_sent && streams[1].has_sent; }
+  bool is_closed() const { return is_reset || (streams[0].has_fin && streams[1].has_fin); }
+};
+
+inline Direction reverse_direction(Direction direction) {
+  return direction == Direction::kOutbound ? Direction::kInbound : Direction::kOutbound;
+}
+
+// A SYN takes the sequence number before its data (RFC 7413 section 3).
+inline std::uint32_t get_payload_sequence(const Packet& packet) {
+  return packet.tcp_sequence + ((packet.tcp_flags & kTcpSyn) != 0 ? 1 : 0);
+}
+
+inline bool is_dns_flow(const FlowKey& key) {
+  return (key.protocol == kUdp || key.protocol == kTcp) &&
+         (key.local_port == kDnsPort || key.remote_port == kDnsPort);
+}
+
+// The indexes of FunctionType::drop_reasons.
+enum class DropReason : std::uint8_t { kDropRule, kFragmentOverlap, kInspectionLimit, kStreamDepth };
+
+struct Inspection {
+  const Packet& packet;
+  Context& context;
+  Counters& counters;
+  Flow& flow;  // A temporary if the packet has no row.
+  bool is_over_limit = false;
+
+  bool has_row() const { return flow.allocation.id != 0; }
+  bool is_to_server() const { return packet.direction == flow.client_direction; }
+  Stream& get_stream() const { return flow.get_stream(packet.direction); }
+  BufferOwner get_owner() const { return get_owner(packet.direction); }
+  BufferOwner get_owner(Direction direction) const { return {packet.flow, flow.allocation, direction}; }
+
+  void note_limit(std::uint64_t Counters::*counter) {
+    ++(counters.*counter);
+    is_over_limit = true;
+  }
+};
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,154 @@
+#include "flow_table.h"
+
+#include "name_parser.h"
+
+namespace chainkeeper::ids {
+namespace {
+
+constexpr std::uint16_t kFirstUnprivilegedPort = 1024;
+
+bool has_flags(const Packet& packet, std::uint8_t flags) { return (packet.tcp_flags & flags) == flags; }
+
+bool is_from_server(const Packet& packet) {
+  if (packet.protocol != kTcp) return false;
+  if (has_flags(packet, kTcpSyn)) return has_flags(packet, kTcpAck);
+  return packet.get_source_port() < kFirstUnprivilegedPort &&
+         packet.get_destination_port() >= kFirstUnprivilegedPort;
+}
+
+void set_origin(Stream& stream, std::uint32_t sequence) {
+  stream.has_origin = true;
+  stream.origin_sequence = sequence;
+  stream.set_next_position(kOrigin);
+}
+
+// The first segment seen of a stream may have overtaken earlier ones, so it is held like any other
+// out-of-order segment. A DNS or TLS message is not: its name must be read before it is forwarded.
+void join_stream(Stream& stream, const Packet& packet) {
+  set_origin(stream, packet.tcp_sequence);
+  if (!is_dns_flow(packet.flow) && packet.payload[0] != kTlsHandshakeRecord) stream.set_next_position(0);
+}
+
+// RFC 5961 section 3.2: only a RST with exactly the next sequence number ends a connection.
+bool is_valid_reset(Flow& flow, const Packet& packet) {
+  const Stream& stream = flow.get_stream(packet.direction);
+  if (stream.has_origin) {
+    return stream.get_position(packet.tcp_sequence) == stream.get_next_position() + stream.has_fin;
+  }
+  const Stream& peer = flow.get_stream(reverse_direction(packet.direction));
+  return !peer.has_origin || (has_flags(packet, kTcpAck) &&
+                              peer.get_position(packet.tcp_acknowledgement) == peer.get_next_position());
+}
+
+// A FIN counts after a gap too, since the flow closes only when the peer has sent one as well.
+bool is_valid_fin(const Stream& stream, const Packet& packet) {
+  return !stream.has_origin || stream.get_position(packet.tcp_sequence) +
+                                       static_cast<Position>(packet.payload.size()) >= stream.get_next_position();
+}
+
+}  // namespace
+
+Flow make_flow(const Packet& packet) {
+  return {.client_direction = is_from_server(packet) ? reverse_direction(packet.direction) : packet.direction};
+}
+
+FlowTable::FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& quotas, BufferStore& buffers)
+    : settings_(settings), quotas_(quotas), buffers_(buffers), flows_(setup, "flows") {
+  flows_.set_expiry_handler([this](Row row, Context& /*context*/) {
+    const FlowKey key = row.get_key();
+    erase_buffers(key, *row);
+    quotas_.charge(key, row->allocation.get_pool(), Resource::kFlows, -1);
+  });
+}
+
+FlowTable::Row FlowTable::find_or_create(const Packet& packet, Counters& counters) {
+  if (const Row row = flows_.find(packet.flow)) return row;
+  if (!quotas_.charge(packet.flow, packet.direction, Resource::kFlows, 1)) return {};
+  const Row row = flows_.insert(packet.flow, packet.time + settings_.closed_timeout);
+  *row = make_flow(packet);
+  row->allocation = {.id = ++counters.flows + counters.datagrams, .is_inbound_pool = !packet.is_outbound()};
+  return row;
+}
+
+void FlowTable::update_state(Flow& flow, const Packet& packet) {
+  Stream& stream = flow.get_stream(packet.direction);
+  if (packet.protocol != kTcp) {
+    stream.has_sent = true;
+    flow.is_established = flow.is_answered();
+    return;
+  }
+  if (has_flags(packet, kTcpSyn)) {
+    handle_syn(flow, packet);
+  } else if (!has_flags(packet, kTcpRst)) {
+    flow.is_established |= has_flags(packet, kTcpAck) || !packet.payload.empty();
+    // An endpoint that still sends data has not accepted the RST.
+    if (!packet.payload.empty()) flow.is_reset = false;
+    if (!stream.has_origin && !packet.payload.empty()) join_stream(stream, packet);
+  }
+  stream.has_sent = true;
+}
+
+// Only a new connection changes the roles, so after a split handshake the sender of the first SYN
+// is still the client.
+void FlowTable::handle_syn(Flow& flow, const Packet& packet) {
+  if (has_flags(packet, kTcpRst) || flow.is_blocked) return;
+  Stream& stream = flow.get_stream(packet.direction);
+  Stream& peer = flow.get_stream(reverse_direction(packet.direction));
+  const bool has_ack = has_flags(packet, kTcpAck);
+  const std::uint32_t origin_sequence = packet.tcp_sequence + 1;
+  if (stream.has_origin && stream.origin_sequence != origin_sequence) {
+    // An open connection is replaced only when the other endpoint accepts the new one.
+    if (flow.is_established && !flow.is_closed() && !(has_ack && flow.is_reopening)) {
+      flow.is_reopening |= !has_ack;
+      return;
+    }
+    erase_buffers(packet.flow, flow);
+    const Allocation allocation = flow.allocation;
+    flow = make_flow(packet);
+    flow.allocation = allocation;
+  }
+  if (!stream.has_origin) set_origin(stream, origin_sequence);
+  if (!has_ack) return;
+  // The acknowledgement tells which of several SYNs the receiver accepted.
+  const Position acknowledged = peer.get_position(packet.tcp_acknowledgement);
+  if (!peer.has_origin ||
+      (!flow.is_established && (acknowledged < kOrigin || acknowledged > peer.get_next_position() + kOrigin))) {
+    buffers_.erase_all({packet.flow, flow.allocation, reverse_direction(packet.direction)});
+    peer = {.has_sent = peer.has_sent};
+    set_origin(peer, packet.tcp_acknowledgement);
+  }
+}
+
+void FlowTable::finish_packet(const Row& row, const Packet& packet) {
+  Flow& flow = *row;
+  if (packet.protocol == kTcp && (packet.tcp_flags & (kTcpFin | kTcpRst)) != 0) {
+    Stream& stream = flow.get_stream(packet.direction);
+    if (has_flags(packet, kTcpRst)) {
+      flow.is_reset |= is_valid_reset(flow, packet);
+    } else if (is_valid_fin(stream, packet)) {
+      stream.has_fin = true;
+    }
+  }
+  // The deadline moves in steps, so that most packets do not change it.
+  const Duration timeout = get_timeout(flow, packet.flow);
+  const Time latest_deadline = packet.time + timeout + timeout / 8;
+  if (row.get_deadline() < packet.time + timeout || row.get_deadline() > latest_deadline) {
+    row.set_deadline(latest_deadline);
+  }
+}
+
+void FlowTable::erase_buffers(const FlowKey& key, Flow& flow) {
+  buffers_.erase_all({key, flow.allocation, Direction::kOutbound});
+  buffers_.erase_all({key, flow.allocation, Direction::kInbound});
+}
+
+Duration FlowTable::get_timeout(const Flow& flow, const FlowKey& key) const {
+  const bool is_stopped = flow.is_blocked || flow.may_be_blocked;
+  if (!is_stopped && (key.protocol == kTcp ? flow.is_closed() : is_dns_flow(key))) {
+    return settings_.closed_timeout;
+  }
+  if (!flow.is_answered() || !flow.is_established) return settings_.unanswered_timeout;
+  return key.protocol == kTcp ? settings_.tcp_timeout : settings_.udp_timeout;
+}
+
+}  // namespace chainkeeper::ids

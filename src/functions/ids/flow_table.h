@@ -1,0 +1,41 @@
+// Creates and expires flows, and follows the TCP handshake and close.
+#pragma once
+
+#include "flow.h"
+#include "settings.h"
+
+namespace chainkeeper::ids {
+
+class FlowTable {
+ public:
+  using Row = Table<FlowKey, Flow>::Row;
+
+  FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& quotas, BufferStore& buffers);
+
+  void prefetch(const FlowKey& key) { flows_.prefetch(key); }
+  const Flow* peek(const FlowKey& key) const { return flows_.peek(key); }
+
+  // Returns no row if the flow is new and a quota has no room for it.
+  Row find_or_create(const Packet& packet, Counters& counters);
+
+  // Applies `packet` to the state of its connection, before its payload is inspected.
+  void update_state(Flow& flow, const Packet& packet);
+
+  // Applies a FIN or a RST, after the payload was inspected, and sets the flow's timeout.
+  void finish_packet(const Row& row, const Packet& packet);
+
+ private:
+  void handle_syn(Flow& flow, const Packet& packet);
+  void erase_buffers(const FlowKey& key, Flow& flow);
+  Duration get_timeout(const Flow& flow, const FlowKey& key) const;
+
+  const Settings& settings_;
+  QuotaTable& quotas_;
+  BufferStore& buffers_;
+  Table<FlowKey, Flow> flows_;
+};
+
+// Returns the state of a flow whose first packet is `packet`, before that packet is applied.
+Flow make_flow(const Packet& packet);
+
+}  // namespace chainkeeper::ids

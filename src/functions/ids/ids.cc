@@ -1,0 +1,125 @@
+#include "ids.h"
+
+#include <memory>
+#include <utility>
+
+#include "defragmenter.h"
+#include "flow_table.h"
+#include "reassembler.h"
+#include "rule_actions.h"
+#include "rule_loader.h"
+#include "thresholds.h"
+
+namespace chainkeeper {
+namespace ids {
+namespace {
+
+class IntrusionDetector : public Function {
+ public:
+  IntrusionDetector(TableSetup& setup, const Settings& settings, const RuleSet& rules)
+      : settings_(settings), counters_(setup), quotas_(setup, settings_), buffers_(setup, quotas_),
+        flows_(setup, settings_, quotas_, buffers_),
+        defragmenter_(setup, settings_, quotas_, buffers_, counters_), matcher_(rules),
+        names_(rules, buffers_, matcher_), reassembler_(settings_, buffers_, matcher_, names_),
+        actions_(settings_, rules, buffers_) {}
+
+  void prefetch_rows(const Packet& packet) override { flows_.prefetch(packet.flow); }
+
+  void process_packet(const Packet& packet, Context& context) override {
+    Counters& counters = counters_.get_counters();
+    if (packet.is_fragment()) [[unlikely]] {
+      return process_fragment(packet, context, counters);
+    }
+    process_datagram(packet, context, counters);
+  }
+
+  void complete_packet(const Packet& /*packet*/, std::span<const OperationResult> results, Context& context) override {
+    actions_.apply_results(results, context);
+  }
+
+ private:
+  void process_fragment(const Packet& fragment, Context& context, Counters& counters) {
+    // Only a first fragment has the ports that name its flow.
+    const Flow* flow = fragment.fragment_offset == 0 ? flows_.peek(fragment.flow) : nullptr;
+    if (flow != nullptr && actions_.enforce_block(fragment, *flow, context)) return;
+    const Direction pool = flow != nullptr && !fragment.is_outbound() ? flow->allocation.get_pool() : fragment.direction;
+    if (const auto datagram = defragmenter_.add_fragment(fragment, pool, context, counters)) {
+      process_datagram(*datagram, context, counters);
+    }
+  }
+
+  void process_datagram(const Packet& packet, Context& context, Counters& counters) {
+    counters.payload_bytes += packet.payload.size();
+    if (settings_.verifies_checksums && packet.protocol == kTcp &&
+        !(packet.bytes.empty() ? defragmenter_.has_valid_checksum(packet) : has_valid_checksum(packet))) {
+      ++counters.bad_checksums;
+      if (const Flow* flow = flows_.peek(packet.flow)) actions_.enforce_block(packet, *flow, context);
+      return;
+    }
+    // The flow of an ICMP error is the quoted one, which the error does not belong to.
+    const FlowTable::Row row = packet.is_icmp_error ? FlowTable::Row() : flows_.find_or_create(packet, counters);
+    if (row) [[likely]] {
+      inspect_packet({packet, context, counters, *row});
+      flows_.finish_packet(row, packet);
+      return;
+    }
+    Flow temporary_flow = make_flow(packet);
+    Inspection inspection{packet, context, counters, temporary_flow};
+    if (!packet.is_icmp_error) inspection.note_limit(&Counters::flow_limit_hits);
+    inspect_packet(inspection);
+  }
+
+  void inspect_packet(Inspection inspection) {
+    const Packet& packet = inspection.packet;
+    flows_.update_state(inspection.flow, packet);
+    if (actions_.enforce_block(packet, inspection.flow, inspection.context) || inspection.flow.is_passed) return;
+    matcher_.start_packet(inspection);
+    matcher_.match_headers(packet.protocol == kTcp ? reassembler_.inspect_segment(inspection) : inspect_payload(inspection));
+    if (!matcher_.get_matches().empty()) actions_.apply_matches(inspection, matcher_.get_matches());
+    if (inspection.is_over_limit && settings_.drops_at_limit) inspection.context.drop(DropReason::kInspectionLimit);
+  }
+
+  // Inspects a payload that is not part of a stream. Returns whether there is one.
+  bool inspect_payload(Inspection& inspection) {
+    const Window window{.bytes = get_text(inspection.packet.payload)};
+    if (window.bytes.empty()) return false;
+    inspection.counters.inspected_bytes += window.bytes.size();
+    matcher_.select_rules(window);
+    matcher_.match_payload(window.bytes, 0, {0, window.get_end()});
+    names_.inspect_datagram(inspection);
+    return true;
+  }
+
+  const Settings settings_;
+  CounterTable counters_;
+  QuotaTable quotas_;
+  BufferStore buffers_;
+  FlowTable flows_;
+  Defragmenter defragmenter_;
+  Matcher matcher_;
+  NameInspector names_;
+  Reassembler reassembler_;
+  RuleActions actions_;
+};
+
+FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
+  const Settings settings = read_settings(config);
+  const auto rules = std::make_shared<const RuleSet>(
+      load_rules(config, plan.subscriber_prefixes, settings.match_span), plan.subscriber_prefixes);
+  return [settings, rules](TableSetup& setup, std::uint32_t /*partition*/) {
+    return std::make_unique<IntrusionDetector>(setup, settings, *rules);
+  };
+}
+
+}  // namespace
+}  // namespace ids
+
+FunctionType make_ids_type() {
+  return {.name = "ids",
+          .drop_reasons = {"drop_rule", "fragment_overlap", "inspection_limit", "stream_depth"},
+          .needs_payload = true,
+          .load = ids::load_detector,
+          .create_shared_state = ids::create_threshold_state};
+}
+
+}  // namespace chainkeeper

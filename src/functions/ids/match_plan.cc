@@ -1,0 +1,208 @@
+#include "match_plan.h"
+
+#include <algorithm>
+#include <array>
+#include <tuple>
+#include <utility>
+
+#include "rule_syntax.h"
+
+namespace chainkeeper::ids {
+namespace {
+
+using CheckList = std::vector<PayloadCheck>;
+
+const NumberField* find_number_field(const PayloadCheck& check) {
+  if (const auto* test = check.get_if<ByteTest>()) return &test->field;
+  if (const auto* jump = check.get_if<ByteJump>()) return &jump->field;
+  if (const auto* extract = check.get_if<ByteExtract>()) return &extract->field;
+  return nullptr;
+}
+
+// Whether `checks` uses only the variables that it sets, and never jumps from the buffer's start.
+bool is_self_contained(const CheckList& checks) {
+  std::array<bool, kMaxVariableCount> is_set{};
+  const auto is_known = [&](const Operand& operand) {
+    return !operand.variable_index || is_set[*operand.variable_index];
+  };
+  for (const PayloadCheck& check : checks) {
+    const auto* content = check.get_if<Content>();
+    const auto* test = check.get_if<ByteTest>();
+    const auto* jump = check.get_if<ByteJump>();
+    if (!is_known(check.offset) || (content && content->depth && !is_known(*content->depth)) ||
+        (test && !is_known(test->value)) || (jump && jump->is_from_beginning)) {
+      return false;
+    }
+    if (const auto* extract = check.get_if<ByteExtract>()) is_set[extract->variable_index] = true;
+  }
+  return true;
+}
+
+std::vector<CheckList> group_relative_checks(const CheckList& checks) {
+  std::vector<CheckList> groups;
+  std::size_t cursor_group = 0;
+  for (const PayloadCheck& check : checks) {
+    if (check.is_relative) {
+      groups[cursor_group].push_back(check);
+      continue;
+    }
+    if (check.moves_cursor()) cursor_group = groups.size();
+    groups.push_back({check});
+  }
+  return groups;
+}
+
+// Whether `check` searches all of the buffer after some position.
+bool is_unbounded_search(const PayloadCheck& check) {
+  if (const auto* content = check.get_if<Content>()) return !content->depth;
+  const auto* regex = check.get_if<Regex>();
+  return regex != nullptr && !regex->is_anchored();
+}
+
+bool can_start_stage(const PayloadCheck& check) {
+  const auto* regex = check.get_if<Regex>();
+  return is_unbounded_search(check) && !check.is_negated && check.offset.constant >= 0 &&
+         (regex == nullptr || !regex->depends_on_subject_start());
+}
+
+// Whether the checks after `check` need its result or its bytes, and so belong to its stage.
+bool binds_later_checks(const PayloadCheck& check) {
+  return check.get_if<ByteExtract>() != nullptr || (check.is_negated && check.is_search());
+}
+
+// Sets `lookbehind` and `span`. A variable or a jump counts as zero, which is its minimum.
+void measure_stage(Stage& stage) {
+  Position lowest_cursor = 0;
+  Position highest_cursor = 0;
+  for (const PayloadCheck& check : stage.checks) {
+    const bool is_lead = &check == stage.checks.data() && !stage.is_at_start;
+    const Position offset = is_lead ? 0 : check.offset.constant;
+    Position lowest = offset + (check.is_relative ? lowest_cursor : 0);
+    Position highest = offset + (check.is_relative ? highest_cursor : 0);
+    stage.lookbehind = std::max(stage.lookbehind, -lowest);
+    if (const auto* content = check.get_if<Content>()) {
+      const auto size = static_cast<Position>(content->literal.bytes.size());
+      lowest += size;
+      highest += is_lead || !content->depth ? size : std::max(size, content->depth->constant);
+    } else if (const NumberField* field = find_number_field(check)) {
+      const auto* jump = check.get_if<ByteJump>();
+      lowest += field->byte_count + (jump != nullptr ? jump->post_offset : 0);
+      highest += field->byte_count;
+    } else if (const auto* regex = check.get_if<Regex>(); regex != nullptr && is_lead) {
+      stage.lookbehind = regex->get_lookbehind();
+    }
+    if (!check.is_negated) stage.span = std::max(stage.span, highest);
+    if (check.moves_cursor()) std::tie(lowest_cursor, highest_cursor) = std::pair(lowest, highest);
+    stage.lookbehind = std::max(stage.lookbehind, -lowest_cursor);
+  }
+}
+
+// A trigger that ends in a new segment must fit in the tail, together with the lookbehind.
+void choose_triggers(Stage& stage, bool is_first_stage) {
+  const Position max_size = static_cast<Position>(kTailBytes) + 1 - stage.lookbehind;
+  if (stage.is_at_start || max_size < static_cast<Position>(kMinSelectiveBytes)) return;
+  if (const auto* regex = stage.checks.front().get_if<Regex>()) {
+    for (std::string prefix : regex->get_prefixes()) {
+      if (regex->ignores_case()) std::ranges::transform(prefix, prefix.begin(), to_lower);
+      stage.triggers.push_back({std::move(prefix), regex->ignores_case()});
+    }
+  } else {
+    stage.triggers.push_back(stage.checks.front().get_if<Content>()->literal);
+  }
+  bool is_selective = true;
+  for (Literal& trigger : stage.triggers) {
+    trigger.bytes.resize(std::min<std::size_t>(trigger.bytes.size(), max_size));
+    is_selective &= trigger.bytes.size() >= kMinSelectiveBytes;
+  }
+  // Few flows reach a later stage, so trying it on their segments is the cheaper choice.
+  if (!is_selective && !is_first_stage) stage.triggers.clear();
+}
+
+Chain make_chain(CheckList checks, bool is_whole_rule) {
+  Chain chain;
+  PayloadCheck& lead = checks.front();
+  const auto* regex = lead.get_if<Regex>();
+  if (!is_whole_rule && lead.get_if<ByteTest>() == nullptr) {
+    chain.is_negated = std::exchange(lead.is_negated, false);
+  }
+  chain.stages.push_back({.is_at_start = is_whole_rule || !lead.is_search() ||
+                                         (regex != nullptr && regex->is_anchored())});
+  bool can_split = !is_whole_rule;
+  for (PayloadCheck& check : checks) {
+    if (can_split && &check != &lead && can_start_stage(check)) chain.stages.emplace_back();
+    can_split &= !binds_later_checks(check);
+    chain.stages.back().checks.push_back(std::move(check));
+  }
+  for (Stage& stage : chain.stages) {
+    measure_stage(stage);
+    choose_triggers(stage, &stage == chain.stages.data());
+  }
+  return chain;
+}
+
+// Before the first match, the cursor is the start of the buffer.
+void make_leading_checks_absolute(CheckList& checks) {
+  for (PayloadCheck& check : checks) {
+    check.is_relative = false;
+    if (check.moves_cursor()) return;
+  }
+}
+
+}  // namespace
+
+Position Chain::get_start_limit() const {
+  const Stage& stage = stages.front();
+  if (stage.is_at_start) return 1;
+  const PayloadCheck& lead = stage.checks.front();
+  const auto* content = lead.get_if<Content>();
+  if (content == nullptr || !content->depth) return kUnbounded;
+  return lead.offset.constant + content->depth->constant -
+         static_cast<Position>(content->literal.bytes.size()) + 1;
+}
+
+bool MatchPlan::is_anchored() const {
+  return std::ranges::any_of(chains, [](const Chain& chain) {
+    const PayloadCheck& lead = chain.stages.front().checks.front();
+    const auto* regex = lead.get_if<Regex>();
+    return !chain.is_negated && (chain.get_start_limit() != kUnbounded || lead.offset.constant != 0 ||
+                                 (regex != nullptr && regex->has_start_assertion()));
+  });
+}
+
+const Content* MatchPlan::find_best_content() const {
+  const auto get_rank = [](const Content* content) {
+    const std::size_t size = content->literal.bytes.size();
+    return std::pair(content->is_fast_pattern && size >= kMinSelectiveBytes, size);
+  };
+  const Content* best = nullptr;
+  for (const Chain& chain : chains) {
+    if (chain.is_negated) continue;
+    for (const Stage& stage : chain.stages) {
+      for (const PayloadCheck& check : stage.checks) {
+        const Content* content = check.is_negated ? nullptr : check.get_if<Content>();
+        if (content && (!best || get_rank(content) > get_rank(best))) best = content;
+      }
+    }
+  }
+  return best;
+}
+
+MatchPlan make_match_plan(std::vector<PayloadCheck> checks) {
+  make_leading_checks_absolute(checks);
+  std::vector<CheckList> groups = group_relative_checks(checks);
+  MatchPlan plan;
+  if (!std::ranges::all_of(groups, is_self_contained)) {
+    plan.chains.push_back(make_chain(std::move(checks), /*is_whole_rule=*/true));
+    return plan;
+  }
+  for (CheckList& group : groups) {
+    plan.chains.push_back(make_chain(std::move(group), /*is_whole_rule=*/false));
+  }
+  std::ranges::stable_sort(plan.chains, {}, [](const Chain& chain) {
+    const bool is_regex = chain.stages.front().checks.front().get_if<Regex>() != nullptr;
+    return std::tuple(chain.is_negated, chain.get_start_limit(), is_regex);
+  });
+  return plan;
+}
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,54 @@
+// Divides the payload checks of a rule into parts that can be matched as a stream arrives.
+//
+// A *chain* is a check and the checks that are relative to it. A rule matches once each of its
+// chains has. A chain is cut into *stages* wherever the distance to the next match is unbounded.
+// The earliest match of a stage is then the best, so the state between two stages is one position,
+// and stream bytes are retained only while a stage is undecided.
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "payload_check.h"
+
+namespace chainkeeper::ids {
+
+// Every flow keeps this many final bytes of each stream, so a trigger may be one byte longer.
+inline constexpr std::size_t kTailBytes = 7;
+
+// Shorter literals occur too often by chance to be a useful prefilter.
+inline constexpr std::size_t kMinSelectiveBytes = 4;
+
+struct Stage {
+  std::vector<PayloadCheck> checks;
+  // Every match starts with one of these. Empty if the stage must be tried on each segment.
+  std::vector<Literal> triggers;
+  Position lookbehind = 0;  // Bytes before the start of a match that the checks may read.
+  Position span = 0;        // Bytes from the start of a match that they may read, if constant.
+  // The checks run once from the start of the buffer, instead of from each match of the first.
+  bool is_at_start = false;
+};
+
+struct Chain {
+  std::vector<Stage> stages;
+  bool is_negated = false;  // The rule fails once this chain matches.
+
+  // Returns an offset from the start of the buffer at or after which no match starts.
+  Position get_start_limit() const;
+};
+
+struct MatchPlan {
+  std::vector<Chain> chains;  // Those that fail soonest come first, and negated ones last.
+
+  bool has_positive_chain() const { return !chains.empty() && !chains.front().is_negated; }
+
+  // Whether the result depends on where the buffer starts.
+  bool is_anchored() const;
+
+  // Returns the most selective content that every match contains, or null.
+  const Content* find_best_content() const;
+};
+
+MatchPlan make_match_plan(std::vector<PayloadCheck> checks);
+
+}  // namespace chainkeeper::ids

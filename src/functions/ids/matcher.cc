@@ -1,0 +1,190 @@
+#include "matcher.h"
+
+#include <algorithm>
+
+#include "rule_conditions.h"
+
+namespace chainkeeper::ids {
+namespace {
+
+// Bounds the events that one packet can cause.
+constexpr std::size_t kMaxMatchesPerRule = 256;
+
+RuleProtocol get_rule_protocol(const Packet& packet) {
+  if (packet.protocol == kTcp) return RuleProtocol::kTcp;
+  if (packet.protocol == kUdp) return RuleProtocol::kUdp;
+  return packet.protocol == kIcmp || packet.protocol == kIcmpV6 ? RuleProtocol::kIcmp : RuleProtocol::kIp;
+}
+
+}  // namespace
+
+void Matcher::start_packet(Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  const bool has_ports = packet.protocol == kTcp || packet.protocol == kUdp;
+  inspection_ = &inspection;
+  source_address_ = to_number(packet.get_source_address());
+  destination_address_ = to_number(packet.get_destination_address());
+  source_port_ = has_ports ? packet.get_source_port() : 0;
+  destination_port_ = has_ports ? packet.get_destination_port() : 0;
+  group_ = &rules_.get_payload_group(get_rule_protocol(packet), inspection.is_to_server(),
+                                     source_address_, destination_address_);
+  matches_.clear();
+}
+
+void Matcher::match_headers(bool has_new_payload) {
+  header_rules_.clear();
+  select_probes(group_->get_header_probes(), {}, header_rules_);
+  filter_rules(header_rules_);
+  const bool is_repeat = !has_new_payload && !inspection_->packet.payload.empty();
+  for (const std::uint32_t rule_index : header_rules_) {
+    const Rule& rule = rules_.get_rule(rule_index);
+    if (is_repeat && !rule.payload_size_tests.empty()) continue;
+    if (matches_conditions(rule, *inspection_)) matches_.push_back({.rule_index = rule_index});
+  }
+}
+
+bool Matcher::select_rules(const Window& window) {
+  selection_.stream_rules.clear();
+  selection_.packet_rules.clear();
+  group_->scan(window.bytes, literal_indexes_, selection_);
+  select_probes(group_->get_stream_probes(), window, selection_.stream_rules);
+  filter_rules(selection_.stream_rules);
+  return !selection_.stream_rules.empty();
+}
+
+Position Matcher::match_stream(const Window& window, std::vector<PartialMatch>& partial_matches) {
+  for (const PartialMatch& partial_match : partial_matches) {
+    if (const auto index = find_polled_rule(partial_match)) selection_.stream_rules.push_back(*index);
+  }
+  if (!partial_matches.empty()) filter_rules(selection_.stream_rules);
+  Position resume_position = kUnbounded;
+  for (const std::uint32_t rule_index : selection_.stream_rules) {
+    resume_position = std::min(resume_position, advance_rule(rule_index, window, partial_matches));
+  }
+  return resume_position;
+}
+
+bool Matcher::prune_partial_matches(std::vector<PartialMatch>& partial_matches, Position next_window_begin) const {
+  // A cursor at stage 0 only keeps the previous occurrence from matching again.
+  std::erase_if(partial_matches, [&](const PartialMatch& item) {
+    return (item.stage_index == 0 && item.position <= next_window_begin) || !rules_.find_stream_rule(item.rule_key);
+  });
+  return std::ranges::any_of(partial_matches, [&](const PartialMatch& item) {
+    return item.stage_index == 0 || find_polled_rule(item);
+  });
+}
+
+void Matcher::match_isolated(const Window& window) {
+  isolated_matches_.clear();
+  if (select_rules(window)) match_stream(window, isolated_matches_);
+}
+
+void Matcher::match_payload(std::string_view payload, Position position, Range new_bytes) {
+  const Window window{.bytes = payload, .begin = position, .origin = position};
+  select_probes(group_->get_packet_probes(), window, selection_.packet_rules);
+  filter_rules(selection_.packet_rules);
+  for (const std::uint32_t rule_index : selection_.packet_rules) {
+    const Rule& rule = rules_.get_rule(rule_index);
+    if (!matches_conditions(rule, *inspection_)) continue;
+    const auto range = find_in_buffer(rule.payload_plan, window);
+    if (!range || (rule.matches_streams() && (!range->overlaps(new_bytes) || has_stream_match(rule_index)))) continue;
+    matches_.push_back({rule_index, MatchSource::kPacket, *range});
+  }
+}
+
+void Matcher::match_name(Buffer buffer, std::string_view name, std::string_view message) {
+  const RuleGroup& group = rules_.get_name_group(buffer);
+  dotted_name_.assign(1, '.').append(name);
+  RuleIndexes& rule_indexes = name_selection_.packet_rules;
+  rule_indexes.clear();
+  group.scan(dotted_name_, literal_indexes_, name_selection_);
+  select_probes(group.get_packet_probes(), {}, rule_indexes);
+  filter_rules(rule_indexes);
+  for (const std::uint32_t rule_index : rule_indexes) {
+    const Rule& rule = rules_.get_rule(rule_index);
+    const bool is_tcp = inspection_->packet.protocol == kTcp;
+    if (rule.protocol != RuleProtocol::kIp && rule.protocol != (is_tcp ? RuleProtocol::kTcp : RuleProtocol::kUdp)) continue;
+    if (matches_conditions(rule, *inspection_) &&
+        std::ranges::all_of(rule.name_sections, [&](const auto& section) { return matches_name(section); }) &&
+        find_in_buffer(rule.payload_plan, {.bytes = message})) {
+      matches_.push_back({.rule_index = rule_index, .source = MatchSource::kName});
+    }
+  }
+}
+
+bool Matcher::matches_endpoints(const Rule& rule) const {
+  const auto matches_pair = [&](const EndpointSet& source, const EndpointSet& destination) {
+    return destination.contains(destination_address_, destination_port_) &&
+           source.contains(source_address_, source_port_);
+  };
+  return matches_pair(rule.source, rule.destination) ||
+         (rule.is_bidirectional && matches_pair(rule.destination, rule.source));
+}
+
+bool Matcher::matches_name(const NameSection& section) {
+  const std::string_view name = std::string_view(dotted_name_).substr(section.has_dot_prefix ? 0 : 1);
+  return passes_tests(section.size_tests, name.size()) && find_in_buffer(section.plan, {.bytes = name});
+}
+
+bool Matcher::has_stream_match(std::uint32_t rule_index) const {
+  return std::ranges::any_of(matches_, [&](const Match& match) { return match.rule_index == rule_index; });
+}
+
+std::optional<Range> Matcher::find_in_buffer(const MatchPlan& plan, const Window& window) {
+  PlanSearch search(plan, window);
+  const auto range = search.find_in_buffer();
+  if (search.has_exceeded_step_limit()) inspection_->note_limit(&Counters::step_limit_hits);
+  return range;
+}
+
+void Matcher::select_probes(const ProbeIndex& probes, const Window& window, RuleIndexes& rule_indexes) const {
+  probes.select(window, source_port_, destination_port_, rule_indexes);
+}
+
+// Sorts the indexes, and removes repeats and the rules for other endpoints.
+void Matcher::filter_rules(RuleIndexes& rule_indexes) const {
+  if (rule_indexes.empty()) return;
+  std::erase_if(rule_indexes, [&](std::uint32_t index) { return !matches_endpoints(rules_.get_rule(index)); });
+  std::ranges::sort(rule_indexes);
+  rule_indexes.erase(std::unique(rule_indexes.begin(), rule_indexes.end()), rule_indexes.end());
+}
+
+// Returns the rule of `partial_match` if its next stage has no trigger.
+std::optional<std::uint32_t> Matcher::find_polled_rule(const PartialMatch& partial_match) const {
+  const auto rule_index = rules_.find_stream_rule(partial_match.rule_key);
+  if (!rule_index || partial_match.stage_index == 0) return std::nullopt;
+  const auto& stages = rules_.get_rule(*rule_index).payload_plan.chains.at(partial_match.chain_index).stages;
+  const bool is_polled = partial_match.stage_index < stages.size() && stages[partial_match.stage_index].triggers.empty();
+  return is_polled ? rule_index : std::nullopt;
+}
+
+Position Matcher::advance_rule(std::uint32_t rule_index, const Window& window,
+                               std::vector<PartialMatch>& partial_matches) {
+  const Rule& rule = rules_.get_rule(rule_index);
+  const std::uint64_t rule_key = rule.text_hash & kRuleKeyMask;
+  const auto stored = std::ranges::equal_range(
+      partial_matches, rule_key, {}, [](const PartialMatch& item) -> std::uint64_t { return item.rule_key; });
+  cursors_.assign(rule.payload_plan.chains.size(), {});
+  for (const PartialMatch& item : stored) cursors_.at(item.chain_index) = {item.position, item.stage_index};
+
+  PlanSearch search(rule.payload_plan, window);
+  for (std::size_t count = 0; const auto range = search.find_in_stream(cursors_); ++count) {
+    if (!matches_conditions(rule, *inspection_)) continue;
+    if (count < kMaxMatchesPerRule) {
+      matches_.push_back({rule_index, MatchSource::kStream, *range});
+    } else {
+      ++inspection_->counters.suppressed_matches;
+    }
+  }
+  if (search.has_exceeded_step_limit()) inspection_->note_limit(&Counters::step_limit_hits);
+
+  auto next = partial_matches.erase(stored.begin(), stored.end());
+  for (std::size_t index = cursors_.size(); index-- > 0;) {
+    const ChainCursor& cursor = cursors_[index];
+    if (cursor.position == 0) continue;
+    next = partial_matches.insert(next, {rule_key, index, cursor.stage_index, cursor.position});
+  }
+  return search.get_resume_position();
+}
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,92 @@
+// Collects the rules that match one packet. It keeps nothing from one packet to the next.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "flow.h"
+#include "plan_search.h"
+#include "rule_set.h"
+
+namespace chainkeeper::ids {
+
+enum class MatchSource : std::uint8_t { kStream, kPacket, kName };
+
+// A rule whose conditions hold, apart from its flowbits and threshold.
+struct Match {
+  std::uint32_t rule_index = 0;
+  MatchSource source = MatchSource::kPacket;
+  Range range;  // Stream positions, unless the source is a name or not TCP.
+};
+
+// The stored form of a ChainCursor. A list of these is sorted by rule_key.
+struct PartialMatch {
+  std::uint64_t rule_key : 48 = 0;
+  std::uint64_t chain_index : 8 = 0;
+  std::uint64_t stage_index : 8 = 0;
+  Position position = 0;
+};
+
+class Matcher {
+ public:
+  explicit Matcher(const RuleSet& rules) : rules_(rules) {}
+
+  // `inspection` must outlive the calls for this packet.
+  void start_packet(Inspection& inspection);
+
+  std::vector<Match>& get_matches() { return matches_; }
+  const Rule& get_rule(const Match& match) const { return rules_.get_rule(match.rule_index); }
+
+  // Matches the rules that need no payload.
+  void match_headers(bool has_new_payload);
+
+  // Selects the rules that may match in `window`. Returns whether any stream rule was selected.
+  bool select_rules(const Window& window);
+
+  // Advances the selected stream rules and those that `partial_matches` polls. Returns the first
+  // position that the next window needs.
+  Position match_stream(const Window& window, std::vector<PartialMatch>& partial_matches);
+
+  // Removes what a window that starts at `next_window_begin` does not need. Returns whether the rest
+  // must be passed to match_stream even when no rule is selected.
+  bool prune_partial_matches(std::vector<PartialMatch>& partial_matches, Position next_window_begin) const;
+
+  // Matches a part of a stream without the state of the bytes around it.
+  void match_isolated(const Window& window);
+
+  // Matches the selected packet rules against `payload`, which is at `position` in its stream and
+  // was part of the window of select_rules. A stream rule must match some of `new_bytes`.
+  void match_payload(std::string_view payload, Position position, Range new_bytes);
+
+  void match_name(Buffer buffer, std::string_view name, std::string_view message);
+
+ private:
+  bool matches_endpoints(const Rule& rule) const;
+  bool matches_name(const NameSection& section);
+  bool has_stream_match(std::uint32_t rule_index) const;
+  std::optional<Range> find_in_buffer(const MatchPlan& plan, const Window& window);
+  void select_probes(const ProbeIndex& probes, const Window& window, RuleIndexes& rule_indexes) const;
+  void filter_rules(RuleIndexes& rule_indexes) const;
+  std::optional<std::uint32_t> find_polled_rule(const PartialMatch& partial_match) const;
+  Position advance_rule(std::uint32_t rule_index, const Window& window, std::vector<PartialMatch>& partial_matches);
+
+  const RuleSet& rules_;
+  Inspection* inspection_ = nullptr;
+  const RuleGroup* group_ = nullptr;
+  __uint128_t source_address_ = 0;
+  __uint128_t destination_address_ = 0;
+  std::uint16_t source_port_ = 0;
+  std::uint16_t destination_port_ = 0;
+  std::vector<Match> matches_;
+  RuleGroup::Selection selection_;
+  RuleGroup::Selection name_selection_;
+  RuleIndexes header_rules_;
+  std::vector<std::uint32_t> literal_indexes_;
+  std::vector<ChainCursor> cursors_;
+  std::vector<PartialMatch> isolated_matches_;
+  std::string dotted_name_;
+};
+
+}  // namespace chainkeeper::ids

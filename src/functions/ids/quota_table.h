@@ -1,0 +1,42 @@
+// Bounds the flows and the buffer memory of a partition, and of each host in it.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "chainkeeper/packet.h"
+#include "chainkeeper/table.h"
+#include "settings.h"
+
+namespace chainkeeper::ids {
+
+enum class Resource : std::uint8_t { kFlows, kBufferBytes };
+
+// State that an inbound packet creates comes from a separate pool, a quarter of the size of the
+// outbound one. Forged packets therefore cannot displace the flows that subscribers take part in.
+class QuotaTable {
+ public:
+  QuotaTable(TableSetup& setup, const Settings& settings);
+
+  // Charges `amount` to the pool and to the hosts of `key`, or returns a negative one. Returns
+  // false, and changes nothing, if that would exceed a limit.
+  bool charge(const FlowKey& key, Direction pool, Resource resource, std::int64_t amount);
+
+ private:
+  enum class Scope : std::uint8_t { kPartition, kSubscriber, kRemote };
+
+  struct AccountKey {
+    IpAddress host;
+    Scope scope = Scope::kPartition;
+    Direction pool = Direction::kOutbound;
+  };
+
+  using Usage = std::array<std::uint32_t, 2>;  // By Resource. A row with no usage is erased.
+
+  std::uint32_t get_limit(const AccountKey& account, Resource resource) const;
+
+  const Settings& settings_;
+  Table<AccountKey, Usage> accounts_;
+};
+
+}  // namespace chainkeeper::ids

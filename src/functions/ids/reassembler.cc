@@ -1,0 +1,234 @@
+#include "reassembler.h"
+
+#include <algorithm>
+
+#include "events.h"
+#include "name_parser.h"
+
+namespace chainkeeper::ids {
+namespace {
+
+// The receiver has the bytes of an acknowledged gap, so nobody will retransmit them. They may still
+// be on their way to the detector, so the gap is skipped only once this many bytes follow it.
+constexpr Position kAcknowledgedGapBytes = 4 << 10;
+
+constexpr std::size_t kMaxSkippedRangeCount = 6;
+constexpr std::size_t kMaxReportedMatchCount = 1024;
+
+Range get_range(const Window& window) { return {window.begin, window.get_end()}; }
+
+}  // namespace
+
+bool Reassembler::inspect_segment(Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  const Stream& stream = inspection.get_stream();
+  note_acknowledgement(inspection);
+  if (packet.payload.empty()) return false;
+  const std::uint32_t sequence = get_payload_sequence(packet);
+  Window segment{.bytes = get_text(packet.payload), .begin = stream.get_position(sequence), .origin = kOrigin};
+  // A receiver discards the data of a RST, and that of a SYN for another connection.
+  if (!inspection.has_row() || !stream.has_origin || segment.begin < 0 || (packet.tcp_flags & kTcpRst) != 0 ||
+      ((packet.tcp_flags & kTcpSyn) != 0 && sequence != stream.origin_sequence)) [[unlikely]] {
+    inspect_alone(inspection);
+    return true;
+  }
+
+  const Window whole_segment = segment;
+  const Position depth_end = kOrigin + settings_.stream_depth;
+  segment.bytes = segment.bytes.substr(0, std::max<Position>(depth_end - segment.begin, 0));
+  bool has_new_bytes = !segment.bytes.empty();
+  if (has_new_bytes && segment.begin == stream.get_next_position() &&
+      !inspection.get_owner().has_blob(BlobKind::kHeldRanges)) [[likely]] {
+    streams_.deliver(inspection, segment.bytes);
+    matcher_.match_payload(segment.bytes, segment.begin, get_range(segment));
+    inspection.counters.inspected_bytes += segment.bytes.size();
+  } else if (has_new_bytes) {
+    has_new_bytes = inspect_unordered(inspection, segment);
+  }
+  if (whole_segment.get_end() > depth_end) pass_depth(inspection, whole_segment);
+  return has_new_bytes;
+}
+
+void Reassembler::note_acknowledgement(const Inspection& inspection) {
+  const BufferOwner peer = inspection.get_owner(reverse_direction(inspection.packet.direction));
+  if (!peer.has_blob(BlobKind::kHeldRanges) || (inspection.packet.tcp_flags & kTcpAck) == 0) return;
+  const Position position =
+      inspection.flow.get_stream(peer.direction).get_position(inspection.packet.tcp_acknowledgement);
+  buffers_.load(peer, BlobKind::kAcknowledgement, acknowledgement_);
+  acknowledgement_.resize(1);
+  acknowledgement_[0] = std::max(acknowledgement_[0], position);
+  buffers_.store(peer, BlobKind::kAcknowledgement, acknowledgement_);
+}
+
+// Inspects a payload that has no position in a stream, as if it were a stream by itself.
+void Reassembler::inspect_alone(Inspection& inspection) {
+  const Window window{.bytes = get_text(inspection.packet.payload), .begin = kOrigin, .origin = kOrigin};
+  if (!inspection.has_row()) {
+    inspection.flow.is_tls = starts_with_tls_record(window.bytes);
+    names_.inspect_stream(inspection, window.bytes);
+  }
+  matcher_.match_isolated(window);
+  matcher_.match_payload(window.bytes, window.begin, get_range(window));
+  inspection.counters.inspected_bytes += window.bytes.size();
+}
+
+void Reassembler::pass_depth(Inspection& inspection, const Window& segment) {
+  const Position depth_end = kOrigin + settings_.stream_depth;
+  const Stream& stream = inspection.get_stream();
+  inspection.counters.beyond_depth_bytes += segment.get_end() - std::max(segment.begin, depth_end);
+  if (settings_.drops_beyond_depth) inspection.context.drop(DropReason::kStreamDepth);
+  if (inspection.get_owner().has_blob(BlobKind::kHeldRanges)) {
+    load_state(inspection);
+    skip_acknowledged_gaps(inspection, 0);
+    store_state(inspection);
+  }
+  // The position is still needed to validate a RST. A segment far ahead of an unfinished stream
+  // must not move it, or one such segment would end the inspection.
+  if (stream.get_next_position() >= depth_end && segment.get_end() > stream.get_next_position()) {
+    streams_.skip_to(inspection, segment.get_end());
+  }
+}
+
+bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segment) {
+  const Stream& stream = inspection.get_stream();
+  load_state(inspection);
+  if (streams_.conflicts_with_delivered(inspection, segment.begin, segment.bytes) ||
+      buffers_.conflicts_with_held(inspection.get_owner(), held_, segment.begin, segment.bytes)) {
+    report_overlap_conflict(inspection.packet, inspection.context, inspection.counters, "stream.overlap_different_data");
+  }
+  find_new_bytes(inspection, segment);
+  if (new_bytes_.is_empty()) return false;
+  const Range new_range{new_bytes_.intervals.front().begin, new_bytes_.intervals.back().end};
+
+  const Position first_undelivered = stream.get_next_position();
+  if (segment.begin > first_undelivered && !hold_segment(inspection, segment)) return false;
+  for (const Range& range : new_bytes_.intervals) {
+    if (range.begin >= first_undelivered) break;
+    const Range late = range.intersect({0, first_undelivered});
+    skipped_.remove(late);
+    matcher_.match_isolated({.bytes = segment.get_bytes(late), .begin = late.begin, .origin = kOrigin});
+  }
+  const std::size_t first_match_index = matcher_.get_matches().size();
+  const bool is_held = segment.begin > stream.get_next_position();
+  if (is_held) {
+    inspect_held(inspection, segment);
+  } else if (segment.get_end() > stream.get_next_position()) {
+    deliver_run(inspection, segment);
+  }
+  matcher_.select_rules(segment);
+  matcher_.match_payload(segment.bytes, segment.begin, new_range);
+  remove_reported_matches(first_match_index, !is_held);
+  inspection.counters.inspected_bytes += new_bytes_.count_values();
+  skip_acknowledged_gaps(inspection, kAcknowledgedGapBytes);
+  store_state(inspection);
+  return true;
+}
+
+// Sets new_bytes_ to the positions of `segment` that were neither delivered nor held.
+void Reassembler::find_new_bytes(Inspection& inspection, const Window& segment) {
+  const Range range = get_range(segment);
+  new_bytes_.assign(range.intersect({inspection.get_stream().get_next_position(), kUnbounded}));
+  new_bytes_.remove(held_);
+  for (const Range& gap : skipped_.intervals) new_bytes_.add(gap.intersect(range));
+}
+
+// At a limit, either skips gaps until the segment fits or is in order, or returns false because the
+// packet will be dropped.
+bool Reassembler::hold_segment(Inspection& inspection, const Window& segment) {
+  ++inspection.counters.out_of_order_segments;
+  if (try_to_hold(inspection, segment)) return true;
+  inspection.note_limit(&Counters::out_of_order_limit_hits);
+  if (settings_.drops_at_limit) return false;
+  do {
+    skip_gap(inspection, held_.is_empty() ? segment.begin : std::min(segment.begin, held_.intervals[0].begin));
+  } while (segment.begin > inspection.get_stream().get_next_position() && !try_to_hold(inspection, segment));
+  return true;
+}
+
+bool Reassembler::try_to_hold(Inspection& inspection, const Window& segment) {
+  buffers_.load(inspection.get_owner(reverse_direction(inspection.packet.direction)), BlobKind::kHeldRanges, peer_held_.intervals);
+  return held_.count_values() + peer_held_.count_values() + new_bytes_.count_values() <= settings_.max_out_of_order_bytes &&
+         buffers_.hold(inspection.get_owner(), held_, segment.begin, segment.bytes);
+}
+
+void Reassembler::inspect_held(const Inspection& inspection, const Window& segment) {
+  const Range run = *held_.find(segment.begin);
+  const Range range = run.intersect({segment.begin - settings_.match_span, segment.get_end() + settings_.match_span});
+  run_bytes_.resize(range.get_size());
+  buffers_.copy_held(inspection.get_owner(), held_, range, run_bytes_.data());
+  matcher_.match_isolated({.bytes = run_bytes_, .begin = range.begin, .origin = kOrigin, .is_continuation = range.begin > run.begin});
+}
+
+// Delivers `segment`, which starts at or before the next position, and the held bytes that it reaches.
+void Reassembler::deliver_run(Inspection& inspection, const Window& segment) {
+  Range run{inspection.get_stream().get_next_position(), segment.get_end()};
+  run_bytes_ = segment.get_bytes(run);
+  if (const Range* reached = held_.find(run.end)) run.end = reached->end;
+  run_bytes_.resize(run.get_size());
+  buffers_.copy_held(inspection.get_owner(), held_, run, run_bytes_.data());
+  buffers_.release_held(inspection.get_owner(), held_, run.end);
+  if (!run.is_empty()) streams_.deliver(inspection, run_bytes_);
+}
+
+// Continues at `position`, and delivers the held bytes that start there.
+void Reassembler::skip_gap(Inspection& inspection, Position position) {
+  const Position next = inspection.get_stream().get_next_position();
+  if (next >= kOrigin) ++inspection.counters.stream_gaps;
+  skipped_.add({next, position});
+  if (skipped_.intervals.size() > kMaxSkippedRangeCount) skipped_.intervals.erase(skipped_.intervals.begin());
+  streams_.skip_to(inspection, position);
+  const std::size_t first_match_index = matcher_.get_matches().size();
+  deliver_run(inspection, {.begin = position});
+  remove_reported_matches(first_match_index, /*is_in_order=*/true);
+}
+
+// In a stream that was joined midway, the bytes before the origin count as acknowledged.
+void Reassembler::skip_acknowledged_gaps(Inspection& inspection, Position min_held_byte_count) {
+  buffers_.load(inspection.get_owner(), BlobKind::kAcknowledgement, acknowledgement_);
+  const Position acknowledged = std::max(kOrigin, acknowledgement_.empty() ? 0 : acknowledgement_[0]);
+  while (!held_.is_empty() && held_.intervals[0].begin <= acknowledged && held_.count_values() >= min_held_byte_count) {
+    skip_gap(inspection, held_.intervals[0].begin);
+  }
+}
+
+// Removes the matches from `first_index` on that an out-of-order segment has reported. Each report
+// cancels one in-order match. The other matches in held bytes become reports.
+void Reassembler::remove_reported_matches(std::size_t first_index, bool is_in_order) {
+  std::vector<Match>& matches = matcher_.get_matches();
+  const auto is_reported = [&](const Match& match) {
+    const Rule& rule = matcher_.get_rule(match);
+    if (!rule.matches_streams()) return false;
+    const auto report = std::ranges::find_if(reported_, [&](const ReportedMatch& item) {
+      return item.rule_hash == rule.text_hash && item.range.overlaps(match.range);
+    });
+    if (report != reported_.end()) {
+      if (is_in_order) reported_.erase(report);
+      return true;
+    }
+    // A match that cannot be remembered is reported when its bytes are delivered in order.
+    if (!is_in_order && reported_.size() == kMaxReportedMatchCount) return true;
+    if (!is_in_order) reported_.push_back({rule.text_hash, match.range});
+    return false;
+  };
+  matches.erase(std::remove_if(matches.begin() + static_cast<std::ptrdiff_t>(first_index), matches.end(), is_reported), matches.end());
+}
+
+void Reassembler::load_state(const Inspection& inspection) {
+  const BufferOwner owner = inspection.get_owner();
+  buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
+  buffers_.load(owner, BlobKind::kSkippedRanges, skipped_.intervals);
+  buffers_.load(owner, BlobKind::kReportedMatches, reported_);
+}
+
+void Reassembler::store_state(Inspection& inspection) {
+  const BufferOwner owner = inspection.get_owner();
+  const Position next = inspection.get_stream().get_next_position();
+  std::erase_if(reported_, [&](const ReportedMatch& report) { return report.range.end <= next; });
+  if (held_.is_empty()) buffers_.erase(owner, BlobKind::kAcknowledgement);
+  const bool has_stored_reports = buffers_.store(owner, BlobKind::kReportedMatches, reported_);
+  if (!buffers_.store(owner, BlobKind::kSkippedRanges, skipped_.intervals) || !has_stored_reports) {
+    inspection.note_limit(&Counters::buffer_limit_hits);
+  }
+}
+
+}  // namespace chainkeeper::ids

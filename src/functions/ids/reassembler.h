@@ -1,0 +1,65 @@
+// Puts TCP segments in order.
+//
+// A segment that arrives out of order is inspected at once, together with the held bytes next to
+// it, so a gap never delays an alert. Its matches are remembered, and are not reported again when
+// the same bytes are delivered in order.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "matcher.h"
+#include "settings.h"
+#include "stream_inspector.h"
+
+namespace chainkeeper::ids {
+
+class Reassembler {
+ public:
+  Reassembler(const Settings& settings, BufferStore& buffers, Matcher& matcher, NameInspector& names)
+      : settings_(settings), buffers_(buffers), matcher_(matcher), names_(names),
+        streams_(settings, buffers, matcher, names) {}
+
+  // Returns whether the segment has payload bytes that were not inspected before.
+  bool inspect_segment(Inspection& inspection);
+
+ private:
+  struct ReportedMatch {
+    std::uint64_t rule_hash = 0;
+    Range range;
+  };
+
+  void note_acknowledgement(const Inspection& inspection);
+  void inspect_alone(Inspection& inspection);
+  void pass_depth(Inspection& inspection, const Window& segment);
+  bool inspect_unordered(Inspection& inspection, const Window& segment);
+  void find_new_bytes(Inspection& inspection, const Window& segment);
+  bool hold_segment(Inspection& inspection, const Window& segment);
+  bool try_to_hold(Inspection& inspection, const Window& segment);
+  void inspect_held(const Inspection& inspection, const Window& segment);
+  void deliver_run(Inspection& inspection, const Window& segment);
+  void skip_gap(Inspection& inspection, Position position);
+  void skip_acknowledged_gaps(Inspection& inspection, Position min_held_byte_count);
+  void remove_reported_matches(std::size_t first_index, bool is_in_order);
+  void load_state(const Inspection& inspection);
+  void store_state(Inspection& inspection);
+
+  const Settings& settings_;
+  BufferStore& buffers_;
+  Matcher& matcher_;
+  NameInspector& names_;
+  StreamInspector streams_;
+
+  // The state of the current stream, while a segment takes the out-of-order path.
+  RangeSet held_;
+  RangeSet skipped_;
+  std::vector<ReportedMatch> reported_;
+
+  RangeSet new_bytes_;
+  RangeSet peer_held_;
+  std::vector<Position> acknowledgement_;
+  std::string run_bytes_;
+};
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,117 @@
+#include "regular_expression.h"
+
+#include <array>
+#include <new>
+
+#include <fmt/format.h>
+#define PCRE2_CODE_UNIT_WIDTH 8
+#include <pcre2.h>
+
+#include "regex_prefix.h"
+#include "rule_syntax.h"
+
+namespace chainkeeper::ids {
+namespace {
+
+constexpr std::uint32_t kMaxBacktrackingKibibytes = 8192;
+
+// PCRE2's own match limit restarts at each start position, so steps are counted with automatic
+// callouts. The JIT compiler is not used: step counts must be equal on every CPU.
+constexpr std::uint32_t kBaseOptions =
+    PCRE2_AUTO_CALLOUT | PCRE2_NEVER_UTF | PCRE2_NEVER_UCP | PCRE2_NO_DOTSTAR_ANCHOR;
+
+std::uint32_t get_flag_option(char flag) {
+  switch (flag) {
+    case 'i': return PCRE2_CASELESS;
+    case 's': return PCRE2_DOTALL;
+    case 'm': return PCRE2_MULTILINE;
+    case 'x': return PCRE2_EXTENDED;
+    case 'A': return PCRE2_ANCHORED;
+    case 'E': return PCRE2_DOLLAR_ENDONLY;
+    case 'G': return PCRE2_UNGREEDY;
+    default:
+      throw UnsupportedRule("pcre", fmt::format("the flag {} is not supported", quote_text({&flag, 1})));
+  }
+}
+
+std::uint32_t get_pattern_info(const pcre2_code* code, std::uint32_t item) {
+  std::uint32_t value = 0;
+  pcre2_pattern_info(code, item, &value);
+  return value;
+}
+
+// May report an assertion for a "^" that is a literal, which costs only speed.
+bool find_start_assertion(std::string_view pattern) {
+  for (std::size_t index = 0; index < pattern.size(); ++index) {
+    if (pattern.substr(index).starts_with("[^") || pattern[index] == '\\') {
+      if (pattern.substr(index).starts_with("\\A")) return true;
+      ++index;
+    } else if (pattern[index] == '^') {
+      return true;
+    }
+  }
+  return false;
+}
+
+int count_step(pcre2_callout_block* /*block*/, void* step_budget) {
+  return --*static_cast<std::int64_t*>(step_budget) < 0 ? PCRE2_ERROR_CALLOUT : 0;
+}
+
+struct MatchScratch {
+  MatchScratch() {
+    if (!data || !context) throw std::bad_alloc();
+    pcre2_set_heap_limit(context.get(), kMaxBacktrackingKibibytes);
+  }
+
+  std::unique_ptr<pcre2_match_data, void (*)(pcre2_match_data*)> data{
+      pcre2_match_data_create(1, nullptr), pcre2_match_data_free};
+  std::unique_ptr<pcre2_match_context, void (*)(pcre2_match_context*)> context{
+      pcre2_match_context_create(nullptr), pcre2_match_context_free};
+};
+
+}  // namespace
+
+Regex::Regex(std::string_view pattern, std::string_view flags) {
+  std::uint32_t options = kBaseOptions;
+  for (const char flag : flags) options |= get_flag_option(flag);
+  int error = 0;
+  PCRE2_SIZE error_offset = 0;
+  code_.reset(pcre2_compile(reinterpret_cast<PCRE2_SPTR>(pattern.data()), pattern.size(), options,
+                            &error, &error_offset, nullptr),
+              pcre2_code_free);
+  if (!code_) {
+    std::array<PCRE2_UCHAR, 256> buffer{};
+    pcre2_get_error_message(error, buffer.data(), buffer.size());
+    const char* message = reinterpret_cast<const char*>(buffer.data());
+    if (error == PCRE2_ERROR_PATTERN_TOO_LARGE) throw UnsupportedRule("pcre", message);
+    throw RuleSyntaxError(fmt::format("{} at offset {} of the pattern", message, error_offset));
+  }
+  is_anchored_ = (get_pattern_info(code_.get(), PCRE2_INFO_ALLOPTIONS) & PCRE2_ANCHORED) != 0;
+  has_start_assertion_ = is_anchored_ || find_start_assertion(pattern);
+  ignores_case_ = (options & PCRE2_CASELESS) != 0;
+  if (is_anchored_) return;
+  // A multiline "^" reads the previous byte, which PCRE2 does not count as a lookbehind.
+  lookbehind_ = std::max<Position>(get_pattern_info(code_.get(), PCRE2_INFO_MAXLOOKBEHIND),
+                                   has_start_assertion_ ? 1 : 0);
+  if ((options & PCRE2_EXTENDED) == 0) prefixes_ = find_regex_prefixes(pattern);
+}
+
+Regex::Result Regex::search(std::string_view subject, std::size_t start_offset,
+                            bool is_buffer_start, std::int64_t& step_budget) const {
+  thread_local const MatchScratch scratch;
+  pcre2_set_callout(scratch.context.get(), count_step, &step_budget);
+  const int status =
+      pcre2_match(code_.get(), reinterpret_cast<PCRE2_SPTR>(subject.data()), subject.size(),
+                  start_offset, PCRE2_PARTIAL_SOFT | (is_buffer_start ? 0 : PCRE2_NOTBOL),
+                  scratch.data.get(), scratch.context.get());
+  if (status < 0 && status != PCRE2_ERROR_PARTIAL) {
+    if (status != PCRE2_ERROR_NOMATCH) step_budget = -1;
+    return {};
+  }
+  // The start character, unlike the first offset, is not moved by "\K".
+  return {status < 0 ? Outcome::kIncomplete : Outcome::kMatch,
+          {static_cast<Position>(pcre2_get_startchar(scratch.data.get())),
+           static_cast<Position>(pcre2_get_ovector_pointer(scratch.data.get())[1])}};
+}
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,58 @@
+// PCRE2 with a limit on the work of a search.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "interval_set.h"
+
+struct pcre2_real_code_8;
+
+namespace chainkeeper::ids {
+
+enum class Outcome : std::uint8_t {
+  kMismatch,
+  kIncomplete,  // No match so far, but later bytes may complete one.
+  kMatch,
+};
+
+// Immutable, and safe to share between threads.
+class Regex {
+ public:
+  struct Result {
+    Outcome outcome = Outcome::kMismatch;
+    Range range;  // Offsets in the subject of the match, or of the first partial match.
+  };
+
+  // `flags` has letters of "ismxAEG". Throws RuleSyntaxError or UnsupportedRule.
+  Regex(std::string_view pattern, std::string_view flags);
+
+  // Subtracts its work from `step_budget`, and gives up with a mismatch once that is negative.
+  // `is_buffer_start` says whether "^" matches at the start of `subject`.
+  Result search(std::string_view subject, std::size_t start_offset, bool is_buffer_start,
+                std::int64_t& step_budget) const;
+
+  // Whether a match can start only at the start of the subject.
+  bool is_anchored() const { return is_anchored_; }
+  // Whether a match at some position may depend on where the subject starts.
+  bool depends_on_subject_start() const { return has_start_assertion_ || lookbehind_ > 0; }
+  bool has_start_assertion() const { return has_start_assertion_; }
+  bool ignores_case() const { return ignores_case_; }
+  // The number of bytes before a match that the pattern may read.
+  Position get_lookbehind() const { return lookbehind_; }
+  // Every match starts with one of these. Empty if no such list is known.
+  const std::vector<std::string>& get_prefixes() const { return prefixes_; }
+
+ private:
+  std::shared_ptr<pcre2_real_code_8> code_;
+  std::vector<std::string> prefixes_;
+  Position lookbehind_ = 0;
+  bool is_anchored_ = false;
+  bool has_start_assertion_ = false;
+  bool ignores_case_ = false;
+};
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,115 @@
+// A parsed rule.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "endpoint_set.h"
+#include "match_plan.h"
+
+namespace chainkeeper::ids {
+
+enum class Action : std::uint8_t { kAlert, kDrop, kPass };
+enum class RuleProtocol : std::uint8_t { kTcp, kUdp, kIcmp, kIp };
+enum class Application : std::uint8_t { kAny, kDns, kTls };
+enum class Buffer : std::uint8_t { kPayload, kDnsQuery, kTlsServerName };
+
+// A comparison with a constant, or an exclusive range.
+struct NumberTest {
+  Comparison comparison = Comparison::kEqual;
+  std::int64_t value = 0;
+  std::int64_t upper_bound = kUnbounded;  // Exclusive.
+};
+
+struct FlagsTest {
+  enum class Mode : std::uint8_t { kExactly, kAll, kAny, kNotAll };
+  Mode mode = Mode::kExactly;
+  std::uint8_t flags = 0;
+  std::uint8_t ignored_flags = 0;
+};
+
+struct StreamSizeTest {
+  enum class Streams : std::uint8_t { kClient, kServer, kBoth, kEither };
+  Streams streams = Streams::kClient;
+  NumberTest test;
+};
+
+struct Flowbit {
+  enum class Operation : std::uint8_t { kIsSet, kIsNotSet, kSet, kUnset, kToggle };
+  Operation operation = Operation::kIsSet;
+  // Hashes, so that a flow's bits survive a reload. A test with several names passes if any does.
+  std::vector<std::uint64_t> name_hashes;
+
+  bool is_test() const { return operation <= Operation::kIsNotSet; }
+};
+
+struct Threshold {
+  enum class Type : std::uint8_t { kLimit, kThreshold, kBoth, kDetectionFilter };
+  enum class Track : std::uint8_t { kBySource, kByDestination, kByRule, kByBoth, kByFlow };
+  Type type = Type::kLimit;
+  Track track = Track::kBySource;
+  std::uint32_t count = 0;
+  std::uint32_t seconds = 0;
+};
+
+// The checks after one dns.query or tls.sni keyword.
+struct NameSection {
+  MatchPlan plan;
+  std::vector<NumberTest> size_tests;
+  bool has_dot_prefix = false;
+};
+
+// What an alert says about its rule.
+struct Signature {
+  std::uint32_t generator_id = 1;
+  std::uint32_t id = 0;
+  std::uint32_t revision = 0;
+  std::uint32_t severity = 3;
+  std::string message;
+  std::string category;
+
+  std::uint64_t get_key() const { return (std::uint64_t{generator_id} << 32U) | id; }
+};
+
+struct Rule {
+  std::uint64_t text_hash = 0;  // Names the rule in partial matches, which outlive a reload.
+  Action action = Action::kAlert;
+  RuleProtocol protocol = RuleProtocol::kIp;
+  Application application = Application::kAny;
+  EndpointSet source;
+  EndpointSet destination;
+  bool is_bidirectional = false;
+
+  std::optional<bool> is_to_server;
+  std::optional<bool> is_established;
+  bool sees_only_packets = false;
+  bool sees_only_stream = false;
+  std::vector<NumberTest> payload_size_tests;
+  std::optional<NumberTest> icmp_type_test;
+  std::optional<NumberTest> icmp_code_test;
+  std::vector<FlagsTest> flags_tests;
+  std::vector<StreamSizeTest> stream_size_tests;
+
+  // In a rule with name sections, the payload is the DNS message or the TLS ClientHello.
+  MatchPlan payload_plan;
+  Buffer buffer = Buffer::kPayload;
+  std::vector<NameSection> name_sections;
+
+  std::vector<Flowbit> flowbits;
+  std::optional<Threshold> threshold;
+  bool is_silent = false;
+  Signature signature;
+
+  bool matches_streams() const {
+    return (protocol == RuleProtocol::kTcp || protocol == RuleProtocol::kIp) &&
+           buffer == Buffer::kPayload && !sees_only_packets && payload_plan.has_positive_chain();
+  }
+
+  bool changes_flowbits() const {
+    return std::ranges::any_of(flowbits, [](const Flowbit& bit) { return !bit.is_test(); });
+  }
+};
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,123 @@
+#include "rule_actions.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "events.h"
+#include "thresholds.h"
+
+namespace chainkeeper::ids {
+
+bool RuleActions::enforce_block(const Packet& packet, const Flow& flow, Context& context) const {
+  if (flow.is_blocked) {
+    context.drop(DropReason::kDropRule);
+  } else if (flow.may_be_blocked) [[unlikely]] {
+    context.call(TestFlowBlock{make_event_subject(packet, flow.allocation.id).flow_id, get_block_seconds()});
+  }
+  return flow.is_blocked;
+}
+
+void RuleActions::apply_matches(Inspection& inspection, std::vector<Match>& matches) {
+  const BufferOwner owner = inspection.get_owner(Direction::kOutbound);
+  buffers_.load(owner, BlobKind::kFlowbits, flowbits_);
+  sort_matches(matches);
+  if (!apply_pass_rules(inspection, matches)) {
+    for (const Match& match : matches) {
+      const Rule& rule = rules_.get_rule(match.rule_index);
+      if (rule.action == Action::kPass || !test_flowbits(rule)) continue;
+      change_flowbits(rule);
+      apply_rule(inspection, rule);
+    }
+  }
+  if (inspection.has_row() && !buffers_.store(owner, BlobKind::kFlowbits, flowbits_)) {
+    inspection.note_limit(&Counters::buffer_limit_hits);
+  }
+}
+
+void RuleActions::apply_results(std::span<const OperationResult> results, Context& context) const {
+  for (const OperationResult& result : results) {
+    if (result.get_result<TestFlowBlock>().value_or(0) != 0) return context.drop(DropReason::kDropRule);
+    if (result.get_result<CountMatch>().value_or(0) == 0) continue;
+    const auto operation = result.get_operation<CountMatch>();
+    if (operation.block_seconds != 0) context.drop(DropReason::kDropRule);
+    if (operation.is_silent != 0) continue;
+    // A reload between the two phases may have removed the rule.
+    const Signature removed{.generator_id = static_cast<std::uint32_t>(operation.key.signature_key >> 32U),
+                            .id = static_cast<std::uint32_t>(operation.key.signature_key)};
+    const Signature* signature = rules_.find_signature(operation.key.signature_key);
+    emit_alert(context, operation.subject, signature != nullptr ? *signature : removed, operation.is_drop_rule != 0);
+  }
+}
+
+// Stream matches take effect in stream order, which does not depend on how the stream was cut. Any
+// other match comes first if it changes flowbits, and last if it does not.
+void RuleActions::sort_matches(std::vector<Match>& matches) const {
+  std::ranges::sort(matches, {}, [&](const Match& match) {
+    if (match.source == MatchSource::kStream) return std::pair(match.range.end, match.rule_index);
+    return std::pair(rules_.get_rule(match.rule_index).changes_flowbits() ? 0 : kUnbounded, match.rule_index);
+  });
+}
+
+bool RuleActions::apply_pass_rules(Inspection& inspection, const std::vector<Match>& matches) {
+  bool is_passed = false;
+  for (const Match& match : matches) {
+    const Rule& rule = rules_.get_rule(match.rule_index);
+    if (rule.action != Action::kPass || !test_flowbits(rule)) continue;
+    change_flowbits(rule);
+    is_passed = true;
+    // One DNS flow may carry queries for unrelated names.
+    inspection.flow.is_passed |= inspection.packet.protocol == kTcp &&
+                                 (rule.matches_streams() || rule.buffer == Buffer::kTlsServerName);
+  }
+  return is_passed;
+}
+
+void RuleActions::apply_rule(Inspection& inspection, const Rule& rule) const {
+  ++inspection.counters.matches;
+  const bool is_drop_rule = rule.action == Action::kDrop;
+  // A threshold limits only the alerts of a rule. A detection_filter also limits its drops.
+  const bool is_filtered_drop = is_drop_rule && rule.threshold && rule.threshold->type == Threshold::Type::kDetectionFilter;
+  if (is_drop_rule && !is_filtered_drop) {
+    inspection.flow.is_blocked = true;
+    inspection.context.drop(DropReason::kDropRule);
+  }
+  if (rule.is_silent && !is_filtered_drop) return;
+  const EventSubject subject = make_event_subject(inspection.packet, inspection.flow.allocation.id);
+  if (!rule.threshold) return emit_alert(inspection.context, subject, rule.signature, is_drop_rule);
+  CountMatch operation = make_count_match(rule, subject, inspection.packet.time);
+  if (is_filtered_drop) {
+    inspection.flow.may_be_blocked = true;
+    operation.block_seconds = get_block_seconds();
+  }
+  inspection.context.call(operation);
+}
+
+bool RuleActions::test_flowbits(const Rule& rule) const {
+  return std::ranges::all_of(rule.flowbits, [&](const Flowbit& flowbit) {
+    return !flowbit.is_test() || std::ranges::any_of(flowbit.name_hashes, [&](std::uint64_t name_hash) {
+      return (std::ranges::count(flowbits_, name_hash) > 0) == (flowbit.operation == Flowbit::Operation::kIsSet);
+    });
+  });
+}
+
+void RuleActions::change_flowbits(const Rule& rule) {
+  for (const Flowbit& flowbit : rule.flowbits) {
+    if (flowbit.is_test()) continue;
+    for (const std::uint64_t name_hash : flowbit.name_hashes) {
+      const auto found = std::ranges::find(flowbits_, name_hash);
+      if (found == flowbits_.end()) {
+        if (flowbit.operation != Flowbit::Operation::kUnset) flowbits_.push_back(name_hash);
+      } else if (flowbit.operation != Flowbit::Operation::kSet) {
+        flowbits_.erase(found);
+      }
+    }
+  }
+}
+
+// A block lasts at least as long as the row of its flow.
+std::uint32_t RuleActions::get_block_seconds() const {
+  const Duration timeout = std::max({settings_.tcp_timeout, settings_.udp_timeout, settings_.unanswered_timeout});
+  return 2 * std::chrono::ceil<std::chrono::seconds>(timeout).count();
+}
+
+}  // namespace chainkeeper::ids

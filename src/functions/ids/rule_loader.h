@@ -1,0 +1,15 @@
+#pragma once
+
+#include <vector>
+
+#include "chainkeeper/config.h"
+#include "rule.h"
+
+namespace chainkeeper::ids {
+
+// Reads the keys `rules` and `variables`. Warns about each skipped rule, and then states the
+// totals. Throws InputError for text that is not a rule.
+std::vector<Rule> load_rules(ConfigReader& config, const std::vector<Prefix>& subscriber_prefixes,
+                             Position match_span);
+
+}  // namespace chainkeeper::ids

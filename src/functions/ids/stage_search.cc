@@ -1,0 +1,265 @@
+#include "stage_search.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "rule_syntax.h"
+
+namespace chainkeeper::ids {
+namespace {
+
+constexpr std::size_t kNotFound = std::string_view::npos;
+
+// The bytes that a literal search covers for the cost of one step.
+constexpr Position kBytesPerStep = 32;
+
+// Whether `text` is a prefix of `literal`, or all of it.
+bool is_prefix_of(std::string_view text, const Literal& literal) {
+  if (!literal.ignores_case) return literal.bytes.starts_with(text);
+  return std::equal(text.begin(), text.end(), literal.bytes.begin(),
+                    [](char left, char right) { return to_lower(left) == right; });
+}
+
+std::size_t find_literal(std::string_view text, const Literal& literal) {
+  if (!literal.ignores_case) return text.find(literal.bytes);
+  const std::size_t size = literal.bytes.size();
+  if (text.size() < size) return kNotFound;
+  const std::string_view starts = text.substr(0, text.size() - size + 1);
+  const char lower = literal.bytes[0];
+  const char upper = to_upper(lower);
+  std::size_t next_lower = starts.find(lower);
+  std::size_t next_upper = upper == lower ? kNotFound : starts.find(upper);
+  while (true) {
+    std::size_t& next = next_lower < next_upper ? next_lower : next_upper;
+    if (next == kNotFound || is_prefix_of(text.substr(next, size), literal)) return next;
+    next = starts.find(text[next], next + 1);
+  }
+}
+
+std::optional<std::uint64_t> read_text_number(std::string_view text, int base) {
+  text = trim_spaces(text);
+  if (base == 16) consume_prefix(text, "0x");
+  std::optional<std::uint64_t> value;
+  for (const char digit : text) {
+    if (get_digit_value(digit) >= base) break;
+    value = value.value_or(0) * base + get_digit_value(digit);
+  }
+  return value;
+}
+
+std::optional<std::uint64_t> read_number(std::string_view bytes, const NumberField& field) {
+  std::uint64_t value = 0;
+  if (field.text_base != 0) {
+    const auto number = read_text_number(bytes, field.text_base);
+    if (!number) return std::nullopt;
+    value = *number;
+  } else {
+    for (std::size_t index = 0; index < bytes.size(); ++index) {
+      const char byte = bytes[field.is_little_endian ? bytes.size() - 1 - index : index];
+      value = (value << 8U) | static_cast<std::uint8_t>(byte);
+    }
+  }
+  if (field.bitmask != 0) value = (value & field.bitmask) >> std::countr_zero(field.bitmask);
+  return (value * field.multiplier + field.alignment - 1) / field.alignment * field.alignment;
+}
+
+Position to_distance(std::uint64_t value) {
+  return static_cast<Position>(std::min<std::uint64_t>(value, kUnbounded / 4));
+}
+
+// A backtracking matcher. A negated check passes if the bytes that have arrived do not refute it.
+class StageSearch {
+ public:
+  StageSearch(const Stage& stage, const Window& window, std::int64_t& step_budget)
+      : stage_(stage), window_(window), step_budget_(step_budget) {}
+
+  StageResult search(Position cursor) {
+    if (stage_.is_at_start) {
+      if (std::max(cursor, window_.begin) > window_.origin) return {};
+      if (window_.get_end() < window_.origin) return {.resume_position = window_.get_end()};
+    }
+    first_start_ = std::max(cursor, window_.begin + (window_.is_continuation ? stage_.lookbehind : 0));
+    match_.begin = window_.origin;
+    undecided_start_ = stage_.is_at_start ? window_.origin : window_.get_end();
+    const Outcome outcome = run_checks(0, stage_.is_at_start ? window_.origin : cursor);
+    if (step_budget_ < 0) return {.resume_position = window_.get_end()};
+    if (outcome == Outcome::kMatch) return {.match = match_};
+    if (outcome == Outcome::kMismatch) return {};
+    return {.resume_position = undecided_start_ - stage_.lookbehind};
+  }
+
+ private:
+  bool is_lead(std::size_t index) const { return index == 0 && !stage_.is_at_start; }
+
+  std::uint64_t get_value(const Operand& operand) const {
+    return operand.variable_index ? variables_[*operand.variable_index] : operand.constant;
+  }
+
+  Position get_distance(const Operand& operand) const {
+    return operand.variable_index ? to_distance(get_value(operand)) : operand.constant;
+  }
+
+  Outcome run_checks(std::size_t index, Position cursor) {
+    if (index == stage_.checks.size()) {
+      match_.end = cursor;
+      return Outcome::kMatch;
+    }
+    if (--step_budget_ < 0) return Outcome::kMismatch;
+    const PayloadCheck& check = stage_.checks[index];
+    const Position start = (check.is_relative ? cursor : window_.origin) + get_distance(check.offset);
+    return std::visit([&](const auto& condition) { return run_check(condition, index, cursor, start); },
+                      check.condition);
+  }
+
+  Outcome continue_if(bool is_true, std::size_t index, Position cursor) {
+    return is_true != stage_.checks[index].is_negated ? run_checks(index + 1, cursor)
+                                                      : Outcome::kMismatch;
+  }
+
+  // Runs the checks after the search at `index`, which has found `found`.
+  Outcome continue_after(std::size_t index, Range found) {
+    if (is_lead(index)) match_.begin = found.begin;
+    const Outcome outcome = run_checks(index + 1, found.end);
+    if (outcome == Outcome::kIncomplete) note_undecided(index, found.begin);
+    return outcome;
+  }
+
+  void note_undecided(std::size_t index, Position start) {
+    if (is_lead(index)) undecided_start_ = std::min(undecided_start_, start);
+  }
+
+  std::optional<Range> find_content(const Content& content, Range range) {
+    const auto size = static_cast<Position>(content.literal.bytes.size());
+    range.end = std::min(range.end, window_.get_end());
+    if (content.must_end_buffer) range.begin = std::max(range.begin, window_.get_end() - size);
+    if (range.get_size() < size || step_budget_ < 0) return std::nullopt;
+    const std::size_t offset = find_literal(window_.get_bytes(range), content.literal);
+    step_budget_ -= 1 + std::min<std::size_t>(offset, range.get_size()) / kBytesPerStep;
+    if (offset == kNotFound) return std::nullopt;
+    range.begin += static_cast<Position>(offset);
+    return Range{range.begin, range.begin + size};
+  }
+
+  // Returns the first position in `range` from which the window ends with a part of `literal`.
+  std::optional<Position> find_partial_literal(const Literal& literal, Range range) const {
+    const auto size = static_cast<Position>(literal.bytes.size());
+    const Position end = window_.get_end();
+    for (Position start = std::max(range.begin, end - size + 1); start + size <= range.end; ++start) {
+      if (start >= end || is_prefix_of(window_.get_bytes({start, end}), literal)) return start;
+    }
+    return std::nullopt;
+  }
+
+  Outcome run_check(const Content& content, std::size_t index, Position cursor, Position start) {
+    Range range{std::max(start, window_.begin),
+                content.depth ? start + get_distance(*content.depth) : kUnbounded};
+    if (stage_.checks[index].is_negated) {
+      return continue_if(find_content(content, range).has_value(), index, cursor);
+    }
+    if (is_lead(index)) {
+      // In a stream that was joined midway, bytes before the origin may arrive late.
+      if (!stage_.checks[0].is_relative && !content.depth && start == window_.origin) {
+        range.begin = window_.begin;
+      }
+      range.begin = std::max(range.begin, first_start_);
+    }
+    Outcome outcome = Outcome::kMismatch;
+    while (const auto found = find_content(content, range)) {
+      outcome = std::max(outcome, continue_after(index, *found));
+      if (outcome == Outcome::kMatch) return outcome;
+      range.begin = found->begin + 1;
+    }
+    const auto partial_start = find_partial_literal(content.literal, range);
+    if (!partial_start) return outcome;
+    note_undecided(index, *partial_start);
+    return Outcome::kIncomplete;
+  }
+
+  Outcome run_check(const Regex& regex, std::size_t index, Position cursor, Position start) {
+    const PayloadCheck& check = stage_.checks[index];
+    const Position end = window_.get_end();
+    const Position subject_begin = is_lead(index) ? window_.begin : start;
+    if (subject_begin < window_.begin) return Outcome::kMismatch;
+    const std::string_view subject = window_.get_bytes({subject_begin, end});
+    const bool is_buffer_start = !is_lead(index) || subject_begin == window_.origin;
+    Outcome outcome = regex.is_anchored() && !subject.empty() ? Outcome::kMismatch : Outcome::kIncomplete;
+    for (Position next = is_lead(index) ? first_start_ : start; next <= end && step_budget_ >= 0;) {
+      const Regex::Result result = regex.search(subject, next - subject_begin, is_buffer_start, step_budget_);
+      if (check.is_negated) return continue_if(result.outcome == Outcome::kMatch, index, cursor);
+      if (result.outcome == Outcome::kMismatch) break;
+      const Range found{subject_begin + result.range.begin, subject_begin + result.range.end};
+      if (result.outcome == Outcome::kIncomplete) {
+        note_undecided(index, found.begin);
+        return Outcome::kIncomplete;
+      }
+      outcome = std::max(outcome, continue_after(index, found));
+      if (outcome == Outcome::kMatch) break;
+      // More bytes may lengthen the match, or let a longer alternative succeed.
+      if (found.end == end) {
+        note_undecided(index, found.begin);
+        outcome = Outcome::kIncomplete;
+      }
+      if (regex.is_anchored()) break;
+      next = found.begin + 1;
+    }
+    return outcome;
+  }
+
+  Outcome run_check(const DataAt& /*data_at*/, std::size_t index, Position cursor, Position start) {
+    // As in Suricata, a relative offset counts bytes, and an absolute one is an index.
+    const PayloadCheck& check = stage_.checks[index];
+    const bool has_data = start + (check.is_relative ? 0 : 1) <= window_.get_end();
+    if (!has_data && !check.is_negated) return Outcome::kIncomplete;
+    return continue_if(has_data, index, cursor);
+  }
+
+  // Reads `field` at `start` and returns `use(value, end)`.
+  template <typename Use>
+  Outcome use_number(const NumberField& field, Position start, Use use) {
+    const Range range{start, start + field.byte_count};
+    if (range.begin < window_.begin) return Outcome::kMismatch;
+    if (range.end > window_.get_end()) return Outcome::kIncomplete;
+    const auto value = read_number(window_.get_bytes(range), field);
+    return value ? use(*value, range.end) : Outcome::kMismatch;
+  }
+
+  Outcome run_check(const ByteTest& test, std::size_t index, Position cursor, Position start) {
+    return use_number(test.field, start, [&](std::uint64_t value, Position /*end*/) {
+      return continue_if(compare_numbers(value, test.comparison, get_value(test.value)), index, cursor);
+    });
+  }
+
+  Outcome run_check(const ByteJump& jump, std::size_t index, Position /*cursor*/, Position start) {
+    return use_number(jump.field, start, [&](std::uint64_t value, Position end) {
+      const Position target =
+          (jump.is_from_beginning ? window_.origin : end) + to_distance(value) + jump.post_offset;
+      if (target < window_.begin) return Outcome::kMismatch;
+      return target > window_.get_end() ? Outcome::kIncomplete : run_checks(index + 1, target);
+    });
+  }
+
+  Outcome run_check(const ByteExtract& extract, std::size_t index, Position /*cursor*/, Position start) {
+    return use_number(extract.field, start, [&](std::uint64_t value, Position end) {
+      variables_[extract.variable_index] = value;
+      return run_checks(index + 1, end);
+    });
+  }
+
+  const Stage& stage_;
+  const Window& window_;
+  std::int64_t& step_budget_;
+  std::array<std::uint64_t, kMaxVariableCount> variables_{};
+  Position first_start_ = 0;
+  Position undecided_start_ = 0;
+  Range match_;
+};
+
+}  // namespace
+
+StageResult search_stage(const Stage& stage, const Window& window, Position cursor,
+                         std::int64_t& step_budget) {
+  return StageSearch(stage, window, step_budget).search(cursor);
+}
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,52 @@
+// Finds the first match of one stage in the bytes that are available.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "match_plan.h"
+
+namespace chainkeeper::ids {
+
+// Contiguous bytes of a stream, or a whole buffer.
+struct Window {
+  std::string_view bytes;
+  Position begin = 0;   // The position of bytes[0].
+  Position origin = 0;  // The position that `offset` and `depth` count from.
+  // Earlier bytes exist and were searched, so a match needs its whole lookbehind in this window.
+  bool is_continuation = false;
+
+  Position get_end() const { return begin + static_cast<Position>(bytes.size()); }
+  std::string_view get_bytes(Range range) const {
+    return bytes.substr(range.begin - begin, range.get_size());
+  }
+};
+
+struct StageResult {
+  std::optional<Range> match;
+  // Without a match: the first position that a later search needs, or nothing if none can match.
+  std::optional<Position> resume_position;
+};
+
+// Searches for a match that starts at or after `cursor`. Subtracts its work from `step_budget`, and
+// gives up once that is negative.
+StageResult search_stage(const Stage& stage, const Window& window, Position cursor,
+                         std::int64_t& step_budget);
+
+template <typename Number>
+bool compare_numbers(Number left, Comparison comparison, Number right) {
+  switch (comparison) {
+    case Comparison::kEqual: return left == right;
+    case Comparison::kNotEqual: return left != right;
+    case Comparison::kLess: return left < right;
+    case Comparison::kLessOrEqual: return left <= right;
+    case Comparison::kGreater: return left > right;
+    case Comparison::kGreaterOrEqual: return left >= right;
+    case Comparison::kBitwiseAnd: return (left & right) != 0;
+    case Comparison::kBitwiseXor: return (left ^ right) != 0;
+  }
+  return false;
+}
+
+}  // namespace chainkeeper::ids

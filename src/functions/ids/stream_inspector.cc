@@ -1,0 +1,100 @@
+#include "stream_inspector.h"
+
+#include <algorithm>
+#include <cstring>
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "name_parser.h"
+
+namespace chainkeeper::ids {
+namespace {
+
+std::uint16_t hash_segment(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+}  // namespace
+
+void StreamInspector::deliver(Inspection& inspection, std::string_view bytes) {
+  Stream& stream = inspection.get_stream();
+  const Position position = stream.get_next_position();
+  load_context(inspection);
+  const std::size_t context_size = window_bytes_.size();
+  window_bytes_.insert(window_bytes_.end(), bytes.begin(), bytes.end());
+  const Position begin = position - static_cast<Position>(context_size);
+  const Window window{.bytes = {window_bytes_.data(), window_bytes_.size()},
+                      .begin = begin,
+                      .origin = kOrigin,
+                      .is_continuation = context_size >= kTailBytes && begin != kOrigin};
+  if (begin == kOrigin) inspection.flow.is_tls |= starts_with_tls_record(window.bytes);
+
+  if (matcher_.select_rules(window) || stream.needs_polling) match_and_retain(inspection, window);
+  if (!stream.has_finished_names) names_.inspect_stream(inspection, bytes);
+
+  stream.tail_size = std::min(kTailBytes, window.bytes.size());
+  std::copy_n(window.bytes.end() - stream.tail_size, stream.tail_size, stream.tail.begin());
+  stream.last_segment_size = std::min<std::size_t>(bytes.size(), UINT16_MAX);
+  stream.last_segment_hash = hash_segment(bytes.substr(bytes.size() - stream.last_segment_size));
+  stream.set_next_position(window.get_end());
+}
+
+void StreamInspector::skip_to(const Inspection& inspection, Position position) {
+  Stream& stream = inspection.get_stream();
+  buffers_.erase(inspection.get_owner(), BlobKind::kRetainedBytes);
+  buffers_.erase(inspection.get_owner(), BlobKind::kPartialMatches);
+  names_.finish_stream(inspection);
+  stream.needs_polling = false;
+  stream.tail_size = 0;
+  stream.last_segment_size = 0;
+  stream.set_next_position(position);
+}
+
+bool StreamInspector::conflicts_with_delivered(const Inspection& inspection, Position begin,
+                                               std::string_view bytes) {
+  const Stream& stream = inspection.get_stream();
+  const Position next = stream.get_next_position();
+  const Window segment{.bytes = bytes, .begin = begin};
+  const Range range{begin, segment.get_end()};
+  const Range last_segment{next - stream.last_segment_size, next};
+  if (!last_segment.is_empty() && last_segment.intersect(range) == last_segment &&
+      hash_segment(segment.get_bytes(last_segment)) != stream.last_segment_hash) {
+    return true;
+  }
+  load_context(inspection);
+  const Window context{.bytes = {window_bytes_.data(), window_bytes_.size()},
+                       .begin = next - static_cast<Position>(window_bytes_.size())};
+  const Range overlap = range.intersect({context.begin, next});
+  return !overlap.is_empty() && context.get_bytes(overlap) != segment.get_bytes(overlap);
+}
+
+// Sets window_bytes_ to the known bytes before the next position.
+void StreamInspector::load_context(const Inspection& inspection) {
+  const Stream& stream = inspection.get_stream();
+  if (inspection.get_owner().has_blob(BlobKind::kRetainedBytes)) {
+    buffers_.load(inspection.get_owner(), BlobKind::kRetainedBytes, window_bytes_);
+  } else {
+    window_bytes_.assign(stream.tail.begin(), stream.tail.begin() + stream.tail_size);
+  }
+}
+
+void StreamInspector::match_and_retain(Inspection& inspection, const Window& window) {
+  const BufferOwner owner = inspection.get_owner();
+  const Position end = window.get_end();
+  buffers_.load(owner, BlobKind::kPartialMatches, partial_matches_);
+  const Position resume_position = matcher_.match_stream(window, partial_matches_);
+
+  const Position tail_begin = std::max(window.begin, end - static_cast<Position>(kTailBytes));
+  const Position retained_begin =
+      std::min(tail_begin, std::max({resume_position, window.begin, end - settings_.match_span}));
+  const std::string_view retained = retained_begin < tail_begin ? window.get_bytes({retained_begin, end}) : "";
+  const bool is_polled = matcher_.prune_partial_matches(partial_matches_, retained_begin);
+  inspection.get_stream().needs_polling = is_polled || !retained.empty();
+  if (!buffers_.store(owner, BlobKind::kPartialMatches, partial_matches_) ||
+      !buffers_.store(owner, BlobKind::kRetainedBytes, retained)) {
+    inspection.note_limit(&Counters::buffer_limit_hits);
+    buffers_.erase(owner, BlobKind::kRetainedBytes);
+    buffers_.erase(owner, BlobKind::kPartialMatches);
+  }
+}
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,40 @@
+// Matches the in-order bytes of a TCP stream, and keeps what later bytes need.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "matcher.h"
+#include "name_inspector.h"
+#include "settings.h"
+
+namespace chainkeeper::ids {
+
+// Each method applies to the stream of the inspected packet.
+class StreamInspector {
+ public:
+  StreamInspector(const Settings& settings, BufferStore& buffers, Matcher& matcher, NameInspector& names)
+      : settings_(settings), buffers_(buffers), matcher_(matcher), names_(names) {}
+
+  // Inspects `bytes`, which start at the next position, and advances that position.
+  void deliver(Inspection& inspection, std::string_view bytes);
+
+  // Continues at `position`. No match joins bytes from both sides of the gap.
+  void skip_to(const Inspection& inspection, Position position);
+
+  // Returns whether `bytes` differs from what is still known about the delivered bytes.
+  bool conflicts_with_delivered(const Inspection& inspection, Position begin, std::string_view bytes);
+
+ private:
+  void load_context(const Inspection& inspection);
+  void match_and_retain(Inspection& inspection, const Window& window);
+
+  const Settings& settings_;
+  BufferStore& buffers_;
+  Matcher& matcher_;
+  NameInspector& names_;
+  std::vector<char> window_bytes_;
+  std::vector<PartialMatch> partial_matches_;
+};
+
+}  // namespace chainkeeper::ids
