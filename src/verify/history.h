@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <stdexcept>
+#include <string>
 #include <vector>
 
 #include "protocol/snapshot.h"
@@ -36,6 +37,9 @@ class PartitionSource {
 };
 
 using SnapshotMap = std::map<GroupId, Snapshot>;
+
+// The number of rows by function index and table name.
+using RowCounts = std::map<std::pair<std::size_t, std::string>, std::uint64_t>;
 
 // A point in the history of a partition: after the stamps before `next_sequence`, and after the
 // timers that are due at `time`.

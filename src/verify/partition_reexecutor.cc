@@ -1,7 +1,6 @@
 #include "verify/partition_reexecutor.h"
 
 #include "verify/chain_executors.h"
-#include "verify/table_comparison.h"
 
 namespace chainkeeper {
 namespace {
@@ -194,7 +193,7 @@ void PartitionReexecutor::submit_operations(Batch& batch, std::size_t function_i
 
 void PartitionReexecutor::compare_state(std::size_t function_index, Phase phase) {
   try {
-    context_.row_count += compare_tables(executors_[function_index]->get_tables(), phase,
+    context_.check_tables(executors_[function_index]->get_tables(), phase,
                                          final_snapshot_, function_index);
   } catch (const Violation& violation) {
     // A wrong outcome explains a wrong row, and names a sequence, so it is reported first.

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <atomic>
 #include <functional>
+#include <mutex>
 #include <span>
 
 #include "verify/history.h"
+#include "verify/table_comparison.h"
 
 namespace chainkeeper {
 
@@ -20,7 +22,18 @@ struct ReexecutionContext {
   std::atomic<std::uint64_t> record_count = 0;
   std::atomic<std::uint64_t> event_count = 0;
   std::atomic<std::uint64_t> operation_count = 0;
-  std::atomic<std::uint64_t> row_count = 0;
+  std::mutex row_counts_mutex;
+  RowCounts row_counts;
+
+  // Throws Violation unless the tables of `phase` equal those of one function in `stored`.
+  void check_tables(const TableSet& expected, Phase phase, const Snapshot& stored,
+                    std::size_t function_index) {
+    compare_tables(expected, phase, stored, function_index);
+    const std::lock_guard lock(row_counts_mutex);
+    for (const TableSet::Entry& entry : expected.get_entries()) {
+      if (entry.phase == phase) row_counts[{function_index, entry.name}] += entry.table->get_row_count();
+    }
+  }
 
   const FunctionType& get_type(std::size_t function_index) const {
     return chains.front()->types[function_index];

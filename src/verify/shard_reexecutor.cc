@@ -1,7 +1,5 @@
 #include "verify/shard_reexecutor.h"
 
-#include "verify/table_comparison.h"
-
 namespace chainkeeper {
 namespace {
 
@@ -126,7 +124,7 @@ void ShardReexecutor::execute_part(const OrderEntry& entry, OperationRequest& re
 void ShardReexecutor::compare_state_if_due() {
   if (position_ != final_summary_.operation_count) return;
   executor_.advance_time(final_summary_.time);
-  context_.row_count += compare_tables(executor_.get_tables(), Phase::kProcess, final_snapshot_,
+  context_.check_tables(executor_.get_tables(), Phase::kProcess, final_snapshot_,
                                        group_.function_index);
 }
 

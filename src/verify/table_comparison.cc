@@ -60,7 +60,7 @@ void compare_table(const TableSet::Entry& expected, const StoredRows& stored) {
 
 }  // namespace
 
-std::uint64_t compare_tables(const TableSet& expected, Phase phase, const Snapshot& stored,
+void compare_tables(const TableSet& expected, Phase phase, const Snapshot& stored,
                              std::size_t function_index) {
   const std::vector<TableSet::Entry>& entries = expected.get_entries();
   for (const SnapshotPiece& piece : stored) {
@@ -70,15 +70,12 @@ std::uint64_t compare_tables(const TableSet& expected, Phase phase, const Snapsh
                                   piece.table_index, entries.size()));
     }
   }
-  std::uint64_t row_count = 0;
   for (std::size_t index = 0; index < entries.size(); ++index) {
     const TableSet::Entry& entry = entries[index];
     if (entry.phase != phase) continue;
     compare_table(entry,
                   StoredRows(stored, function_index, index, entry.table->get_row_byte_count()));
-    row_count += entry.table->get_row_count();
   }
-  return row_count;
 }
 
 }  // namespace chainkeeper

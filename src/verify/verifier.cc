@@ -191,7 +191,7 @@ VerificationResult verify_history(const ClusterLayout& layout,
     violation = error.what();
   }
   return {violation, context.record_count, context.event_count, context.operation_count,
-          context.row_count};
+          context.row_counts};
 }
 
 }  // namespace chainkeeper

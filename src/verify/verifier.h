@@ -24,7 +24,7 @@ struct VerificationResult {
   std::uint64_t record_count = 0;
   std::uint64_t event_count = 0;
   std::uint64_t operation_count = 0;
-  std::uint64_t row_count = 0;
+  RowCounts row_counts;
 
   bool is_verified() const { return !violation; }
 };

@@ -1,0 +1,27 @@
+// The container formats of captures: draft-ietf-opsawg-pcap and draft-ietf-opsawg-pcapng.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "chainkeeper/bytes.h"
+
+namespace chainkeeper {
+
+struct Frame {
+  ByteView bytes;
+  std::uint32_t original_byte_count = 0;
+  std::uint16_t link_type = 0;
+  __int128_t nanoseconds = 0;  // Since the Unix epoch; wide enough for any encoded value.
+};
+
+using FrameVisitor = std::function<void(const Frame& frame)>;
+
+bool is_pcap(ByteView file);
+bool is_pcapng(ByteView file);
+
+// Both throw DecodeError at the first frame that they cannot read.
+void visit_pcap_frames(ByteView file, const FrameVisitor& visit);
+void visit_pcapng_frames(ByteView file, const FrameVisitor& visit);
+
+}  // namespace chainkeeper

@@ -1,0 +1,46 @@
+#include "traffic/mapped_file.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <system_error>
+
+#include "base/byte_writer.h"
+#include "chainkeeper/config.h"
+#include "net/file_descriptor.h"
+
+namespace chainkeeper {
+
+MappedFile::MappedFile(const std::filesystem::path& path) {
+  const auto require = [&](bool succeeded) {
+    if (succeeded) return;
+    throw InputError(
+        fmt::format("{}: cannot read: {}", path.string(), std::generic_category().message(errno)));
+  };
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  require(descriptor >= 0);
+  const FileDescriptor file(descriptor);
+  struct stat status {};
+  require(fstat(descriptor, &status) == 0);
+  if (S_ISREG(status.st_mode) && status.st_size > 0) {
+    const std::size_t byte_count = status.st_size;
+    void* address = mmap(nullptr, byte_count, PROT_READ, MAP_PRIVATE | MAP_POPULATE, descriptor, 0);
+    require(address != MAP_FAILED);
+    owner_ = {address, [byte_count](void* mapping) { munmap(mapping, byte_count); }};
+    bytes_ = {static_cast<const std::uint8_t*>(address), byte_count};
+    return;
+  }
+  constexpr std::size_t kReadBytes = std::size_t{1} << 20U;
+  const auto buffer = std::make_shared<ByteWriter>();
+  for (ssize_t read_count = 1; read_count > 0;) {
+    read_count = read(descriptor, buffer->extend(kReadBytes), kReadBytes);
+    require(read_count >= 0);
+    buffer->truncate(buffer->size() - kReadBytes + read_count);
+  }
+  owner_ = buffer;
+  bytes_ = buffer->get_view();
+}
+
+}  // namespace chainkeeper
