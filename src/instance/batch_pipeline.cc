@@ -177,7 +177,8 @@ SharedBytes BatchPipeline::encode_result(OpenBatch& batch) const {
     encode(output.events,
            LoggedEvent{SharedOrder{function_index_, request.phase, request.shard,
                                    output.operations[to_index(request.phase)][request.shard].count,
-                                   request.reply->first_position, request.reply->time}});
+                                   request.reply->first_position, request.reply->time,
+                                   batch.parsed.get_next_sequence(), batch.parsed.get_end_time()}});
   }
   const FunctionResult result{get_action_bytes(output.actions),
                               output.emitted_bytes.get_view(),
