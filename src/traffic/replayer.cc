@@ -1,0 +1,291 @@
+#include "traffic/replayer.h"
+
+#include <algorithm>
+
+#include "packet/parser.h"
+#include "packet/rewrite.h"
+#include "traffic/fragment_hoisting.h"
+
+namespace chainkeeper {
+namespace {
+
+using Status = PacketResult::Status;
+
+// Bounds the time that one poll spends without receiving.
+constexpr std::size_t kMaxPollPacketCount = 2048;
+constexpr Duration kStallTimeout = 20ms;
+
+void write_body(ByteView original, const ReplyDecision& decision, MutableByteView body) {
+  std::ranges::copy(original, body.begin());
+  if (decision.action == ReplyAction::kReaddress) {
+    rewrite_local_endpoint(body, Direction::kInbound, decision.address, decision.port);
+  }
+}
+
+}  // namespace
+
+Replayer::Replayer(const LoadedChain& chain, Capture capture, const ReplayOptions& options,
+                   RecordSink& sink, Observer observe)
+    : capture_(std::move(capture)),
+      options_(options),
+      sink_(sink),
+      observe_(std::move(observe)),
+      replies_(chain),
+      partitions_(chain.config.cluster.partition_count) {
+  hoist_first_fragments(capture_.packets);
+  assign_passes(chain.config.plan);
+  for (Partition& partition : partitions_) partition.completed_time = get_next_time(partition);
+  const bool has_shards = std::ranges::any_of(chain.config.functions, [](const FunctionConfig& function) { return function.shard_count > 0; });
+  if (options.clock_mode == ClockMode::kCapture && has_shards) {
+    max_skew_ = options.max_skew ? *options.max_skew
+                                 : choose_max_skew(capture_.packets, options.packets_per_second);
+  }
+}
+
+MonotonicTime Replayer::poll(MonotonicTime now) {
+  if (!start_time_) start_time_ = now;
+  const MonotonicTime deadline = release_due_packets(now);
+  const SkewLimit limit = compute_skew_limit(now);
+  for (std::uint32_t partition = 0; partition < partitions_.size(); ++partition) {
+    send_passes(partition, limit.get_packet_limit(partition), now);
+  }
+  if (options_.clock_mode == ClockMode::kCapture) send_ticks(limit, now);
+  sink_.flush();
+  return std::exchange(has_advanced_, false) ? now : std::min(deadline, now + kStallTimeout / 4);
+}
+
+void Replayer::handle_outcome(std::uint32_t partition_index, const Outcome& outcome,
+                              MonotonicTime now) {
+  Partition& partition = partitions_[partition_index];
+  const PendingRecord record = partition.pending.front();
+  partition.pending.pop_front();
+  ++partition.received_count;
+  partition.progress_time = now;
+  partition.completed_time = std::max(partition.completed_time, record.time);
+  partition.position.advance(outcome);
+  if (record.pass.kind == RecordKind::kTick) return;
+
+  ByteView body = get_original_body(record.pass);
+  if (record.decision.action == ReplyAction::kReaddress) {
+    readdressed_body_.clear();
+    write_body(body, record.decision, {readdressed_body_.extend(body.size()), body.size()});
+    body = readdressed_body_.get_view();
+  }
+  observe_(partition_index, {record.pass.kind, record.time, body}, outcome,
+           outcome.verdict == Verdict::kForward && !record.pass.reenters);
+  visit_generated_packets(outcome, [&](Direction, ByteView) { ++totals_.generated_count; });
+  replies_.handle_outcome(record.flow_index, outcome);
+  finish_pass(record.pass, outcome, now);
+}
+
+bool Replayer::is_finished() const {
+  return std::ranges::all_of(partitions_, [&](const Partition& partition) {
+    return partition.next_pass_index == partition.passes.size() && partition.pending.empty() &&
+           (options_.clock_mode == ClockMode::kLive || partition.sent_time == capture_.end_time);
+  });
+}
+
+std::optional<std::pair<std::uint32_t, MonotonicTime>> Replayer::find_longest_wait() const {
+  std::optional<std::pair<std::uint32_t, MonotonicTime>> longest;
+  for (std::uint32_t index = 0; index < partitions_.size(); ++index) {
+    const Partition& partition = partitions_[index];
+    if (!partition.pending.empty() && (!longest || partition.progress_time < longest->second)) {
+      longest = {index, partition.progress_time};
+    }
+  }
+  return longest;
+}
+
+std::vector<StampPosition> Replayer::get_positions() const {
+  std::vector<StampPosition> positions;
+  positions.reserve(partitions_.size());
+  for (const Partition& partition : partitions_) positions.push_back(partition.position);
+  return positions;
+}
+
+TrafficTotals Replayer::get_totals() const {
+  TrafficTotals totals = totals_;
+  totals.stamped_count = totals.offered_count;
+  for (std::uint32_t index = 0; index < partitions_.size(); ++index) {
+    const Partition& partition = partitions_[index];
+    totals.stamped_count -= std::count_if(
+        partition.pending.begin() + count_stamped_pending(index), partition.pending.end(),
+        [](const PendingRecord& record) { return record.pass.kind < RecordKind::kHairpinPacket; });
+  }
+  return totals;
+}
+
+std::vector<PacketResult> Replayer::take_results() {
+  if (!std::ranges::is_sorted(results_, {}, &PacketResult::frame_index)) {
+    std::ranges::sort(results_, {}, &PacketResult::frame_index);
+  }
+  return std::move(results_);
+}
+
+// The second pass of a hairpinned packet gets its position now, so that the position does not
+// depend on when the first pass ends.
+void Replayer::assign_passes(const AddressPlan& plan) {
+  results_.reserve(capture_.packets.size());
+  for (std::uint32_t index = 0; index < capture_.packets.size(); ++index) {
+    const ByteView bytes = capture_.packets[index].get_bytes();
+    Packet packet;
+    parse_packet(bytes, Direction::kOutbound, packet);
+    const bool is_outbound = plan.is_subscriber(packet.get_source_address());
+    const Direction direction = is_outbound ? Direction::kOutbound : Direction::kInbound;
+    const IpAddress& destination = packet.get_destination_address();
+    const bool reenters =
+        is_outbound && (plan.is_subscriber(destination) || plan.find_public_index(destination));
+    const std::uint32_t partition = steer_packet(plan, bytes, direction);
+    results_.push_back({.frame_index = capture_.packets[index].frame_index,
+                        .partition = static_cast<std::uint16_t>(partition)});
+    partitions_[partition].passes.push_back({index, get_record_kind(direction), reenters});
+    if (!reenters) continue;
+    partitions_[steer_packet(plan, bytes, Direction::kInbound)].passes.push_back(
+        {index, RecordKind::kHairpinPacket});
+  }
+}
+
+// Returns the time at which the next packet is due.
+MonotonicTime Replayer::release_due_packets(MonotonicTime now) {
+  const std::size_t limit = std::min(packet_limit_, results_.size());
+  for (std::size_t count = 0; released_count_ < limit; ++count, ++released_count_) {
+    const MonotonicTime due_time = *start_time_ + get_due_offset(released_count_);
+    if (due_time > now || count == kMaxPollPacketCount) return due_time;
+  }
+  return MonotonicTime::max();
+}
+
+Duration Replayer::get_due_offset(std::size_t packet_index) const {
+  if (!options_.packets_per_second) return Duration::zero();
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
+      static_cast<double>(packet_index) / *options_.packets_per_second));
+}
+
+std::size_t Replayer::count_stamped_pending(std::uint32_t partition_index) const {
+  return sink_.get_stamped_count(partition_index) - partitions_[partition_index].received_count;
+}
+
+SkewLimit Replayer::compute_skew_limit(MonotonicTime now) const {
+  SkewLimit limit(max_skew_.value_or(Duration::zero()));
+  if (!max_skew_) return limit;
+  for (std::uint32_t index = 0; index < partitions_.size(); ++index) {
+    const Partition& partition = partitions_[index];
+    Time time = partition.completed_time;
+    const std::size_t stamped_count = count_stamped_pending(index);
+    if (now < withholding_end_ && stamped_count > 0) {
+      time = std::max(time, partition.pending[stamped_count - 1].time);
+    }
+    limit.add_partition(
+        index, time, !partition.pending.empty() && now - partition.progress_time > kStallTimeout);
+  }
+  return limit;
+}
+
+Time Replayer::get_next_time(const Partition& partition) const {
+  if (partition.next_pass_index == partition.passes.size()) return capture_.end_time;
+  return capture_.packets[partition.passes[partition.next_pass_index].packet_index].time;
+}
+
+void Replayer::send_passes(std::uint32_t partition_index, Time time_limit, MonotonicTime now) {
+  Partition& partition = partitions_[partition_index];
+  const std::size_t end = std::min(partition.passes.size(),
+                                   partition.next_pass_index + kMaxPollPacketCount);
+  for (; partition.next_pass_index < end; ++partition.next_pass_index) {
+    const Pass& pass = partition.passes[partition.next_pass_index];
+    if (pass.packet_index >= released_count_ || get_next_time(partition) > time_limit ||
+        !sink_.has_capacity(partition_index) || !send_pass(partition_index, pass, now)) {
+      return;
+    }
+    has_advanced_ = true;
+  }
+}
+
+// Returns false if the pass must wait for an outcome.
+bool Replayer::send_pass(std::uint32_t partition_index, const Pass& pass, MonotonicTime now) {
+  const CapturedPacket& packet = capture_.packets[pass.packet_index];
+  PacketResult& result = results_[pass.packet_index];
+  PendingRecord record{pass, packet.time};
+  if (pass.kind == RecordKind::kHairpinPacket) {
+    if (!hairpin_bodies_.contains(pass.packet_index)) return result.status > Status::kInFlight;
+    ++hairpinned_count_;
+  } else {
+    if (pass.kind == RecordKind::kOutboundPacket) {
+      record.flow_index = replies_.add_outbound_packet(
+          packet.get_bytes(),
+          options_.clock_mode == ClockMode::kCapture ? packet.time : Time{now.time_since_epoch()});
+    } else {
+      record.decision = replies_.decide_inbound_packet(packet.get_bytes());
+    }
+    if (record.decision.action == ReplyAction::kHold) return false;
+    ++handled_count_;
+    if (record.decision.action == ReplyAction::kLeaveUnsent) return true;
+    ++totals_.offered_count;
+    result.status = Status::kInFlight;
+    result.latency =
+        options_.packets_per_second ? get_due_offset(pass.packet_index) : now - *start_time_;
+  }
+  last_packet_time_ = std::max(last_packet_time_, packet.time);
+  append_record(partition_index, record, now);
+  return true;
+}
+
+// A tick is never later than the partition's next packet, so it changes no stamp time.
+void Replayer::send_ticks(const SkewLimit& limit, MonotonicTime now) {
+  Time next_packet_time = capture_.end_time;
+  for (const Partition& partition : partitions_) {
+    next_packet_time = std::min(next_packet_time, get_next_time(partition));
+  }
+  for (std::uint32_t index = 0; index < partitions_.size(); ++index) {
+    const Partition& partition = partitions_[index];
+    const Time time = std::min(get_next_time(partition),
+                               limit.get_tick_limit(index, last_packet_time_, next_packet_time));
+    const Time known_time = std::max(partition.completed_time, partition.sent_time.value_or(Time{}));
+    const bool is_final = time == capture_.end_time && partition.sent_time != time &&
+                          handled_count_ == results_.size();
+    const bool is_lagging = max_skew_ && time - known_time > *max_skew_ / 2;
+    if ((is_final || is_lagging) && sink_.has_capacity(index)) {
+      append_record(index, {.time = time}, now);
+    }
+  }
+}
+
+void Replayer::append_record(std::uint32_t partition_index, const PendingRecord& record,
+                             MonotonicTime now) {
+  const ByteView original = get_original_body(record.pass);
+  write_body(original, record.decision,
+             sink_.append_record(partition_index, record.pass.kind, record.time, original.size()));
+  Partition& partition = partitions_[partition_index];
+  if (partition.pending.empty()) partition.progress_time = now;
+  partition.pending.push_back(record);
+  partition.sent_time = record.time;
+}
+
+ByteView Replayer::get_original_body(const Pass& pass) const {
+  if (pass.kind == RecordKind::kTick) return {};
+  if (pass.kind == RecordKind::kHairpinPacket) return hairpin_bodies_.at(pass.packet_index);
+  return capture_.packets[pass.packet_index].get_bytes();
+}
+
+void Replayer::finish_pass(const Pass& pass, const Outcome& outcome, MonotonicTime now) {
+  PacketResult& result = results_[pass.packet_index];
+  if (pass.kind == RecordKind::kHairpinPacket) {
+    hairpin_bodies_.erase(pass.packet_index);
+  } else if (outcome.verdict != Verdict::kLost) {
+    result.sequence = outcome.sequence;
+  }
+  if (pass.reenters && outcome.verdict == Verdict::kForward) {
+    hairpin_bodies_[pass.packet_index].assign(outcome.packet.begin(), outcome.packet.end());
+    return;
+  }
+  result.status = outcome.verdict == Verdict::kForward ? Status::kForwarded
+                  : outcome.verdict == Verdict::kDrop  ? Status::kDropped
+                                                       : Status::kLost;
+  result.drop_stage = outcome.drop_stage;
+  result.drop_reason = outcome.drop_reason;
+  result.egress_index = totals_.forwarded_count;
+  totals_.duration = now - *start_time_;
+  result.latency = totals_.duration - result.latency;
+  totals_.add_outcome(outcome, capture_.packets[pass.packet_index].byte_count, result.latency);
+}
+
+}  // namespace chainkeeper
