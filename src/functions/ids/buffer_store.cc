@@ -47,7 +47,8 @@ bool BufferStore::store_bytes(const BufferOwner& owner, BlobKind kind, ByteView 
     return false;
   }
   blobs_.write(key, bytes);
-  if (bytes.empty() == owner.has_blob(kind)) owner.allocation.blob_mask ^= 1U << owner.get_slot(kind);
+  if (bytes.empty() == owner.has_blob(kind))
+    owner.allocation.blob_mask ^= 1U << owner.get_slot(kind);
   return true;
 }
 
@@ -61,7 +62,8 @@ void BufferStore::erase_all(const BufferOwner& owner) {
   }
 }
 
-bool BufferStore::hold(const BufferOwner& owner, RangeSet& held, Position begin, std::string_view bytes) {
+bool BufferStore::hold(const BufferOwner& owner, RangeSet& held, Position begin,
+                       std::string_view bytes) {
   const Range range{begin, begin + static_cast<Position>(bytes.size())};
   RangeSet& merged = scratch_ranges_;
   merged = held;
@@ -75,7 +77,8 @@ bool BufferStore::hold(const BufferOwner& owner, RangeSet& held, Position begin,
   scratch_bytes_ = bytes;
   copy_held(owner, held, range, scratch_bytes_.data());
   visit_pages(owner, range, [&](const PageKey& key, Position offset, Range part) {
-    std::memcpy(pages_.find_or_insert(key)->data() + offset, &scratch_bytes_[part.begin - begin], part.get_size());
+    std::memcpy(pages_.find_or_insert(key)->data() + offset, &scratch_bytes_[part.begin - begin],
+                part.get_size());
   });
   std::swap(held, merged);
   return true;
@@ -84,14 +87,16 @@ bool BufferStore::hold(const BufferOwner& owner, RangeSet& held, Position begin,
 void BufferStore::copy_held(const BufferOwner& owner, const RangeSet& held, Range range,
                             char* destination) const {
   for (const Range& held_range : held.intervals) {
-    visit_pages(owner, held_range.intersect(range), [&](const PageKey& key, Position offset, Range part) {
-      std::memcpy(destination + (part.begin - range.begin), pages_.peek(key)->data() + offset, part.get_size());
-    });
+    visit_pages(owner, held_range.intersect(range),
+                [&](const PageKey& key, Position offset, Range part) {
+                  std::memcpy(destination + (part.begin - range.begin),
+                              pages_.peek(key)->data() + offset, part.get_size());
+                });
   }
 }
 
-bool BufferStore::conflicts_with_held(const BufferOwner& owner, const RangeSet& held, Position begin,
-                                      std::string_view bytes) {
+bool BufferStore::conflicts_with_held(const BufferOwner& owner, const RangeSet& held,
+                                      Position begin, std::string_view bytes) {
   const Range range{begin, begin + static_cast<Position>(bytes.size())};
   if (!held.overlaps(range)) return false;
   scratch_bytes_ = bytes;
@@ -100,9 +105,11 @@ bool BufferStore::conflicts_with_held(const BufferOwner& owner, const RangeSet& 
 }
 
 void BufferStore::release_held(const BufferOwner& owner, RangeSet& held, Position position) {
-  const auto kept = std::ranges::find_if(held.intervals, [&](Range range) { return range.end > position; });
+  const auto kept =
+      std::ranges::find_if(held.intervals, [&](Range range) { return range.end > position; });
   if (kept == held.intervals.begin()) return;
-  const Position first_kept_index = kept == held.intervals.end() ? kUnbounded : kept->begin / kPageBytes;
+  const Position first_kept_index =
+      kept == held.intervals.end() ? kUnbounded : kept->begin / kPageBytes;
   for (const Range& range : std::span(held.intervals.begin(), kept)) {
     visit_pages(owner, range, [&](const PageKey& key, Position /*offset*/, Range /*part*/) {
       if (key.index >= first_kept_index) return;

@@ -29,9 +29,12 @@ enum class BlobKind : std::uint8_t {
 struct Allocation {
   std::uint64_t id : 47 = 0;  // Unique in the partition. 0 if the owner has no row.
   std::uint64_t is_inbound_pool : 1 = 0;
-  std::uint64_t blob_mask : 16 = 0;  // Says which blobs exist, which saves the lookup of the others.
+  std::uint64_t blob_mask : 16 =
+      0;  // Says which blobs exist, which saves the lookup of the others.
 
-  Direction get_pool() const { return is_inbound_pool ? Direction::kInbound : Direction::kOutbound; }
+  Direction get_pool() const {
+    return is_inbound_pool ? Direction::kInbound : Direction::kOutbound;
+  }
 };
 
 // One direction of a flow, or a datagram.
@@ -43,7 +46,9 @@ struct BufferOwner {
   std::uint8_t get_slot(BlobKind kind) const {
     return static_cast<int>(kind) * 2 + static_cast<int>(direction);
   }
-  bool has_blob(BlobKind kind) const { return ((allocation.blob_mask >> get_slot(kind)) & 1U) != 0; }
+  bool has_blob(BlobKind kind) const {
+    return ((allocation.blob_mask >> get_slot(kind)) & 1U) != 0;
+  }
 };
 
 // A method that returns false has changed nothing, because a quota has no room.
@@ -60,8 +65,9 @@ class BufferStore {
   template <typename Container>
   bool store(const BufferOwner& owner, BlobKind kind, const Container& elements) {
     static_assert(PlainData<typename Container::value_type>);
-    return store_bytes(owner, kind, {reinterpret_cast<const std::uint8_t*>(elements.data()),
-                                     elements.size() * sizeof(typename Container::value_type)});
+    return store_bytes(owner, kind,
+                       {reinterpret_cast<const std::uint8_t*>(elements.data()),
+                        elements.size() * sizeof(typename Container::value_type)});
   }
 
   void erase(const BufferOwner& owner, BlobKind kind) { store_bytes(owner, kind, {}); }
@@ -75,7 +81,8 @@ class BufferStore {
   bool hold(const BufferOwner& owner, RangeSet& held, Position begin, std::string_view bytes);
 
   // Copies the held bytes within `range` to `destination`, which stands for all of `range`.
-  void copy_held(const BufferOwner& owner, const RangeSet& held, Range range, char* destination) const;
+  void copy_held(const BufferOwner& owner, const RangeSet& held, Range range,
+                 char* destination) const;
 
   // Returns whether `bytes` differs from the held bytes at the same positions.
   bool conflicts_with_held(const BufferOwner& owner, const RangeSet& held, Position begin,

@@ -20,7 +20,8 @@ constexpr std::int64_t kMaxThresholdSeconds = 365 * 24 * 3600;
 template <typename Enum>
 Enum parse_choice(std::string_view text, std::initializer_list<std::string_view> names) {
   const auto* found = std::ranges::find(names, text);
-  if (found == names.end()) throw_unexpected(fmt::format("one of {}", fmt::join(names, ", ")), text);
+  if (found == names.end())
+    throw_unexpected(fmt::format("one of {}", fmt::join(names, ", ")), text);
   return static_cast<Enum>(found - names.begin());
 }
 
@@ -56,13 +57,16 @@ void parse_rate(std::string_view keyword, std::string_view value, Rule& rule) {
     } else if (name == "seconds") {
       threshold.seconds = parse_integer(argument, 1, kMaxThresholdSeconds);
     } else {
-      throw UnsupportedRule(keyword, fmt::format("the argument {} is not supported", quote_text(item)));
+      throw UnsupportedRule(keyword,
+                            fmt::format("the argument {} is not supported", quote_text(item)));
     }
   }
   if (!has_type || !has_track || threshold.count == 0 || threshold.seconds == 0) {
-    throw_unexpected(is_filter ? "track, count and seconds" : "type, track, count and seconds", value);
+    throw_unexpected(is_filter ? "track, count and seconds" : "type, track, count and seconds",
+                     value);
   }
-  if (rule.threshold) throw UnsupportedRule(keyword, "a rule may have only one threshold or filter");
+  if (rule.threshold)
+    throw UnsupportedRule(keyword, "a rule may have only one threshold or filter");
   if (rule.action == Action::kPass) throw UnsupportedRule(keyword, "not supported in a pass rule");
   rule.threshold = threshold;
 }
@@ -99,14 +103,16 @@ void parse_flow(std::string_view value, Rule& rule) {
     } else if (item == "no_stream") {
       rule.sees_only_packets = true;
     } else if (item != "stateless") {
-      throw UnsupportedRule("flow", fmt::format("the argument {} is not supported", quote_text(item)));
+      throw UnsupportedRule("flow",
+                            fmt::format("the argument {} is not supported", quote_text(item)));
     }
   }
 }
 
 void parse_flags(std::string_view value, Rule& rule) {
   const std::vector<std::string_view> items = split_items(value, ",");
-  if (items.empty() || items.size() > 2) throw_unexpected("'flags' or 'flags,ignored_flags'", value);
+  if (items.empty() || items.size() > 2)
+    throw_unexpected("'flags' or 'flags,ignored_flags'", value);
   FlagsTest test;
   std::string letters(items[0]);
   if (std::erase(letters, '+') > 0) test.mode = FlagsTest::Mode::kAll;

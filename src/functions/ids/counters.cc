@@ -5,27 +5,28 @@
 namespace chainkeeper::ids {
 
 CounterTable::CounterTable(TableSetup& setup) : table_(setup, "counters") {
-  table_.set_describer([](std::uint64_t /*index*/, const Counters& counters, Time /*now*/, Json& key, Json& value) {
-    key = "total";
-    value = {
-{"payload_bytes", counters.payload_bytes},
-{"inspected_bytes", counters.inspected_bytes},
-{"beyond_depth_bytes", counters.beyond_depth_bytes},
-{"flows", counters.flows},
-{"datagrams", counters.datagrams},
-{"matches", counters.matches},
-{"suppressed_matches", counters.suppressed_matches},
-{"out_of_order_segments", counters.out_of_order_segments},
-{"stream_gaps", counters.stream_gaps},
-{"overlap_conflicts", counters.overlap_conflicts},
-{"bad_checksums", counters.bad_checksums},
-{"fragment_timeouts", counters.fragment_timeouts},
-{"flow_limit_hits", counters.flow_limit_hits},
-{"buffer_limit_hits", counters.buffer_limit_hits},
-{"out_of_order_limit_hits", counters.out_of_order_limit_hits},
-{"step_limit_hits", counters.step_limit_hits},
-    };
-  });
+  table_.set_describer(
+      [](std::uint64_t /*index*/, const Counters& counters, Time /*now*/, Json& key, Json& value) {
+        key = "total";
+        value = {
+            {"payload_bytes", counters.payload_bytes},
+            {"inspected_bytes", counters.inspected_bytes},
+            {"beyond_depth_bytes", counters.beyond_depth_bytes},
+            {"flows", counters.flows},
+            {"datagrams", counters.datagrams},
+            {"matches", counters.matches},
+            {"suppressed_matches", counters.suppressed_matches},
+            {"out_of_order_segments", counters.out_of_order_segments},
+            {"stream_gaps", counters.stream_gaps},
+            {"overlap_conflicts", counters.overlap_conflicts},
+            {"bad_checksums", counters.bad_checksums},
+            {"fragment_timeouts", counters.fragment_timeouts},
+            {"flow_limit_hits", counters.flow_limit_hits},
+            {"buffer_limit_hits", counters.buffer_limit_hits},
+            {"out_of_order_limit_hits", counters.out_of_order_limit_hits},
+            {"step_limit_hits", counters.step_limit_hits},
+        };
+      });
 }
 
 }  // namespace chainkeeper::ids

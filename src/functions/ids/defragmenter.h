@@ -16,12 +16,13 @@ namespace chainkeeper::ids {
 
 class Defragmenter {
  public:
-  Defragmenter(TableSetup& setup, const Settings& settings, QuotaTable& quotas, BufferStore& buffers,
-               CounterTable& counters);
+  Defragmenter(TableSetup& setup, const Settings& settings, QuotaTable& quotas,
+               BufferStore& buffers, CounterTable& counters);
 
   // Returns the datagram if `fragment` completes it. Its payload is valid until the next call. If
   // the datagram is new, its memory comes from `pool`.
-  std::optional<Packet> add_fragment(const Packet& fragment, Direction pool, Context& context, Counters& counters);
+  std::optional<Packet> add_fragment(const Packet& fragment, Direction pool, Context& context,
+                                     Counters& counters);
 
   // Returns whether the TCP checksum of the latest result of add_fragment is valid.
   bool has_valid_checksum(const Packet& datagram) const;
@@ -50,7 +51,8 @@ class Defragmenter {
   using Row = Table<DatagramKey, Datagram>::Row;
 
   Row find_or_create(const DatagramKey& key, Direction pool, Time now, Counters& counters);
-  bool check_overlap(const Packet& fragment, const BufferOwner& owner, Datagram& datagram, Context& context, Counters& counters);
+  bool check_overlap(const Packet& fragment, const BufferOwner& owner, Datagram& datagram,
+                     Context& context, Counters& counters);
   void release(const Row& row);
 
   const Settings& settings_;

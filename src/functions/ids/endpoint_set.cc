@@ -14,13 +14,17 @@ constexpr int kMaxNestingDepth = 32;
 EndpointParser::Variables make_default_variables(const std::vector<Prefix>& subscriber_prefixes) {
   std::string home;
   for (const Prefix& prefix : subscriber_prefixes) home += to_string(prefix) + ",";
-  EndpointParser::Variables variables{
-      {"HOME_NET", "[" + home + "]"}, {"EXTERNAL_NET", "!$HOME_NET"},
-      {"AIM_SERVERS", "$EXTERNAL_NET"}, {"HTTP_PORTS", "80"},
-      {"SHELLCODE_PORTS", "!80"}, {"ORACLE_PORTS", "1521"},
-      {"SSH_PORTS", "22"}, {"FTP_PORTS", "21"},
-      {"DNP3_PORTS", "20000"}, {"MODBUS_PORTS", "502"},
-      {"FILE_DATA_PORTS", "[$HTTP_PORTS,110,143]"}};
+  EndpointParser::Variables variables{{"HOME_NET", "[" + home + "]"},
+                                      {"EXTERNAL_NET", "!$HOME_NET"},
+                                      {"AIM_SERVERS", "$EXTERNAL_NET"},
+                                      {"HTTP_PORTS", "80"},
+                                      {"SHELLCODE_PORTS", "!80"},
+                                      {"ORACLE_PORTS", "1521"},
+                                      {"SSH_PORTS", "22"},
+                                      {"FTP_PORTS", "21"},
+                                      {"DNP3_PORTS", "20000"},
+                                      {"MODBUS_PORTS", "502"},
+                                      {"FILE_DATA_PORTS", "[$HTTP_PORTS,110,143]"}};
   for (const char* name : {"HTTP_SERVERS", "SQL_SERVERS", "SMTP_SERVERS", "DNS_SERVERS",
                            "TELNET_SERVERS", "DC_SERVERS"}) {
     variables.emplace(name, "$HOME_NET");
@@ -42,7 +46,8 @@ NumberSet parse_addresses(std::string_view text) {
 NumberSet parse_ports(std::string_view text) {
   const std::size_t colon = text.find(':');
   const std::string_view first_text = text.substr(0, colon);
-  const std::string_view last_text = colon == std::string_view::npos ? text : text.substr(colon + 1);
+  const std::string_view last_text =
+      colon == std::string_view::npos ? text : text.substr(colon + 1);
   const std::uint32_t first = colon == 0 ? 0 : parse_integer(first_text, 0, kPortLimit - 1);
   const std::uint32_t last =
       last_text.empty() ? kPortLimit - 1 : parse_integer(last_text, first, kPortLimit - 1);

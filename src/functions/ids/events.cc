@@ -13,11 +13,16 @@ constexpr std::uint64_t kFlowIdMask = (std::uint64_t{1} << 51U) - 1;
 
 std::string get_protocol_name(std::uint8_t protocol) {
   switch (protocol) {
-    case kTcp: return "TCP";
-    case kUdp: return "UDP";
-    case kIcmp: return "ICMP";
-    case kIcmpV6: return "IPv6-ICMP";
-    default: return fmt::format("{:03}", protocol);
+    case kTcp:
+      return "TCP";
+    case kUdp:
+      return "UDP";
+    case kIcmp:
+      return "ICMP";
+    case kIcmpV6:
+      return "IPv6-ICMP";
+    default:
+      return fmt::format("{:03}", protocol);
   }
 }
 
@@ -54,7 +59,8 @@ EventSubject make_event_subject(const Packet& packet, std::uint64_t allocation_i
           .icmp_code = packet.icmp_code};
 }
 
-void emit_alert(Context& context, const EventSubject& subject, const Signature& signature, bool is_blocked) {
+void emit_alert(Context& context, const EventSubject& subject, const Signature& signature,
+                bool is_blocked) {
   Json fields = describe_subject(subject);
   fields["flow_id"] = subject.flow_id;
   fields["alert"] = {{"action", is_blocked ? "blocked" : "allowed"},
@@ -67,7 +73,8 @@ void emit_alert(Context& context, const EventSubject& subject, const Signature& 
   context.emit_event("alert", fields);
 }
 
-void report_overlap_conflict(const Packet& packet, Context& context, Counters& counters, std::string_view event_name) {
+void report_overlap_conflict(const Packet& packet, Context& context, Counters& counters,
+                             std::string_view event_name) {
   ++counters.overlap_conflicts;
   Json fields = describe_subject(make_event_subject(packet, 0));
   fields["anomaly"] = {{"event", event_name}};

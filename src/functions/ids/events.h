@@ -29,9 +29,11 @@ struct EventSubject {
 // `allocation_id` distinguishes the flows that use one tuple in turn.
 EventSubject make_event_subject(const Packet& packet, std::uint64_t allocation_id);
 
-void emit_alert(Context& context, const EventSubject& subject, const Signature& signature, bool is_blocked);
+void emit_alert(Context& context, const EventSubject& subject, const Signature& signature,
+                bool is_blocked);
 
 // Counts and reports a segment or fragment that differs from the earlier bytes at its position.
-void report_overlap_conflict(const Packet& packet, Context& context, Counters& counters, std::string_view event_name);
+void report_overlap_conflict(const Packet& packet, Context& context, Counters& counters,
+                             std::string_view event_name);
 
 }  // namespace chainkeeper::ids

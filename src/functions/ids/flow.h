@@ -38,7 +38,9 @@ struct Stream {
   std::uint16_t reserved : 11 = 0;
 
   // The position of the first byte that was not delivered in order.
-  Position get_next_position() const { return (Position{next_position_high} << 32U) | next_position_low; }
+  Position get_next_position() const {
+    return (Position{next_position_high} << 32U) | next_position_low;
+  }
 
   void set_next_position(Position position) {
     next_position_low = static_cast<std::uint32_t>(position);
@@ -47,7 +49,8 @@ struct Stream {
 
   // Returns the nearest position with this sequence number (RFC 9293 section 3.4).
   Position get_position(std::uint32_t sequence) const {
-    const auto next_sequence = static_cast<std::uint32_t>(origin_sequence + next_position_low - kOrigin);
+    const auto next_sequence =
+        static_cast<std::uint32_t>(origin_sequence + next_position_low - kOrigin);
     return get_next_position() + static_cast<std::int32_t>(sequence - next_sequence);
   }
 };
@@ -84,7 +87,12 @@ inline bool is_dns_flow(const FlowKey& key) {
 }
 
 // The indexes of FunctionType::drop_reasons.
-enum class DropReason : std::uint8_t { kDropRule, kFragmentOverlap, kInspectionLimit, kStreamDepth };
+enum class DropReason : std::uint8_t {
+  kDropRule,
+  kFragmentOverlap,
+  kInspectionLimit,
+  kStreamDepth
+};
 
 struct Inspection {
   const Packet& packet;
@@ -97,7 +105,9 @@ struct Inspection {
   bool is_to_server() const { return packet.direction == flow.client_direction; }
   Stream& get_stream() const { return flow.get_stream(packet.direction); }
   BufferOwner get_owner() const { return get_owner(packet.direction); }
-  BufferOwner get_owner(Direction direction) const { return {packet.flow, flow.allocation, direction}; }
+  BufferOwner get_owner(Direction direction) const {
+    return {packet.flow, flow.allocation, direction};
+  }
 
   void note_limit(std::uint64_t Counters::*counter) {
     ++(counters.*counter);

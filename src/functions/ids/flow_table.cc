@@ -7,7 +7,9 @@ namespace {
 
 constexpr std::uint16_t kFirstUnprivilegedPort = 1024;
 
-bool has_flags(const Packet& packet, std::uint8_t flags) { return (packet.tcp_flags & flags) == flags; }
+bool has_flags(const Packet& packet, std::uint8_t flags) {
+  return (packet.tcp_flags & flags) == flags;
+}
 
 bool is_from_server(const Packet& packet) {
   if (packet.protocol != kTcp) return false;
@@ -26,7 +28,8 @@ void set_origin(Stream& stream, std::uint32_t sequence) {
 // out-of-order segment. A DNS or TLS message is not: its name must be read before it is forwarded.
 void join_stream(Stream& stream, const Packet& packet) {
   set_origin(stream, packet.tcp_sequence);
-  if (!is_dns_flow(packet.flow) && packet.payload[0] != kTlsHandshakeRecord) stream.set_next_position(0);
+  if (!is_dns_flow(packet.flow) && packet.payload[0] != kTlsHandshakeRecord)
+    stream.set_next_position(0);
 }
 
 // RFC 5961 section 3.2: only a RST with exactly the next sequence number ends a connection.
@@ -36,23 +39,27 @@ bool is_valid_reset(Flow& flow, const Packet& packet) {
     return stream.get_position(packet.tcp_sequence) == stream.get_next_position() + stream.has_fin;
   }
   const Stream& peer = flow.get_stream(reverse_direction(packet.direction));
-  return !peer.has_origin || (has_flags(packet, kTcpAck) &&
-                              peer.get_position(packet.tcp_acknowledgement) == peer.get_next_position());
+  return !peer.has_origin ||
+         (has_flags(packet, kTcpAck) &&
+          peer.get_position(packet.tcp_acknowledgement) == peer.get_next_position());
 }
 
 // A FIN counts after a gap too, since the flow closes only when the peer has sent one as well.
 bool is_valid_fin(const Stream& stream, const Packet& packet) {
-  return !stream.has_origin || stream.get_position(packet.tcp_sequence) +
-                                       static_cast<Position>(packet.payload.size()) >= stream.get_next_position();
+  return !stream.has_origin ||
+         stream.get_position(packet.tcp_sequence) + static_cast<Position>(packet.payload.size()) >=
+             stream.get_next_position();
 }
 
 }  // namespace
 
 Flow make_flow(const Packet& packet) {
-  return {.client_direction = is_from_server(packet) ? reverse_direction(packet.direction) : packet.direction};
+  return {.client_direction =
+              is_from_server(packet) ? reverse_direction(packet.direction) : packet.direction};
 }
 
-FlowTable::FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& quotas, BufferStore& buffers)
+FlowTable::FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& quotas,
+                     BufferStore& buffers)
     : settings_(settings), quotas_(quotas), buffers_(buffers), flows_(setup, "flows") {
   flows_.set_expiry_handler([this](Row row, Context& /*context*/) {
     const FlowKey key = row.get_key();
@@ -66,7 +73,8 @@ FlowTable::Row FlowTable::find_or_create(const Packet& packet, Counters& counter
   if (!quotas_.charge(packet.flow, packet.direction, Resource::kFlows, 1)) return {};
   const Row row = flows_.insert(packet.flow, packet.time + settings_.closed_timeout);
   *row = make_flow(packet);
-  row->allocation = {.id = ++counters.flows + counters.datagrams, .is_inbound_pool = !packet.is_outbound()};
+  row->allocation = {.id = ++counters.flows + counters.datagrams,
+                     .is_inbound_pool = !packet.is_outbound()};
   return row;
 }
 
@@ -112,7 +120,8 @@ void FlowTable::handle_syn(Flow& flow, const Packet& packet) {
   // The acknowledgement tells which of several SYNs the receiver accepted.
   const Position acknowledged = peer.get_position(packet.tcp_acknowledgement);
   if (!peer.has_origin ||
-      (!flow.is_established && (acknowledged < kOrigin || acknowledged > peer.get_next_position() + kOrigin))) {
+      (!flow.is_established &&
+       (acknowledged < kOrigin || acknowledged > peer.get_next_position() + kOrigin))) {
     buffers_.erase_all({packet.flow, flow.allocation, reverse_direction(packet.direction)});
     peer = {.has_sent = peer.has_sent};
     set_origin(peer, packet.tcp_acknowledgement);

@@ -17,10 +17,15 @@ namespace {
 class IntrusionDetector : public Function {
  public:
   IntrusionDetector(TableSetup& setup, const Settings& settings, const RuleSet& rules)
-      : settings_(settings), counters_(setup), quotas_(setup, settings_), buffers_(setup, quotas_),
+      : settings_(settings),
+        counters_(setup),
+        quotas_(setup, settings_),
+        buffers_(setup, quotas_),
         flows_(setup, settings_, quotas_, buffers_),
-        defragmenter_(setup, settings_, quotas_, buffers_, counters_), matcher_(rules),
-        names_(rules, buffers_, matcher_), reassembler_(settings_, buffers_, matcher_, names_),
+        defragmenter_(setup, settings_, quotas_, buffers_, counters_),
+        matcher_(rules),
+        names_(rules, buffers_, matcher_),
+        reassembler_(settings_, buffers_, matcher_, names_),
         actions_(settings_, rules, buffers_) {}
 
   void prefetch_rows(const Packet& packet) override { flows_.prefetch(packet.flow); }
@@ -33,7 +38,8 @@ class IntrusionDetector : public Function {
     process_datagram(packet, context, counters);
   }
 
-  void complete_packet(const Packet& /*packet*/, std::span<const OperationResult> results, Context& context) override {
+  void complete_packet(const Packet& /*packet*/, std::span<const OperationResult> results,
+                       Context& context) override {
     actions_.apply_results(results, context);
   }
 
@@ -42,7 +48,8 @@ class IntrusionDetector : public Function {
     // Only a first fragment has the ports that name its flow.
     const Flow* flow = fragment.fragment_offset == 0 ? flows_.peek(fragment.flow) : nullptr;
     if (flow != nullptr && actions_.enforce_block(fragment, *flow, context)) return;
-    const Direction pool = flow != nullptr && !fragment.is_outbound() ? flow->allocation.get_pool() : fragment.direction;
+    const Direction pool = flow != nullptr && !fragment.is_outbound() ? flow->allocation.get_pool()
+                                                                      : fragment.direction;
     if (const auto datagram = defragmenter_.add_fragment(fragment, pool, context, counters)) {
       process_datagram(*datagram, context, counters);
     }
@@ -51,13 +58,16 @@ class IntrusionDetector : public Function {
   void process_datagram(const Packet& packet, Context& context, Counters& counters) {
     counters.payload_bytes += packet.payload.size();
     if (settings_.verifies_checksums && packet.protocol == kTcp &&
-        !(packet.bytes.empty() ? defragmenter_.has_valid_checksum(packet) : has_valid_checksum(packet))) {
+        !(packet.bytes.empty() ? defragmenter_.has_valid_checksum(packet)
+                               : has_valid_checksum(packet))) {
       ++counters.bad_checksums;
-      if (const Flow* flow = flows_.peek(packet.flow)) actions_.enforce_block(packet, *flow, context);
+      if (const Flow* flow = flows_.peek(packet.flow))
+        actions_.enforce_block(packet, *flow, context);
       return;
     }
     // The flow of an ICMP error is the quoted one, which the error does not belong to.
-    const FlowTable::Row row = packet.is_icmp_error ? FlowTable::Row() : flows_.find_or_create(packet, counters);
+    const FlowTable::Row row =
+        packet.is_icmp_error ? FlowTable::Row() : flows_.find_or_create(packet, counters);
     if (row) [[likely]] {
       inspect_packet({packet, context, counters, *row});
       flows_.finish_packet(row, packet);
@@ -72,11 +82,15 @@ class IntrusionDetector : public Function {
   void inspect_packet(Inspection inspection) {
     const Packet& packet = inspection.packet;
     flows_.update_state(inspection.flow, packet);
-    if (actions_.enforce_block(packet, inspection.flow, inspection.context) || inspection.flow.is_passed) return;
+    if (actions_.enforce_block(packet, inspection.flow, inspection.context) ||
+        inspection.flow.is_passed)
+      return;
     matcher_.start_packet(inspection);
-    matcher_.match_headers(packet.protocol == kTcp ? reassembler_.inspect_segment(inspection) : inspect_payload(inspection));
+    matcher_.match_headers(packet.protocol == kTcp ? reassembler_.inspect_segment(inspection)
+                                                   : inspect_payload(inspection));
     if (!matcher_.get_matches().empty()) actions_.apply_matches(inspection, matcher_.get_matches());
-    if (inspection.is_over_limit && settings_.drops_at_limit) inspection.context.drop(DropReason::kInspectionLimit);
+    if (inspection.is_over_limit && settings_.drops_at_limit)
+      inspection.context.drop(DropReason::kInspectionLimit);
   }
 
   // Inspects a payload that is not part of a stream. Returns whether there is one.

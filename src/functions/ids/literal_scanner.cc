@@ -50,7 +50,8 @@ int append_index(unsigned index, unsigned long long /*begin*/, unsigned long lon
 
 }  // namespace
 
-LiteralScanner::LiteralScanner(const std::vector<Literal>& literals) : serial_number_(scanner_count++) {
+LiteralScanner::LiteralScanner(const std::vector<Literal>& literals)
+    : serial_number_(scanner_count++) {
   std::vector<const char*> patterns;
   std::vector<std::size_t> sizes;
   std::vector<unsigned> flags;
@@ -63,8 +64,9 @@ LiteralScanner::LiteralScanner(const std::vector<Literal>& literals) : serial_nu
   std::iota(indexes.begin(), indexes.end(), 0);
   hs_database_t* database = nullptr;
   hs_compile_error_t* error = nullptr;
-  if (hs_compile_lit_multi(patterns.data(), flags.data(), indexes.data(), sizes.data(), literals.size(),
-                           HS_MODE_BLOCK, nullptr, &database, &error) != HS_SUCCESS) {
+  if (hs_compile_lit_multi(patterns.data(), flags.data(), indexes.data(), sizes.data(),
+                           literals.size(), HS_MODE_BLOCK, nullptr, &database,
+                           &error) != HS_SUCCESS) {
     const std::string message = fmt::format("hs_compile_lit_multi failed: {}", error->message);
     hs_free_compile_error(error);
     throw std::runtime_error(message);

@@ -164,8 +164,9 @@ bool MatchPlan::is_anchored() const {
   return std::ranges::any_of(chains, [](const Chain& chain) {
     const PayloadCheck& lead = chain.stages.front().checks.front();
     const auto* regex = lead.get_if<Regex>();
-    return !chain.is_negated && (chain.get_start_limit() != kUnbounded || lead.offset.constant != 0 ||
-                                 (regex != nullptr && regex->has_start_assertion()));
+    return !chain.is_negated &&
+           (chain.get_start_limit() != kUnbounded || lead.offset.constant != 0 ||
+            (regex != nullptr && regex->has_start_assertion()));
   });
 }
 

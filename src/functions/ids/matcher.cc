@@ -13,7 +13,8 @@ constexpr std::size_t kMaxMatchesPerRule = 256;
 RuleProtocol get_rule_protocol(const Packet& packet) {
   if (packet.protocol == kTcp) return RuleProtocol::kTcp;
   if (packet.protocol == kUdp) return RuleProtocol::kUdp;
-  return packet.protocol == kIcmp || packet.protocol == kIcmpV6 ? RuleProtocol::kIcmp : RuleProtocol::kIp;
+  return packet.protocol == kIcmp || packet.protocol == kIcmpV6 ? RuleProtocol::kIcmp
+                                                                : RuleProtocol::kIp;
 }
 
 }  // namespace
@@ -54,7 +55,8 @@ bool Matcher::select_rules(const Window& window) {
 
 Position Matcher::match_stream(const Window& window, std::vector<PartialMatch>& partial_matches) {
   for (const PartialMatch& partial_match : partial_matches) {
-    if (const auto index = find_polled_rule(partial_match)) selection_.stream_rules.push_back(*index);
+    if (const auto index = find_polled_rule(partial_match))
+      selection_.stream_rules.push_back(*index);
   }
   if (!partial_matches.empty()) filter_rules(selection_.stream_rules);
   Position resume_position = kUnbounded;
@@ -64,10 +66,12 @@ Position Matcher::match_stream(const Window& window, std::vector<PartialMatch>& 
   return resume_position;
 }
 
-bool Matcher::prune_partial_matches(std::vector<PartialMatch>& partial_matches, Position next_window_begin) const {
+bool Matcher::prune_partial_matches(std::vector<PartialMatch>& partial_matches,
+                                    Position next_window_begin) const {
   // A cursor at stage 0 only keeps the previous occurrence from matching again.
   std::erase_if(partial_matches, [&](const PartialMatch& item) {
-    return (item.stage_index == 0 && item.position <= next_window_begin) || !rules_.find_stream_rule(item.rule_key);
+    return (item.stage_index == 0 && item.position <= next_window_begin) ||
+           !rules_.find_stream_rule(item.rule_key);
   });
   return std::ranges::any_of(partial_matches, [&](const PartialMatch& item) {
     return item.stage_index == 0 || find_polled_rule(item);
@@ -87,7 +91,9 @@ void Matcher::match_payload(std::string_view payload, Position position, Range n
     const Rule& rule = rules_.get_rule(rule_index);
     if (!matches_conditions(rule, *inspection_)) continue;
     const auto range = find_in_buffer(rule.payload_plan, window);
-    if (!range || (rule.matches_streams() && (!range->overlaps(new_bytes) || has_stream_match(rule_index)))) continue;
+    if (!range ||
+        (rule.matches_streams() && (!range->overlaps(new_bytes) || has_stream_match(rule_index))))
+      continue;
     matches_.push_back({rule_index, MatchSource::kPacket, *range});
   }
 }
@@ -103,9 +109,12 @@ void Matcher::match_name(Buffer buffer, std::string_view name, std::string_view 
   for (const std::uint32_t rule_index : rule_indexes) {
     const Rule& rule = rules_.get_rule(rule_index);
     const bool is_tcp = inspection_->packet.protocol == kTcp;
-    if (rule.protocol != RuleProtocol::kIp && rule.protocol != (is_tcp ? RuleProtocol::kTcp : RuleProtocol::kUdp)) continue;
+    if (rule.protocol != RuleProtocol::kIp &&
+        rule.protocol != (is_tcp ? RuleProtocol::kTcp : RuleProtocol::kUdp))
+      continue;
     if (matches_conditions(rule, *inspection_) &&
-        std::ranges::all_of(rule.name_sections, [&](const auto& section) { return matches_name(section); }) &&
+        std::ranges::all_of(rule.name_sections,
+                            [&](const auto& section) { return matches_name(section); }) &&
         find_in_buffer(rule.payload_plan, {.bytes = message})) {
       matches_.push_back({.rule_index = rule_index, .source = MatchSource::kName});
     }
@@ -122,12 +131,15 @@ bool Matcher::matches_endpoints(const Rule& rule) const {
 }
 
 bool Matcher::matches_name(const NameSection& section) {
-  const std::string_view name = std::string_view(dotted_name_).substr(section.has_dot_prefix ? 0 : 1);
-  return passes_tests(section.size_tests, name.size()) && find_in_buffer(section.plan, {.bytes = name});
+  const std::string_view name =
+      std::string_view(dotted_name_).substr(section.has_dot_prefix ? 0 : 1);
+  return passes_tests(section.size_tests, name.size()) &&
+         find_in_buffer(section.plan, {.bytes = name});
 }
 
 bool Matcher::has_stream_match(std::uint32_t rule_index) const {
-  return std::ranges::any_of(matches_, [&](const Match& match) { return match.rule_index == rule_index; });
+  return std::ranges::any_of(matches_,
+                             [&](const Match& match) { return match.rule_index == rule_index; });
 }
 
 std::optional<Range> Matcher::find_in_buffer(const MatchPlan& plan, const Window& window) {
@@ -137,14 +149,16 @@ std::optional<Range> Matcher::find_in_buffer(const MatchPlan& plan, const Window
   return range;
 }
 
-void Matcher::select_probes(const ProbeIndex& probes, const Window& window, RuleIndexes& rule_indexes) const {
+void Matcher::select_probes(const ProbeIndex& probes, const Window& window,
+                            RuleIndexes& rule_indexes) const {
   probes.select(window, source_port_, destination_port_, rule_indexes);
 }
 
 // Sorts the indexes, and removes repeats and the rules for other endpoints.
 void Matcher::filter_rules(RuleIndexes& rule_indexes) const {
   if (rule_indexes.empty()) return;
-  std::erase_if(rule_indexes, [&](std::uint32_t index) { return !matches_endpoints(rules_.get_rule(index)); });
+  std::erase_if(rule_indexes,
+                [&](std::uint32_t index) { return !matches_endpoints(rules_.get_rule(index)); });
   std::ranges::sort(rule_indexes);
   rule_indexes.erase(std::unique(rule_indexes.begin(), rule_indexes.end()), rule_indexes.end());
 }
@@ -153,8 +167,10 @@ void Matcher::filter_rules(RuleIndexes& rule_indexes) const {
 std::optional<std::uint32_t> Matcher::find_polled_rule(const PartialMatch& partial_match) const {
   const auto rule_index = rules_.find_stream_rule(partial_match.rule_key);
   if (!rule_index || partial_match.stage_index == 0) return std::nullopt;
-  const auto& stages = rules_.get_rule(*rule_index).payload_plan.chains.at(partial_match.chain_index).stages;
-  const bool is_polled = partial_match.stage_index < stages.size() && stages[partial_match.stage_index].triggers.empty();
+  const auto& stages =
+      rules_.get_rule(*rule_index).payload_plan.chains.at(partial_match.chain_index).stages;
+  const bool is_polled = partial_match.stage_index < stages.size() &&
+                         stages[partial_match.stage_index].triggers.empty();
   return is_polled ? rule_index : std::nullopt;
 }
 
@@ -163,9 +179,11 @@ Position Matcher::advance_rule(std::uint32_t rule_index, const Window& window,
   const Rule& rule = rules_.get_rule(rule_index);
   const std::uint64_t rule_key = rule.text_hash & kRuleKeyMask;
   const auto stored = std::ranges::equal_range(
-      partial_matches, rule_key, {}, [](const PartialMatch& item) -> std::uint64_t { return item.rule_key; });
+      partial_matches, rule_key, {},
+      [](const PartialMatch& item) -> std::uint64_t { return item.rule_key; });
   cursors_.assign(rule.payload_plan.chains.size(), {});
-  for (const PartialMatch& item : stored) cursors_.at(item.chain_index) = {item.position, item.stage_index};
+  for (const PartialMatch& item : stored)
+    cursors_.at(item.chain_index) = {item.position, item.stage_index};
 
   PlanSearch search(rule.payload_plan, window);
   for (std::size_t count = 0; const auto range = search.find_in_stream(cursors_); ++count) {

@@ -49,9 +49,10 @@ class Matcher {
   // position that the next window needs.
   Position match_stream(const Window& window, std::vector<PartialMatch>& partial_matches);
 
-  // Removes what a window that starts at `next_window_begin` does not need. Returns whether the rest
-  // must be passed to match_stream even when no rule is selected.
-  bool prune_partial_matches(std::vector<PartialMatch>& partial_matches, Position next_window_begin) const;
+  // Removes what a window that starts at `next_window_begin` does not need. Returns whether the
+  // rest must be passed to match_stream even when no rule is selected.
+  bool prune_partial_matches(std::vector<PartialMatch>& partial_matches,
+                             Position next_window_begin) const;
 
   // Matches a part of a stream without the state of the bytes around it.
   void match_isolated(const Window& window);
@@ -67,10 +68,12 @@ class Matcher {
   bool matches_name(const NameSection& section);
   bool has_stream_match(std::uint32_t rule_index) const;
   std::optional<Range> find_in_buffer(const MatchPlan& plan, const Window& window);
-  void select_probes(const ProbeIndex& probes, const Window& window, RuleIndexes& rule_indexes) const;
+  void select_probes(const ProbeIndex& probes, const Window& window,
+                     RuleIndexes& rule_indexes) const;
   void filter_rules(RuleIndexes& rule_indexes) const;
   std::optional<std::uint32_t> find_polled_rule(const PartialMatch& partial_match) const;
-  Position advance_rule(std::uint32_t rule_index, const Window& window, std::vector<PartialMatch>& partial_matches);
+  Position advance_rule(std::uint32_t rule_index, const Window& window,
+                        std::vector<PartialMatch>& partial_matches);
 
   const RuleSet& rules_;
   Inspection* inspection_ = nullptr;

@@ -41,7 +41,8 @@ class FieldReader {
   bool is_truncated_ = false;
 };
 
-// Joins the fragments of the handshake records (RFC 8446 section 5.1). Returns whether more may follow.
+// Joins the fragments of the handshake records (RFC 8446 section 5.1). Returns whether more may
+// follow.
 bool join_handshake_records(std::string_view stream, std::string& handshake) {
   handshake.clear();
   while (stream.size() >= kTlsRecordHeaderBytes) {
@@ -72,7 +73,8 @@ Outcome read_client_hello(std::string_view handshake, std::string& name) {
   while (true) {
     const std::size_t type = hello.read_number(2);
     FieldReader extension(hello.read_vector(2));
-    if (hello.is_truncated()) return body.size() < length ? Outcome::kIncomplete : Outcome::kMismatch;
+    if (hello.is_truncated())
+      return body.size() < length ? Outcome::kIncomplete : Outcome::kMismatch;
     if (type != kServerNameExtension) continue;
     extension.read_number(2);
     const bool is_host_name = extension.read_number(1) == kHostName;
@@ -83,7 +85,8 @@ Outcome read_client_hello(std::string_view handshake, std::string& name) {
 
 }  // namespace
 
-DnsQuestionReader::DnsQuestionReader(std::string_view message) : message_(message), offset_(kDnsHeaderBytes) {
+DnsQuestionReader::DnsQuestionReader(std::string_view message)
+    : message_(message), offset_(kDnsHeaderBytes) {
   constexpr std::size_t kResponseFlag = 0x8000;
   FieldReader header(message);
   header.read_number(2);

@@ -27,7 +27,8 @@ struct NumberArguments {
   std::int64_t post_offset = 0;
 };
 
-void apply_number_modifier(std::string_view keyword, std::string_view item, NumberArguments& arguments) {
+void apply_number_modifier(std::string_view keyword, std::string_view item,
+                           NumberArguments& arguments) {
   NumberField& field = arguments.field;
   const auto [name, value] = split_first_word(item);
   const bool is_jump = keyword == "byte_jump";
@@ -50,7 +51,8 @@ void apply_number_modifier(std::string_view keyword, std::string_view item, Numb
   } else if (is_jump && name == "post_offset") {
     arguments.post_offset = parse_integer(value, -kMaxOffset, kMaxOffset);
   } else {
-    throw UnsupportedRule(keyword, fmt::format("the argument {} is not supported", quote_text(item)));
+    throw UnsupportedRule(keyword,
+                          fmt::format("the argument {} is not supported", quote_text(item)));
   }
 }
 
@@ -104,7 +106,8 @@ void PayloadOptions::add_isdataat(std::string_view value) {
   if (items.size() > 2 || (items.size() == 2 && items[1] != "relative")) {
     throw UnsupportedRule("isdataat", "only the argument 'relative' is supported");
   }
-  checks_.push_back({DataAt{}, parse_operand(items[0], 0, kMaxOffset), items.size() == 2, is_negated});
+  checks_.push_back(
+      {DataAt{}, parse_operand(items[0], 0, kMaxOffset), items.size() == 2, is_negated});
 }
 
 void PayloadOptions::add_byte_test(std::string_view value) {
@@ -114,7 +117,8 @@ void PayloadOptions::add_byte_test(std::string_view value) {
   const ByteTest test{
       arguments.field, operation.empty() ? Comparison::kEqual : parse_comparison(operation),
       parse_operand(arguments.positional[2], 0, std::numeric_limits<std::int64_t>::max())};
-  checks_.push_back({test, parse_offset(arguments.positional[3]), arguments.is_relative, is_negated});
+  checks_.push_back(
+      {test, parse_offset(arguments.positional[3]), arguments.is_relative, is_negated});
 }
 
 void PayloadOptions::add_byte_jump(std::string_view value) {
@@ -128,8 +132,9 @@ void PayloadOptions::add_byte_extract(std::string_view value) {
   if (variable_names_.size() == kMaxVariableCount) {
     throw UnsupportedRule("byte_extract", fmt::format("more than {} variables", kMaxVariableCount));
   }
-  checks_.push_back({ByteExtract{arguments.field, static_cast<std::uint8_t>(variable_names_.size())},
-                     parse_offset(arguments.positional[1]), arguments.is_relative});
+  checks_.push_back(
+      {ByteExtract{arguments.field, static_cast<std::uint8_t>(variable_names_.size())},
+       parse_offset(arguments.positional[1]), arguments.is_relative});
   variable_names_.push_back(arguments.positional[2]);
 }
 
@@ -156,12 +161,17 @@ void PayloadOptions::set_within(std::string_view value) {
 }
 
 void PayloadOptions::set_startswith(std::string_view /*value*/) {
-  limit_content("startswith", false, {static_cast<std::int64_t>(get_content().literal.bytes.size())});
+  limit_content("startswith", false,
+                {static_cast<std::int64_t>(get_content().literal.bytes.size())});
 }
 
-void PayloadOptions::set_endswith(std::string_view /*value*/) { get_content().must_end_buffer = true; }
+void PayloadOptions::set_endswith(std::string_view /*value*/) {
+  get_content().must_end_buffer = true;
+}
 
-void PayloadOptions::set_fast_pattern(std::string_view /*value*/) { get_content().is_fast_pattern = true; }
+void PayloadOptions::set_fast_pattern(std::string_view /*value*/) {
+  get_content().is_fast_pattern = true;
+}
 
 std::vector<PayloadCheck> PayloadOptions::take_checks() {
   if (checks_.size() > kMaxCheckCount) {

@@ -12,12 +12,15 @@ constexpr std::int64_t kStepsPerByte = 16;
 }  // namespace
 
 PlanSearch::PlanSearch(const MatchPlan& plan, const Window& window)
-    : plan_(plan), window_(window),
-      step_budget_(kBaseStepCount + kStepsPerByte * static_cast<std::int64_t>(window.bytes.size())) {}
+    : plan_(plan),
+      window_(window),
+      step_budget_(kBaseStepCount +
+                   kStepsPerByte * static_cast<std::int64_t>(window.bytes.size())) {}
 
 Outcome PlanSearch::advance_chain(const Chain& chain, ChainCursor& cursor) {
   for (; cursor.stage_index < chain.stages.size(); ++cursor.stage_index) {
-    const StageResult result = search_stage(chain.stages[cursor.stage_index], window_, cursor.position, step_budget_);
+    const StageResult result =
+        search_stage(chain.stages[cursor.stage_index], window_, cursor.position, step_budget_);
     if (!result.match) {
       if (!result.resume_position) return Outcome::kMismatch;
       resume_position_ = std::min(resume_position_, *result.resume_position);

@@ -7,7 +7,8 @@ namespace chainkeeper::ids {
 QuotaTable::QuotaTable(TableSetup& setup, const Settings& settings)
     : settings_(settings), accounts_(setup, "quotas") {}
 
-bool QuotaTable::charge(const FlowKey& key, Direction pool, Resource resource, std::int64_t amount) {
+bool QuotaTable::charge(const FlowKey& key, Direction pool, Resource resource,
+                        std::int64_t amount) {
   if (amount == 0) return true;
   const std::array<AccountKey, 3> keys{{{{}, Scope::kPartition, pool},
                                         {get_host_key(key.local_address), Scope::kSubscriber, pool},
@@ -19,7 +20,8 @@ bool QuotaTable::charge(const FlowKey& key, Direction pool, Resource resource, s
   if (amount > 0) {
     for (const AccountKey& account : accounts) {
       const Usage* usage = accounts_.peek(account);
-      if ((usage != nullptr ? (*usage)[index] : 0) + amount > get_limit(account, resource)) return false;
+      if ((usage != nullptr ? (*usage)[index] : 0) + amount > get_limit(account, resource))
+        return false;
     }
   }
   for (const AccountKey& account : accounts) {

@@ -1,6 +1,7 @@
 #include "reassembler.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "events.h"
 #include "name_parser.h"
@@ -25,9 +26,11 @@ bool Reassembler::inspect_segment(Inspection& inspection) {
   note_acknowledgement(inspection);
   if (packet.payload.empty()) return false;
   const std::uint32_t sequence = get_payload_sequence(packet);
-  Window segment{.bytes = get_text(packet.payload), .begin = stream.get_position(sequence), .origin = kOrigin};
+  Window segment{
+      .bytes = get_text(packet.payload), .begin = stream.get_position(sequence), .origin = kOrigin};
   // A receiver discards the data of a RST, and that of a SYN for another connection.
-  if (!inspection.has_row() || !stream.has_origin || segment.begin < 0 || (packet.tcp_flags & kTcpRst) != 0 ||
+  if (!inspection.has_row() || !stream.has_origin || segment.begin < 0 ||
+      (packet.tcp_flags & kTcpRst) != 0 ||
       ((packet.tcp_flags & kTcpSyn) != 0 && sequence != stream.origin_sequence)) [[unlikely]] {
     inspect_alone(inspection);
     return true;
@@ -52,8 +55,8 @@ bool Reassembler::inspect_segment(Inspection& inspection) {
 void Reassembler::note_acknowledgement(const Inspection& inspection) {
   const BufferOwner peer = inspection.get_owner(reverse_direction(inspection.packet.direction));
   if (!peer.has_blob(BlobKind::kHeldRanges) || (inspection.packet.tcp_flags & kTcpAck) == 0) return;
-  const Position position =
-      inspection.flow.get_stream(peer.direction).get_position(inspection.packet.tcp_acknowledgement);
+  const Position position = inspection.flow.get_stream(peer.direction)
+                                .get_position(inspection.packet.tcp_acknowledgement);
   buffers_.load(peer, BlobKind::kAcknowledgement, acknowledgement_);
   acknowledgement_.resize(1);
   acknowledgement_[0] = std::max(acknowledgement_[0], position);
@@ -62,7 +65,8 @@ void Reassembler::note_acknowledgement(const Inspection& inspection) {
 
 // Inspects a payload that has no position in a stream, as if it were a stream by itself.
 void Reassembler::inspect_alone(Inspection& inspection) {
-  const Window window{.bytes = get_text(inspection.packet.payload), .begin = kOrigin, .origin = kOrigin};
+  const Window window{
+      .bytes = get_text(inspection.packet.payload), .begin = kOrigin, .origin = kOrigin};
   if (!inspection.has_row()) {
     inspection.flow.is_tls = starts_with_tls_record(window.bytes);
     names_.inspect_stream(inspection, window.bytes);
@@ -94,7 +98,8 @@ bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segmen
   load_state(inspection);
   if (streams_.conflicts_with_delivered(inspection, segment.begin, segment.bytes) ||
       buffers_.conflicts_with_held(inspection.get_owner(), held_, segment.begin, segment.bytes)) {
-    report_overlap_conflict(inspection.packet, inspection.context, inspection.counters, "stream.overlap_different_data");
+    report_overlap_conflict(inspection.packet, inspection.context, inspection.counters,
+                            "stream.overlap_different_data");
   }
   find_new_bytes(inspection, segment);
   if (new_bytes_.is_empty()) return false;
@@ -106,7 +111,8 @@ bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segmen
     if (range.begin >= first_undelivered) break;
     const Range late = range.intersect({0, first_undelivered});
     skipped_.remove(late);
-    matcher_.match_isolated({.bytes = segment.get_bytes(late), .begin = late.begin, .origin = kOrigin});
+    matcher_.match_isolated(
+        {.bytes = segment.get_bytes(late), .begin = late.begin, .origin = kOrigin});
   }
   const std::size_t first_match_index = matcher_.get_matches().size();
   const bool is_held = segment.begin > stream.get_next_position();
@@ -140,26 +146,35 @@ bool Reassembler::hold_segment(Inspection& inspection, const Window& segment) {
   inspection.note_limit(&Counters::out_of_order_limit_hits);
   if (settings_.drops_at_limit) return false;
   do {
-    skip_gap(inspection, held_.is_empty() ? segment.begin : std::min(segment.begin, held_.intervals[0].begin));
-  } while (segment.begin > inspection.get_stream().get_next_position() && !try_to_hold(inspection, segment));
+    skip_gap(inspection,
+             held_.is_empty() ? segment.begin : std::min(segment.begin, held_.intervals[0].begin));
+  } while (segment.begin > inspection.get_stream().get_next_position() &&
+           !try_to_hold(inspection, segment));
   return true;
 }
 
 bool Reassembler::try_to_hold(Inspection& inspection, const Window& segment) {
-  buffers_.load(inspection.get_owner(reverse_direction(inspection.packet.direction)), BlobKind::kHeldRanges, peer_held_.intervals);
-  return held_.count_values() + peer_held_.count_values() + new_bytes_.count_values() <= settings_.max_out_of_order_bytes &&
+  buffers_.load(inspection.get_owner(reverse_direction(inspection.packet.direction)),
+                BlobKind::kHeldRanges, peer_held_.intervals);
+  return held_.count_values() + peer_held_.count_values() + new_bytes_.count_values() <=
+             settings_.max_out_of_order_bytes &&
          buffers_.hold(inspection.get_owner(), held_, segment.begin, segment.bytes);
 }
 
 void Reassembler::inspect_held(const Inspection& inspection, const Window& segment) {
   const Range run = *held_.find(segment.begin);
-  const Range range = run.intersect({segment.begin - settings_.match_span, segment.get_end() + settings_.match_span});
+  const Range range = run.intersect(
+      {segment.begin - settings_.match_span, segment.get_end() + settings_.match_span});
   run_bytes_.resize(range.get_size());
   buffers_.copy_held(inspection.get_owner(), held_, range, run_bytes_.data());
-  matcher_.match_isolated({.bytes = run_bytes_, .begin = range.begin, .origin = kOrigin, .is_continuation = range.begin > run.begin});
+  matcher_.match_isolated({.bytes = run_bytes_,
+                           .begin = range.begin,
+                           .origin = kOrigin,
+                           .is_continuation = range.begin > run.begin});
 }
 
-// Delivers `segment`, which starts at or before the next position, and the held bytes that it reaches.
+// Delivers `segment`, which starts at or before the next position, and the held bytes that it
+// reaches.
 void Reassembler::deliver_run(Inspection& inspection, const Window& segment) {
   Range run{inspection.get_stream().get_next_position(), segment.get_end()};
   run_bytes_ = segment.get_bytes(run);
@@ -175,7 +190,8 @@ void Reassembler::skip_gap(Inspection& inspection, Position position) {
   const Position next = inspection.get_stream().get_next_position();
   if (next >= kOrigin) ++inspection.counters.stream_gaps;
   skipped_.add({next, position});
-  if (skipped_.intervals.size() > kMaxSkippedRangeCount) skipped_.intervals.erase(skipped_.intervals.begin());
+  if (skipped_.intervals.size() > kMaxSkippedRangeCount)
+    skipped_.intervals.erase(skipped_.intervals.begin());
   streams_.skip_to(inspection, position);
   const std::size_t first_match_index = matcher_.get_matches().size();
   deliver_run(inspection, {.begin = position});
@@ -185,32 +201,40 @@ void Reassembler::skip_gap(Inspection& inspection, Position position) {
 // In a stream that was joined midway, the bytes before the origin count as acknowledged.
 void Reassembler::skip_acknowledged_gaps(Inspection& inspection, Position min_held_byte_count) {
   buffers_.load(inspection.get_owner(), BlobKind::kAcknowledgement, acknowledgement_);
-  const Position acknowledged = std::max(kOrigin, acknowledgement_.empty() ? 0 : acknowledgement_[0]);
-  while (!held_.is_empty() && held_.intervals[0].begin <= acknowledged && held_.count_values() >= min_held_byte_count) {
+  const Position acknowledged =
+      std::max(kOrigin, acknowledgement_.empty() ? 0 : acknowledgement_[0]);
+  while (!held_.is_empty() && held_.intervals[0].begin <= acknowledged &&
+         held_.count_values() >= min_held_byte_count) {
     skip_gap(inspection, held_.intervals[0].begin);
   }
 }
 
-// Removes the matches from `first_index` on that an out-of-order segment has reported. Each report
-// cancels one in-order match. The other matches in held bytes become reports.
+// Removes the matches from `first_index` on that were reported before. Each report cancels one
+// match, because more context may move an occurrence but never removes it. Matches in held bytes
+// then replace the reports that they cancelled.
 void Reassembler::remove_reported_matches(std::size_t first_index, bool is_in_order) {
   std::vector<Match>& matches = matcher_.get_matches();
+  new_reports_.clear();
   const auto is_reported = [&](const Match& match) {
     const Rule& rule = matcher_.get_rule(match);
     if (!rule.matches_streams()) return false;
     const auto report = std::ranges::find_if(reported_, [&](const ReportedMatch& item) {
       return item.rule_hash == rule.text_hash && item.range.overlaps(match.range);
     });
-    if (report != reported_.end()) {
-      if (is_in_order) reported_.erase(report);
-      return true;
-    }
+    const bool is_repeat = report != reported_.end();
+    if (is_repeat) reported_.erase(report);
+    if (is_in_order) return is_repeat;
     // A match that cannot be remembered is reported when its bytes are delivered in order.
-    if (!is_in_order && reported_.size() == kMaxReportedMatchCount) return true;
-    if (!is_in_order) reported_.push_back({rule.text_hash, match.range});
-    return false;
+    if (reported_.size() + new_reports_.size() >= kMaxReportedMatchCount) return true;
+    new_reports_.push_back({match.range, rule.text_hash});
+    return is_repeat;
   };
-  matches.erase(std::remove_if(matches.begin() + static_cast<std::ptrdiff_t>(first_index), matches.end(), is_reported), matches.end());
+  const auto first = matches.begin() + static_cast<std::ptrdiff_t>(first_index);
+  matches.erase(std::remove_if(first, matches.end(), is_reported), matches.end());
+  reported_.insert(reported_.end(), new_reports_.begin(), new_reports_.end());
+  std::ranges::sort(reported_, {}, [](const ReportedMatch& report) {
+    return std::tuple(report.range.begin, report.range.end, report.rule_hash);
+  });
 }
 
 void Reassembler::load_state(const Inspection& inspection) {

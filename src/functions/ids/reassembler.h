@@ -17,8 +17,12 @@ namespace chainkeeper::ids {
 
 class Reassembler {
  public:
-  Reassembler(const Settings& settings, BufferStore& buffers, Matcher& matcher, NameInspector& names)
-      : settings_(settings), buffers_(buffers), matcher_(matcher), names_(names),
+  Reassembler(const Settings& settings, BufferStore& buffers, Matcher& matcher,
+              NameInspector& names)
+      : settings_(settings),
+        buffers_(buffers),
+        matcher_(matcher),
+        names_(names),
         streams_(settings, buffers, matcher, names) {}
 
   // Returns whether the segment has payload bytes that were not inspected before.
@@ -26,8 +30,8 @@ class Reassembler {
 
  private:
   struct ReportedMatch {
-    std::uint64_t rule_hash = 0;
     Range range;
+    std::uint64_t rule_hash = 0;
   };
 
   void note_acknowledgement(const Inspection& inspection);
@@ -56,6 +60,7 @@ class Reassembler {
   RangeSet skipped_;
   std::vector<ReportedMatch> reported_;
 
+  std::vector<ReportedMatch> new_reports_;
   RangeSet new_bytes_;
   RangeSet peer_held_;
   std::vector<Position> acknowledgement_;

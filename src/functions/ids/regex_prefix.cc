@@ -12,7 +12,8 @@ constexpr std::size_t kMaxPrefixCount = 64;
 
 struct RegexPrefix {
   std::string bytes;
-  bool is_whole = false;  // `bytes` is the whole match of its subpattern, so the next may extend it.
+  bool is_whole =
+      false;  // `bytes` is the whole match of its subpattern, so the next may extend it.
 };
 
 using RegexPrefixes = std::vector<RegexPrefix>;
@@ -34,7 +35,8 @@ RegexPrefixes concatenate(RegexPrefixes heads, const RegexPrefixes& tails) {
       result.push_back(head);
       continue;
     }
-    for (const RegexPrefix& tail : tails) result.push_back({head.bytes + tail.bytes, tail.is_whole});
+    for (const RegexPrefix& tail : tails)
+      result.push_back({head.bytes + tail.bytes, tail.is_whole});
   }
   return result;
 }
@@ -87,7 +89,8 @@ class PrefixParser {
     if (character == '\\') return parse_escape();
     if (character == '^') return make_literal("");
     if (character == '[') skip_class();
-    if (std::string_view("[.$?*+{").find(character) != std::string_view::npos) return make_unknown();
+    if (std::string_view("[.$?*+{").find(character) != std::string_view::npos)
+      return make_unknown();
     return make_literal({character});
   }
 

@@ -22,15 +22,23 @@ constexpr std::uint32_t kBaseOptions =
 
 std::uint32_t get_flag_option(char flag) {
   switch (flag) {
-    case 'i': return PCRE2_CASELESS;
-    case 's': return PCRE2_DOTALL;
-    case 'm': return PCRE2_MULTILINE;
-    case 'x': return PCRE2_EXTENDED;
-    case 'A': return PCRE2_ANCHORED;
-    case 'E': return PCRE2_DOLLAR_ENDONLY;
-    case 'G': return PCRE2_UNGREEDY;
+    case 'i':
+      return PCRE2_CASELESS;
+    case 's':
+      return PCRE2_DOTALL;
+    case 'm':
+      return PCRE2_MULTILINE;
+    case 'x':
+      return PCRE2_EXTENDED;
+    case 'A':
+      return PCRE2_ANCHORED;
+    case 'E':
+      return PCRE2_DOLLAR_ENDONLY;
+    case 'G':
+      return PCRE2_UNGREEDY;
     default:
-      throw UnsupportedRule("pcre", fmt::format("the flag {} is not supported", quote_text({&flag, 1})));
+      throw UnsupportedRule("pcre",
+                            fmt::format("the flag {} is not supported", quote_text({&flag, 1})));
   }
 }
 

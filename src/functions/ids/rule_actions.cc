@@ -12,7 +12,8 @@ bool RuleActions::enforce_block(const Packet& packet, const Flow& flow, Context&
   if (flow.is_blocked) {
     context.drop(DropReason::kDropRule);
   } else if (flow.may_be_blocked) [[unlikely]] {
-    context.call(TestFlowBlock{make_event_subject(packet, flow.allocation.id).flow_id, get_block_seconds()});
+    context.call(
+        TestFlowBlock{make_event_subject(packet, flow.allocation.id).flow_id, get_block_seconds()});
   }
   return flow.is_blocked;
 }
@@ -36,16 +37,19 @@ void RuleActions::apply_matches(Inspection& inspection, std::vector<Match>& matc
 
 void RuleActions::apply_results(std::span<const OperationResult> results, Context& context) const {
   for (const OperationResult& result : results) {
-    if (result.get_result<TestFlowBlock>().value_or(0) != 0) return context.drop(DropReason::kDropRule);
+    if (result.get_result<TestFlowBlock>().value_or(0) != 0)
+      return context.drop(DropReason::kDropRule);
     if (result.get_result<CountMatch>().value_or(0) == 0) continue;
     const auto operation = result.get_operation<CountMatch>();
     if (operation.block_seconds != 0) context.drop(DropReason::kDropRule);
     if (operation.is_silent != 0) continue;
     // A reload between the two phases may have removed the rule.
-    const Signature removed{.generator_id = static_cast<std::uint32_t>(operation.key.signature_key >> 32U),
-                            .id = static_cast<std::uint32_t>(operation.key.signature_key)};
+    const Signature removed{
+        .generator_id = static_cast<std::uint32_t>(operation.key.signature_key >> 32U),
+        .id = static_cast<std::uint32_t>(operation.key.signature_key)};
     const Signature* signature = rules_.find_signature(operation.key.signature_key);
-    emit_alert(context, operation.subject, signature != nullptr ? *signature : removed, operation.is_drop_rule != 0);
+    emit_alert(context, operation.subject, signature != nullptr ? *signature : removed,
+               operation.is_drop_rule != 0);
   }
 }
 
@@ -54,7 +58,8 @@ void RuleActions::apply_results(std::span<const OperationResult> results, Contex
 void RuleActions::sort_matches(std::vector<Match>& matches) const {
   std::ranges::sort(matches, {}, [&](const Match& match) {
     if (match.source == MatchSource::kStream) return std::pair(match.range.end, match.rule_index);
-    return std::pair(rules_.get_rule(match.rule_index).changes_flowbits() ? 0 : kUnbounded, match.rule_index);
+    return std::pair(rules_.get_rule(match.rule_index).changes_flowbits() ? 0 : kUnbounded,
+                     match.rule_index);
   });
 }
 
@@ -76,7 +81,8 @@ void RuleActions::apply_rule(Inspection& inspection, const Rule& rule) const {
   ++inspection.counters.matches;
   const bool is_drop_rule = rule.action == Action::kDrop;
   // A threshold limits only the alerts of a rule. A detection_filter also limits its drops.
-  const bool is_filtered_drop = is_drop_rule && rule.threshold && rule.threshold->type == Threshold::Type::kDetectionFilter;
+  const bool is_filtered_drop =
+      is_drop_rule && rule.threshold && rule.threshold->type == Threshold::Type::kDetectionFilter;
   if (is_drop_rule && !is_filtered_drop) {
     inspection.flow.is_blocked = true;
     inspection.context.drop(DropReason::kDropRule);
@@ -94,9 +100,11 @@ void RuleActions::apply_rule(Inspection& inspection, const Rule& rule) const {
 
 bool RuleActions::test_flowbits(const Rule& rule) const {
   return std::ranges::all_of(rule.flowbits, [&](const Flowbit& flowbit) {
-    return !flowbit.is_test() || std::ranges::any_of(flowbit.name_hashes, [&](std::uint64_t name_hash) {
-      return (std::ranges::count(flowbits_, name_hash) > 0) == (flowbit.operation == Flowbit::Operation::kIsSet);
-    });
+    return !flowbit.is_test() ||
+           std::ranges::any_of(flowbit.name_hashes, [&](std::uint64_t name_hash) {
+             return (std::ranges::count(flowbits_, name_hash) > 0) ==
+                    (flowbit.operation == Flowbit::Operation::kIsSet);
+           });
   });
 }
 
@@ -116,7 +124,8 @@ void RuleActions::change_flowbits(const Rule& rule) {
 
 // A block lasts at least as long as the row of its flow.
 std::uint32_t RuleActions::get_block_seconds() const {
-  const Duration timeout = std::max({settings_.tcp_timeout, settings_.udp_timeout, settings_.unanswered_timeout});
+  const Duration timeout =
+      std::max({settings_.tcp_timeout, settings_.udp_timeout, settings_.unanswered_timeout});
   return 2 * std::chrono::ceil<std::chrono::seconds>(timeout).count();
 }
 

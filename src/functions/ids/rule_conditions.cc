@@ -14,10 +14,14 @@ bool passes_test(const NumberTest& test, std::int64_t value) {
 bool passes_flags_test(const FlagsTest& test, const Packet& packet) {
   const std::uint8_t flags = packet.tcp_flags & ~test.ignored_flags;
   switch (test.mode) {
-    case FlagsTest::Mode::kExactly: return flags == test.flags;
-    case FlagsTest::Mode::kAll: return (flags & test.flags) == test.flags;
-    case FlagsTest::Mode::kAny: return (flags & test.flags) != 0;
-    case FlagsTest::Mode::kNotAll: return (flags & test.flags) != test.flags;
+    case FlagsTest::Mode::kExactly:
+      return flags == test.flags;
+    case FlagsTest::Mode::kAll:
+      return (flags & test.flags) == test.flags;
+    case FlagsTest::Mode::kAny:
+      return (flags & test.flags) != 0;
+    case FlagsTest::Mode::kNotAll:
+      return (flags & test.flags) != test.flags;
   }
   return false;
 }
@@ -35,13 +39,19 @@ Position get_stream_size(const Inspection& inspection, Direction direction) {
 
 bool passes_stream_size_test(const StreamSizeTest& test, const Inspection& inspection) {
   const Direction client_direction = inspection.flow.client_direction;
-  const bool has_client_size = passes_test(test.test, get_stream_size(inspection, client_direction));
-  const bool has_server_size = passes_test(test.test, get_stream_size(inspection, reverse_direction(client_direction)));
+  const bool has_client_size =
+      passes_test(test.test, get_stream_size(inspection, client_direction));
+  const bool has_server_size =
+      passes_test(test.test, get_stream_size(inspection, reverse_direction(client_direction)));
   switch (test.streams) {
-    case StreamSizeTest::Streams::kClient: return has_client_size;
-    case StreamSizeTest::Streams::kServer: return has_server_size;
-    case StreamSizeTest::Streams::kBoth: return has_client_size && has_server_size;
-    case StreamSizeTest::Streams::kEither: return has_client_size || has_server_size;
+    case StreamSizeTest::Streams::kClient:
+      return has_client_size;
+    case StreamSizeTest::Streams::kServer:
+      return has_server_size;
+    case StreamSizeTest::Streams::kBoth:
+      return has_client_size && has_server_size;
+    case StreamSizeTest::Streams::kEither:
+      return has_client_size || has_server_size;
   }
   return false;
 }
@@ -55,7 +65,8 @@ bool matches_application(Application application, const Inspection& inspection) 
 }  // namespace
 
 bool passes_tests(const std::vector<NumberTest>& tests, std::int64_t value) {
-  return std::ranges::all_of(tests, [&](const NumberTest& test) { return passes_test(test, value); });
+  return std::ranges::all_of(tests,
+                             [&](const NumberTest& test) { return passes_test(test, value); });
 }
 
 bool matches_conditions(const Rule& rule, const Inspection& inspection) {
@@ -66,8 +77,11 @@ bool matches_conditions(const Rule& rule, const Inspection& inspection) {
          passes_tests(rule.payload_size_tests, packet.payload.size()) &&
          (!rule.icmp_type_test || passes_test(*rule.icmp_type_test, packet.icmp_type)) &&
          (!rule.icmp_code_test || passes_test(*rule.icmp_code_test, packet.icmp_code)) &&
-         std::ranges::all_of(rule.flags_tests, [&](const auto& test) { return passes_flags_test(test, packet); }) &&
-         std::ranges::all_of(rule.stream_size_tests, [&](const auto& test) { return passes_stream_size_test(test, inspection); });
+         std::ranges::all_of(rule.flags_tests,
+                             [&](const auto& test) { return passes_flags_test(test, packet); }) &&
+         std::ranges::all_of(rule.stream_size_tests, [&](const auto& test) {
+           return passes_stream_size_test(test, inspection);
+         });
 }
 
 }  // namespace chainkeeper::ids

@@ -17,7 +17,9 @@ bool is_narrow(const EndpointSet& endpoint) {
   return endpoint.ports->count_values() <= kMaxListedPortCount;
 }
 
-bool has_narrow_ports(const Rule& rule) { return is_narrow(rule.source) || is_narrow(rule.destination); }
+bool has_narrow_ports(const Rule& rule) {
+  return is_narrow(rule.source) || is_narrow(rule.destination);
+}
 
 bool is_selective(const Literal& literal) { return literal.bytes.size() >= kMinSelectiveBytes; }
 
@@ -58,7 +60,8 @@ void ProbeIndex::ProbeList::select(const Window& window, RuleIndexes& rule_index
   if (window_offset >= start_limit) return;
   for (const Probe& probe : probes) {
     const auto index = static_cast<std::size_t>(probe.guard_offset - window_offset);
-    if (index < window.bytes.size() && (window.bytes[index] & probe.guard_mask) != probe.guard_byte) {
+    if (index < window.bytes.size() &&
+        (window.bytes[index] & probe.guard_mask) != probe.guard_byte) {
       continue;
     }
     if (window_offset < probe.start_limit) rule_indexes.push_back(probe.rule_index);
@@ -84,7 +87,8 @@ void ProbeIndex::select(const Window& window, std::uint16_t source_port,
   if (is_port_listed_.empty()) return;
   const auto select_by_port = [&](const auto& lists, std::uint16_t port) {
     if (!is_port_listed_[port]) return;
-    if (const auto list = lists.find(port); list != lists.end()) list->second.select(window, rule_indexes);
+    if (const auto list = lists.find(port); list != lists.end())
+      list->second.select(window, rule_indexes);
   };
   select_by_port(by_source_port_, source_port);
   select_by_port(by_destination_port_, destination_port);
@@ -98,10 +102,10 @@ void RuleGroup::add_stream_rule(const Rule& rule, std::uint32_t rule_index) {
     for (const Stage& stage : chain.stages) {
       // A short trigger slows the scan of every packet, so a probe replaces it where the ports or
       // the position restrict the probe.
-      const bool is_probed =
-          &stage == chain.stages.data() &&
-          (stage.triggers.empty() || (!std::ranges::all_of(stage.triggers, is_selective) &&
-                                      (has_narrow_ports(rule) || chain.get_start_limit() != kUnbounded)));
+      const bool is_probed = &stage == chain.stages.data() &&
+                             (stage.triggers.empty() ||
+                              (!std::ranges::all_of(stage.triggers, is_selective) &&
+                               (has_narrow_ports(rule) || chain.get_start_limit() != kUnbounded)));
       if (is_probed) {
         probe.start_limit = std::max(probe.start_limit, chain.get_start_limit());
         continue;
@@ -155,8 +159,10 @@ void RuleGroup::scan(std::string_view bytes, std::vector<std::uint32_t>& scratch
   scanner_->scan(bytes, scratch);
   for (const std::uint32_t literal_index : scratch) {
     const Selection& found = selections_[literal_index];
-    selection.stream_rules.insert(selection.stream_rules.end(), found.stream_rules.begin(), found.stream_rules.end());
-    selection.packet_rules.insert(selection.packet_rules.end(), found.packet_rules.begin(), found.packet_rules.end());
+    selection.stream_rules.insert(selection.stream_rules.end(), found.stream_rules.begin(),
+                                  found.stream_rules.end());
+    selection.packet_rules.insert(selection.packet_rules.end(), found.packet_rules.begin(),
+                                  found.packet_rules.end());
   }
 }
 

@@ -70,7 +70,8 @@ class RuleGroup {
   void compile(ScannerCache& cache);
 
   // Appends the rules whose literals occur in `bytes`. `scratch` is overwritten.
-  void scan(std::string_view bytes, std::vector<std::uint32_t>& scratch, Selection& selection) const;
+  void scan(std::string_view bytes, std::vector<std::uint32_t>& scratch,
+            Selection& selection) const;
 
   bool is_empty() const { return is_empty_; }
   const ProbeIndex& get_stream_probes() const { return stream_probes_; }

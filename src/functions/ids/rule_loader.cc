@@ -33,9 +33,11 @@ std::vector<Rule> load_rules(ConfigReader& config, const std::vector<Prefix>& su
       const std::string location = fmt::format("{}:{}", file.path, line.line_number);
       try {
         Rule rule = parse_rule(line.text, endpoints, match_span);
-        const auto [first, is_new] = signature_locations.emplace(rule.signature.get_key(), location);
+        const auto [first, is_new] =
+            signature_locations.emplace(rule.signature.get_key(), location);
         if (!is_new) {
-          throw UnsupportedRule("sid", fmt::format("{} is already used at {}", rule.signature.id, first->second));
+          throw UnsupportedRule(
+              "sid", fmt::format("{} is already used at {}", rule.signature.id, first->second));
         }
         rules.push_back(std::move(rule));
       } catch (const UnsupportedRule& error) {

@@ -28,7 +28,8 @@ struct Draft {
   }
 
   NameSection& get_name_section(std::string_view keyword) {
-    if (name_options.empty()) throw UnsupportedRule(keyword, "supported only after dns.query or tls.sni");
+    if (name_options.empty())
+      throw UnsupportedRule(keyword, "supported only after dns.query or tls.sni");
     return rule.name_sections.back();
   }
 
@@ -48,7 +49,8 @@ struct Keyword {
   bool allows_value = true;
 };
 
-Keyword make_payload_keyword(void (PayloadOptions::*method)(std::string_view), bool allows_value = true) {
+Keyword make_payload_keyword(void (PayloadOptions::*method)(std::string_view),
+                             bool allows_value = true) {
   return {[method](auto value, Draft& draft) { (draft.get_current_options().*method)(value); },
           allows_value};
 }
@@ -59,7 +61,8 @@ Keyword make_condition_keyword(void (*parse)(std::string_view, Rule&)) {
 
 Keyword make_identifier_keyword(std::uint32_t Signature::*member, std::uint32_t minimum) {
   return {[member, minimum](auto value, Draft& draft) {
-    draft.rule.signature.*member = parse_integer(value, minimum, std::numeric_limits<std::uint32_t>::max());
+    draft.rule.signature.*member =
+        parse_integer(value, minimum, std::numeric_limits<std::uint32_t>::max());
   }};
 }
 
@@ -114,19 +117,26 @@ const std::map<std::string_view, Keyword>& get_keywords() {
       {"detection_filter", make_condition_keyword(parse_detection_filter)},
       {"msg", make_condition_keyword(parse_message)},
       {"classtype", make_condition_keyword(parse_class_type)},
-      {"itype", {[](auto value, Draft& draft) { draft.rule.icmp_type_test = parse_number_test(value); }}},
-      {"icode", {[](auto value, Draft& draft) { draft.rule.icmp_code_test = parse_number_test(value); }}},
+      {"itype",
+       {[](auto value, Draft& draft) { draft.rule.icmp_type_test = parse_number_test(value); }}},
+      {"icode",
+       {[](auto value, Draft& draft) { draft.rule.icmp_code_test = parse_number_test(value); }}},
       {"noalert", make_flag_keyword([](Draft& draft) { draft.rule.is_silent = true; })},
       {"dns.query", make_flag_keyword(select_query)},
       {"dns_query", make_flag_keyword(select_query)},
       {"tls.sni", make_flag_keyword(select_server_name)},
       {"tls_sni", make_flag_keyword(select_server_name)},
-      {"dotprefix", make_flag_keyword([](Draft& draft) { draft.get_name_section("dotprefix").has_dot_prefix = true; })},
-      {"bsize", {[](auto value, Draft& draft) { draft.get_name_section("bsize").size_tests.push_back(parse_number_test(value)); }}},
+      {"dotprefix", make_flag_keyword([](Draft& draft) {
+         draft.get_name_section("dotprefix").has_dot_prefix = true;
+       })},
+      {"bsize", {[](auto value, Draft& draft) {
+         draft.get_name_section("bsize").size_tests.push_back(parse_number_test(value));
+       }}},
       {"sid", make_identifier_keyword(&Signature::id, 1)},
       {"gid", make_identifier_keyword(&Signature::generator_id, 0)},
       {"rev", make_identifier_keyword(&Signature::revision, 0)},
-      {"priority", {[](auto value, Draft& draft) { draft.priority = parse_integer(value, 1, 255); }}},
+      {"priority",
+       {[](auto value, Draft& draft) { draft.priority = parse_integer(value, 1, 255); }}},
       {"reference", {ignore}},
       {"metadata", {ignore}},
       {"target", {ignore}},
@@ -175,8 +185,9 @@ void check_match_span(const Rule& rule, Position match_span) {
   for (const Chain& chain : rule.payload_plan.chains) {
     for (const Stage& stage : chain.stages) {
       if (stage.lookbehind + stage.span <= match_span) continue;
-      throw UnsupportedRule("content", fmt::format("a match needs {} stream bytes, and match_span is {}",
-                                                   stage.lookbehind + stage.span, match_span));
+      throw UnsupportedRule("content",
+                            fmt::format("a match needs {} stream bytes, and match_span is {}",
+                                        stage.lookbehind + stage.span, match_span));
     }
   }
 }
@@ -207,7 +218,8 @@ Rule parse_rule(std::string_view text, EndpointParser& endpoints, Position match
   if (header.size() != 7 || (header[4] != "->" && header[4] != "<>")) {
     throw_unexpected("'action protocol addresses ports -> addresses ports'", text.substr(0, open));
   }
-  const std::vector<RuleOption> options = split_options(text.substr(open + 1, text.size() - open - 2));
+  const std::vector<RuleOption> options =
+      split_options(text.substr(open + 1, text.size() - open - 2));
 
   Draft draft;
   draft.rule.action = parse_action(header[0]);

@@ -6,7 +6,8 @@
 namespace chainkeeper::ids {
 namespace {
 
-constexpr std::array kProtocols{RuleProtocol::kTcp, RuleProtocol::kUdp, RuleProtocol::kIcmp, RuleProtocol::kIp};
+constexpr std::array kProtocols{RuleProtocol::kTcp, RuleProtocol::kUdp, RuleProtocol::kIcmp,
+                                RuleProtocol::kIp};
 
 bool applies_to(const Rule& rule, RuleProtocol protocol) {
   if (rule.protocol != RuleProtocol::kIp && rule.protocol != protocol) return false;
@@ -57,9 +58,11 @@ void RuleSet::add_payload_rule(std::uint32_t index, RuleProtocol protocol, Netwo
   const Rule& rule = rules_[index];
   if (rule.buffer != Buffer::kPayload || !applies_to(rule, protocol)) return;
   const bool sees_stream = protocol == RuleProtocol::kTcp && rule.matches_streams();
-  const bool sees_packets = !sees_stream || (rule.payload_plan.is_anchored() && !rule.sees_only_stream);
+  const bool sees_packets =
+      !sees_stream || (rule.payload_plan.is_anchored() && !rule.sees_only_stream);
   const auto can_match = [&](bool is_first_subscriber, bool is_second_subscriber) {
-    return can_contain(rule.source, is_first_subscriber) && can_contain(rule.destination, is_second_subscriber);
+    return can_contain(rule.source, is_first_subscriber) &&
+           can_contain(rule.destination, is_second_subscriber);
   };
   for (const bool is_from_subscriber : {false, true}) {
     for (const bool is_to_subscriber : {false, true}) {

@@ -31,7 +31,8 @@ void append_hex_bytes(std::string_view digits, std::string& bytes) {
     if (digits.size() < 2 || get_digit_value(digits[0]) > 15 || get_digit_value(digits[1]) > 15) {
       throw_unexpected("pairs of hexadecimal digits", digits);
     }
-    bytes.push_back(static_cast<char>(get_digit_value(digits[0]) * 16 + get_digit_value(digits[1])));
+    bytes.push_back(
+        static_cast<char>(get_digit_value(digits[0]) * 16 + get_digit_value(digits[1])));
   }
 }
 

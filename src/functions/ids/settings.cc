@@ -12,7 +12,8 @@ void read_byte_count(ConfigReader& config, std::string_view key, std::uint64_t m
                      std::uint64_t maximum, Number& value) {
   const std::uint64_t byte_count = config.get_byte_count(key, value);
   if (byte_count < minimum || byte_count > maximum) {
-    config.reject(key, fmt::format("expected {} to {} bytes, found {}", minimum, maximum, byte_count));
+    config.reject(key,
+                  fmt::format("expected {} to {} bytes, found {}", minimum, maximum, byte_count));
   }
   value = static_cast<Number>(byte_count);
 }
@@ -37,7 +38,8 @@ Settings read_settings(ConfigReader& config) {
   read_flow_count(config, "max_flows", settings.flow_limit.per_partition);
   read_flow_count(config, "max_flows_per_host", settings.flow_limit.per_host);
   read_byte_count(config, "max_buffer_bytes", 0, kMaxLimit, settings.buffer_limit.per_partition);
-  read_byte_count(config, "max_buffer_bytes_per_host", 0, kMaxLimit, settings.buffer_limit.per_host);
+  read_byte_count(config, "max_buffer_bytes_per_host", 0, kMaxLimit,
+                  settings.buffer_limit.per_host);
   read_timeout(config, "tcp_timeout", settings.tcp_timeout);
   read_timeout(config, "udp_timeout", settings.udp_timeout);
   read_timeout(config, "unanswered_timeout", settings.unanswered_timeout);

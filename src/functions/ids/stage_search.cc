@@ -79,7 +79,8 @@ class StageSearch {
       if (std::max(cursor, window_.begin) > window_.origin) return {};
       if (window_.get_end() < window_.origin) return {.resume_position = window_.get_end()};
     }
-    first_start_ = std::max(cursor, window_.begin + (window_.is_continuation ? stage_.lookbehind : 0));
+    first_start_ =
+        std::max(cursor, window_.begin + (window_.is_continuation ? stage_.lookbehind : 0));
     match_.begin = window_.origin;
     undecided_start_ = stage_.is_at_start ? window_.origin : window_.get_end();
     const Outcome outcome = run_checks(0, stage_.is_at_start ? window_.origin : cursor);
@@ -107,9 +108,11 @@ class StageSearch {
     }
     if (--step_budget_ < 0) return Outcome::kMismatch;
     const PayloadCheck& check = stage_.checks[index];
-    const Position start = (check.is_relative ? cursor : window_.origin) + get_distance(check.offset);
-    return std::visit([&](const auto& condition) { return run_check(condition, index, cursor, start); },
-                      check.condition);
+    const Position start =
+        (check.is_relative ? cursor : window_.origin) + get_distance(check.offset);
+    return std::visit(
+        [&](const auto& condition) { return run_check(condition, index, cursor, start); },
+        check.condition);
   }
 
   Outcome continue_if(bool is_true, std::size_t index, Position cursor) {
@@ -145,7 +148,8 @@ class StageSearch {
   std::optional<Position> find_partial_literal(const Literal& literal, Range range) const {
     const auto size = static_cast<Position>(literal.bytes.size());
     const Position end = window_.get_end();
-    for (Position start = std::max(range.begin, end - size + 1); start + size <= range.end; ++start) {
+    for (Position start = std::max(range.begin, end - size + 1); start + size <= range.end;
+         ++start) {
       if (start >= end || is_prefix_of(window_.get_bytes({start, end}), literal)) return start;
     }
     return std::nullopt;
@@ -183,9 +187,11 @@ class StageSearch {
     if (subject_begin < window_.begin) return Outcome::kMismatch;
     const std::string_view subject = window_.get_bytes({subject_begin, end});
     const bool is_buffer_start = !is_lead(index) || subject_begin == window_.origin;
-    Outcome outcome = regex.is_anchored() && !subject.empty() ? Outcome::kMismatch : Outcome::kIncomplete;
+    Outcome outcome =
+        regex.is_anchored() && !subject.empty() ? Outcome::kMismatch : Outcome::kIncomplete;
     for (Position next = is_lead(index) ? first_start_ : start; next <= end && step_budget_ >= 0;) {
-      const Regex::Result result = regex.search(subject, next - subject_begin, is_buffer_start, step_budget_);
+      const Regex::Result result =
+          regex.search(subject, next - subject_begin, is_buffer_start, step_budget_);
       if (check.is_negated) return continue_if(result.outcome == Outcome::kMatch, index, cursor);
       if (result.outcome == Outcome::kMismatch) break;
       const Range found{subject_begin + result.range.begin, subject_begin + result.range.end};
@@ -226,7 +232,8 @@ class StageSearch {
 
   Outcome run_check(const ByteTest& test, std::size_t index, Position cursor, Position start) {
     return use_number(test.field, start, [&](std::uint64_t value, Position /*end*/) {
-      return continue_if(compare_numbers(value, test.comparison, get_value(test.value)), index, cursor);
+      return continue_if(compare_numbers(value, test.comparison, get_value(test.value)), index,
+                         cursor);
     });
   }
 
@@ -239,7 +246,8 @@ class StageSearch {
     });
   }
 
-  Outcome run_check(const ByteExtract& extract, std::size_t index, Position /*cursor*/, Position start) {
+  Outcome run_check(const ByteExtract& extract, std::size_t index, Position /*cursor*/,
+                    Position start) {
     return use_number(extract.field, start, [&](std::uint64_t value, Position end) {
       variables_[extract.variable_index] = value;
       return run_checks(index + 1, end);

@@ -37,14 +37,22 @@ StageResult search_stage(const Stage& stage, const Window& window, Position curs
 template <typename Number>
 bool compare_numbers(Number left, Comparison comparison, Number right) {
   switch (comparison) {
-    case Comparison::kEqual: return left == right;
-    case Comparison::kNotEqual: return left != right;
-    case Comparison::kLess: return left < right;
-    case Comparison::kLessOrEqual: return left <= right;
-    case Comparison::kGreater: return left > right;
-    case Comparison::kGreaterOrEqual: return left >= right;
-    case Comparison::kBitwiseAnd: return (left & right) != 0;
-    case Comparison::kBitwiseXor: return (left ^ right) != 0;
+    case Comparison::kEqual:
+      return left == right;
+    case Comparison::kNotEqual:
+      return left != right;
+    case Comparison::kLess:
+      return left < right;
+    case Comparison::kLessOrEqual:
+      return left <= right;
+    case Comparison::kGreater:
+      return left > right;
+    case Comparison::kGreaterOrEqual:
+      return left >= right;
+    case Comparison::kBitwiseAnd:
+      return (left & right) != 0;
+    case Comparison::kBitwiseXor:
+      return (left ^ right) != 0;
   }
   return false;
 }

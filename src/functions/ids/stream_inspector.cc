@@ -11,7 +11,9 @@
 namespace chainkeeper::ids {
 namespace {
 
-std::uint16_t hash_segment(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+std::uint16_t hash_segment(std::string_view bytes) {
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
 
 }  // namespace
 
@@ -86,7 +88,8 @@ void StreamInspector::match_and_retain(Inspection& inspection, const Window& win
   const Position tail_begin = std::max(window.begin, end - static_cast<Position>(kTailBytes));
   const Position retained_begin =
       std::min(tail_begin, std::max({resume_position, window.begin, end - settings_.match_span}));
-  const std::string_view retained = retained_begin < tail_begin ? window.get_bytes({retained_begin, end}) : "";
+  const std::string_view retained =
+      retained_begin < tail_begin ? window.get_bytes({retained_begin, end}) : "";
   const bool is_polled = matcher_.prune_partial_matches(partial_matches_, retained_begin);
   inspection.get_stream().needs_polling = is_polled || !retained.empty();
   if (!buffers_.store(owner, BlobKind::kPartialMatches, partial_matches_) ||

@@ -13,7 +13,8 @@ namespace chainkeeper::ids {
 // Each method applies to the stream of the inspected packet.
 class StreamInspector {
  public:
-  StreamInspector(const Settings& settings, BufferStore& buffers, Matcher& matcher, NameInspector& names)
+  StreamInspector(const Settings& settings, BufferStore& buffers, Matcher& matcher,
+                  NameInspector& names)
       : settings_(settings), buffers_(buffers), matcher_(matcher), names_(names) {}
 
   // Inspects `bytes`, which start at the next position, and advances that position.
@@ -23,7 +24,8 @@ class StreamInspector {
   void skip_to(const Inspection& inspection, Position position);
 
   // Returns whether `bytes` differs from what is still known about the delivered bytes.
-  bool conflicts_with_delivered(const Inspection& inspection, Position begin, std::string_view bytes);
+  bool conflicts_with_delivered(const Inspection& inspection, Position begin,
+                                std::string_view bytes);
 
  private:
   void load_context(const Inspection& inspection);

@@ -19,16 +19,20 @@ struct MatchWindow {
 };
 
 Time add_seconds(Time time, std::uint32_t second_count) {
-  return std::min(time, kNever - kWindowGrace) + std::min<Duration>(seconds(second_count), kNever.time_since_epoch());
+  return std::min(time, kNever - kWindowGrace) +
+         std::min<Duration>(seconds(second_count), kNever.time_since_epoch());
 }
 
 // Counts one match, and returns whether the rule acts on it.
 bool count_in_window(const CountMatch& operation, MatchWindow& window) {
   ++window.match_count;
   switch (operation.type) {
-    case Threshold::Type::kLimit: return window.match_count <= operation.count;
-    case Threshold::Type::kBoth: return window.match_count == operation.count;
-    case Threshold::Type::kDetectionFilter: return window.match_count > operation.count;
+    case Threshold::Type::kLimit:
+      return window.match_count <= operation.count;
+    case Threshold::Type::kBoth:
+      return window.match_count == operation.count;
+    case Threshold::Type::kDetectionFilter:
+      return window.match_count > operation.count;
     case Threshold::Type::kThreshold:
       if (window.match_count < operation.count) return false;
       window.match_count = 0;
@@ -45,15 +49,17 @@ class ThresholdState : public SharedState {
     setup.add_operation<CountMatch>([this](const CountMatch& operation, Time now) -> std::uint8_t {
       if (!count_match(operation, now)) return 0;
       if (operation.block_seconds != 0) {
-        blocked_flows_.find_or_insert(operation.subject.flow_id, add_seconds(now, operation.block_seconds));
+        blocked_flows_.find_or_insert(operation.subject.flow_id,
+                                      add_seconds(now, operation.block_seconds));
       }
       return 1;
     });
-    setup.add_operation<TestFlowBlock>([this](const TestFlowBlock& operation, Time now) -> std::uint8_t {
-      const auto row = blocked_flows_.find(operation.flow_id);
-      if (row) row.set_deadline(add_seconds(now, operation.block_seconds));
-      return row ? 1 : 0;
-    });
+    setup.add_operation<TestFlowBlock>(
+        [this](const TestFlowBlock& operation, Time now) -> std::uint8_t {
+          const auto row = blocked_flows_.find(operation.flow_id);
+          if (row) row.set_deadline(add_seconds(now, operation.block_seconds));
+          return row ? 1 : 0;
+        });
   }
 
  private:
@@ -63,9 +69,11 @@ class ThresholdState : public SharedState {
     // In a full table, each match is the first of its window.
     MatchWindow untracked;
     MatchWindow& window = row ? *row : untracked;
-    if (window.match_count == 0 || time >= add_seconds(Time{Duration{window.start_nanoseconds}}, operation.window_seconds)) {
+    if (window.match_count == 0 ||
+        time >= add_seconds(Time{Duration{window.start_nanoseconds}}, operation.window_seconds)) {
       window = {.start_nanoseconds = time.time_since_epoch().count()};
-      if (row) row.set_deadline(add_seconds(std::max(now, time), operation.window_seconds) + kWindowGrace);
+      if (row)
+        row.set_deadline(add_seconds(std::max(now, time), operation.window_seconds) + kWindowGrace);
     }
     return count_in_window(operation, window);
   }
@@ -77,14 +85,21 @@ class ThresholdState : public SharedState {
 ThresholdKey make_threshold_key(const Rule& rule, const EventSubject& subject) {
   ThresholdKey key{.signature_key = rule.signature.get_key()};
   switch (rule.threshold->track) {
-    case Threshold::Track::kBySource: key.addresses[0] = subject.source_address; break;
-    case Threshold::Track::kByDestination: key.addresses[1] = subject.destination_address; break;
+    case Threshold::Track::kBySource:
+      key.addresses[0] = subject.source_address;
+      break;
+    case Threshold::Track::kByDestination:
+      key.addresses[1] = subject.destination_address;
+      break;
     case Threshold::Track::kByBoth:
       key.addresses = {std::min(subject.source_address, subject.destination_address),
                        std::max(subject.source_address, subject.destination_address)};
       break;
-    case Threshold::Track::kByFlow: key.flow_id = subject.flow_id; break;
-    case Threshold::Track::kByRule: break;
+    case Threshold::Track::kByFlow:
+      key.flow_id = subject.flow_id;
+      break;
+    case Threshold::Track::kByRule:
+      break;
   }
   return key;
 }

@@ -37,7 +37,9 @@ struct CountMatch {
   std::uint8_t is_silent = 0;
   std::uint8_t reserved = 0;
 
-  std::uint64_t get_shard_key() const { return block_seconds != 0 ? kBlockedFlowsShardKey : hash_value(key); }
+  std::uint64_t get_shard_key() const {
+    return block_seconds != 0 ? kBlockedFlowsShardKey : hash_value(key);
+  }
 };
 
 // The result is nonzero if a CountMatch has blocked the flow. Extends the block.

@@ -41,7 +41,8 @@ inline std::string make_config(const ChainOptions& options) {
   return fmt::format(
       "[cluster]\npartitions = {}\n[network]\nsubscriber_prefixes = [{}]\n{}"
       "[[function]]\ntype = 'ids'\nrules = ['test.rules']\n{}\n",
-      options.partition_count, options.subscriber_prefixes, options.earlier_functions, options.settings);
+      options.partition_count, options.subscriber_prefixes, options.earlier_functions,
+      options.settings);
 }
 
 // Returns a rule for all addresses and ports.
@@ -56,11 +57,15 @@ class Detector : public Harness {
 
   void reload_rules(const std::string& rules) { reload(make_config({}), {{"test.rules", rules}}); }
 
-  HarnessResult send(const HarnessInput& input) { return send_packet(input.direction, input.bytes); }
+  HarnessResult send(const HarnessInput& input) {
+    return send_packet(input.direction, input.bytes);
+  }
 
   HarnessResult send_udp(std::string_view payload, Endpoint source = kClient,
                          Endpoint destination = kServer, Direction direction = kOut) {
-    return send_packet(direction, build_packet({.source = source, .destination = destination, .payload = payload}));
+    return send_packet(
+        direction,
+        build_packet({.source = source, .destination = destination, .payload = payload}));
   }
 
   std::vector<Json> take_events_of(std::string_view event_type) {
@@ -71,23 +76,28 @@ class Detector : public Harness {
 
   AlertCounts take_alerts() {
     AlertCounts counts;
-    for (const Json& event : take_events_of("alert")) ++counts[event["alert"]["signature_id"].get<int>()];
+    for (const Json& event : take_events_of("alert"))
+      ++counts[event["alert"]["signature_id"].get<int>()];
     return counts;
   }
 
   std::uint64_t sum_counter(const std::string& name) {
     std::uint64_t sum = 0;
     for (const Json& row : get_state()) {
-      if (row["function"] == "ids" && row["table"] == "counters") sum += row["value"].at(name).get<std::uint64_t>();
+      if (row["function"] == "ids" && row["table"] == "counters")
+        sum += row["value"].at(name).get<std::uint64_t>();
     }
     return sum;
   }
 
-  std::size_t count_buffer_rows() const { return count_rows("ids", "blobs") + count_rows("ids", "pages"); }
+  std::size_t count_buffer_rows() const {
+    return count_rows("ids", "blobs") + count_rows("ids", "pages");
+  }
 
   // The rows that must be gone once every timeout has passed.
   std::size_t count_expiring_rows() const {
-    return count_buffer_rows() + count_rows("ids", "flows") + count_rows("ids", "datagrams") + count_rows("ids", "quotas");
+    return count_buffer_rows() + count_rows("ids", "flows") + count_rows("ids", "datagrams") +
+           count_rows("ids", "quotas");
   }
 };
 
@@ -102,17 +112,19 @@ struct Connection {
                             std::uint8_t flags = kTcpAck) const {
     const auto side = static_cast<std::size_t>(direction);
     return {direction,
-            build_packet({.source = direction == kOut ? local : remote,
-                          .destination = direction == kOut ? remote : local,
-                          .protocol = kTcp,
-                          .payload = payload,
-                          .tcp_flags = flags,
-                          .tcp_sequence = static_cast<std::uint32_t>(initial_sequences[side] + 1 + offset),
-                          .tcp_acknowledgement = static_cast<std::uint32_t>(
-                              initial_sequences[1 - side] + 1 + sent_byte_counts[1 - side])})};
+            build_packet(
+                {.source = direction == kOut ? local : remote,
+                 .destination = direction == kOut ? remote : local,
+                 .protocol = kTcp,
+                 .payload = payload,
+                 .tcp_flags = flags,
+                 .tcp_sequence = static_cast<std::uint32_t>(initial_sequences[side] + 1 + offset),
+                 .tcp_acknowledgement = static_cast<std::uint32_t>(initial_sequences[1 - side] + 1 +
+                                                                   sent_byte_counts[1 - side])})};
   }
 
-  HarnessInput make_next_segment(Direction direction, std::string_view payload, std::uint8_t flags = kTcpAck) {
+  HarnessInput make_next_segment(Direction direction, std::string_view payload,
+                                 std::uint8_t flags = kTcpAck) {
     std::int64_t& offset = sent_byte_counts[static_cast<std::size_t>(direction)];
     HarnessInput segment = make_segment(direction, offset, payload, flags);
     offset += static_cast<std::int64_t>(payload.size());
@@ -125,14 +137,16 @@ struct Connection {
     detector.send(make_segment(client_direction, 0, ""));
   }
 
-  void write(Detector& detector, Direction direction, std::string_view bytes, std::size_t segment_size = 1400) {
+  void write(Detector& detector, Direction direction, std::string_view bytes,
+             std::size_t segment_size = 1400) {
     for (std::size_t offset = 0; offset < bytes.size(); offset += segment_size) {
       detector.send(make_next_segment(direction, bytes.substr(offset, segment_size)));
     }
   }
 };
 
-inline Connection open_connection(Detector& detector, Endpoint local = kClient, Endpoint remote = kServer) {
+inline Connection open_connection(Detector& detector, Endpoint local = kClient,
+                                  Endpoint remote = kServer) {
   const Connection connection{local, remote};
   connection.open(detector);
   return connection;

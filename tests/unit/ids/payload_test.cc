@@ -16,13 +16,14 @@ struct PayloadCase {
   bool depends_on_segment_end = false;
 };
 
-void check_payload(Detector& detector, std::string_view payload, bool should_match, bool cuts_stream,
-                   Endpoint& client) {
+void check_payload(Detector& detector, std::string_view payload, bool should_match,
+                   bool cuts_stream, Endpoint& client) {
   SCOPED_TRACE(testing::PrintToString(payload));
   const AlertCounts expected = should_match ? AlertCounts{{1, 1}} : AlertCounts{};
   detector.send_udp(payload);
   EXPECT_EQ(detector.take_alerts(), expected) << "UDP";
-  for (std::size_t segment_size = cuts_stream ? 1 : payload.size(); segment_size <= payload.size(); ++segment_size) {
+  for (std::size_t segment_size = cuts_stream ? 1 : payload.size(); segment_size <= payload.size();
+       ++segment_size) {
     ++client.port;
     open_connection(detector, client).write(detector, kOut, payload, segment_size);
     EXPECT_EQ(detector.take_alerts(), expected) << "segments of " << segment_size;
@@ -35,10 +36,12 @@ void check_cases(const std::vector<PayloadCase>& cases) {
     Detector detector(make_rule("ip", test.options));
     ASSERT_EQ(detector.get_warnings().size(), 1) << detector.get_warnings().front();
     Endpoint client = kClient;
-    for (const std::string_view payload : test.matching_payloads) check_payload(detector, payload, true, true, client);
+    for (const std::string_view payload : test.matching_payloads)
+      check_payload(detector, payload, true, true, client);
     for (const std::string_view payload : test.other_payloads) {
       // Each segment is also a buffer of its own for an anchored rule.
-      const bool cuts_stream = !test.depends_on_segment_end && test.options.find("depth") == std::string_view::npos &&
+      const bool cuts_stream = !test.depends_on_segment_end &&
+                               test.options.find("depth") == std::string_view::npos &&
                                test.options.find("offset:") == std::string_view::npos;
       check_payload(detector, payload, false, cuts_stream, client);
     }
@@ -57,12 +60,24 @@ TEST(IdsPayloadTest, I1MatchesContent) {
       {R"(content:"one"; content:"two";)", {"one ........ two", "two ........ one"}, {"one one"}},
       {R"(content:"abc"; offset:2;)", {"..abc", "..........abc"}, {".abc"}},
       {R"(content:"abc"; depth:5;)", {"abc", "..abc"}, {"...abc"}},
-      {R"(content:"abc"; offset:10; depth:4;)", {"..........abc", "...........abc"}, {".........abc", "............abc"}},
-      {R"(content:"ab"; content:"cd"; distance:2;)", {"ab..cd", "ab...............cd"}, {"ab.cd", "cd..ab"}},
-      {R"(content:"ab"; content:"cd"; within:12;)", {"abcd", "ab..........cd"}, {"ab...........cd"}},
-      {R"(content:"ab"; content:"cd"; distance:1; within:3;)", {"ab.cd", "ab..cd"}, {"abcd", "ab...cd"}},
-      {R"(content:"def"; content:"abc"; distance:-6; within:3;)", {"..........abcdef"}, {"abc.def"}},
-      {R"(content:"def"; content:"abc"; distance:-16; within:3;)", {".....abc..........def"}, {".....abc...........def"}},
+      {R"(content:"abc"; offset:10; depth:4;)",
+       {"..........abc", "...........abc"},
+       {".........abc", "............abc"}},
+      {R"(content:"ab"; content:"cd"; distance:2;)",
+       {"ab..cd", "ab...............cd"},
+       {"ab.cd", "cd..ab"}},
+      {R"(content:"ab"; content:"cd"; within:12;)",
+       {"abcd", "ab..........cd"},
+       {"ab...........cd"}},
+      {R"(content:"ab"; content:"cd"; distance:1; within:3;)",
+       {"ab.cd", "ab..cd"},
+       {"abcd", "ab...cd"}},
+      {R"(content:"def"; content:"abc"; distance:-6; within:3;)",
+       {"..........abcdef"},
+       {"abc.def"}},
+      {R"(content:"def"; content:"abc"; distance:-16; within:3;)",
+       {".....abc..........def"},
+       {".....abc...........def"}},
   });
 }
 
@@ -70,14 +85,20 @@ TEST(IdsPayloadTest, I1MatchesNegatedContent) {
   check_cases({
       {R"(content:"evil"; content:!"safe";)", {"evil"}, {"safe ............ evil"}},
       {R"(content:"evil"; content:!"safe";)", {}, {"evil safe"}, true},
-      {R"(content:"ab"; content:!"x"; within:3; content:"end"; distance:0;)", {"ab...x end"}, {"ab..x ......... end"}},
-      {R"(content:"ab"; content:!"x"; distance:0; content:"end"; distance:0;)", {"x ab end"}, {"ab ......... x ......... end"}},
+      {R"(content:"ab"; content:!"x"; within:3; content:"end"; distance:0;)",
+       {"ab...x end"},
+       {"ab..x ......... end"}},
+      {R"(content:"ab"; content:!"x"; distance:0; content:"end"; distance:0;)",
+       {"x ab end"},
+       {"ab ......... x ......... end"}},
   });
 }
 
 TEST(IdsPayloadTest, I1MatchesRegularExpressions) {
   check_cases({
-      {R"(pcre:"/id=[0-9]{12}x/";)", {"..id=123456789012x", "id=1id=123456789012x"}, {"id=12345678901x"}},
+      {R"(pcre:"/id=[0-9]{12}x/";)",
+       {"..id=123456789012x", "id=1id=123456789012x"},
+       {"id=12345678901x"}},
       {R"(pcre:"/[a-c]{10}z/i";)", {"..ABCabcABCaZ"}, {"abcabcabcz"}},
       {R"(pcre:"/start.end/s";)", {"start\nend"}, {"startend"}},
       {R"(pcre:"/start.end/";)", {"start-end"}, {"start\nend"}},
@@ -104,24 +125,39 @@ TEST(IdsPayloadTest, I2MatchesBufferEnds) {
 
 TEST(IdsPayloadTest, I2MatchesNumbers) {
   check_cases({
-      {R"(content:"L"; byte_test:2,>,258,10,relative;)", {"L..........\x01\x03"}, {"L..........\x01\x02", "L..........\x01"}},
+      {R"(content:"L"; byte_test:2,>,258,10,relative;)",
+       {"L..........\x01\x03"},
+       {"L..........\x01\x02", "L..........\x01"}},
       {R"(content:"L"; byte_test:2,=,0x0102,0,relative,little;)", {"L\x02\x01"}, {"L\x01\x02"}},
       {R"(content:"L"; byte_test:1,!&,0x80,0,relative;)", {"L\x7f"}, {"L\x81"}},
       {R"(content:"L"; byte_test:1,=,3,0,relative,bitmask 0x30;)", {"L\xf1"}, {"L\x21"}},
       {R"(content:"L"; byte_test:3,>=,255,0,relative,string,hex;)", {"L0fF"}, {"L0fe", "Lxyz"}},
-      {R"(byte_test:1,=,65,9; content:"end";)", {".........A.........end"}, {".........B.........end"}, true},
-      {R"(content:"J"; byte_jump:1,0,relative; content:"x"; within:1;)", {"J\x0a..........x"}, {"J\x0a.........x."}},
+      {R"(byte_test:1,=,65,9; content:"end";)",
+       {".........A.........end"},
+       {".........B.........end"},
+       true},
+      {R"(content:"J"; byte_jump:1,0,relative; content:"x"; within:1;)",
+       {"J\x0a..........x"},
+       {"J\x0a.........x."}},
       {R"(content:"J"; byte_jump:1,0,relative,multiplier 3,align,post_offset -1; content:"x"; within:1;)",
-       {"J\x02.......x"}, {"J\x02......x."}},
-      {R"(content:"J"; byte_jump:2,0,relative,string,dec,from_beginning; content:"x"; within:1;)", {".J12........x"}, {".J12.........x"}, true},
-      {R"(content:"E"; byte_extract:1,0,size,relative; content:"x"; distance:size; within:1;)", {"..........E\x0a..........x"}, {"E\x0a.x.........."}},
+       {"J\x02.......x"},
+       {"J\x02......x."}},
+      {R"(content:"J"; byte_jump:2,0,relative,string,dec,from_beginning; content:"x"; within:1;)",
+       {".J12........x"},
+       {".J12.........x"},
+       true},
+      {R"(content:"E"; byte_extract:1,0,size,relative; content:"x"; distance:size; within:1;)",
+       {"..........E\x0a..........x"},
+       {"E\x0a.x.........."}},
       {R"(byte_extract:1,0,first; byte_test:1,>,first,10;)", {"a.........b"}, {"b.........a"}},
   });
 }
 
 TEST(IdsPayloadTest, I6RetriesAtLaterOccurrences) {
   check_cases({
-      {R"(content:"a"; content:"b"; within:1; content:"c"; within:1;)", {"a.ab.ab.abc"}, {"a.ab.ac.bc"}},
+      {R"(content:"a"; content:"b"; within:1; content:"c"; within:1;)",
+       {"a.ab.ab.abc"},
+       {"a.ab.ac.bc"}},
       {R"(content:"key"; pcre:"/^=\d!/R";)", {"key=a key= key=1!"}, {"key=a =1!"}},
       {R"(pcre:"/k\d/"; content:"!"; within:1;)", {"k1 k2 k3!"}, {"k1 k2 !"}},
       {R"(content:"n"; byte_test:1,=,49,0,relative;)", {"n0n2n1"}, {"n0n2 1"}},
@@ -139,9 +175,13 @@ TEST(IdsPayloadTest, I6MatchesLookAroundAndBackReferences) {
 }
 
 TEST(IdsPayloadTest, I6BoundsTheWorkOfBacktracking) {
-  Detector detector(make_rule("udp", R"(pcre:"/(a+)+[bc]/";)") +
-make_rule("udp", R"(content:"a"; content:"a"; within:900; content:"a"; within:900; content:"!"; within:9;)", 3) +
-                    make_rule("udp", R"(content:"aaaa";)", 2));
+  Detector detector(
+      make_rule("udp", R"(pcre:"/(a+)+[bc]/";)") +
+      make_rule(
+          "udp",
+          R"(content:"a"; content:"a"; within:900; content:"a"; within:900; content:"!"; within:9;)",
+          3) +
+      make_rule("udp", R"(content:"aaaa";)", 2));
   detector.send_udp("!" + std::string(1400, 'a'));
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{2, 1}}));
   EXPECT_EQ(detector.sum_counter("step_limit_hits"), 2);

@@ -1,0 +1,173 @@
+// The bounds on depth, memory and replicated bytes.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "ids_fixture.h"
+
+namespace chainkeeper::ids_testing {
+namespace {
+
+const AlertCounts kOneAlert{{1, 1}};
+
+std::string make_evil_rule() { return make_rule("ip", R"(content:"evil signature";)"); }
+
+Endpoint make_forged_source(std::uint32_t index) {
+  return {IpAddress::from_ipv4(0x0b000000 + index), 1234};
+}
+
+std::vector<PacketBytes> make_evil_fragments(const Endpoint& source, const Endpoint& destination,
+                                             std::uint32_t ip_id) {
+  const std::string payload = std::string(1000, '.') + "evil signature";
+  return fragment_packet(
+      build_packet({.source = source, .destination = destination, .payload = payload}), 1016,
+      ip_id);
+}
+
+TEST(IdsLimitTest, I10InspectsOneMebibytePerDirection) {
+  Detector detector(make_evil_rule());
+  Connection connection = open_connection(detector);
+  connection.write(detector, kOut,
+                   std::string((1 << 20) - 14, '.') + "evil signatureevil signature");
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+  EXPECT_TRUE(detector.send(connection.make_next_segment(kOut, "evil signature")).is_forwarded);
+  connection.write(detector, kIn, "evil signature");
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+  EXPECT_EQ(detector.sum_counter("beyond_depth_bytes"), 28);
+  EXPECT_EQ(detector.sum_counter("inspected_bytes"), (1 << 20) + 14);
+
+  detector.send(connection.make_next_segment(kOut, "", kTcpRst));
+  detector.advance_time(std::chrono::seconds(12));
+  EXPECT_EQ(detector.count_expiring_rows(), 0);
+}
+
+TEST(IdsLimitTest, I10DepthIsConfigurable) {
+  Detector unlimited(make_evil_rule(), {.settings = "stream_depth = 0"});
+  open_connection(unlimited).write(unlimited, kOut, std::string(2 << 20, '.') + "evil signature");
+  EXPECT_EQ(unlimited.take_alerts(), kOneAlert);
+
+  Detector dropping(make_evil_rule(), {.settings = "stream_depth = 4\ndepth_action = 'drop'"});
+  Connection connection = open_connection(dropping);
+  EXPECT_TRUE(dropping.send(connection.make_next_segment(kOut, "1234")).is_forwarded);
+  EXPECT_EQ(dropping.send(connection.make_next_segment(kOut, "5")).drop_reason, "stream_depth");
+}
+
+TEST(IdsLimitTest, I10ForwardsAndCountsBeyondTheOutOfOrderLimit) {
+  Detector detector(make_evil_rule());
+  Connection connection = open_connection(detector);
+  connection.make_next_segment(kOut, "lost");
+  connection.write(detector, kOut, std::string((256 << 10) - 4, '.') + "evil");
+  EXPECT_EQ(detector.sum_counter("out_of_order_limit_hits"), 0);
+  EXPECT_LT(detector.count_state_bytes(), 300 << 10);
+
+  EXPECT_TRUE(detector.send(connection.make_next_segment(kOut, " signature")).is_forwarded);
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+  EXPECT_EQ(detector.sum_counter("out_of_order_limit_hits"), 1);
+  EXPECT_EQ(detector.count_rows("ids", "pages"), 0);
+}
+
+TEST(IdsLimitTest, I10CanDropBeyondTheOutOfOrderLimit) {
+  Detector detector(make_evil_rule(),
+                    {.settings = "max_out_of_order_bytes = 8\nlimit_action = 'drop'"});
+  const Connection connection = open_connection(detector);
+  EXPECT_TRUE(detector.send(connection.make_segment(kOut, 2, "il sig")).is_forwarded);
+  EXPECT_EQ(detector.send(connection.make_segment(kIn, 2, "...")).drop_reason, "inspection_limit");
+  EXPECT_EQ(detector.send(connection.make_segment(kOut, 8, "nature")).drop_reason,
+            "inspection_limit");
+  EXPECT_TRUE(detector.send(connection.make_segment(kOut, 0, "ev")).is_forwarded);
+  EXPECT_TRUE(detector.send(connection.make_segment(kOut, 8, "nature")).is_forwarded);
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+}
+
+TEST(IdsLimitTest, ForgedSynsLeaveMemoryBoundedAndOtherFlowsInspected) {
+  Detector detector(make_evil_rule(), {.settings = "max_flows = 4000", .partition_count = 1});
+  constexpr std::uint32_t kSynCount = 1'000'000;
+  std::vector<HarnessInput> batch;
+  for (std::uint32_t index = 0; index < kSynCount; ++index) {
+    const Connection forged{{IpAddress::from_ipv4(0x64410000 + index % 50000), 80},
+                            make_forged_source(index)};
+    batch.push_back(forged.make_segment(kIn, -1, "", kTcpSyn));
+    if (batch.size() == 1000) detector.send_batch(std::exchange(batch, {}));
+  }
+  EXPECT_EQ(detector.count_rows("ids", "flows"), 1000);
+  EXPECT_EQ(detector.sum_counter("flow_limit_hits"), kSynCount - 1000);
+  EXPECT_LT(detector.count_state_bytes(), 250'000);
+
+  for (const Direction client_direction : {kOut, kIn}) {
+    Connection connection{{kClient.address, static_cast<std::uint16_t>(client_direction)}};
+    connection.open(detector, client_direction);
+    connection.write(detector, kIn, "evil signature", 1);
+    EXPECT_EQ(detector.take_alerts(), kOneAlert);
+  }
+}
+
+TEST(IdsLimitTest, ASubscriberAtItsFlowLimitAffectsNoOther) {
+  Detector detector(make_evil_rule(),
+                    {.settings = "max_flows = 100\nmax_flows_per_host = 10", .partition_count = 1});
+  for (std::uint16_t port = 1; port <= 200; ++port) detector.send_udp("x", {kClient.address, port});
+  EXPECT_EQ(detector.count_rows("ids", "flows"), 10);
+  Connection().write(detector, kOut, "evil signature");
+  EXPECT_EQ(detector.take_alerts(), kOneAlert) << "a packet without a row is inspected by itself";
+  open_connection(detector, make_endpoint("100.64.0.8", 1))
+      .write(detector, kOut, "evil signature", 1);
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+}
+
+TEST(IdsLimitTest, FloodsOfFragmentsAndSegmentsAffectNoOtherSubscriber) {
+  Detector detector(make_evil_rule(),
+                    {.settings = "max_buffer_bytes = '1MiB'\nmax_buffer_bytes_per_host = '64KiB'",
+                     .partition_count = 1});
+  const Connection flooded = open_connection(detector);
+  for (std::uint32_t index = 0; index < 3000; ++index) {
+    const Endpoint victim{IpAddress::from_ipv4(0x64410000 + index), 80};
+    detector.send_packet(kIn, make_evil_fragments(make_forged_source(index), kClient, index)[0]);
+    detector.send_packet(kIn, make_evil_fragments(make_forged_source(0), victim, index)[0]);
+    detector.send_packet(kOut, make_evil_fragments(kClient, make_forged_source(index), index)[0]);
+    detector.send(flooded.make_segment(kIn, 1 + index * 300, "."));
+  }
+  EXPECT_LT(detector.count_state_bytes(), 3 * (64 << 10) + 20'000);
+  EXPECT_GT(detector.sum_counter("buffer_limit_hits"), 8000);
+
+  const Endpoint neighbor = make_endpoint("100.64.0.8", 40000);
+  for (const PacketBytes& fragment : make_evil_fragments(kServer, neighbor, 1))
+    detector.send_packet(kIn, fragment);
+  const Connection connection = open_connection(detector, neighbor);
+  detector.send(connection.make_segment(kIn, 4, " signature"));
+  detector.send(connection.make_segment(kIn, 0, "evil"));
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 2}}));
+
+  detector.advance_time(std::chrono::hours(3));
+  EXPECT_EQ(detector.count_expiring_rows(), 0);
+}
+
+TEST(IdsLimitTest, RetainedBytesAndEventsPerPacketAreBounded) {
+  Detector detector(make_rule("tcp", R"(pcre:"/start.*end/s";)", 1) +
+                    make_rule("tcp", R"(content:"x";)", 2));
+  Connection connection = open_connection(detector);
+  for (int count = 0; count < 100; ++count)
+    connection.write(detector, kOut, "start" + std::string(1000, '.'));
+  EXPECT_LT(detector.count_state_bytes(), 12 << 10);
+  connection.write(detector, kOut, "end" + std::string(1000, 'x'));
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 256}}));
+  EXPECT_EQ(detector.sum_counter("suppressed_matches"), 744);
+}
+
+TEST(IdsLimitTest, AFlowWithoutMatchesHasOneRowAndSmallDeltas) {
+  Detector detector(make_evil_rule(), {.partition_count = 1});
+  constexpr std::uint16_t kFlowCount = 200;
+  std::mt19937 random(1);
+  std::vector<HarnessInput> batch;
+  for (std::uint16_t port = 1; port <= kFlowCount; ++port) {
+    std::string payload(800, '\0');
+    std::ranges::generate(payload, [&] { return static_cast<char>(random()); });
+    batch.push_back(
+        open_connection(detector, {kClient.address, port}).make_next_segment(kIn, payload));
+  }
+  const std::size_t initial_delta_bytes = detector.count_delta_bytes();
+  detector.send_batch(batch);
+  EXPECT_LE((detector.count_delta_bytes() - initial_delta_bytes) / kFlowCount, 32);
+  EXPECT_LE(detector.count_state_bytes() / kFlowCount, 120);
+}
+
+}  // namespace
+}  // namespace chainkeeper::ids_testing
