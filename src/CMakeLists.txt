@@ -45,7 +45,7 @@ chainkeeper_add_module(edge edge chainkeeper_protocol)
 
 chainkeeper_add_module(gateway gateway chainkeeper_edge)
 
-chainkeeper_add_module(control control chainkeeper_edge PkgConfig::httplib)
+chainkeeper_add_module(control control chainkeeper_edge PkgConfig::httplib absl::strings)
 
 chainkeeper_add_module(verify verify chainkeeper_edge)
 

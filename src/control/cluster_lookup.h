@@ -2,19 +2,16 @@
 // etcd is unreachable or holds no cluster. They do not need a live controller.
 #pragma once
 
-#include <vector>
-
 #include "config/chain_config.h"
+#include "control/etcd_client.h"
 #include "edge/cluster_client.h"
 
 namespace chainkeeper {
 
-using EtcdEndpoints = std::vector<SocketAddress>;
-
 struct RunningCluster {
   ClusterAccess access;
-  // These change with `reload`, so a long-running edge reads them again every few seconds, in a
-  // thread of its own.
+  // These change with `reload`. A long-running edge reads them every second, in a thread of its
+  // own; the controller activates a new plan only after such an edge has seen it.
   ConfigVersion config_version{};
   AddressPlan plan;
 };

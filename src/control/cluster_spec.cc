@@ -1,0 +1,96 @@
+#include "control/cluster_spec.h"
+
+#include <zlib.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "net/node.h"
+
+namespace chainkeeper {
+
+namespace {
+
+constexpr std::uint32_t kSpecFormat = 1;
+constexpr std::uint32_t kMaxReplicaCount = 5;
+constexpr std::uint32_t kMaxPartitionCount = 4096;
+constexpr std::uint32_t kMaxShardCount = 64;
+
+bool is_valid_layout(const ClusterLayout& layout) {
+  const auto has_valid_shards = [](const FunctionConfig& function) {
+    return function.shard_count <= kMaxShardCount;
+  };
+  return layout.cluster_id != 0 && layout.partition_count > 0 &&
+         layout.partition_count <= kMaxPartitionCount &&
+         layout.functions.size() <= kMaxFunctionCount &&
+         std::ranges::all_of(layout.functions, has_valid_shards);
+}
+
+}  // namespace
+
+// The format is the uncompressed size (4 bytes) and a zlib stream.
+PackedBundle pack_bundle(const ConfigBundle& bundle) {
+  const SharedBytes plain = encode_to_bytes(bundle);
+  uLongf byte_count = compressBound(plain.size());
+  ByteWriter writer;
+  writer.write(static_cast<std::uint32_t>(plain.size()));
+  const int result =
+      compress2(writer.extend(byte_count), &byte_count, plain.data(), plain.size(), Z_BEST_SPEED);
+  CHECK_INVARIANT(result == Z_OK, "compress2 returned {}", result);
+  writer.truncate(sizeof(std::uint32_t) + byte_count);
+  return PackedBundle(get_text(writer.get_view()));
+}
+
+ConfigBundle unpack_bundle(const PackedBundle& packed) {
+  ByteReader reader(get_text_bytes(packed));
+  uLongf byte_count = reader.read<std::uint32_t>();
+  if (byte_count > kMaxMessageBytes) {
+    throw DecodeError(fmt::format("the configuration has {} bytes, expected at most {}", byte_count,
+                                  kMaxMessageBytes));
+  }
+  const SharedBytes plain = SharedBytes::allocate(byte_count);
+  const ByteView stream = reader.get_remaining();
+  if (uncompress(plain.get_mutable_data(), &byte_count, stream.data(), stream.size()) != Z_OK ||
+      byte_count != plain.size()) {
+    throw DecodeError("the compressed configuration is damaged");
+  }
+  return decode_from_bytes<ConfigBundle>(plain);
+}
+
+void check_spec(const ClusterSpec& spec) {
+  const auto require = [&](bool condition, std::string_view field) {
+    if (condition) return;
+    throw DecodeError(
+        fmt::format("revision {} of the cluster document has invalid {}", spec.revision, field));
+  };
+  require(is_valid_layout(spec.layout), "layout");
+  require(spec.replica_count > 0 && spec.replica_count <= kMaxReplicaCount, "replica_count");
+  require(spec.functions.size() == spec.layout.functions.size(), "functions");
+  require(spec.bundles.contains(spec.config.version), "config");
+  require(!spec.pending_config || spec.bundles.contains(spec.pending_config->version),
+          "pending_config");
+  for (const auto& [group, origin] : spec.origins) require(!origin.voters.empty(), "origins");
+}
+
+std::string encode_spec(const ClusterSpec& spec) {
+  ByteWriter writer;
+  writer.write(kSpecFormat);
+  encode(writer, spec);
+  return std::string(get_text(writer.get_view()));
+}
+
+ClusterSpec decode_spec(ByteView bytes) {
+  ByteReader reader(bytes);
+  if (const auto format = reader.read<std::uint32_t>(); format != kSpecFormat) {
+    throw DecodeError(
+        fmt::format("the cluster document has format {}, expected {}", format, kSpecFormat));
+  }
+  return decode<ClusterSpec>(reader);
+}
+
+Generation ClusterSpec::get_generation(const GroupId& group) const {
+  const auto found = generations.find(group);
+  return found == generations.end() ? 0 : found->second;
+}
+
+}  // namespace chainkeeper

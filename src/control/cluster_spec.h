@@ -1,0 +1,79 @@
+// The desired state of a cluster. It changes only on an operator's order. Placement is not part of
+// it: the groups themselves hold their membership and their instance assignment.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/types.h"
+
+namespace chainkeeper {
+
+// A compressed ConfigBundle.
+using PackedBundle = std::string;
+
+PackedBundle pack_bundle(const ConfigBundle& bundle);
+// Throws DecodeError.
+ConfigBundle unpack_bundle(const PackedBundle& packed);
+
+// How a generation of a group starts. It is stored before any node hears of it, so a generation
+// never starts in two ways, and it names incarnations, so it never applies to a restarted node.
+struct GroupOrigin {
+  std::vector<NodeId> voters;
+  bool has_survivor = false;  // The one voter keeps its state. Otherwise all voters start empty.
+  ConfigVersion config_version{};
+};
+
+// The result of `move`. It holds for as long as the function runs on exactly `instances`.
+struct PinnedPartitions {
+  std::vector<NodeId> instances;
+  std::map<std::uint16_t, NodeId> active_instances;  // By partition.
+};
+
+struct FunctionSpec {
+  std::uint32_t instance_count = 0;
+  PinnedPartitions pins;
+};
+
+struct ConfigRevision {
+  ConfigVersion version{};
+  AddressPlan plan;
+};
+
+struct ClusterSpec {
+  std::uint64_t revision = 0;
+  ClusterLayout layout;
+  std::uint32_t replica_count = 0;
+  std::vector<FunctionSpec> functions;
+  std::vector<NodeId> drained_nodes;
+
+  std::map<GroupId, Generation> generations;  // Only those above 0.
+  std::map<GroupId, GroupOrigin> origins;     // Until the group has been seen with a leader.
+
+  ConfigRevision config;
+  std::optional<ConfigRevision> pending_config;  // Replaces `config` once all instances load it.
+  std::string reload_error;                      // Why the last pending_config was abandoned.
+  // The versions above, and each older one that a partition may still use.
+  std::map<ConfigVersion, PackedBundle> bundles;
+
+  Generation get_generation(const GroupId& group) const;
+};
+
+// Throws DecodeError unless the fields of `spec` are consistent.
+void check_spec(const ClusterSpec& spec);
+
+std::string encode_spec(const ClusterSpec& spec);
+// Throws DecodeError. Does not call check_spec, because etcd keeps the bundles under other keys.
+ClusterSpec decode_spec(ByteView bytes);
+
+// What edges and commands need in order to reach a cluster while no controller runs.
+struct ClusterSummary {
+  ClusterLayout layout;
+  ConfigRevision config;
+  std::vector<SocketAddress> store_addresses;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,85 @@
+// What the controller knows about a cluster, for `status` and for commands that wait.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/cluster_spec.h"
+#include "control/instance_placement.h"
+#include "protocol/control_messages.h"
+
+namespace chainkeeper {
+
+enum class NodeState : std::uint8_t {
+  kSpare,
+  kLoading,
+  kInUse,
+  kDraining,
+  kDrained,  // Safe to stop.
+  kDead,
+  kForeign,  // A member of another cluster.
+};
+
+struct NodeStatus {
+  NodeId id;
+  std::string name;
+  std::string failure_domain;
+  NodeRole role = NodeRole::kStore;
+  NodeState state = NodeState::kSpare;
+  std::optional<std::uint8_t> function_index;
+  std::uint32_t primary_count = 0;    // Groups that it leads, or partitions where it is active.
+  std::uint32_t secondary_count = 0;  // Its other replicas, or its other warm partitions.
+  std::uint64_t state_byte_count = 0;
+  std::uint64_t records_per_second = 0;
+  NodeCounters counters;
+  std::string error;
+};
+
+enum class GroupHealth : std::uint8_t {
+  kRedundant,
+  kDegraded,    // It runs with fewer replicas than configured.
+  kLeaderless,  // It has a quorum, and is starting or electing a leader.
+  kLost,        // A majority of its replicas is dead or cut off.
+};
+
+struct GroupStatus {
+  GroupId group;
+  Generation generation = 0;
+  GroupHealth health = GroupHealth::kLost;
+  NodeId leader;
+  std::vector<NodeId> voters;
+  std::uint32_t replica_count = 0;  // Caught up with the leader; without a leader, alive.
+  bool shares_failure_domain = false;
+  std::uint64_t state_byte_count = 0;
+  std::uint64_t shared_operation_count = 0;
+  std::optional<PartitionReport> partition;
+};
+
+struct FunctionStatus {
+  std::uint32_t instance_count = 0;  // As requested.
+  FunctionPlacement placement;
+  bool is_converged = false;  // Every partition runs on its planned, warm instances.
+};
+
+struct ClusterStatus {
+  std::vector<NodeStatus> nodes;  // Store nodes, then instances, ordered by name.
+  // Absent before `init`, and so are the fields below.
+  std::optional<ClusterLayout> layout;
+  std::uint32_t replica_count = 0;
+  ConfigRevision config;
+  std::optional<ConfigVersion> pending_version;
+  std::string reload_error;
+  std::vector<GroupStatus> groups;  // In the order of ClusterLayout::list_groups.
+  std::vector<FunctionStatus> functions;
+  bool is_converged = false;  // The controller has nothing left to do with the nodes that it has.
+
+  // Returns whether every group has all its replicas.
+  bool is_redundant() const;
+
+  // Returns nullptr if the node is unknown.
+  const NodeStatus* find_node(const NodeId& id) const;
+};
+
+}  // namespace chainkeeper

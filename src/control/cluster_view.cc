@@ -1,0 +1,90 @@
+#include "control/cluster_view.h"
+
+#include "raft/membership.h"
+
+namespace chainkeeper {
+namespace {
+
+void add_replica(GroupView& group, const ReplicaView& replica) {
+  if (replica.report->generation > group.generation) {
+    group.generation = replica.report->generation;
+    group.obsolete_replicas.insert(group.obsolete_replicas.end(), group.replicas.begin(),
+                                   group.replicas.end());
+    group.replicas.clear();
+  }
+  const bool is_current = replica.report->generation == group.generation;
+  (is_current ? group.replicas : group.obsolete_replicas).push_back(replica);
+}
+
+void find_leader(GroupView& group) {
+  for (const ReplicaView& replica : group.replicas) {
+    if (replica.report->is_leader &&
+        (group.leader.report == nullptr || replica.report->term > group.leader.report->term)) {
+      group.leader = replica;
+    }
+  }
+}
+
+}  // namespace
+
+const ReplicaReport* GroupView::find_newest_report() const {
+  if (leader.report != nullptr || replicas.empty()) return leader.report;
+  const auto get_index = [](const ReplicaView& view) { return view.report->membership_index; };
+  return std::ranges::max(replicas, {}, get_index).report;
+}
+
+const PartitionReport* GroupView::find_partition_report() const {
+  return leader.report != nullptr && leader.report->partition ? &*leader.report->partition
+                                                              : nullptr;
+}
+
+bool GroupView::has_replica_on(const NodeId& node) const {
+  return std::ranges::find(replicas, node, &ReplicaView::node) != replicas.end();
+}
+
+bool GroupView::has_quorum() const {
+  const ReplicaReport* report = find_newest_report();
+  if (report == nullptr) return false;
+  const Membership membership{.voters = report->voters, .outgoing_voters = report->outgoing_voters};
+  return membership.has_quorum([&](const NodeId& voter) { return has_replica_on(voter); });
+}
+
+ClusterView::ClusterView(const ClusterSpec& cluster_spec, const NodeRegistry& node_registry)
+    : spec(cluster_spec),
+      registry(node_registry),
+      stores(registry.list_members(get_cluster_id(), NodeRole::kStore)),
+      instances(registry.list_members(get_cluster_id(), NodeRole::kInstance)) {
+  for (const GroupId& group : spec.layout.list_groups()) {
+    groups.push_back({.group = group, .generation = spec.get_generation(group)});
+  }
+  const auto shards = std::span(groups).subspan(spec.layout.partition_count);
+  for (const KnownNode* store : stores) {
+    for (const ReplicaReport& report : store->report.replicas) {
+      if (report.is_empty || !spec.layout.has_group(report.group)) continue;
+      add_replica(report.group.is_partition()
+                      ? groups[report.group.index]
+                      : *std::ranges::lower_bound(shards, report.group, {}, &GroupView::group),
+                  {store->id, &report});
+    }
+  }
+  for (GroupView& group : groups) find_leader(group);
+}
+
+bool ClusterView::is_drained(const NodeId& node) const {
+  return contains_node(spec.drained_nodes, node);
+}
+
+bool ClusterView::is_candidate(const NodeId& node) const {
+  const KnownNode* known = registry.find_live_node(node);
+  return known != nullptr && known->is_member_of(get_cluster_id()) && !is_drained(node);
+}
+
+std::optional<std::uint8_t> ClusterView::get_function_index(const NodeReport& instance) const {
+  if (instance.function_index || instance.requested_function.empty()) return instance.function_index;
+  const std::vector<FunctionConfig>& functions = spec.layout.functions;
+  const auto found =
+      std::ranges::find(functions, instance.requested_function, &FunctionConfig::name);
+  return found == functions.end() ? GroupId::kNoFunction : found - functions.begin();
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <vector>
+
+#include "control/cluster_spec.h"
+#include "control/node_registry.h"
+
+namespace chainkeeper {
+
+struct ReplicaView {
+  NodeId node;
+  const ReplicaReport* report = nullptr;
+};
+
+// What the live store nodes report about one group.
+struct GroupView {
+  GroupId group;
+  Generation generation = 0;
+  std::vector<ReplicaView> replicas;           // Those that hold state of `generation`.
+  std::vector<ReplicaView> obsolete_replicas;  // Those that hold state of earlier generations.
+  ReplicaView leader;                          // `report` is nullptr if there is none.
+
+  // Returns the leader's report, or else the one with the newest membership, or else nullptr.
+  const ReplicaReport* find_newest_report() const;
+
+  // Returns nullptr for a shard, or if there is no ready leader.
+  const PartitionReport* find_partition_report() const;
+
+  bool has_replica_on(const NodeId& node) const;
+
+  // Returns whether enough voters hold state to elect a leader.
+  bool has_quorum() const;
+};
+
+// The desired and the observed state at one moment. It points into the spec and the registry, and
+// is valid until either changes.
+struct ClusterView {
+  ClusterView(const ClusterSpec& cluster_spec, const NodeRegistry& node_registry);
+
+  std::uint64_t get_cluster_id() const { return spec.layout.cluster_id; }
+  bool is_drained(const NodeId& node) const;
+  // Returns whether `node` is alive, a member of this cluster, and not drained.
+  bool is_candidate(const NodeId& node) const;
+
+  // Returns the function that an instance runs or was started for; nothing for a spare, and
+  // GroupId::kNoFunction if the chain has no function of the requested name.
+  std::optional<std::uint8_t> get_function_index(const NodeReport& instance) const;
+
+  const ClusterSpec& spec;
+  const NodeRegistry& registry;
+  std::vector<const KnownNode*> stores;     // Live members, ordered by name.
+  std::vector<const KnownNode*> instances;  // Live members, ordered by name.
+  std::vector<GroupView> groups;            // In the order of ClusterLayout::list_groups.
+};
+
+}  // namespace chainkeeper

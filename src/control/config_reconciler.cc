@@ -1,0 +1,134 @@
+#include "control/config_reconciler.h"
+
+namespace chainkeeper {
+namespace {
+
+// Edges read the address plan every second. They must steer a new public address to its partition
+// before a NAT starts to use it.
+constexpr Duration kPlanPropagationDelay = 2500ms;
+// Until then, an instance's load_error may be that of an earlier version.
+constexpr Duration kLoadErrorDelay = 2s;
+// Lets the leader's report show the effect of a record before another is submitted.
+constexpr Duration kResubmitDelay = 1s;
+// Bounds the bundles that are on their way to instances.
+constexpr std::size_t kMaxUnacknowledgedByteCount = std::size_t{128} << 20U;
+
+bool contains_version(const std::vector<ConfigVersion>& versions, ConfigVersion version) {
+  return std::ranges::find(versions, version) != versions.end();
+}
+
+bool lacks_version(const NodeReport& instance, ConfigVersion version) {
+  return !contains_version(instance.loaded_versions, version) &&
+         !contains_version(instance.loading_versions, version);
+}
+
+}  // namespace
+
+bool ConfigReconciler::reconcile_config(const ClusterView& view, const Placement& placement,
+                                        CommandSender& sender, MonotonicTime now) {
+  observe_spec(view.spec, now);
+  is_loaded_ = load_functions(view, placement, sender);
+  is_active_ = activate_config(view, now);
+  if (is_loaded_) load_messages_.clear();
+  return is_loaded_ && is_active_ && !view.spec.pending_config;
+}
+
+std::optional<ClusterSpec> ConfigReconciler::advance_reload(const ClusterView& view,
+                                                            MonotonicTime now) const {
+  const ClusterSpec& spec = view.spec;
+  if (!spec.pending_config) {
+    if (spec.bundles.size() == 1 || !is_active_ || !spec.origins.empty()) return std::nullopt;
+    ClusterSpec next = spec;
+    std::erase_if(next.bundles, [&](const auto& item) { return item.first != spec.config.version; });
+    return next;
+  }
+  const ConfigVersion version = spec.pending_config->version;
+  const auto failed = std::ranges::find_if(view.instances, [&](const KnownNode* instance) {
+    const NodeReport& report = instance->report;
+    return now >= pending_start_time_ + kLoadErrorDelay && !report.load_error.empty() &&
+           !report.loaded_versions.empty() && lacks_version(report, version);
+  });
+  if (!is_loaded_ && failed == view.instances.end()) return std::nullopt;
+  ClusterSpec next = spec;
+  next.pending_config.reset();
+  if (is_loaded_) {
+    next.config = *spec.pending_config;
+  } else {
+    next.reload_error = fmt::format("{}: {}", (*failed)->report.name, (*failed)->report.load_error);
+    next.bundles.erase(version);
+  }
+  return next;
+}
+
+void ConfigReconciler::observe_spec(const ClusterSpec& spec, MonotonicTime now) {
+  std::optional<ConfigVersion> pending;
+  if (spec.pending_config) pending = spec.pending_config->version;
+  if (std::exchange(pending_version_, pending) != pending) pending_start_time_ = now;
+
+  // A new controller does not know how long ago its predecessor published the plan.
+  const std::uint64_t plan_hash = hash_bytes(encode_to_bytes(spec.config.plan).get_view());
+  if (plan_hash_ ? *plan_hash_ != plan_hash : spec.bundles.size() > 1) {
+    activation_time_ = now + kPlanPropagationDelay;
+  }
+  plan_hash_ = plan_hash;
+}
+
+bool ConfigReconciler::load_functions(const ClusterView& view, const Placement& placement,
+                                      CommandSender& sender) {
+  bool is_loaded = true;
+  std::size_t byte_count = 0;
+  for (std::size_t function = 0; function < placement.functions.size(); ++function) {
+    for (const Candidate& instance : placement.functions[function].instances) {
+      const KnownNode* node = view.registry.find_live_node(instance.id);
+      if (node == nullptr) continue;
+      for (const auto& [version, bundle] : view.spec.bundles) {
+        is_loaded &= contains_version(node->report.loaded_versions, version);
+        if (!lacks_version(node->report, version) || byte_count > kMaxUnacknowledgedByteCount) {
+          continue;
+        }
+        const SharedBytes& message = get_load_message(view.spec, version, function);
+        sender.send_encoded_command(node->id, static_cast<std::uint64_t>(version), message);
+        byte_count += message.size();
+      }
+    }
+  }
+  return is_loaded;
+}
+
+const SharedBytes& ConfigReconciler::get_load_message(const ClusterSpec& spec,
+                                                      ConfigVersion version,
+                                                      std::uint8_t function_index) {
+  SharedBytes& message = load_messages_[{version, function_index}];
+  if (message.empty()) {
+    message = CommandSender::encode_message(LoadFunction{spec.layout.cluster_id, function_index,
+                                                         unpack_bundle(spec.bundles.at(version))});
+  }
+  return message;
+}
+
+bool ConfigReconciler::activate_config(const ClusterView& view, MonotonicTime now) {
+  const ConfigVersion version = view.spec.config.version;
+  bool is_active = edge_ == nullptr || edge_->get_edge().get_pending_count() == 0;
+  for (std::uint32_t partition = 0; partition < view.spec.layout.partition_count; ++partition) {
+    const GroupView& group = view.groups[partition];
+    const PartitionReport* report = group.find_partition_report();
+    if (report != nullptr && report->config_version == version) continue;
+    is_active = false;
+    if (report == nullptr || now < activation_time_) continue;
+    if (edge_ == nullptr) {
+      edge_ = std::make_unique<ClusterClient>(transport_, ClusterAccess{view.spec.layout});
+      next_submit_times_.resize(view.spec.layout.partition_count);
+    }
+    edge_->get_locator().add_routes({{group.group, group.leader.report->voters}});
+    if (edge_->get_edge().get_pending_count(partition) > 0) {
+      next_submit_times_[partition] = now + kResubmitDelay;
+    } else if (now >= next_submit_times_[partition]) {
+      edge_->get_edge().submit_record(partition, {RecordKind::kReload, {}, get_bytes(version)});
+      next_submit_times_[partition] = now + kResubmitDelay;
+    }
+  }
+  if (edge_ != nullptr) edge_->get_edge().flush();
+  return is_active;
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "control/cluster_view.h"
+#include "control/command_sender.h"
+#include "control/planner.h"
+#include "edge/cluster_client.h"
+
+namespace chainkeeper {
+
+// Loads configurations on the instances, and activates a new one in each partition by a kReload
+// record. The controller does this itself, so a reload completes even if its client dies.
+class ConfigReconciler {
+ public:
+  explicit ConfigReconciler(Transport& transport) : transport_(transport) {}
+
+  // Returns whether every instance and partition uses the current configuration.
+  bool reconcile_config(const ClusterView& view, const Placement& placement, CommandSender& sender,
+                        MonotonicTime now);
+
+  // Returns the next spec if the pending configuration has loaded or failed, or if an old bundle is
+  // no longer in use.
+  std::optional<ClusterSpec> advance_reload(const ClusterView& view, MonotonicTime now) const;
+
+  // Returns the edge that submits the records, or nullptr if none was needed yet.
+  Node* find_edge() { return edge_.get(); }
+
+ private:
+  void observe_spec(const ClusterSpec& spec, MonotonicTime now);
+  bool load_functions(const ClusterView& view, const Placement& placement, CommandSender& sender);
+  const SharedBytes& get_load_message(const ClusterSpec& spec, ConfigVersion version,
+                                      std::uint8_t function_index);
+  bool activate_config(const ClusterView& view, MonotonicTime now);
+
+  Transport& transport_;
+  std::map<std::pair<ConfigVersion, std::uint8_t>, SharedBytes> load_messages_;
+  std::optional<ConfigVersion> pending_version_;
+  MonotonicTime pending_start_time_;
+  std::optional<std::uint64_t> plan_hash_;
+  MonotonicTime activation_time_;
+  bool is_loaded_ = false;
+  bool is_active_ = false;
+
+  // Kept once created, because partitions remember the sequence numbers of this incarnation.
+  std::unique_ptr<ClusterClient> edge_;
+  std::vector<MonotonicTime> next_submit_times_;  // By partition.
+};
+
+}  // namespace chainkeeper

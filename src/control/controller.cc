@@ -1,0 +1,296 @@
+#include "control/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "control/instance_reconciler.h"
+#include "control/replica_reconciler.h"
+#include "control/spec_changes.h"
+#include "control/status_builder.h"
+
+namespace chainkeeper {
+namespace {
+
+// A round visits every group, so a larger cluster gets fewer rounds.
+constexpr Duration kMinRoundInterval = 2ms;
+constexpr Duration kRoundIntervalPerPartition = 50us;
+constexpr Duration kIdleRoundInterval = 100ms;
+constexpr Duration kMaxPollGap = 1s;
+constexpr Duration kMaxOriginDelay = 1s;
+constexpr std::size_t kMaxPendingRequestCount = 1024;
+// The store nodes of this many replica sets keep a copy of the spec, for an etcd that loses it.
+constexpr std::size_t kDocumentSetCount = 3;
+
+ControlReply make_unavailable_reply(std::string reason) {
+  return {.code = ReplyCode::kUnavailable, .reason = std::move(reason)};
+}
+
+}  // namespace
+
+Controller::Controller(Transport& transport, ControllerStorage& storage,
+                       const ControllerOptions& options)
+    : transport_(transport),
+      storage_(storage),
+      options_(options),
+      registry_(options.node_timeout),
+      sender_(transport) {}
+
+void Controller::handle_election(std::optional<ClusterSpec> stored, MonotonicTime now) {
+  handle_deposition();
+  is_elected_ = true;
+  settling_end_ = now + options_.settling_time;
+  const bool is_storage_behind =
+      spec_ && (!stored || (stored->layout.cluster_id == spec_->layout.cluster_id &&
+                            stored->revision < spec_->revision));
+  if (is_storage_behind) {
+    save_spec(*spec_);
+  } else if (stored) {
+    set_spec(std::move(*stored));
+  }
+}
+
+void Controller::handle_deposition() {
+  is_elected_ = false;
+  has_input_ = true;
+  summary_hash_ = 0;
+  unsaved_spec_.reset();
+  saving_request_.reset();
+  planner_.reset();
+}
+
+void Controller::handle_saved_spec() {
+  if (!unsaved_spec_) return;
+  set_spec(*std::exchange(unsaved_spec_, std::nullopt));
+  if (const auto saved = std::exchange(saving_request_, std::nullopt)) {
+    transport_.send_message(saved->client, ControlReply{saved->request.request_id});
+  }
+}
+
+void Controller::handle_message(const NodeId& from, ByteView message, MonotonicTime now) {
+  has_input_ = true;
+  dispatch(
+      message, [&](NodeReport report) { registry_.record_report(from, std::move(report), now); },
+      [&](const ClusterDocument& document) { handle_document(document); },
+      [&](ControlRequest request) {
+        if (requests_.size() < kMaxPendingRequestCount) {
+          requests_.push_back({from, std::move(request)});
+        }
+      });
+}
+
+void Controller::handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) {
+  if (Node* edge = config_reconciler_ ? config_reconciler_->find_edge() : nullptr) {
+    edge->handle_datagram(from, datagram, now);
+  }
+}
+
+void Controller::handle_disconnect(const NodeId& peer, MonotonicTime now) {
+  if (registry_.record_disconnect(peer, now)) transport_.send_message(peer, RequestReport{});
+}
+
+MonotonicTime Controller::poll(MonotonicTime now) {
+  detect_stall(now);
+  const auto get_round_time = [&] {
+    const std::uint32_t partition_count = spec_ ? spec_->layout.partition_count : 0;
+    const Duration interval = kMinRoundInterval + partition_count * kRoundIntervalPerPartition;
+    return last_round_time_ + (has_input_ ? interval : kIdleRoundInterval);
+  };
+  if (now >= get_round_time()) run_round(now);
+  Node* edge = config_reconciler_ ? config_reconciler_->find_edge() : nullptr;
+  return edge == nullptr ? get_round_time() : std::min(get_round_time(), edge->poll(now));
+}
+
+// After a pause of this process, silence says nothing about the nodes.
+void Controller::detect_stall(MonotonicTime now) {
+  if (last_poll_time_ && now > *last_poll_time_ + kMaxPollGap) {
+    registry_.extend_timeouts(now);
+    settling_end_ = now + options_.settling_time;
+  }
+  last_poll_time_ = now;
+}
+
+void Controller::run_round(MonotonicTime now) {
+  last_round_time_ = now;
+  has_input_ = false;
+  registry_.expire_nodes(now);
+  sender_.start_round(now);
+  const bool is_ready = is_elected_ && !request_newer_documents() && now >= settling_end_;
+  if (!is_ready || !spec_) return answer_requests(nullptr, is_ready);
+  const ClusterView view(*spec_, registry_);
+  reconcile(view, now);
+  advance_spec(view, now);
+  answer_requests(&view, is_ready);
+}
+
+// Returns whether a store node holds a spec that this controller must adopt before it acts.
+bool Controller::request_newer_documents() {
+  const KnownNode* newest = nullptr;
+  for (const auto& [id, node] : registry_.get_nodes()) {
+    const std::uint64_t revision = node.report.document_revision;
+    if (node.is_alive && revision > (newest == nullptr ? 0 : newest->report.document_revision) &&
+        supersedes_spec(node.report.cluster_id, revision)) {
+      newest = &node;
+    }
+  }
+  if (newest != nullptr && !unsaved_spec_) sender_.send_command(newest->id, RequestDocument{});
+  return newest != nullptr;
+}
+
+bool Controller::supersedes_spec(std::uint64_t cluster_id, std::uint64_t revision) const {
+  if (!spec_) return true;
+  if (cluster_id == spec_->layout.cluster_id) return revision > spec_->revision;
+  // An old disk of etcd can describe an earlier cluster, of which no node is left.
+  return std::ranges::none_of(registry_.get_nodes(), [&](const auto& entry) {
+    return entry.second.is_alive && entry.second.report.cluster_id == spec_->layout.cluster_id;
+  });
+}
+
+void Controller::handle_document(const ClusterDocument& document) {
+  if (!is_elected_ || unsaved_spec_) return;
+  ClusterSpec spec = decode_spec(document.content.get_view());
+  check_spec(spec);
+  if (!supersedes_spec(spec.layout.cluster_id, spec.revision)) return;
+  spdlog::warn("etcd lacks revision {} of cluster {:016x}; restoring it from a store node",
+               spec.revision, spec.layout.cluster_id);
+  planner_.reset();
+  save_spec(std::move(spec));
+}
+
+void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
+  bool is_joined = true;
+  for (const auto& [id, node] : registry_.get_nodes()) {
+    if (!node.is_alive || node.report.cluster_id != 0) continue;
+    sender_.send_command(id, JoinCluster{view.spec.layout});
+    is_joined = false;
+  }
+  if (!planner_) planner_.emplace(view, options_.restart_timeout, now);
+  planner_->update_placement(view, now);
+  const Placement& placement = planner_->get_placement();
+
+  is_converged_ = is_joined && planner_->is_current();
+  is_converged_ &= reconcile_replicas(view, placement.replicas, sender_);
+  is_converged_ &= config_reconciler_->reconcile_config(view, placement, sender_, now);
+  is_converged_ &= route_publisher_.publish_routes(view, sender_, now);
+  is_converged_ &= publish_spec(view);
+  is_function_converged_ = reconcile_assignments(view, placement.functions, sender_);
+  for (const bool is_function_converged : is_function_converged_) {
+    is_converged_ &= is_function_converged;
+  }
+}
+
+// Returns whether the store nodes that keep the spec have its current revision.
+bool Controller::publish_spec(const ClusterView& view) {
+  ClusterSummary summary{view.spec.layout, view.spec.config};
+  for (const KnownNode* store : view.stores) summary.store_addresses.push_back(store->id.address);
+  const std::uint64_t hash = hash_bytes(encode_to_bytes(summary).get_view());
+  if (!view.stores.empty() && std::exchange(summary_hash_, hash) != hash) {
+    storage_.publish_summary(summary);
+  }
+
+  bool is_published = true;
+  const auto& sets = planner_->get_placement().replicas.replica_sets;
+  for (const auto& set : std::span(sets).first(std::min(sets.size(), kDocumentSetCount))) {
+    for (const NodeId& member : set) {
+      const KnownNode* store = registry_.find_live_node(member);
+      if (store == nullptr || store->report.document_revision >= view.spec.revision) continue;
+      sender_.send_encoded_command(member, view.spec.revision, document_message_);
+      is_published = false;
+    }
+  }
+  return is_published;
+}
+
+// Makes the changes of the spec that follow from progress, and not from a request.
+void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
+  if (unsaved_spec_) return;
+  std::vector<GroupId> started_groups;
+  bool is_starting = false;
+  for (const GroupView& group : view.groups) {
+    if (!view.spec.origins.contains(group.group)) continue;
+    if (group.leader.report != nullptr) started_groups.push_back(group.group);
+    is_starting |= get_group_health(view, group) == GroupHealth::kLeaderless;
+  }
+  std::optional<ClusterSpec> next = config_reconciler_->advance_reload(view, now);
+  // One write covers all the groups that start together.
+  if (!started_groups.empty() && (!is_starting || now >= origin_deadline_)) {
+    if (!next) next = view.spec;
+    for (const GroupId& group : started_groups) next->origins.erase(group);
+  }
+  if (started_groups.empty()) origin_deadline_ = now + kMaxOriginDelay;
+  if (!next) return;
+  ++next->revision;
+  save_spec(std::move(*next));
+}
+
+void Controller::save_spec(ClusterSpec spec) {
+  unsaved_spec_ = std::move(spec);
+  storage_.save_spec(*unsaved_spec_);
+}
+
+void Controller::set_spec(ClusterSpec spec) {
+  if (!spec_ || spec_->layout.cluster_id != spec.layout.cluster_id) {
+    planner_.reset();
+    config_reconciler_.emplace(transport_);
+    route_publisher_ = {};
+  }
+  const SharedBytes content = SharedBytes::copy_from(get_text_bytes(encode_spec(spec)));
+  document_message_ = CommandSender::encode_message(
+      ClusterDocument{spec.layout.cluster_id, spec.revision, content});
+  spec_ = std::move(spec);
+  has_input_ = true;
+  spdlog::info("cluster {:016x} is at revision {}", spec_->layout.cluster_id, spec_->revision);
+}
+
+// `view` is nullptr unless the controller is ready and has a spec.
+void Controller::answer_requests(const ClusterView* view, bool is_ready) {
+  for (PendingRequest& pending : std::exchange(requests_, {})) {
+    std::optional<ControlReply> reply;
+    try {
+      reply = answer_request(pending.request.request, view, is_ready);
+    } catch (const std::runtime_error& error) {
+      reply = {.code = ReplyCode::kRejected, .reason = error.what()};
+    }
+    if (!reply) {
+      saving_request_ = std::move(pending);
+      continue;
+    }
+    reply->request_id = pending.request.request_id;
+    transport_.send_message(pending.client, *reply);
+  }
+}
+
+// Returns nothing if the request started a save.
+std::optional<ControlReply> Controller::answer_request(const OperatorRequest& request,
+                                                       const ClusterView* view, bool is_ready) {
+  if (!is_elected_) return make_unavailable_reply("this controller is not the elected one");
+  const auto* init = std::get_if<InitRequest>(&request);
+  const bool is_status = std::holds_alternative<StatusRequest>(request);
+  const bool skips_settling = !spec_ && init != nullptr && init->node_count > 0;
+  if (skips_settling ? registry_.get_nodes().size() < init->node_count : !is_ready) {
+    return make_unavailable_reply("the controller is still collecting the nodes' reports");
+  }
+  if (is_status) return ControlReply{.status = describe_cluster(view)};
+  if (unsaved_spec_) return make_unavailable_reply("the controller is waiting for etcd");
+  if (view == nullptr && init == nullptr) throw InputError("there is no cluster; run `init` first");
+
+  ClusterSpec next = view == nullptr ? make_initial_spec(*init, registry_) : *spec_;
+  if (view != nullptr) {
+    apply_request(request, *view, planner_->get_placement(), next);
+    if (encode_spec(next) == encode_spec(*spec_)) return ControlReply{};
+  }
+  if (skips_settling) settling_end_ = {};
+  ++next.revision;
+  save_spec(std::move(next));
+  return std::nullopt;
+}
+
+ClusterStatus Controller::describe_cluster(const ClusterView* view) const {
+  if (view == nullptr) return build_status(registry_);
+  ClusterStatus status = build_status(*view, planner_->get_placement());
+  status.is_converged = is_converged_ && !unsaved_spec_;
+  for (std::size_t index = 0; index < status.functions.size(); ++index) {
+    status.functions[index].is_converged = is_function_converged_[index] && planner_->is_current();
+  }
+  return status;
+}
+
+}  // namespace chainkeeper

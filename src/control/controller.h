@@ -1,0 +1,105 @@
+// The reconciler: it compares the desired state with the nodes' reports, and issues the commands
+// that close the difference. It performs no I/O and reads no clock. Traffic and failover do not
+// depend on it.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "control/config_reconciler.h"
+#include "control/controller_messages.h"
+#include "control/planner.h"
+#include "control/route_publisher.h"
+#include "net/node.h"
+
+namespace chainkeeper {
+
+// The election and the durable storage of a controller. Neither method blocks or calls back. A
+// write takes effect only while this controller holds the election.
+class ControllerStorage {
+ public:
+  virtual ~ControllerStorage() = default;
+
+  // Retries until Controller::handle_saved_spec, handle_election or handle_deposition is due.
+  virtual void save_spec(const ClusterSpec& spec) = 0;
+
+  // The latest summary replaces any that has not been written yet.
+  virtual void publish_summary(const ClusterSummary& summary) = 0;
+};
+
+struct ControllerOptions {
+  // A node that sends no report for this long is replaced. Leaders fail over much sooner.
+  Duration node_timeout = 2s;
+  // A new controller collects reports for this long before it acts.
+  Duration settling_time = 1s;
+  // How long a replica set without a spare waits for its dead member to restart.
+  Duration restart_timeout = 30s;
+};
+
+class Controller final : public Node {
+ public:
+  Controller(Transport& transport, ControllerStorage& storage, const ControllerOptions& options);
+
+  // This controller has won the election, possibly again because the storage lost its data.
+  // `stored` is what the storage holds now.
+  void handle_election(std::optional<ClusterSpec> stored, MonotonicTime now);
+  // Another controller holds the election.
+  void handle_deposition();
+  void handle_saved_spec();
+
+  void handle_message(const NodeId& from, ByteView message, MonotonicTime now) override;
+  void handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) override;
+  void handle_disconnect(const NodeId& peer, MonotonicTime now) override;
+  MonotonicTime poll(MonotonicTime now) override;
+
+ private:
+  struct PendingRequest {
+    NodeId client;
+    ControlRequest request;
+  };
+
+  void detect_stall(MonotonicTime now);
+  void run_round(MonotonicTime now);
+  bool request_newer_documents();
+  bool supersedes_spec(std::uint64_t cluster_id, std::uint64_t revision) const;
+  void handle_document(const ClusterDocument& document);
+  void reconcile(const ClusterView& view, MonotonicTime now);
+  bool publish_spec(const ClusterView& view);
+  void advance_spec(const ClusterView& view, MonotonicTime now);
+  void save_spec(ClusterSpec spec);
+  void set_spec(ClusterSpec spec);
+
+  void answer_requests(const ClusterView* view, bool is_ready);
+  std::optional<ControlReply> answer_request(const OperatorRequest& request,
+                                             const ClusterView* view, bool is_ready);
+  ClusterStatus describe_cluster(const ClusterView* view) const;
+
+  Transport& transport_;
+  ControllerStorage& storage_;
+  ControllerOptions options_;
+  NodeRegistry registry_;
+  CommandSender sender_;
+
+  bool is_elected_ = false;
+  std::optional<ClusterSpec> spec_;  // Durable. Commands follow only from this one.
+  std::optional<ClusterSpec> unsaved_spec_;
+  SharedBytes document_message_;  // Encodes spec_.
+  std::uint64_t summary_hash_ = 0;
+
+  std::optional<Planner> planner_;
+  std::optional<ConfigReconciler> config_reconciler_;
+  RoutePublisher route_publisher_;
+  bool is_converged_ = false;
+  std::vector<bool> is_function_converged_;
+
+  std::vector<PendingRequest> requests_;
+  std::optional<PendingRequest> saving_request_;  // Answered once unsaved_spec_ is durable.
+
+  bool has_input_ = false;
+  MonotonicTime settling_end_;
+  MonotonicTime origin_deadline_;
+  MonotonicTime last_round_time_;
+  std::optional<MonotonicTime> last_poll_time_;
+};
+
+}  // namespace chainkeeper

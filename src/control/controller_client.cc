@@ -1,0 +1,99 @@
+#include "control/controller_client.h"
+
+#include <sys/socket.h>
+
+#include <thread>
+
+#include "control/etcd_schema.h"
+#include "raft/membership.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr Duration kReplyTimeout = 2s;
+constexpr Duration kMaxWait = 10ms;
+
+// Short waits finish quickly, and long ones put little load on the controller.
+void sleep_before_retry(MonotonicTime start_time) {
+  std::this_thread::sleep_for(
+      std::clamp<Duration>((get_monotonic_time() - start_time) / 20, 5ms, 250ms));
+}
+
+}  // namespace
+
+SocketAddress find_source_address(const SocketAddress& peer) {
+  const FileDescriptor probe(
+      check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  const sockaddr_in native = to_sockaddr(peer);
+  check_system_call(connect(probe.get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
+                    "no route to " + to_string(peer));
+  return {get_local_address(probe).ip, 0};
+}
+
+bool MessageReceiver::is_disconnected(const NodeId& peer) const {
+  return contains_node(disconnected_peers_, peer);
+}
+
+ControllerClient::ControllerClient(const EtcdEndpoints& endpoints, Duration timeout,
+                                   std::function<void()> check_progress)
+    : etcd_(endpoints),
+      transport_(find_source_address(endpoints.front())),
+      deadline_(get_monotonic_time() + timeout),
+      check_progress_(std::move(check_progress)) {}
+
+ClusterStatus ControllerClient::wait_for_status(
+    const std::function<bool(const ClusterStatus&)>& is_done, std::string_view goal) {
+  const MonotonicTime start_time = get_monotonic_time();
+  while (true) {
+    ClusterStatus status = fetch_status();
+    if (is_done(status)) return status;
+    if (get_monotonic_time() >= deadline_) {
+      throw std::runtime_error(fmt::format("timed out before {}", goal));
+    }
+    sleep_before_retry(start_time);
+  }
+}
+
+ControlReply ControllerClient::call_controller(const OperatorRequest& request) {
+  const ControlRequest message{++last_request_id_, request};
+  const MonotonicTime start_time = get_monotonic_time();
+  while (true) {
+    check_progress_();
+    ControlReply reply = attempt_call(message);
+    if (reply.code == ReplyCode::kAccepted) return reply;
+    if (reply.code == ReplyCode::kRejected) throw InputError(reply.reason);
+    controller_ = {};
+    if (get_monotonic_time() >= deadline_) throw std::runtime_error(reply.reason);
+    sleep_before_retry(start_time);
+  }
+}
+
+ControlReply ControllerClient::attempt_call(const ControlRequest& request) {
+  try {
+    if (controller_.is_empty()) {
+      controller_ = decode_etcd_value<NodeId>(etcd_.read_key(kControllerKey)).value_or(NodeId{});
+    }
+  } catch (const EtcdError& error) {
+    return {.code = ReplyCode::kUnavailable, .reason = error.what()};
+  }
+  if (controller_.is_empty()) {
+    return {.code = ReplyCode::kUnavailable, .reason = "no controller is running"};
+  }
+  std::optional<ControlReply> reply;
+  MessageReceiver receiver([&](const NodeId& /*from*/, ByteView message) {
+    dispatch(message, [&](ControlReply received) {
+      if (received.request_id == request.request_id) reply = std::move(received);
+    });
+  });
+  transport_.send_message(controller_, request);
+  const MonotonicTime reply_deadline = get_monotonic_time() + kReplyTimeout;
+  while (!reply && !receiver.is_disconnected(controller_) && get_monotonic_time() < reply_deadline) {
+    transport_.run_once(receiver, kMaxWait);
+  }
+  if (reply) return std::move(*reply);
+  return {.code = ReplyCode::kUnavailable,
+          .reason = fmt::format("the controller at {} does not answer",
+                                to_string(controller_.address))};
+}
+
+}  // namespace chainkeeper

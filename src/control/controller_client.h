@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "control/controller_messages.h"
+#include "control/etcd_client.h"
+#include "net/socket_transport.h"
+
+namespace chainkeeper {
+
+// Returns this host's address, with port 0, on the route to `peer`. It sends nothing.
+SocketAddress find_source_address(const SocketAddress& peer);
+
+// A Node for a client that only exchanges messages.
+class MessageReceiver final : public Node {
+ public:
+  using Handler = std::function<void(const NodeId& from, ByteView message)>;
+
+  explicit MessageReceiver(Handler handler) : handle_(std::move(handler)) {}
+
+  bool is_disconnected(const NodeId& peer) const;
+
+  void handle_message(const NodeId& from, ByteView message, MonotonicTime /*now*/) override {
+    handle_(from, message);
+  }
+  void handle_datagram(const SocketAddress& /*from*/, ByteView /*datagram*/,
+                       MonotonicTime /*now*/) override {}
+  void handle_disconnect(const NodeId& peer, MonotonicTime /*now*/) override {
+    disconnected_peers_.push_back(peer);
+  }
+  MonotonicTime poll(MonotonicTime /*now*/) override { return MonotonicTime::max(); }
+
+ private:
+  Handler handle_;
+  std::vector<NodeId> disconnected_peers_;
+};
+
+// A blocking client of the elected controller. It follows elections, and retries until `timeout`
+// has passed since its construction. Its methods throw InputError for a rejected request, and
+// std::runtime_error at the timeout.
+class ControllerClient {
+ public:
+  // `check_progress` is called before each attempt, and may throw to end the wait.
+  ControllerClient(const EtcdEndpoints& endpoints, Duration timeout,
+                   std::function<void()> check_progress = [] {});
+
+  // Returns once the order is stored.
+  void send_request(const OperatorRequest& request) { call_controller(request); }
+
+  ClusterStatus fetch_status() { return *call_controller(StatusRequest{}).status; }
+
+  // Returns the first status for which `is_done` holds. `goal` completes "timed out before".
+  ClusterStatus wait_for_status(const std::function<bool(const ClusterStatus&)>& is_done,
+                                std::string_view goal);
+
+ private:
+  ControlReply call_controller(const OperatorRequest& request);
+  ControlReply attempt_call(const ControlRequest& request);
+
+  EtcdClient etcd_;
+  SocketTransport transport_;
+  MonotonicTime deadline_;
+  std::function<void()> check_progress_;
+  NodeId controller_;
+  std::uint64_t last_request_id_ = 0;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,53 @@
+#include "control/controller_messages.h"
+
+#include <cmath>
+
+#include <fmt/core.h>
+
+namespace chainkeeper {
+
+InitRequest make_init_request(const LoadedChain& chain, ClockMode clock_mode,
+                              std::uint64_t cluster_id, std::uint64_t random_seed) {
+  return {make_cluster_layout(chain.config, chain.version, clock_mode, cluster_id, random_seed),
+          chain.config.cluster.replica_count, chain.config.plan, pack_bundle(chain.bundle)};
+}
+
+MoveRequest make_move_request(const ClusterStatus& status, std::size_t function_index,
+                              const std::vector<std::uint16_t>& partitions, const NodeId& target) {
+  const std::vector<InstancePair>& pairs = status.functions.at(function_index).placement.partitions;
+  MoveRequest request{static_cast<std::uint8_t>(function_index)};
+  for (const std::uint16_t partition : partitions) {
+    if (partition >= pairs.size()) {
+      throw InputError(fmt::format("partition {} does not exist; the cluster has {} partitions",
+                                   partition, pairs.size()));
+    }
+    const NodeId& instance = target.is_empty() ? pairs[partition].standby : target;
+    if (instance.is_empty()) {
+      throw InputError(fmt::format("{} has no second instance to move to; use `scale` first",
+                                   status.layout->functions[function_index].name));
+    }
+    request.active_instances[partition] = instance;
+  }
+  return request;
+}
+
+std::vector<std::uint16_t> choose_partitions(const FunctionPlacement& placement, double fraction,
+                                             const NodeId& target) {
+  std::vector<std::uint16_t> movable;
+  for (std::size_t partition = 0; partition < placement.partitions.size(); ++partition) {
+    const NodeId& active = placement.partitions[partition].active;
+    if (target.is_empty() || active != target) movable.push_back(partition);
+  }
+  std::ranges::stable_sort(movable, {},
+                           [&](std::uint16_t index) { return placement.partitions[index].active; });
+  const std::size_t count = std::min<std::size_t>(
+      std::max(1.0, std::round(fraction * placement.partitions.size())), movable.size());
+  std::vector<std::uint16_t> chosen;
+  chosen.reserve(count);
+  for (std::size_t index = 0; index < count; ++index) {
+    chosen.push_back(movable[index * movable.size() / count]);
+  }
+  return chosen;
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,91 @@
+// An operator's requests to the controller. Each is idempotent, so a client repeats it until a
+// reply arrives.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "control/cluster_status.h"
+
+namespace chainkeeper {
+
+struct StatusRequest {};
+
+struct InitRequest {
+  ClusterLayout layout;
+  std::uint32_t replica_count = 0;
+  AddressPlan plan;
+  PackedBundle bundle;
+  // If not 0, the sender has started this many nodes itself, and there are no others. The
+  // controller then waits for their reports, instead of for ControllerOptions::settling_time.
+  std::uint32_t node_count = 0;
+};
+
+// Also ends the effect of earlier moves.
+struct ScaleRequest {
+  std::uint8_t function_index = 0;
+  std::uint32_t instance_count = 0;
+};
+
+struct MoveRequest {
+  std::uint8_t function_index = 0;
+  std::map<std::uint16_t, NodeId> active_instances;  // By partition.
+};
+
+struct DrainRequest {
+  std::vector<NodeId> nodes;
+  bool is_cancelled = false;
+};
+
+struct ReloadRequest {
+  ConfigVersion replaced_version{};  // The one that the sender checked `config` against.
+  ConfigRevision config;
+  PackedBundle bundle;
+};
+
+struct RecoverRequest {
+  std::map<GroupId, Generation> lost_generations;
+};
+
+using OperatorRequest = std::variant<StatusRequest, InitRequest, ScaleRequest, MoveRequest,
+                                     DrainRequest, ReloadRequest, RecoverRequest>;
+
+struct ControlRequest {
+  static constexpr MessageType kType = MessageType::kFirstControllerMessage;
+  std::uint64_t request_id = 0;
+  OperatorRequest request;
+};
+
+enum class ReplyCode : std::uint8_t {
+  kAccepted,     // The order is stored. The status shows its progress.
+  kRejected,     // Nothing has changed.
+  kUnavailable,  // The client finds the elected controller and tries again.
+};
+
+struct ControlReply {
+  static constexpr auto kType = static_cast<MessageType>(
+      static_cast<std::uint8_t>(MessageType::kFirstControllerMessage) + 1);
+  std::uint64_t request_id = 0;
+  ReplyCode code = ReplyCode::kAccepted;
+  std::string reason;                   // Unless accepted.
+  std::optional<ClusterStatus> status;  // For a StatusRequest.
+};
+
+InitRequest make_init_request(const LoadedChain& chain, ClockMode clock_mode,
+                              std::uint64_t cluster_id, std::uint64_t random_seed);
+
+// Moves `partitions` of a function to `target`, or each to its standby if `target` is empty.
+// Throws InputError.
+MoveRequest make_move_request(const ClusterStatus& status, std::size_t function_index,
+                              const std::vector<std::uint16_t>& partitions, const NodeId& target);
+
+// Returns `fraction` of the partitions, and at least one, taken evenly from the active instances
+// other than `target`.
+std::vector<std::uint16_t> choose_partitions(const FunctionPlacement& placement, double fraction,
+                                             const NodeId& target);
+
+}  // namespace chainkeeper

@@ -1,0 +1,178 @@
+#include "control/etcd_client.h"
+
+#include <charconv>
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+#include <httplib.h>
+#include <nlohmann/json.hpp>
+
+#include "base/invariant.h"
+#include "chainkeeper/address.h"
+
+namespace chainkeeper {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr auto kConnectTimeout = 1s;
+constexpr auto kRequestTimeout = 2s;
+// etcd is silent on an idle watch for minutes, so only a timeout detects a dead connection.
+constexpr auto kWatchTimeout = 10s;
+
+// The gateway encodes 64-bit integers as strings, and omits fields that are zero or false.
+std::int64_t get_integer(const Json& object, const char* field) {
+  const std::string text = object.value(field, "0");
+  std::int64_t value = 0;
+  std::from_chars(text.data(), text.data() + text.size(), value);
+  return value;
+}
+
+std::string get_bytes_field(const Json& object, const char* field) {
+  std::string bytes;
+  if (absl::Base64Unescape(object.value(field, ""), &bytes)) return bytes;
+  throw EtcdError(fmt::format("the field \"{}\" of etcd's reply is not base64", field));
+}
+
+Json make_prefix_range(const std::string& prefix) {
+  std::string end = prefix;
+  ++end.back();
+  return {{"key", absl::Base64Escape(prefix)}, {"range_end", absl::Base64Escape(end)}};
+}
+
+std::vector<std::string> get_column(const Json& range_reply, const char* field) {
+  std::vector<std::string> column;
+  for (const Json& entry : range_reply.value("kvs", Json::array())) {
+    column.push_back(get_bytes_field(entry, field));
+  }
+  return column;
+}
+
+}  // namespace
+
+struct EtcdClient::State {
+  httplib::Client& get_connection(std::chrono::seconds read_timeout) {
+    connections[index]->set_read_timeout(read_timeout);
+    return *connections[index];
+  }
+
+  [[noreturn]] void fail(std::string_view cause) {
+    const std::size_t failed_index = std::exchange(index, (index + 1) % endpoints.size());
+    throw EtcdError(fmt::format("etcd at {}: {}", to_string(endpoints[failed_index]), cause));
+  }
+
+  Json post(const std::string& path, const Json& body) {
+    const httplib::Result result =
+        get_connection(kRequestTimeout).Post(path, body.dump(), "application/json");
+    if (!result) fail(fmt::format("no reply ({})", httplib::to_string(result.error())));
+    Json reply = Json::parse(result->body, nullptr, /*allow_exceptions=*/false);
+    // A streaming call, such as a keep-alive, wraps its reply, and reports errors with status 200.
+    if (reply.is_object() && reply.contains("result")) reply = Json(reply["result"]);
+    if (result->status != 200 || !reply.is_object() || !reply.contains("header")) {
+      fail(fmt::format("{} gave HTTP {}: {}", path, result->status, result->body.substr(0, 200)));
+    }
+    return reply;
+  }
+
+  EtcdEndpoints endpoints;
+  std::vector<std::unique_ptr<httplib::Client>> connections;  // Parallel to `endpoints`.
+  std::size_t index = 0;
+};
+
+EtcdClient::EtcdClient(const EtcdEndpoints& endpoints) : state_(std::make_unique<State>()) {
+  CHECK_INVARIANT(!endpoints.empty(), "endpoints is empty");
+  state_->endpoints = endpoints;
+  for (const SocketAddress& endpoint : endpoints) {
+    auto& connection = state_->connections.emplace_back(std::make_unique<httplib::Client>(
+        to_string(IpAddress::from_ipv4(endpoint.ip)), endpoint.port));
+    connection->set_keep_alive(true);
+    connection->set_tcp_nodelay(true);
+    connection->set_connection_timeout(kConnectTimeout);
+    connection->set_write_timeout(kRequestTimeout);
+  }
+}
+
+EtcdClient::~EtcdClient() = default;
+
+EtcdEntry EtcdClient::read_key(const std::string& key) {
+  const Json reply = state_->post("/v3/kv/range", {{"key", absl::Base64Escape(key)}});
+  EtcdEntry entry{.store_revision = get_integer(reply["header"], "revision")};
+  for (const Json& found : reply.value("kvs", Json::array())) {
+    entry.value = get_bytes_field(found, "value");
+    entry.mod_revision = get_integer(found, "mod_revision");
+  }
+  return entry;
+}
+
+std::vector<std::string> EtcdClient::list_keys(const std::string& prefix) {
+  Json request = make_prefix_range(prefix);
+  request["keys_only"] = true;
+  return get_column(state_->post("/v3/kv/range", request), "key");
+}
+
+std::vector<std::string> EtcdClient::read_values(const std::string& prefix) {
+  return get_column(state_->post("/v3/kv/range", make_prefix_range(prefix)), "value");
+}
+
+// etcd ignores unknown fields, so a misspelled guard would always hold. The tests make each fail.
+bool EtcdClient::commit_transaction(const EtcdTransaction& transaction) {
+  Json guards = Json::array();
+  for (const auto& [key, value] : transaction.expected_values) {
+    guards.push_back({{"key", absl::Base64Escape(key)},
+                      {"target", "VALUE"},
+                      {"value", absl::Base64Escape(value)}});
+  }
+  for (const auto& [key, revision] : transaction.expected_mod_revisions) {
+    guards.push_back({{"key", absl::Base64Escape(key)},
+                      {"target", "MOD"},
+                      {"mod_revision", std::to_string(revision)}});
+  }
+  Json writes = Json::array();
+  for (const EtcdPut& put : transaction.puts) {
+    const Json request = {{"key", absl::Base64Escape(put.key)},
+                          {"value", absl::Base64Escape(put.value)},
+                          {"lease", std::to_string(put.lease)}};
+    writes.push_back({{"request_put", request}});
+  }
+  for (const std::string& prefix : transaction.deleted_prefixes) {
+    writes.push_back({{"request_delete_range", make_prefix_range(prefix)}});
+  }
+  return state_->post("/v3/kv/txn", {{"compare", guards}, {"success", writes}})
+      .value("succeeded", false);
+}
+
+std::int64_t EtcdClient::grant_lease(std::chrono::seconds time_to_live) {
+  return get_integer(state_->post("/v3/lease/grant", {{"TTL", time_to_live.count()}}), "ID");
+}
+
+bool EtcdClient::renew_lease(std::int64_t lease) {
+  return get_integer(state_->post("/v3/lease/keepalive", {{"ID", std::to_string(lease)}}), "TTL") >
+         0;
+}
+
+void EtcdClient::revoke_lease(std::int64_t lease) {
+  state_->post("/v3/lease/revoke", {{"ID", std::to_string(lease)}});
+}
+
+void EtcdClient::wait_for_change(const std::string& key, std::int64_t store_revision) {
+  const Json watch = {{"key", absl::Base64Escape(key)},
+                      {"start_revision", std::to_string(store_revision + 1)}};
+  httplib::Request request;
+  request.method = "POST";
+  request.path = "/v3/watch";
+  request.body = Json{{"create_request", watch}}.dump();
+  // The first line confirms the watch. Anything after it is an event, or a cancellation, which
+  // leaves the connection open.
+  std::string received;
+  request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
+    received.append(data, size);
+    return received.find('\n') >= received.size() - 1;
+  };
+  state_->get_connection(kWatchTimeout).send(request);
+}
+
+void EtcdClient::cancel_request() {
+  for (const auto& connection : state_->connections) connection->stop();
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,78 @@
+// A blocking client for the JSON gateway of etcd 3.4 and later.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "base/monotonic_time.h"
+#include "base/node_id.h"
+
+namespace chainkeeper {
+
+using EtcdEndpoints = std::vector<SocketAddress>;
+
+// etcd was unreachable or refused the request. A write may have taken effect nevertheless.
+class EtcdError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct EtcdEntry {
+  std::optional<std::string> value;  // Absent if the key does not exist.
+  std::int64_t mod_revision = 0;     // 0 if the key does not exist.
+  std::int64_t store_revision = 0;   // Of the whole store, when it was read.
+};
+
+struct EtcdPut {
+  std::string key;
+  std::string value;
+  std::int64_t lease = 0;
+};
+
+// The writes happen together, and only if every guard holds.
+struct EtcdTransaction {
+  std::vector<std::pair<std::string, std::string>> expected_values;
+  std::vector<std::pair<std::string, std::int64_t>> expected_mod_revisions;  // 0: absent.
+  std::vector<EtcdPut> puts;
+  std::vector<std::string> deleted_prefixes;
+};
+
+// Each method throws EtcdError. After a failure the next request goes to the next endpoint.
+class EtcdClient {
+ public:
+  // A request must be smaller than 1.5 MiB.
+  static constexpr std::size_t kMaxValueBytes = std::size_t{1} << 20U;
+
+  explicit EtcdClient(const EtcdEndpoints& endpoints);
+  ~EtcdClient();
+
+  EtcdEntry read_key(const std::string& key);
+  // Both are ordered by key.
+  std::vector<std::string> list_keys(const std::string& prefix);
+  std::vector<std::string> read_values(const std::string& prefix);
+
+  // Returns false if a guard failed.
+  bool commit_transaction(const EtcdTransaction& transaction);
+
+  std::int64_t grant_lease(std::chrono::seconds time_to_live);
+  // Returns false if the lease no longer exists.
+  bool renew_lease(std::int64_t lease);
+  void revoke_lease(std::int64_t lease);
+
+  // Returns once `key` may have changed after `store_revision`, or after some seconds.
+  void wait_for_change(const std::string& key, std::int64_t store_revision);
+
+  // Makes the request that another thread is waiting for end now.
+  void cancel_request();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,41 @@
+// The keys that a cluster has in etcd. Values use the encoding of base/codec.h.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/codec.h"
+#include "control/cluster_spec.h"
+#include "control/etcd_client.h"
+
+namespace chainkeeper {
+
+// The NodeId of the elected controller, under its lease.
+inline constexpr const char* kControllerKey = "/chainkeeper/controller";
+// The ClusterSpec, with empty bundles.
+inline constexpr const char* kSpecKey = "/chainkeeper/spec";
+inline constexpr const char* kSummaryKey = "/chainkeeper/summary";
+// Followed by "VERSION/INDEX": the parts of a PackedBundle, which can exceed etcd's request limit.
+inline constexpr std::string_view kBundlePrefix = "/chainkeeper/bundles/";
+
+inline std::string get_bundle_prefix(ConfigVersion version) {
+  return fmt::format("{}{:016x}/", kBundlePrefix, static_cast<std::uint64_t>(version));
+}
+
+// Throws EtcdError, also if the bundle does not exist.
+PackedBundle read_bundle(EtcdClient& etcd, ConfigVersion version);
+
+template <typename T>
+std::string encode_etcd_value(const T& value) {
+  return std::string(get_text(encode_to_bytes(value).get_view()));
+}
+
+// Throws DecodeError.
+template <typename T>
+std::optional<T> decode_etcd_value(const EtcdEntry& entry) {
+  if (!entry.value) return std::nullopt;
+  ByteReader reader(get_text_bytes(*entry.value));
+  return decode<T>(reader);
+}
+
+}  // namespace chainkeeper

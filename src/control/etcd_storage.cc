@@ -1,0 +1,177 @@
+#include "control/etcd_storage.h"
+
+#include <set>
+
+#include <spdlog/spdlog.h>
+
+#include "control/etcd_schema.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr std::chrono::seconds kLeaseTimeToLive{2};  // The minimum of a default etcd.
+constexpr Duration kRenewalInterval = 250ms;
+constexpr Duration kRetryDelay = 20ms;
+constexpr int kFailureCountBeforeWarning = 50;
+
+}  // namespace
+
+EtcdStorage::EtcdStorage(const EtcdEndpoints& endpoints, SocketTransport& transport,
+                         Listener listener)
+    : encoded_id_(encode_etcd_value(transport.get_id())),
+      listener_(std::move(listener)),
+      tasks_(transport),
+      etcd_(endpoints),
+      worker_([this] { run_worker(); }) {}
+
+EtcdStorage::~EtcdStorage() {
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+  }
+  wakeup_.notify_one();
+  worker_.join();
+  try {
+    if (lease_ != 0) etcd_.revoke_lease(lease_);
+  } catch (const EtcdError& error) {
+    spdlog::warn("cannot resign, so the lease will expire: {}", error.what());
+  }
+}
+
+void EtcdStorage::save_spec(const ClusterSpec& spec) {
+  const std::scoped_lock lock(mutex_);
+  spec_write_ = {announced_election_, spec};
+  wakeup_.notify_one();
+}
+
+void EtcdStorage::publish_summary(const ClusterSummary& summary) {
+  const std::scoped_lock lock(mutex_);
+  summary_write_ = {announced_election_, summary};
+  wakeup_.notify_one();
+}
+
+void EtcdStorage::run_worker() {
+  for (int failure_count = 0;;) {
+    try {
+      maintain_election();
+      perform_write(spec_write_, &EtcdStorage::write_spec);
+      perform_write(summary_write_, &EtcdStorage::write_summary);
+      if (std::exchange(failure_count, 0) >= kFailureCountBeforeWarning) spdlog::info("etcd is up");
+    } catch (const std::exception& error) {
+      if (++failure_count == kFailureCountBeforeWarning) spdlog::warn("{}", error.what());
+    }
+    std::unique_lock lock(mutex_);
+    wakeup_.wait_for(lock, failure_count > 0 ? kRetryDelay : kRenewalInterval, [&] {
+      return is_stopping_ || (failure_count == 0 && (spec_write_ || summary_write_));
+    });
+    if (is_stopping_) return;
+  }
+}
+
+void EtcdStorage::maintain_election() {
+  if (lease_ != 0 && !etcd_.renew_lease(lease_)) lease_ = 0;
+  EtcdEntry holder = etcd_.read_key(kControllerKey);
+  if (!holder.value) {
+    if (lease_ == 0) lease_ = etcd_.grant_lease(kLeaseTimeToLive);
+    // An etcd with an empty disk can give the new key the revision of the old one.
+    if (election_mod_revision_ != 0) election_mod_revision_ = -1;
+    etcd_.commit_transaction({.expected_mod_revisions = {{kControllerKey, 0}},
+                              .puts = {{kControllerKey, encoded_id_, lease_}}});
+    holder = etcd_.read_key(kControllerKey);
+  }
+  if (holder.value != encoded_id_) {
+    if (std::exchange(election_mod_revision_, 0) == 0) return;
+    spdlog::warn("another controller has been elected");
+    tasks_.post_task(listener_.handle_deposition);
+    return;
+  }
+  // An old disk of etcd can hold this controller's key, but then its revision has gone back.
+  const bool is_restored = holder.store_revision < last_store_revision_;
+  if (holder.mod_revision != election_mod_revision_ || is_restored) {
+    tasks_.post_task([this, stored = load_spec(), election = election_ + 1] {
+      announced_election_ = election;
+      listener_.handle_election(stored);
+    });
+    ++election_;
+    election_mod_revision_ = holder.mod_revision;
+    spdlog::info("this controller has been elected");
+  }
+  last_store_revision_ = holder.store_revision;
+}
+
+std::optional<ClusterSpec> EtcdStorage::load_spec() {
+  const EtcdEntry entry = etcd_.read_key(kSpecKey);
+  if (!entry.value) return std::nullopt;
+  ClusterSpec spec = decode_spec(get_text_bytes(*entry.value));
+  for (auto& [version, bundle] : spec.bundles) bundle = read_bundle(etcd_, version);
+  check_spec(spec);
+  return spec;
+}
+
+// A failed write stays in `slot`, unless a newer one has replaced it.
+template <typename T>
+void EtcdStorage::perform_write(std::optional<Write<T>>& slot, void (EtcdStorage::*write)(const T&)) {
+  std::unique_lock lock(mutex_);
+  std::optional<Write<T>> pending = std::exchange(slot, std::nullopt);
+  lock.unlock();
+  if (!pending || pending->election != election_ || election_mod_revision_ == 0) return;
+  try {
+    (this->*write)(pending->value);
+  } catch (const EtcdError&) {
+    lock.lock();
+    if (!slot) slot = std::move(pending);
+    throw;
+  }
+}
+
+// The bundles are written first, so the spec never names an incomplete one.
+void EtcdStorage::write_spec(const ClusterSpec& spec) {
+  const std::vector<std::string> bundle_keys = etcd_.list_keys(std::string(kBundlePrefix));
+  std::set<std::string> unused_prefixes;
+  for (const std::string& key : bundle_keys) unused_prefixes.insert(key.substr(0, key.rfind('/') + 1));
+  const EtcdEntry stored = etcd_.read_key(kSpecKey);
+  const ClusterSpec previous =
+      stored.value ? decode_spec(get_text_bytes(*stored.value)) : ClusterSpec{};
+  ClusterSpec stripped = spec;
+  for (auto& [version, bundle] : stripped.bundles) {
+    if (!previous.bundles.contains(version)) write_bundle(version, bundle);
+    unused_prefixes.erase(get_bundle_prefix(version));
+    bundle.clear();
+  }
+  // The guard keeps a delayed copy of this request from replacing a later revision.
+  commit_fenced({.expected_mod_revisions = {{kSpecKey, stored.mod_revision}},
+                 .puts = {{kSpecKey, encode_spec(stripped)}},
+                 .deleted_prefixes = {unused_prefixes.begin(), unused_prefixes.end()}});
+  tasks_.post_task(listener_.handle_saved_spec);
+}
+
+void EtcdStorage::write_summary(const ClusterSummary& summary) {
+  commit_fenced({.puts = {{kSummaryKey, encode_etcd_value(summary)}}});
+}
+
+void EtcdStorage::write_bundle(ConfigVersion version, const PackedBundle& bundle) {
+  const std::string prefix = get_bundle_prefix(version);
+  commit_fenced({.deleted_prefixes = {prefix}});
+  for (std::size_t offset = 0; offset < bundle.size(); offset += EtcdClient::kMaxValueBytes) {
+    commit_fenced({.puts = {{fmt::format("{}{:010}", prefix, offset),
+                             bundle.substr(offset, EtcdClient::kMaxValueBytes)}}});
+    etcd_.renew_lease(lease_);
+  }
+}
+
+void EtcdStorage::commit_fenced(EtcdTransaction transaction) {
+  transaction.expected_values.emplace_back(kControllerKey, encoded_id_);
+  if (!etcd_.commit_transaction(transaction)) throw EtcdError("a guard of a write to etcd failed");
+}
+
+EtcdController::EtcdController(SocketTransport& transport, const EtcdEndpoints& endpoints,
+                               const ControllerOptions& options)
+    : storage_(endpoints, transport,
+               {[this](std::optional<ClusterSpec> stored) {
+                  controller_.handle_election(std::move(stored), get_monotonic_time());
+                },
+                [this] { controller_.handle_deposition(); },
+                [this] { controller_.handle_saved_spec(); }}),
+      controller_(transport, storage_, options) {}
+
+}  // namespace chainkeeper

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "control/controller.h"
+#include "control/etcd_client.h"
+#include "control/task_queue.h"
+
+namespace chainkeeper {
+
+// The election and the storage of a controller in etcd. A thread of its own makes the requests.
+//
+// A controller stays elected until etcd names another one, so repairs continue while etcd is down.
+// That is safe: commands cannot harm state, and every write compares the election key.
+class EtcdStorage final : public ControllerStorage {
+ public:
+  // These run in the event loop of the transport.
+  struct Listener {
+    std::function<void(std::optional<ClusterSpec> stored)> handle_election;
+    std::function<void()> handle_deposition;
+    std::function<void()> handle_saved_spec;
+  };
+
+  EtcdStorage(const EtcdEndpoints& endpoints, SocketTransport& transport, Listener listener);
+  // Resigns, so that another controller takes over at once.
+  ~EtcdStorage() override;
+
+  void save_spec(const ClusterSpec& spec) override;
+  void publish_summary(const ClusterSummary& summary) override;
+
+ private:
+  // A write belongs to the election that the event loop knew of when it asked for it.
+  template <typename T>
+  struct Write {
+    std::uint64_t election = 0;
+    T value;
+  };
+
+  void run_worker();
+  void maintain_election();
+  std::optional<ClusterSpec> load_spec();
+  template <typename T>
+  void perform_write(std::optional<Write<T>>& slot, void (EtcdStorage::*write)(const T&));
+  void write_spec(const ClusterSpec& spec);
+  void write_summary(const ClusterSummary& summary);
+  void write_bundle(ConfigVersion version, const PackedBundle& bundle);
+  void commit_fenced(EtcdTransaction transaction);
+
+  std::string encoded_id_;
+  Listener listener_;
+  TaskQueue tasks_;
+  std::uint64_t announced_election_ = 0;  // Only for the event loop.
+
+  // Only for the worker.
+  EtcdClient etcd_;
+  std::int64_t lease_ = 0;
+  std::uint64_t election_ = 0;             // Counts the elections that this controller has won.
+  std::int64_t election_mod_revision_ = 0;  // Of the key; 0 if another controller holds it.
+  std::int64_t last_store_revision_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable wakeup_;
+  bool is_stopping_ = false;
+  std::optional<Write<ClusterSpec>> spec_write_;
+  std::optional<Write<ClusterSummary>> summary_write_;
+  std::thread worker_;
+};
+
+// A Controller with its storage in etcd.
+class EtcdController {
+ public:
+  EtcdController(SocketTransport& transport, const EtcdEndpoints& endpoints,
+                 const ControllerOptions& options);
+
+  Node& get_node() { return controller_; }
+
+ private:
+  EtcdStorage storage_;
+  Controller controller_;
+};
+
+}  // namespace chainkeeper

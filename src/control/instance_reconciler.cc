@@ -1,0 +1,67 @@
+#include "control/instance_reconciler.h"
+
+#include "raft/membership.h"
+
+namespace chainkeeper {
+namespace {
+
+bool is_plan_running(const InstancePair& plan, const StageReport& stage) {
+  return !plan.active.is_empty() && stage.active_instance == plan.active &&
+         (plan.standby.is_empty() || contains_node(stage.warm_instances, plan.standby));
+}
+
+}  // namespace
+
+std::vector<NodeId> get_next_assignment(const InstancePair& plan, const StageReport& stage,
+                                        const std::function<bool(const NodeId&)>& is_usable) {
+  std::vector<NodeId> assignment;
+  const auto append = [&](const NodeId& node) {
+    if (!node.is_empty() && !contains_node(assignment, node) && is_usable(node)) {
+      assignment.push_back(node);
+    }
+  };
+  append(plan.active);
+  // The active instance precedes the standby, so that the partition switches only once.
+  append(stage.active_instance);
+  append(plan.standby);
+  if (is_plan_running(plan, stage)) return assignment;
+  for (const NodeId& warm : stage.warm_instances) append(warm);
+  return assignment;
+}
+
+std::vector<bool> reconcile_assignments(const ClusterView& view,
+                                        const std::vector<FunctionPlacement>& functions,
+                                        CommandSender& sender) {
+  std::vector<bool> is_converged(functions.size(), true);
+  for (std::uint16_t partition = 0; partition < view.spec.layout.partition_count; ++partition) {
+    const PartitionReport* report = view.groups[partition].find_partition_report();
+    if (report == nullptr || report->stages.size() != functions.size()) {
+      is_converged.assign(functions.size(), false);
+      continue;
+    }
+    InstanceAssignment current = report->assignment;
+    current.resize(functions.size());
+    InstanceAssignment next;
+    for (std::size_t function = 0; function < functions.size(); ++function) {
+      const StageReport& stage = report->stages[function];
+      // An instance that serves the partition stays, even if it cannot reach the controller.
+      const auto is_usable = [&](const NodeId& node) {
+        const KnownNode* known = view.registry.find_live_node(node);
+        if (known == nullptr) return contains_node(stage.warm_instances, node);
+        return known->report.function_index == function && !known->report.loaded_versions.empty();
+      };
+      const InstancePair& plan = functions[function].partitions[partition];
+      next.push_back(get_next_assignment(plan, stage, is_usable));
+      if (next.back().empty()) next.back() = current[function];
+      if (next.back() != current[function] || !is_plan_running(plan, stage)) {
+        is_converged[function] = false;
+      }
+    }
+    if (next == current) continue;
+    sender.send_command(view.groups[partition].leader.node,
+                        AssignInstances{view.get_cluster_id(), partition, std::move(next)});
+  }
+  return is_converged;
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "control/cluster_view.h"
+#include "control/command_sender.h"
+#include "control/instance_placement.h"
+
+namespace chainkeeper {
+
+// Returns the next assignment of one function in a partition: the planned instances, with the old
+// ones kept until `plan` is warm and active. It names only nodes for which `is_usable` holds.
+std::vector<NodeId> get_next_assignment(const InstancePair& plan, const StageReport& stage,
+                                        const std::function<bool(const NodeId&)>& is_usable);
+
+// Issues the commands that bring the partitions' assignments to `functions`. Returns, for each
+// function, whether every partition runs as planned.
+std::vector<bool> reconcile_assignments(const ClusterView& view,
+                                        const std::vector<FunctionPlacement>& functions,
+                                        CommandSender& sender);
+
+}  // namespace chainkeeper

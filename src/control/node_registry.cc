@@ -1,0 +1,102 @@
+#include "control/node_registry.h"
+
+#include <set>
+#include <tuple>
+
+#include <spdlog/spdlog.h>
+
+namespace chainkeeper {
+namespace {
+
+constexpr Duration kDisconnectTimeout = 300ms;
+constexpr Duration kDeadNodeRetention = 3600s;
+constexpr Duration kRateInterval = 1s;
+
+void update_rate(KnownNode& node, MonotonicTime now) {
+  const std::chrono::duration<double> elapsed = now - node.sample_time;
+  if (elapsed < kRateInterval) return;
+  const std::uint64_t count = node.report.counters.processed_record_count;
+  // Reports can be reordered.
+  if (count < node.sampled_record_count) return;
+  node.records_per_second = (count - node.sampled_record_count) / elapsed.count();
+  node.sampled_record_count = count;
+  node.sample_time = now;
+}
+
+}  // namespace
+
+void NodeRegistry::record_report(const NodeId& from, NodeReport report, MonotonicTime now) {
+  const auto [position, is_new] = nodes_.try_emplace(from);
+  KnownNode& node = position->second;
+  if (is_new) {
+    node.id = from;
+    node.sampled_record_count = report.counters.processed_record_count;
+    node.sample_time = now;
+  }
+  if (is_new || !node.is_alive) spdlog::info("{} at {} is up", report.name, to_string(from));
+  node.report = std::move(report);
+  node.expiry_time = now + node_timeout_;
+  node.is_alive = true;
+  node.is_disconnected = false;
+  update_rate(node, now);
+}
+
+bool NodeRegistry::record_disconnect(const NodeId& peer, MonotonicTime now) {
+  const auto found = nodes_.find(peer);
+  if (found == nodes_.end() || std::exchange(found->second.is_disconnected, true)) return false;
+  found->second.expiry_time = std::min(found->second.expiry_time, now + kDisconnectTimeout);
+  return true;
+}
+
+void NodeRegistry::extend_timeouts(MonotonicTime now) {
+  for (auto& [id, node] : nodes_) {
+    if (node.is_alive) node.expiry_time = now + node_timeout_;
+  }
+}
+
+void NodeRegistry::expire_nodes(MonotonicTime now) {
+  std::set<std::string> dead_names;
+  for (auto& [id, node] : nodes_) {
+    if (now < node.expiry_time) continue;
+    dead_names.insert(node.report.name);
+    if (!std::exchange(node.is_alive, false)) continue;
+    spdlog::warn("{} at {} is down", node.report.name, to_string(id));
+  }
+  if (dead_names.empty()) return;
+  for (const auto& [id, node] : nodes_) {
+    if (node.is_alive) dead_names.erase(node.report.name);
+  }
+  std::erase_if(nodes_, [&](const auto& entry) {
+    const KnownNode& node = entry.second;
+    return !node.is_alive &&
+           (!dead_names.contains(node.report.name) || now >= node.expiry_time + kDeadNodeRetention);
+  });
+}
+
+const KnownNode* NodeRegistry::find_live_node(const NodeId& id) const {
+  const auto found = nodes_.find(id);
+  return found != nodes_.end() && found->second.is_alive ? &found->second : nullptr;
+}
+
+std::vector<const KnownNode*> NodeRegistry::list_members(std::uint64_t cluster_id,
+                                                         NodeRole role) const {
+  std::vector<const KnownNode*> members;
+  for (const auto& [id, node] : nodes_) {
+    if (node.is_alive && node.report.role == role && node.is_member_of(cluster_id)) {
+      members.push_back(&node);
+    }
+  }
+  std::ranges::stable_sort(members, [](const KnownNode* left, const KnownNode* right) {
+    return is_name_less(left->report.name, right->report.name);
+  });
+  return members;
+}
+
+bool is_name_less(const std::string& left, const std::string& right) {
+  const auto make_key = [](std::string_view name) {
+    return std::tuple(name.substr(0, name.find_last_not_of("0123456789") + 1), name.size(), name);
+  };
+  return make_key(left) < make_key(right);
+}
+
+}  // namespace chainkeeper

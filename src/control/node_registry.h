@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "control/balance.h"
+#include "protocol/control_messages.h"
+
+namespace chainkeeper {
+
+struct KnownNode {
+  NodeId id;
+  NodeReport report;  // The latest.
+  MonotonicTime expiry_time;
+  bool is_alive = true;
+  bool is_disconnected = false;  // Since the latest report.
+
+  std::uint64_t records_per_second = 0;
+  std::uint64_t sampled_record_count = 0;
+  MonotonicTime sample_time;
+
+  // A node that belongs to no cluster counts, because the controller makes it join.
+  bool is_member_of(std::uint64_t cluster_id) const {
+    return report.cluster_id == cluster_id || report.cluster_id == 0;
+  }
+
+  Candidate make_candidate() const {
+    return {id, hash_bytes(get_text_bytes(report.failure_domain))};
+  }
+};
+
+// The nodes that report to this controller, and whether they are alive.
+class NodeRegistry {
+ public:
+  explicit NodeRegistry(Duration node_timeout) : node_timeout_(node_timeout) {}
+
+  void record_report(const NodeId& from, NodeReport report, MonotonicTime now);
+
+  // Shortens the node's timeout, because a closed connection usually means a dead process. Returns
+  // true if the caller should ask the node for a report.
+  bool record_disconnect(const NodeId& peer, MonotonicTime now);
+
+  // Gives every live node a full timeout again, after this process did not run.
+  void extend_timeouts(MonotonicTime now);
+
+  // Marks silent nodes as dead, and forgets dead ones after an hour or once their name is reused.
+  void expire_nodes(MonotonicTime now);
+
+  const std::map<NodeId, KnownNode>& get_nodes() const { return nodes_; }
+
+  // Returns nullptr for a node that is dead or unknown.
+  const KnownNode* find_live_node(const NodeId& id) const;
+
+  // Returns the live members of a cluster that have `role`, ordered by name.
+  std::vector<const KnownNode*> list_members(std::uint64_t cluster_id, NodeRole role) const;
+
+ private:
+  Duration node_timeout_;
+  std::map<NodeId, KnownNode> nodes_;
+};
+
+// Orders "store:9" before "store:10".
+bool is_name_less(const std::string& left, const std::string& right);
+
+}  // namespace chainkeeper

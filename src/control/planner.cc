@@ -1,0 +1,118 @@
+#include "control/planner.h"
+
+#include <set>
+
+namespace chainkeeper {
+namespace {
+
+// Nodes come and go in bursts, such as the processes of one host, and their reports are spread over
+// a report interval. Placing after each one would move partitions several times.
+constexpr Duration kQuietPeriod = 250ms;
+constexpr Duration kMaxPlacementDelay = 2s;
+
+std::vector<ObservedGroup> observe_groups(const ClusterView& view) {
+  std::vector<ObservedGroup> groups;
+  for (const GroupView& group : view.groups) {
+    const auto origin = view.spec.origins.find(group.group);
+    if (const ReplicaReport* report = group.find_newest_report()) {
+      groups.push_back({report->voters, group.leader.node});
+    } else if (origin != view.spec.origins.end()) {
+      groups.push_back({origin->second.voters, origin->second.voters.front()});
+    } else {
+      groups.emplace_back();
+    }
+  }
+  return groups;
+}
+
+FunctionPlacement observe_function(const ClusterView& view, std::size_t function) {
+  FunctionPlacement placement;
+  std::set<NodeId> assigned;
+  for (std::size_t partition = 0; partition < view.spec.layout.partition_count; ++partition) {
+    const PartitionReport* report = view.groups[partition].find_partition_report();
+    std::vector<NodeId> instances;
+    if (report != nullptr && function < report->assignment.size()) {
+      instances = report->assignment[function];
+    }
+    assigned.insert(instances.begin(), instances.end());
+    instances.resize(2);
+    placement.partitions.push_back({instances[0], instances[1]});
+  }
+  for (const KnownNode* instance : view.instances) {
+    if (assigned.contains(instance->id)) placement.instances.push_back(instance->make_candidate());
+  }
+  return placement;
+}
+
+std::map<std::uint16_t, NodeId> get_valid_pins(const PinnedPartitions& pins,
+                                               const FunctionPlacement& function) {
+  const bool is_valid =
+      std::ranges::is_permutation(function.instances, pins.instances, {}, &Candidate::id);
+  return is_valid ? pins.active_instances : std::map<std::uint16_t, NodeId>{};
+}
+
+}  // namespace
+
+Planner::Planner(const ClusterView& view, Duration restart_timeout, MonotonicTime now)
+    : restart_timeout_(restart_timeout), inputs_(collect_inputs(view)), store_change_time_(now) {
+  placement_.replicas = infer_replica_placement(observe_groups(view), inputs_.replicas);
+  for (std::size_t function = 0; function < view.spec.functions.size(); ++function) {
+    placement_.functions.push_back(observe_function(view, function));
+  }
+  compute_placement(view);
+}
+
+void Planner::update_placement(const ClusterView& view, MonotonicTime now) {
+  Inputs inputs = collect_inputs(view);
+  if (inputs.replicas.stores != inputs_.replicas.stores) store_change_time_ = now;
+  inputs.replicas.dissolves_degraded_sets = now >= store_change_time_ + restart_timeout_;
+  const bool has_new_spec = inputs.spec_revision != inputs_.spec_revision;
+  // Loading a function on a spare confirms the placement, and is no reason to wait.
+  const auto get_id = [](const InstanceCandidate& instance) { return instance.node.id; };
+  const bool has_same_nodes =
+      inputs.replicas.stores == inputs_.replicas.stores &&
+      std::ranges::equal(inputs.instances, inputs_.instances, {}, get_id, get_id);
+  if (inputs != inputs_) first_change_time_ = first_change_time_.value_or(now);
+  if (!has_same_nodes) last_change_time_ = now;
+  inputs_ = std::move(inputs);
+  // If no store node reports, it is this controller that has been cut off.
+  if (!first_change_time_ || view.stores.empty()) return;
+  if (has_new_spec || now >= last_change_time_ + kQuietPeriod ||
+      now >= *first_change_time_ + kMaxPlacementDelay) {
+    compute_placement(view);
+  }
+}
+
+Planner::Inputs Planner::collect_inputs(const ClusterView& view) {
+  Inputs inputs{view.spec.revision,
+                {.replica_count = view.spec.replica_count, .drained_nodes = view.spec.drained_nodes}};
+  for (const KnownNode* store : view.stores) {
+    if (!view.is_drained(store->id)) inputs.replicas.stores.push_back(store->make_candidate());
+  }
+  for (const KnownNode* instance : view.instances) {
+    const NodeReport& report = instance->report;
+    const bool has_failed = !report.load_error.empty() && report.loaded_versions.empty();
+    if (has_failed || view.is_drained(instance->id)) continue;
+    inputs.instances.push_back(
+        {instance->make_candidate(), view.get_function_index(report)});
+  }
+  return inputs;
+}
+
+void Planner::compute_placement(const ClusterView& view) {
+  first_change_time_.reset();
+  placement_.replicas = place_replicas(std::move(placement_.replicas), inputs_.replicas);
+  std::vector<std::uint32_t> instance_counts;
+  instance_counts.reserve(view.spec.functions.size());
+  for (const FunctionSpec& function : view.spec.functions) {
+    instance_counts.push_back(function.instance_count);
+  }
+  select_instances(placement_.functions, instance_counts, inputs_.instances);
+  for (std::size_t index = 0; index < placement_.functions.size(); ++index) {
+    FunctionPlacement& function = placement_.functions[index];
+    place_partitions(function, placement_.replicas.leader_slots,
+                     get_valid_pins(view.spec.functions[index].pins, function));
+  }
+}
+
+}  // namespace chainkeeper

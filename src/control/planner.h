@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "control/cluster_view.h"
+#include "control/instance_placement.h"
+#include "control/replica_placement.h"
+
+namespace chainkeeper {
+
+struct Placement {
+  ReplicaPlacement replicas;
+  std::vector<FunctionPlacement> functions;
+};
+
+// Keeps the placement that the controller pursues, and decides when to compute it again. It starts
+// from what the groups report, so a new controller continues where the old one stopped.
+class Planner {
+ public:
+  Planner(const ClusterView& view, Duration restart_timeout, MonotonicTime now);
+
+  void update_placement(const ClusterView& view, MonotonicTime now);
+
+  const Placement& get_placement() const { return placement_; }
+
+  // Returns false while nodes have come or gone that the placement does not reflect.
+  bool is_current() const { return !first_change_time_; }
+
+ private:
+  struct Inputs {
+    std::uint64_t spec_revision = 0;
+    ReplicaConstraints replicas;
+    std::vector<InstanceCandidate> instances;
+
+    friend bool operator==(const Inputs&, const Inputs&) = default;
+  };
+
+  static Inputs collect_inputs(const ClusterView& view);
+  void compute_placement(const ClusterView& view);
+
+  Duration restart_timeout_;
+  Placement placement_;
+  Inputs inputs_;  // The latest.
+  MonotonicTime store_change_time_;
+  MonotonicTime last_change_time_;
+  std::optional<MonotonicTime> first_change_time_;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,50 @@
+// Places groups on store nodes. Pure functions.
+//
+// Store nodes form disjoint replica sets across failure domains, and each group lives on one set. A
+// store node therefore replicates with `replica_count - 1` peers at any cluster size, and two
+// failures stop a group only if they hit the same set. The remaining nodes are spares.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "control/balance.h"
+
+namespace chainkeeper {
+
+struct ReplicaPlacement {
+  // Each has `replica_count` members. A member that is no candidate awaits a replacement.
+  std::vector<std::vector<NodeId>> replica_sets;
+  // For each group, its leader's slot: set index * replica_count + member index. A replacement
+  // takes over the slot, so the groups that shared a leader share one again. kUnplaced if there is
+  // no set.
+  std::vector<std::uint32_t> leader_slots;
+
+  friend bool operator==(const ReplicaPlacement&, const ReplicaPlacement&) = default;
+};
+
+struct ReplicaConstraints {
+  std::uint32_t replica_count = 0;
+  std::vector<Candidate> stores;
+  std::vector<NodeId> drained_nodes;
+  // Whether a set with a dead member and no spare hands its groups to the other sets. That copies
+  // several times more state than a replacement, so the caller first waits for a restart.
+  bool dissolves_degraded_sets = false;
+
+  friend bool operator==(const ReplicaConstraints&, const ReplicaConstraints&) = default;
+};
+
+// Repairs and adds sets, and balances the groups over the slots with the fewest moves. Applying it
+// to its own result changes nothing.
+ReplicaPlacement place_replicas(ReplicaPlacement current, const ReplicaConstraints& constraints);
+
+struct ObservedGroup {
+  std::vector<NodeId> voters;  // Empty if no replica has reported.
+  NodeId leader;
+};
+
+// Reconstructs the placement that a previous controller was pursuing.
+ReplicaPlacement infer_replica_placement(const std::vector<ObservedGroup>& groups,
+                                         const ReplicaConstraints& constraints);
+
+}  // namespace chainkeeper

@@ -1,0 +1,142 @@
+#include "control/replica_reconciler.h"
+
+#include <map>
+#include <tuple>
+
+#include "raft/membership.h"
+
+namespace chainkeeper {
+namespace {
+
+// Bounds the snapshots that one store node sends and receives at a time, so that a repair leaves
+// room for traffic.
+constexpr int kMaxTransfersPerNode = 4;
+
+struct MembershipChange {
+  const GroupView* group = nullptr;
+  std::vector<NodeId> voters;
+};
+
+void start_group(const ClusterView& view, const GroupView& group, const GroupOrigin& origin,
+                 CommandSender& sender) {
+  const Generation generation = view.spec.get_generation(group.group);
+  for (const NodeId& voter : origin.voters) {
+    if (group.has_replica_on(voter) || view.registry.find_live_node(voter) == nullptr) continue;
+    if (origin.has_survivor) {
+      sender.send_command(voter, RecoverGroup{view.get_cluster_id(), group.group, generation});
+    } else {
+      sender.send_command(voter, BootstrapGroup{view.get_cluster_id(), group.group, generation,
+                                                origin.voters, origin.config_version});
+    }
+  }
+}
+
+// A group never shrinks: current voters, even dead ones, fill the positions that the plan cannot.
+std::vector<NodeId> get_target_voters(const ClusterView& view, const GroupView& group,
+                                      std::vector<NodeId> planned) {
+  std::vector<NodeId> current = group.leader.report->voters;
+  std::ranges::stable_sort(current, {}, [&](const NodeId& voter) {
+    return std::tuple(!view.is_candidate(voter), view.registry.find_live_node(voter) == nullptr);
+  });
+  for (const NodeId& voter : current) {
+    if (planned.size() < view.spec.replica_count && !contains_node(planned, voter)) {
+      planned.push_back(voter);
+    }
+  }
+  return planned;
+}
+
+// Changes that have begun continue first, then the groups with the fewest replicas.
+void change_memberships(const ClusterView& view, std::vector<MembershipChange> changes,
+                        CommandSender& sender) {
+  std::ranges::stable_sort(changes, {}, [](const MembershipChange& change) {
+    const ReplicaReport& leader = *change.group->leader.report;
+    return std::tuple(leader.is_membership_stable, leader.caught_up_voters.size());
+  });
+  std::map<NodeId, int> transfer_counts;
+  for (const auto& [group, voters] : changes) {
+    std::vector<NodeId> involved = voters;
+    std::erase_if(involved, [&, &leader = *group->leader.report](const NodeId& voter) {
+      return contains_node(leader.voters, voter);
+    });
+    if (!involved.empty()) involved.push_back(group->leader.node);
+    const auto is_busy = [&](const NodeId& node) {
+      return transfer_counts[node] >= kMaxTransfersPerNode;
+    };
+    if (std::ranges::any_of(involved, is_busy)) continue;
+    for (const NodeId& node : involved) ++transfer_counts[node];
+    sender.send_command(group->leader.node, SetVoters{view.get_cluster_id(), group->group, voters});
+  }
+}
+
+bool remove_excluded_replicas(const ClusterView& view, const GroupView& group,
+                              CommandSender& sender) {
+  const ReplicaReport& leader = *group.leader.report;
+  std::vector<ReplicaView> excluded = group.obsolete_replicas;
+  for (const ReplicaView& replica : group.replicas) {
+    if (!contains_node(leader.voters, replica.node)) excluded.push_back(replica);
+  }
+  for (const ReplicaView& replica : excluded) {
+    sender.send_command(replica.node, RemoveReplica{view.get_cluster_id(), group.group,
+                                                    group.generation, leader.membership_index});
+  }
+  return excluded.empty();
+}
+
+bool transfer_leadership(const ClusterView& view, const GroupView& group, const NodeId& target,
+                         CommandSender& sender) {
+  if (group.leader.node == target) return true;
+  if (contains_node(group.leader.report->caught_up_voters, target)) {
+    sender.send_command(group.leader.node,
+                        TransferLeadership{view.get_cluster_id(), group.group, target});
+  }
+  return false;
+}
+
+}  // namespace
+
+std::vector<NodeId> get_planned_members(const ClusterView& view, const ReplicaPlacement& placement,
+                                        std::size_t position) {
+  const std::uint32_t slot = placement.leader_slots[position];
+  if (slot == kUnplaced) return {};
+  std::vector<NodeId> members = placement.replica_sets[slot / view.spec.replica_count];
+  const NodeId leader = members[slot % view.spec.replica_count];
+  std::erase_if(members, [&](const NodeId& member) { return !view.is_candidate(member); });
+  if (members.empty()) return {};
+  auto first = std::ranges::find(members, leader);
+  // The groups of an absent leader are divided among the other members.
+  if (first == members.end()) first = members.begin() + hash_value(position) % members.size();
+  std::ranges::rotate(members, first);
+  return members;
+}
+
+bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placement,
+                        CommandSender& sender) {
+  bool is_converged = true;
+  std::vector<MembershipChange> changes;
+  for (std::size_t position = 0; position < view.groups.size(); ++position) {
+    const GroupView& group = view.groups[position];
+    // While its origin is stored, a group keeps its first voters. Otherwise a repeated bootstrap
+    // could start it again, empty, on nodes that it has left.
+    const auto origin = view.spec.origins.find(group.group);
+    if (origin != view.spec.origins.end()) start_group(view, group, origin->second, sender);
+    const std::vector<NodeId> planned = get_planned_members(view, placement, position);
+    if (origin != view.spec.origins.end() || group.leader.report == nullptr || planned.empty()) {
+      is_converged = false;
+      continue;
+    }
+    std::vector<NodeId> voters = get_target_voters(view, group, planned);
+    if (!group.leader.report->is_membership_stable ||
+        !std::ranges::is_permutation(voters, group.leader.report->voters)) {
+      changes.push_back({&group, std::move(voters)});
+      continue;
+    }
+    is_converged &= remove_excluded_replicas(view, group, sender);
+    is_converged &= transfer_leadership(view, group, planned.front(), sender);
+  }
+  is_converged &= changes.empty();
+  change_memberships(view, std::move(changes), sender);
+  return is_converged;
+}
+
+}  // namespace chainkeeper

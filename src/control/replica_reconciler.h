@@ -1,0 +1,21 @@
+#pragma once
+
+#include <vector>
+
+#include "control/cluster_view.h"
+#include "control/command_sender.h"
+#include "control/replica_placement.h"
+
+namespace chainkeeper {
+
+// Returns the members of the replica set of the group at `position` in ClusterView::groups that are
+// candidates, with its planned leader first. Empty if there is none.
+std::vector<NodeId> get_planned_members(const ClusterView& view, const ReplicaPlacement& placement,
+                                        std::size_t position);
+
+// Issues the commands that start groups, and that bring their voters and leaders to `placement`.
+// Returns whether none was needed.
+bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placement,
+                        CommandSender& sender);
+
+}  // namespace chainkeeper

@@ -1,0 +1,70 @@
+#include "control/route_publisher.h"
+
+namespace chainkeeper {
+namespace {
+
+// A change goes to every store node, so a larger cluster gets changes less often.
+constexpr Duration kChangeIntervalPerStore = 10ms;
+
+}  // namespace
+
+bool RoutePublisher::publish_routes(const ClusterView& view, CommandSender& sender,
+                                    MonotonicTime now) {
+  std::vector<GroupRoute> routes = observe_routes(view);
+  bool is_published = routes == routes_;
+  if (!is_published && now >= next_change_time_) {
+    routes_ = std::move(routes);
+    encode_routes(view);
+    next_change_time_ = now + view.stores.size() * kChangeIntervalPerStore;
+  }
+  const auto publish = [&](const KnownNode& node, const RouteMessage& message) {
+    if (node.report.routes_revision == message.revision) return;
+    sender.send_encoded_command(node.id, message.revision, message.bytes);
+    is_published = false;
+  };
+  for (const KnownNode* store : view.stores) publish(*store, store_message_);
+  for (const KnownNode* instance : view.instances) {
+    const std::size_t function = instance->report.function_index.value_or(GroupId::kNoFunction);
+    if (function < instance_messages_.size()) publish(*instance, instance_messages_[function]);
+  }
+  return is_published;
+}
+
+RoutePublisher::RouteMessage RoutePublisher::make_message(const ClusterView& view,
+                                                          std::vector<GroupRoute> routes) {
+  const std::uint64_t revision = hash_bytes(encode_to_bytes(routes).get_view());
+  return {revision, CommandSender::encode_message(
+                        UpdateRoutes{view.get_cluster_id(), revision, std::move(routes)})};
+}
+
+std::vector<GroupRoute> RoutePublisher::observe_routes(const ClusterView& view) const {
+  std::vector<GroupRoute> routes;
+  for (const GroupView& group : view.groups) {
+    GroupRoute route{group.group};
+    const auto origin = view.spec.origins.find(group.group);
+    if (const ReplicaReport* report = group.find_newest_report()) {
+      route.members = report->voters;
+    } else if (origin != view.spec.origins.end()) {
+      route.members = origin->second.voters;
+    } else if (!routes_.empty()) {
+      route.members = routes_[routes.size()].members;
+    }
+    std::ranges::sort(route.members);
+    routes.push_back(std::move(route));
+  }
+  return routes;
+}
+
+void RoutePublisher::encode_routes(const ClusterView& view) {
+  store_message_ = make_message(view, routes_);
+  instance_messages_.clear();
+  for (std::size_t function = 0; function < view.spec.functions.size(); ++function) {
+    std::vector<GroupRoute> shard_routes;
+    for (const GroupRoute& route : routes_) {
+      if (route.group.function_index == function) shard_routes.push_back(route);
+    }
+    instance_messages_.push_back(make_message(view, std::move(shard_routes)));
+  }
+}
+
+}  // namespace chainkeeper

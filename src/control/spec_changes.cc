@@ -1,0 +1,188 @@
+#include "control/spec_changes.h"
+
+#include <tuple>
+
+#include "control/replica_reconciler.h"
+#include "control/status_builder.h"
+#include "raft/membership.h"
+
+namespace chainkeeper {
+namespace {
+
+class SpecEditor {
+ public:
+  SpecEditor(const ClusterView& view, const Placement& placement, ClusterSpec& next)
+      : view_(view), placement_(placement), next_(next) {}
+
+  void operator()(const StatusRequest& /*request*/) {}
+
+  void operator()(const InitRequest& request) {
+    if (request.layout.cluster_id == view_.get_cluster_id()) return;
+    throw InputError(fmt::format(
+        "cluster {:016x} is already initialized; `reload` changes its configuration, and "
+        "`recover` restarts groups that have lost their state",
+        view_.get_cluster_id()));
+  }
+
+  void operator()(const ScaleRequest& request) {
+    if (request.instance_count == 0) throw InputError("the instance count must be at least 1");
+    get_function(request.function_index) = {.instance_count = request.instance_count};
+  }
+
+  void operator()(const MoveRequest& request) {
+    PinnedPartitions& pins = get_function(request.function_index).pins;
+    std::vector<NodeId> instances;
+    for (const Candidate& instance : placement_.functions[request.function_index].instances) {
+      instances.push_back(instance.id);
+    }
+    if (!std::ranges::is_permutation(instances, pins.instances)) pins = {instances};
+    for (const auto& [partition, instance] : request.active_instances) {
+      if (!contains_node(instances, instance)) {
+        throw InputError(fmt::format("the target {} is not a running instance of {}",
+                                     to_string(instance.address),
+                                     next_.layout.functions[request.function_index].name));
+      }
+      pins.active_instances[partition] = instance;
+    }
+  }
+
+  void operator()(const DrainRequest& request) {
+    std::vector<NodeId>& drained = next_.drained_nodes;
+    std::erase_if(drained, [&](const NodeId& node) {
+      return !view_.registry.get_nodes().contains(node) ||
+             (request.is_cancelled && contains_node(request.nodes, node));
+    });
+    if (request.is_cancelled) return;
+    for (const NodeId& node : request.nodes) {
+      if (!contains_node(drained, node)) drained.push_back(node);
+    }
+    check_remaining_stores(request.nodes);
+    check_remaining_instances(request.nodes);
+  }
+
+  void operator()(const ReloadRequest& request) {
+    const ConfigVersion version = request.config.version;
+    if (next_.pending_config && next_.pending_config->version == version) return;
+    if (version != next_.config.version && request.replaced_version != next_.config.version) {
+      throw InputError("another reload changed the configuration meanwhile; run `reload` again");
+    }
+    if (next_.pending_config) next_.bundles.erase(next_.pending_config->version);
+    next_.pending_config.reset();
+    if (version == next_.config.version) return;
+    next_.pending_config = request.config;
+    next_.bundles[version] = request.bundle;
+    next_.reload_error.clear();
+  }
+
+  void operator()(const RecoverRequest& request) {
+    for (std::size_t position = 0; position < view_.groups.size(); ++position) {
+      const GroupView& group = view_.groups[position];
+      const auto lost = request.lost_generations.find(group.group);
+      if (lost == request.lost_generations.end() || lost->second != group.generation) continue;
+      if (get_group_health(view_, group) != GroupHealth::kLost) {
+        throw InputError(fmt::format("{} has a quorum again, so nothing was recovered",
+                                     next_.layout.format_group(group.group)));
+      }
+      next_.generations[group.group] = group.generation + 1;
+      next_.origins[group.group] = make_recovery_origin(position);
+    }
+  }
+
+ private:
+  FunctionSpec& get_function(std::size_t index) {
+    if (index < next_.functions.size()) return next_.functions[index];
+    throw InputError(fmt::format("function index {} does not exist", index));
+  }
+
+  bool remains(const KnownNode* node) const { return !contains_node(next_.drained_nodes, node->id); }
+
+  void check_remaining_stores(const std::vector<NodeId>& nodes) const {
+    const auto is_named = [&](const KnownNode* store) { return contains_node(nodes, store->id); };
+    const std::size_t count =
+        std::ranges::count_if(view_.stores, [&](const KnownNode* store) { return remains(store); });
+    if (count >= next_.replica_count || std::ranges::none_of(view_.stores, is_named)) return;
+    throw InputError(
+        fmt::format("{} store nodes would remain, and {} replicas need as many; start another first",
+                    count, next_.replica_count));
+  }
+
+  void check_remaining_instances(const std::vector<NodeId>& nodes) const {
+    for (std::size_t function = 0; function < placement_.functions.size(); ++function) {
+      const auto is_named = [&](const Candidate& node) { return contains_node(nodes, node.id); };
+      const auto can_take_over = [&](const KnownNode* node) {
+        return remains(node) && view_.get_function_index(node->report).value_or(function) == function;
+      };
+      if (std::ranges::any_of(placement_.functions[function].instances, is_named) &&
+          std::ranges::none_of(view_.instances, can_take_over)) {
+        throw InputError(fmt::format("no instance of {} would remain; start another first",
+                                     next_.layout.functions[function].name));
+      }
+    }
+  }
+
+  GroupOrigin make_recovery_origin(std::size_t position) const {
+    const GroupView& group = view_.groups[position];
+    // A recovery whose survivor died before it took effect leaves only obsolete replicas.
+    const auto& survivors = group.replicas.empty() ? group.obsolete_replicas : group.replicas;
+    if (!survivors.empty()) {
+      const auto get_progress = [](const ReplicaView& replica) {
+        const ReplicaReport& report = *replica.report;
+        return std::tuple(report.generation, report.applied_index, report.term, report.last_index);
+      };
+      return {{std::ranges::max(survivors, {}, get_progress).node}, /*has_survivor=*/true};
+    }
+    std::vector<NodeId> voters = get_planned_members(view_, placement_.replicas, position);
+    if (voters.empty()) {
+      throw InputError(fmt::format("no store node can hold {}; start {} store nodes first",
+                                   next_.layout.format_group(group.group), next_.replica_count));
+    }
+    return {std::move(voters), /*has_survivor=*/false, next_.config.version};
+  }
+
+  const ClusterView& view_;
+  const Placement& placement_;
+  ClusterSpec& next_;
+};
+
+void check_nodes_are_new(const NodeRegistry& registry) {
+  for (const auto& [id, node] : registry.get_nodes()) {
+    if (!node.is_alive || node.report.cluster_id == 0) continue;
+    throw InputError(fmt::format("{} at {} already belongs to cluster {:016x}", node.report.name,
+                                 to_string(id.address), node.report.cluster_id));
+  }
+}
+
+}  // namespace
+
+ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& registry) {
+  check_nodes_are_new(registry);
+  const ConfigVersion version = request.layout.initial_config_version;
+  ClusterSpec spec{.layout = request.layout,
+                   .replica_count = request.replica_count,
+                   .config = {version, request.plan},
+                   .bundles = {{version, request.bundle}}};
+  for (const FunctionConfig& function : request.layout.functions) {
+    spec.functions.push_back({function.instance_count});
+  }
+  check_spec(spec);
+
+  const ClusterView view(spec, registry);
+  if (view.stores.size() < spec.replica_count) {
+    throw InputError(fmt::format("{} store nodes are running, and {} replicas need as many",
+                                 view.stores.size(), spec.replica_count));
+  }
+  const Planner planner(view, /*restart_timeout=*/{}, /*now=*/{});
+  for (std::size_t position = 0; position < view.groups.size(); ++position) {
+    spec.origins[view.groups[position].group] = {
+        get_planned_members(view, planner.get_placement().replicas, position),
+        /*has_survivor=*/false, version};
+  }
+  return spec;
+}
+
+void apply_request(const OperatorRequest& request, const ClusterView& view,
+                   const Placement& placement, ClusterSpec& next) {
+  std::visit(SpecEditor(view, placement, next), request);
+}
+
+}  // namespace chainkeeper

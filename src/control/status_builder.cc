@@ -1,0 +1,175 @@
+#include "control/status_builder.h"
+
+#include <map>
+#include <set>
+
+#include "raft/membership.h"
+
+namespace chainkeeper {
+namespace {
+
+std::uint32_t count_replicas(const ClusterView& view, const GroupView& group) {
+  if (group.leader.report == nullptr) return group.replicas.size();
+  return std::ranges::count_if(group.leader.report->caught_up_voters, [&](const NodeId& voter) {
+    return view.registry.find_live_node(voter) != nullptr;
+  });
+}
+
+bool shares_failure_domain(const ClusterView& view, const std::vector<NodeId>& voters) {
+  std::set<std::string_view> domains;
+  return std::ranges::any_of(voters, [&](const NodeId& voter) {
+    const KnownNode* node = view.registry.find_live_node(voter);
+    return node != nullptr && !domains.insert(node->report.failure_domain).second;
+  });
+}
+
+GroupStatus describe_group(const ClusterView& view, const GroupView& group) {
+  GroupStatus status{.group = group.group,
+                     .generation = group.generation,
+                     .health = get_group_health(view, group),
+                     .leader = group.leader.node,
+                     .replica_count = count_replicas(view, group)};
+  if (const ReplicaReport* report = group.find_newest_report()) {
+    status.voters = report->voters;
+    status.shares_failure_domain = shares_failure_domain(view, report->voters);
+    status.state_byte_count = report->state_byte_count;
+    status.shared_operation_count = report->shared_operation_count;
+    status.partition = report->partition;
+  }
+  return status;
+}
+
+// The nodes of a status, and which of them the cluster uses or is about to use.
+class NodeUsage {
+ public:
+  explicit NodeUsage(std::vector<NodeStatus>& nodes) {
+    for (NodeStatus& node : nodes) nodes_[node.id] = &node;
+  }
+
+  void add_group(const GroupView& group) {
+    for (const ReplicaView& replica : group.replicas) {
+      add_use(replica.node, replica.node == group.leader.node);
+      nodes_.at(replica.node)->state_byte_count += replica.report->state_byte_count;
+    }
+    const PartitionReport* partition = group.find_partition_report();
+    if (partition == nullptr) return;
+    for (const StageReport& stage : partition->stages) {
+      for (const NodeId& warm : stage.warm_instances) add_use(warm, warm == stage.active_instance);
+    }
+    for (const std::vector<NodeId>& instances : partition->assignment) {
+      used_nodes_.insert(instances.begin(), instances.end());
+    }
+  }
+
+  void add_placement(const Placement& placement) {
+    for (const FunctionPlacement& function : placement.functions) {
+      for (const Candidate& instance : function.instances) used_nodes_.insert(instance.id);
+    }
+  }
+
+  NodeState get_state(const ClusterView& view, const KnownNode& node, bool is_redundant) const {
+    if (!node.is_alive) return NodeState::kDead;
+    if (!node.is_member_of(view.get_cluster_id())) return NodeState::kForeign;
+    const bool is_used = used_nodes_.contains(node.id);
+    const bool is_store = node.report.role == NodeRole::kStore;
+    if (view.is_drained(node.id)) {
+      return is_used || (is_store && !is_redundant) ? NodeState::kDraining : NodeState::kDrained;
+    }
+    if (!is_used) return NodeState::kSpare;
+    return !is_store && node.report.loaded_versions.empty() ? NodeState::kLoading
+                                                            : NodeState::kInUse;
+  }
+
+ private:
+  void add_use(const NodeId& id, bool is_primary) {
+    used_nodes_.insert(id);
+    const auto found = nodes_.find(id);
+    if (found == nodes_.end()) return;
+    ++(is_primary ? found->second->primary_count : found->second->secondary_count);
+  }
+
+  std::map<NodeId, NodeStatus*> nodes_;
+  std::set<NodeId> used_nodes_;
+};
+
+void describe_node_usage(const ClusterView& view, const Placement& placement,
+                         ClusterStatus& status) {
+  NodeUsage usage(status.nodes);
+  for (const GroupView& group : view.groups) usage.add_group(group);
+  usage.add_placement(placement);
+  const bool is_redundant = status.is_redundant();
+  for (NodeStatus& node : status.nodes) {
+    const KnownNode& known = view.registry.get_nodes().at(node.id);
+    node.state = usage.get_state(view, known, is_redundant);
+    node.function_index = view.get_function_index(known.report);
+    if (node.function_index.value_or(0) >= view.spec.functions.size()) {
+      node.function_index.reset();
+      if (node.state == NodeState::kForeign || node.role == NodeRole::kStore) continue;
+      node.error = fmt::format("the chain has no function \"{}\"", known.report.requested_function);
+    }
+  }
+}
+
+}  // namespace
+
+bool ClusterStatus::is_redundant() const {
+  return std::ranges::all_of(
+      groups, [](const GroupStatus& group) { return group.health == GroupHealth::kRedundant; });
+}
+
+const NodeStatus* ClusterStatus::find_node(const NodeId& id) const {
+  const auto found = std::ranges::find(nodes, id, &NodeStatus::id);
+  return found == nodes.end() ? nullptr : &*found;
+}
+
+GroupHealth get_group_health(const ClusterView& view, const GroupView& group) {
+  if (group.leader.report != nullptr) {
+    const bool is_redundant = group.leader.report->outgoing_voters.empty() &&
+                              count_replicas(view, group) >= view.spec.replica_count;
+    return is_redundant ? GroupHealth::kRedundant : GroupHealth::kDegraded;
+  }
+  const auto origin = view.spec.origins.find(group.group);
+  const bool can_start =
+      origin != view.spec.origins.end() && has_majority(origin->second.voters, [&](const auto& id) {
+        return view.registry.find_live_node(id) != nullptr;
+      });
+  return can_start || group.has_quorum() ? GroupHealth::kLeaderless : GroupHealth::kLost;
+}
+
+ClusterStatus build_status(const NodeRegistry& registry) {
+  ClusterStatus status;
+  for (const auto& [id, node] : registry.get_nodes()) {
+    const NodeReport& report = node.report;
+    const NodeState live_state = report.cluster_id == 0 ? NodeState::kSpare : NodeState::kForeign;
+    status.nodes.push_back({.id = id,
+                            .name = report.name,
+                            .failure_domain = report.failure_domain,
+                            .role = report.role,
+                            .state = node.is_alive ? live_state : NodeState::kDead,
+                            .records_per_second = node.is_alive ? node.records_per_second : 0,
+                            .counters = report.counters,
+                            .error = report.load_error});
+  }
+  std::ranges::stable_sort(status.nodes, [](const NodeStatus& left, const NodeStatus& right) {
+    return left.role != right.role ? left.role < right.role : is_name_less(left.name, right.name);
+  });
+  return status;
+}
+
+ClusterStatus build_status(const ClusterView& view, const Placement& placement) {
+  const ClusterSpec& spec = view.spec;
+  ClusterStatus status = build_status(view.registry);
+  status.layout = spec.layout;
+  status.replica_count = spec.replica_count;
+  status.config = spec.config;
+  if (spec.pending_config) status.pending_version = spec.pending_config->version;
+  status.reload_error = spec.reload_error;
+  for (const GroupView& group : view.groups) status.groups.push_back(describe_group(view, group));
+  for (std::size_t index = 0; index < spec.functions.size(); ++index) {
+    status.functions.push_back({spec.functions[index].instance_count, placement.functions[index]});
+  }
+  describe_node_usage(view, placement, status);
+  return status;
+}
+
+}  // namespace chainkeeper
