@@ -14,4 +14,6 @@ foreach(module runtime nat scan_detector rate_limiter ids verify traffic bench)
     chainkeeper_functions)
 endforeach()
 
+target_link_libraries(ids_test PRIVATE chainkeeper_traffic)
+
 add_subdirectory(fuzz)

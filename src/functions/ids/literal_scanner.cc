@@ -52,22 +52,24 @@ int append_index(unsigned index, unsigned long long /*begin*/, unsigned long lon
 
 LiteralScanner::LiteralScanner(const std::vector<Literal>& literals)
     : serial_number_(scanner_count++) {
+  // hs_compile_lit_multi of Vectorscan 5.4.9 refuses a literal that starts with a zero byte.
+  std::vector<std::string> expressions(literals.size());
   std::vector<const char*> patterns;
-  std::vector<std::size_t> sizes;
   std::vector<unsigned> flags;
   for (const Literal& literal : literals) {
-    patterns.push_back(literal.bytes.data());
-    sizes.push_back(literal.bytes.size());
+    std::string& expression = expressions[patterns.size()];
+    for (const unsigned char byte : literal.bytes) expression += fmt::format("\\x{:02x}", byte);
+    patterns.push_back(expression.c_str());
     flags.push_back(literal.ignores_case ? HS_FLAG_CASELESS : 0);
   }
   std::vector<unsigned> indexes(literals.size());
   std::iota(indexes.begin(), indexes.end(), 0);
   hs_database_t* database = nullptr;
   hs_compile_error_t* error = nullptr;
-  if (hs_compile_lit_multi(patterns.data(), flags.data(), indexes.data(), sizes.data(),
+  if (hs_compile_multi(patterns.data(), flags.data(), indexes.data(), 
                            literals.size(), HS_MODE_BLOCK, nullptr, &database,
                            &error) != HS_SUCCESS) {
-    const std::string message = fmt::format("hs_compile_lit_multi failed: {}", error->message);
+    const std::string message = fmt::format("hs_compile_multi failed: {}", error->message);
     hs_free_compile_error(error);
     throw std::runtime_error(message);
   }

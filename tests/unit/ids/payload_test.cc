@@ -56,6 +56,7 @@ TEST(IdsPayloadTest, I1MatchesContent) {
        {"a literal longer than the tai!"}},
       {R"(content:"a|00 FF0d|b";)", {"xa\0\xff\rbx"sv}, {"a|00 FF0d|b"}},
       {R"(content:"q\"\;\\\:\|z";)", {R"(q";\:|z)"}, {R"(q\"\;\\\:\|z)"}},
+      {R"(content:"|00 00 00 01|";)", {"x\0\0\0\0\1"sv}, {"x\0\0\1"sv}},
       {R"(content:"x";)", {"aaaaaaaaaaaaaxaaa"}, {"aaaaaaaaaaaaaaa"}},
       {R"(content:"one"; content:"two";)", {"one ........ two", "two ........ one"}, {"one one"}},
       {R"(content:"abc"; offset:2;)", {"..abc", "..........abc"}, {".abc"}},
