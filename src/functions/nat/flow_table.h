@@ -64,7 +64,8 @@ class FlowTable {
   DropReason check_flow_limits(std::uint32_t subscriber_address) const;
   Translation create_mapping(const Packet& packet, Context& context);
   Translation use_mapping(const Packet& packet, Mapping mapping);
-  void insert_flow(const PublicFlowKey& key, ReverseMapping& reverse_mapping, const Packet& packet, bool is_dns_only);
+  void insert_flow(const PublicFlowKey& key, ReverseMapping& reverse_mapping, const Packet& packet,
+                   bool is_dns_only);
   void refresh_flow(const FlowRow& flow, const Packet& packet) const;
   void expire_flow(const FlowRow& flow, Context& context);
   void set_describers();

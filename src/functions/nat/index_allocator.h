@@ -48,7 +48,9 @@ class IndexAllocator {
     return {space.address, space.protocol, static_cast<std::uint16_t>(index / kBitmapBits)};
   }
   static std::size_t get_word_index(std::uint32_t index) { return index % kBitmapBits / kWordBits; }
-  static std::uint64_t get_bit(std::uint32_t index) { return std::uint64_t{1} << (index % kWordBits); }
+  static std::uint64_t get_bit(std::uint32_t index) {
+    return std::uint64_t{1} << (index % kWordBits);
+  }
 
   // Returns the lowest free index in [begin, end).
   std::optional<std::uint16_t> find_free_index(IndexSpace space, std::uint32_t begin,

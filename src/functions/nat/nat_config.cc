@@ -77,7 +77,8 @@ void read_bypass_prefixes(ConfigReader& reader, NatConfig& config) {
   const std::vector<Prefix> prefixes = reader.get_prefixes(kKey);
   for (const Prefix& prefix : prefixes) {
     if (!prefix.address.is_ipv4()) {
-      reader.reject(kKey, fmt::format("{} is not IPv4; IPv6 is never translated", to_string(prefix)));
+      reader.reject(kKey,
+                    fmt::format("{} is not IPv4; IPv6 is never translated", to_string(prefix)));
     }
     if (overlaps_any(prefix, config.plan.public_prefixes)) {
       reader.reject(kKey, fmt::format("{} overlaps public_prefixes", to_string(prefix)));

@@ -55,7 +55,8 @@ void RefusalReporter::report_refusal(const Packet& packet, DropReason reason, Co
   // A limit of the partition gets one event, however many subscribers it refuses.
   const bool is_partition_limit = reason >= DropReason::kPoolExhausted;
   if (is_partition_limit) {
-    is_first_refusal = add_reason(*continue_episode(partition_episodes_, reason_index, packet.time));
+    is_first_refusal =
+        add_reason(*continue_episode(partition_episodes_, reason_index, packet.time));
   }
   if (is_first_refusal) {
     context.emit_event("nat_quota", {{"reason", kDropReasonNames[reason_index]},

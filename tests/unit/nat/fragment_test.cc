@@ -12,7 +12,8 @@ std::vector<PacketBytes> build_fragments(const Endpoint& source, const Endpoint&
                                          std::uint16_t ip_id) {
   const std::string payload(2900, 'x');
   return fragment_packet(
-      build_packet({.source = source, .destination = destination, .payload = payload}), 1000, ip_id);
+      build_packet({.source = source, .destination = destination, .payload = payload}), 1000,
+      ip_id);
 }
 
 // https://github.com/cilium/cilium/issues/13349. The edge moves the first fragment ahead, which
@@ -111,8 +112,9 @@ TEST_F(NatTest, N9CarriesMoreCompleteDatagramsThanTheQuotaPerTimeout) {
 }
 
 TEST_F(NatTest, N9LeavesOthersUnharmedByAFragmentFlood) {
-  start_chain({"max_fragmented_datagrams_per_subscriber = 50\n"
-               "max_fragmented_datagrams_per_partition = 400"});
+  start_chain(
+      {"max_fragmented_datagrams_per_subscriber = 50\n"
+       "max_fragmented_datagrams_per_partition = 400"});
   std::size_t quota_drop_count = 0;
   std::uint16_t ip_id = 0;
   for (std::uint32_t index = 1; index <= 20; ++index) {

@@ -17,11 +17,11 @@ TEST_F(NatTest, N8TranslatesInboundErrorsFromAnyRouter) {
     const Endpoint public_end = get_local_endpoint(Direction::kOutbound, sent);
     for (const std::uint8_t type : {3, 11, 12}) {
       for (const std::size_t quote_byte_count : {kIpHeaderBytes + 8, sent.size()}) {
-        EXPECT_EQ(
-            send_inbound(build_icmp_error(kRouter, public_end, type, 0,
-                                          ByteView(sent).first(quote_byte_count)))
-                .bytes,
-            build_icmp_error(kRouter, kClient, type, 0, ByteView(original).first(quote_byte_count)));
+        EXPECT_EQ(send_inbound(build_icmp_error(kRouter, public_end, type, 0,
+                                                ByteView(sent).first(quote_byte_count)))
+                      .bytes,
+                  build_icmp_error(kRouter, kClient, type, 0,
+                                   ByteView(original).first(quote_byte_count)));
       }
     }
   }

@@ -36,9 +36,8 @@ PacketBytes build_message(Direction direction, std::uint8_t protocol, const Endp
                        .icmp_rest = std::uint32_t{local.port} << 16U});
 }
 
-PacketBytes build_icmp_error(const Endpoint& source, const Endpoint& destination,
-                             std::uint8_t type, std::uint8_t code, ByteView quote,
-                             std::uint32_t icmp_rest) {
+PacketBytes build_icmp_error(const Endpoint& source, const Endpoint& destination, std::uint8_t type,
+                             std::uint8_t code, ByteView quote, std::uint32_t icmp_rest) {
   return build_packet({.source = source,
                        .destination = destination,
                        .protocol = kIcmp,

@@ -37,9 +37,8 @@ Endpoint replace_port(Endpoint endpoint, std::uint16_t port);
 // ICMP means an echo request or reply, whose identifier is the subscriber's port.
 PacketBytes build_message(Direction direction, std::uint8_t protocol, const Endpoint& local,
                           const Endpoint& remote, std::uint8_t tcp_flags = kTcpAck);
-PacketBytes build_icmp_error(const Endpoint& source, const Endpoint& destination,
-                             std::uint8_t type, std::uint8_t code, ByteView quote,
-                             std::uint32_t icmp_rest = 0);
+PacketBytes build_icmp_error(const Endpoint& source, const Endpoint& destination, std::uint8_t type,
+                             std::uint8_t code, ByteView quote, std::uint32_t icmp_rest = 0);
 
 // Returns the local end of a packet that travels in `direction`.
 Endpoint get_local_endpoint(Direction direction, ByteView bytes);
@@ -90,7 +89,9 @@ class NatTest : public testing::Test {
   void expect_empty_tables();
 
   std::vector<Json> take_events(std::string_view event_type);
-  std::size_t count_rows(std::string_view table) const { return harness_->count_rows("nat", table); }
+  std::size_t count_rows(std::string_view table) const {
+    return harness_->count_rows("nat", table);
+  }
 
   std::optional<Harness> harness_;
 };

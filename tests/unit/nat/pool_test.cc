@@ -35,8 +35,8 @@ TEST_F(NatTest, N3UsesOneAddressPerSubscriberAndSpreadsSubscribersOverAllPrefixe
     }
     ++subscriber_counts[address];
   }
-  EXPECT_THAT(subscriber_counts, testing::AllOf(testing::SizeIs(4),
-                                                testing::Each(testing::Pair(testing::_, 10))));
+  EXPECT_THAT(subscriber_counts,
+              testing::AllOf(testing::SizeIs(4), testing::Each(testing::Pair(testing::_, 10))));
 }
 
 TEST_F(NatTest, N3RefusesAFlowRatherThanUseASecondAddress) {
@@ -152,9 +152,12 @@ TEST_F(NatTest, N14LogsEachAllocationAndReleaseOnceAcrossFailover) {
     event.erase("sequence");
   }
   const auto make_event = [&](std::string_view action, Time time) {
-    return Json{{"event_type", "nat_block"},     {"timestamp", format_time(time)},
-                {"action", action},              {"subscriber_ip", "100.64.0.1"},
-                {"public_ip", "198.18.0.0"},     {"first_port", first_port},
+    return Json{{"event_type", "nat_block"},
+                {"timestamp", format_time(time)},
+                {"action", action},
+                {"subscriber_ip", "100.64.0.1"},
+                {"public_ip", "198.18.0.0"},
+                {"first_port", first_port},
                 {"last_port", first_port + 511}};
   };
   const Duration udp_timeout = 300s;

@@ -53,7 +53,8 @@ class NatModel {
       return;
     }
     EXPECT_EQ(block_owners_.at(block), owner);
-    EXPECT_EQ(count_flows([&](const Flow& flow) { return get_block(flow.public_end) == block; }), 0U);
+    EXPECT_EQ(count_flows([&](const Flow& flow) { return get_block(flow.public_end) == block; }),
+              0U);
     block_owners_.erase(block);
   }
 
@@ -80,7 +81,8 @@ class NatModel {
     EXPECT_EQ(result.bytes,
               build_message(message.direction, message.protocol, public_end, message.remote));
     if (!flow) {
-      flow = &flows_.emplace_back(Flow{message.protocol, message.local, public_end, message.remote});
+      flow =
+          &flows_.emplace_back(Flow{message.protocol, message.local, public_end, message.remote});
     }
     refresh_flow(*flow);
   }
@@ -222,8 +224,9 @@ class NatPropertyTest : public NatTest, public testing::WithParamInterface<std::
 
 TEST_P(NatPropertyTest, MatchesTheModelAcrossFailovers) {
   const bool filters_by_address = GetParam() % 2 == 0;
-  start_chain({std::string(kNatKeys) + (filters_by_address ? "filtering = \"address_dependent\"" : ""),
-               R"("198.18.0.0/29")", 3});
+  start_chain(
+      {std::string(kNatKeys) + (filters_by_address ? "filtering = \"address_dependent\"" : ""),
+       R"("198.18.0.0/29")", 3});
   NatModel model(filters_by_address);
   for (int step = 0; step < 400 && !HasFailure(); ++step) {
     send_random_batch(model);
