@@ -12,7 +12,7 @@ function(chainkeeper_add_module name directory)
 endfunction()
 
 # Defines the GoogleTest executable <name>_test from the .cc files in `directory`, and links it to
-# the remaining arguments.
+# the remaining arguments. The tests' label is the directory's top level in tests/, such as "unit".
 function(chainkeeper_add_test name directory)
   file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
   if(NOT sources)
@@ -20,5 +20,17 @@ function(chainkeeper_add_test name directory)
   endif()
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE chainkeeper_test_support GTest::gmock_main ${ARGN})
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 900)
+  cmake_path(ABSOLUTE_PATH directory NORMALIZE)
+  cmake_path(RELATIVE_PATH directory BASE_DIRECTORY ${PROJECT_SOURCE_DIR}/tests)
+  string(REGEX MATCH "^[^/]+" label ${directory})
+  set(processor_count 1)
+  if(label STREQUAL cluster)
+    set(processor_count 8)  # Each test starts about 15 processes.
+  endif()
+  if(NOT label STREQUAL simulation)
+    # Optimizing GoogleTest's macros doubles the compile time, and triples it with sanitizers.
+    target_compile_options(${name}_test PRIVATE -O0)
+  endif()
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+    PROPERTIES TIMEOUT 900 LABELS ${label} PROCESSORS ${processor_count})
 endfunction()
