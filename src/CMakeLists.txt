@@ -51,9 +51,9 @@ chainkeeper_add_module(verify verify chainkeeper_edge)
 
 chainkeeper_add_module(traffic traffic chainkeeper_edge chainkeeper_verify PkgConfig::pcap)
 
-chainkeeper_add_module(bench bench chainkeeper_traffic)
-
 chainkeeper_add_module(launcher launcher chainkeeper_control)
+
+chainkeeper_add_module(bench bench chainkeeper_traffic chainkeeper_launcher)
 
 chainkeeper_add_module(cli cli chainkeeper_store chainkeeper_instance chainkeeper_gateway
   chainkeeper_launcher chainkeeper_bench CLI11::CLI11)

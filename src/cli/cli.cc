@@ -19,6 +19,7 @@ int run_cli(int argc, const char* const* argv, [[maybe_unused]] const FunctionRe
   Command program("chainkeeper", "Runs chains of stateful network functions with replicated state",
                   CHAINKEEPER_VERSION);
   // Traffic.
+  add_generate_command(program, registry);
 
   // Nodes.
 

@@ -7,6 +7,8 @@
 namespace chainkeeper {
 
 // Traffic.
+void add_generate_command(Command& program, const FunctionRegistry& registry);
+void add_bench_command(Command& program, const FunctionRegistry& registry);
 
 // Nodes.
 

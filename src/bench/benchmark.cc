@@ -1,0 +1,170 @@
+#include "bench/benchmark.h"
+
+#include <algorithm>
+#include <array>
+#include <ctime>
+#include <stdexcept>
+
+#include <fmt/format.h>
+
+#include "bench/rate_search.h"
+#include "launcher/fault_injector.h"
+#include "verify/verifier.h"
+
+namespace chainkeeper::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kWarmUpDuration = 500ms;
+constexpr double kInitialRatePerCore = 25'000;
+constexpr double kFaultLoad = 0.7;
+
+double to_milliseconds(Duration duration) {
+  return std::chrono::duration<double, std::milli>(duration).count();
+}
+
+void print_trial(const TrialPlan& plan, const TrialResult& result) {
+  fmt::print(
+      stderr,
+      "{:>12.0f} packets/s for {:>4.1f} s: p50 {:.2f} ms, p99 {:.2f} ms, max {:.1f} ms: {}\n",
+      plan.packets_per_second, to_milliseconds(result.traffic.duration) / 1000,
+      to_milliseconds(result.traffic.latency.get_quantile(0.5)),
+      to_milliseconds(result.traffic.latency.get_quantile(0.99)),
+      to_milliseconds(result.traffic.latency.get_max()), result.meets_limit() ? "holds" : "fails");
+}
+
+// Returns the sum over all groups of the highest `count` that a replica reports.
+std::uint64_t sum_groups(const std::vector<NodeReport>& reports,
+                         std::uint64_t ReplicaReport::*count) {
+  std::map<GroupId, std::uint64_t> maximums;
+  for (const NodeReport& node : reports) {
+    for (const ReplicaReport& replica : node.replicas) {
+      maximums[replica.group] = std::max(maximums[replica.group], replica.*count);
+    }
+  }
+  std::uint64_t sum = 0;
+  for (const auto& [group, maximum] : maximums) sum += maximum;
+  return sum;
+}
+
+// Returns a report whose counters are the increases of all nodes together.
+NodeReport subtract_counters(const std::vector<NodeReport>& after,
+                             const std::vector<NodeReport>& before) {
+  NodeReport difference;
+  for (const auto counter :
+       {&NodeCounters::refused_record_count, &NodeCounters::replayed_record_count,
+        &NodeCounters::instance_failover_count, &NodeCounters::instance_move_count,
+        &NodeCounters::moved_record_count, &NodeCounters::leader_failover_count}) {
+    std::uint64_t& sum = difference.counters.*counter;
+    for (const NodeReport& node : after) sum += node.counters.*counter;
+    for (const NodeReport& node : before) sum -= std::min(sum, node.counters.*counter);
+  }
+  return difference;
+}
+
+// A cluster and its load.
+class Session {
+ public:
+  Session(const LoadedChain& chain, const TrafficModel& model, const BenchmarkOptions& options)
+      : options_(options),
+        cluster_(std::in_place, chain, options.cluster),
+        access_(cluster_->get_access()),
+        generator_(model, access_, options.generator, [this] { check_processes(); }) {}
+
+  void measure(Report& report) {
+    generator_.open_flows();
+    if (options_.packets_per_second) {
+      measure_at_rate(*options_.packets_per_second, report);
+    } else {
+      search_rate(kInitialRatePerCore * options_.core_count, options_.duration,
+                  [&](const TrialPlan& plan) {
+                    report.measurement = measure_trial(plan, /*injector=*/nullptr);
+                    return report.measurement.result.meets_limit();
+                  });
+      const double rate = report.measurement.plan.packets_per_second;
+      if (report.measurement.result.meets_limit()) report.highest_rate = rate;
+      if (!options_.faults.empty()) measure_at_rate(kFaultLoad * rate, report);
+    }
+    report.totals = generator_.get_totals();
+    report.flow_count = generator_.count_established_flows();
+  }
+
+  // Stops the cluster, whose memory the verifier then uses.
+  void verify(const LoadedChain& chain, Report& report) {
+    const StoreHistory& history = generator_.read_history();
+    report.state_byte_count =
+        sum_groups(cluster_->collect_reports(), &ReplicaReport::state_byte_count);
+    check_processes();
+    cluster_.reset();
+    const std::array chains{&chain};
+    report.verification = verify_history(access_.layout, chains, generator_.rewind_sources(),
+                                         history, {.thread_count = options_.core_count});
+    report.observations.add_history(chain, history);
+  }
+
+ private:
+  void check_processes() const {
+    const std::vector<std::string> crashes = cluster_->get_crashes();
+    if (!crashes.empty()) throw std::runtime_error(fmt::format("{}", fmt::join(crashes, "\n")));
+  }
+
+  // The warm-up brings the handshakes in flight and the buffers to their steady state.
+  void measure_at_rate(double packets_per_second, Report& report) {
+    generator_.run_trial({packets_per_second, kWarmUpDuration});
+    FaultInjector injector(*cluster_, options_.faults);
+    report.measurement = measure_trial({packets_per_second, options_.duration}, &injector);
+    report.measurement.cluster.injected_fault_count = injector.get_injected_count();
+  }
+
+  Measurement measure_trial(const TrialPlan& plan, FaultInjector* injector) {
+    const std::vector<NodeReport> before = cluster_->collect_reports();
+    const std::map<std::string, double> cpu_seconds_before = get_cpu_seconds();
+    Measurement measurement{plan, generator_.run_trial(plan, [injector](double fraction) {
+                              if (injector != nullptr) injector->report_progress(fraction);
+                            })};
+    std::map<std::string, double> cpu_seconds = get_cpu_seconds();
+    for (const auto& [role, seconds] : cpu_seconds_before) cpu_seconds[role] -= seconds;
+    print_trial(plan, measurement.result);
+    if (injector != nullptr) injector->finish();
+    const std::vector<NodeReport> after = cluster_->collect_reports();
+    const auto count_increase = [&](std::uint64_t ReplicaReport::*count) {
+      return sum_groups(after, count) -
+             std::min(sum_groups(before, count), sum_groups(after, count));
+    };
+    measurement.cluster = {{subtract_counters(after, before)}, std::move(cpu_seconds)};
+    measurement.shared_operation_count = count_increase(&ReplicaReport::shared_operation_count);
+    measurement.suppressed_operation_count =
+        count_increase(&ReplicaReport::suppressed_operation_count);
+    return measurement;
+  }
+
+  std::map<std::string, double> get_cpu_seconds() const {
+    std::map<std::string, double> cpu_seconds = cluster_->get_cpu_seconds();
+    cpu_seconds["generator"] = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+    return cpu_seconds;
+  }
+
+  const BenchmarkOptions& options_;
+  std::optional<LocalCluster> cluster_;
+  ClusterAccess access_;
+  LoadGenerator generator_;
+};
+
+}  // namespace
+
+Report run_benchmark(const LoadedChain& chain, const TrafficModel& model,
+                     const BenchmarkOptions& options) {
+  Report report;
+  fmt::print(stderr, "Starting {} store nodes with {} partitions\n",
+             chain.config.cluster.store_node_count, chain.config.cluster.partition_count);
+  Session session(chain, model, options);
+  fmt::print(stderr, "Opening {} flows of {} subscribers\n", model.options.flow_count,
+             get_subscriber_count(model.options));
+  session.measure(report);
+  fmt::print(stderr, "Verifying {} packets\n", report.totals.sent.packet_count);
+  session.verify(chain, report);
+  return report;
+}
+
+}  // namespace chainkeeper::bench

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+
+#include "bench/load_generator.h"
+#include "bench/report.h"
+#include "launcher/fault_schedule.h"
+#include "launcher/local_cluster.h"
+
+namespace chainkeeper::bench {
+
+struct BenchmarkOptions {
+  std::optional<double> packets_per_second;  // Absent: search for the highest rate.
+  Duration duration{};
+  FaultSchedule faults;
+  std::uint32_t core_count = 1;
+  GeneratorOptions generator;
+  LocalClusterOptions cluster;
+};
+
+// Starts a local cluster, opens the flows, runs the timed part, stops the cluster and verifies
+// everything that was sent. After a search, faults are injected into one more trial, at 70% of the
+// rate. Prints its progress to standard error. Throws std::runtime_error if the run cannot finish.
+Report run_benchmark(const LoadedChain& chain, const TrafficModel& model,
+                     const BenchmarkOptions& options);
+
+}  // namespace chainkeeper::bench

@@ -1,0 +1,184 @@
+#include "bench/builtin_chain.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <sstream>
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include "bench/generated_rules.h"
+#include "bench/population.h"
+#include "config/text_file.h"
+
+namespace chainkeeper::bench {
+namespace {
+
+constexpr std::string_view kIpv4Subscribers = "100.64.0.0/10";
+constexpr std::string_view kIpv6Subscribers = "2001:db8::/32";
+constexpr double kMaxMegabitsPerSecond = 80'000;
+constexpr std::size_t kMaxRuleFileBytes = std::size_t{128} << 20U;
+
+// UDP flows have no close, so the tables hold ended flows too, until the idle timeout.
+std::uint64_t get_partition_row_limit(const TrafficOptions& traffic, const ChainOptions& options) {
+  return (2 * traffic.flow_count + 32'000'000) / options.partition_count + 1'000'000;
+}
+
+std::string format_cluster(const ChainOptions& options) {
+  return fmt::format(R"([cluster]
+partitions = {}
+replicas = 3
+store_nodes = {}
+hosts = 3
+
+[network]
+subscriber_prefixes = ["{}", "{}"]
+)",
+                     options.partition_count, options.store_node_count, kIpv4Subscribers,
+                     kIpv6Subscribers);
+}
+
+std::string format_nat(const TrafficOptions& traffic, const ChainOptions& options) {
+  const std::uint64_t address_count =
+      std::clamp<std::uint64_t>(get_subscriber_count(traffic) / 24, 4096, 131'072);
+  return fmt::format(R"(
+[[function]]
+type = "nat"
+instances = {}
+public_prefixes = ["198.18.0.0/{}"]
+port_block_size = 512
+max_blocks_per_subscriber = 64
+max_flows_per_subscriber = {row_limit}
+max_flows_per_partition = {row_limit}
+max_subscribers_per_partition = {row_limit}
+tcp_transitory_timeout = "{timeout}s"
+)",
+                     options.instance_counts.at("nat"), 32 - std::bit_width(address_count - 1),
+                     fmt::arg("timeout", options.tcp_transitory_timeout.count()),
+                     fmt::arg("row_limit", get_partition_row_limit(traffic, options)));
+}
+
+std::string format_scan_detector(const TrafficOptions& traffic, const ChainOptions& options) {
+  return fmt::format(R"(
+[[function]]
+type = "scan_detector"
+instances = {}
+shards = {}
+threshold = {}
+max_subscriber_flows = {row_limit}
+max_remote_flows = {row_limit}
+)",
+                     options.instance_counts.at("scan_detector"), options.shard_count,
+                     options.scan_threshold,
+                     fmt::arg("row_limit", get_partition_row_limit(traffic, options)));
+}
+
+std::string format_class_prefix(std::string_view prefix, SubscriberClass subscriber_class) {
+  return to_string(get_class_prefix(parse_prefix(prefix).value(), subscriber_class));
+}
+
+// The aggregate burst covers a partition that is a second ahead of the others.
+std::string format_rate_limiter(const TrafficOptions& traffic, const ChainOptions& options) {
+  const auto megabits_per_second = std::max<std::uint64_t>(
+      50, std::ceil(1.5 * get_top_subscriber_share(traffic) * kMaxMegabitsPerSecond));
+  return fmt::format(R"(
+[[function]]
+type = "rate_limiter"
+instances = {}
+shards = {}
+rate = "{}Mbit/s"
+burst = "{}kB"
+max_buckets = {}
+
+[[function.plan]]
+name = "aggregate"
+prefixes = ["{}", "{}"]
+aggregate_rate = "10Gbit/s"
+aggregate_burst = "1250MB"
+
+[[function.plan]]
+name = "throttled"
+prefixes = ["{}"]
+rate = "{}kbit/s"
+burst = {}
+)",
+                     options.instance_counts.at("rate_limiter"), options.shard_count,
+                     megabits_per_second, megabits_per_second * 20,
+                     get_partition_row_limit(traffic, options),
+                     format_class_prefix(kIpv4Subscribers, SubscriberClass::kAggregate),
+                     format_class_prefix(kIpv6Subscribers, SubscriberClass::kAggregate),
+                     format_class_prefix(kIpv4Subscribers, SubscriberClass::kThrottled),
+                     kThrottledLimit.bits_per_second / 1000, kThrottledLimit.burst_byte_count);
+}
+
+std::string format_ids(const TrafficOptions& traffic, const ChainOptions& options,
+                       const ConfigBundle& bundle) {
+  std::ostringstream names;
+  for (const auto& [name, content] : bundle.files) {
+    names << (names.tellp() == 0 ? "" : ", ") << toml::value(name);
+  }
+  return fmt::format(R"(
+[[function]]
+type = "ids"
+instances = {}
+rules = [{}]
+stream_depth = {}
+max_flows = {row_limit}
+max_flows_per_host = {row_limit}
+)",
+                     options.instance_counts.at("ids"), names.str(), kStreamDepthBytes,
+                     fmt::arg("row_limit", get_partition_row_limit(traffic, options)));
+}
+
+// Returns the name of the file in `bundle`.
+std::string add_rule_file(ConfigBundle& bundle, const std::filesystem::path& path) {
+  std::string name = std::filesystem::absolute(path);
+  bundle.files[name] = read_text_file(path, kMaxRuleFileBytes);
+  return name;
+}
+
+}  // namespace
+
+// Store nodes get about half of the cores, in equal numbers on the three hosts.
+ChainOptions get_default_chain_options(Workload workload, std::uint32_t core_count) {
+  const std::uint32_t store_node_count = 3 * std::max(core_count / 8, 1U);
+  ChainOptions options{.partition_count = std::max(store_node_count, 6U) * 2,
+                       .store_node_count = store_node_count};
+  if (workload == Workload::kShared) {
+    options.partition_count = 20 * ((store_node_count + 19) / 20);
+    options.shard_count = store_node_count / 3;
+    options.instance_counts = {{"scan_detector", 20}};
+  } else {
+    options.instance_counts = {{"nat", 4}, {"scan_detector", 4}, {"rate_limiter", 4}, {"ids", 4}};
+  }
+  return options;
+}
+
+ConfigBundle make_builtin_chain(const TrafficOptions& traffic, const ChainOptions& options) {
+  ConfigBundle bundle{.path = "the built-in chain", .text = format_cluster(options)};
+  if (traffic.workload == Workload::kShared) {
+    bundle.text += format_scan_detector(traffic, options);
+    return bundle;
+  }
+  bundle.files[options.generated_rules_name] = make_rule_file(
+      traffic.seed, options.rules_path.empty() ? kGeneratedRuleCount : kPlantedRuleCount);
+  if (!options.rules_path.empty()) add_rule_file(bundle, options.rules_path);
+  bundle.text += format_nat(traffic, options) + format_scan_detector(traffic, options) +
+                 format_rate_limiter(traffic, options) + format_ids(traffic, options, bundle);
+  return bundle;
+}
+
+void replace_rules(ConfigBundle& bundle, const std::filesystem::path& rules_path) {
+  const std::string name = add_rule_file(bundle, rules_path);
+  toml::table document = toml::parse(bundle.text);
+  if (toml::array* functions = document["function"].as_array()) {
+    for (toml::node& function : *functions) {
+      toml::table& table = *function.as_table();
+      if (table["type"] == "ids") table.insert_or_assign("rules", toml::array{name});
+    }
+  }
+  bundle.text = (std::ostringstream() << document).str();
+}
+
+}  // namespace chainkeeper::bench

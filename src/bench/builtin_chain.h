@@ -1,0 +1,37 @@
+// The chain configuration that matches the synthetic traffic.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <string>
+
+#include "bench/workload.h"
+#include "config/chain_config.h"
+
+namespace chainkeeper::bench {
+
+struct ChainOptions {
+  std::uint32_t partition_count = 0;
+  std::uint32_t store_node_count = 0;
+  std::uint32_t shard_count = 1;                         // Of each function with shared state.
+  std::map<std::string, std::uint32_t> instance_counts;  // By function.
+  std::uint32_t scan_threshold = 100;
+  // Closed connections expire within a run, so that it measures the cost of their removal too.
+  std::chrono::seconds tcp_transitory_timeout{5};
+  std::string generated_rules_name = "generated.rules";
+  // If set, its rules replace the generated ones, except those of the planted signatures.
+  std::filesystem::path rules_path;
+};
+
+ChainOptions get_default_chain_options(Workload workload, std::uint32_t core_count);
+
+// The plans, the pool and the quotas grow with the flow count, so that only scanners and throttled
+// subscribers lose packets, up to twice the target rate. Throws InputError.
+ConfigBundle make_builtin_chain(const TrafficOptions& traffic, const ChainOptions& options);
+
+// Makes each IDS of `bundle`, which is valid, use the rules at `rules_path`. Throws InputError.
+void replace_rules(ConfigBundle& bundle, const std::filesystem::path& rules_path);
+
+}  // namespace chainkeeper::bench

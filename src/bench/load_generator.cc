@@ -1,0 +1,171 @@
+#include "bench/load_generator.h"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <future>
+#include <numeric>
+#include <stdexcept>
+#include <system_error>
+
+#include <fmt/format.h>
+
+namespace chainkeeper::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kThreadStartDelay = 10ms;
+constexpr Duration kHealthCheckInterval = 500ms;
+constexpr Duration kHistoryTimeout = 60s;
+
+void pin_thread(std::uint32_t cpu) {
+  cpu_set_t cpus{};
+  CPU_SET(cpu, &cpus);
+  if (sched_setaffinity(0, sizeof(cpus), &cpus) != 0) {
+    throw std::system_error(errno, std::generic_category(), fmt::format("pinning to CPU {}", cpu));
+  }
+}
+
+// Returns the partitions, with those of one leader next to each other.
+std::vector<std::uint32_t> order_by_leader(const ClusterAccess& access) {
+  std::vector<NodeId> leaders(access.layout.partition_count);
+  for (const GroupRoute& route : access.routes) {
+    if (route.group.is_partition() && !route.members.empty()) {
+      leaders[route.group.index] = route.members.front();
+    }
+  }
+  std::vector<std::uint32_t> partitions(leaders.size());
+  std::iota(partitions.begin(), partitions.end(), 0);
+  std::ranges::stable_sort(partitions, {}, [&](std::uint32_t index) { return leaders[index]; });
+  return partitions;
+}
+
+}  // namespace
+
+LoadGenerator::LoadGenerator(const TrafficModel& model, const ClusterAccess& access,
+                             const GeneratorOptions& options, std::function<void()> check_health)
+    : options_(options),
+      check_health_(std::move(check_health)),
+      transport_(kLoopbackAddress),
+      client_(transport_, access),
+      collector_(client_, access.layout) {
+  for (std::uint32_t partition = 0; partition < model.partition_count; ++partition) {
+    partitions_.push_back(std::make_unique<PartitionTraffic>(model, partition));
+  }
+  const std::vector<std::uint32_t> order = order_by_leader(access);
+  const std::size_t sender_count = std::min<std::size_t>(options.thread_count, order.size());
+  std::vector<std::vector<PartitionTraffic*>> groups(sender_count);
+  for (std::size_t index = 0; index < order.size(); ++index) {
+    groups[index * sender_count / order.size()].push_back(partitions_[order[index]].get());
+  }
+  for (std::vector<PartitionTraffic*>& group : groups) {
+    senders_.push_back(std::make_unique<Sender>(access, options.sender, std::move(group)));
+  }
+}
+
+void LoadGenerator::open_flows() {
+  TrialControl control{.start = time_, .end = kOpeningEndTime};
+  totals_.merge(run_senders(&Sender::run_closed_loop, control, {}));
+  time_ = kOpeningEndTime;
+}
+
+TrialResult LoadGenerator::run_trial(const TrialPlan& plan,
+                                     const ProgressHandler& report_progress) {
+  for (const auto& traffic : partitions_) traffic->set_rate(time_, plan.packets_per_second);
+  TrialControl control{.start = time_, .end = time_ + plan.duration};
+  if (plan.stops_on_failure) {
+    control.max_late_count =
+        static_cast<std::uint64_t>(kMaxLateShare * plan.packets_per_second *
+                                   std::chrono::duration<double>(plan.duration).count());
+  }
+  TrialResult result = run_senders(&Sender::run_open_loop, control, report_progress);
+  totals_.merge(result);
+  if (result.traffic.stamped_count == result.traffic.offered_count) {
+    result.traffic.duration = std::max(result.traffic.duration, plan.duration);
+  }
+  // After an early stop, a jump to the planned end would let the pending handshakes time out.
+  for (const auto& traffic : partitions_) time_ = std::max(time_, traffic->get_position().time);
+  return result;
+}
+
+void LoadGenerator::wait_until(const std::function<bool()>& is_done) {
+  while (!is_done()) {
+    transport_.run_once(client_, 1ms);
+    collector_.poll();
+    if (const MonotonicTime now = get_monotonic_time(); now >= next_health_check_time_) {
+      next_health_check_time_ = now + kHealthCheckInterval;
+      check_health_();
+    }
+  }
+}
+
+const StoreHistory& LoadGenerator::read_history() {
+  TrialControl control{.start = time_, .end = time_};
+  run_senders(&Sender::send_ticks, control, {});
+  std::vector<StampPosition> positions;
+  positions.reserve(partitions_.size());
+  for (const auto& traffic : partitions_) positions.push_back(traffic->get_position());
+  collector_.read_final_state(std::move(positions));
+  std::uint64_t progress_count = collector_.get_progress_count();
+  MonotonicTime progress_time = get_monotonic_time();
+  wait_until([&] {
+    const MonotonicTime now = get_monotonic_time();
+    if (collector_.get_progress_count() != progress_count) {
+      progress_count = collector_.get_progress_count();
+      progress_time = now;
+    }
+    if (now - progress_time > kHistoryTimeout) {
+      throw std::runtime_error(
+          fmt::format("waited {} s for {}", kHistoryTimeout / 1s, collector_.describe_wait()));
+    }
+    return collector_.poll();
+  });
+  return collector_.get_history();
+}
+
+std::vector<PartitionSource*> LoadGenerator::rewind_sources() {
+  std::vector<PartitionSource*> sources;
+  for (const auto& traffic : partitions_) {
+    traffic->rewind();
+    sources.push_back(traffic.get());
+  }
+  return sources;
+}
+
+std::uint64_t LoadGenerator::count_established_flows() const {
+  std::uint64_t count = 0;
+  for (const auto& traffic : partitions_) count += traffic->get_stream().count_established_flows();
+  return count;
+}
+
+TrialResult LoadGenerator::run_senders(SenderMethod method, TrialControl& control,
+                                       const ProgressHandler& report_progress) {
+  control.wall_start = get_monotonic_time() + kThreadStartDelay;
+  std::vector<std::future<TrialResult>> results;
+  try {
+    for (std::size_t index = 0; index < senders_.size(); ++index) {
+      results.push_back(std::async(std::launch::async, [&, index] {
+        if (!options_.cpus.empty()) pin_thread(options_.cpus[index % options_.cpus.size()]);
+        return (*senders_[index].*method)(control);
+      }));
+    }
+    TrialResult total;
+    for (std::future<TrialResult>& result : results) {
+      wait_until([&] {
+        if (report_progress) {
+          const std::chrono::duration<double> elapsed = get_monotonic_time() - control.wall_start;
+          report_progress(std::min(elapsed / (control.end - control.start), 1.0));
+        }
+        return result.wait_for(0s) == std::future_status::ready;
+      });
+      total.merge(result.get());
+    }
+    return total;
+  } catch (...) {
+    control.is_aborted = true;  // The destructors of `results` wait for the threads.
+    throw;
+  }
+}
+
+}  // namespace chainkeeper::bench

@@ -1,0 +1,29 @@
+#include "bench/payload_pool.h"
+
+#include <algorithm>
+
+#include "bench/generated_rules.h"
+#include "bench/random.h"
+
+namespace chainkeeper::bench {
+
+PayloadPool::PayloadPool(std::uint64_t seed) : bytes_(get_signature_middle(kPlantedRuleCount)) {
+  Random random(seed, kPayloadStream);
+  for (std::uint8_t& byte : bytes_) byte = random.generate();
+  std::uint32_t signature_index = 0;
+  for (const std::string& signature : make_planted_signatures(seed)) {
+    const std::uint32_t middle = get_signature_middle(signature_index++);
+    std::ranges::copy(signature, bytes_.begin() + middle - kPlantedSignatureBytes / 2);
+  }
+  prefix_sums_.push_back(0);
+  for (std::size_t offset = 0; offset < bytes_.size(); offset += 2) {
+    prefix_sums_.push_back(prefix_sums_.back() + load_unaligned<std::uint16_t>(get_data(offset)));
+  }
+}
+
+// The spacing keeps every payload away from the other signatures.
+std::uint32_t PayloadPool::get_signature_middle(std::uint32_t signature_index) {
+  return kRandomOffsetCount + (signature_index + 1) * (kFullPacketBytes + kPlantedSignatureBytes);
+}
+
+}  // namespace chainkeeper::bench

@@ -1,0 +1,95 @@
+// The hosts of the synthetic traffic.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "bench/random.h"
+#include "bench/workload.h"
+#include "chainkeeper/address.h"
+
+namespace chainkeeper::bench {
+
+// Each class takes its addresses from its own part of a subscriber prefix.
+enum class SubscriberClass : std::uint8_t { kStandard, kAggregate, kThrottled, kScanner };
+
+// Returns the part of `prefix` that holds `subscriber_class`.
+Prefix get_class_prefix(const Prefix& prefix, SubscriberClass subscriber_class);
+
+struct Subscriber {
+  std::uint32_t index = 0;  // Of its IPv4 address or IPv6 /64 in the subscriber prefix.
+  std::uint32_t flow_count = 0;
+  bool is_ipv6 = false;
+};
+
+struct PartitionHosts {
+  std::vector<Subscriber> subscribers;
+  std::vector<Subscriber> throttled_subscribers;  // Each has one flow, beyond `flow_count`.
+  std::vector<Subscriber> scanners;               // Empty in most partitions.
+  std::vector<std::uint32_t> public_addresses;
+  std::uint64_t flow_count = 0;
+  // The probes that scanners send for each other attempt of this partition.
+  double outbound_probe_ratio = 0;
+  double inbound_probe_ratio = 0;
+};
+
+// Remote hosts are numbered from 0. Those below kFirstServerIndex start flows.
+inline constexpr std::uint32_t kFirstServerIndex = 1U << 17U;
+inline constexpr std::uint32_t kRemoteHostCount = 1U << 24U;
+
+std::uint64_t get_subscriber_count(const TrafficOptions& options);
+
+// Returns the share of the packets that the busiest subscriber sends and receives.
+double get_top_subscriber_share(const TrafficOptions& options);
+
+// Returns the number of partitions that have a scanning subscriber, if there are that many.
+std::uint32_t get_scanner_partition_count(const TrafficOptions& options);
+
+class Population {
+ public:
+  // Uses the first subscriber prefix of each IP version. Throws InputError if one is too small.
+  Population(const TrafficOptions& options, const AddressPlan& plan);
+
+  const PartitionHosts& get_hosts(std::uint32_t partition) const { return partitions_[partition]; }
+
+  std::uint32_t get_subscriber_ipv4(std::uint32_t index) const { return ipv4_base_ + index; }
+  std::uint64_t get_subscriber_network(std::uint32_t index) const { return ipv6_base_ + index; }
+  std::uint32_t get_remote_ipv4(std::uint32_t index) const { return remote_ipv4_base_ + index; }
+  // In the documentation prefix of RFC 9637.
+  static std::uint64_t get_remote_network(std::uint32_t index) {
+    return 0x3fff'0000'0000'0000U + index;
+  }
+
+  // Returns the index of a remote source of the `shared` workload.
+  std::uint32_t choose_source(Random& random) const;
+
+ private:
+  // Hands out the addresses of one class in a seeded order.
+  struct AddressRange {
+    std::uint32_t first_index = 0;
+    std::uint32_t size = 0;  // A power of two, or 0.
+    std::uint32_t used_count = 0;
+    bool is_ipv6 = false;
+  };
+
+  AddressRange make_range(SubscriberClass subscriber_class, bool prefers_ipv6) const;
+  Subscriber take_subscriber(AddressRange& range) const;
+  PartitionHosts& get_owner(const Subscriber& subscriber);
+  void add_subscribers();
+  void add_throttled_subscribers();
+  void add_scanners();
+
+  TrafficOptions options_;
+  AddressPlan plan_;
+  std::optional<Prefix> ipv4_prefix_;
+  std::optional<Prefix> ipv6_prefix_;
+  std::uint32_t ipv4_base_ = 0;
+  std::uint64_t ipv6_base_ = 0;
+  std::uint32_t remote_ipv4_base_;
+  std::uint32_t address_offset_;
+  std::vector<PartitionHosts> partitions_;
+  std::vector<double> cumulative_source_weights_;
+};
+
+}  // namespace chainkeeper::bench

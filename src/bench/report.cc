@@ -1,0 +1,160 @@
+#include "bench/report.h"
+
+#include <algorithm>
+#include <array>
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+namespace chainkeeper::bench {
+namespace {
+
+constexpr std::string_view kOverLimitReason = "over_subscriber_rate";
+// Those of throttled subscribers, of blocked scanners, and of probes for unmapped ports.
+constexpr std::array<std::string_view, 3> kIntendedReasons{kOverLimitReason, "source_blocked",
+                                                           "no_mapping"};
+
+double divide(double dividend, double divisor) { return divisor > 0 ? dividend / divisor : 0; }
+
+std::uint64_t count_drops(const LoadedChain& chain, const TrialResult& result,
+                          std::string_view reason) {
+  std::uint64_t sum = 0;
+  for (const auto& [cause, count] : result.traffic.drop_counts) {
+    if (get_drop_reason_name(chain, cause.first, cause.second) == reason) sum += count;
+  }
+  return sum;
+}
+
+// Each probe is dropped at most once, so any drops beyond their number hit other packets.
+std::uint64_t count_unintended_drops(const LoadedChain& chain, const TrialResult& result) {
+  std::uint64_t explained_count = 0;
+  for (const std::string_view reason : kIntendedReasons) {
+    explained_count += count_drops(chain, result, reason);
+  }
+  const std::uint64_t over_limit_count =
+      std::min(count_drops(chain, result, kOverLimitReason), result.sent.over_limit_count);
+  return result.traffic.dropped_count -
+         std::min(explained_count, over_limit_count + result.sent.probe_count);
+}
+
+void add_rates(const Measurement& measurement, Json& summary) {
+  const StreamCounters& sent = measurement.result.sent;
+  const double seconds = summary.at("duration_seconds");
+  double cpu_seconds = 0;
+  for (const auto& [role, role_seconds] : measurement.cluster.cpu_seconds) {
+    cpu_seconds += role_seconds;
+  }
+  summary["offered_packets_per_second"] = measurement.plan.packets_per_second;
+  summary["meets_limit"] = measurement.result.meets_limit();
+  summary["packets_per_core_second"] = divide(sent.packet_count, cpu_seconds);
+  summary["mean_frame_bytes"] = divide(sent.byte_count, sent.packet_count);
+  summary["new_flows_per_second"] = divide(sent.new_flow_count, seconds);
+  summary["shared_operations"] = measurement.shared_operation_count;
+  summary["shared_operations_per_second"] = divide(measurement.shared_operation_count, seconds);
+  summary["duplicate_operations_suppressed"] = measurement.suppressed_operation_count;
+}
+
+void add_whole_run(const LoadedChain& chain, const Report& report, Json& summary) {
+  const Observations& observations = report.observations;
+  summary["whole_run"] = {{"packets", report.totals.sent.packet_count},
+                          {"scanner_probes", report.totals.sent.probe_count},
+                          {"signatures_planted", report.totals.sent.signature_count},
+                          {"signatures_alerted", observations.planted_alert_count},
+                          {"unintended_drops", count_unintended_drops(chain, report.totals)},
+                          {"events", observations.event_counts}};
+  summary["inspected_byte_share"] =
+      divide(observations.ids_inspected_byte_count, observations.ids_payload_byte_count);
+}
+
+Json describe_cluster(const ChainConfig& config) {
+  Json description{{"partitions", config.cluster.partition_count},
+                   {"replicas", config.cluster.replica_count},
+                   {"store_nodes", config.cluster.store_node_count}};
+  for (const FunctionConfig& function : config.functions) {
+    description["instances"][function.name] = function.instance_count;
+    if (function.shard_count != 0) description["shards"][function.name] = function.shard_count;
+  }
+  return description;
+}
+
+std::string format_cpu(const Json& summary) {
+  const double packet_count = summary.at("packets").at("stamped");
+  std::string text = fmt::format("cpu         {:.0f} packets per core-second\n",
+                                 summary.at("packets_per_core_second").get<double>());
+  for (const auto& [role, seconds] : summary.at("cpu_seconds").items()) {
+    text += fmt::format("  {:<14}{:6.2f} cores, {:6.0f} ns per packet\n", role,
+                        divide(seconds, summary.at("duration_seconds")),
+                        divide(seconds, packet_count) * 1e9);
+  }
+  return text;
+}
+
+}  // namespace
+
+std::vector<std::string> check_expected_counts(const LoadedChain& chain, const Report& report) {
+  const StreamCounters& sent = report.totals.sent;
+  std::vector<std::string> errors;
+  if (report.observations.planted_alert_count != sent.signature_count) {
+    errors.push_back(fmt::format("{} planted signatures raised {} alerts", sent.signature_count,
+                                 report.observations.planted_alert_count));
+  }
+  const std::uint64_t drop_count = count_drops(chain, report.totals, kOverLimitReason);
+  if (drop_count < sent.over_limit_count && count_unintended_drops(chain, report.totals) == 0) {
+    errors.push_back(fmt::format("{} packets exceeded their rate limit, and {} were dropped",
+                                 sent.over_limit_count, drop_count));
+  }
+  return errors;
+}
+
+Json make_report_summary(const LoadedChain& chain, const TrafficOptions& traffic,
+                         const Report& report) {
+  const Measurement& measurement = report.measurement;
+  Json summary = make_summary(chain, measurement.result.traffic, measurement.cluster, {},
+                              report.verification.value_or(VerificationResult{}));
+  summary["workload"] = get_name(traffic.workload);
+  summary["seed"] = traffic.seed;
+  summary["subscribers"] = get_subscriber_count(traffic);
+  summary["concurrent_flows"] = report.flow_count;
+  summary["cluster"] = describe_cluster(chain.config);
+  summary["in_process"] = !report.verification;
+  add_rates(measurement, summary);
+  add_whole_run(chain, report, summary);
+  if (!report.verification) {
+    summary["verified"] = false;
+    return summary;
+  }
+  summary["store_bytes_per_flow_and_replica"] = divide(report.state_byte_count, report.flow_count);
+  if (report.highest_rate) summary["highest_packets_per_second"] = *report.highest_rate;
+  return summary;
+}
+
+std::string format_report_summary(const Json& summary) {
+  const auto get_number = [&](const char* pointer) {
+    return summary.value(Json::json_pointer(pointer), 0.0);
+  };
+  std::string text = fmt::format(
+      "workload    {}: {:.0f} flows, {:.0f} B per packet, {:.0f} new flows/s, {:.0f} shared "
+      "operations/s\n",
+      summary.at("workload").get<std::string>(), get_number("/concurrent_flows"),
+      get_number("/mean_frame_bytes"), get_number("/new_flows_per_second"),
+      get_number("/shared_operations_per_second"));
+  text += fmt::format(
+      "whole run   {:.0f} alerts for {:.0f} planted signatures, {:.0f} scans, {:.0f} unintended "
+      "drops, {:.1f}% of payload inspected\n",
+      get_number("/whole_run/signatures_alerted"), get_number("/whole_run/signatures_planted"),
+      get_number("/whole_run/events/scan"), get_number("/whole_run/unintended_drops"),
+      100 * get_number("/inspected_byte_share"));
+  text += format_cpu(summary);
+  if (summary.at("in_process") == true) {
+    return text + fmt::format("rate        {:.0f} packets/s, {:.3f} Gbit/s, in one process\n",
+                              get_number("/packets_per_second"), get_number("/gbits_per_second"));
+  }
+  text += fmt::format("memory      {:.0f} B per flow and replica\n",
+                      get_number("/store_bytes_per_flow_and_replica"));
+  text += fmt::format("limit       no loss and p99 <= 5 ms at {:.0f} packets/s: {}\n",
+                      get_number("/offered_packets_per_second"),
+                      summary.at("meets_limit") == true ? "met" : "not met");
+  return text + format_summary(summary);
+}
+
+}  // namespace chainkeeper::bench

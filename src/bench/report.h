@@ -1,0 +1,44 @@
+// The result of a benchmark, and its summary.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bench/observations.h"
+#include "bench/trial.h"
+
+namespace chainkeeper::bench {
+
+// A trial, and what the cluster did during it.
+struct Measurement {
+  TrialPlan plan;
+  TrialResult result;
+  ClusterTotals cluster;
+  std::uint64_t shared_operation_count = 0;
+  std::uint64_t suppressed_operation_count = 0;
+};
+
+struct Report {
+  Measurement measurement;  // The timed part.
+  TrialResult totals;       // Of everything that was sent.
+  Observations observations;
+  std::uint64_t flow_count = 0;                    // Established at the end.
+  std::uint64_t state_byte_count = 0;              // Of one replica of every group, at the end.
+  std::optional<double> highest_rate;              // Set by a search that found one.
+  std::optional<VerificationResult> verification;  // Absent for a run in one process.
+};
+
+// Returns a message for each count that differs from what the traffic calls for in the built-in
+// chain: alerts for planted signatures, and drops over the throttled plan's limit.
+std::vector<std::string> check_expected_counts(const LoadedChain& chain, const Report& report);
+
+// Returns the keys of a run's summary, for the timed part, and those of a benchmark.
+Json make_report_summary(const LoadedChain& chain, const TrafficOptions& traffic,
+                         const Report& report);
+
+// Formats the result of make_report_summary for a person.
+std::string format_report_summary(const Json& summary);
+
+}  // namespace chainkeeper::bench

@@ -1,0 +1,176 @@
+#include "bench/sender.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+#include <fmt/format.h>
+
+namespace chainkeeper::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A sender that is behind receives outcomes after this many packets of each partition.
+constexpr std::uint32_t kMaxBurstPacketCount = 512;
+constexpr std::uint64_t kClosedLoopPendingCount = 2048;
+// The packets that are not queued this long after the end of a trial count as lost.
+constexpr Duration kGracePeriod = 2s;
+constexpr Duration kOutcomeTimeout = 60s;
+
+}  // namespace
+
+Sender::Sender(const ClusterAccess& access, const SenderOptions& options,
+               std::vector<PartitionTraffic*> partitions)
+    : flush_interval_(options.flush_interval),
+      transport_(kLoopbackAddress),
+      client_(transport_, access, {.max_datagram_byte_count = options.max_datagram_byte_count}),
+      partitions_(std::move(partitions)),
+      partitions_by_index_(access.layout.partition_count) {
+  for (PartitionTraffic* traffic : partitions_) {
+    partitions_by_index_[traffic->get_partition()] = traffic;
+  }
+  client_.get_edge().set_outcome_handler([this](std::uint32_t partition, const Outcome& outcome) {
+    handle_outcome(partition, outcome);
+  });
+}
+
+TrialResult Sender::run_closed_loop(TrialControl& control) {
+  begin_trial(control);
+  while (!has_sent_all() && !control.is_aborted) {
+    const bool has_more = send_packets(control.end, kClosedLoopPendingCount);
+    receive_outcomes(has_more ? 0ms : 1ms);
+  }
+  return finish_trial();
+}
+
+TrialResult Sender::run_open_loop(TrialControl& control) {
+  begin_trial(control);
+  const MonotonicTime deadline = control.wall_start + (control.end - control.start) + kGracePeriod;
+  MonotonicTime flush_time = control.wall_start;
+  for (MonotonicTime now = get_monotonic_time(); now < deadline; now = get_monotonic_time()) {
+    if (now >= flush_time) {
+      control.late_count += std::exchange(unreported_late_count_, 0);
+      if (has_sent_all() || control.is_aborted || control.late_count > control.max_late_count)
+        break;
+      const Time due_time = std::min(control.start + (now - control.wall_start), control.end);
+      if (!send_packets(due_time, UINT64_MAX)) {
+        flush_time += ((now - flush_time) / flush_interval_ + 1) * flush_interval_;
+      }
+      now = get_monotonic_time();
+    }
+    receive_outcomes(flush_time - now);
+  }
+  std::uint64_t unsent_count = 0;
+  for (PartitionTraffic* traffic : partitions_) {
+    unsent_count += traffic->get_stream().count_due_packets(control.end);
+  }
+  return finish_trial(unsent_count);
+}
+
+TrialResult Sender::send_ticks(TrialControl& control) {
+  begin_trial(control);
+  for (const PartitionTraffic* traffic : partitions_) {
+    client_.get_edge().append_record(traffic->get_partition(), RecordKind::kTick, control.end, 0);
+  }
+  client_.get_edge().flush();
+  return finish_trial();
+}
+
+void Sender::handle_message(const NodeId& from, ByteView message, MonotonicTime now) {
+  client_.handle_message(from, message, now);
+}
+
+// `now` is the time at which the transport woke up, which can be many datagrams ago.
+void Sender::handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime /*now*/) {
+  datagram_time_ = get_monotonic_time();
+  client_.handle_datagram(from, datagram, datagram_time_);
+}
+
+void Sender::handle_disconnect(const NodeId& peer, MonotonicTime now) {
+  client_.handle_disconnect(peer, now);
+}
+
+MonotonicTime Sender::poll(MonotonicTime now) { return client_.poll(now); }
+
+void Sender::handle_outcome(std::uint32_t partition, const Outcome& outcome) {
+  outcome_time_ = datagram_time_;
+  partitions_by_index_[partition]->handle_outcome(outcome);
+  if (outcome.verdict == Verdict::kLost) return;
+  const Duration latency =
+      (datagram_time_ - control_->wall_start) - (outcome.time - control_->start);
+  result_.traffic.add_outcome(outcome, /*ip_byte_count=*/0, latency);  // The streams count bytes.
+  if (latency > kLatencyLimit) {
+    ++result_.late_count;
+    ++unreported_late_count_;
+  }
+}
+
+StreamCounters Sender::sum_counters() const {
+  StreamCounters sum;
+  for (PartitionTraffic* traffic : partitions_) sum += traffic->get_stream().get_counters();
+  return sum;
+}
+
+void Sender::begin_trial(TrialControl& control) {
+  control_ = &control;
+  result_ = {};
+  initial_counters_ = sum_counters();
+  initial_resent_count_ = client_.get_edge().get_counters().resent_record_count;
+  unreported_late_count_ = 0;
+  outcome_time_ = get_monotonic_time();
+}
+
+// Returns whether more packets could be sent at once.
+bool Sender::send_packets(Time end, std::uint64_t max_pending_count) {
+  EdgeClient& edge = client_.get_edge();
+  bool has_more = false;
+  for (PartitionTraffic* traffic : partitions_) {
+    const std::uint32_t partition = traffic->get_partition();
+    if (edge.get_pending_count(partition) >= max_pending_count) continue;
+    const auto allocate = [&](RecordKind kind, Time time, std::size_t byte_count) {
+      return edge.append_record(partition, kind, time, byte_count);
+    };
+    std::uint32_t packet_count = 0;
+    while (packet_count < kMaxBurstPacketCount && edge.has_capacity(partition) &&
+           traffic->get_stream().write_next(end, allocate)) {
+      ++packet_count;
+    }
+    has_more |= packet_count == kMaxBurstPacketCount;
+  }
+  edge.flush();
+  return has_more;
+}
+
+bool Sender::has_sent_all() const {
+  return std::ranges::all_of(partitions_, [this](PartitionTraffic* traffic) {
+    return traffic->get_stream().get_next_time() >= control_->end;
+  });
+}
+
+void Sender::receive_outcomes(Duration max_wait) {
+  const std::uint64_t pending_count = client_.get_edge().get_pending_count();
+  transport_.run_once(*this, max_wait);
+  const MonotonicTime now = get_monotonic_time();
+  if (pending_count == 0) idle_time_ = now;
+  if (now - std::max(outcome_time_, idle_time_) > kOutcomeTimeout) {
+    throw std::runtime_error(fmt::format("{} packets have had no outcome for {} s", pending_count,
+                                         kOutcomeTimeout / 1s));
+  }
+}
+
+// The last acknowledgements must leave too, or the leaders would repeat their outcomes.
+TrialResult Sender::finish_trial(std::uint64_t unsent_count) {
+  while (client_.get_edge().get_pending_count() != 0 && !control_->is_aborted) {
+    receive_outcomes(1ms);
+  }
+  result_.set_sent(sum_counters() - initial_counters_, unsent_count);
+  result_.traffic.duration = outcome_time_ - control_->wall_start;
+  result_.traffic.resent_count =
+      client_.get_edge().get_counters().resent_record_count - initial_resent_count_;
+  for (const MonotonicTime end = get_monotonic_time() + 3ms; get_monotonic_time() < end;) {
+    transport_.run_once(*this, 1ms);
+  }
+  return std::move(result_);
+}
+
+}  // namespace chainkeeper::bench

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <vector>
+
+#include "bench/partition_traffic.h"
+#include "bench/trial.h"
+#include "edge/cluster_client.h"
+#include "net/socket_transport.h"
+
+namespace chainkeeper::bench {
+
+// Selects a free loopback port.
+inline constexpr SocketAddress kLoopbackAddress{.ip = 0x7f000001};
+
+struct SenderOptions {
+  // Each partition sends the packets that have become due once per interval.
+  Duration flush_interval = std::chrono::microseconds{500};
+  std::size_t max_datagram_byte_count = kMaxDatagramBytes;
+};
+
+// What the senders of one trial share.
+struct TrialControl {
+  Time start;
+  Time end;
+  MonotonicTime wall_start;  // When the packet with the time `start` is due.
+  std::uint64_t max_late_count = UINT64_MAX;
+  std::atomic<std::uint64_t> late_count = 0;
+  std::atomic<bool> is_aborted = false;  // After an error in any thread.
+};
+
+// Sends the traffic of some partitions, and receives their outcomes. One thread at a time runs it.
+// Each method returns once every record has its outcome, and throws std::runtime_error if the
+// cluster stops answering.
+class Sender final : private Node {
+ public:
+  Sender(const ClusterAccess& access, const SenderOptions& options,
+         std::vector<PartitionTraffic*> partitions);
+
+  // Sends the packets before `control.end` as fast as the cluster answers.
+  TrialResult run_closed_loop(TrialControl& control);
+
+  // Sends each packet when it is due. It gives up on the rest when `control.max_late_count` is
+  // exceeded, or a while after the end.
+  TrialResult run_open_loop(TrialControl& control);
+
+  // Advances every partition to `control.end`.
+  TrialResult send_ticks(TrialControl& control);
+
+ private:
+  void handle_message(const NodeId& from, ByteView message, MonotonicTime now) override;
+  void handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) override;
+  void handle_disconnect(const NodeId& peer, MonotonicTime now) override;
+  MonotonicTime poll(MonotonicTime now) override;
+
+  void handle_outcome(std::uint32_t partition, const Outcome& outcome);
+  StreamCounters sum_counters() const;
+  void begin_trial(TrialControl& control);
+  bool send_packets(Time end, std::uint64_t max_pending_count);
+  bool has_sent_all() const;
+  void receive_outcomes(Duration max_wait);
+  TrialResult finish_trial(std::uint64_t unsent_count = 0);
+
+  Duration flush_interval_;
+  SocketTransport transport_;
+  ClusterClient client_;
+  std::vector<PartitionTraffic*> partitions_;
+  std::vector<PartitionTraffic*> partitions_by_index_;  // Null for those of other senders.
+
+  TrialControl* control_ = nullptr;
+  TrialResult result_;
+  StreamCounters initial_counters_;
+  std::uint64_t initial_resent_count_ = 0;
+  std::uint64_t unreported_late_count_ = 0;
+  MonotonicTime datagram_time_;
+  MonotonicTime idle_time_;     // When no record was pending last.
+  MonotonicTime outcome_time_;  // Of the latest outcome.
+};
+
+}  // namespace chainkeeper::bench

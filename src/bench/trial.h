@@ -1,0 +1,38 @@
+// A trial: traffic at one rate, until every packet has its outcome.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+#include "bench/packet_stream.h"
+#include "traffic/summary.h"
+
+namespace chainkeeper::bench {
+
+// A trial meets the limit if it loses no packet, and at most kMaxLateShare are later than this.
+inline constexpr Duration kLatencyLimit = std::chrono::milliseconds{5};
+inline constexpr double kMaxLateShare = 0.01;
+
+struct TrialPlan {
+  double packets_per_second = 0;
+  Duration duration{};
+  bool stops_on_failure = false;  // Ends the trial once it can no longer meet the limit.
+};
+
+struct TrialResult {
+  StreamCounters sent;
+  // `offered_count` includes the packets that were due and never queued, because the cluster was
+  // behind. `duration` lasts until the last outcome.
+  TrafficTotals traffic;
+  std::uint64_t late_count = 0;
+
+  // Sets `sent`, and the totals that follow from it, once every packet has its outcome.
+  void set_sent(const StreamCounters& counters, std::uint64_t unsent_count);
+
+  // Adds a result of other partitions in the same interval.
+  void merge(const TrialResult& other);
+
+  bool meets_limit() const;
+};
+
+}  // namespace chainkeeper::bench

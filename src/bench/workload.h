@@ -1,0 +1,47 @@
+// The parameters of the synthetic traffic.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "chainkeeper/token_bucket.h"
+
+namespace chainkeeper::bench {
+
+enum class Workload : std::uint8_t { kOperator, kSmall, kConnections, kShared };
+
+// Throws InputError.
+Workload parse_workload(std::string_view name);
+std::string_view get_name(Workload workload);
+std::uint64_t get_default_flow_count(Workload workload);
+
+// Returns whether flows carry trains of data, among scanners and subscribers with special plans.
+constexpr bool has_data_trains(Workload workload) {
+  return workload == Workload::kOperator || workload == Workload::kSmall;
+}
+
+inline constexpr std::uint64_t kMaxFlowCount = 16'000'000;
+
+inline constexpr double kIpv6FlowShare = 0.35;
+inline constexpr double kTcpFlowShare = 0.70;
+inline constexpr double kScannerAttemptShare = 0.01;
+inline constexpr double kOverLimitPacketShare = 0.02;
+inline constexpr double kAggregatePacketShare = 0.05;
+inline constexpr double kHottestSourceShare = 0.30;
+inline constexpr std::uint32_t kPacketsPerNewFlow = 62;
+inline constexpr std::uint32_t kPacketsPerSignature = 10'000;
+inline constexpr std::uint32_t kMaxTrainLength = 8;
+inline constexpr std::uint16_t kFullPacketBytes = 1400;
+inline constexpr std::uint16_t kSmallPacketBytes = 64;
+inline constexpr std::uint32_t kStreamDepthBytes = 1U << 20U;
+
+// The plan of the subscribers whose downloads exceed their limit.
+inline constexpr RateLimit kThrottledLimit{.bits_per_second = 64'000, .burst_byte_count = 4'000};
+
+struct TrafficOptions {
+  Workload workload = Workload::kOperator;
+  std::uint64_t flow_count = 0;
+  std::uint64_t seed = 1;
+};
+
+}  // namespace chainkeeper::bench

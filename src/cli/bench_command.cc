@@ -1,0 +1,233 @@
+#include <sched.h>
+
+#include <algorithm>
+#include <charconv>
+#include <system_error>
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "bench/benchmark.h"
+#include "bench/builtin_chain.h"
+#include "bench/in_process.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/workload_options.h"
+
+namespace chainkeeper {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Without --rate, the functions of --in-process see the times of the target rate.
+constexpr double kInProcessRate = 6'250'000;
+
+struct BenchFlags {
+  WorkloadFlags workload;
+  std::filesystem::path config_path;
+  std::filesystem::path rules_path;
+  std::filesystem::path faults_path;
+  std::filesystem::path log_directory;
+  std::optional<double> rate;
+  std::string duration = "20s";
+  bool prints_json = false;
+  bool runs_in_process = false;
+
+  std::optional<std::uint32_t> partition_count;
+  std::optional<std::uint32_t> store_node_count;
+  std::optional<std::uint32_t> shard_count;
+  std::vector<std::string> instance_counts;
+  std::optional<std::uint32_t> thread_count;
+  bench::SenderOptions sender;
+  bool pins_cpus = false;
+};
+
+std::vector<std::uint32_t> list_usable_cpus() {
+  cpu_set_t mask{};
+  if (sched_getaffinity(0, sizeof(mask), &mask) != 0) {
+    throw std::system_error(errno, std::generic_category(), "sched_getaffinity");
+  }
+  std::vector<std::uint32_t> cpus;
+  for (std::uint32_t cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+// A number without a unit is in seconds.
+Duration parse_trial_duration(const std::string& text) {
+  const bool has_unit = text.find_first_not_of("0123456789.") != std::string::npos;
+  Duration duration{};
+  try {
+    parse_option_value(has_unit ? text : text + "s", duration);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("--duration: {}", error.what()));
+  }
+  if (duration < 10ms || duration > 24h) throw InputError("--duration: expected 10ms to 24h");
+  return duration;
+}
+
+// Applies "N", for every function, or "FUNCTION=N".
+void apply_instance_count(const std::string& text, std::map<std::string, std::uint32_t>& counts) {
+  const std::size_t separator = text.find('=');
+  const std::string function = separator == std::string::npos ? "" : text.substr(0, separator);
+  const char* end = text.data() + text.size();
+  std::uint32_t count = 0;
+  const bool is_number = std::from_chars(text.data() + (separator + 1), end, count).ptr == end;
+  if (!is_number || count == 0 || (!function.empty() && !counts.contains(function))) {
+    throw InputError(fmt::format(
+        "--instances: '{}' is not N or FUNCTION=N, with N above 0 and a function of the workload",
+        text));
+  }
+  for (auto& [name, function_count] : counts) {
+    if (function.empty() || name == function) function_count = count;
+  }
+}
+
+bench::ChainOptions make_chain_options(const BenchFlags& flags, bench::Workload workload,
+                                       std::uint32_t core_count) {
+  bench::ChainOptions options = bench::get_default_chain_options(workload, core_count);
+  // Several partitions per thread even out their loads.
+  if (flags.runs_in_process) options.partition_count = 4 * core_count;
+  options.partition_count =
+      check_range("--partitions", flags.partition_count.value_or(options.partition_count), 1, 4096);
+  options.store_node_count = check_range(
+      "--store-nodes", flags.store_node_count.value_or(options.store_node_count), 3, 256);
+  options.shard_count =
+      check_range("--shards", flags.shard_count.value_or(options.shard_count), 1, 64);
+  for (const std::string& text : flags.instance_counts) {
+    apply_instance_count(text, options.instance_counts);
+  }
+  options.rules_path = flags.rules_path;
+  return options;
+}
+
+LoadedChain load_bench_chain(const BenchFlags& flags, const bench::TrafficOptions& traffic,
+                             std::uint32_t core_count, const FunctionRegistry& registry) {
+  if (flags.config_path.empty()) {
+    const bench::ChainOptions options = make_chain_options(flags, traffic.workload, core_count);
+    LoadedChain chain = load_chain(bench::make_builtin_chain(traffic, options), registry);
+    if (!flags.rules_path.empty()) print_warnings(chain.warnings);
+    return chain;
+  }
+  if (flags.partition_count || flags.store_node_count || flags.shard_count ||
+      !flags.instance_counts.empty()) {
+    throw InputError(
+        "with --config, set --partitions, --store-nodes, --shards and --instances in that file");
+  }
+  LoadedChain chain = load_chain_file(flags.config_path, registry);
+  if (!flags.rules_path.empty()) {
+    bench::replace_rules(chain.bundle, flags.rules_path);
+    chain = load_chain(chain.bundle, registry);
+  }
+  print_warnings(chain.warnings);
+  return chain;
+}
+
+bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags,
+                                               const std::vector<std::uint32_t>& cpus) {
+  if (flags.rate) check_range("--rate", *flags.rate, 1, 1e9);
+  check_range("--max-datagram", flags.sender.max_datagram_byte_count, 1, kMaxDatagramBytes);
+  if (flags.sender.flush_interval < 1us || flags.sender.flush_interval > 100ms) {
+    throw InputError("--flush-interval: expected 1us to 100ms");
+  }
+  const std::uint32_t core_count = cpus.size();
+  const std::uint32_t thread_count =
+      check_range("--threads",
+                  flags.thread_count.value_or(flags.runs_in_process ? core_count
+                                                                    : std::max(core_count / 6, 1U)),
+                  1, 1024);
+  bench::BenchmarkOptions options{
+      .packets_per_second = flags.rate,
+      .duration = parse_trial_duration(flags.duration),
+      .core_count = core_count,
+      .generator = {.thread_count = thread_count, .sender = flags.sender},
+      .cluster = {.log_directory = flags.log_directory,
+                  .clock_mode = ClockMode::kCapture,
+                  .random_seed = flags.workload.seed}};
+  if (flags.pins_cpus) {
+    const auto generator_cpus = cpus.end() - std::min(thread_count, core_count / 2);
+    options.cluster.cpus.assign(cpus.begin(), generator_cpus);
+    options.generator.cpus.assign(generator_cpus, cpus.end());
+  }
+  return options;
+}
+
+int run_bench(const BenchFlags& flags, const FunctionRegistry& registry) {
+  const bench::Workload workload = bench::parse_workload(flags.workload.name);
+  const bench::TrafficOptions traffic =
+      make_traffic_options(flags.workload, bench::get_default_flow_count(workload));
+  bench::BenchmarkOptions options = make_benchmark_options(flags, list_usable_cpus());
+  const LoadedChain chain = load_bench_chain(flags, traffic, options.core_count, registry);
+  if (!flags.faults_path.empty()) {
+    if (flags.runs_in_process) throw InputError("--faults needs a cluster; omit --in-process");
+    options.faults = load_fault_schedule(flags.faults_path, chain.config);
+    options.cluster.controller_count = get_controller_count(options.faults);
+  }
+  const bench::TrafficModel model(traffic, chain.config.plan);
+  const bench::Report report =
+      flags.runs_in_process
+          ? bench::run_in_process(chain, model,
+                                  {flags.rate.value_or(kInProcessRate), options.duration},
+                                  options.generator.thread_count)
+          : bench::run_benchmark(chain, model, options);
+  std::vector<std::string> errors;
+  if (flags.config_path.empty()) errors = bench::check_expected_counts(chain, report);
+  if (report.verification && report.verification->violation) {
+    errors.insert(errors.begin(), *report.verification->violation);
+  }
+  for (const std::string& error : errors) fmt::print(stderr, "error: {}\n", error);
+  Json summary = bench::make_report_summary(chain, traffic, report);
+  if (!errors.empty()) summary.update({{"verified", false}, {"error", errors.front()}});
+  fmt::print(flags.prints_json ? stderr : stdout, "{}", bench::format_report_summary(summary));
+  if (flags.prints_json) print_json(summary);
+  return errors.empty() ? kExitSuccess : kExitFailure;
+}
+
+void add_tuning_options(Command& command, BenchFlags& flags) {
+  command.add_option("--partitions N", flags.partition_count, "Default: from the core count");
+  command.add_option("--store-nodes N", flags.store_node_count, "Default: from the core count");
+  command.add_option("--instances [FUNCTION=]N", flags.instance_counts,
+                     "Instances of every function or of one; default 4, or 20 for `shared`");
+  command.add_option("--shards N", flags.shard_count,
+                     "Shards of the scan detector and of the rate limiter; default 1, or from the "
+                     "core count for `shared`");
+  command.add_option(
+      "--threads N", flags.thread_count,
+      "Generator threads; default one per 6 cores, or one per core with --in-process");
+  command.add_option("--flush-interval TIME", flags.sender.flush_interval,
+                     "How often the generator sends the packets that are due; default 500us");
+  command.add_option("--max-datagram BYTES", flags.sender.max_datagram_byte_count,
+                     "Largest UDP payload between generator and cluster; 1 sends each packet "
+                     "alone; default 65507");
+  command.add_flag("--pin", flags.pins_cpus, "Pin each node and generator thread to a CPU");
+  command.add_option("--log-dir DIR", flags.log_directory, "Keep the logs of the nodes there");
+}
+
+}  // namespace
+
+void add_bench_command(Command& program, const FunctionRegistry& registry) {
+  Command& command = program.add_subcommand(
+      "bench", "Measure a local cluster with synthetic traffic, and verify the run");
+  auto& flags = command.create_options<BenchFlags>();
+  add_workload_options(command, flags.workload, "4000000, or 1000000 for `shared`");
+  command.add_option("--config FILE", flags.config_path,
+                     "Chain configuration; default: the built-in chain of the workload");
+  command.add_option("--rules FILE", flags.rules_path, "IDS rules; default: 5000 generated rules");
+  command.add_option("--rate PPS", flags.rate,
+                     "Offered packets per second; default: search for the highest rate with no "
+                     "loss and a p99 latency of at most 5 ms");
+  command.add_option("--duration TIME", flags.duration, "Length of the timed part; default 20s");
+  command.add_option("--faults FILE", flags.faults_path,
+                     "Fault schedule; without --rate it runs at 70% of the highest rate");
+  command.add_flag("--in-process", flags.runs_in_process,
+                   "Run the functions in this process, with no replication or sockets");
+  command.add_flag("--json", flags.prints_json, "Print the summary as one line of JSON");
+  add_tuning_options(command, flags);
+  command.set_footer(
+      "Exit status: 0 if the run was verified, whether or not it met the limit; 1 if it was not, "
+      "or did not finish; 2 for bad input.");
+  command.set_action([&flags, &registry] { return run_bench(flags, registry); });
+}
+
+}  // namespace chainkeeper

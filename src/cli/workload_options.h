@@ -1,0 +1,29 @@
+// The options that `bench` and `generate` have in common.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "bench/workload.h"
+#include "cli/command.h"
+
+namespace chainkeeper {
+
+struct WorkloadFlags {
+  std::string name = "operator";
+  std::optional<std::uint64_t> flow_count;
+  std::uint64_t seed = 1;
+};
+
+// Adds --workload, --flows and --seed.
+void add_workload_options(Command& command, WorkloadFlags& flags, std::string_view default_flows);
+
+// Throws InputError.
+bench::TrafficOptions make_traffic_options(const WorkloadFlags& flags,
+                                           std::uint64_t default_flow_count);
+
+// Returns `value`. Throws InputError, which names `flag`, if it is outside the range.
+double check_range(std::string_view flag, double value, double minimum, double maximum);
+
+}  // namespace chainkeeper

@@ -1,0 +1,75 @@
+// Runs the synthetic traffic through the built-in chain.
+#include <gtest/gtest.h>
+#include <nlohmann/json.hpp>
+
+#include "bench/builtin_chain.h"
+#include "bench/capture_generator.h"
+#include "bench/in_process.h"
+#include "functions/builtin.h"
+
+namespace chainkeeper::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+LoadedChain load_builtin_chain(const TrafficOptions& traffic) {
+  const ChainOptions options = get_default_chain_options(traffic.workload, /*core_count=*/2);
+  return load_chain(make_builtin_chain(traffic, options), get_builtin_functions());
+}
+
+class BuiltinChainTest : public testing::TestWithParam<Workload> {};
+
+TEST_P(BuiltinChainTest, DropsAndAlertsOnlyAsIntended) {
+  const TrafficOptions traffic{GetParam(), 30'000, /*seed=*/3};
+  const LoadedChain chain = load_builtin_chain(traffic);
+  const TrafficModel model(traffic, chain.config.plan);
+
+  // The shortest duration gives one round, which at this rate is one second of traffic.
+  Report report = run_in_process(chain, model, {150'000, 1ns}, /*thread_count=*/2);
+  const Json summary = make_report_summary(chain, traffic, report);
+
+  EXPECT_NEAR(summary["packets"]["stamped"], 150'000,
+              GetParam() == Workload::kConnections ? 40'000 : 20);
+  EXPECT_EQ(summary["whole_run"]["unintended_drops"], 0);
+  EXPECT_GT(summary["shared_operations"], 0);
+  EXPECT_TRUE(check_expected_counts(chain, report).empty());
+  if (!has_data_trains(GetParam())) {
+    EXPECT_EQ(report.totals.traffic.dropped_count, 0);
+    return;
+  }
+  EXPECT_GT(summary["whole_run"]["signatures_alerted"], 5);
+  EXPECT_EQ(summary["whole_run"]["events"]["alert"], summary["whole_run"]["signatures_planted"]);
+  EXPECT_GE(summary["whole_run"]["events"]["scan"], 1);
+  EXPECT_EQ(summary["drops"]["rate_limiter"]["over_subscriber_rate"],
+            report.measurement.result.sent.over_limit_count);
+  EXPECT_GT(report.measurement.result.sent.over_limit_count, 2'000);
+  EXPECT_GT(summary["inspected_byte_share"], 0.99);
+
+  --report.observations.planted_alert_count;
+  ++report.totals.sent.over_limit_count;
+  EXPECT_EQ(check_expected_counts(chain, report).size(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(, BuiltinChainTest,
+                         testing::Values(Workload::kOperator, Workload::kSmall,
+                                         Workload::kConnections, Workload::kShared),
+                         [](const auto& test) { return std::string(get_name(test.param)); });
+
+TEST(CaptureGeneratorTest, WritesTheRequestedPacketsInTimeOrder) {
+  const TrafficOptions traffic{Workload::kOperator, 500, /*seed=*/4};
+  const AddressPlan plan{.partition_count = 7,
+                         .subscriber_prefixes = {*parse_prefix("10.0.0.0/8")}};
+  std::vector<Time> times;
+
+  const StreamCounters counters =
+      generate_capture(TrafficModel(traffic, plan), 10'000, 21'000,
+                       [&](Time time, ByteView) { times.push_back(time); });
+
+  EXPECT_EQ(counters.packet_count, 21'000);
+  ASSERT_EQ(times.size(), 21'000);
+  EXPECT_TRUE(std::ranges::is_sorted(times));
+  EXPECT_NEAR(std::chrono::duration<double>(times.back() - kOpeningEndTime).count(), 1.97, 0.05);
+}
+
+}  // namespace
+}  // namespace chainkeeper::bench

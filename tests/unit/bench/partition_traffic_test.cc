@@ -1,0 +1,102 @@
+#include "bench/partition_traffic.h"
+
+#include <gtest/gtest.h>
+
+#include "packet/parser.h"
+#include "packet/rewrite.h"
+
+namespace chainkeeper::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kPublicAddress = 0xc6120001;
+
+// Stands in for a cluster whose NAT refuses the subscriber ports that are multiples of 16.
+class PartitionTrafficTest : public testing::Test {
+ protected:
+  // Returns the number of packets that were written.
+  std::size_t write_packets(Time end, std::size_t max_count = SIZE_MAX) {
+    const auto allocate = [this](RecordKind kind, Time time, std::size_t byte_count) {
+      return append_record(records_, kind, time, byte_count);
+    };
+    std::size_t count = 0;
+    while (count < max_count && traffic_.get_stream().write_next(end, allocate)) ++count;
+    return count;
+  }
+
+  void answer_packets() {
+    ByteReader reader(records_.get_view().subspan(answered_byte_count_));
+    while (!reader.is_at_end()) {
+      const Record record = read_record(reader);
+      std::vector<std::uint8_t> bytes(record.body.begin(), record.body.end());
+      Outcome outcome{.kind = record.kind, .time = record.time};
+      Packet packet;
+      parse_packet(bytes, get_direction(record.kind), packet);
+      if (packet.is_ipv4() && packet.is_outbound() && packet.flow.local_port % 16 == 0) {
+        outcome.verdict = Verdict::kDrop;
+      } else if (packet.is_ipv4() && packet.is_outbound()) {
+        rewrite_local_endpoint(bytes, Direction::kOutbound, kPublicAddress,
+                               packet.flow.local_port - 30'000);
+        outcome.packet = bytes;
+      } else if (packet.is_ipv4()) {
+        ++translated_reply_count_;
+        EXPECT_EQ(packet.flow.local_address.to_ipv4(), kPublicAddress);
+        EXPECT_NE((packet.flow.local_port + 30'000) % 16, 0);
+        EXPECT_LT(packet.flow.local_port, 31'000);
+      }
+      traffic_.handle_outcome(outcome);
+    }
+    answered_byte_count_ = records_.size();
+  }
+
+  void run_until(Time end, std::size_t batch_packet_count) {
+    while (traffic_.get_stream().get_next_time() < end) {
+      write_packets(end, batch_packet_count);
+      answer_packets();
+    }
+  }
+
+  const TrafficModel model_{
+      {Workload::kOperator, 2000, /*seed=*/5},
+      {.subscriber_prefixes = {*parse_prefix("100.64.0.0/10"), *parse_prefix("2001:db8::/32")}}};
+  PartitionTraffic traffic_{model_, 0};
+  ByteWriter records_;
+  std::size_t answered_byte_count_ = 0;
+  std::size_t translated_reply_count_ = 0;
+};
+
+TEST_F(PartitionTrafficTest, StallsUntilATranslationIsKnown) {
+  EXPECT_GT(write_packets(kOpeningEndTime), 0);
+  EXPECT_LT(traffic_.get_stream().get_next_time(), kStartTime + 310ms);
+  EXPECT_EQ(write_packets(kOpeningEndTime), 0);
+
+  answer_packets();
+
+  EXPECT_GT(write_packets(kOpeningEndTime), 0);
+}
+
+TEST_F(PartitionTrafficTest, RegeneratesTheRecordsAfterStallsRateChangesAndEarlyStops) {
+  run_until(kOpeningEndTime, SIZE_MAX);
+  traffic_.set_rate(kOpeningEndTime, 20'000);
+  run_until(kOpeningEndTime + 1s, 777);
+  traffic_.set_rate(kOpeningEndTime + 1s, 50'000);
+  write_packets(kNever, 1234);  // Stops within a train.
+  answer_packets();
+  traffic_.set_rate(traffic_.get_position().time, 5'000);
+  run_until(kOpeningEndTime + 2s, SIZE_MAX);
+  write_packets(kNever, 3);
+
+  traffic_.rewind();
+  ByteWriter regenerated;
+  for (std::size_t size = SIZE_MAX; size != regenerated.size();) {
+    size = regenerated.size();
+    traffic_.read_records(regenerated, 100);
+  }
+
+  EXPECT_GT(translated_reply_count_, 5'000);
+  EXPECT_TRUE(std::ranges::equal(regenerated.get_view(), records_.get_view()));
+}
+
+}  // namespace
+}  // namespace chainkeeper::bench
