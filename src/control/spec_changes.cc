@@ -72,6 +72,11 @@ class SpecEditor {
     next_.pending_config = request.config;
     next_.bundles[version] = request.bundle;
     next_.reload_error.clear();
+    if (next_.bundles.size() > kMaxLoadedVersionCount) {
+      throw InputError(
+          fmt::format("{} earlier reloads have not reached every partition; wait for them first",
+                      kMaxLoadedVersionCount - 1));
+    }
   }
 
   void operator()(const RecoverRequest& request) {

@@ -5,11 +5,6 @@
 #include <spdlog/spdlog.h>
 
 namespace chainkeeper {
-namespace {
-
-constexpr std::size_t kMaxLoadedCount = 4;
-
-}  // namespace
 
 std::shared_ptr<const FunctionFactory> FunctionLoader::find_factory(ConfigVersion version) const {
   const auto found = std::ranges::find(loaded_, version, &Loaded::version);
@@ -35,7 +30,7 @@ bool FunctionLoader::poll() {
   Load& load = loads_.front();
   try {
     loaded_.push_back({load.version, std::make_shared<FunctionFactory>(load.factory.get())});
-    if (loaded_.size() > kMaxLoadedCount) loaded_.pop_front();
+    if (loaded_.size() > kMaxLoadedVersionCount) loaded_.pop_front();
     error_.clear();
   } catch (const InputError& error) {
     error_ = error.what();

@@ -176,6 +176,9 @@ struct AssignInstances {
   InstanceAssignment assignment;
 };
 
+// An instance keeps this many configurations, so no more may be in use at once.
+inline constexpr std::size_t kMaxLoadedVersionCount = 4;
+
 // Makes an instance load a configuration in the background. The first one fixes its function. An
 // instance waits for a version that a batch needs, and keeps the last few that it loaded.
 struct LoadFunction {
