@@ -25,23 +25,23 @@ Json describe_counters(const Plan& plan, const Counters& counters) {
 void describe_subscriber(const SubscriberKey& subscriber, const Counters& counters,
                          const Settings& settings, Json& key, Json& value) {
   if (counters.is_zero()) return;
-  key = fmt::format("{} {}", to_string(subscriber.id), get_direction_name(subscriber.direction));
-  value = describe_counters(settings.get_plan(subscriber.id), counters);
+  key = fmt::format("{} {}", to_string(subscriber.get_id()), get_direction_name(subscriber.get_direction()));
+  value = describe_counters(settings.get_plan(subscriber.get_id()), counters);
 }
 
 PlanTable::PlanTable(TableSetup& setup, std::string_view name, Phase phase,
                      const Settings& settings, std::uint32_t partition)
     : plans_(setup, name, {.phase = phase}) {
   plans_.set_expiry_handler([&settings](const auto& row, const Context& context) {
-    if (settings.find_plan(row.get_key().id) != nullptr) {
+    if (settings.find_plan(row.get_key().get_id()) != nullptr) {
       row.set_deadline(context.get_time() + kCheckInterval);
     }
   });
   plans_.set_describer([&settings, partition](const PlanKey& plan_key, const Value& row, Time,
                                               Json& key, Json& value) {
-    const Plan* plan = settings.find_plan(plan_key.id);
+    const Plan* plan = settings.find_plan(plan_key.get_id());
     if (plan == nullptr || row.counters.is_zero()) return;
-    key = fmt::format("{} {} {}", plan->name, get_direction_name(plan_key.direction), partition);
+    key = fmt::format("{} {} {}", plan->name, get_direction_name(plan_key.get_direction()), partition);
     value = describe_counters(*plan, row.counters);
     value["untracked_packets"] = row.untracked_packet_count;
   });

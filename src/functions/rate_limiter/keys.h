@@ -1,7 +1,6 @@
 // The keys of the rate limiter's tables.
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "chainkeeper/host_id.h"
@@ -11,10 +10,19 @@
 namespace chainkeeper::rate_limiter {
 
 template <typename Id>
-struct DirectedKey {
-  Id id{};
-  Direction direction = Direction::kOutbound;
-  std::array<std::uint8_t, 7> reserved{};
+class DirectedKey {
+ public:
+  DirectedKey() = default;
+  DirectedKey(Id id, Direction direction)
+      : id_(id), direction_(static_cast<std::uint64_t>(direction)) {}
+
+  Id get_id() const { return id_; }
+  Direction get_direction() const { return static_cast<Direction>(direction_); }
+
+ private:
+  Id id_{};
+  // A whole word: the hash loads words, and a load that spans narrower stores stalls the CPU.
+  std::uint64_t direction_ = 0;
 };
 
 using SubscriberKey = DirectedKey<HostId>;

@@ -52,12 +52,12 @@ class RateLimiter final : public Function {
   void process_packet(const Packet& packet, Context& context) override {
     const Time now = context.get_time();
     const SubscriberKey key = get_subscriber_key(packet);
-    const Plan& plan = settings_.get_plan(key.id);
-    PlanTable::Value& plan_row = plans_.get_value({plan.id, key.direction}, now);
+    const Plan& plan = settings_.get_plan(key.get_id());
+    PlanTable::Value& plan_row = plans_.get_value({plan.id, key.get_direction()}, now);
     if (const SubscriberRow row = find_or_add_row(subscribers_, key, now, [&] {
           return Subscriber{plan_row.generation, TokenBucket(plan.limit, now)};
         })) {
-      apply_reloads(key.id, *row, plan, plan_row.generation, now);
+      apply_reloads(key.get_id(), *row, plan, plan_row.generation, now);
       police_packet(packet, *row, plan, plan_row, context);
       return;
     }
@@ -127,8 +127,8 @@ class RateLimiter final : public Function {
   bool has_capacity(const Table<SubscriberKey, Value>& table, const SubscriberKey& key) const {
     if (table.get_row_count() < settings_.max_bucket_count / 2) return true;
     return table.get_row_count() < settings_.max_bucket_count &&
-           (key.direction == Direction::kOutbound ||
-            table.peek({key.id, Direction::kOutbound}) != nullptr);
+           (key.get_direction() == Direction::kOutbound ||
+            table.peek({key.get_id(), Direction::kOutbound}) != nullptr);
   }
 
   void apply_reloads(HostId host, Subscriber& subscriber, const Plan& plan,
@@ -151,7 +151,7 @@ class RateLimiter final : public Function {
     if (plan.aggregate_limit) {
       context.call(PolicePacket{.plan = plan.id,
                                 .aggregate_limit = *plan.aggregate_limit,
-                                .subscriber = get_subscriber_key(packet).id,
+                                .subscriber = get_subscriber_key(packet).get_id(),
                                 .stamp_time = now,
                                 .lower_bound = subscriber.bucket,
                                 .byte_count = packet.ip_byte_count,
@@ -171,8 +171,8 @@ class RateLimiter final : public Function {
   // A new row starts full, so a row expires only once it is full under the current plan.
   void expire_subscriber(SubscriberRow row, Time now) {
     const SubscriberKey key = row.get_key();
-    const Plan& plan = settings_.get_plan(key.id);
-    apply_reloads(key.id, *row, plan, plans_.get_value({plan.id, key.direction}, now).generation,
+    const Plan& plan = settings_.get_plan(key.get_id());
+    apply_reloads(key.get_id(), *row, plan, plans_.get_value({plan.id, key.get_direction()}, now).generation,
                   now);
     row.set_deadline(std::min<Time>(row->bucket.get_full_time(now), now + kMaxIdleTimeout));
   }

@@ -26,8 +26,6 @@ class AnswerWindow {
     return std::accumulate(counts_.begin(), counts_.end(), std::uint32_t{0});
   }
 
-  Time get_slice_end() const { return slice_end_; }
-
  private:
   static constexpr std::int64_t kSlicesPerWindow = 63;
 

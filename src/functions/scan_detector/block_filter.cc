@@ -8,14 +8,14 @@
 namespace chainkeeper::scan_detector {
 
 BlockFilter::BlockFilter(TableSetup& setup, const Settings& settings)
-    : settings_(settings), refused_flows_(setup, "refused_flows", {.phase = Phase::kComplete}) {}
+    : settings_(settings), refused_flows_(setup, "refused_flows", {.phase = Phase::kComplete}), affected_subscribers_(setup, "affected_subscribers", {.phase = Phase::kComplete}) {}
 
 bool BlockFilter::filter_attempt(const Packet& packet, std::optional<BlockStatus> block, Time now) {
-  if (const auto previous = refused_flows_.find(packet.flow)) previous.erase();
+  if (const FlowRow previous = find_flow(packet.flow)) previous.erase();
   if (block && has_capacity(packet.direction)) {
-    const Time block_end = now + block->remaining_time;
-    const Time deadline = get_deadline(packet.flow, block_end, now);
-    *refused_flows_.insert(packet.flow, deadline) = {block_end, packet.direction};
+    const FlowRow flow = refused_flows_.insert(packet.flow);
+    *flow = {now + block->remaining_time, packet.direction};
+    refresh_flow(flow, now);
   }
   return block.has_value();
 }
@@ -23,13 +23,12 @@ bool BlockFilter::filter_attempt(const Packet& packet, std::optional<BlockStatus
 bool BlockFilter::filter_retransmission(const Packet& packet, std::optional<BlockStatus> block,
                                         Time now) {
   // A flow without a row is older than the block, unless the table had no capacity for it.
-  if (refused_flows_.peek(packet.flow) == nullptr && has_capacity(packet.direction)) return false;
+  if (!find_flow(packet.flow) && has_capacity(packet.direction)) return false;
   return filter_attempt(packet, block, now);
 }
 
 bool BlockFilter::filter_packet(const Packet& packet, Time now) {
-  if (refused_flows_.get_row_count() == 0) return false;
-  const auto flow = refused_flows_.find(packet.flow);
+  const FlowRow flow = find_flow(packet.flow);
   if (!flow) return false;
   // The other end opens a flow of its own. Otherwise a forged attempt could keep a subscriber from
   // reaching the blocked address.
@@ -37,22 +36,33 @@ bool BlockFilter::filter_packet(const Packet& packet, Time now) {
     flow.erase();
     return false;
   }
-  flow.set_deadline(get_deadline(packet.flow, flow->block_end, now));
+  refresh_flow(flow, now);
   return true;
+}
+
+BlockFilter::FlowRow BlockFilter::find_flow(const FlowKey& key) {
+  if (affected_subscribers_.peek(get_host_id(key.local_address)) == nullptr) return {};
+  return refused_flows_.find(key);
 }
 
 bool BlockFilter::has_capacity(Direction direction) const {
   const std::size_t subscriber_row_count =
       direction == Direction::kOutbound ? settings_.max_subscriber_flow_count : 0;
-  return refused_flows_.get_row_count() < subscriber_row_count + settings_.max_remote_flow_count;
+  return std::max(refused_flows_.get_row_count(), affected_subscribers_.get_row_count()) < subscriber_row_count + settings_.max_remote_flow_count;
 }
 
 // Until the block ends, the row outlasts that of AttemptTracker, which treats the flow's packets as
 // retransmissions. Rounding limits the writes to one per second.
-Time BlockFilter::get_deadline(const FlowKey& key, Time block_end, Time now) const {
+void BlockFilter::refresh_flow(FlowRow flow, Time now) {
+  using std::chrono::seconds;
+  const FlowKey key = flow.get_key();
   const Time idle_end = now + settings_.attempt_timeout + 2 * settings_.get_idle_timeout(key);
-  return std::min<Time>(
-      block_end, std::chrono::ceil<std::chrono::seconds>(idle_end) + std::chrono::seconds{1});
+  const Time deadline =
+      std::min<Time>(flow->block_end, std::chrono::ceil<seconds>(idle_end) + seconds{1});
+  flow.set_deadline(deadline);
+  const auto subscriber =
+      affected_subscribers_.find_or_insert(get_host_id(key.local_address), deadline);
+  subscriber.set_deadline(std::max(subscriber.get_deadline(), deadline));
 }
 
 }  // namespace chainkeeper::scan_detector

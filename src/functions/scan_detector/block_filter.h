@@ -26,11 +26,17 @@ class BlockFilter {
     std::array<std::uint8_t, 7> reserved{};
   };
 
+  using FlowRow = Table<FlowKey, RefusedFlow>::Row;
+
+  FlowRow find_flow(const FlowKey& key);
   bool has_capacity(Direction direction) const;
-  Time get_deadline(const FlowKey& key, Time block_end, Time now) const;
+  void refresh_flow(FlowRow flow, Time now);
 
   const Settings& settings_;
   Table<FlowKey, RefusedFlow> refused_flows_;
+  // The local ends of the refused flows. A scanner makes `refused_flows_` large, and this table
+  // spares the packets of other subscribers a cache miss there.
+  Table<HostId, bool> affected_subscribers_;
 };
 
 }  // namespace chainkeeper::scan_detector

@@ -36,7 +36,6 @@ std::optional<BlockStatus> SourceTracker::Source::find_enforced_block(Enforcemen
 SourceTracker::SourceTracker(SharedSetup& setup)
     : sources_(setup, "sources"),
       targets_(setup, "targets"),
-      answers_(setup, "answers"),
       samples_(setup, "samples"),
       blocks_(setup, "blocks"),
       refused_attempts_(setup, "refused_attempts") {
@@ -65,7 +64,6 @@ void SourceTracker::add_prefetchers(SharedSetup& setup) {
   setup.add_prefetcher<QueryBlock>(prefetch_source);
   setup.add_prefetcher<RecordAnswer>([this](const RecordAnswer& operation) {
     sources_.prefetch(operation.source);
-    answers_.prefetch(operation.source);
     refused_attempts_.prefetch(operation.attempt);
   });
   setup.add_prefetcher<RecordFailure>([this](const RecordFailure& operation) {
@@ -120,9 +118,7 @@ std::optional<bool> SourceTracker::execute(const RecordAnswer& operation, Time n
   const SourceRow source = find_pending_source(operation.source, operation.attempt, now);
   if (!source) return std::nullopt;
   ++source->answered_count;
-  const auto answers = answers_.find_or_insert(operation.source, now);
-  answers->add_answer(now, source->window);
-  answers.set_deadline(answers->get_slice_end() + source->window);
+  source->answers.add_answer(now, source->window);
   return std::nullopt;
 }
 
@@ -224,8 +220,7 @@ std::optional<Detection> SourceTracker::detect_scan(SourceRow source,
   if (source->target_count + kSampleTargetCount <= operation.threshold) return std::nullopt;
   const Samples samples = record_sample(source, operation.target, now);
   if (source->target_count < operation.threshold) return std::nullopt;
-  const auto answers = answers_.find(operation.source);
-  const std::uint32_t answer_count = answers ? answers->count_answers(now, source->window) : 0;
+  const std::uint32_t answer_count = source->answers.count_answers(now, source->window);
   if (source->target_count <= answer_count) return std::nullopt;
   start_block(source, operation.block_kind, operation.block_duration, now);
   return Detection{.attempt_count = source->attempt_count,

@@ -31,6 +31,7 @@ class SourceTracker final : public SharedState {
     std::uint8_t reserved = 0;
     BlockKind block_kind = BlockKind::kNone;
     std::uint64_t generation = 0;  // Incremented to discard the source's targets.
+    AnswerWindow answers;
 
     bool has_pending_attempts() const {
       return attempt_count > answered_count + failed_count + refused_count;
@@ -82,8 +83,7 @@ class SourceTracker final : public SharedState {
 
   Table<HostId, Source> sources_;
   Table<TargetKey, std::uint64_t> targets_;  // The value is Source::generation.
-  // These three have rows only for current or just expired sources, which bounds them.
-  Table<HostId, AnswerWindow> answers_;
+  // These two have rows only for current or just expired sources, which bounds them.
   Table<HostId, Samples> samples_;  // Only for sources that are near the threshold.
   Table<HostId, Block> blocks_;     // Only for state listings.
   // Refused attempts whose outcome is still to come. Each has a row in a partition's bounded table.

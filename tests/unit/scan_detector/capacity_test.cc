@@ -78,8 +78,9 @@ TEST(ScanCapacityTest, AllRowsExpire) {
   chain.send(make_datagram(kSubscriber, kServer));
   chain.send(make_datagram(kRemoteScanner, kSubscriber));
   chain.advance_time(400s);
-  for (const char* table : {"subscriber_flows", "remote_flows", "refused_flows", "sources",
-                            "targets", "answers", "samples", "blocks", "refused_attempts"}) {
+  for (const char* table :
+       {"subscriber_flows", "remote_flows", "refused_flows", "sources", "targets", "samples",
+        "blocks", "refused_attempts", "affected_subscribers"}) {
     EXPECT_EQ(chain.count_rows("scan_detector", table), 0U) << table;
   }
 }
