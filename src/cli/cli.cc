@@ -9,7 +9,7 @@
 
 namespace chainkeeper {
 
-int run_cli(int argc, const char* const* argv, [[maybe_unused]] const FunctionRegistry& registry) {
+int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry) {
   // Standard output is reserved for results.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("chainkeeper"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
@@ -22,8 +22,14 @@ int run_cli(int argc, const char* const* argv, [[maybe_unused]] const FunctionRe
   add_generate_command(program, registry);
 
   // Nodes.
+  add_up_and_down_commands(program, registry);
+  add_node_commands(program, registry);
 
   // Operations.
+  add_config_commands(program, registry);
+  add_status_command(program, registry);
+  add_placement_commands(program);
+  add_recover_command(program);
 
   return program.run(argc, argv);
 }

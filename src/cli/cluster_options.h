@@ -2,11 +2,13 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "cli/command.h"
 #include "control/cluster_lookup.h"
+#include "launcher/cluster_directory.h"
 
 namespace chainkeeper {
 
@@ -18,8 +20,15 @@ struct ClusterOptions {
 // Adds --etcd and --cluster-dir.
 void add_cluster_options(Command& command, ClusterOptions& options);
 
+// Adds only --cluster-dir.
+void add_directory_option(Command& command, ClusterOptions& options);
+
 // Returns the directory of the local cluster that `options` selects. It may not exist.
-std::filesystem::path get_cluster_directory(const ClusterOptions& options);
+ClusterDirectory get_cluster_directory(const ClusterOptions& options);
+
+// Returns nothing if `options` or the environment names an etcd. Otherwise throws unless the local
+// cluster is running.
+std::optional<LocalEndpoints> find_local_endpoints(const ClusterOptions& options);
 
 // Returns --etcd, or else the etcd of the local cluster that `up` started. Throws if there is
 // neither. Pass the result to the functions of control/cluster_lookup.h.

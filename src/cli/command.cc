@@ -47,6 +47,7 @@ void Command::add_parser(const std::string& name, const std::string& help, bool 
     option->type_name(space == std::string::npos ? "VALUE" : name.substr(space + 1));
   }
   if (is_repeatable) option->take_all();
+  if (is_repeatable && !flag.starts_with('-')) option->expected(-1)->allow_extra_args();
 }
 
 int Command::run(int argc, const char* const* argv) {

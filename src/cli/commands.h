@@ -11,7 +11,13 @@ void add_generate_command(Command& program, const FunctionRegistry& registry);
 void add_bench_command(Command& program, const FunctionRegistry& registry);
 
 // Nodes.
+void add_node_commands(Command& program, const FunctionRegistry& registry);
+void add_up_and_down_commands(Command& program, const FunctionRegistry& registry);
 
 // Operations.
+void add_config_commands(Command& program, const FunctionRegistry& registry);
+void add_status_command(Command& program, const FunctionRegistry& registry);
+void add_placement_commands(Command& program);
+void add_recover_command(Command& program);
 
 }  // namespace chainkeeper

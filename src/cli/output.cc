@@ -5,10 +5,31 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "verify/state_listing.h"
+
 namespace chainkeeper {
 
-void print_json(const Json& value) {
-  fmt::print("{}\n", value.dump(-1, ' ', false, Json::error_handler_t::replace));
+void print_json(const Json& value) { fmt::print("{}\n", format_json_line(value)); }
+
+void print_table(const TextTable& rows) {
+  std::vector<std::size_t> widths;
+  for (const std::vector<std::string>& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (std::size_t column = 0; column + 1 < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size() + 2);
+    }
+  }
+  for (const std::vector<std::string>& row : rows) {
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      fmt::print("{:<{}}", row[column], widths[column]);
+    }
+    fmt::print("\n");
+  }
+}
+
+std::string format_cell(const Json& value) {
+  if (value.is_string()) return value;
+  return value.is_null() ? "-" : format_json_line(value);
 }
 
 void print_warnings(const std::vector<std::string>& warnings) {

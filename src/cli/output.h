@@ -10,6 +10,14 @@ namespace chainkeeper {
 // Prints `value` as one line of standard output. Invalid UTF-8 becomes U+FFFD.
 void print_json(const Json& value);
 
+using TextTable = std::vector<std::vector<std::string>>;
+
+// Prints rows in aligned columns.
+void print_table(const TextTable& rows);
+
+// Returns a string without quotes, "-" for null, and any other value as JSON.
+std::string format_cell(const Json& value);
+
 // Prints the first and the last few of `warnings` to standard error.
 void print_warnings(const std::vector<std::string>& warnings);
 

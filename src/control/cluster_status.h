@@ -78,6 +78,9 @@ struct ClusterStatus {
   // Returns whether every group has all its replicas.
   bool is_redundant() const;
 
+  // Returns whether none of `ids` is still draining.
+  bool are_drained(const std::vector<NodeId>& ids) const;
+
   // Returns nullptr if the node is unknown.
   const NodeStatus* find_node(const NodeId& id) const;
 };

@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <charconv>
 #include <thread>
 
 #include "control/etcd_schema.h"
@@ -11,7 +12,6 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kReplyTimeout = 2s;
-constexpr Duration kMaxWait = 10ms;
 
 // Short waits finish quickly, and long ones put little load on the controller.
 void sleep_before_retry(MonotonicTime start_time) {
@@ -20,6 +20,15 @@ void sleep_before_retry(MonotonicTime start_time) {
 }
 
 }  // namespace
+
+std::optional<NodeId> parse_node_id(std::string_view text) {
+  const std::size_t slash = text.find('/');
+  const std::optional<SocketAddress> address = resolve_socket_address(text.substr(0, slash));
+  if (slash == std::string_view::npos || !address) return std::nullopt;
+  NodeId id{.address = *address};
+  std::from_chars(text.data() + slash + 1, text.data() + text.size(), id.incarnation, 16);
+  return id.is_empty() ? std::nullopt : std::optional(id);
+}
 
 SocketAddress find_source_address(const SocketAddress& peer) {
   const FileDescriptor probe(
@@ -79,17 +88,9 @@ ControlReply ControllerClient::attempt_call(const ControlRequest& request) {
   if (controller_.is_empty()) {
     return {.code = ReplyCode::kUnavailable, .reason = "no controller is running"};
   }
-  std::optional<ControlReply> reply;
-  MessageReceiver receiver([&](const NodeId& /*from*/, ByteView message) {
-    dispatch(message, [&](ControlReply received) {
-      if (received.request_id == request.request_id) reply = std::move(received);
-    });
-  });
-  transport_.send_message(controller_, request);
-  const MonotonicTime reply_deadline = get_monotonic_time() + kReplyTimeout;
-  while (!reply && !receiver.is_disconnected(controller_) && get_monotonic_time() < reply_deadline) {
-    transport_.run_once(receiver, kMaxWait);
-  }
+  std::optional<ControlReply> reply = exchange_messages<ControlReply>(
+      transport_, controller_, request, kReplyTimeout,
+      [&](const ControlReply& received) { return received.request_id == request.request_id; });
   if (reply) return std::move(*reply);
   return {.code = ReplyCode::kUnavailable,
           .reason = fmt::format("the controller at {} does not answer",

@@ -9,6 +9,9 @@
 
 namespace chainkeeper {
 
+// Parses the result of to_string(NodeId).
+std::optional<NodeId> parse_node_id(std::string_view text);
+
 // Returns this host's address, with port 0, on the route to `peer`. It sends nothing.
 SocketAddress find_source_address(const SocketAddress& peer);
 
@@ -35,6 +38,26 @@ class MessageReceiver final : public Node {
   Handler handle_;
   std::vector<NodeId> disconnected_peers_;
 };
+
+// Sends `request`, and returns the first Reply that `is_expected` accepts. Returns nothing at the
+// timeout, or if the connection closes.
+template <typename Reply, typename Request>
+std::optional<Reply> exchange_messages(
+    SocketTransport& transport, const NodeId& peer, const Request& request, Duration timeout,
+    const std::function<bool(const Reply&)>& is_expected = [](const Reply&) { return true; }) {
+  std::optional<Reply> reply;
+  MessageReceiver receiver([&](const NodeId& /*from*/, ByteView message) {
+    dispatch(message, [&](Reply received) {
+      if (!reply && is_expected(received)) reply = std::move(received);
+    });
+  });
+  transport.send_message(peer, request);
+  const MonotonicTime deadline = get_monotonic_time() + timeout;
+  while (!reply && !receiver.is_disconnected(peer) && get_monotonic_time() < deadline) {
+    transport.run_once(receiver, 10ms);
+  }
+  return reply;
+}
 
 // A blocking client of the elected controller. It follows elections, and retries until `timeout`
 // has passed since its construction. Its methods throw InputError for a rejected request, and

@@ -24,7 +24,8 @@ EtcdStorage::EtcdStorage(const EtcdEndpoints& endpoints, SocketTransport& transp
       etcd_(endpoints),
       worker_([this] { run_worker(); }) {}
 
-EtcdStorage::~EtcdStorage() {
+void EtcdStorage::resign() {
+  if (!worker_.joinable()) return;
   {
     const std::scoped_lock lock(mutex_);
     is_stopping_ = true;
@@ -110,9 +111,10 @@ std::optional<ClusterSpec> EtcdStorage::load_spec() {
 
 // A failed write stays in `slot`, unless a newer one has replaced it.
 template <typename T>
-void EtcdStorage::perform_write(std::optional<Write<T>>& slot, void (EtcdStorage::*write)(const T&)) {
+void EtcdStorage::perform_write(std::optional<EtcdWrite<T>>& slot,
+                                void (EtcdStorage::*write)(const T&)) {
   std::unique_lock lock(mutex_);
-  std::optional<Write<T>> pending = std::exchange(slot, std::nullopt);
+  std::optional<EtcdWrite<T>> pending = std::exchange(slot, std::nullopt);
   lock.unlock();
   if (!pending || pending->election != election_ || election_mod_revision_ == 0) return;
   try {
@@ -128,7 +130,8 @@ void EtcdStorage::perform_write(std::optional<Write<T>>& slot, void (EtcdStorage
 void EtcdStorage::write_spec(const ClusterSpec& spec) {
   const std::vector<std::string> bundle_keys = etcd_.list_keys(std::string(kBundlePrefix));
   std::set<std::string> unused_prefixes;
-  for (const std::string& key : bundle_keys) unused_prefixes.insert(key.substr(0, key.rfind('/') + 1));
+  for (const std::string& key : bundle_keys)
+    unused_prefixes.insert(key.substr(0, key.rfind('/') + 1));
   const EtcdEntry stored = etcd_.read_key(kSpecKey);
   const ClusterSpec previous =
       stored.value ? decode_spec(get_text_bytes(*stored.value)) : ClusterSpec{};

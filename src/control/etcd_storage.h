@@ -13,6 +13,13 @@
 
 namespace chainkeeper {
 
+// A write belongs to the election that the event loop knew of when it asked for it.
+template <typename T>
+struct EtcdWrite {
+  std::uint64_t election = 0;
+  T value;
+};
+
 // The election and the storage of a controller in etcd. A thread of its own makes the requests.
 //
 // A controller stays elected until etcd names another one, so repairs continue while etcd is down.
@@ -27,25 +34,21 @@ class EtcdStorage final : public ControllerStorage {
   };
 
   EtcdStorage(const EtcdEndpoints& endpoints, SocketTransport& transport, Listener listener);
-  // Resigns, so that another controller takes over at once.
-  ~EtcdStorage() override;
+  ~EtcdStorage() override { resign(); }
+
+  // Leaves the election for good, so that another controller takes over at once. Any one thread
+  // may call it.
+  void resign();
 
   void save_spec(const ClusterSpec& spec) override;
   void publish_summary(const ClusterSummary& summary) override;
 
  private:
-  // A write belongs to the election that the event loop knew of when it asked for it.
-  template <typename T>
-  struct Write {
-    std::uint64_t election = 0;
-    T value;
-  };
-
   void run_worker();
   void maintain_election();
   std::optional<ClusterSpec> load_spec();
   template <typename T>
-  void perform_write(std::optional<Write<T>>& slot, void (EtcdStorage::*write)(const T&));
+  void perform_write(std::optional<EtcdWrite<T>>& slot, void (EtcdStorage::*write)(const T&));
   void write_spec(const ClusterSpec& spec);
   void write_summary(const ClusterSummary& summary);
   void write_bundle(ConfigVersion version, const PackedBundle& bundle);
@@ -59,15 +62,15 @@ class EtcdStorage final : public ControllerStorage {
   // Only for the worker.
   EtcdClient etcd_;
   std::int64_t lease_ = 0;
-  std::uint64_t election_ = 0;             // Counts the elections that this controller has won.
+  std::uint64_t election_ = 0;              // Counts the elections that this controller has won.
   std::int64_t election_mod_revision_ = 0;  // Of the key; 0 if another controller holds it.
   std::int64_t last_store_revision_ = 0;
 
   std::mutex mutex_;
   std::condition_variable wakeup_;
   bool is_stopping_ = false;
-  std::optional<Write<ClusterSpec>> spec_write_;
-  std::optional<Write<ClusterSummary>> summary_write_;
+  std::optional<EtcdWrite<ClusterSpec>> spec_write_;
+  std::optional<EtcdWrite<ClusterSummary>> summary_write_;
   std::thread worker_;
 };
 
@@ -78,6 +81,7 @@ class EtcdController {
                  const ControllerOptions& options);
 
   Node& get_node() { return controller_; }
+  void resign() { storage_.resign(); }
 
  private:
   EtcdStorage storage_;

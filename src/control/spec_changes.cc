@@ -9,6 +9,9 @@
 namespace chainkeeper {
 namespace {
 
+// An instance keeps four configurations loaded.
+constexpr std::size_t kMaxBundleCount = 4;
+
 class SpecEditor {
  public:
   SpecEditor(const ClusterView& view, const Placement& placement, ClusterSpec& next)
@@ -69,6 +72,9 @@ class SpecEditor {
     if (next_.pending_config) next_.bundles.erase(next_.pending_config->version);
     next_.pending_config.reset();
     if (version == next_.config.version) return;
+    if (!next_.bundles.contains(version) && next_.bundles.size() >= kMaxBundleCount) {
+      throw InputError("some partitions have not applied the earlier reloads yet; see `status`");
+    }
     next_.pending_config = request.config;
     next_.bundles[version] = request.bundle;
     next_.reload_error.clear();

@@ -117,6 +117,13 @@ bool ClusterStatus::is_redundant() const {
       groups, [](const GroupStatus& group) { return group.health == GroupHealth::kRedundant; });
 }
 
+bool ClusterStatus::are_drained(const std::vector<NodeId>& ids) const {
+  return std::ranges::none_of(ids, [&](const NodeId& id) {
+    const NodeStatus* node = find_node(id);
+    return node != nullptr && node->state == NodeState::kDraining;
+  });
+}
+
 const NodeStatus* ClusterStatus::find_node(const NodeId& id) const {
   const auto found = std::ranges::find(nodes, id, &NodeStatus::id);
   return found == nodes.end() ? nullptr : &*found;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "launcher/fault_schedule.h"
+#include "launcher/fault_task.h"
 #include "launcher/local_cluster.h"
 
 namespace chainkeeper {
@@ -38,10 +39,12 @@ class FaultInjector {
  private:
   void start_due_faults(double sent_fraction);
 
-  LocalCluster& cluster_;
+  std::promise<void> cancellation_;
+  FaultContext context_;
   FaultSchedule schedule_;
   double next_fraction_ = 0;
-  std::vector<std::future<void>> tasks_;  // One for each fault that has been started.
+  std::shared_future<void> last_request_;
+  std::vector<std::shared_future<void>> tasks_;  // One for each fault that has been started.
 };
 
 }  // namespace chainkeeper

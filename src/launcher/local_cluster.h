@@ -3,12 +3,16 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
-#include <memory>
+#include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "config/chain_config.h"
+#include "control/etcd_client.h"
 #include "edge/cluster_client.h"
+#include "launcher/local_etcd.h"
+#include "launcher/process_group.h"
 #include "protocol/control_messages.h"
 
 namespace chainkeeper {
@@ -26,6 +30,17 @@ struct LocalClusterOptions {
   std::vector<std::uint32_t> cpus;
 };
 
+enum class ProcessKind : std::uint8_t { kEtcd, kController, kStore, kInstance, kCollector };
+
+// The latest process that ran under one name.
+struct LocalProcess {
+  ProcessKind kind = ProcessKind::kStore;
+  ProcessSpec spec;
+  std::optional<std::uint32_t> host;  // The failure domain of a store node or an instance.
+  pid_t pid = 0;
+  NodeId id;  // Empty for etcd and the collector.
+};
+
 // A cluster of child processes on free loopback ports. They are named "etcd", "controller",
 // "controller:1", "store:0", "nat:0" and so on, and none outlives this object or this process.
 // All methods are thread-safe.
@@ -34,20 +49,65 @@ class LocalCluster {
   // Returns once every group is fully redundant, and every partition has a warm active instance
   // and, where the function has two instances, a warm standby. Throws std::runtime_error.
   LocalCluster(const LoadedChain& chain, const LocalClusterOptions& options);
-  ~LocalCluster();
 
   ClusterAccess get_access() const;
+  EtcdEndpoints get_etcd_endpoints() const { return {etcd_.get_address()}; }
 
   // Returns the CPU time so far of "store", "controller", "etcd" and each function's name,
   // including that of dead processes.
-  std::map<std::string, double> get_cpu_seconds() const;
+  std::map<std::string, double> get_cpu_seconds() const { return group_.get_cpu_seconds(); }
 
   // Asks every store node and instance for its report, without the controller. A process that is
   // dead or does not answer contributes its last known report, without `replicas`.
   std::vector<NodeReport> collect_reports();
 
   // Describes each process that has exited although no fault killed it, with the end of its log.
-  std::vector<std::string> get_crashes() const;
+  std::vector<std::string> get_crashes() const { return group_.get_crashes(); }
+
+  // Includes the dead ones.
+  std::vector<LocalProcess> list_processes() const;
+  bool is_running(const LocalProcess& process) const { return group_.is_running(process.pid); }
+
+  // Saves the counters of `processes`, then sends them SIGKILL.
+  void kill_processes(const std::vector<LocalProcess>& processes);
+  void pause_process(const LocalProcess& process) { group_.pause_process(process.pid); }
+  void resume_process(const LocalProcess& process) { group_.resume_process(process.pid); }
+
+  // Starts the process of this name again, empty, unless it is running.
+  void restart_process(const std::string& name);
+
+  // Starts instances of a function until `count` are running, and returns the new ones.
+  std::vector<LocalProcess> start_instances(std::size_t function_index, std::uint32_t count);
+  LocalProcess add_store();
+  void start_collector(const std::filesystem::path& events_directory);
+
+ private:
+  LocalProcess make_process(ProcessKind kind, const std::string& name, const std::string& command);
+  LocalProcess make_node(ProcessKind kind, const std::string& role, std::uint32_t first_host);
+  LocalProcess make_instance(std::size_t function_index);
+  std::vector<LocalProcess> start_processes(std::vector<LocalProcess> processes);
+  void initialize_cluster(const LoadedChain& chain, std::uint32_t node_count);
+  void throw_if_crashed() const;
+  std::vector<NodeId> refresh_reports(const std::vector<LocalProcess>& processes, Duration timeout);
+
+  ChainConfig config_;
+  LocalClusterOptions options_;
+  TemporaryDirectory directory_;
+  LocalEtcd etcd_;
+  ProcessGroup group_;
+  ClusterAccess initial_access_;
+
+  std::mutex start_mutex_;  // Serializes the methods that start processes, and guards the counts.
+  std::map<std::string, std::uint32_t> name_counts_;  // By role.
+  std::uint32_t pinned_count_ = 0;
+  std::uint32_t etcd_restart_count_ = 0;
+
+  mutable std::mutex mutex_;
+  std::vector<LocalProcess> processes_;
+  std::map<NodeId, NodeReport> last_reports_;
 };
+
+// Returns "controller" for index 0, then "controller:1" and so on.
+std::string get_controller_name(std::uint32_t index);
 
 }  // namespace chainkeeper

@@ -1,0 +1,130 @@
+// `check`, `init` and `reload`: the commands that take a chain configuration.
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/operator_options.h"
+#include "cli/output.h"
+#include "cli/status_problems.h"
+
+namespace chainkeeper {
+namespace {
+
+struct ConfigOptions : OperatorOptions {
+  std::filesystem::path config_path;
+  bool uses_capture_time = false;
+};
+
+int run_check(const ConfigOptions& options, const FunctionRegistry& registry) {
+  const LoadedChain chain = load_chain_file(options.config_path, registry);
+  std::string text;
+  for (const std::string& warning : chain.warnings) text += fmt::format("warning: {}\n", warning);
+  text += fmt::format("{} is valid.", options.config_path.string());
+  return print_result(
+      options, {{"version", format_version(chain.version)}, {"warnings", chain.warnings}}, text);
+}
+
+int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
+  const LoadedChain chain = load_chain_and_warn(options.config_path, registry);
+  const InitRequest request =
+      make_init_request(chain, options.uses_capture_time ? ClockMode::kCapture : ClockMode::kLive,
+                        generate_random_id(), generate_random_id());
+  ControllerClient client(get_etcd_endpoints(options.cluster), options.timeout);
+  client.send_request(request);
+  const auto is_ready = [](const ClusterStatus& status) {
+    return status.layout && status.is_redundant() &&
+           std::ranges::all_of(status.functions, [](const FunctionStatus& function) {
+             return function.is_converged || function.placement.instances.empty();
+           });
+  };
+  const ClusterStatus status = client.wait_for_status(is_ready, "the new cluster was ready");
+  print_warnings(list_problems(status));
+  const std::string id = fmt::format("{:016x}", request.layout.cluster_id);
+  return print_result(options, {{"cluster_id", id}},
+                      fmt::format("Initialized cluster {} with {} partitions.", id,
+                                  request.layout.partition_count));
+}
+
+std::vector<std::string> list_ignored_changes(const ChainConfig& current, const ChainConfig& next) {
+  std::vector<std::string> warnings;
+  if (next.cluster.window_byte_count != current.cluster.window_byte_count) {
+    warnings.emplace_back("cluster.window keeps the value that it had at `init`");
+  }
+  for (std::size_t index = 0; index < next.functions.size(); ++index) {
+    const FunctionConfig& function = next.functions[index];
+    if (function.instance_count == current.functions[index].instance_count) continue;
+    warnings.push_back(fmt::format("`reload` does not change instances; run `scale {} {}`",
+                                   function.name, function.instance_count));
+  }
+  return warnings;
+}
+
+bool is_reload_complete(const ClusterStatus& status, ConfigVersion version) {
+  if (status.pending_version == version) return false;
+  if (status.config.version != version) {
+    throw std::runtime_error(status.reload_error.empty()
+                                 ? "a later reload has replaced this one"
+                                 : "the configuration is unchanged: " + status.reload_error);
+  }
+  return std::ranges::all_of(status.groups, [&](const GroupStatus& group) {
+    return !group.group.is_partition() ||
+           (group.partition && group.partition->config_version == version);
+  });
+}
+
+int run_reload(const ConfigOptions& options, const FunctionRegistry& registry) {
+  const LoadedChain chain = load_chain_and_warn(options.config_path, registry);
+  OperatorSession session(options);
+  const ConfigVersion current_version = session.status.config.version;
+  const ChainConfig current =
+      parse_chain_config(fetch_config_bundle(session.etcd, current_version), registry);
+  try {
+    check_reload(current, chain.config);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: {}", options.config_path.string(), error.what()));
+  }
+  print_warnings(list_ignored_changes(current, chain.config));
+
+  session.client.send_request(
+      ReloadRequest{current_version, {chain.version, chain.config.plan}, pack_bundle(chain.bundle)});
+  session.client.wait_for_status(
+      [&](const ClusterStatus& status) { return is_reload_complete(status, chain.version); },
+      "every partition used the new configuration; the reload continues");
+  const bool has_changed = chain.version != current_version;
+  const std::string version = format_version(chain.version);
+  return print_result(options, {{"version", version}, {"changed", has_changed}},
+                      fmt::format("Every partition {} uses configuration {}.",
+                                  has_changed ? "now" : "already", version));
+}
+
+ConfigOptions& add_config_option(Command& command) {
+  auto& options = command.create_options<ConfigOptions>();
+  command.add_required_option("--config FILE", options.config_path, "The chain configuration");
+  return options;
+}
+
+}  // namespace
+
+void add_config_commands(Command& program, const FunctionRegistry& registry) {
+  Command& check = program.add_subcommand("check", "Validate a configuration and print all warnings");
+  ConfigOptions& check_options = add_config_option(check);
+  check.add_flag("--json", check_options.prints_json, "Print the result as JSON");
+  check.set_action([&] { return run_check(check_options, registry); });
+
+  Command& init = program.add_subcommand("init", "Create a cluster from the running nodes");
+  ConfigOptions& init_options = add_config_option(init);
+  init.add_flag("--capture-time", init_options.uses_capture_time,
+                "Take time from replayed captures instead of the clock");
+  add_operator_options(init, init_options, 120s,
+                       "Start etcd, a controller and the store nodes first. Nodes that already "
+                       "belong to a cluster are refused.");
+  init.set_action([&] { return run_init(init_options, registry); });
+
+  Command& reload = program.add_subcommand("reload", "Change rules, plans or the NAT pool");
+  ConfigOptions& reload_options = add_config_option(reload);
+  add_operator_options(reload, reload_options, 300s,
+                       "Each partition switches at one stamp. A bad file changes nothing.");
+  reload.set_action([&] { return run_reload(reload_options, registry); });
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,177 @@
+// `store`, `instance` and `controller`: one node each.
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <cstdio>
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/cluster_options.h"
+#include "cli/commands.h"
+#include "control/controller_watcher.h"
+#include "control/etcd_storage.h"
+#include "instance/instance_node.h"
+#include "launcher/interrupt.h"
+#include "launcher/local_etcd.h"
+#include "store/store_node.h"
+#include "traffic/capture_writer.h"
+
+namespace chainkeeper {
+namespace {
+
+struct ProcessOptions {
+  ClusterOptions cluster;
+  SocketAddress address = kAnyLoopbackPort;
+  bool allows_fault_injection = false;
+
+  NodeOptions node;
+  std::string function;
+  std::filesystem::path crash_directory;
+  ControllerOptions controller;
+};
+
+ProcessOptions& add_process_options(Command& command) {
+  auto& options = command.create_options<ProcessOptions>();
+  add_cluster_options(command, options.cluster);
+  command.add_option("--listen HOST:PORT", options.address,
+                     "The address at which peers reach this node, by TCP and UDP; port 0 selects a "
+                     "free port (default: 127.0.0.1:0)");
+  command.add_flag("--allow-fault-injection", options.allows_fault_injection,
+                   "Obey the `isolate` and `withhold_commits` faults; only for tests");
+  command.set_footer("Prints the node's ID once it listens, and runs until a signal ends it.");
+  return options;
+}
+
+ProcessOptions& add_node_options(Command& command) {
+  ProcessOptions& options = add_process_options(command);
+  command.add_option("--name NAME", options.node.name,
+                     "The name in `status` and `drain` (default: ROLE@HOST:PORT)");
+  command.add_option("--failure-domain NAME", options.node.failure_domain,
+                     "Nodes that can fail together share it (default: the host name)");
+  Timeouts& timeouts = options.node.timeouts;
+  command.add_option("--heartbeat-interval TIME", timeouts.heartbeat_interval,
+                     "The time between heartbeats to a peer (default: 10ms)");
+  command.add_option("--failure-timeout TIME", timeouts.failure_timeout,
+                     "A peer that is silent for this long has failed (default: 50ms)");
+  command.add_option("--stall-timeout TIME", timeouts.stall_timeout,
+                     "An instance that holds a batch for this long is replaced (default: 250ms)");
+  command.add_option("--edge-timeout TIME", timeouts.edge_timeout,
+                     "Egress for an edge that is silent for this long is discarded (default: 30s)");
+  return options;
+}
+
+const SocketAddress& check_listen_address(const SocketAddress& address) {
+  if (address.ip != 0) return address;
+  throw InputError("--listen: 0.0.0.0 is not an address that peers can reach; name one interface");
+}
+
+NodeOptions complete_node_options(NodeOptions node, std::string_view role, const NodeId& id) {
+  const Timeouts& timeouts = node.timeouts;
+  if (timeouts.heartbeat_interval == 0s ||
+      timeouts.failure_timeout <= timeouts.heartbeat_interval) {
+    throw InputError("--heartbeat-interval must be above 0 and below --failure-timeout");
+  }
+  if (timeouts.stall_timeout == 0s || timeouts.edge_timeout == 0s) {
+    throw InputError("--stall-timeout and --edge-timeout must be above 0");
+  }
+  if (node.name.empty()) node.name = fmt::format("{}@{}", role, to_string(id.address));
+  if (node.failure_domain.empty()) {
+    std::array<char, HOST_NAME_MAX + 1> host_name{};
+    check_system_call(gethostname(host_name.data(), HOST_NAME_MAX), "gethostname");
+    node.failure_domain = host_name.data();
+  }
+  return node;
+}
+
+[[noreturn]] void serve_forever(SocketTransport& transport, Node& node) {
+  spdlog::info("listening as {}", to_string(transport.get_id()));
+  fmt::print("{}\n", to_string(transport.get_id()));
+  std::fflush(stdout);
+  while (true) transport.run_once(node, 1s);
+}
+
+template <typename ReportingNode>
+[[noreturn]] void serve_node(SocketTransport& transport, ReportingNode& node,
+                             const ClusterOptions& cluster) {
+  TaskQueue tasks(transport);
+  const ControllerWatcher watcher(get_etcd_endpoints(cluster), [&](const NodeId& controller) {
+    tasks.post_task([&node, controller] { node.set_controller(controller); });
+  });
+  serve_forever(transport, node);
+}
+
+void save_batch(const std::filesystem::path& directory, std::uint32_t partition, BatchIndex batch,
+                ByteView records) {
+  const auto path = directory / fmt::format("partition-{}-batch-{}.pcap", partition, batch);
+  try {
+    std::filesystem::create_directories(directory);
+    CaptureWriter capture(path, /*has_nanosecond_times=*/true);
+    for (ByteReader reader(records); !reader.is_at_end();) {
+      const Record record = read_record(reader);
+      if (is_packet(record.kind)) capture.write_packet(record.time, record.body);
+    }
+    capture.flush();
+    spdlog::warn("saved a batch that may crash instances as {}", path.string());
+  } catch (const std::exception& error) {
+    spdlog::error("cannot save {}: {}", path.string(), error.what());
+  }
+}
+
+int run_store(const ProcessOptions& options, const FunctionRegistry& registry) {
+  SocketTransport transport(check_listen_address(options.address), options.allows_fault_injection);
+  StoreOptions store{complete_node_options(options.node, "store", transport.get_id()),
+                     options.allows_fault_injection,
+                     [] { return Time(std::chrono::system_clock::now()); }};
+  if (!options.crash_directory.empty()) {
+    store.save_suspended_batch = std::bind_front(save_batch, options.crash_directory);
+  }
+  StoreNode node(transport, registry, std::move(store));
+  serve_node(transport, node, options.cluster);
+}
+
+int run_instance(const ProcessOptions& options, const FunctionRegistry& registry) {
+  SocketTransport transport(check_listen_address(options.address), options.allows_fault_injection);
+  const std::string role = options.function.empty() ? "instance" : options.function;
+  InstanceNode node(
+      transport, registry,
+      {complete_node_options(options.node, role, transport.get_id()), options.function});
+  serve_node(transport, node, options.cluster);
+}
+
+int run_controller(const ProcessOptions& options) {
+  if (options.controller.node_timeout < 500ms)
+    throw InputError("--node-timeout must be at least 500ms");
+  SocketTransport transport(check_listen_address(options.address), options.allows_fault_injection);
+  EtcdController controller(transport, get_etcd_endpoints(options.cluster), options.controller);
+  const InterruptCleanup cleanup([&] { controller.resign(); });
+  serve_forever(transport, controller.get_node());
+}
+
+}  // namespace
+
+void add_node_commands(Command& program, const FunctionRegistry& registry) {
+  Command& store = program.add_subcommand("store", "Run one store node");
+  ProcessOptions& store_options = add_node_options(store);
+  store.add_option("--crash-dir DIR", store_options.crash_directory,
+                   "Save each batch that repeatedly crashes instances here, as a capture");
+  store.set_action([&] { return run_store(store_options, registry); });
+
+  Command& instance = program.add_subcommand("instance", "Run one function instance");
+  ProcessOptions& instance_options = add_node_options(instance);
+  instance.add_option("--function NAME", instance_options.function,
+                      "Run only this function (default: any that the controller assigns)");
+  instance.set_action([&] { return run_instance(instance_options, registry); });
+
+  Command& controller = program.add_subcommand("controller", "Run one controller");
+  ProcessOptions& options = add_process_options(controller);
+  controller.add_option("--node-timeout TIME", options.controller.node_timeout,
+                        "A node that sends no report for this long is replaced (default: 2s)");
+  controller.add_option("--restart-timeout TIME", options.controller.restart_timeout,
+                        "How long a replica set without a spare waits for a dead member before its "
+                        "groups move to other sets (default: 30s)");
+  controller.set_action([&] { return run_controller(options); });
+}
+
+}  // namespace chainkeeper

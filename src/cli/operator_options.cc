@@ -1,0 +1,80 @@
+#include "cli/operator_options.h"
+
+#include <fmt/format.h>
+
+#include "cli/output.h"
+
+namespace chainkeeper {
+namespace {
+
+// Covers the election of another controller.
+constexpr Duration kConnectTimeout = 6s;
+
+ClusterStatus fetch_initialized_status(const EtcdEndpoints& etcd, Duration timeout) {
+  ClusterStatus status = ControllerClient(etcd, std::min(timeout, kConnectTimeout)).fetch_status();
+  if (!status.layout) throw std::runtime_error("there is no cluster; run `init` first");
+  return status;
+}
+
+}  // namespace
+
+void add_operator_options(Command& command, OperatorOptions& options,
+                          std::chrono::seconds default_timeout, const std::string& notes) {
+  options.timeout = default_timeout;
+  add_cluster_options(command, options.cluster);
+  command.add_option("--timeout TIME", options.timeout,
+                     fmt::format("How long to wait (default: {}s)", default_timeout.count()));
+  command.add_flag("--json", options.prints_json, "Print the result as JSON");
+  command.set_footer(notes + "\nExit status: 0 on success, 1 on a failure or a timeout, 2 for bad "
+                             "input or a refused request.");
+}
+
+OperatorSession::OperatorSession(const OperatorOptions& options)
+    : etcd(get_etcd_endpoints(options.cluster)),
+      status(fetch_initialized_status(etcd, options.timeout)),
+      client(etcd, options.timeout) {}
+
+int print_result(const OperatorOptions& options, const Json& json, const std::string& text) {
+  if (options.prints_json) {
+    print_json(json);
+  } else {
+    fmt::print("{}\n", text);
+  }
+  return kExitSuccess;
+}
+
+std::uint8_t get_function_index(const ClusterLayout& layout, const std::string& name) {
+  std::vector<std::string> names;
+  for (const FunctionConfig& function : layout.functions) {
+    if (function.name == name) return names.size();
+    names.push_back(function.name);
+  }
+  throw InputError(
+      fmt::format("the chain has no function \"{}\"; it has {}", name, fmt::join(names, ", ")));
+}
+
+std::vector<NodeId> find_nodes(const ClusterStatus& status, const std::string& name) {
+  std::vector<NodeId> nodes;
+  for (const NodeStatus& node : status.nodes) {
+    const bool is_named =
+        node.name == name || node.failure_domain == name || to_string(node.id.address) == name;
+    if (is_named && node.state != NodeState::kDead && node.state != NodeState::kForeign) {
+      nodes.push_back(node.id);
+    }
+  }
+  if (!nodes.empty()) return nodes;
+  throw InputError(fmt::format(
+      "no live node has the name, address or failure domain \"{}\"; `status` lists them", name));
+}
+
+std::string get_node_name(const ClusterStatus& status, const NodeId& id) {
+  if (id.is_empty()) return "";
+  const NodeStatus* node = status.find_node(id);
+  return node == nullptr ? to_string(id.address) : node->name;
+}
+
+std::string format_version(ConfigVersion version) {
+  return fmt::format("{:016x}", static_cast<std::uint64_t>(version));
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,47 @@
+// What the commands that operate a running cluster have in common.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/cluster_options.h"
+#include "control/controller_client.h"
+
+namespace chainkeeper {
+
+struct OperatorOptions {
+  ClusterOptions cluster;
+  Duration timeout{};
+  bool prints_json = false;
+};
+
+// Adds the cluster options, --timeout and --json, and a footer with `notes` and the exit statuses.
+void add_operator_options(Command& command, OperatorOptions& options,
+                          std::chrono::seconds default_timeout, const std::string& notes);
+
+// A connection to the controller of an initialized cluster.
+struct OperatorSession {
+  explicit OperatorSession(const OperatorOptions& options);
+
+  EtcdEndpoints etcd;
+  // Read with a short timeout, so that a missing controller is reported at once.
+  ClusterStatus status;
+  ControllerClient client;
+};
+
+// Prints `json` with --json, and otherwise `text` and a newline. Returns kExitSuccess.
+int print_result(const OperatorOptions& options, const Json& json, const std::string& text);
+
+// Throws InputError with the valid names.
+std::uint8_t get_function_index(const ClusterLayout& layout, const std::string& name);
+
+// Returns the live nodes that have `name` as their name, address or failure domain. Throws
+// InputError if there is none.
+std::vector<NodeId> find_nodes(const ClusterStatus& status, const std::string& name);
+
+// Returns the node's name, its address if it is unknown, or "" for the empty ID.
+std::string get_node_name(const ClusterStatus& status, const NodeId& id);
+
+std::string format_version(ConfigVersion version);
+
+}  // namespace chainkeeper

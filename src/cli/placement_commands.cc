@@ -1,0 +1,167 @@
+// `scale`, `move` and `drain`. Each waits until the change is complete.
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/operator_options.h"
+#include "launcher/supervisor.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr std::uint32_t kMaxInstanceCount = 1024;
+
+struct PlacementOptions : OperatorOptions {
+  std::string function;
+  std::uint32_t instance_count = 0;
+  std::optional<double> fraction;
+  std::vector<std::uint16_t> partitions;
+  std::string target;
+  std::vector<std::string> node_names;
+  bool is_cancelled = false;
+};
+
+// Returns the function's placement once every partition runs as planned.
+FunctionPlacement wait_for_function(ControllerClient& client, std::size_t function) {
+  const auto is_done = [&](const ClusterStatus& status) {
+    const FunctionStatus& current = status.functions.at(function);
+    return current.is_converged || current.placement.instances.empty();
+  };
+  return client.wait_for_status(is_done, "every partition ran on its instance; the change continues")
+      .functions[function]
+      .placement;
+}
+
+std::vector<std::size_t> list_moved_partitions(const FunctionPlacement& before,
+                                               const FunctionPlacement& after) {
+  std::vector<std::size_t> moved;
+  for (std::size_t index = 0; index < after.partitions.size(); ++index) {
+    if (before.partitions[index].active != after.partitions[index].active) moved.push_back(index);
+  }
+  return moved;
+}
+
+int run_scale(const PlacementOptions& options) {
+  if (options.instance_count == 0 || options.instance_count > kMaxInstanceCount) {
+    throw InputError(fmt::format("COUNT is {}, expected 1 to {}", options.instance_count,
+                                 kMaxInstanceCount));
+  }
+  OperatorSession session(options);
+  const std::uint8_t function = get_function_index(*session.status.layout, options.function);
+  if (const auto local = find_local_endpoints(options.cluster)) {
+    // Drained instances still run, but cannot be used.
+    const std::uint32_t drained_count =
+        std::ranges::count_if(session.status.nodes, [&](const NodeStatus& node) {
+          return node.function_index == function &&
+                 (node.state == NodeState::kDraining || node.state == NodeState::kDrained);
+        });
+    const std::vector<NodeId> started =
+        request_instances(local->supervisor, function, options.instance_count + drained_count);
+    const auto have_reported = [&](const ClusterStatus& status) {
+      return std::ranges::all_of(started, [&](const NodeId& id) { return status.find_node(id); });
+    };
+    session.client.wait_for_status(have_reported, "the new instances reported to the controller");
+  }
+  session.client.send_request(ScaleRequest{function, options.instance_count});
+  const FunctionPlacement after = wait_for_function(session.client, function);
+  if (after.instances.size() < options.instance_count) {
+    throw std::runtime_error(
+        fmt::format("{} runs on {} of {} instances; it will use the next ones that start",
+                    options.function, after.instances.size(), options.instance_count));
+  }
+  const auto moved = list_moved_partitions(session.status.functions[function].placement, after);
+  return print_result(
+      options,
+      {{"function", options.function}, {"instances", after.instances.size()}, {"moved_partitions", moved}},
+      fmt::format("{} runs on {} instances; {} of {} partitions moved.", options.function,
+                  after.instances.size(), moved.size(), after.partitions.size()));
+}
+
+int run_move(const PlacementOptions& options) {
+  if (options.fraction.has_value() == !options.partitions.empty()) {
+    throw InputError("give either --fraction or --partition");
+  }
+  if (options.fraction && (*options.fraction == 0 || *options.fraction > 1)) {
+    throw InputError(fmt::format("--fraction is {}, expected above 0 and at most 1", *options.fraction));
+  }
+  OperatorSession session(options);
+  const ClusterStatus& status = session.status;
+  const std::uint8_t function = get_function_index(*status.layout, options.function);
+  const std::vector<NodeId> targets =
+      options.target.empty() ? std::vector<NodeId>(1) : find_nodes(status, options.target);
+  if (targets.size() > 1) {
+    throw InputError(fmt::format("--to: \"{}\" names {} nodes, expected one instance", options.target,
+                                 targets.size()));
+  }
+  const FunctionPlacement& before = status.functions[function].placement;
+  const std::vector<std::uint16_t> partitions =
+      options.fraction ? choose_partitions(before, *options.fraction, targets[0]) : options.partitions;
+  session.client.send_request(make_move_request(status, function, partitions, targets[0]));
+
+  const FunctionPlacement after = wait_for_function(session.client, function);
+  Json moves = Json::array();
+  std::string text;
+  for (const std::size_t partition : list_moved_partitions(before, after)) {
+    const std::string from = get_node_name(status, before.partitions[partition].active);
+    const std::string to = get_node_name(status, after.partitions[partition].active);
+    moves.push_back({{"partition", partition}, {"from", from}, {"to", to}});
+    text += fmt::format("partition {}: {} -> {}\n", partition, from, to);
+  }
+  text += fmt::format("{} of {} partitions moved.", moves.size(), after.partitions.size());
+  return print_result(options, {{"function", options.function}, {"moves", moves}}, text);
+}
+
+int run_drain(const PlacementOptions& options) {
+  OperatorSession session(options);
+  DrainRequest request{.is_cancelled = options.is_cancelled};
+  std::vector<std::string> names;
+  for (const std::string& name : options.node_names) {
+    for (const NodeId& node : find_nodes(session.status, name)) {
+      request.nodes.push_back(node);
+      names.push_back(get_node_name(session.status, node));
+    }
+  }
+  session.client.send_request(request);
+  if (options.is_cancelled) {
+    return print_result(options, {{"in_service", names}},
+                        fmt::format("Back in service: {}.", fmt::join(names, ", ")));
+  }
+  session.client.wait_for_status(
+      [&](const ClusterStatus& status) { return status.are_drained(request.nodes); },
+      "the nodes were unused and every group was redundant; the drain continues");
+  return print_result(options, {{"drained", names}},
+                      fmt::format("Drained, and safe to stop: {}.", fmt::join(names, ", ")));
+}
+
+}  // namespace
+
+void add_placement_commands(Command& program) {
+  Command& scale = program.add_subcommand("scale", "Change the number of instances of a function");
+  auto& options = scale.create_options<PlacementOptions>();
+  scale.add_required_option("NAME", options.function, "The function");
+  scale.add_required_option("COUNT", options.instance_count, "The new number of instances");
+  add_operator_options(scale, options, 300s,
+                       "Uses spare instances; a local cluster starts more. Moves only the partitions "
+                       "that balance requires.");
+  scale.set_action([&] { return run_scale(options); });
+
+  Command& move = program.add_subcommand("move", "Give partitions to other instances of a function");
+  move.add_required_option("NAME", options.function, "The function");
+  move.add_option("--fraction SHARE", options.fraction, "The share of the partitions, such as 0.2");
+  move.add_option("--partition N", options.partitions, "One partition; may be repeated");
+  move.add_option("--to INSTANCE", options.target, "The target (default: each one's standby)");
+  add_operator_options(move, options, 300s,
+                       "The result holds until the next `scale`, or until the function's instances "
+                       "change.");
+  move.set_action([&] { return run_move(options); });
+
+  Command& drain = program.add_subcommand("drain", "Move all work off nodes, so that they can stop");
+  drain.add_required_option("NODE", options.node_names, "Names, addresses or failure domains");
+  drain.add_flag("--cancel", options.is_cancelled, "Put the nodes back in service");
+  add_operator_options(drain, options, 300s,
+                       "Waits until every group has all its replicas on other nodes. A restarted "
+                       "node is a new one, and is not drained.");
+  drain.set_action([&] { return run_drain(options); });
+}
+
+}  // namespace chainkeeper

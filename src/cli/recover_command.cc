@@ -1,0 +1,85 @@
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/operator_options.h"
+
+namespace chainkeeper {
+namespace {
+
+struct RecoverOptions : OperatorOptions {
+  bool accepts_loss = false;
+};
+
+std::string describe_loss(const GroupStatus& group) {
+  const bool has_survivor = group.replica_count > 0;
+  if (group.group.is_partition()) {
+    return has_survivor
+               ? "restarts from its most advanced surviving replica. It loses what only the other "
+                 "replicas had: the last packets, their events, and their state changes, such as "
+                 "NAT mappings that remote hosts have already seen"
+               : "restarts empty. It loses all its state and its uncollected events: its "
+                 "subscribers' connections break, and their public ports are allocated again";
+  }
+  return has_survivor ? "restarts from its most advanced surviving replica. It loses the last shared "
+                        "operations, and may count those in flight twice"
+                      : "restarts empty. It loses all its shared state, such as counters and blocks";
+}
+
+bool has_restarted(const ClusterStatus& status, const RecoverRequest& request) {
+  return std::ranges::all_of(status.groups, [&](const GroupStatus& group) {
+    const auto lost = request.lost_generations.find(group.group);
+    return lost == request.lost_generations.end() ||
+           (group.generation > lost->second && !group.leader.is_empty());
+  });
+}
+
+int run_recover(const RecoverOptions& options) {
+  OperatorSession session(options);
+  RecoverRequest request;
+  Json result = {{"recovered", false}, {"groups", Json::array()}};
+  std::map<std::string, std::vector<std::string>> names_by_loss;
+  for (const GroupStatus& group : session.status.groups) {
+    if (group.health != GroupHealth::kLost) continue;
+    request.lost_generations[group.group] = group.generation;
+    const std::string name = session.status.layout->format_group(group.group);
+    result["groups"].push_back(
+        {{"group", name}, {"surviving_replicas", group.replica_count}, {"loss", describe_loss(group)}});
+    names_by_loss[describe_loss(group)].push_back(name);
+  }
+  if (names_by_loss.empty()) return print_result(options, result, "No group has lost its majority.");
+
+  std::string text;
+  for (const auto& [loss, names] : names_by_loss) {
+    text += fmt::format("{}:\n  Each {}.\n\n", fmt::join(names, ", "), loss);
+  }
+  if (!options.accepts_loss) {
+    print_result(options, result,
+                 text + "Nothing has changed. If the missing store nodes are only paused or cut off, "
+                        "bring them back instead: that loses nothing.\nOtherwise make sure that they "
+                        "have stopped, and run `recover --accept-data-loss`.");
+    return kExitFailure;
+  }
+  session.client.send_request(request);
+  session.client.wait_for_status(
+      [&](const ClusterStatus& status) { return has_restarted(status, request); },
+      "every recovered group had a leader");
+  result["recovered"] = true;
+  return print_result(options, result,
+                      text + fmt::format("Recovered {} groups.", request.lost_generations.size()));
+}
+
+}  // namespace
+
+void add_recover_command(Command& program) {
+  Command& command =
+      program.add_subcommand("recover", "Restart the groups that have lost a majority of replicas");
+  auto& options = command.create_options<RecoverOptions>();
+  command.add_flag("--accept-data-loss", options.accepts_loss, "Restart the groups");
+  add_operator_options(command, options, 60s,
+                       "Without --accept-data-loss it only says what would be lost, and fails if "
+                       "any group needs recovery.");
+  command.set_action([&] { return run_recover(options); });
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,160 @@
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/operator_options.h"
+#include "cli/output.h"
+#include "cli/status_json.h"
+#include "cli/status_problems.h"
+
+namespace chainkeeper {
+namespace {
+
+struct StatusOptions : OperatorOptions {
+  std::optional<IpAddress> address;
+  bool lists_partitions = false;
+};
+
+std::string format_bytes(std::uint64_t byte_count) {
+  return fmt::format("{:.1f} MB", byte_count / 1e6);
+}
+
+std::uint64_t sum_field(const Json& objects, const char* field) {
+  std::uint64_t sum = 0;
+  for (const Json& object : objects) sum += object.value(field, std::uint64_t{0});
+  return sum;
+}
+
+void print_overview(const Json& status) {
+  const Json& partitions = status["partitions"];
+  std::uint64_t redundant_count = 0;
+  for (const Json& groups : {partitions, status["shards"]}) {
+    for (const Json& group : groups) redundant_count += group["health"] == "redundant";
+  }
+  Json stores = Json::array();
+  for (const Json& node : status["nodes"]) {
+    if (node["role"] == "store") stores.push_back(node);
+  }
+  std::vector<std::string> functions;
+  for (const Json& function : status["functions"]) {
+    functions.push_back(
+        fmt::format("{} x{}", format_cell(function["name"]), format_cell(function["instances"])));
+  }
+  print_table(
+      {{"Cluster",
+        fmt::format("{}, configuration {}{}", format_cell(status["cluster_id"]),
+                    format_cell(status["config_version"]),
+                    status.contains("pending_config_version") ? ", loading another" : "")},
+       {"Health", format_cell(status["health"])},
+       {"Chain", fmt::format("{}", fmt::join(functions, " > "))},
+       {"Redundancy",
+        fmt::format("{} of {} groups have {} replicas", redundant_count,
+                    partitions.size() + status["shards"].size(), format_cell(status["replicas"]))},
+       {"Load",
+        fmt::format("{} packets/s; {} stamped, {} dropped by the chain, {} refused",
+                    sum_field(stores, "packets_per_second"), sum_field(partitions, "packets"),
+                    sum_field(status["drops"], "packets"), sum_field(stores, "refused_packets"))},
+       {"Lag", fmt::format("{} packets uncommitted, {} in windows, {} of events uncollected",
+                           sum_field(partitions, "lag_packets"),
+                           format_bytes(sum_field(partitions, "window_bytes")),
+                           format_bytes(sum_field(partitions, "unacknowledged_event_bytes")))}});
+}
+
+void print_nodes(const Json& nodes, const std::string& role) {
+  const bool is_store = role == "store";
+  TextTable rows{{is_store ? "STORE NODE" : "INSTANCE", "ADDRESS", "DOMAIN", "STATE",
+                  is_store ? "LEADER" : "ACTIVE", is_store ? "FOLLOWER" : "STANDBY", "PACKETS/S",
+                  is_store ? "MEMORY" : "FUNCTION"}};
+  for (const Json& node : nodes) {
+    if (node["role"] != role) continue;
+    std::vector<std::string>& row = rows.emplace_back();
+    for (const char* field :
+         {"name", "address", "failure_domain", "state", is_store ? "leader_of" : "active_for",
+          is_store ? "follower_of" : "standby_for", "packets_per_second"}) {
+      row.push_back(format_cell(node[field]));
+    }
+    row.push_back(is_store ? format_bytes(node["state_bytes"]) : format_cell(node["function"]));
+  }
+  fmt::print("\n");
+  print_table(rows);
+}
+
+void print_partitions(const Json& partitions, const Json& functions) {
+  TextTable rows{{"PARTITION", "HEALTH", "LEADER", "REPLICAS", "PACKETS", "LAG"}};
+  for (const Json& function : functions) rows.front().push_back(function["name"]);
+  for (const Json& partition : partitions) {
+    std::vector<std::string>& row = rows.emplace_back();
+    for (const char* field :
+         {"partition", "health", "leader", "replicas", "packets", "lag_packets"}) {
+      row.push_back(format_cell(partition.value(field, Json())));
+    }
+    for (const Json& function : functions) {
+      const auto path = "/instances"_json_pointer / function["name"].get<std::string>() / "active";
+      row.push_back(format_cell(partition.value(path, Json())));
+    }
+  }
+  print_table(rows);
+}
+
+void print_status(const Json& status, bool lists_partitions) {
+  if (status.contains("cluster_id")) {
+    print_overview(status);
+  } else {
+    fmt::print("There is no cluster yet. `chainkeeper init` creates one from these nodes.\n");
+  }
+  if (!status["problems"].empty()) fmt::print("\n");
+  for (const Json& problem : status["problems"]) fmt::print("! {}.\n", format_cell(problem));
+  print_nodes(status["nodes"], "store");
+  print_nodes(status["nodes"], "instance");
+  if (!lists_partitions || !status.contains("partitions")) return;
+  fmt::print("\n");
+  print_partitions(status["partitions"], status["functions"]);
+}
+
+int report_address(const StatusOptions& options, const FunctionRegistry& registry) {
+  const ClusterStatus status = OperatorSession(options).status;
+  const AddressPlan& plan = status.config.plan;
+  const std::string address = to_string(*options.address);
+  if (!plan.is_subscriber(*options.address) && !plan.find_public_index(*options.address)) {
+    throw InputError(address + " is in neither subscriber_prefixes nor public_prefixes");
+  }
+  const std::uint32_t index = plan.get_partition(*options.address);
+  const bool is_affected = std::ranges::binary_search(list_stopped_partitions(status), index);
+  const Json json = make_status_json(status, registry);
+  Json partition = json["partitions"][index];
+  partition.update({{"address", address}, {"affected", is_affected}});
+  print_result(options, partition,
+               fmt::format("{} is in partition {}, which {}.\n", address, index,
+                           is_affected ? "has stopped" : "carries traffic"));
+  if (!options.prints_json) print_partitions(Json::array({partition}), json["functions"]);
+  return is_affected ? kExitFailure : kExitSuccess;
+}
+
+int run_status(const StatusOptions& options, const FunctionRegistry& registry) {
+  if (options.address) return report_address(options, registry);
+  const Json status = make_status_json(
+      ControllerClient(get_etcd_endpoints(options.cluster), options.timeout).fetch_status(),
+      registry);
+  if (options.prints_json) {
+    print_json(status);
+  } else {
+    print_status(status, options.lists_partitions);
+  }
+  return status["health"] == "healthy" || status["health"] == "degraded" ? kExitSuccess
+                                                                         : kExitFailure;
+}
+
+}  // namespace
+
+void add_status_command(Command& program, const FunctionRegistry& registry) {
+  Command& command = program.add_subcommand("status", "Show health, redundancy, load and lag");
+  auto& options = command.create_options<StatusOptions>();
+  command.add_option("--address ADDRESS", options.address,
+                     "Show only the partition of this subscriber or public address");
+  command.add_flag("--partitions", options.lists_partitions, "List every partition too");
+  add_operator_options(command, options, 6s,
+                       "Succeeds if every partition carries traffic, even with fewer replicas.");
+  command.set_action([&] { return run_status(options, registry); });
+}
+
+}  // namespace chainkeeper

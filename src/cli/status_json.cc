@@ -1,0 +1,163 @@
+#include "cli/status_json.h"
+
+#include <array>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "cli/operator_options.h"
+#include "cli/status_problems.h"
+#include "runtime/action.h"
+
+namespace chainkeeper {
+namespace {
+
+// In the order of NodeState and of GroupHealth.
+constexpr std::array kNodeStateNames{"spare",   "loading", "in_use", "draining",
+                                     "drained", "dead",    "foreign"};
+constexpr std::array kGroupHealthNames{"redundant", "degraded", "leaderless", "lost"};
+
+Json make_name_json(const ClusterStatus& status, const NodeId& id) {
+  return id.is_empty() ? Json() : Json(get_node_name(status, id));
+}
+
+Json make_node_json(const ClusterStatus& status, const NodeStatus& node) {
+  const bool is_store = node.role == NodeRole::kStore;
+  const NodeCounters& counters = node.counters;
+  Json json = {{"name", node.name},
+               {"role", is_store ? "store" : "instance"},
+               {"address", to_string(node.id.address)},
+               {"failure_domain", node.failure_domain},
+               {"state", kNodeStateNames.at(static_cast<std::size_t>(node.state))},
+               {is_store ? "leader_of" : "active_for", node.primary_count},
+               {is_store ? "follower_of" : "standby_for", node.secondary_count},
+               {"packets", counters.processed_record_count},
+               {"packets_per_second", node.records_per_second}};
+  if (is_store) {
+    json.update({{"state_bytes", node.state_byte_count},
+                 {"refused_packets", counters.refused_record_count},
+                 {"replayed_packets", counters.replayed_record_count},
+                 {"instance_failovers", counters.instance_failover_count},
+                 {"instance_moves", counters.instance_move_count},
+                 {"leader_failovers", counters.leader_failover_count}});
+  } else {
+    json["function"] =
+        node.function_index ? Json(status.layout->functions.at(*node.function_index).name) : Json();
+  }
+  if (!node.error.empty()) json["error"] = node.error;
+  return json;
+}
+
+Json make_group_json(const ClusterStatus& status, const GroupStatus& group) {
+  Json voters = Json::array();
+  for (const NodeId& voter : group.voters) voters.push_back(get_node_name(status, voter));
+  return {{"health", kGroupHealthNames.at(static_cast<std::size_t>(group.health))},
+          {"generation", group.generation},
+          {"leader", make_name_json(status, group.leader)},
+          {"voters", voters},
+          {"replicas", group.replica_count},
+          {"state_bytes", group.state_byte_count}};
+}
+
+Json make_stages_json(const ClusterStatus& status, const PartitionReport& report) {
+  Json stages = Json::object();
+  for (std::size_t function = 0; function < report.stages.size(); ++function) {
+    const StageReport& stage = report.stages[function];
+    Json standbys = Json::array();
+    for (const NodeId& warm : stage.warm_instances) {
+      if (warm != stage.active_instance) standbys.push_back(get_node_name(status, warm));
+    }
+    stages[status.layout->functions.at(function).name] = {
+        {"active", make_name_json(status, stage.active_instance)}, {"standbys", standbys}};
+  }
+  return stages;
+}
+
+Json make_partition_json(const ClusterStatus& status, const GroupStatus& group) {
+  Json json = make_group_json(status, group);
+  json["partition"] = group.group.index;
+  if (!group.partition) return json;
+  const PartitionReport& report = *group.partition;
+  const std::uint64_t stamped_count = report.stamped_record_count;
+  json.update(
+      {{"instances", make_stages_json(status, report)},
+       {"config_version", format_version(report.config_version)},
+       {"time", format_time(report.time)},
+       {"packets", stamped_count},
+       {"lag_packets", stamped_count - std::min(report.committed_record_count, stamped_count)},
+       {"window_bytes", report.window_byte_count},
+       {"unacknowledged_event_bytes", report.unacknowledged_event_byte_count}});
+  if (!report.alarm.empty()) json["alarm"] = report.alarm;
+  return json;
+}
+
+Json make_drops_json(const ClusterStatus& status, const FunctionRegistry& registry) {
+  std::map<std::pair<std::uint8_t, std::uint8_t>, std::uint64_t> counts;
+  for (const GroupStatus& group : status.groups) {
+    if (!group.partition) continue;
+    for (const DropCount& drop : group.partition->drop_counts) {
+      counts[{drop.stage, drop.reason}] += drop.packet_count;
+    }
+  }
+  Json drops = Json::array();
+  for (const auto& [key, count] : counts) {
+    const auto [stage, reason] = key;
+    const std::vector<FunctionConfig>& functions = status.layout->functions;
+    const bool is_function = stage != kParserStage;
+    const FunctionType* type =
+        is_function ? &get_function_type(registry, functions.at(stage - 1).type) : nullptr;
+    drops.push_back({{"function", is_function ? functions.at(stage - 1).name : "parser"},
+                     {"reason", get_drop_reason_name(type, reason)},
+                     {"packets", count}});
+  }
+  return drops;
+}
+
+void add_groups(const ClusterStatus& status, Json& json) {
+  json["partitions"] = json["shards"] = json["affected"] = Json::array();
+  for (const GroupStatus& group : status.groups) {
+    if (group.group.is_partition()) {
+      json["partitions"].push_back(make_partition_json(status, group));
+      continue;
+    }
+    Json& shard = json["shards"].emplace_back(make_group_json(status, group));
+    shard.update({{"function", status.layout->functions.at(group.group.function_index).name},
+                  {"shard", group.group.index},
+                  {"operations", group.shared_operation_count}});
+  }
+  for (const std::uint32_t partition : list_stopped_partitions(status)) {
+    json["affected"].push_back(
+        {{"partition", partition},
+         {"public_addresses", list_public_addresses(status.config.plan, partition)}});
+  }
+}
+
+}  // namespace
+
+Json make_status_json(const ClusterStatus& status, const FunctionRegistry& registry) {
+  Json json = {{"health", get_health_name(status)},
+               {"problems", list_problems(status)},
+               {"nodes", Json::array()}};
+  for (const NodeStatus& node : status.nodes) json["nodes"].push_back(make_node_json(status, node));
+  if (!status.layout) return json;
+  json.update({{"cluster_id", fmt::format("{:016x}", status.layout->cluster_id)},
+               {"config_version", format_version(status.config.version)},
+               {"replicas", status.replica_count},
+               {"redundant", status.is_redundant()},
+               {"converged", status.is_converged},
+               {"functions", Json::array()},
+               {"drops", make_drops_json(status, registry)}});
+  if (status.pending_version)
+    json["pending_config_version"] = format_version(*status.pending_version);
+  for (std::size_t index = 0; index < status.functions.size(); ++index) {
+    const FunctionStatus& function = status.functions[index];
+    json["functions"].push_back({{"name", status.layout->functions[index].name},
+                                 {"type", status.layout->functions[index].type},
+                                 {"instances", function.placement.instances.size()},
+                                 {"requested_instances", function.instance_count}});
+  }
+  add_groups(status, json);
+  return json;
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,173 @@
+#include "cli/status_problems.h"
+
+#include <functional>
+
+#include <fmt/format.h>
+
+namespace chainkeeper {
+namespace {
+
+using GroupPredicate = std::function<bool(const GroupStatus&)>;
+
+constexpr std::size_t kMaxListedAddressCount = 8;
+
+bool has_no_instance(const GroupStatus& group, std::size_t function) {
+  return group.partition && function < group.partition->stages.size() &&
+         group.partition->stages[function].active_instance.is_empty();
+}
+
+bool is_lost(const GroupStatus& group) { return group.health == GroupHealth::kLost; }
+
+class ProblemList {
+ public:
+  explicit ProblemList(const ClusterStatus& status) : status_(status) {}
+
+  std::vector<std::string> list_problems() {
+    add_group_problem(is_lost,
+                      "stopped, because a majority of the replicas is dead or cut off. If those "
+                      "nodes will not return, `chainkeeper recover` says what a restart loses");
+    add_alarms();
+    for (std::size_t function = 0; function < status_.functions.size(); ++function) {
+      add_function_problems(function);
+    }
+    add_group_problem([](auto& group) { return group.health == GroupHealth::kLeaderless; },
+                      "electing a leader");
+    add_affected_subscribers();
+    add_group_problem([](auto& group) { return group.health == GroupHealth::kDegraded; },
+                      fmt::format("fewer than {} replicas. A spare or restarted store node "
+                                  "restores them",
+                                  status_.replica_count));
+    add_group_problem([](auto& group) { return group.shares_failure_domain; },
+                      "two replicas share a failure domain");
+    add_group_problem(
+        [&](const GroupStatus& group) {
+          return group.partition && group.partition->unacknowledged_event_byte_count > kMaxEventLag;
+        },
+        "events are accumulating, and will stop traffic. Check that a collector is running");
+    for (const NodeStatus& node : status_.nodes) {
+      if (node.error.empty() || node.state == NodeState::kDead) continue;
+      problems_.push_back(fmt::format("{}: {}", node.name, node.error));
+    }
+    return std::move(problems_);
+  }
+
+ private:
+  static constexpr std::uint64_t kMaxEventLag = std::uint64_t{4} << 20U;
+
+  void add_group_problem(const GroupPredicate& has_problem, std::string_view description) {
+    std::vector<std::uint32_t> partitions;
+    std::vector<std::string> names;
+    for (const GroupStatus& group : status_.groups) {
+      if (!has_problem(group)) continue;
+      if (group.group.is_partition()) {
+        partitions.push_back(group.group.index);
+      } else {
+        names.push_back(status_.layout->format_group(group.group));
+      }
+    }
+    if (!partitions.empty()) names.insert(names.begin(), format_partitions(partitions));
+    if (!names.empty()) problems_.push_back(fmt::format("{}: {}", fmt::join(names, ", "), description));
+  }
+
+  static std::string format_partitions(const std::vector<std::uint32_t>& partitions) {
+    return fmt::format("partition{} {}", partitions.size() == 1 ? "" : "s", format_ranges(partitions));
+  }
+
+  void add_alarms() {
+    for (const GroupStatus& group : status_.groups) {
+      if (!group.partition || group.partition->alarm.empty()) continue;
+      problems_.push_back(fmt::format("partition {}: {}", group.group.index, group.partition->alarm));
+    }
+  }
+
+  void add_function_problems(std::size_t index) {
+    const std::string& name = status_.layout->functions[index].name;
+    const FunctionStatus& function = status_.functions[index];
+    add_group_problem([&](const GroupStatus& group) { return has_no_instance(group, index); },
+                      fmt::format("waiting for an instance of {}", name));
+    const std::size_t running_count = function.placement.instances.size();
+    if (running_count < function.instance_count) {
+      problems_.push_back(fmt::format("{}: {} of {} instances are running", name, running_count,
+                                      function.instance_count));
+    }
+    if (running_count < 2) return;
+    add_group_problem(
+        [&](const GroupStatus& group) {
+          return group.partition && index < group.partition->stages.size() &&
+                 group.partition->stages[index].warm_instances.size() == 1;
+        },
+        fmt::format("no warm standby of {}", name));
+  }
+
+  void add_affected_subscribers() {
+    const std::vector<std::uint32_t> partitions = list_stopped_partitions(status_);
+    if (partitions.empty()) return;
+    const AddressPlan& plan = status_.config.plan;
+    std::vector<std::string> addresses;
+    for (const std::uint32_t partition : partitions) {
+      if (addresses.size() > kMaxListedAddressCount) break;
+      std::ranges::move(list_public_addresses(plan, partition), std::back_inserter(addresses));
+    }
+    if (addresses.size() > kMaxListedAddressCount) {
+      addresses.resize(kMaxListedAddressCount);
+      addresses.emplace_back("and more (--json lists all)");
+    }
+    problems_.push_back(fmt::format(
+        "affected: the subscribers of {}, about {:.3g}% of all{}{}. `chainkeeper status --address "
+        "ADDRESS` shows a subscriber's partition",
+        format_partitions(partitions), 100.0 * partitions.size() / plan.partition_count,
+        addresses.empty() ? "" : ", with the public addresses ", fmt::join(addresses, ", ")));
+  }
+
+  const ClusterStatus& status_;
+  std::vector<std::string> problems_;
+};
+
+}  // namespace
+
+std::vector<std::uint32_t> list_stopped_partitions(const ClusterStatus& status) {
+  const bool has_lost_shard = std::ranges::any_of(status.groups, [](const GroupStatus& group) {
+    return !group.group.is_partition() && is_lost(group);
+  });
+  std::vector<std::uint32_t> partitions;
+  for (const GroupStatus& group : status.groups) {
+    if (!group.group.is_partition()) continue;
+    bool is_stopped = has_lost_shard || group.leader.is_empty() ||
+                      (group.partition && !group.partition->alarm.empty());
+    for (std::size_t function = 0; function < status.functions.size(); ++function) {
+      is_stopped |= has_no_instance(group, function);
+    }
+    if (is_stopped) partitions.push_back(group.group.index);
+  }
+  return partitions;
+}
+
+std::vector<std::string> list_problems(const ClusterStatus& status) {
+  return ProblemList(status).list_problems();
+}
+
+std::string get_health_name(const ClusterStatus& status) {
+  if (!status.layout) return "uninitialized";
+  if (!list_stopped_partitions(status).empty()) return "unavailable";
+  return list_problems(status).empty() ? "healthy" : "degraded";
+}
+
+std::vector<std::string> list_public_addresses(const AddressPlan& plan, std::uint32_t partition) {
+  std::vector<std::string> addresses;
+  for (const std::uint32_t address : plan.get_public_addresses(partition)) {
+    addresses.push_back(to_string(IpAddress::from_ipv4(address)));
+  }
+  return addresses;
+}
+
+std::string format_ranges(const std::vector<std::uint32_t>& numbers) {
+  std::vector<std::string> ranges;
+  for (std::size_t first = 0, last = 0; first < numbers.size(); first = ++last) {
+    while (last + 1 < numbers.size() && numbers[last + 1] == numbers[last] + 1) ++last;
+    ranges.push_back(first == last ? fmt::format("{}", numbers[first])
+                                   : fmt::format("{}-{}", numbers[first], numbers[last]));
+  }
+  return fmt::format("{}", fmt::join(ranges, ", "));
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,27 @@
+// Interprets a ClusterStatus for an operator.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "control/cluster_status.h"
+
+namespace chainkeeper {
+
+// Returns the partitions that cannot carry traffic. Every partition may use every shard, so a lost
+// shard affects all of them.
+std::vector<std::uint32_t> list_stopped_partitions(const ClusterStatus& status);
+
+// Returns one sentence for each kind of problem, the most serious first.
+std::vector<std::string> list_problems(const ClusterStatus& status);
+
+// Returns "uninitialized", "healthy", "degraded" (all traffic flows) or "unavailable".
+std::string get_health_name(const ClusterStatus& status);
+
+std::vector<std::string> list_public_addresses(const AddressPlan& plan, std::uint32_t partition);
+
+// Returns "0-3, 7" for a sorted list.
+std::string format_ranges(const std::vector<std::uint32_t>& numbers);
+
+}  // namespace chainkeeper

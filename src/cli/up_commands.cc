@@ -1,0 +1,143 @@
+// `up` and `down`: the long-running local cluster.
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+#include <cstdio>
+#include <thread>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "cli/cluster_options.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "launcher/supervisor.h"
+#include "net/socket_transport.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr Duration kStopTimeout = 20s;
+
+struct UpOptions {
+  ClusterOptions cluster;
+  std::filesystem::path config_path;
+  std::uint32_t controller_count = 1;
+  bool uses_capture_time = false;
+  bool stays_in_foreground = false;
+  bool prints_json = false;
+};
+
+void print_ready(const UpOptions& options, const LoadedChain& chain,
+                 const ClusterDirectory& directory, const SocketAddress& etcd) {
+  const std::string path = directory.get_path();
+  if (options.prints_json) {
+    print_json({{"directory", path}, {"etcd", to_string(etcd)}, {"pid", getpid()}});
+  } else {
+    fmt::print("The cluster is up: {} partitions on {} store nodes, with etcd at {}.\n",
+               chain.config.cluster.partition_count, chain.config.cluster.store_node_count,
+               to_string(etcd));
+    fmt::print("Its logs and events are in {}. Next: `chainkeeper status`, `chainkeeper down`.\n",
+               path);
+  }
+  std::fflush(stdout);
+}
+
+// Leaves the caller's terminal and pipes, so that nothing waits for this process to end.
+void redirect_standard_streams(const std::filesystem::path& log_path) {
+  const FileDescriptor input(check_system_call(open("/dev/null", O_RDONLY), "/dev/null"));
+  const FileDescriptor log(check_system_call(
+      open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644), log_path.string()));
+  dup2(input.get(), STDIN_FILENO);
+  dup2(log.get(), STDOUT_FILENO);
+  dup2(log.get(), STDERR_FILENO);
+}
+
+// Until the cluster is ready, the supervisor prints its own errors, and ends with this process.
+int wait_for_supervisor(pid_t supervisor, const FileDescriptor& readiness) {
+  char byte = 0;
+  if (read(readiness.get(), &byte, 1) == 1) return kExitSuccess;
+  int status = 0;
+  check_system_call(waitpid(supervisor, &status, 0), "waitpid");
+  return WIFEXITED(status) ? WEXITSTATUS(status) : kExitFailure;
+}
+
+int run_up(const UpOptions& options, const FunctionRegistry& registry) {
+  if (options.controller_count == 0 || options.controller_count > 5) {
+    throw InputError("--controllers must be from 1 to 5");
+  }
+  const LoadedChain chain = load_chain_and_warn(options.config_path, registry);
+  const ClusterDirectory directory = get_cluster_directory(options.cluster);
+  FileDescriptor readiness;
+  if (!options.stays_in_foreground) {
+    std::array<int, 2> ends{};
+    check_system_call(pipe2(ends.data(), O_CLOEXEC), "pipe2");
+    const FileDescriptor read_end(ends[0]);
+    readiness = FileDescriptor(ends[1]);
+    if (const pid_t child = check_system_call(fork(), "fork"); child != 0) {
+      readiness = {};
+      return wait_for_supervisor(child, read_end);
+    }
+    setsid();
+    prctl(PR_SET_PDEATHSIG, SIGTERM);
+  }
+  const LocalClusterOptions cluster{
+      .clock_mode = options.uses_capture_time ? ClockMode::kCapture : ClockMode::kLive,
+      .random_seed = generate_random_id(),
+      .controller_count = options.controller_count};
+  run_supervisor(chain, directory, cluster, [&](const SocketAddress& etcd) {
+    print_ready(options, chain, directory, etcd);
+    if (options.stays_in_foreground) return;
+    prctl(PR_SET_PDEATHSIG, 0);
+    redirect_standard_streams(directory.get_log_directory() / "supervisor.log");
+    check_system_call(write(readiness.get(), "", 1), "`up` has ended before the cluster was ready");
+  });
+}
+
+int run_down(const UpOptions& options) {
+  const ClusterDirectory directory = get_cluster_directory(options.cluster);
+  const bool was_running = directory.find_supervisor().has_value();
+  const MonotonicTime deadline = get_monotonic_time() + kStopTimeout;
+  while (const std::optional<pid_t> supervisor = directory.find_supervisor()) {
+    check_system_call(kill(*supervisor, get_monotonic_time() < deadline ? SIGTERM : SIGKILL),
+                      fmt::format("cannot stop process {}", *supervisor));
+    std::this_thread::sleep_for(10ms);
+  }
+  if (options.prints_json) {
+    print_json({{"stopped", was_running}});
+  } else if (was_running) {
+    fmt::print("The cluster has stopped. Its logs and events remain in {}.\n",
+               directory.get_path().string());
+  } else {
+    fmt::print("No local cluster is running in {}.\n", directory.get_path().string());
+  }
+  return kExitSuccess;
+}
+
+}  // namespace
+
+void add_up_and_down_commands(Command& program, const FunctionRegistry& registry) {
+  Command& up = program.add_subcommand("up", "Start a long-running cluster on this machine");
+  auto& options = up.create_options<UpOptions>();
+  up.add_required_option("--config FILE", options.config_path, "The chain configuration");
+  up.add_option("--controllers N", options.controller_count, "Controllers to start (default: 1)");
+  up.add_flag("--capture-time", options.uses_capture_time,
+              "Take time from replayed captures instead of the clock");
+  up.add_flag("--foreground", options.stays_in_foreground, "Run until Ctrl-C instead of returning");
+  up.set_footer("Returns once the cluster is ready. It listens only on loopback.");
+  up.set_action([&] { return run_up(options, registry); });
+
+  Command& down = program.add_subcommand("down", "Stop the cluster that `up` started");
+  down.set_footer("The functions' state is lost. Exits with 0 also if no cluster was running.");
+  down.set_action([&] { return run_down(options); });
+
+  for (Command* command : {&up, &down}) {
+    add_directory_option(*command, options.cluster);
+    command->add_flag("--json", options.prints_json, "Print the result as JSON");
+  }
+}
+
+}  // namespace chainkeeper

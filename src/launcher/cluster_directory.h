@@ -1,0 +1,46 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+
+#include "base/node_id.h"
+#include "net/file_descriptor.h"
+
+namespace chainkeeper {
+
+struct LocalEndpoints {
+  SocketAddress etcd;
+  NodeId supervisor;  // Receives StartInstances.
+};
+
+// The files of the long-running local cluster that `up` starts.
+class ClusterDirectory {
+ public:
+  explicit ClusterDirectory(const std::filesystem::path& path)
+      : path_(std::filesystem::absolute(path)) {}
+
+  const std::filesystem::path& get_path() const { return path_; }
+  std::filesystem::path get_log_directory() const { return path_ / "logs"; }
+  std::filesystem::path get_events_directory() const { return path_ / "events"; }
+  std::filesystem::path get_processes_path() const { return path_ / "processes.json"; }
+
+  // Makes this process the supervisor until it ends or closes the result. Throws InputError if
+  // there is one already.
+  FileDescriptor acquire_lock() const;
+
+  // The kernel releases the lock of a dead process, so the result is never outdated. The supervisor
+  // itself must not call this or find_endpoints, which would release its lock.
+  std::optional<pid_t> find_supervisor() const;
+
+  // Returns nothing unless a supervisor runs and its cluster is ready.
+  std::optional<LocalEndpoints> find_endpoints() const;
+  void write_endpoints(const LocalEndpoints& endpoints) const;
+  void remove_runtime_files() const;
+
+ private:
+  std::filesystem::path path_;
+};
+
+}  // namespace chainkeeper

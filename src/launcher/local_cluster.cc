@@ -1,0 +1,263 @@
+#include "launcher/local_cluster.h"
+
+#include <poll.h>
+
+#include <array>
+#include <set>
+#include <thread>
+
+#include <fmt/core.h>
+
+#include "control/controller_client.h"
+#include "raft/membership.h"
+
+namespace chainkeeper {
+namespace {
+
+// Loading a large rule set on every instance of a small machine takes minutes.
+constexpr Duration kStartTimeout = 900s;
+constexpr Duration kProcessStartTimeout = 60s;
+constexpr Duration kReportTimeout = 1s;
+constexpr Duration kLastReportTimeout = 5ms;
+
+bool is_node(const LocalProcess& process) { return process.host.has_value(); }
+
+std::filesystem::path create_log_directory(const LocalClusterOptions& options,
+                                           const TemporaryDirectory& fallback) {
+  if (options.log_directory.empty()) return fallback.get_path();
+  std::filesystem::create_directories(options.log_directory);
+  return options.log_directory;
+}
+
+// A node prints its ID, in one write, once it listens.
+std::optional<NodeId> read_node_id(const FileDescriptor& output) {
+  pollfd request{.fd = output.get(), .events = POLLIN};
+  std::array<char, 64> line{};
+  if (poll(&request, 1, kProcessStartTimeout / 1ms) <= 0 ||
+      read(output.get(), line.data(), line.size() - 1) <= 0) {
+    return std::nullopt;
+  }
+  const std::string_view text = line.data();
+  return parse_node_id(text.substr(0, text.find('\n')));
+}
+
+std::string format_duration_flag(std::string_view name, Duration value) {
+  return fmt::format("--{}={}us", name, value / 1us);
+}
+
+}  // namespace
+
+std::string get_controller_name(std::uint32_t index) {
+  return index == 0 ? "controller" : fmt::format("controller:{}", index);
+}
+
+LocalCluster::LocalCluster(const LoadedChain& chain, const LocalClusterOptions& options)
+    : config_(chain.config),
+      options_(options),
+      group_(create_log_directory(options, directory_), options.processes_path) {
+  std::vector<LocalProcess> processes{
+      {ProcessKind::kEtcd, etcd_.make_process_spec(directory_.get_path() / "etcd")}};
+  for (std::uint32_t index = 0; index < options.controller_count; ++index) {
+    processes.push_back(
+        make_process(ProcessKind::kController, get_controller_name(index), "controller"));
+  }
+  for (std::uint32_t index = 0; index < config_.cluster.store_node_count; ++index) {
+    processes.push_back(make_node(ProcessKind::kStore, "store", 0));
+  }
+  for (std::size_t function = 0; function < config_.functions.size(); ++function) {
+    for (std::uint32_t index = 0; index < config_.functions[function].instance_count; ++index) {
+      processes.push_back(make_instance(function));
+    }
+  }
+  initialize_cluster(chain, std::ranges::count_if(start_processes(std::move(processes)), is_node));
+  group_.publish_list();
+}
+
+ClusterAccess LocalCluster::get_access() const {
+  ClusterAccess access = initial_access_;
+  for (const LocalProcess& process : list_processes()) {
+    if (process.kind == ProcessKind::kStore) access.store_addresses.push_back(process.id.address);
+  }
+  return access;
+}
+
+std::vector<NodeReport> LocalCluster::collect_reports() {
+  const std::vector<NodeId> responders = refresh_reports(list_processes(), kReportTimeout);
+  const std::scoped_lock lock(mutex_);
+  std::vector<NodeReport> reports;
+  for (const auto& [id, report] : last_reports_) {
+    reports.push_back(report);
+    if (!contains_node(responders, id)) reports.back().replicas.clear();
+  }
+  return reports;
+}
+
+std::vector<LocalProcess> LocalCluster::list_processes() const {
+  const std::scoped_lock lock(mutex_);
+  return processes_;
+}
+
+void LocalCluster::kill_processes(const std::vector<LocalProcess>& processes) {
+  refresh_reports(processes, kLastReportTimeout);
+  for (const LocalProcess& process : processes) group_.kill_process(process.pid);
+}
+
+void LocalCluster::restart_process(const std::string& name) {
+  const std::scoped_lock lock(start_mutex_);
+  for (LocalProcess& process : list_processes()) {
+    if (process.spec.name != name || is_running(process)) continue;
+    if (process.kind == ProcessKind::kEtcd) {
+      // The new process needs the ports of the old one.
+      group_.wait_for_exit(process.pid);
+      process.spec = etcd_.make_process_spec(directory_.get_path() /
+                                             fmt::format("etcd-{}", ++etcd_restart_count_));
+    }
+    start_processes({process});
+  }
+}
+
+std::vector<LocalProcess> LocalCluster::start_instances(std::size_t function_index,
+                                                        std::uint32_t count) {
+  const std::scoped_lock lock(start_mutex_);
+  const std::string& role = config_.functions.at(function_index).name;
+  const std::size_t running_count =
+      std::ranges::count_if(list_processes(), [&](const LocalProcess& process) {
+        return process.kind == ProcessKind::kInstance && process.spec.role == role &&
+               is_running(process);
+      });
+  std::vector<LocalProcess> instances;
+  while (running_count + instances.size() < count) instances.push_back(make_instance(function_index));
+  return start_processes(std::move(instances));
+}
+
+LocalProcess LocalCluster::add_store() {
+  const std::scoped_lock lock(start_mutex_);
+  return start_processes({make_node(ProcessKind::kStore, "store", 0)}).front();
+}
+
+void LocalCluster::start_collector(const std::filesystem::path& events_directory) {
+  const std::scoped_lock lock(start_mutex_);
+  LocalProcess process = make_process(ProcessKind::kCollector, "collector", "collector");
+  process.spec.arguments.push_back("--events-dir=" + events_directory.string());
+  start_processes({process});
+}
+
+LocalProcess LocalCluster::make_process(ProcessKind kind, const std::string& name,
+                                        const std::string& command) {
+  LocalProcess process{kind,
+                       {.name = name,
+                        .role = name.substr(0, name.rfind(':')),
+                        .program = options_.executable,
+                        .arguments = {"chainkeeper", command,
+                                      "--etcd=" + to_string(etcd_.get_address())}}};
+  if (kind != ProcessKind::kCollector) process.spec.arguments.emplace_back("--allow-fault-injection");
+  return process;
+}
+
+// Takes the next name of `role`, and the next failure domain in turn from `first_host`.
+LocalProcess LocalCluster::make_node(ProcessKind kind, const std::string& role,
+                                     std::uint32_t first_host) {
+  const std::uint32_t index = name_counts_[role]++;
+  const std::string name = fmt::format("{}:{}", role, index);
+  LocalProcess node = make_process(kind, name, kind == ProcessKind::kStore ? "store" : "instance");
+  node.host = (first_host + index) % config_.cluster.host_count;
+  const Timeouts& timeouts = options_.timeouts;
+  node.spec.arguments.insert(
+      node.spec.arguments.end(),
+      {"--name=" + name, fmt::format("--failure-domain=host:{}", *node.host),
+       format_duration_flag("heartbeat-interval", timeouts.heartbeat_interval),
+       format_duration_flag("failure-timeout", timeouts.failure_timeout),
+       format_duration_flag("stall-timeout", timeouts.stall_timeout),
+       format_duration_flag("edge-timeout", timeouts.edge_timeout)});
+  if (!options_.cpus.empty()) node.spec.cpu = options_.cpus[pinned_count_++ % options_.cpus.size()];
+  return node;
+}
+
+LocalProcess LocalCluster::make_instance(std::size_t function_index) {
+  std::uint32_t first_host = config_.cluster.store_node_count;
+  for (std::size_t index = 0; index < function_index; ++index) {
+    first_host += config_.functions[index].instance_count;
+  }
+  const std::string& name = config_.functions[function_index].name;
+  LocalProcess instance = make_node(ProcessKind::kInstance, name, first_host);
+  instance.spec.arguments.push_back("--function=" + name);
+  return instance;
+}
+
+std::vector<LocalProcess> LocalCluster::start_processes(std::vector<LocalProcess> processes) {
+  std::vector<FileDescriptor> outputs;
+  for (LocalProcess& process : processes) {
+    StartedProcess started = group_.start_process(process.spec);
+    process.pid = started.pid;
+    outputs.push_back(std::move(started.output));
+  }
+  for (std::size_t index = 0; index < processes.size(); ++index) {
+    LocalProcess& process = processes[index];
+    if (is_node(process) || process.kind == ProcessKind::kController) {
+      const std::optional<NodeId> id = read_node_id(outputs[index]);
+      if (!id) {
+        throw std::runtime_error(fmt::format("{} did not start; its log ends with:\n{}",
+                                             process.spec.name,
+                                             group_.read_log_tail(process.spec.name)));
+      }
+      process.id = *id;
+    }
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(processes_, [&](const auto& old) { return old.spec.name == process.spec.name; });
+    processes_.push_back(process);
+  }
+  return processes;
+}
+
+void LocalCluster::initialize_cluster(const LoadedChain& chain, std::uint32_t node_count) {
+  InitRequest request =
+      make_init_request(chain, options_.clock_mode, generate_random_id(), options_.random_seed);
+  request.node_count = node_count;
+  ControllerClient client(get_etcd_endpoints(), kStartTimeout, [this] { throw_if_crashed(); });
+  client.send_request(request);
+  const auto is_ready = [](const ClusterStatus& status) {
+    for (const NodeStatus& node : status.nodes) {
+      if (!node.error.empty()) throw std::runtime_error(node.name + ": " + node.error);
+    }
+    return status.is_converged && status.is_redundant();
+  };
+  const ClusterStatus status = client.wait_for_status(is_ready, "the cluster was ready");
+  initial_access_.layout = request.layout;
+  for (const GroupStatus& group : status.groups) {
+    initial_access_.routes.push_back({group.group, group.voters});
+  }
+}
+
+void LocalCluster::throw_if_crashed() const {
+  const std::vector<std::string> crashes = get_crashes();
+  if (!crashes.empty()) throw std::runtime_error(crashes.front());
+}
+
+// Returns the nodes that answered.
+std::vector<NodeId> LocalCluster::refresh_reports(const std::vector<LocalProcess>& processes,
+                                                  Duration timeout) {
+  SocketTransport transport(kAnyLoopbackPort);
+  std::set<NodeId> awaited;
+  for (const LocalProcess& process : processes) {
+    if (!is_node(process) || !is_running(process)) continue;
+    awaited.insert(process.id);
+    transport.send_message(process.id, RequestReport{});
+  }
+  std::vector<NodeId> responders;
+  MessageReceiver receiver([&](const NodeId& from, ByteView message) {
+    dispatch(message, [&](NodeReport report) {
+      const std::scoped_lock lock(mutex_);
+      last_reports_[from] = std::move(report);
+      awaited.erase(from);
+      responders.push_back(from);
+    });
+  });
+  const MonotonicTime deadline = get_monotonic_time() + timeout;
+  while (!awaited.empty() && get_monotonic_time() < deadline) {
+    transport.run_once(receiver, 1ms);
+    std::erase_if(awaited, [&](const NodeId& id) { return receiver.is_disconnected(id); });
+  }
+  return responders;
+}
+
+}  // namespace chainkeeper
