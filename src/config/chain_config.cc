@@ -25,7 +25,8 @@ constexpr std::array<std::string_view, 6> kReservedNames{"store", "host",      "
 ClusterConfig read_cluster(ConfigReader& reader) {
   constexpr std::uint64_t kMinWindowBytes = 1U << 20U;
   ClusterConfig cluster;
-  cluster.partition_count = reader.get_integer("partitions", cluster.partition_count, 1, 4096);
+  cluster.partition_count =
+      reader.get_integer("partitions", cluster.partition_count, 1, kMaxPartitionCount);
   const std::int64_t replica_count = reader.get_integer("replicas", cluster.replica_count, 1, 5);
   if (replica_count % 2 == 0) {
     reader.reject("replicas", fmt::format("is {}, expected 1, 3 or 5", replica_count));
@@ -35,7 +36,8 @@ ClusterConfig read_cluster(ConfigReader& reader) {
   const auto read_at_least_replicas = [&](std::string_view key) {
     const std::int64_t count = reader.get_integer(key, replica_count, 1, kMaxProcessCount);
     if (count < replica_count) {
-      reader.reject(key, fmt::format("is {}, expected at least replicas ({})", count, replica_count));
+      reader.reject(key,
+                    fmt::format("is {}, expected at least replicas ({})", count, replica_count));
     }
     return count;
   };
@@ -130,7 +132,8 @@ void read_function(ConfigReader& reader, const FunctionRegistry& registry, Chain
   FunctionConfig function{read_function_name(reader, type, config.functions), type.name};
   function.instance_count =
       reader.get_integer("instances", function.instance_count, 1, kMaxProcessCount);
-  if (type.create_shared_state) function.shard_count = reader.get_integer("shards", 1, 1, 64);
+  if (type.create_shared_state)
+    function.shard_count = reader.get_integer("shards", 1, 1, kMaxShardCount);
   config.functions.push_back(std::move(function));
 }
 
@@ -142,9 +145,9 @@ ChainConfig read_chain_config(ConfigReader& root, const FunctionRegistry& regist
   config.plan.subscriber_prefixes =
       read_required_prefixes(root.get_table("network"), "subscriber_prefixes");
   const std::vector<ConfigReader*> readers = root.get_tables("function");
-  if (readers.size() > kMaxFunctionCount) {
-    root.reject("function", fmt::format("has {} tables, expected at most {}", readers.size(),
-                                        kMaxFunctionCount));
+  if (readers.empty() || readers.size() > kMaxFunctionCount) {
+    root.reject("function", fmt::format("has {} [[function]] tables, expected 1 to {}",
+                                        readers.size(), kMaxFunctionCount));
   }
   for (ConfigReader* reader : readers) read_function(*reader, registry, config);
   return config;
@@ -176,8 +179,9 @@ void load_functions(LoadedChain& chain, const FunctionRegistry& registry, FileLo
 template <typename T>
 void check_unchanged(std::string_view key, const T& current, const T& next) {
   if (current == next) return;
-  throw InputError(fmt::format("{} cannot change in a running chain: it is {}, and the new value is {}",
-                               key, current, next));
+  throw InputError(
+      fmt::format("{} cannot change in a running chain: it is {}, and the new value is {}", key,
+                  current, next));
 }
 
 std::string format_functions(const ChainConfig& config) {

@@ -33,6 +33,8 @@ struct ClusterConfig {
 };
 
 inline constexpr std::size_t kMaxFunctionCount = 16;
+inline constexpr std::uint32_t kMaxPartitionCount = 4096;
+inline constexpr std::uint32_t kMaxShardCount = 64;
 
 // The keys that every [[function]] table has.
 struct FunctionConfig {

@@ -35,10 +35,15 @@ std::vector<const FunctionType*> find_function_types(const ClusterLayout& layout
     throw InputError(fmt::format("the chain has {} functions, expected 1 to {}",
                                  layout.functions.size(), kMaxFunctionCount));
   }
+  if (layout.partition_count > kMaxPartitionCount) {
+    throw InputError(fmt::format("the cluster has {} partitions, expected at most {}",
+                                 layout.partition_count, kMaxPartitionCount));
+  }
   std::vector<const FunctionType*> types;
   for (const FunctionConfig& function : layout.functions) {
     types.push_back(&get_function_type(registry, function.type));
-    if ((function.shard_count > 0) != static_cast<bool>(types.back()->create_shared_state)) {
+    if (function.shard_count > kMaxShardCount ||
+        (function.shard_count > 0) != static_cast<bool>(types.back()->create_shared_state)) {
       throw InputError(fmt::format("function '{}' has {} shards, which its type does not allow",
                                    function.name, function.shard_count));
     }

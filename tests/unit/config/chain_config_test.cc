@@ -89,13 +89,15 @@ TEST_F(ChainConfigTest, NamesFileLineKeyAndCauseOfEachError) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {kFilter + "timeuot = \"1s\"",
        "chain.toml:5: function[0].timeuot: unknown key; did you mean \"timeout\"?"},
-      {kFilter + "[[function.plan]]\nxyz = 1", ":6: function[0].plan[0].xyz: unknown key; the keys"},
+      {kFilter + "[[function.plan]]\nxyz = 1",
+       ":6: function[0].plan[0].xyz: unknown key; the keys"},
       {kFilter + "[clutser]", "did you mean \"cluster\"?"},
       {"", "chain.toml: network: is required"},
       {"[network]\nsubscriber_prefix = []", "line 2 has the similar key \"subscriber_prefix\""},
       {"[network]\nsubscriber_prefixes = \"10.0.0.0/8\"", "is a string, expected an array"},
       {"[network]\nsubscriber_prefixes = [1]", "is an array with an integer"},
       {"[network]\nsubscriber_prefixes = [\"10/8\"]", "\"10/8\" is not an IP prefix"},
+      {kNetwork, "has 0 [[function]] tables, expected 1 to 16"},
       {kNetwork + "[function]", "function: is a table, expected [[function]] tables"},
       {kNetwork + "[[function]]", ":3: function[0].type: is required"},
       {kNetwork + "[[function]]\ntype = \"x\"", "the known types are translator, filter"},
@@ -129,10 +131,10 @@ TEST_F(ChainConfigTest, NamesFileLineKeyAndCauseOfEachError) {
 TEST_F(ChainConfigTest, BundlesRelativeAndGzipFilesWithoutByteOrderMarks) {
   write_gzip_file("a.rules.gz", "\xef\xbb\xbfrule 1\r\n");
   write_file("empty.rules", "");
-  const auto path = write_file(
-      "chain.toml",
-      "\xef\xbb\xbf[network]\r\nsubscriber_prefixes = [\"::/0\"]\r\n[[function]]\r\n"
-      "type = \"filter\"\r\nrules = [\"a.rules.gz\", \"empty.rules\"]\r\n");
+  const auto path =
+      write_file("chain.toml",
+                 "\xef\xbb\xbf[network]\r\nsubscriber_prefixes = [\"::/0\"]\r\n[[function]]\r\n"
+                 "type = \"filter\"\r\nrules = [\"a.rules.gz\", \"empty.rules\"]\r\n");
   LoadedChain chain = load_chain_file(path, registry_);
   std::filesystem::remove_all(directory_);
 
