@@ -1,0 +1,263 @@
+// Runs a small cluster in memory, and corrupts the messages and datagrams of its own traffic, so
+// that malformed input reaches nodes in every state. The input is a list of Corruption values. The
+// only allowed failure is a DecodeError from a handler.
+#include <deque>
+
+#include <spdlog/spdlog.h>
+
+#include "chainkeeper/packet_builder.h"
+#include "edge/cluster_client.h"
+#include "functions/builtin.h"
+#include "instance/instance_node.h"
+#include "state/delta.h"
+#include "store/store_node.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr std::size_t kStoreCount = 3;
+constexpr std::size_t kInstancesPerFunction = 2;
+constexpr std::uint64_t kClusterId = 1;
+constexpr int kRoundCount = 40;
+constexpr std::size_t kMaxDeliveriesPerRound = 200;
+
+constexpr std::string_view kConfigText = R"(
+cluster.partitions = 1
+network.subscriber_prefixes = ["100.64.0.0/10"]
+function = [{type = "nat", public_prefixes = ["198.18.0.0/32"]}, {type = "scan_detector"}]
+)";
+
+struct Corruption {
+  std::uint8_t skip_count;  // The number of deliveries to leave intact before this one.
+  std::uint8_t operation;
+  std::uint8_t offset;
+  std::uint8_t value;
+};
+
+struct Delivery {
+  NodeId from;
+  SocketAddress to;
+  bool is_datagram = false;
+  PacketBytes bytes;
+};
+
+// Raft tolerates no peer that lies: a replica stops by design if a committed entry is invalid, or
+// if two bootstraps name different voters.
+bool is_trusted(const Delivery& delivery) {
+  const auto type = static_cast<MessageType>(delivery.bytes[0]);
+  return !delivery.is_datagram &&
+         (type == MessageType::kRaft || type == MessageType::kBootstrapGroup);
+}
+
+// A table grows to any slot that a well-formed delta names, which would exhaust the fuzzer's
+// memory.
+bool has_large_slot(ByteView message) {
+  constexpr std::uint32_t kMaxSlot = 1U << 16U;
+  bool is_large = false;
+  const auto check_deltas = [&](const auto& deltas) {
+    for (const ByteView delta : deltas) {
+      visit_delta_sections(delta, [&](const DeltaSection& section, ByteView changes) {
+        visit_row_changes(changes, section.row_byte_count,
+                          [&](const RowChange& change) { is_large |= change.slot > kMaxSlot; });
+      });
+    }
+  };
+  try {
+    dispatch(
+        message, [&](const FollowBatch& batch) { check_deltas(batch.deltas); },
+        [&](const BatchResult& result) {
+          check_deltas(decode_from_bytes<FunctionResult>(result.result).deltas);
+        });
+  } catch (const DecodeError&) {
+    // The node must reject the message itself.
+  }
+  return is_large;
+}
+
+class QueueTransport final : public Transport {
+ public:
+  // The port of a node is its index.
+  QueueTransport(std::uint16_t index, std::deque<Delivery>& queue)
+      : id_{index + 1U, {1, index}}, queue_(queue) {}
+
+  const NodeId& get_id() const override { return id_; }
+  void disconnect(const NodeId& /*peer*/) override {}
+
+  void send_encoded_message(const NodeId& to, const MessageBuffer& message) override {
+    PacketBytes bytes;
+    message.visit_parts(
+        [&](ByteView part) { bytes.insert(bytes.end(), part.begin(), part.end()); });
+    if (to.incarnation == to.address.port + 1U) queue_.push_back({id_, to.address, false, bytes});
+  }
+
+  void send_encoded_datagram(const SocketAddress& to, ByteView datagram) override {
+    queue_.push_back({id_, to, true, {datagram.begin(), datagram.end()}});
+  }
+
+ private:
+  NodeId id_;
+  std::deque<Delivery>& queue_;
+};
+
+class CorruptedCluster {
+ public:
+  CorruptedCluster(const FunctionRegistry& registry, const LoadedChain& chain, ByteView corruptions)
+      : corruptions_(corruptions),
+        layout_(make_cluster_layout(chain.config, chain.version, ClockMode::kLive, kClusterId, 0)) {
+    std::vector<NodeId> stores;
+    for (std::size_t index = 0; index < kStoreCount; ++index) {
+      stores.push_back(add_node<StoreNode>(
+          registry, StoreOptions{.read_wall_clock = [] { return Time(1000s); }}));
+    }
+    InstanceAssignment assignment(layout_.functions.size());
+    for (std::size_t index = 0; index < kInstancesPerFunction * assignment.size(); ++index) {
+      assignment[index / kInstancesPerFunction].push_back(
+          add_node<InstanceNode>(registry, InstanceOptions{.loads_in_background = false}));
+    }
+    add_node<ClusterClient>(ClusterAccess{layout_, {stores[0].address}});
+    configure_nodes(chain.bundle, stores, assignment);
+    stores_ = std::move(stores);
+    assignment_ = std::move(assignment);
+  }
+
+  // Returns the number of forwarded packets.
+  int run() {
+    auto& client = static_cast<ClusterClient&>(*nodes_.back());
+    int forwarded_count = 0;
+    client.get_edge().set_outcome_handler([&](std::uint32_t /*partition*/, const Outcome& outcome) {
+      forwarded_count += outcome.verdict == Verdict::kForward ? 1 : 0;
+      visit_generated_packets(outcome, [](Direction, ByteView) {});
+    });
+    client.get_event_reader().start([](std::uint32_t /*partition*/, LoggedEvent&&) {});
+    for (int round = 0; round < kRoundCount; ++round) {
+      if (round % 4 == 0) drive_client(client, round);
+      now_ += 3ms;
+      for (std::size_t count = 0; count < kMaxDeliveriesPerRound; ++count) {
+        if (queue_.empty()) poll_nodes();
+        if (queue_.empty()) break;
+        deliver_next();
+      }
+    }
+    return forwarded_count;
+  }
+
+ private:
+  template <typename NodeType, typename... Arguments>
+  NodeId add_node(const Arguments&... arguments) {
+    transports_.emplace_back(nodes_.size(), queue_);
+    nodes_.push_back(std::make_unique<NodeType>(transports_.back(), arguments...));
+    return transports_.back().get_id();
+  }
+
+  // The client stands in for the controller. The third store node joins later.
+  void configure_nodes(const ConfigBundle& bundle, const std::vector<NodeId>& stores,
+                       const InstanceAssignment& assignment) {
+    Transport& controller = transports_.back();
+    std::vector<GroupRoute> routes;
+    for (const GroupId& group : layout_.list_groups()) routes.push_back({group, stores});
+    for (const QueueTransport& node : transports_) {
+      controller.send_message(node.get_id(), JoinCluster{layout_});
+      controller.send_message(node.get_id(), UpdateRoutes{kClusterId, 1, routes});
+    }
+    for (const GroupId& group : layout_.list_groups()) {
+      const std::vector<NodeId> voters{stores[0], stores[1]};
+      for (const NodeId& voter : voters) {
+        controller.send_message(
+            voter, BootstrapGroup{kClusterId, group, 0, voters, layout_.initial_config_version});
+      }
+    }
+    for (std::size_t index = 0; index < assignment.size(); ++index) {
+      for (const NodeId& instance : assignment[index]) {
+        controller.send_message(instance,
+                                LoadFunction{kClusterId, static_cast<std::uint8_t>(index), bundle});
+      }
+    }
+  }
+
+  void drive_client(ClusterClient& client, int round) {
+    Transport& controller = transports_.back();
+    const GroupId partition = GroupId::for_partition(0);
+    if (round == 24) std::ranges::reverse(assignment_.back());
+    controller.send_message(stores_[0], AssignInstances{kClusterId, 0, assignment_});
+    if (round == 16) controller.send_message(stores_[0], SetVoters{kClusterId, partition, stores_});
+    if (round == 20) client.get_snapshot_reader().read_snapshot(partition, [](Snapshot&&) {});
+    if (round == 28) {
+      controller.send_message(stores_[0], TransferLeadership{kClusterId, partition, stores_[2]});
+    }
+    const PacketBytes packet =
+        build_packet({make_endpoint("100.64.0.2", 1000 + round), make_endpoint("192.0.2.1", 80)});
+    client.get_edge().submit_record(0, {RecordKind::kOutboundPacket, Time(), packet});
+    client.get_edge().flush();
+    client.get_event_reader().acknowledge_events();
+  }
+
+  void poll_nodes() {
+    for (const auto& node : nodes_) node->poll(now_);
+  }
+
+  void deliver_next() {
+    Delivery delivery = std::move(queue_.front());
+    queue_.pop_front();
+    corrupt_bytes(delivery.bytes, is_trusted(delivery));
+    if (delivery.to.port >= nodes_.size()) return;
+    Node& node = *nodes_[delivery.to.port];
+    try {
+      if (delivery.is_datagram) {
+        node.handle_datagram(delivery.from.address, delivery.bytes, now_);
+      } else if (!has_large_slot(delivery.bytes)) {
+        node.handle_message(delivery.from, delivery.bytes, now_);
+      }
+    } catch (const DecodeError&) {
+      // A transport discards the input.
+    }
+  }
+
+  void corrupt_bytes(PacketBytes& bytes, bool only_truncates) {
+    while (corruptions_.size() >= sizeof(Corruption) && !bytes.empty()) {
+      const auto corruption = load_unaligned<Corruption>(corruptions_.data());
+      if (skipped_count_++ < corruption.skip_count) return;
+      skipped_count_ = 0;
+      corruptions_ = corruptions_.subspan(sizeof(Corruption));
+      const std::size_t offset =
+          ((corruption.operation / 4 * 256) + corruption.offset) % bytes.size();
+      const auto position = bytes.begin() + offset;
+      switch (only_truncates ? 3 : corruption.operation % 4) {
+        case 0:
+          *position = corruption.value;
+          break;
+        case 1:
+          std::fill_n(position, std::min<std::size_t>(8, bytes.size() - offset), corruption.value);
+          break;
+        case 2:
+          bytes.insert(position, corruption.value);
+          break;
+        default:
+          bytes.resize(offset);
+      }
+    }
+  }
+
+  ByteView corruptions_;
+  std::size_t skipped_count_ = 0;
+  ClusterLayout layout_;
+  std::vector<NodeId> stores_;
+  InstanceAssignment assignment_;
+  MonotonicTime now_{1000s};
+  std::deque<Delivery> queue_;
+  std::deque<QueueTransport> transports_;
+  std::vector<std::unique_ptr<Node>> nodes_;  // Parallel to transports_; the client is last.
+};
+
+}  // namespace
+}  // namespace chainkeeper
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace chainkeeper;
+  static const FunctionRegistry registry = get_builtin_functions();
+  static const LoadedChain chain = load_chain({"fuzz.toml", std::string(kConfigText)}, registry);
+  spdlog::set_level(spdlog::level::off);
+  const int forwarded_count = CorruptedCluster(registry, chain, {data, size}).run();
+  CHECK_INVARIANT(size != 0 || forwarded_count == kRoundCount / 4,
+                  "the intact cluster forwarded {} packets", forwarded_count);
+  return 0;
+}
