@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 #include <tuple>
 #include <utility>
 
@@ -11,6 +12,10 @@ namespace chainkeeper::ids {
 namespace {
 
 using CheckList = std::vector<PayloadCheck>;
+
+// A stage that runs from the start of the stream and has an unbounded search is undecided in every
+// flow, and all of them would retain their first bytes.
+constexpr Position kUndecidedStartBytes = 64;
 
 const NumberField* find_number_field(const PayloadCheck& check) {
   if (const auto* test = check.get_if<ByteTest>()) return &test->field;
@@ -98,7 +103,7 @@ void measure_stage(Stage& stage) {
 }
 
 // A trigger that ends in a new segment must fit in the tail, together with the lookbehind.
-void choose_triggers(Stage& stage, bool is_first_stage) {
+void choose_triggers(Stage& stage) {
   const Position max_size = static_cast<Position>(kTailBytes) + 1 - stage.lookbehind;
   if (stage.is_at_start || max_size < static_cast<Position>(kMinSelectiveBytes)) return;
   if (const auto* regex = stage.checks.front().get_if<Regex>()) {
@@ -109,13 +114,22 @@ void choose_triggers(Stage& stage, bool is_first_stage) {
   } else {
     stage.triggers.push_back(stage.checks.front().get_if<Content>()->literal);
   }
-  bool is_selective = true;
   for (Literal& trigger : stage.triggers) {
     trigger.bytes.resize(std::min<std::size_t>(trigger.bytes.size(), max_size));
-    is_selective &= trigger.bytes.size() >= kMinSelectiveBytes;
   }
-  // Few flows reach a later stage, so trying it on their segments is the cheaper choice.
-  if (!is_selective && !is_first_stage) stage.triggers.clear();
+}
+
+bool has_trigger_below(const Stage& stage, std::size_t byte_count) {
+  return std::ranges::any_of(stage.triggers, [&](const Literal& trigger) { return trigger.bytes.size() < byte_count; });
+}
+
+// A short trigger slows the scan of every packet. Few flows reach a later stage, above all after a
+// selective first one, so it is cheaper to try that stage on each of their segments.
+void remove_short_triggers(Chain& chain) {
+  const std::size_t min_size = has_trigger_below(chain.stages.front(), kMinSelectiveBytes) ? kMinSelectiveBytes : kTailBytes + 1;
+  for (Stage& stage : std::span(chain.stages).subspan(1)) {
+    if (has_trigger_below(stage, min_size)) stage.triggers.clear();
+  }
 }
 
 Chain make_chain(CheckList checks, bool is_whole_rule) {
@@ -135,8 +149,12 @@ Chain make_chain(CheckList checks, bool is_whole_rule) {
   }
   for (Stage& stage : chain.stages) {
     measure_stage(stage);
-    choose_triggers(stage, &stage == chain.stages.data());
+    if (is_whole_rule && std::ranges::any_of(stage.checks, is_unbounded_search)) {
+      stage.decision_limit = kUndecidedStartBytes;
+    }
+    choose_triggers(stage);
   }
+  remove_short_triggers(chain);
   return chain;
 }
 

@@ -27,6 +27,8 @@ struct Stage {
   Position span = 0;        // Bytes from the start of a match that they may read, if constant.
   // The checks run once from the start of the buffer, instead of from each match of the first.
   bool is_at_start = false;
+  // If is_at_start: the stage fails if it is still undecided after this many bytes of a stream.
+  Position decision_limit = kUnbounded;
 };
 
 struct Chain {

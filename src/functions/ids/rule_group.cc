@@ -1,7 +1,7 @@
 #include "rule_group.h"
 
 #include <algorithm>
-#include <limits>
+#include <span>
 #include <utility>
 
 namespace chainkeeper::ids {
@@ -12,6 +12,8 @@ constexpr std::uint32_t kMaxListedPortCount = 128;
 
 // Longer literals make the database larger and select hardly better.
 constexpr std::size_t kMaxScannedBytes = 24;
+
+constexpr std::uint8_t kCaseMask = 0xdf;
 
 bool is_narrow(const EndpointSet& endpoint) {
   return endpoint.ports->count_values() <= kMaxListedPortCount;
@@ -28,6 +30,9 @@ Literal truncate_literal(Literal literal) {
   return literal;
 }
 
+std::uint8_t fold_case(std::uint8_t byte) { return byte & kCaseMask; }
+std::uint8_t get_folded_guard(const Probe& probe) { return fold_case(probe.guard_byte); }
+
 // Takes the guard from a content whose position is fixed.
 Probe make_probe(const MatchPlan& plan, std::uint32_t rule_index) {
   Probe probe{.rule_index = rule_index};
@@ -39,33 +44,58 @@ Probe make_probe(const MatchPlan& plan, std::uint32_t rule_index) {
         !std::in_range<std::uint16_t>(lead.offset.constant)) {
       continue;
     }
-    // Zero is the most frequent byte in protocol headers.
-    if (probe.guard_mask != 0 && probe.guard_byte != 0) break;
     probe.guard_offset = lead.offset.constant;
-    probe.guard_mask = content->literal.ignores_case ? 0xdf : 0xff;
+    probe.guard_mask = content->literal.ignores_case ? kCaseMask : 0xff;
     probe.guard_byte = content->literal.bytes[0] & probe.guard_mask;
+    break;
   }
   return probe;
+}
+
+// A short literal slows the scan of every packet, so a probe replaces it where the position or the
+// ports make the probe rare.
+bool needs_stream_probe(const Rule& rule, const Chain& chain) {
+  const std::vector<Literal>& triggers = chain.stages.front().triggers;
+  if (triggers.empty()) return true;
+  const auto shortest = std::ranges::min_element(triggers, {}, [](const Literal& item) { return item.bytes.size(); });
+  const Position start_limit = chain.get_start_limit();
+  if (start_limit == 1) return true;
+  if (start_limit != kUnbounded) return !is_selective(*shortest);
+  return shortest->bytes.size() == 1 && has_narrow_ports(rule);
+}
+
+bool needs_packet_probe(const Rule& rule, const Probe& probe, const Content* content) {
+  if (content == nullptr || probe.tests_first_byte()) return true;
+  if (probe.guard_mask != 0) return !is_selective(content->literal);
+  return content->literal.bytes.size() == 1 && has_narrow_ports(rule);
 }
 
 }  // namespace
 
 void ProbeIndex::ProbeList::add(const Probe& probe) {
-  probes.push_back(probe);
   start_limit = std::max(start_limit, probe.start_limit);
+  // A probe that also applies after the first byte cannot be found by that byte.
+  if (!probe.tests_first_byte() || probe.start_limit > 1) return other_probes.push_back(probe);
+  const auto next = std::ranges::upper_bound(first_byte_probes, fold_case(probe.guard_byte), {}, get_folded_guard);
+  first_byte_probes.insert(next, probe);
+  first_bytes.set(fold_case(probe.guard_byte));
 }
 
 void ProbeIndex::ProbeList::select(const Window& window, RuleIndexes& rule_indexes) const {
   const Position window_offset = window.begin - window.origin;
   if (window_offset >= start_limit) return;
-  for (const Probe& probe : probes) {
-    const auto index = static_cast<std::size_t>(probe.guard_offset - window_offset);
-    if (index < window.bytes.size() &&
-        (window.bytes[index] & probe.guard_mask) != probe.guard_byte) {
-      continue;
+  const auto select_from = [&](std::span<const Probe> probes) {
+    for (const Probe& probe : probes) {
+      const auto index = static_cast<std::size_t>(probe.guard_offset - window_offset);
+      if (index < window.bytes.size() && (window.bytes[index] & probe.guard_mask) != probe.guard_byte) continue;
+      if (window_offset < probe.start_limit) rule_indexes.push_back(probe.rule_index);
     }
-    if (window_offset < probe.start_limit) rule_indexes.push_back(probe.rule_index);
-  }
+  };
+  select_from(other_probes);
+  if (window_offset > 0 || window.get_end() <= window.origin) return;
+  const std::uint8_t first_byte = fold_case(window.bytes[-window_offset]);
+  if (!first_bytes[first_byte]) return;
+  select_from(std::ranges::equal_range(first_byte_probes, first_byte, {}, get_folded_guard));
 }
 
 void ProbeIndex::add(const Rule& rule, const Probe& probe) {
@@ -100,13 +130,7 @@ void RuleGroup::add_stream_rule(const Rule& rule, std::uint32_t rule_index) {
   probe.start_limit = 0;
   for (const Chain& chain : rule.payload_plan.chains) {
     for (const Stage& stage : chain.stages) {
-      // A short trigger slows the scan of every packet, so a probe replaces it where the ports or
-      // the position restrict the probe.
-      const bool is_probed = &stage == chain.stages.data() &&
-                             (stage.triggers.empty() ||
-                              (!std::ranges::all_of(stage.triggers, is_selective) &&
-                               (has_narrow_ports(rule) || chain.get_start_limit() != kUnbounded)));
-      if (is_probed) {
+      if (&stage == chain.stages.data() && needs_stream_probe(rule, chain)) {
         probe.start_limit = std::max(probe.start_limit, chain.get_start_limit());
         continue;
       }
@@ -123,10 +147,7 @@ void RuleGroup::add_packet_rule(const Rule& rule, std::uint32_t rule_index) {
   const Probe probe = make_probe(rule.payload_plan, rule_index);
   if (rule.payload_plan.chains.empty()) return header_probes_.add(rule, probe);
   const Content* content = rule.payload_plan.find_best_content();
-  if (content == nullptr ||
-      (!is_selective(content->literal) && (probe.guard_mask != 0 || has_narrow_ports(rule)))) {
-    return packet_probes_.add(rule, probe);
-  }
+  if (needs_packet_probe(rule, probe, content)) return packet_probes_.add(rule, probe);
   pending_selections_[truncate_literal(content->literal)].packet_rules.push_back(rule_index);
 }
 
@@ -144,10 +165,10 @@ void RuleGroup::add_name_rule(const Rule& rule, std::uint32_t rule_index) {
 void RuleGroup::compile(ScannerCache& cache) {
   if (pending_selections_.empty()) return;
   std::vector<Literal> literals;
-  for (auto& [literal, selection] : std::exchange(pending_selections_, {})) {
-    literals.push_back(literal);
-    selections_.push_back(std::move(selection));
-  }
+  for (const auto& [literal, selection] : pending_selections_) literals.push_back(literal);
+  std::ranges::stable_partition(literals, LiteralScanner::is_long);
+  for (const Literal& literal : literals) selections_.push_back(std::move(pending_selections_[literal]));
+  pending_selections_.clear();
   auto& scanner = cache[literals];
   if (!scanner) scanner = std::make_shared<LiteralScanner>(literals);
   scanner_ = scanner;

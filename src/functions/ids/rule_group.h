@@ -1,10 +1,10 @@
 // Selects the few rules that a packet may match.
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <optional>
 #include <unordered_map>
 #include <vector>
 
@@ -27,7 +27,9 @@ struct Probe {
   std::uint8_t guard_byte = 0;
   std::uint8_t guard_mask = 0;
   // The probe applies only to a window that begins at a smaller offset.
-  Position start_limit = kUnbounded;
+  Position start_limit = 1;
+
+  bool tests_first_byte() const { return guard_mask != 0 && guard_offset == 0; }
 };
 
 class ProbeIndex {
@@ -40,8 +42,10 @@ class ProbeIndex {
 
  private:
   struct ProbeList {
-    std::vector<Probe> probes;
-    Position start_limit = 0;  // The maximum of `probes`.
+    std::vector<Probe> first_byte_probes;  // Sorted by their guard, without its case bit.
+    std::bitset<256> first_bytes;          // Those guards.
+    std::vector<Probe> other_probes;
+    Position start_limit = 0;  // The maximum of all probes.
 
     void add(const Probe& probe);
     void select(const Window& window, RuleIndexes& rule_indexes) const;

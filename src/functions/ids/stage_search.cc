@@ -86,7 +86,7 @@ class StageSearch {
     const Outcome outcome = run_checks(0, stage_.is_at_start ? window_.origin : cursor);
     if (step_budget_ < 0) return {.resume_position = window_.get_end()};
     if (outcome == Outcome::kMatch) return {.match = match_};
-    if (outcome == Outcome::kMismatch) return {};
+    if (outcome == Outcome::kMismatch || window_.get_end() - window_.origin >= stage_.decision_limit) return {};
     return {.resume_position = undecided_start_ - stage_.lookbehind};
   }
 

@@ -1,0 +1,31 @@
+// Rules out most positions of a buffer as the start of a long literal, reading every fifth one.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "payload_check.h"
+
+namespace chainkeeper::ids {
+
+// A blocked Bloom filter of the 4-byte substrings (grams) of each literal's first 8 bytes. Wherever
+// a literal occurs, one of its five grams starts at a multiple of five.
+class GramFilter {
+ public:
+  static constexpr std::size_t kMinLiteralBytes = 8;
+  static constexpr std::size_t kStride = kMinLiteralBytes - sizeof(std::uint32_t) + 1;
+
+  // Each literal has at least kMinLiteralBytes.
+  explicit GramFilter(const std::vector<Literal>& literals);
+
+  // Returns the first of `offset`, `offset + kStride` and so on at which `bytes` may have a gram,
+  // or npos.
+  std::size_t find_candidate(std::string_view bytes, std::size_t offset) const;
+
+ private:
+  std::vector<std::uint32_t> words_;  // A gram clears its bits. The size is a power of two.
+};
+
+}  // namespace chainkeeper::ids
