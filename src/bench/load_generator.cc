@@ -106,7 +106,7 @@ const StoreHistory& LoadGenerator::read_history() {
   std::vector<StampPosition> positions;
   positions.reserve(partitions_.size());
   for (const auto& traffic : partitions_) positions.push_back(traffic->get_position());
-  collector_.read_final_state(std::move(positions));
+  collector_.read_final_state(positions);
   std::uint64_t progress_count = collector_.get_progress_count();
   MonotonicTime progress_time = get_monotonic_time();
   wait_until([&] {

@@ -84,9 +84,10 @@ void PacketStream::add_flows(const std::vector<Subscriber>& subscribers) {
     for (std::uint32_t count = 0; count < subscriber.flow_count; ++count) {
       const double probability =
           kMaxEndProbability * std::pow(random_.generate_fraction(), kEndProbabilityExponent);
-      flows_.push_back({.subscriber_index = subscriber.index,
-                        .end_probability = static_cast<std::uint16_t>(probability * 0x1p16 + 0.5),
-                        .is_ipv6 = subscriber.is_ipv6});
+      flows_.push_back(
+          {.subscriber_index = subscriber.index,
+           .end_probability = static_cast<std::uint16_t>(std::lround(probability * 0x1p16)),
+           .is_ipv6 = subscriber.is_ipv6});
     }
   }
 }

@@ -20,6 +20,7 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
                   CHAINKEEPER_VERSION);
   // Traffic.
   add_generate_command(program, registry);
+  add_bench_command(program, registry);
 
   // Nodes.
   add_up_and_down_commands(program, registry);

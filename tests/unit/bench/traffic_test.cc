@@ -215,7 +215,7 @@ TEST(TrafficTest, FourMillionFlowsBelongTo400000SubscribersWithZipfLoad) {
   std::ranges::sort(flow_counts, std::greater());
 
   EXPECT_EQ(flow_counts.size(), 400'000);
-  EXPECT_EQ(std::accumulate(flow_counts.begin(), flow_counts.end(), 0), 4'000'000);
+  EXPECT_EQ(std::accumulate(flow_counts.begin(), flow_counts.end(), 0U), 4'000'000);
   EXPECT_NEAR(static_cast<double>(flow_counts[4'000]) / flow_counts[40'000], 10, 1);
   const double top_bits_per_second = 40e9 * flow_counts[0] / 4'000'000;
   EXPECT_LT(top_bits_per_second, 50e6);
