@@ -21,6 +21,9 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
   // Traffic.
   add_generate_command(program, registry);
   add_bench_command(program, registry);
+  add_run_command(program, registry);
+  add_replay_command(program, registry);
+  add_verify_command(program, registry);
 
   // Nodes.
   add_up_and_down_commands(program, registry);

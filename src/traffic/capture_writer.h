@@ -1,11 +1,10 @@
 #pragma once
 
 #include <filesystem>
-#include <memory>
-#include <vector>
 
 #include "chainkeeper/bytes.h"
 #include "chainkeeper/time.h"
+#include "traffic/output_file.h"
 
 struct pcap_dumper;
 
@@ -20,13 +19,12 @@ class CaptureWriter {
   void write_packet(Time time, ByteView packet);
 
   // Throws std::system_error if any write has failed.
-  void flush();
+  void flush() { file_.flush(); }
 
  private:
-  std::filesystem::path path_;
+  OutputFile file_;
   bool has_nanosecond_times_;
-  std::vector<char> buffer_;
-  std::unique_ptr<pcap_dumper, void (*)(pcap_dumper*)> dumper_;
+  pcap_dumper* dumper_;  // It holds nothing but the stream of `file_`.
 };
 
 }  // namespace chainkeeper

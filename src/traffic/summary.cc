@@ -9,32 +9,6 @@ double to_microseconds(Duration duration) {
   return std::chrono::duration<double, std::micro>(duration).count();
 }
 
-void add_traffic(const LoadedChain& chain, const TrafficTotals& traffic, Json& summary) {
-  summary["packets"] = {{"offered", traffic.offered_count},
-                        {"stamped", traffic.stamped_count},
-                        {"forwarded", traffic.forwarded_count},
-                        {"dropped", traffic.dropped_count},
-                        {"lost_before_stamp", traffic.offered_count - traffic.stamped_count},
-                        {"generated", traffic.generated_count},
-                        {"resent", traffic.resent_count}};
-  Json& drops = summary["drops"] = Json::object();
-  for (const auto& [cause, count] : traffic.drop_counts) {
-    drops[get_stage_name(chain.config, cause.first)]
-         [get_drop_reason_name(chain, cause.first, cause.second)] = count;
-  }
-  const double seconds = std::chrono::duration<double>(traffic.duration).count();
-  const auto get_rate = [&](std::uint64_t count) {
-    return seconds > 0 ? static_cast<double>(count) / seconds : 0;
-  };
-  summary["duration_seconds"] = seconds;
-  summary["packets_per_second"] = get_rate(traffic.forwarded_count + traffic.dropped_count);
-  summary["gbits_per_second"] = get_rate(traffic.byte_count) * 8 / 1e9;
-  summary["latency_us"] = {{"p50", to_microseconds(traffic.latency.get_quantile(0.5))},
-                           {"p99", to_microseconds(traffic.latency.get_quantile(0.99))},
-                           {"p999", to_microseconds(traffic.latency.get_quantile(0.999))},
-                           {"max", to_microseconds(traffic.latency.get_max())}};
-}
-
 void add_cluster(const ClusterTotals& cluster, Json& summary) {
   const auto sum_counter = [&](std::uint64_t NodeCounters::*counter) {
     std::uint64_t sum = 0;
@@ -100,11 +74,38 @@ std::string_view get_drop_reason_name(const LoadedChain& chain, std::uint8_t sta
   return get_drop_reason_name(stage == kParserStage ? nullptr : &chain.types.at(stage - 1), reason);
 }
 
+Json make_traffic_summary(const LoadedChain& chain, const TrafficTotals& traffic) {
+  Json summary;
+  summary["packets"] = {{"offered", traffic.offered_count},
+                        {"stamped", traffic.stamped_count},
+                        {"forwarded", traffic.forwarded_count},
+                        {"dropped", traffic.dropped_count},
+                        {"lost_before_stamp", traffic.offered_count - traffic.stamped_count},
+                        {"generated", traffic.generated_count},
+                        {"resent", traffic.resent_count}};
+  Json& drops = summary["drops"] = Json::object();
+  for (const auto& [cause, count] : traffic.drop_counts) {
+    drops[get_stage_name(chain.config, cause.first)]
+         [get_drop_reason_name(chain, cause.first, cause.second)] = count;
+  }
+  const double seconds = std::chrono::duration<double>(traffic.duration).count();
+  const auto get_rate = [&](std::uint64_t count) {
+    return seconds > 0 ? static_cast<double>(count) / seconds : 0;
+  };
+  summary["duration_seconds"] = seconds;
+  summary["packets_per_second"] = get_rate(traffic.forwarded_count + traffic.dropped_count);
+  summary["gbits_per_second"] = get_rate(traffic.byte_count) * 8 / 1e9;
+  summary["latency_us"] = {{"p50", to_microseconds(traffic.latency.get_quantile(0.5))},
+                           {"p99", to_microseconds(traffic.latency.get_quantile(0.99))},
+                           {"p999", to_microseconds(traffic.latency.get_quantile(0.999))},
+                           {"max", to_microseconds(traffic.latency.get_max())}};
+  return summary;
+}
+
 Json make_summary(const LoadedChain& chain, const TrafficTotals& traffic,
                   const ClusterTotals& cluster, const SnapshotMap& final_snapshots,
                   const VerificationResult& verification) {
-  Json summary;
-  add_traffic(chain, traffic, summary);
+  Json summary = make_traffic_summary(chain, traffic);
   add_cluster(cluster, summary);
   add_shards(final_snapshots, summary);
   add_verification(verification, summary);
@@ -133,6 +134,7 @@ std::string format_summary(const Json& summary) {
   text += fmt::format("latency     p50 {:.0f} us, p99 {:.0f} us, max {:.0f} us\n",
                       get_number("/latency_us/p50"), get_number("/latency_us/p99"),
                       get_number("/latency_us/max"));
+  if (!summary.contains("verified")) return text;
   text += fmt::format(
       "faults      {} injected, {} failovers, {} packets replayed, {} repeated operations "
       "suppressed\n",

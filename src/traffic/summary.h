@@ -54,13 +54,16 @@ struct ClusterTotals {
 std::string_view get_drop_reason_name(const LoadedChain& chain, std::uint8_t stage,
                                       std::uint8_t reason);
 
+// Returns the part of the summary that needs nothing from the nodes.
+Json make_traffic_summary(const LoadedChain& chain, const TrafficTotals& traffic);
+
 // `verification.violation` also says why a run did not finish. `final_snapshots` provides the
 // counts of shared operations. `concurrent_flows` is the size of the largest table named "flows".
 Json make_summary(const LoadedChain& chain, const TrafficTotals& traffic,
                   const ClusterTotals& cluster, const SnapshotMap& final_snapshots,
                   const VerificationResult& verification);
 
-// Returns a few lines for a person, from the result of make_summary.
+// Returns a few lines for a person, from either summary.
 std::string format_summary(const Json& summary);
 
 }  // namespace chainkeeper

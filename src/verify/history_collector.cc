@@ -2,8 +2,8 @@
 
 namespace chainkeeper {
 
-HistoryCollector::HistoryCollector(ClusterClient& client, const ClusterLayout& layout)
-    : client_(client), layout_(layout), groups_(layout.list_groups()) {
+HistoryCollector::HistoryCollector(ClusterClient& client, const ClusterLayout& layout, bool acknowledges_events)
+    : client_(client), layout_(layout), groups_(layout.list_groups()), acknowledges_events_(acknowledges_events) {
   history_.partitions.resize(layout.partition_count);
   client.get_event_reader().start([this](std::uint32_t partition, LoggedEvent&& event) {
     handle_event(partition, std::move(event));
@@ -25,7 +25,7 @@ void HistoryCollector::read_final_state(const std::vector<StampPosition>& positi
 // as the one before, and the last ends at a point where no shard's order has a gap.
 bool HistoryCollector::poll() {
   if (step_ == Step::kComplete) return true;
-  client_.get_event_reader().acknowledge_events();
+  if (acknowledges_events_) client_.get_event_reader().acknowledge_events();
   if (step_ == Step::kPartitionSnapshots && !find_missing_snapshot()) {
     step_ = Step::kEventsUpToPartitions;
   }

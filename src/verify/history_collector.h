@@ -13,9 +13,9 @@ namespace chainkeeper {
 // `client`, and calls poll after each step.
 class HistoryCollector {
  public:
-  // Starts the client's event reader, and acknowledges the events that it receives. `client` must
-  // not be driven after the collector is destroyed.
-  HistoryCollector(ClusterClient& client, const ClusterLayout& layout);
+  // Starts the client's event reader. If `acknowledges_events`, the store may discard the events
+  // that it receives. `client` must not be driven after the collector is destroyed.
+  HistoryCollector(ClusterClient& client, const ClusterLayout& layout, bool acknowledges_events = true);
 
   // Starts reading snapshots that are at or after `positions`, which is by partition. Call it once,
   // after the last outcome.
@@ -57,6 +57,7 @@ class HistoryCollector {
   ClusterClient& client_;
   ClusterLayout layout_;
   std::vector<GroupId> groups_;
+  bool acknowledges_events_;
   Step step_ = Step::kTraffic;
   StoreHistory history_;
   std::map<GroupId, OrderCoverage> coverages_;

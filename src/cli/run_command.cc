@@ -1,0 +1,185 @@
+#include <cmath>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/replay_support.h"
+#include "launcher/fault_injector.h"
+
+namespace chainkeeper {
+namespace {
+
+// Equal inputs then give equal outputs, whatever the faults.
+constexpr std::uint64_t kRandomSeed = 1;
+
+struct RunArguments {
+  std::filesystem::path config_path;
+  std::optional<std::filesystem::path> faults_path;
+  bool keeps_record = false;
+  ReplayArguments replay;
+};
+
+// Returns what the reports say about a partition that releases nothing.
+std::string diagnose_partition(const ChainConfig& config, const std::vector<NodeReport>& reports,
+                               std::uint32_t partition) {
+  std::vector<GroupId> led_groups;
+  const PartitionReport* leader_report = nullptr;
+  for (const NodeReport& report : reports) {
+    for (const ReplicaReport& replica : report.replicas) {
+      if (replica.is_leader) led_groups.push_back(replica.group);
+      if (replica.partition && replica.group.index == partition) leader_report = &*replica.partition;
+    }
+  }
+  if (leader_report == nullptr) return ": it has no leader, so a majority of its replicas is lost";
+  if (!leader_report->alarm.empty()) return ": " + leader_report->alarm;
+  for (std::size_t index = 0; index < leader_report->stages.size(); ++index) {
+    const FunctionConfig& function = config.functions[index];
+    if (leader_report->stages[index].active_instance.is_empty()) {
+      return fmt::format(": it has no live instance of {}", function.name);
+    }
+    for (std::size_t shard = 0; shard < function.shard_count; ++shard) {
+      if (std::ranges::count(led_groups, GroupId::for_shard(index, shard)) == 0) {
+        return fmt::format(": {} shard {} has no leader", function.name, shard);
+      }
+    }
+  }
+  return "";
+}
+
+class Run {
+ public:
+  // Checks every input before any process starts. Throws InputError.
+  Run(const RunArguments& arguments, const FunctionRegistry& registry)
+      : arguments_(arguments),
+        directory_(arguments.replay.output_directory),
+        chain_(load_chain_and_warn(arguments.config_path, registry)),
+        faults_(arguments.faults_path ? load_fault_schedule(*arguments.faults_path, chain_.config)
+                                      : FaultSchedule()),
+        capture_(load_input(arguments.replay, chain_)),
+        output_(directory_, arguments.replay.input_path, chain_, capture_.has_nanosecond_times),
+        store_{kRandomSeed, chain_.bundle} {}
+
+  int execute() {
+    auto cluster = std::make_unique<LocalCluster>(
+        chain_, LocalClusterOptions{.processes_path = directory_ / "processes.json",
+                                    .log_directory = directory_ / "logs",
+                                    .clock_mode = ClockMode::kCapture,
+                                    .random_seed = kRandomSeed,
+                                    .controller_count = get_controller_count(faults_)});
+    const InterruptDelay interrupt;
+    ReplaySession session(chain_, std::move(capture_), cluster->get_access(), get_session_options(),
+                          output_, interrupt.get_flag());
+    replay_capture(*cluster, session, interrupt.get_flag());
+    if (!interrupt.get_flag()) cluster.reset();
+    const TrafficTotals traffic = session.get_totals();
+    store_.history = session.take_history();
+    output_.flush_packets();
+    if (!verification_.violation) verify_record(traffic, interrupt.get_flag());
+
+    Json summary =
+        make_summary(chain_, traffic, cluster_totals_, store_.history.final_snapshots, verification_);
+    add_capture_counts(session.get_replayer(), summary);
+    output_.write_results(session.get_replayer().take_results(), store_.history);
+    output_.write_summary(summary);
+    print_summary(summary, arguments_.replay.prints_json);
+    if (!keeps_record_) remove_record(output_.get_record_directory());
+    return verification_.is_verified() ? kExitSuccess : kExitFailure;
+  }
+
+ private:
+  SessionOptions get_session_options() const {
+    SessionOptions options = arguments_.replay.session;
+    // A stall that the schedule asks for is no failure.
+    for (const Fault& fault : faults_) options.progress_timeout += fault.duration;
+    return options;
+  }
+
+  void replay_capture(LocalCluster& cluster, ReplaySession& session,
+                      const std::atomic<bool>& is_interrupted) {
+    FaultInjector injector(cluster, faults_);
+    std::optional<std::uint32_t> stalled_partition;
+    try {
+      inject_faults(injector, session);
+      session.finish_traffic();
+      session.wait_until([&] { return injector.is_finished(); });
+      injector.finish();
+      session.read_final_state();
+    } catch (const ReplayError& error) {
+      verification_.violation = fmt::format("the run did not finish: {}", error.what());
+      stalled_partition = error.stalled_partition;
+    } catch (const std::runtime_error& error) {
+      verification_.violation = fmt::format("the run did not finish: {}", error.what());
+    }
+    cluster_totals_ = {is_interrupted ? std::vector<NodeReport>() : cluster.collect_reports(),
+                       cluster.get_cpu_seconds(), injector.get_injected_count()};
+    cluster_totals_.cpu_seconds["replayer"] = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+    if (stalled_partition) {
+      *verification_.violation +=
+          diagnose_partition(chain_.config, cluster_totals_.reports, *stalled_partition);
+    }
+    print_warnings(cluster.get_crashes());
+  }
+
+  // Stops at the exact packet of each fault, so that it lands amid the traffic of any capture.
+  void inject_faults(FaultInjector& injector, ReplaySession& session) {
+    Replayer& replayer = session.get_replayer();
+    MonotonicTime withholding_end;
+    for (const Fault& fault : faults_) {
+      session.send_packets(std::llround(fault.at * static_cast<double>(replayer.get_packet_count())));
+      injector.report_progress(fault.at);
+      if (fault.action != FaultAction::kWithholdCommits) continue;
+      withholding_end = std::max(withholding_end, get_monotonic_time() + fault.duration);
+      replayer.expect_withheld_commits(withholding_end);
+    }
+  }
+
+  void verify_record(const TrafficTotals& traffic, const std::atomic<bool>& is_interrupted) {
+    VerifierOptions options = make_verifier_options(traffic.stamped_count);
+    options.report_progress = [&, report = options.report_progress](std::uint64_t count) {
+      if (is_interrupted) throw ReplayError("the verification was interrupted by a signal");
+      report(count);
+    };
+    try {
+      verification_ = chainkeeper::verify_record(output_.get_record_directory(), store_,
+                                                 chain_, options);
+      keeps_record_ = arguments_.keeps_record || !verification_.is_verified();
+    } catch (const ReplayError& error) {
+      verification_.violation = error.what();
+    }
+    if (keeps_record_) output_.get_record_writer().write_store(store_);
+  }
+
+  const RunArguments& arguments_;
+  std::filesystem::path directory_;
+  const LoadedChain chain_;
+  FaultSchedule faults_;
+  Capture capture_;
+  RunOutput output_;
+  RecordedStore store_;
+  ClusterTotals cluster_totals_;
+  VerificationResult verification_;
+  bool keeps_record_ = false;
+};
+
+}  // namespace
+
+void add_run_command(Command& program, const FunctionRegistry& registry) {
+  Command& command = program.add_subcommand(
+      "run", "Replay a capture through a temporary local cluster, with faults, and verify it");
+  auto& arguments = command.create_options<RunArguments>();
+  command.add_required_option("--config FILE", arguments.config_path, "The chain configuration");
+  add_replay_options(command, arguments.replay);
+  command.add_option("--faults FILE", arguments.faults_path, "A fault schedule (default: none)");
+  command.add_option("--max-skew DURATION", arguments.replay.session.replay.max_skew,
+                     "How far one partition may run ahead of another in capture time (default: "
+                     "chosen from the capture)");
+  command.add_flag("--record", arguments.keeps_record,
+                   "Keep DIR/record for `verify` even if the run is verified");
+  command.set_footer(
+      "Exit status: 0 if verified; 1 if a promise was broken or the run did not finish; 2 for bad "
+      "input.");
+  command.set_action([&arguments, &registry] { return Run(arguments, registry).execute(); });
+}
+
+}  // namespace chainkeeper

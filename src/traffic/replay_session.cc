@@ -1,0 +1,126 @@
+#include "traffic/replay_session.h"
+
+#include <fmt/chrono.h>
+
+#include "verify/initial_state_reader.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr Duration kIdleWait = 5ms;
+
+std::chrono::duration<double> to_seconds(Duration duration) { return duration; }
+
+ReplayOptions get_replay_options(ReplayOptions options, const ClusterLayout& layout) {
+  options.clock_mode = layout.clock_mode;
+  return options;
+}
+
+}  // namespace
+
+ReplaySession::ReplaySession(const LoadedChain& chain, Capture capture, const ClusterAccess& access,
+                             const SessionOptions& options, RunOutput& output,
+                             const std::atomic<bool>& is_interrupted)
+    : layout_(access.layout),
+      options_(options),
+      is_interrupted_(is_interrupted),
+      transport_(options.listen_address),
+      client_(transport_, access),
+      edge_(client_.get_edge()),
+      replayer_(chain, std::move(capture), get_replay_options(options.replay, layout_), *this,
+                [&output, knows_times = options.is_new_cluster &&
+                                        layout_.clock_mode == ClockMode::kCapture](
+                    std::uint32_t partition, Record record, const Outcome& outcome, bool is_egress) {
+                  if (!knows_times) record.time = outcome.time;
+                  output.add_outcome(partition, record, outcome, is_egress);
+                }),
+      collector_(std::in_place, client_, layout_, options.acknowledges_events) {
+  edge_.set_outcome_handler([this](std::uint32_t partition, const Outcome& outcome) {
+    replayer_.handle_outcome(partition, outcome, get_monotonic_time());
+  });
+}
+
+void ReplaySession::read_initial_state() {
+  InitialStateReader reader(client_, layout_);
+  const MonotonicTime deadline = get_monotonic_time() + options_.progress_timeout;
+  while (!reader.poll()) {
+    drive_client(kIdleWait);
+    if (get_monotonic_time() < deadline) continue;
+    throw ReplayError(fmt::format(
+        "the state before the replay could not be read in {}: the cluster is unreachable, or it "
+        "is never idle; pass --no-record to replay without a record",
+        to_seconds(options_.progress_timeout)));
+  }
+  collector_.emplace(client_, layout_, options_.acknowledges_events);
+  collector_->get_history().initial_snapshots = reader.take_snapshots();
+}
+
+void ReplaySession::send_packets(std::size_t packet_count) {
+  replayer_.set_packet_limit(packet_count);
+  replay_until([&] { return replayer_.get_handled_count() >= packet_count; });
+}
+
+void ReplaySession::finish_traffic() {
+  replayer_.set_packet_limit(replayer_.get_packet_count());
+  replay_until([&] { return replayer_.is_finished(); });
+}
+
+void ReplaySession::wait_until(const std::function<bool()>& is_done) {
+  while (!is_done()) {
+    drive_client(kIdleWait);
+    collector_->poll();
+  }
+}
+
+void ReplaySession::read_final_state() {
+  collector_->read_final_state(replayer_.get_positions());
+  MonotonicTime progress_time = get_monotonic_time();
+  for (std::string awaited; !collector_->poll();) {
+    const MonotonicTime now = get_monotonic_time();
+    if (std::string next = collector_->describe_wait(); next != awaited) {
+      awaited = std::move(next);
+      progress_time = now;
+    } else if (now - progress_time > options_.progress_timeout) {
+      throw ReplayError(
+          fmt::format("{} did not arrive in {}", awaited, to_seconds(options_.progress_timeout)));
+    }
+    drive_client(kIdleWait);
+  }
+  if (const std::uint64_t count = client_.get_event_reader().get_missed_count(); count > 0) {
+    throw ReplayError(fmt::format(
+        "the events of {} batches were discarded unread, after another reader acknowledged them",
+        count));
+  }
+}
+
+TrafficTotals ReplaySession::get_totals() {
+  TrafficTotals totals = replayer_.get_totals();
+  totals.resent_count = edge_.get_counters().resent_record_count;
+  return totals;
+}
+
+StoreHistory ReplaySession::take_history() { return std::move(collector_->get_history()); }
+
+void ReplaySession::drive_client(Duration max_wait) {
+  if (is_interrupted_) throw ReplayError("interrupted by a signal");
+  transport_.run_once(client_, max_wait);
+}
+
+void ReplaySession::replay_until(const std::function<bool()>& is_done) {
+  while (true) {
+    const MonotonicTime now = get_monotonic_time();
+    const MonotonicTime deadline = replayer_.poll(now);
+    if (is_done()) return;
+    drive_client(std::max(deadline - get_monotonic_time(), Duration::zero()));
+    collector_->poll();
+    progress_.report_count("sent", replayer_.get_handled_count(), replayer_.get_packet_count());
+    const auto wait = replayer_.find_longest_wait();
+    if (wait && now - wait->second > options_.progress_timeout) {
+      throw ReplayError(fmt::format("partition {} released nothing for {}", wait->first,
+                                    to_seconds(options_.progress_timeout)),
+                        wait->first);
+    }
+  }
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <filesystem>
+
+#include "traffic/capture_writer.h"
+#include "traffic/record_directory.h"
+#include "traffic/replayer.h"
+
+namespace chainkeeper {
+
+// The output directory of a replay.
+class RunOutput {
+ public:
+  // Creates `directory`, and replaces the files of an earlier replay in it. Throws InputError, also
+  // if one of those files is `input_path`.
+  RunOutput(const std::filesystem::path& directory, const std::filesystem::path& input_path,
+            const LoadedChain& chain, bool has_nanosecond_times);
+
+  // As Replayer::Observer.
+  void add_outcome(std::uint32_t partition, const Record& record, const Outcome& outcome,
+                   bool is_egress);
+
+  // The methods below throw std::system_error.
+
+  // Completes the captures and the packets of the record.
+  void flush_packets();
+  void write_results(std::span<const PacketResult> results, const StoreHistory& history) const;
+  void write_summary(const Json& summary) const;
+
+  const RecordWriter& get_record_writer() const { return record_; }
+  std::filesystem::path get_record_directory() const { return directory_ / kRecordDirectoryName; }
+
+  static constexpr std::string_view kRecordDirectoryName = "record";
+
+ private:
+  std::filesystem::path directory_;
+  const LoadedChain& chain_;
+  CaptureWriter egress_;
+  CaptureWriter generated_;
+  RecordWriter record_;
+};
+
+}  // namespace chainkeeper
