@@ -171,8 +171,8 @@ TEST(CaptureTest, CountsOtherFramesAndKeepsTimeFromSteppingBack) {
       builder.make_pcap_frame(ip, 3) + builder.make_pcap_frame(arp, 9));
   ASSERT_EQ(capture.packets.size(), 2);
   EXPECT_EQ(capture.packets[1].frame_index, 3);
-  EXPECT_EQ(capture.packets[1].time, Time{5s});
-  EXPECT_EQ(capture.end_time, Time{9s});
+  EXPECT_EQ(capture.packets[1].time, Time{5000ms});
+  EXPECT_EQ(capture.end_time, Time{9000ms});
   EXPECT_EQ(capture.skipped_frame_count, 3);
   EXPECT_EQ(capture.stepped_back_frame_count, 1);
 }
