@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 
 #include "chainkeeper/packet_builder.h"
+#include "chainkeeper/table.h"
 #include "cluster/support/program.h"
 
 namespace chainkeeper {
