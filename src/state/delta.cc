@@ -14,14 +14,16 @@ void prefetch_row_changes(const RowStore& rows, ByteView changes) {
 
 void ReplicatedTables::validate_delta(ByteView delta) const {
   visit_delta_sections(delta, [&](const DeltaSection& section, ByteView changes) {
-    const std::size_t known_byte_count = section.table_index < tables_.size()
-                                             ? tables_[section.table_index].get_row_byte_count()
-                                             : 0;
+    std::uint16_t& known_byte_count = validated_row_byte_counts_[section.table_index];
+    if (known_byte_count == 0 && section.table_index < tables_.size()) {
+      known_byte_count = tables_[section.table_index].get_row_byte_count();
+    }
     if (known_byte_count != 0 && known_byte_count != section.row_byte_count) {
       throw DecodeError(fmt::format("delta has rows of {} bytes for table {}, expected {}",
                                     section.row_byte_count, section.table_index, known_byte_count));
     }
     visit_row_changes(changes, section.row_byte_count, [](const RowChange&) {});
+    known_byte_count = section.row_byte_count;
   });
 }
 

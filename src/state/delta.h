@@ -5,6 +5,7 @@
 // every word in its mask. A change with an empty mask erases the row.
 #pragma once
 
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <vector>
@@ -79,7 +80,7 @@ void prefetch_row_changes(const RowStore& rows, ByteView changes);
 // The tables of one function, as a store replica holds them: rows only.
 class ReplicatedTables {
  public:
-  // Throws DecodeError if apply_delta would.
+  // Throws DecodeError if apply_delta would, after the deltas that were validated before it.
   void validate_delta(ByteView delta) const;
   void prefetch_delta(ByteView delta) const;
   void apply_delta(ByteView delta);
@@ -92,6 +93,8 @@ class ReplicatedTables {
   RowStore& get_or_create_table(std::size_t table_index, std::size_t row_byte_count);
 
   std::vector<RowStore> tables_;
+  // By table; 0 if unknown. A leader validates deltas before the first one has created the table.
+  mutable std::array<std::uint16_t, kMaxTableCount> validated_row_byte_counts_{};
 };
 
 }  // namespace chainkeeper

@@ -148,5 +148,11 @@ TEST(TableSetTest, RejectsADeltaForAnotherRowSize) {
   EXPECT_THROW(tables.set.apply_delta(delta.get_view(), {}), DecodeError);
 }
 
+TEST(ReplicatedTablesTest, RejectsTwoRowSizesForATableThatDoesNotExistYet) {
+  const ReplicatedTables replica;
+  replica.validate_delta(get_bytes(DeltaSection{.row_byte_count = 16}));
+  EXPECT_THROW(replica.validate_delta(get_bytes(DeltaSection{.row_byte_count = 24})), DecodeError);
+}
+
 }  // namespace
 }  // namespace chainkeeper
