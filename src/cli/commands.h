@@ -16,6 +16,7 @@ void add_verify_command(Command& program, const FunctionRegistry& registry);
 // Nodes.
 void add_node_commands(Command& program, const FunctionRegistry& registry);
 void add_up_and_down_commands(Command& program, const FunctionRegistry& registry);
+void add_gateway_command(Command& program, const FunctionRegistry& registry);
 
 // Operations.
 void add_config_commands(Command& program, const FunctionRegistry& registry);
