@@ -35,7 +35,11 @@ struct Stream {
   // The partial matches must be examined on the next segment even if it contains no trigger.
   std::uint16_t needs_polling : 1 = 0;
   std::uint16_t has_finished_names : 1 = 0;
-  std::uint16_t reserved : 11 = 0;
+  // The sender has used several initial sequence numbers, and the receiver has not answered since.
+  std::uint16_t is_origin_disputed : 1 = 0;
+  // The stream was joined midway, and delivery began at once with the first segment seen.
+  std::uint16_t has_unseen_start : 1 = 0;
+  std::uint16_t reserved : 9 = 0;
 
   // The position of the first byte that was not delivered in order.
   Position get_next_position() const {

@@ -28,8 +28,8 @@ void set_origin(Stream& stream, std::uint32_t sequence) {
 // out-of-order segment. A DNS or TLS message is not: its name must be read before it is forwarded.
 void join_stream(Stream& stream, const Packet& packet) {
   set_origin(stream, packet.tcp_sequence);
-  if (!is_dns_flow(packet.flow) && packet.payload[0] != kTlsHandshakeRecord)
-    stream.set_next_position(0);
+  stream.has_unseen_start = is_dns_flow(packet.flow) || packet.payload[0] == kTlsHandshakeRecord;
+  if (!stream.has_unseen_start) stream.set_next_position(0);
 }
 
 // RFC 5961 section 3.2: only a RST with exactly the next sequence number ends a connection.
@@ -93,6 +93,7 @@ void FlowTable::update_state(Flow& flow, const Packet& packet) {
     if (!packet.payload.empty()) flow.is_reset = false;
     if (!stream.has_origin && !packet.payload.empty()) join_stream(stream, packet);
   }
+  if (has_flags(packet, kTcpAck) && !has_flags(packet, kTcpRst)) resolve_disputed_origin(flow, packet);
   stream.has_sent = true;
 }
 
@@ -110,22 +111,36 @@ void FlowTable::handle_syn(Flow& flow, const Packet& packet) {
       flow.is_reopening |= !has_ack;
       return;
     }
-    erase_buffers(packet.flow, flow);
-    const Allocation allocation = flow.allocation;
-    flow = make_flow(packet);
-    flow.allocation = allocation;
+    if (flow.is_established || !has_ack) {
+      erase_buffers(packet.flow, flow);
+      const Allocation allocation = flow.allocation;
+      flow = make_flow(packet);
+      flow.allocation = allocation;
+    }
+    restart_stream(flow, packet.flow, packet.direction, origin_sequence);
+    stream.is_origin_disputed = true;
   }
   if (!stream.has_origin) set_origin(stream, origin_sequence);
-  if (!has_ack) return;
-  // The acknowledgement tells which of several SYNs the receiver accepted.
-  const Position acknowledged = peer.get_position(packet.tcp_acknowledgement);
-  if (!peer.has_origin ||
-      (!flow.is_established &&
-       (acknowledged < kOrigin || acknowledged > peer.get_next_position() + kOrigin))) {
-    buffers_.erase_all({packet.flow, flow.allocation, reverse_direction(packet.direction)});
-    peer = {.has_sent = peer.has_sent};
-    set_origin(peer, packet.tcp_acknowledgement);
+  if (has_ack && !peer.has_origin) set_origin(peer, packet.tcp_acknowledgement);
+}
+
+// The receiver's acknowledgement tells which of several SYNs it accepted.
+void FlowTable::resolve_disputed_origin(Flow& flow, const Packet& packet) {
+  const Direction direction = reverse_direction(packet.direction);
+  Stream& stream = flow.get_stream(direction);
+  if (!stream.is_origin_disputed) return;
+  stream.is_origin_disputed = false;
+  const Position acknowledged = stream.get_position(packet.tcp_acknowledgement);
+  if (acknowledged < kOrigin || acknowledged > stream.get_next_position() + kOrigin) {
+    restart_stream(flow, packet.flow, direction, packet.tcp_acknowledgement);
   }
+}
+
+void FlowTable::restart_stream(Flow& flow, const FlowKey& key, Direction direction, std::uint32_t origin_sequence) {
+  buffers_.erase_all({key, flow.allocation, direction});
+  Stream& stream = flow.get_stream(direction);
+  stream = {.has_sent = true};
+  set_origin(stream, origin_sequence);
 }
 
 void FlowTable::finish_packet(const Row& row, const Packet& packet) {

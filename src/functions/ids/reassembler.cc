@@ -18,6 +18,16 @@ constexpr std::size_t kMaxReportedMatchCount = 1024;
 
 Range get_range(const Window& window) { return {window.begin, window.get_end()}; }
 
+bool belongs_to_stream(const Packet& packet, const Stream& stream, const Window& segment) {
+  // A receiver discards the data of a RST, and that of a SYN for another connection.
+  if (!stream.has_origin || (packet.tcp_flags & kTcpRst) != 0 ||
+      ((packet.tcp_flags & kTcpSyn) != 0 && segment.begin != kOrigin)) {
+    return false;
+  }
+  if (stream.is_origin_disputed) return segment.begin >= kOrigin && segment.begin <= stream.get_next_position() + kOrigin;
+  return segment.begin >= 0 && !(stream.has_unseen_start && segment.get_end() <= kOrigin);
+}
+
 }  // namespace
 
 bool Reassembler::inspect_segment(Inspection& inspection) {
@@ -25,13 +35,9 @@ bool Reassembler::inspect_segment(Inspection& inspection) {
   const Stream& stream = inspection.get_stream();
   note_acknowledgement(inspection);
   if (packet.payload.empty()) return false;
-  const std::uint32_t sequence = get_payload_sequence(packet);
   Window segment{
-      .bytes = get_text(packet.payload), .begin = stream.get_position(sequence), .origin = kOrigin};
-  // A receiver discards the data of a RST, and that of a SYN for another connection.
-  if (!inspection.has_row() || !stream.has_origin || segment.begin < 0 ||
-      (packet.tcp_flags & kTcpRst) != 0 ||
-      ((packet.tcp_flags & kTcpSyn) != 0 && sequence != stream.origin_sequence)) [[unlikely]] {
+      .bytes = get_text(packet.payload), .begin = stream.get_position(get_payload_sequence(packet)), .origin = kOrigin};
+  if (!inspection.has_row() || !belongs_to_stream(packet, stream, segment)) [[unlikely]] {
     inspect_alone(inspection);
     return true;
   }

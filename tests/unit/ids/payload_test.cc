@@ -1,6 +1,8 @@
 // The payload keywords, in a datagram and in a stream that is cut in every way.
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "ids_fixture.h"
 
 namespace chainkeeper::ids_testing {
@@ -173,6 +175,28 @@ TEST(IdsPayloadTest, I6MatchesLookAroundAndBackReferences) {
       {R"(pcre:"/\bevil/";)", {"evil", "......... evil"}, {"......medievil........"}},
       {R"(pcre:"/evil(?=\.{10}x)/";)", {"evil..........x"}, {"evil..........y"}},
   });
+}
+
+TEST(IdsPayloadTest, FindsEachOfManyLiteralsAtEveryAlignment) {
+  std::mt19937 random(1);
+  std::vector<std::string> literals(300);
+  std::string rules;
+  for (int sid = 1; std::string& literal : literals) {
+    literal.resize(6 + random() % 30);
+    std::ranges::generate(literal, [&] { return static_cast<char>('a' + random() % 26); });
+    rules += make_rule("udp", fmt::format("content:\"{}\";", literal), sid++);
+  }
+  Detector detector(rules);
+  for (std::size_t index = 0; index < literals.size(); ++index) {
+    // The prefixes of other literals pass the filter, and match no rule.
+    std::string payload(random() % 90, '.');
+    for (std::size_t count = index % 16; count > 0; --count) {
+      const std::string& other = literals[random() % literals.size()];
+      payload += other.substr(0, other.size() - 1) + ".";
+    }
+    detector.send_udp(payload + literals[index] + std::string(index % 3, '.'));
+    EXPECT_EQ(detector.take_alerts(), (AlertCounts{{index + 1, 1}}));
+  }
 }
 
 TEST(IdsPayloadTest, I6BoundsTheWorkOfBacktracking) {

@@ -149,6 +149,26 @@ TEST_F(IdsReassemblyTest, I8InjectedSynAndFarSegmentDoNotDesynchronize) {
   EXPECT_EQ(detector.take_alerts(), kOneAlert);
 }
 
+TEST_F(IdsReassemblyTest, I8DecoyInitialSequenceNumberDoesNotDesynchronize) {
+  for (const std::int64_t decoy_offset : {-50'000'000, -1000, 1000, 50'000'000}) {
+    ++connection.local.port;
+    connection.sent_byte_counts = {};
+    send(-1, "", kTcpSyn);
+    detector.send(connection.make_segment(kIn, -1, "", kTcpSyn | kTcpAck));
+    detector.send(connection.make_segment(kIn, decoy_offset, "", kTcpSyn | kTcpAck));
+    send(0, "");
+    connection.write(detector, kIn, "evil signature", 1);
+    connection.write(detector, kOut, "evil signature", 1);
+    EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 2}})) << decoy_offset;
+  }
+}
+
+TEST_F(IdsReassemblyTest, I9InspectsBytesBeforeAFirstSegmentThatLooksLikeTls) {
+  send(14, "\x16\3\3");
+  send(0, "evil signature");
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+}
+
 TEST_F(IdsReassemblyTest, InspectsANewConnectionOnTheSameTuple) {
   for (const std::uint32_t initial_sequence : {100U, 2'000'000'000U, 50U}) {
     connection = {.initial_sequences = {initial_sequence, initial_sequence + 9}};
