@@ -62,6 +62,12 @@ PortBlock AddressPool::allocate_block(std::uint32_t address, Context& context) {
           usage.block_size};
 }
 
+PortBlock AddressPool::get_block(std::uint32_t address, std::uint16_t port) const {
+  const std::uint16_t block_size = addresses_.peek(address)->block_size;
+  return {address, static_cast<std::uint16_t>(port - (port - kFirstPublicPort) % block_size),
+          block_size};
+}
+
 void AddressPool::release_block(const PortBlock& block, Context& context) {
   block_indexes_.release_index({block.address},
                                (block.first_port - kFirstPublicPort) / block.port_count);

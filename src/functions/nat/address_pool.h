@@ -19,9 +19,6 @@ struct PortBlock {
 
   explicit operator bool() const { return port_count != 0; }
   std::uint16_t get_last_port() const { return first_port + port_count - 1; }
-  bool contains(std::uint32_t public_address, std::uint16_t port) const {
-    return public_address == address && port >= first_port && port <= get_last_port();
-  }
 
   friend bool operator==(const PortBlock&, const PortBlock&) = default;
 };
@@ -38,6 +35,9 @@ class AddressPool {
 
   // Returns no block if `address` is full. Requires that `address` is not drained.
   PortBlock allocate_block(std::uint32_t address, Context& context);
+
+  // Requires that an allocated block contains `port`.
+  PortBlock get_block(std::uint32_t address, std::uint16_t port) const;
 
   void release_block(const PortBlock& block, Context& context);
 

@@ -219,7 +219,7 @@ void FlowTable::expire_flow(const FlowRow& flow, Context& context) {
       mapping->public_port == key.public_end.port) {
     mapping.erase();
   }
-  subscribers_.release_port(inside.address, key.public_end, context);
+  subscribers_.release_port(key.public_end, context);
 }
 
 void FlowTable::prefetch_rows(const Packet& packet) {

@@ -125,16 +125,13 @@ Translation SubscriberTable::allocate_from_block(const BlockRow& row, std::uint8
   return {block.address, *port};
 }
 
-void SubscriberTable::release_port(std::uint32_t subscriber_address,
-                                   const TransportAddress& public_end, Context& context) {
+void SubscriberTable::release_port(const TransportAddress& public_end, Context& context) {
+  const PortBlock block = pool_.get_block(public_end.address, public_end.port);
+  blocks_.prefetch(block);
   ports_.release_index({public_end.address, public_end.protocol}, public_end.port);
-  PortBlock block = subscribers_.peek(subscriber_address)->first_block;
-  while (!block.contains(public_end.address, public_end.port)) {
-    block = blocks_.peek(block)->next_block;
-  }
   const BlockRow row = blocks_.find(block);
   if (--row->mapping_count != 0) return;
-  emit_block_event("release", block, subscriber_address, context);
+  emit_block_event("release", block, row->subscriber_address, context);
   row.set_deadline(context.get_time() + config_.block_reuse_delay);
 }
 

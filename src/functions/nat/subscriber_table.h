@@ -22,8 +22,7 @@ class SubscriberTable {
   // Returns a public address and port for `inside`, or the limit that refuses it.
   Translation allocate_port(const TransportAddress& inside, Context& context);
 
-  void release_port(std::uint32_t subscriber_address, const TransportAddress& public_end,
-                    Context& context);
+  void release_port(const TransportAddress& public_end, Context& context);
 
   bool is_at_flow_quota(std::uint32_t subscriber_address) const;
 
