@@ -9,6 +9,7 @@ namespace {
 
 // Feedback waits this long for an ingress frame that can carry it.
 constexpr Duration kFeedbackDelay = 1ms;
+constexpr std::size_t kInitialPayloadBytes = 1472;  // Until the route to the leader is known.
 constexpr Duration kProbeInterval = 8ms;
 constexpr Duration kFullWindowDelay = 2ms;
 
@@ -21,8 +22,10 @@ EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const Cluste
       cluster_id_(layout.cluster_id),
       options_(options),
       streams_(layout.partition_count) {
-  options_.max_datagram_byte_count = std::min(options.max_datagram_byte_count, kMaxDatagramBytes);
-  for (std::size_t index = 0; index < streams_.size(); ++index) streams_[index].partition = index;
+  for (std::size_t index = 0; index < streams_.size(); ++index) {
+    streams_[index].partition = index;
+    set_max_frame_size(streams_[index], kInitialPayloadBytes);
+  }
 }
 
 MutableByteView EdgeClient::append_record(std::uint32_t partition, RecordKind kind, Time time,
@@ -30,12 +33,12 @@ MutableByteView EdgeClient::append_record(std::uint32_t partition, RecordKind ki
   CHECK_INVARIANT(body_byte_count <= kMaxPacketBytes, "record has {} bytes", body_byte_count);
   Stream& stream = streams_[partition];
   const std::size_t byte_count = kRecordHeaderBytes + body_byte_count;
-  if (stream.open_frame.size() + byte_count > options_.max_datagram_byte_count) {
+  if (stream.open_frame.size() + byte_count > stream.max_frame_byte_count) {
     close_frame(stream);
     send_frames(stream);
   }
   if (stream.open_frame.empty()) {
-    stream.open_frame.reserve(options_.max_datagram_byte_count);
+    stream.open_frame.reserve(stream.max_frame_byte_count);
     stream.open_frame.extend(kIngressHeaderBytes);
     if (stream.appended == stream.received) stream.progress_time = now_;
   }
@@ -118,10 +121,16 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
   return deadline;
 }
 
+void EdgeClient::set_max_frame_size(Stream& stream, std::size_t path_payload_byte_count) const {
+  const std::size_t byte_count =
+      std::min(options_.max_datagram_byte_count, path_payload_byte_count);
+  stream.max_frame_byte_count = byte_count - std::min(byte_count, kDatagramTrailerBytes);
+}
+
 void EdgeClient::close_frame(Stream& stream) {
   if (stream.open_frame.empty()) return;
   // A queued frame must not hold much more memory than it counts for.
-  const bool is_small = stream.open_frame.size() < options_.max_datagram_byte_count / 8;
+  const bool is_small = stream.open_frame.size() < stream.max_frame_byte_count / 8;
   stream.frames.push_back({stream.closed, stream.appended,
                            is_small ? SharedBytes::copy_from(stream.open_frame.get_view())
                                     : stream.open_frame.release()});
@@ -151,7 +160,7 @@ void EdgeClient::send_frame(Stream& stream, EdgeSequence first, MutableByteView 
                                 transport_.get_id().incarnation,
                                 stream.partition,
                                 stream.generation,
-                                static_cast<std::uint16_t>(options_.max_datagram_byte_count),
+                                static_cast<std::uint16_t>(stream.max_frame_byte_count),
                                 {stream.stamped, first, stream.window.get_epoch(), is_probe},
                                 {stream.received, std::exchange(stream.gap_epoch, 0)}});
   CHECK_INVARIANT(header_.size() == kIngressHeaderBytes, "header has {} bytes", header_.size());
@@ -174,6 +183,7 @@ bool EdgeClient::adopt_leader(Stream& stream, Generation generation, std::uint64
   stream.generation = generation;
   stream.term = term;
   stream.leader = leader;
+  set_max_frame_size(stream, transport_.get_max_payload_bytes(leader));
   stream.gap_epoch = 0;
   // After a recovery nobody knows which records were stamped, so none may be sent again.
   if (was_recovered) discard_stamped_frames(stream, stream.transmitted);

@@ -14,7 +14,8 @@
 namespace chainkeeper {
 
 struct EdgeOptions {
-  // For frames in both directions. A larger packet travels alone in a larger datagram.
+  // The largest UDP payload in either direction; the route's MTU may lower it. A larger packet
+  // travels alone in a larger datagram.
   std::size_t max_datagram_byte_count = kMaxDatagramBytes;
   // The bound, for each partition, on the records that are queued and not yet stamped.
   std::size_t max_queued_byte_count = std::size_t{16} << 20U;
@@ -83,6 +84,7 @@ class EdgeClient {
     Generation generation = 0;
     std::uint64_t term = 0;
     std::optional<SocketAddress> leader;
+    std::size_t max_frame_byte_count = 0;
 
     ByteWriter open_frame;
     std::deque<Frame> frames;  // Closed and not yet stamped.
@@ -101,6 +103,7 @@ class EdgeClient {
     MonotonicTime probe_time;
   };
 
+  void set_max_frame_size(Stream& stream, std::size_t path_payload_byte_count) const;
   void close_frame(Stream& stream);
   void send_frames(Stream& stream);
   void send_frame(Stream& stream, EdgeSequence first, MutableByteView datagram, bool is_probe);

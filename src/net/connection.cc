@@ -34,6 +34,8 @@ void Connection::queue_message(const MessageBuffer& message) {
   queued_byte_count_ += sizeof(LengthPrefix) + message.size();
 }
 
+void Connection::allow_large_messages() { max_message_byte_count_ = kMaxMessageBytes; }
+
 bool Connection::flush() {
   while (queued_byte_count_ > 0) {
     std::array<iovec, kMaxVectorCount> vectors;
@@ -74,7 +76,7 @@ bool Connection::receive(MutableByteView scratch, const std::function<void(ByteV
       continue;
     }
     const std::size_t expected_byte_count = get_frame_byte_count(partial_input_.get_view());
-    if (expected_byte_count > kMaxMessageBytes) return false;
+    if (expected_byte_count > max_message_byte_count_) return false;
     const ByteView part =
         input.first(std::min(input.size(), expected_byte_count - partial_input_.size()));
     partial_input_.write_bytes(part);

@@ -19,6 +19,9 @@ class Connection {
 
   void queue_message(const MessageBuffer& message);
 
+  // Until this is called, only a few bytes are buffered for a peer that is not yet trusted.
+  void allow_large_messages();
+
   // Writes as much as the socket accepts. Returns false if the connection failed.
   bool flush();
 
@@ -31,6 +34,7 @@ class Connection {
   std::deque<MessageBuffer> output_;
   std::size_t written_byte_count_ = 0;  // Of output_.front().
   std::size_t queued_byte_count_ = 0;
+  std::size_t max_message_byte_count_ = 256;
   ByteWriter partial_input_;  // The start of a message, with its length prefix.
 };
 

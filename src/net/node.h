@@ -10,7 +10,9 @@
 
 namespace chainkeeper {
 
+// The largest UDP payload, and how much of it the transport may need for itself.
 inline constexpr std::size_t kMaxDatagramBytes = 65'507;
+inline constexpr std::size_t kDatagramTrailerBytes = 18;
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20U;
 
 // Datagrams whose first byte is at least this carry traffic. They have their own receive queue, so
@@ -26,6 +28,11 @@ class Transport {
   virtual const NodeId& get_id() const = 0;
   virtual void send_encoded_message(const NodeId& to, const MessageBuffer& message) = 0;
   virtual void send_encoded_datagram(const SocketAddress& to, ByteView datagram) = 0;
+
+  // Returns the largest UDP payload that reaches `to` without IP fragmentation.
+  virtual std::size_t get_max_payload_bytes(const SocketAddress& /*to*/) {
+    return kMaxDatagramBytes;
+  }
 
   // Discards the connection to `peer` and the messages that wait for it.
   virtual void disconnect(const NodeId& peer) = 0;

@@ -2,40 +2,44 @@
 
 #include <sys/epoll.h>
 #include <sys/prctl.h>
-#include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
 
 #include <spdlog/spdlog.h>
 
+#include "chainkeeper/config.h"
+
 namespace chainkeeper {
 namespace {
 
-constexpr std::uint64_t kProtocolMagic = 0x0001'5045'454b'4843;  // "CHKEEP", version 1.
-constexpr std::size_t kDatagramsPerCall = 8;
-constexpr std::size_t kDatagramBufferBytes = 65'536;
-// Input from one socket per iteration is bounded, so that one peer cannot delay the others.
-constexpr std::size_t kMaxDatagramsPerIteration = 256;
-constexpr std::size_t kMaxDatagramBytesPerIteration = std::size_t{1} << 20U;
+constexpr std::size_t kScratchBytes = std::size_t{512} << 10U;
 constexpr std::size_t kMaxQueuedBytes = 2 * kMaxMessageBytes;
+constexpr std::size_t kMaxHeldMessageCount = 65'536;
+constexpr Duration kHandshakeTimeout = 5s;
 constexpr unsigned long kTimerSlackNanoseconds = 1000;
 
-// The first message of a connection.
-struct Hello {
-  std::uint64_t magic = kProtocolMagic;
-  NodeId sender;
-  std::uint64_t receiver_incarnation = 0;
-};
+const SocketAddress& check_exposure(const SocketAddress& address, bool has_key) {
+  if (address.ip >> 24U != IN_LOOPBACKNET && !has_key) {
+    throw InputError(fmt::format(
+        "{} is not a loopback address, so it needs a cluster key: create one with `chainkeeper "
+        "keygen FILE`, and pass --key-file FILE to every command",
+        to_string(address)));
+  }
+  return address;
+}
 
 }  // namespace
 
-SocketTransport::SocketTransport(const SocketAddress& address, bool allows_fault_injection)
-    : sockets_(open_node_sockets(address)),
+SocketTransport::SocketTransport(const SocketAddress& address, bool allows_fault_injection,
+                                 const std::optional<ClusterKey>& key)
+    : key_(key),
+      sockets_(open_node_sockets(check_exposure(address, key.has_value()))),
+      datagrams_(sockets_, key_ ? &*key_ : nullptr),
       id_{generate_random_id(), get_local_address(sockets_.listener)},
       allows_fault_injection_(allows_fault_injection),
       epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
-      scratch_(kDatagramsPerCall * kDatagramBufferBytes) {
+      scratch_(kScratchBytes) {
   prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
   for (const FileDescriptor* socket :
        {&sockets_.listener, &sockets_.control_datagrams, &sockets_.bulk_datagrams}) {
@@ -46,33 +50,21 @@ SocketTransport::SocketTransport(const SocketAddress& address, bool allows_fault
 void SocketTransport::send_encoded_message(const NodeId& to, const MessageBuffer& message) {
   if (isolation_.blocks_output || to.is_empty()) return;
   const auto found = links_by_peer_.find(to);
-  Link* link = found == links_by_peer_.end() ? nullptr : found->second;
+  Link* link = found == links_by_peer_.end() ? connect_to(to) : found->second;
   if (link == nullptr) {
-    FileDescriptor socket = start_connection(to.address);
-    if (!socket.is_open()) {
-      disconnected_peers_.push_back(to);
-      return;
-    }
-    link = &add_link(std::move(socket), to);
-    MessageBuffer hello;
-    encode(hello, Hello{.sender = id_, .receiver_incarnation = to.incarnation});
-    link->connection.queue_message(hello);
-    unflushed_descriptors_.push_back(link->connection.get_descriptor());
-  } else if (link->connection.get_queued_byte_count() == 0) {
-    unflushed_descriptors_.push_back(link->connection.get_descriptor());
+    disconnected_peers_.push_back(to);
+  } else if (link->handshake.is_complete()) {
+    queue_message(*link, message);
+  } else if (link->held_messages.size() < kMaxHeldMessageCount &&
+             get_monotonic_time() - link->creation_time < kHandshakeTimeout) {
+    link->held_messages.emplace_back().append(message);
+  } else {
+    close_link(*link, true);
   }
-  link->connection.queue_message(message);
-  if (link->connection.get_queued_byte_count() > kMaxQueuedBytes) close_link(*link, true);
 }
 
 void SocketTransport::send_encoded_datagram(const SocketAddress& to, ByteView datagram) {
-  if (isolation_.blocks_output) return;
-  const sockaddr_in address = to_sockaddr(to);
-  const FileDescriptor& socket =
-      datagram[0] >= kFirstBulkDatagramType ? sockets_.bulk_datagrams : sockets_.control_datagrams;
-  // A failure is a lost datagram, which the protocols repair.
-  sendto(socket.get(), datagram.data(), datagram.size(), 0,
-         reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+  if (!isolation_.blocks_output) datagrams_.send(to, datagram);
 }
 
 void SocketTransport::disconnect(const NodeId& peer) {
@@ -106,8 +98,7 @@ void SocketTransport::run_once(Node& node, Duration max_wait) {
       if ((event.events & EPOLLOUT) != 0) unflushed_descriptors_.push_back(descriptor);
       if ((event.events & ~EPOLLOUT) != 0) receive_messages(*found->second, node, now);
     } else if (descriptor == sockets_.listener.get()) {
-      FileDescriptor socket = accept_connection(sockets_.listener);
-      if (socket.is_open()) add_link(std::move(socket), {});
+      accept_link(now);
     } else if (const auto watcher = watchers_.find(descriptor); watcher != watchers_.end()) {
       watcher->second();
     } else {
@@ -122,6 +113,7 @@ void SocketTransport::watch_descriptor(int descriptor, std::function<void()> on_
 }
 
 void SocketTransport::flush() {
+  datagrams_.flush();
   for (const int descriptor : unflushed_descriptors_) {
     Link& link = *links_.at(descriptor);
     if (link.is_closed) continue;
@@ -140,9 +132,47 @@ void SocketTransport::flush() {
 SocketTransport::Link& SocketTransport::add_link(FileDescriptor socket, const NodeId& peer) {
   const int descriptor = socket.get();
   set_interest(EPOLL_CTL_ADD, descriptor, EPOLLIN);
-  Link& link = *(links_[descriptor] = std::make_unique<Link>(Connection(std::move(socket)), peer));
-  if (!peer.is_empty()) links_by_peer_[peer] = &link;
+  Link& link = *(links_[descriptor] = std::make_unique<Link>(
+                     Connection(std::move(socket)), Handshake(id_, peer, key_ ? &*key_ : nullptr),
+                     peer, get_monotonic_time()));
   return link;
+}
+
+SocketTransport::Link* SocketTransport::connect_to(const NodeId& peer) {
+  FileDescriptor socket = start_connection(peer.address);
+  if (!socket.is_open()) return nullptr;
+  Link& link = add_link(std::move(socket), peer);
+  links_by_peer_[peer] = &link;
+  queue_message(link, link.handshake.start());
+  if (link.handshake.is_complete()) link.connection.allow_large_messages();
+  return &link;
+}
+
+void SocketTransport::accept_link(MonotonicTime now) {
+  for (const auto& [descriptor, link] : links_) {
+    if (link->peer.is_empty() && now - link->creation_time > kHandshakeTimeout)
+      close_link(*link, false);
+  }
+  FileDescriptor socket = accept_connection(sockets_.listener);
+  if (socket.is_open()) add_link(std::move(socket), {});
+}
+
+void SocketTransport::queue_message(Link& link, const MessageBuffer& message) {
+  if (link.connection.get_queued_byte_count() == 0) {
+    unflushed_descriptors_.push_back(link.connection.get_descriptor());
+  }
+  link.connection.queue_message(message);
+  if (link.connection.get_queued_byte_count() > kMaxQueuedBytes) close_link(link, true);
+}
+
+void SocketTransport::continue_handshake(Link& link, ByteView message) {
+  if (const auto reply = link.handshake.handle_message(message)) queue_message(link, *reply);
+  if (link.handshake.is_misdirected()) close_link(link, false);
+  if (!link.handshake.is_complete()) return;
+  link.peer = link.handshake.get_peer();
+  link.connection.allow_large_messages();
+  links_by_peer_.try_emplace(link.peer, &link);
+  for (const MessageBuffer& held : std::exchange(link.held_messages, {})) queue_message(link, held);
 }
 
 // The link is destroyed later, in run_once, because a handler may be reading from it.
@@ -165,7 +195,8 @@ void SocketTransport::receive_messages(Link& link, Node& node, MonotonicTime now
     try {
       handle_link_message(link, message, node, now);
     } catch (const DecodeError& error) {
-      spdlog::warn("closing the connection to {}: {}", to_string(link.peer), error.what());
+      spdlog::warn("closing the connection to {}: {}", to_string(link.handshake.get_peer()),
+                   error.what());
       close_link(link, true);
     }
   });
@@ -174,17 +205,7 @@ void SocketTransport::receive_messages(Link& link, Node& node, MonotonicTime now
 
 void SocketTransport::handle_link_message(Link& link, ByteView message, Node& node,
                                           MonotonicTime now) {
-  if (link.peer.is_empty()) {
-    ByteReader reader(message);
-    const auto hello = decode<Hello>(reader);
-    if (hello.magic != kProtocolMagic || hello.sender.is_empty()) {
-      throw DecodeError("the peer does not use version 1 of the Chainkeeper protocol");
-    }
-    if (hello.receiver_incarnation != id_.incarnation) return close_link(link, false);
-    link.peer = hello.sender;
-    links_by_peer_.try_emplace(link.peer, &link);
-    return;
-  }
+  if (!link.handshake.is_complete()) return continue_handshake(link, message);
   const bool is_injection = dispatch(message, [&](const InjectIsolation& isolation) {
     if (!allows_fault_injection_) return;
     isolation_ = isolation;
@@ -194,31 +215,13 @@ void SocketTransport::handle_link_message(Link& link, ByteView message, Node& no
 }
 
 void SocketTransport::receive_datagrams(int descriptor, Node& node, MonotonicTime now) {
-  std::array<mmsghdr, kDatagramsPerCall> headers;
-  std::array<iovec, kDatagramsPerCall> vectors;
-  std::array<sockaddr_in, kDatagramsPerCall> addresses;
-  std::size_t total_count = 0;
-  std::size_t total_byte_count = 0;
-  while (total_count < kMaxDatagramsPerIteration &&
-         total_byte_count < kMaxDatagramBytesPerIteration) {
-    for (std::size_t index = 0; index < kDatagramsPerCall; ++index) {
-      vectors[index] = {scratch_.data() + index * kDatagramBufferBytes, kDatagramBufferBytes};
-      headers[index].msg_hdr = {&addresses[index], sizeof(sockaddr_in), &vectors[index], 1};
+  datagrams_.receive(descriptor, scratch_, [&](const SocketAddress& from, ByteView datagram) {
+    try {
+      if (!isolation_.blocks_input) node.handle_datagram(from, datagram, now);
+    } catch (const DecodeError& error) {
+      spdlog::debug("discarding a datagram: {}", error.what());
     }
-    const int count = recvmmsg(descriptor, headers.data(), headers.size(), 0, nullptr);
-    for (int index = 0; index < count && !isolation_.blocks_input; ++index) {
-      total_byte_count += headers[index].msg_len;
-      try {
-        node.handle_datagram(
-            from_sockaddr(addresses[index]),
-            {scratch_.data() + index * kDatagramBufferBytes, headers[index].msg_len}, now);
-      } catch (const DecodeError& error) {
-        spdlog::debug("discarding a datagram: {}", error.what());
-      }
-    }
-    if (count < static_cast<int>(kDatagramsPerCall)) return;
-    total_count += count;
-  }
+  });
 }
 
 }  // namespace chainkeeper

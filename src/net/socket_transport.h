@@ -8,6 +8,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "net/connection.h"
+#include "net/datagram_port.h"
+#include "net/handshake.h"
 #include "net/node.h"
 #include "net/sockets.h"
 
@@ -26,12 +28,19 @@ struct InjectIsolation {
 class SocketTransport final : public Transport {
  public:
   // Listens on `address`, which peers must be able to reach; port 0 selects a free port. The node
-  // gets a new incarnation. Throws std::system_error.
-  explicit SocketTransport(const SocketAddress& address, bool allows_fault_injection = false);
+  // gets a new incarnation. With `key` it talks only to peers that have the same key. Throws
+  // InputError if `address` is not on loopback and there is no key, and std::system_error.
+  explicit SocketTransport(const SocketAddress& address, bool allows_fault_injection = false,
+                           const std::optional<ClusterKey>& key = get_process_key());
+  SocketTransport(const SocketTransport&) = delete;
+  SocketTransport& operator=(const SocketTransport&) = delete;
 
   const NodeId& get_id() const override { return id_; }
   void send_encoded_message(const NodeId& to, const MessageBuffer& message) override;
   void send_encoded_datagram(const SocketAddress& to, ByteView datagram) override;
+  std::size_t get_max_payload_bytes(const SocketAddress& to) override {
+    return datagrams_.get_max_payload_bytes(to);
+  }
   void disconnect(const NodeId& peer) override;
 
   // Polls `node`, writes its output, waits for input until the node's deadline or at most
@@ -47,19 +56,28 @@ class SocketTransport final : public Transport {
  private:
   struct Link {
     Connection connection;
-    NodeId peer;  // Empty until the first message of an accepted connection names it.
+    Handshake handshake;
+    NodeId peer;  // Empty until the handshake of an accepted connection is complete.
+    MonotonicTime creation_time;
+    std::vector<MessageBuffer> held_messages;  // Until the handshake is complete.
     bool awaits_writability = false;
     bool is_closed = false;
   };
 
   Link& add_link(FileDescriptor socket, const NodeId& peer);
+  Link* connect_to(const NodeId& peer);
+  void accept_link(MonotonicTime now);
+  void queue_message(Link& link, const MessageBuffer& message);
+  void continue_handshake(Link& link, ByteView message);
   void close_link(Link& link, bool notifies_node);
   void set_interest(int operation, int descriptor, std::uint32_t events);
   void receive_messages(Link& link, Node& node, MonotonicTime now);
   void handle_link_message(Link& link, ByteView message, Node& node, MonotonicTime now);
   void receive_datagrams(int descriptor, Node& node, MonotonicTime now);
 
+  std::optional<ClusterKey> key_;
   NodeSockets sockets_;
+  DatagramPort datagrams_;
   NodeId id_;
   bool allows_fault_injection_;
   FileDescriptor epoll_;

@@ -12,6 +12,7 @@ namespace chainkeeper {
 namespace {
 
 constexpr int kSocketBufferBytes = 32 << 20;
+constexpr int kMinIpv4Mtu = 576;
 constexpr int kMaxBindAttempts = 100;
 
 FileDescriptor create_socket(int type) {
@@ -82,6 +83,17 @@ FileDescriptor open_shared_datagram_socket(const SocketAddress& address) {
   enlarge_socket_buffers(socket);
   bind_socket(socket, address);
   return socket;
+}
+
+std::size_t get_route_mtu(const SocketAddress& address) {
+  const FileDescriptor socket = create_socket(SOCK_DGRAM);
+  const sockaddr_in native = to_sockaddr(address);
+  int mtu = kMinIpv4Mtu;
+  socklen_t size = sizeof(mtu);
+  if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native)) == 0) {
+    getsockopt(socket.get(), IPPROTO_IP, IP_MTU, &mtu, &size);
+  }
+  return mtu;
 }
 
 NodeSockets open_node_sockets(const SocketAddress& address) {

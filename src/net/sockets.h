@@ -12,6 +12,9 @@ sockaddr_in to_sockaddr(const SocketAddress& address);
 SocketAddress from_sockaddr(const sockaddr_in& address);
 SocketAddress get_local_address(const FileDescriptor& socket);
 
+// Returns the MTU of the route to `address`, or the minimum of IPv4 if there is no route.
+std::size_t get_route_mtu(const SocketAddress& address);
+
 // Returns the result of setsockopt.
 int set_option(const FileDescriptor& socket, int level, int name, int value);
 

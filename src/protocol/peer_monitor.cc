@@ -17,7 +17,7 @@ constexpr int kMaxTimeoutFactor = 16;
 
 void answer_ping(Transport& transport, const SocketAddress& from, const Ping& ping) {
   if (ping.receiver_incarnation == transport.get_id().incarnation) {
-    transport.send_datagram(from, Pong{ping.receiver_incarnation});
+    transport.send_datagram(from, Pong{ping.receiver_incarnation, ping.nonce});
   }
 }
 
@@ -39,6 +39,9 @@ void PeerMonitor::handle_pong(const Pong& pong, MonotonicTime now) {
   const auto found = peers_.find(pong.sender_incarnation);
   if (found == peers_.end()) return;
   Peer& peer = found->second;
+  const std::uint64_t heartbeat = pong.nonce - transport_.get_id().incarnation;
+  if (heartbeat <= peer.answered_heartbeat || heartbeat > heartbeat_count_) return;
+  peer.answered_heartbeat = heartbeat;
   if (std::exchange(peer.has_timed_out, false)) {
     if (now - peer.last_return < kFlapInterval) {
       peer.timeout = std::min(2 * peer.timeout, kMaxTimeoutFactor * timeouts_.failure_timeout);
@@ -60,6 +63,7 @@ MonotonicTime PeerMonitor::poll(MonotonicTime now) {
   // Time in which this node sent no heartbeat says nothing about its peers.
   const Duration local_stall = now - next_heartbeat_time_;
   next_heartbeat_time_ = now + timeouts_.heartbeat_interval;
+  ++heartbeat_count_;
   std::erase_if(peers_, [&](const auto& entry) {
     return now - local_stall - entry.second.last_use > kUnusedPeerTimeout;
   });
@@ -80,7 +84,9 @@ void PeerMonitor::poll_peer(Peer& peer, Duration local_stall) {
     peer.last_reset = now_;
     transport_.disconnect(peer.id);
   }
-  transport_.send_datagram(peer.id.address, Ping{peer.id.incarnation});
+  transport_.send_datagram(
+      peer.id.address,
+      Ping{peer.id.incarnation, transport_.get_id().incarnation + heartbeat_count_});
 }
 
 }  // namespace chainkeeper

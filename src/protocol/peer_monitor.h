@@ -11,11 +11,13 @@ namespace chainkeeper {
 struct Ping {
   static constexpr DatagramType kType = DatagramType::kPing;
   std::uint64_t receiver_incarnation = 0;
+  std::uint64_t nonce = 0;  // The sender's incarnation plus its number of heartbeats.
 };
 
 struct Pong {
   static constexpr DatagramType kType = DatagramType::kPong;
   std::uint64_t sender_incarnation = 0;
+  std::uint64_t nonce = 0;
 };
 
 // Answers `ping` if it is for this incarnation.
@@ -44,6 +46,7 @@ class PeerMonitor {
     bool is_alive = true;
     bool has_timed_out = false;
     Duration timeout{};
+    std::uint64_t answered_heartbeat = 0;
     MonotonicTime last_use;
     MonotonicTime last_pong;
     MonotonicTime last_return;  // From a timeout.
@@ -55,6 +58,7 @@ class PeerMonitor {
   Transport& transport_;
   Timeouts timeouts_;
   std::map<std::uint64_t, Peer> peers_;  // By incarnation.
+  std::uint64_t heartbeat_count_ = 0;
   MonotonicTime now_;
   MonotonicTime next_heartbeat_time_;
 };

@@ -173,7 +173,8 @@ void EdgeServer::release_batch(Edge& edge, const StampedBatch& batch) {
     const std::uint64_t first_stamp_sequence = outcomes.get_next_sequence();
     frame.clear();
     frame.extend(kEgressHeaderBytes);
-    const std::size_t max_byte_count = std::min(edge.max_datagram_byte_count, kMaxDatagramBytes);
+    const std::size_t max_byte_count =
+        std::min(edge.max_datagram_byte_count, kMaxDatagramBytes - kDatagramTrailerBytes);
     while (!outcomes.is_at_end() &&
            outcomes.write_next(frame, sequence == first ? SIZE_MAX : max_byte_count)) {
       ++sequence;

@@ -1,8 +1,13 @@
 #include "net/socket_transport.h"
 
+#include <sys/socket.h>
+
+#include <fstream>
 #include <random>
 
 #include <gtest/gtest.h>
+
+#include "chainkeeper/config.h"
 
 namespace chainkeeper {
 namespace {
@@ -28,6 +33,7 @@ class RecordingNode : public Node {
   }
   void handle_datagram(const SocketAddress&, ByteView datagram, MonotonicTime) override {
     datagram_types.push_back(datagram[0]);
+    datagram_sizes.push_back(datagram.size());
   }
   void handle_disconnect(const NodeId& peer, MonotonicTime) override {
     disconnected.push_back(peer);
@@ -39,6 +45,7 @@ class RecordingNode : public Node {
   NodeId last_sender;
   std::vector<std::string> messages;
   std::vector<std::uint8_t> datagram_types;
+  std::vector<std::size_t> datagram_sizes;
   std::vector<NodeId> disconnected;
 };
 
@@ -103,6 +110,115 @@ TEST_F(SocketTransportTest, ControlDatagramSurvivesAFullBulkQueue) {
 
 TEST_F(SocketTransportTest, RefusesAPortThatAnotherNodeUses) {
   EXPECT_THROW(SocketTransport{receiver.transport->get_id().address}, std::system_error);
+}
+
+TEST_F(SocketTransportTest, DeliversSegmentedDatagramsWithTheirOwnSizesInOrder) {
+  std::mt19937 random(1);
+  std::vector<std::size_t> expected_sizes;
+  for (int index = 0; index < 100; ++index) {
+    expected_sizes.push_back(1 + random() % (index % 30 == 0 ? 20'000 : 1400));
+    sender.transport->send_encoded_datagram(
+        receiver.transport->get_id().address,
+        std::vector(expected_sizes.back(), kFirstBulkDatagramType));
+  }
+  ASSERT_TRUE(run_until([&] { return receiver.datagram_sizes.size() == expected_sizes.size(); }));
+  EXPECT_EQ(receiver.datagram_sizes, expected_sizes);
+}
+
+class ClusterKeyTest : public SocketTransportTest {
+ protected:
+  ClusterKeyTest() {
+    sender.transport.emplace(kLoopback, false, key);
+    receiver.transport.emplace(kLoopback, false, key);
+  }
+  ~ClusterKeyTest() override { std::filesystem::remove(path); }
+
+  ClusterKey generate_key() const {
+    std::filesystem::remove(path);
+    ClusterKey::generate_file(path);
+    return ClusterKey::read_file(path);
+  }
+
+  // Expects that the receiver has got nothing before a message and a datagram that are valid.
+  void expect_nothing_received() {
+    sender.transport.emplace(kLoopback, false, key);
+    sender.transport->send_message(receiver.transport->get_id(), make_payload("valid"));
+    sender.transport->send_encoded_datagram(receiver.transport->get_id().address,
+                                            std::array<std::uint8_t, 1>{2});
+    ASSERT_TRUE(
+        run_until([&] { return !receiver.messages.empty() && !receiver.datagram_types.empty(); }));
+    EXPECT_EQ(receiver.messages, std::vector<std::string>{"valid"});
+    EXPECT_EQ(receiver.datagram_types, std::vector<std::uint8_t>{2});
+  }
+
+  std::filesystem::path path = testing::TempDir() + "key-" + std::to_string(generate_random_id());
+  ClusterKey key = generate_key();
+};
+
+TEST_F(ClusterKeyTest, RefusesAPeerWithNoKeyOrAnotherKey) {
+  for (const auto& other_key : {std::optional<ClusterKey>(), std::optional(generate_key())}) {
+    sender.transport.emplace(kLoopback, false, other_key);
+    sender.disconnected.clear();
+    sender.transport->send_encoded_datagram(receiver.transport->get_id().address,
+                                            std::vector<std::uint8_t>(40, 1));
+    sender.transport->send_message(receiver.transport->get_id(), make_payload("invalid"));
+    ASSERT_TRUE(run_until([&] { return !sender.disconnected.empty(); }));
+  }
+  expect_nothing_received();
+}
+
+TEST_F(ClusterKeyTest, RefusesARecordedDatagramFromAnotherAddress) {
+  const SocketAddress address = receiver.transport->get_id().address;
+  receiver.transport.reset();
+  std::array<std::uint8_t, 100> recorded{};
+  ssize_t byte_count = 0;
+  {
+    const FileDescriptor recorder = open_shared_datagram_socket(address);
+    sender.transport->send_encoded_datagram(address, std::array<std::uint8_t, 1>{1});
+    ASSERT_TRUE(run_until([&] {
+      if (byte_count <= 0) byte_count = recv(recorder.get(), recorded.data(), recorded.size(), 0);
+      return byte_count > 0;
+    }));
+  }
+  receiver.transport.emplace(address, false, key);
+  const sockaddr_in native = to_sockaddr(address);
+  ASSERT_EQ(sendto(open_shared_datagram_socket(kLoopback).get(), recorded.data(), byte_count, 0,
+                   reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
+            byte_count);
+  expect_nothing_received();
+}
+
+TEST_F(ClusterKeyTest, RefusesARecordedHandshake) {
+  const auto to_bytes = [](const MessageBuffer& message) {
+    ByteWriter writer;
+    message.visit_parts([&](ByteView part) { writer.write_bytes(part); });
+    return writer.release();
+  };
+  Handshake initiator({1}, {2}, &key);
+  Handshake acceptor({2}, {}, &key);
+  const SharedBytes hello = to_bytes(initiator.start());
+  const SharedBytes challenge = to_bytes(*acceptor.handle_message(hello.get_view()));
+  const SharedBytes proof = to_bytes(*initiator.handle_message(challenge.get_view()));
+  acceptor.handle_message(proof.get_view());
+  EXPECT_TRUE(acceptor.is_complete());
+
+  Handshake second_acceptor({2}, {}, &key);
+  second_acceptor.handle_message(hello.get_view());
+  EXPECT_THROW(second_acceptor.handle_message(proof.get_view()), DecodeError);
+}
+
+TEST_F(ClusterKeyTest, RefusesAnExposedAddressWithoutAKey) {
+  EXPECT_THROW(SocketTransport({0xc0000201, 0}, false, std::nullopt), InputError);
+}
+
+TEST_F(ClusterKeyTest, RefusesAKeyFileThatIsShortOrReadableByOthersOrExists) {
+  EXPECT_THROW(ClusterKey::generate_file(path), InputError);
+  std::filesystem::permissions(path, std::filesystem::perms::others_read,
+                               std::filesystem::perm_options::add);
+  EXPECT_THROW(ClusterKey::read_file(path), InputError);
+  generate_key();
+  std::ofstream(path) << "0123\n";
+  EXPECT_THROW(ClusterKey::read_file(path), InputError);
 }
 
 }  // namespace

@@ -5,12 +5,16 @@
 namespace chainkeeper {
 namespace {
 
-class SilentTransport : public Transport {
+class PingRecorder : public Transport {
  public:
   const NodeId& get_id() const override { return id_; }
   void send_encoded_message(const NodeId&, const MessageBuffer&) override {}
-  void send_encoded_datagram(const SocketAddress&, ByteView) override {}
+  void send_encoded_datagram(const SocketAddress&, ByteView datagram) override {
+    dispatch(datagram, [&](const Ping& ping) { last_nonce = ping.nonce; });
+  }
   void disconnect(const NodeId&) override {}
+
+  std::uint64_t last_nonce = 0;
 
  private:
   NodeId id_{1};
@@ -23,12 +27,12 @@ class PeerMonitorTest : public testing::Test {
     for (const MonotonicTime end = now + duration; now < end; now += 1ms) {
       monitor.poll(now);
       monitor.is_alive(peer);
-      if (does_peer_answer) monitor.handle_pong({peer.incarnation}, now);
+      if (does_peer_answer) monitor.handle_pong({peer.incarnation, transport.last_nonce}, now);
     }
     return monitor.is_alive(peer);
   }
 
-  SilentTransport transport;
+  PingRecorder transport;
   PeerMonitor monitor{transport, {}};
   NodeId peer{2};
   MonotonicTime now{100s};
@@ -45,6 +49,14 @@ TEST_F(PeerMonitorTest, DoesNotBlameAPeerForALocalPause) {
   run(100ms, true);
   now += 10s;
   EXPECT_TRUE(run(20ms, false));
+}
+
+TEST_F(PeerMonitorTest, IgnoresAReplayedPong) {
+  run(100ms, true);
+  const Pong recorded{peer.incarnation, transport.last_nonce};
+  EXPECT_FALSE(run(100ms, false));
+  monitor.handle_pong(recorded, now);
+  EXPECT_FALSE(monitor.is_alive(peer));
 }
 
 TEST_F(PeerMonitorTest, SuspectsADisconnectedPeerAtOnce) {

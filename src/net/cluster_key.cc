@@ -1,0 +1,85 @@
+#include "net/cluster_key.h"
+
+#include <fcntl.h>
+#include <sodium.h>
+#include <sys/stat.h>
+
+#include <fmt/core.h>
+
+#include "base/invariant.h"
+#include "chainkeeper/config.h"
+#include "net/file_descriptor.h"
+
+namespace chainkeeper {
+namespace {
+
+std::optional<ClusterKey> process_key;
+
+void initialize_sodium() { CHECK_INVARIANT(sodium_init() >= 0, "libsodium cannot initialize"); }
+
+[[noreturn]] void reject_file(const std::filesystem::path& path, std::string_view cause) {
+  throw InputError(fmt::format("key file {}: {}", path.string(), cause));
+}
+
+[[noreturn]] void reject_file_with_errno(const std::filesystem::path& path) {
+  reject_file(path, std::generic_category().message(errno));
+}
+
+}  // namespace
+
+ClusterKey ClusterKey::read_file(const std::filesystem::path& path) {
+  initialize_sodium();
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status {};
+  if (!file.is_open() || fstat(file.get(), &status) != 0) reject_file_with_errno(path);
+  if ((status.st_mode & S_IRWXO) != 0)
+    reject_file(path, "other users can access it; run chmod o= on it");
+  std::array<char, 256> text{};
+  const ssize_t text_size = read(file.get(), text.data(), text.size());
+  if (text_size < 0) reject_file_with_errno(path);
+
+  ClusterKey key;
+  std::size_t size = 0;
+  if (sodium_hex2bin(key.secret_.data(), key.secret_.size(), text.data(), text_size,
+                     " \r\n\xef\xbb\xbf", &size, nullptr) != 0 ||
+      size != key.secret_.size()) {
+    reject_file(path, "expected 64 hexadecimal digits; `chainkeeper keygen` writes such a file");
+  }
+  return key;
+}
+
+void ClusterKey::generate_file(const std::filesystem::path& path) {
+  initialize_sodium();
+  ClusterKey key;
+  randombytes_buf(key.secret_.data(), key.secret_.size());
+  std::array<char, 2 * sizeof(key.secret_) + 1> text{};
+  sodium_bin2hex(text.data(), text.size(), key.secret_.data(), key.secret_.size());
+  text.back() = '\n';
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file.is_open() || write(file.get(), text.data(), text.size()) != std::ssize(text) ||
+      fsync(file.get()) != 0) {
+    reject_file_with_errno(path);
+  }
+}
+
+AuthenticationTag ClusterKey::compute_tag(Purpose purpose,
+                                          std::initializer_list<ByteView> parts) const {
+  AuthenticationTag tag{};
+  crypto_generichash_state state;
+  crypto_generichash_init(&state, secret_.data(), secret_.size(), tag.size());
+  crypto_generichash_update(&state, get_bytes(purpose).data(), sizeof(purpose));
+  for (const ByteView part : parts) crypto_generichash_update(&state, part.data(), part.size());
+  crypto_generichash_final(&state, tag.data(), tag.size());
+  return tag;
+}
+
+bool ClusterKey::verify_tag(const AuthenticationTag& tag, Purpose purpose,
+                            std::initializer_list<ByteView> parts) const {
+  return crypto_verify_16(tag.data(), compute_tag(purpose, parts).data()) == 0;
+}
+
+void set_process_key(const std::optional<ClusterKey>& key) { process_key = key; }
+
+const std::optional<ClusterKey>& get_process_key() { return process_key; }
+
+}  // namespace chainkeeper

@@ -1,0 +1,45 @@
+// The secret that admits nodes, edges and commands to a cluster.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <initializer_list>
+#include <optional>
+
+#include "chainkeeper/bytes.h"
+
+namespace chainkeeper {
+
+using AuthenticationTag = std::array<std::uint8_t, 16>;
+
+class ClusterKey {
+ public:
+  // Separates the uses of the key, so that a tag for one is useless for another.
+  enum class Purpose : std::uint8_t { kInitiator, kAcceptor, kDatagram, kDocument };
+
+  // The file holds 64 hexadecimal digits, and must not be accessible to other users. Throws
+  // InputError, whose message never has the content.
+  static ClusterKey read_file(const std::filesystem::path& path);
+
+  // Writes a new random key to a new file that only its owner can read. Throws InputError.
+  static void generate_file(const std::filesystem::path& path);
+
+  // Keyed BLAKE2b of `purpose` and the joined `parts`.
+  AuthenticationTag compute_tag(Purpose purpose, std::initializer_list<ByteView> parts) const;
+
+  // Takes the same time wherever the tags differ.
+  bool verify_tag(const AuthenticationTag& tag, Purpose purpose,
+                  std::initializer_list<ByteView> parts) const;
+
+ private:
+  ClusterKey() = default;
+
+  std::array<std::uint8_t, 32> secret_{};
+};
+
+// A process serves one cluster. Set its key before any thread or transport exists.
+void set_process_key(const std::optional<ClusterKey>& key);
+const std::optional<ClusterKey>& get_process_key();
+
+}  // namespace chainkeeper
