@@ -36,6 +36,9 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
   add_placement_commands(program);
   add_recover_command(program);
 
+  add_key_option(program);
+  add_keygen_command(program);
+
   return program.run(argc, argv);
 }
 

@@ -58,7 +58,9 @@ int Command::run(int argc, const char* const* argv) {
   try {
     app_.parse(argc, argv);
     for (const Command& subcommand : subcommands_) {
-      if (subcommand.app_.parsed()) return subcommand.action_();
+      if (!subcommand.app_.parsed()) continue;
+      const int status = action_ ? action_() : kExitSuccess;
+      return status == kExitSuccess ? subcommand.action_() : status;
     }
     fmt::print(stderr, "{}", app_.help());
     return kExitBadInput;

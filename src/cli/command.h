@@ -83,12 +83,18 @@ class Command {
     add_parser(name, help, /*is_required=*/true, kIsVector<T>, make_parser(value));
   }
 
+  // Adds an option to every subcommand that exists so far.
+  template <typename T>
+  void add_common_option(const std::string& name, T& value, const std::string& help) {
+    for (Command& subcommand : subcommands_) subcommand.add_option(name, value, help);
+  }
+
   void add_flag(const std::string& name, bool& value, const std::string& help);
 
   // Sets the text at the end of --help, such as examples and exit statuses.
   void set_footer(const std::string& text);
 
-  // `action` returns the exit status.
+  // `action` returns the exit status. That of the root command runs before any subcommand's.
   void set_action(std::function<int()> action) { action_ = std::move(action); }
 
   // Parses the arguments, runs the selected subcommand, prints any error, and returns the exit

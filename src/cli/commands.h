@@ -24,4 +24,8 @@ void add_status_command(Command& program, const FunctionRegistry& registry);
 void add_placement_commands(Command& program);
 void add_recover_command(Command& program);
 
+// Security. add_key_option adds --key-file to the subcommands that exist so far.
+void add_key_option(Command& program);
+void add_keygen_command(Command& program);
+
 }  // namespace chainkeeper

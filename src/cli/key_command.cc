@@ -1,0 +1,42 @@
+#include <cstdlib>
+
+#include <fmt/core.h>
+
+#include "cli/commands.h"
+#include "net/cluster_key.h"
+
+namespace chainkeeper {
+namespace {
+
+// Holds the path, never the key. Child processes get the key file through it.
+constexpr const char* kKeyFileVariable = "CHAINKEEPER_KEY_FILE";
+
+}  // namespace
+
+void add_key_option(Command& program) {
+  auto& path = program.create_options<std::filesystem::path>();
+  program.add_common_option(
+      "--key-file FILE", path,
+      fmt::format("Cluster key, required on any address but loopback; default ${}",
+                  kKeyFileVariable));
+  program.set_action([&path] {
+    if (!path.empty()) setenv(kKeyFileVariable, std::filesystem::absolute(path).c_str(), 1);
+    const char* selected_path = std::getenv(kKeyFileVariable);
+    if (selected_path != nullptr && *selected_path != '\0') {
+      set_process_key(ClusterKey::read_file(selected_path));
+    }
+    return kExitSuccess;
+  });
+}
+
+void add_keygen_command(Command& program) {
+  Command& command = program.add_subcommand("keygen", "Write a new cluster key to a new file");
+  auto& path = command.create_options<std::filesystem::path>();
+  command.add_required_option("FILE", path, "Copy it to every host, readable only by its owner");
+  command.set_action([&path] {
+    ClusterKey::generate_file(path);
+    return kExitSuccess;
+  });
+}
+
+}  // namespace chainkeeper
