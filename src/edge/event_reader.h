@@ -24,6 +24,8 @@ class EventReader {
   struct Cursor {
     Generation generation = 0;
     std::optional<std::uint64_t> index;  // Absent: the first unacknowledged entry.
+
+    friend bool operator==(const Cursor&, const Cursor&) = default;
   };
 
   EventReader(Transport& transport, GroupLocator& locator, const ClusterLayout& layout)
