@@ -41,6 +41,7 @@ void parse_option_value(const std::string& text, std::uint32_t& value);
 void parse_option_value(const std::string& text, std::uint64_t& value);
 void parse_option_value(const std::string& text, double& value);    // Finite and not negative.
 void parse_option_value(const std::string& text, Duration& value);  // "150ms"
+void parse_option_value(const std::string& text, Time& value);      // RFC 3339.
 void parse_option_value(const std::string& text, SocketAddress& value);
 void parse_option_value(const std::string& text, IpAddress& value);
 

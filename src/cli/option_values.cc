@@ -6,6 +6,7 @@
 
 #include "chainkeeper/config.h"
 #include "cli/command.h"
+#include "collector/event_query.h"
 #include "config/units.h"
 
 namespace chainkeeper {
@@ -58,6 +59,8 @@ void parse_option_value(const std::string& text, double& value) {
 }
 
 void parse_option_value(const std::string& text, Duration& value) { value = parse_duration(text); }
+
+void parse_option_value(const std::string& text, Time& value) { value = parse_time(text); }
 
 void parse_option_value(const std::string& text, SocketAddress& value) {
   value = require_value(resolve_socket_address(text), text, "HOST:PORT with an IPv4 host");

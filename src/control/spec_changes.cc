@@ -9,9 +9,6 @@
 namespace chainkeeper {
 namespace {
 
-// An instance keeps four configurations loaded.
-constexpr std::size_t kMaxBundleCount = 4;
-
 class SpecEditor {
  public:
   SpecEditor(const ClusterView& view, const Placement& placement, ClusterSpec& next)
@@ -72,9 +69,6 @@ class SpecEditor {
     if (next_.pending_config) next_.bundles.erase(next_.pending_config->version);
     next_.pending_config.reset();
     if (version == next_.config.version) return;
-    if (!next_.bundles.contains(version) && next_.bundles.size() >= kMaxBundleCount) {
-      throw InputError("some partitions have not applied the earlier reloads yet; see `status`");
-    }
     next_.pending_config = request.config;
     next_.bundles[version] = request.bundle;
     next_.reload_error.clear();
@@ -105,23 +99,26 @@ class SpecEditor {
     throw InputError(fmt::format("function index {} does not exist", index));
   }
 
-  bool remains(const KnownNode* node) const { return !contains_node(next_.drained_nodes, node->id); }
+  bool remains(const KnownNode* node) const {
+    return !contains_node(next_.drained_nodes, node->id);
+  }
 
   void check_remaining_stores(const std::vector<NodeId>& nodes) const {
     const auto is_named = [&](const KnownNode* store) { return contains_node(nodes, store->id); };
     const std::size_t count =
         std::ranges::count_if(view_.stores, [&](const KnownNode* store) { return remains(store); });
     if (count >= next_.replica_count || std::ranges::none_of(view_.stores, is_named)) return;
-    throw InputError(
-        fmt::format("{} store nodes would remain, and {} replicas need as many; start another first",
-                    count, next_.replica_count));
+    throw InputError(fmt::format(
+        "{} store nodes would remain, and {} replicas need as many; start another first", count,
+        next_.replica_count));
   }
 
   void check_remaining_instances(const std::vector<NodeId>& nodes) const {
     for (std::size_t function = 0; function < placement_.functions.size(); ++function) {
       const auto is_named = [&](const Candidate& node) { return contains_node(nodes, node.id); };
       const auto can_take_over = [&](const KnownNode* node) {
-        return remains(node) && view_.get_function_index(node->report).value_or(function) == function;
+        return remains(node) &&
+               view_.get_function_index(node->report).value_or(function) == function;
       };
       if (std::ranges::any_of(placement_.functions[function].instances, is_named) &&
           std::ranges::none_of(view_.instances, can_take_over)) {

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <functional>
+
+#include "control/cluster_lookup.h"
+#include "net/socket_transport.h"
+
+namespace chainkeeper {
+
+// A client of a running cluster's store nodes. It needs etcd to start, but no controller.
+struct ClusterSession {
+  explicit ClusterSession(const EtcdEndpoints& etcd);
+
+  // Runs the client until `is_done`. Throws std::runtime_error after `timeout`; `goal` completes
+  // "timed out before".
+  void run_until(const std::function<bool()>& is_done, Duration timeout, std::string_view goal);
+
+  void run_for(Duration duration);
+
+  RunningCluster cluster;
+  SocketTransport transport;
+  ClusterClient client;
+};
+
+}  // namespace chainkeeper

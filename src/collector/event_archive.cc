@@ -1,0 +1,145 @@
+#include "collector/event_archive.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <charconv>
+#include <fstream>
+
+#include <fmt/core.h>
+
+namespace chainkeeper {
+namespace {
+
+constexpr std::string_view kFilePrefix = "events-";
+constexpr const char* kCheckpointFile = "checkpoint";
+
+std::filesystem::path get_file_path(const std::filesystem::path& directory, std::uint32_t number) {
+  return directory / fmt::format("{}{:08}.jsonl", kFilePrefix, number);
+}
+
+// Returns 0 for a file that the archive did not create.
+std::uint32_t get_file_number(const std::filesystem::path& path) {
+  const std::string name = path.filename();
+  std::uint32_t number = 0;
+  if (name.starts_with(kFilePrefix)) {
+    std::from_chars(name.data() + kFilePrefix.size(), name.data() + name.size(), number);
+  }
+  return number;
+}
+
+void write_durably(const std::filesystem::path& path, int flags, std::uint64_t offset,
+                   ByteView bytes) {
+  const std::string description = "cannot write " + path.string();
+  const FileDescriptor file(check_system_call(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | flags, 0640), description));
+  while (!bytes.empty()) {
+    const ssize_t count =
+        check_system_call(pwrite(file.get(), bytes.data(), bytes.size(), offset), description);
+    offset += count;
+    bytes = bytes.subspan(count);
+  }
+  check_system_call(fdatasync(file.get()), description);
+}
+
+}  // namespace
+
+std::vector<std::filesystem::path> list_event_files(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths;
+  for (const std::filesystem::path& path : std::filesystem::directory_iterator(directory)) {
+    if (path == get_file_path(directory, get_file_number(path))) paths.push_back(path);
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+EventArchive::EventArchive(std::filesystem::path directory, std::uint64_t cluster_id, Time now,
+                           std::uint64_t max_file_byte_count)
+    : directory_(std::move(directory)), max_file_byte_count_(max_file_byte_count) {
+  std::filesystem::create_directories(directory_);
+  directory_descriptor_ = FileDescriptor(check_system_call(
+      open(directory_.c_str(), O_RDONLY | O_CLOEXEC), "cannot open " + directory_.string()));
+  if (flock(directory_descriptor_.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw InputError(fmt::format("another collector is writing to {}", directory_.string()));
+  }
+  if (load_checkpoint()) write_lines();
+  if (checkpoint_.cluster_id == cluster_id) return;
+  start_next_file();
+  checkpoint_.cluster_id = cluster_id;
+  append_lines(fmt::format(R"({{"timestamp":"{}","event_type":"{}","cluster_id":"{:016x}"}}{})",
+                           format_time(now), kClusterStartEvent, cluster_id, '\n'),
+               {});
+}
+
+void EventArchive::append_lines(std::string lines, std::vector<EventReader::Cursor> cursors) {
+  checkpoint_.offset += checkpoint_.lines.size();
+  // An operator may have moved or truncated the file.
+  const bool is_intact = get_file_size() == checkpoint_.offset;
+  if (!is_intact || checkpoint_.offset >= max_file_byte_count_) start_next_file();
+  checkpoint_.lines = std::move(lines);
+  checkpoint_.cursors = std::move(cursors);
+  save_checkpoint();
+  write_lines();
+}
+
+// The file is a hash of the rest, and the encoded Checkpoint.
+bool EventArchive::load_checkpoint() {
+  const std::filesystem::path path = directory_ / kCheckpointFile;
+  if (!std::filesystem::exists(path)) return false;
+  std::ifstream file(path, std::ios::binary);
+  const std::string content{std::istreambuf_iterator<char>(file), {}};
+  ByteReader reader(get_text_bytes(content));
+  const std::uint64_t hash = content.size() < sizeof(hash) ? 0 : reader.read<std::uint64_t>();
+  if (hash != hash_bytes(reader.get_remaining())) {
+    throw InputError(fmt::format(
+        "{} is damaged; remove it to continue from the cluster's first unacknowledged events",
+        path.string()));
+  }
+  checkpoint_ = decode<Checkpoint>(reader);
+  // If an operator has moved the file, the last lines may be repeated, but are never lost.
+  if (get_file_size() < checkpoint_.offset) {
+    std::string lines = std::move(checkpoint_.lines);
+    start_next_file();
+    checkpoint_.lines = std::move(lines);
+    save_checkpoint();
+  }
+  return true;
+}
+
+void EventArchive::save_checkpoint() const {
+  const SharedBytes encoded = encode_to_bytes(checkpoint_);
+  ByteWriter content;
+  content.write(hash_bytes(encoded.get_view()));
+  content.write_bytes(encoded.get_view());
+  const std::filesystem::path partial_path = directory_ / "checkpoint.partial";
+  write_durably(partial_path, O_TRUNC, 0, content.get_view());
+  std::filesystem::rename(partial_path, directory_ / kCheckpointFile);
+  check_system_call(fsync(directory_descriptor_.get()), "cannot sync " + directory_.string());
+}
+
+void EventArchive::write_lines() const {
+  if (checkpoint_.lines.empty()) return;
+  write_durably(get_file_path(directory_, checkpoint_.file_number), 0, checkpoint_.offset,
+                get_text_bytes(checkpoint_.lines));
+  if (checkpoint_.offset > 0) return;
+  check_system_call(fsync(directory_descriptor_.get()), "cannot sync " + directory_.string());
+}
+
+// Returns 0 if the current file does not exist.
+std::uint64_t EventArchive::get_file_size() const {
+  std::error_code error;
+  const std::uint64_t size =
+      std::filesystem::file_size(get_file_path(directory_, checkpoint_.file_number), error);
+  return error ? 0 : size;
+}
+
+void EventArchive::start_next_file() {
+  const std::vector<std::filesystem::path> paths = list_event_files(directory_);
+  const std::uint32_t last_number = paths.empty() ? 0 : get_file_number(paths.back());
+  checkpoint_.file_number = std::max(checkpoint_.file_number, last_number) + 1;
+  checkpoint_.offset = 0;
+  checkpoint_.lines.clear();
+}
+
+}  // namespace chainkeeper
