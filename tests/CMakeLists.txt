@@ -15,6 +15,7 @@ foreach(module runtime nat scan_detector rate_limiter ids verify traffic bench)
 endforeach()
 
 target_link_libraries(ids_test PRIVATE chainkeeper_traffic)
+target_link_libraries(scan_detector_test PRIVATE chainkeeper_traffic)
 target_link_libraries(traffic_test PRIVATE chainkeeper_launcher)
 
 add_subdirectory(cluster)
