@@ -14,9 +14,6 @@
 namespace chainkeeper::bench {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration kWarmUpDuration = 500ms;
 constexpr double kInitialRatePerCore = 25'000;
 constexpr double kFaultLoad = 0.7;
 
@@ -109,7 +106,6 @@ class Session {
     if (!crashes.empty()) throw std::runtime_error(fmt::format("{}", fmt::join(crashes, "\n")));
   }
 
-  // The warm-up brings the handshakes in flight and the buffers to their steady state.
   void measure_at_rate(double packets_per_second, Report& report) {
     generator_.run_trial({packets_per_second, kWarmUpDuration});
     FaultInjector injector(*cluster_, options_.faults);

@@ -188,17 +188,19 @@ Report run_in_process(const LoadedChain& chain, const TrafficModel& model, const
 
   Report report{.measurement = {.plan = plan}};
   run_round(runners, thread_count, kOpeningEndTime);
-  Measurement opening;
   for (PartitionRunner& runner : runners) {
-    runner.take_results(opening, report.observations);
     runner.get_stream().set_rate(kOpeningEndTime, plan.packets_per_second);
   }
+  Time end = kOpeningEndTime + kWarmUpDuration;
+  run_round(runners, thread_count, end);
+  Measurement untimed;
+  for (PartitionRunner& runner : runners) runner.take_results(untimed, report.observations);
 
   const auto round_duration = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
       std::min(kRoundPacketCount * model.partition_count / plan.packets_per_second, 1.0)));
   TrialResult& result = report.measurement.result;
   const MonotonicTime start = get_monotonic_time();
-  for (Time end = kOpeningEndTime; result.traffic.duration < plan.duration;) {
+  while (result.traffic.duration < plan.duration) {
     run_round(runners, thread_count, end += round_duration);
     result.traffic.duration = get_monotonic_time() - start;
   }
@@ -206,7 +208,7 @@ Report run_in_process(const LoadedChain& chain, const TrafficModel& model, const
     runner.take_results(report.measurement, report.observations);
     runner.observe_tables(report);
   }
-  report.totals.merge(opening.result);
+  report.totals.merge(untimed.result);
   report.totals.merge(result);
   return report;
 }

@@ -13,6 +13,9 @@ namespace chainkeeper::bench {
 inline constexpr Duration kLatencyLimit = std::chrono::milliseconds{5};
 inline constexpr double kMaxLateShare = 0.01;
 
+// Traffic of this length brings the handshakes in flight and the buffers to their steady state.
+inline constexpr Duration kWarmUpDuration = std::chrono::milliseconds{500};
+
 struct TrialPlan {
   double packets_per_second = 0;
   Duration duration{};

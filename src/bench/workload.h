@@ -35,8 +35,9 @@ inline constexpr std::uint16_t kFullPacketBytes = 1400;
 inline constexpr std::uint16_t kSmallPacketBytes = 64;
 inline constexpr std::uint32_t kStreamDepthBytes = 1U << 20U;
 
-// The plan of the subscribers whose downloads exceed their limit.
-inline constexpr RateLimit kThrottledLimit{.bits_per_second = 64'000, .burst_byte_count = 4'000};
+// The plan of the subscribers whose downloads exceed their limit. It is so low that they exceed it
+// with small packets and at a low offered rate too.
+inline constexpr RateLimit kThrottledLimit{.bits_per_second = 8'000, .burst_byte_count = 2'000};
 
 struct TrafficOptions {
   Workload workload = Workload::kOperator;

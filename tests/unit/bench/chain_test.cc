@@ -28,8 +28,7 @@ TEST_P(BuiltinChainTest, DropsAndAlertsOnlyAsIntended) {
   Report report = run_in_process(chain, model, {150'000, 1ns}, /*thread_count=*/2);
   const Json summary = make_report_summary(chain, traffic, report);
 
-  EXPECT_NEAR(summary["packets"]["stamped"], 150'000,
-              GetParam() == Workload::kConnections ? 40'000 : 20);
+  EXPECT_NEAR(summary["packets"]["stamped"], 150'000, 100);
   EXPECT_EQ(summary["whole_run"]["unintended_drops"], 0);
   EXPECT_GT(summary["shared_operations"], 0);
   EXPECT_TRUE(check_expected_counts(chain, report).empty());
