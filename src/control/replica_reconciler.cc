@@ -77,8 +77,9 @@ bool remove_excluded_replicas(const ClusterView& view, const GroupView& group,
     if (!contains_node(leader.voters, replica.node)) excluded.push_back(replica);
   }
   for (const ReplicaView& replica : excluded) {
-    sender.send_command(replica.node, RemoveReplica{view.get_cluster_id(), group.group,
-                                                    group.generation, leader.membership_index});
+    sender.send_command(replica.node,
+                        RemoveReplica{view.get_cluster_id(), group.group, group.generation,
+                                      leader.membership_index, leader.term});
   }
   return excluded.empty();
 }

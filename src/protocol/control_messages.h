@@ -157,6 +157,7 @@ struct RemoveReplica {
   GroupId group;
   Generation generation = 0;
   std::uint64_t membership_index = 0;
+  std::uint64_t leader_term = 0;  // Of the leader that reported the membership.
 };
 
 // Makes a surviving replica the only voter of a new generation. This can lose committed state, so

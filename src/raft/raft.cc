@@ -10,9 +10,7 @@ namespace {
 // disagree about committed entries.
 constexpr int kGenerationShift = 32;
 
-Term get_generation(Term term) {
-  return term >> kGenerationShift;
-}
+Term get_generation(Term term) { return term >> kGenerationShift; }
 
 }  // namespace
 
@@ -40,10 +38,14 @@ void Raft::force_membership(MonotonicTime now) {
   advance_commit_index();
 }
 
-bool Raft::clear(LogIndex removal_index) {
+bool Raft::clear(LogIndex removal_index, Term leader_term) {
   const Membership& membership = get_membership();
-  if (membership.index > removal_index) return false;
-  if (membership.index == removal_index && membership.is_member(self_)) return false;
+  // That leader's log has no later membership, so one from an earlier term can never commit.
+  const bool is_abandoned =
+      membership.index > commit_index_ && log_.get_term(membership.index) < leader_term;
+  const bool is_newer = membership.index > removal_index ||
+                        (membership.index == removal_index && membership.is_member(self_));
+  if (is_newer && !is_abandoned) return false;
   min_snapshot_index_ = std::max({min_snapshot_index_, commit_index_, removal_index});
   become_follower({});
   reset_log({});

@@ -72,10 +72,11 @@ class Raft {
   // Any other survivor becomes empty when it hears from it. Does nothing in an empty replica.
   void force_membership(MonotonicTime now);
 
-  // Empties a replica that the committed membership at `removal_index` excludes. Refuses if its own
-  // membership is newer. It keeps its term and vote, and never restores a snapshot older than its
-  // commit index or `removal_index`, so the same object may join the group again.
-  bool clear(LogIndex removal_index);
+  // Empties a replica that the stable membership at `removal_index` excludes, as reported by the
+  // ready leader of `leader_term`. Refuses if its own membership is newer. It keeps its term and
+  // vote, and never restores a snapshot older than its commit index or `removal_index`, so the same
+  // object may join the group again.
+  bool clear(LogIndex removal_index, Term leader_term);
 
   void handle_message(const NodeId& from, RaftMessage&& message, MonotonicTime now);
 

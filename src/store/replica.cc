@@ -36,8 +36,8 @@ void Replica::recover(Generation generation) {
   raft_.force_membership(store_.now);
 }
 
-void Replica::remove(LogIndex membership_index) {
-  if (raft_.clear(membership_index)) download_.reset();
+void Replica::remove(const RemoveReplica& command) {
+  if (raft_.clear(command.membership_index, command.leader_term)) download_.reset();
 }
 
 void Replica::handle_snapshot_offer(const NodeId& from, const RaftSnapshotOffer& offer) {

@@ -43,7 +43,7 @@ class Replica final : private RaftHost {
 
   void bootstrap(const BootstrapGroup& command);
   void recover(Generation generation);
-  void remove(LogIndex membership_index);
+  void remove(const RemoveReplica& command);
 
   void handle_snapshot_offer(const NodeId& from, const RaftSnapshotOffer& offer);
   void handle_pieces(const NodeId& from, Pieces& pieces);

@@ -155,8 +155,7 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
         }
       },
       [&](const RemoveReplica& command) {
-        if (Replica* replica = find_or_add_target(command))
-          replica->remove(command.membership_index);
+        if (Replica* replica = find_or_add_target(command)) replica->remove(command);
       },
       [&](const RecoverGroup& command) {
         if (Replica* replica = find_target(command)) replica->recover(command.generation);

@@ -20,6 +20,7 @@ std::vector<NodeId> draw_voters(RaftCluster& cluster) {
 struct Removal {
   int node = 0;
   LogIndex index = 0;
+  Term term = 0;
 };
 
 void inject_fault(RaftCluster& cluster, std::vector<Removal>& removals) {
@@ -47,16 +48,16 @@ void inject_fault(RaftCluster& cluster, std::vector<Removal>& removals) {
       return cluster.get_raft(leader).transfer_leadership(RaftCluster::get_id(node), cluster.now);
     case 7: {
       const Raft& raft = cluster.get_raft(leader >= 0 ? leader : other);
-      if (raft.is_membership_stable() &&
+      if (raft.is_ready_leader() && raft.is_membership_stable() &&
           !raft.get_membership().is_member(RaftCluster::get_id(node))) {
-        removals.push_back({node, raft.get_membership().index});
+        removals.push_back({node, raft.get_membership().index, raft.get_term()});
       }
       return;
     }
     default:
       if (removals.empty()) return;
       const Removal& removal = removals[cluster.draw_below(removals.size())];
-      cluster.get_raft(removal.node).clear(removal.index);
+      cluster.get_raft(removal.node).clear(removal.index, removal.term);
   }
 }
 

@@ -58,13 +58,24 @@ TEST_F(RaftReconfigurationTest, ClearedReplicaRefusesOldSnapshotAndJoinsAgain) {
   set_target({0, 1, 3});
   ASSERT_TRUE(wait_for_voters({0, 1, 3}));
   const LogIndex removal_index = cluster.get_raft(0).get_membership().index;
-  ASSERT_TRUE(removed.clear(removal_index));
+  const Term term = cluster.get_raft(0).get_term();
+  ASSERT_TRUE(removed.clear(removal_index, term));
   EXPECT_TRUE(removed.is_empty());
   EXPECT_FALSE(removed.restore(old_snapshot, cluster.now));
 
   set_target({0, 1, 2});
   ASSERT_TRUE(wait_for_voters({0, 1, 2}));
-  EXPECT_FALSE(removed.clear(removal_index));
+  EXPECT_FALSE(removed.clear(removal_index, term));
+}
+
+TEST_F(RaftReconfigurationTest, ClearsLearnerWhoseMembershipNeverCommitted) {
+  cluster.has_failure_detector = false;
+  cluster.cut_links = {{0, 1}, {0, 2}};
+  set_target({0, 1, 3});
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.find_leader() > 0; }));
+  const Raft& leader = cluster.get_raft(cluster.find_leader());
+  ASSERT_GT(cluster.get_raft(3).get_membership().index, leader.get_membership().index);
+  EXPECT_TRUE(cluster.get_raft(3).clear(leader.get_membership().index, leader.get_term()));
 }
 
 TEST_F(RaftReconfigurationTest, StopsWithoutMajorityUntilMembershipIsForced) {
