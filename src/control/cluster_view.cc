@@ -42,11 +42,15 @@ bool GroupView::has_replica_on(const NodeId& node) const {
   return std::ranges::find(replicas, node, &ReplicaView::node) != replicas.end();
 }
 
-bool GroupView::has_quorum() const {
+bool GroupView::has_quorum(const std::function<bool(const NodeId&)>& predicate) const {
   const ReplicaReport* report = find_newest_report();
   if (report == nullptr) return false;
   const Membership membership{.voters = report->voters, .outgoing_voters = report->outgoing_voters};
-  return membership.has_quorum([&](const NodeId& voter) { return has_replica_on(voter); });
+  return membership.has_quorum(predicate);
+}
+
+bool GroupView::has_quorum() const {
+  return has_quorum([&](const NodeId& voter) { return has_replica_on(voter); });
 }
 
 ClusterView::ClusterView(const ClusterSpec& cluster_spec, const NodeRegistry& node_registry)
@@ -80,7 +84,8 @@ bool ClusterView::is_candidate(const NodeId& node) const {
 }
 
 std::optional<std::uint8_t> ClusterView::get_function_index(const NodeReport& instance) const {
-  if (instance.function_index || instance.requested_function.empty()) return instance.function_index;
+  if (instance.function_index || instance.requested_function.empty())
+    return instance.function_index;
   const std::vector<FunctionConfig>& functions = spec.layout.functions;
   const auto found =
       std::ranges::find(functions, instance.requested_function, &FunctionConfig::name);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "control/cluster_spec.h"
@@ -19,6 +20,9 @@ struct GroupView {
   std::vector<ReplicaView> replicas;           // Those that hold state of `generation`.
   std::vector<ReplicaView> obsolete_replicas;  // Those that hold state of earlier generations.
   ReplicaView leader;                          // `report` is nullptr if there is none.
+  // Set by the controller. Reports arrive at different times, so during a
+  // membership change those of the new voters can still show them as empty.
+  bool had_recent_quorum = false;
 
   // Returns the leader's report, or else the one with the newest membership, or else nullptr.
   const ReplicaReport* find_newest_report() const;
@@ -28,7 +32,9 @@ struct GroupView {
 
   bool has_replica_on(const NodeId& node) const;
 
-  // Returns whether enough voters hold state to elect a leader.
+  // Returns whether `predicate` holds for enough voters to elect a leader.
+  bool has_quorum(const std::function<bool(const NodeId&)>& predicate) const;
+  // Returns whether enough voters hold state.
   bool has_quorum() const;
 };
 

@@ -52,6 +52,7 @@ void Controller::handle_deposition() {
   is_elected_ = false;
   has_input_ = true;
   summary_hash_ = 0;
+  quorum_times_.clear();
   unsaved_spec_.reset();
   saving_request_.reset();
   planner_.reset();
@@ -115,10 +116,19 @@ void Controller::run_round(MonotonicTime now) {
   sender_.start_round(now);
   const bool is_ready = is_elected_ && !request_newer_documents() && now >= settling_end_;
   if (!is_ready || !spec_) return answer_requests(nullptr, is_ready);
-  const ClusterView view(*spec_, registry_);
+  ClusterView view(*spec_, registry_);
+  mark_recent_quorums(view, now);
   reconcile(view, now);
   advance_spec(view, now);
   answer_requests(&view, is_ready);
+}
+
+void Controller::mark_recent_quorums(ClusterView& view, MonotonicTime now) {
+  for (GroupView& group : view.groups) {
+    MonotonicTime& quorum_time = quorum_times_.try_emplace(group.group, now).first->second;
+    if (group.leader.report != nullptr || group.has_quorum()) quorum_time = now;
+    group.had_recent_quorum = now < quorum_time + options_.node_timeout;
+  }
 }
 
 // Returns whether a store node holds a spec that this controller must adopt before it acts.

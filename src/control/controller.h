@@ -3,6 +3,7 @@
 // depend on it.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -60,6 +61,7 @@ class Controller final : public Node {
 
   void detect_stall(MonotonicTime now);
   void run_round(MonotonicTime now);
+  void mark_recent_quorums(ClusterView& view, MonotonicTime now);
   bool request_newer_documents();
   bool supersedes_spec(std::uint64_t cluster_id, std::uint64_t revision) const;
   void handle_document(const ClusterDocument& document);
@@ -89,6 +91,7 @@ class Controller final : public Node {
   std::optional<Planner> planner_;
   std::optional<ConfigReconciler> config_reconciler_;
   RoutePublisher route_publisher_;
+  std::map<GroupId, MonotonicTime> quorum_times_;  // When each group last showed a quorum.
   bool is_converged_ = false;
   std::vector<bool> is_function_converged_;
 

@@ -135,12 +135,20 @@ GroupHealth get_group_health(const ClusterView& view, const GroupView& group) {
                               count_replicas(view, group) >= view.spec.replica_count;
     return is_redundant ? GroupHealth::kRedundant : GroupHealth::kDegraded;
   }
+  const auto is_alive = [&](const NodeId& id) {
+    return view.registry.find_live_node(id) != nullptr;
+  };
   const auto origin = view.spec.origins.find(group.group);
+  const auto can_start_on = [&](const NodeId& id) {
+    const auto& obsolete = group.obsolete_replicas;
+    const bool has_state = std::ranges::find(obsolete, id, &ReplicaView::node) != obsolete.end();
+    return origin->second.has_survivor ? has_state : is_alive(id);
+  };
   const bool can_start =
-      origin != view.spec.origins.end() && has_majority(origin->second.voters, [&](const auto& id) {
-        return view.registry.find_live_node(id) != nullptr;
-      });
-  return can_start || group.has_quorum() ? GroupHealth::kLeaderless : GroupHealth::kLost;
+      origin != view.spec.origins.end() && has_majority(origin->second.voters, can_start_on);
+  const bool has_quorum =
+      group.has_quorum() || (group.had_recent_quorum && group.has_quorum(is_alive));
+  return can_start || has_quorum ? GroupHealth::kLeaderless : GroupHealth::kLost;
 }
 
 ClusterStatus build_status(const NodeRegistry& registry) {
