@@ -20,3 +20,4 @@ target_link_libraries(traffic_test PRIVATE chainkeeper_launcher)
 
 add_subdirectory(cluster)
 add_subdirectory(fuzz)
+add_subdirectory(simulation)

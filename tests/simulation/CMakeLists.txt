@@ -1,0 +1,9 @@
+chainkeeper_add_module(simulation . chainkeeper_test_include chainkeeper_store chainkeeper_instance
+  chainkeeper_control chainkeeper_edge chainkeeper_verify chainkeeper_functions)
+
+chainkeeper_add_test(simulation scenarios chainkeeper_simulation)
+
+add_executable(chainkeeper_simulate tool/main.cc)
+target_link_libraries(chainkeeper_simulate PRIVATE chainkeeper_simulation CLI11::CLI11)
+add_test(NAME simulation_seeds COMMAND chainkeeper_simulate --seed-count 300 --jobs 2)
+set_tests_properties(simulation_seeds PROPERTIES TIMEOUT 1800 PROCESSORS 2)

@@ -1,0 +1,282 @@
+#include "simulation/cluster.h"
+
+#include "instance/instance_node.h"
+#include "simulation/require.h"
+#include "simulation/state_description.h"
+#include "store/store_node.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+constexpr Duration kProgressTimeout = 30s;
+constexpr Duration kReportInterval = 100ms;
+constexpr Duration kCollectorInterval = 10ms;
+
+}  // namespace
+
+Cluster::Cluster(Settings settings)
+    : settings_(std::move(settings)),
+      chains_{load_chain(make_config_bundle(settings_, 0), settings_.registry)},
+      network_(scheduler_, settings_.seed),
+      control_plane_(scheduler_, network_, settings_) {
+  network_.get_conditions() = settings_.network;
+  for (int index = 0; index < settings_.store_count; ++index) start_store(index);
+  const std::size_t instance_count =
+      settings_.function_types.size() * settings_.instance_count + settings_.spare_count;
+  for (std::size_t index = 0; index < instance_count; ++index) start_instance(index);
+  reader_ = &network_.add_process("reader");
+  Process& operator_process = network_.add_process("operator");
+  operator_ = &operator_process.start<OperatorClient>(operator_process, control_plane_);
+}
+
+void Cluster::start() {
+  InitRequest init = make_init_request(chains_.front(), settings_.clock_mode,
+                                       mix_hash(settings_.seed, 2) | 1U, settings_.seed);
+  init.node_count = stores_.size() + instances_.size();
+  layout_ = init.layout;
+  oracle_.emplace(network_, layout_, chains_.front());
+  wire_monitor_.emplace(network_, layout_.partition_count, settings_.replica_count);
+  const ControlReply reply = call_controller(init);
+  require(reply.code == ReplyCode::kAccepted, "init was rejected: {}", reply.reason);
+  start_collector();
+  wait_for_convergence();
+  for (int index = 0; index < settings_.edge_count; ++index) start_edge(index);
+}
+
+void Cluster::heal() {
+  network_.heal();
+  control_plane_.heal();
+  const auto restart = [](const std::vector<Process*>& processes, const auto& start_process) {
+    for (std::size_t index = 0; index < processes.size(); ++index) {
+      if (!processes[index]->is_alive()) start_process(index);
+    }
+  };
+  restart(stores_, std::bind_front(&Cluster::start_store, this));
+  restart(instances_, std::bind_front(&Cluster::start_instance, this));
+  restart(edges_, std::bind_front(&Cluster::start_edge, this));
+  restart(control_plane_.get_controllers(),
+          std::bind_front(&ControlPlane::start_controller, &control_plane_));
+}
+
+void Cluster::require_progress() {
+  heal();
+  set_sending(false);
+  wait_for_outcomes();
+  wait_until("the replies to all requests", [&] { return operator_->is_idle(); });
+  wait_for_convergence();
+  // The ticks also bring every partition's capture time to the end.
+  for (std::uint32_t partition = 0; partition < layout_.partition_count; ++partition) {
+    get_edge(0).submit_record(partition, RecordKind::kTick);
+  }
+  set_sending(true);
+  run_for(10ms);
+  set_sending(false);
+  wait_for_outcomes();
+}
+
+VerificationResult Cluster::finish() {
+  require_progress();
+  collector_->read_final_state(oracle_->get_positions());
+  reader_->wake();
+  wait_until("the history", [&] { return collector_->poll(); });
+  std::vector<const LoadedChain*> chains;
+  chains.reserve(chains_.size());
+  for (const LoadedChain& chain : chains_) chains.push_back(&chain);
+  return oracle_->verify(chains, collector_->get_history());
+}
+
+void Cluster::wait_until(std::string_view description, const std::function<bool()>& predicate,
+                         Duration check_interval) {
+  for (const Duration deadline = scheduler_.get_time() + kProgressTimeout; !predicate();) {
+    if (scheduler_.get_time() >= deadline) {
+      throw Violation(fmt::format("no progress: waited {} s for {}\n{}", kProgressTimeout / 1s,
+                                  description, describe_state(*this, last_status_)));
+    }
+    run_for(check_interval);
+  }
+}
+
+ControlReply Cluster::call_controller(const OperatorRequest& request) {
+  const auto result = std::make_shared<std::optional<ControlReply>>();
+  operator_->send_request(request, [result](const ControlReply& reply) { *result = reply; });
+  wait_until("the controller's reply", [&] { return result->has_value(); });
+  return **result;
+}
+
+void Cluster::wait_for_status(std::string_view description,
+                              const std::function<bool(const ClusterStatus&)>& predicate) {
+  const auto check_status = [&] {
+    last_status_ = *call_controller(StatusRequest{}).status;
+    return predicate(last_status_);
+  };
+  wait_until(description, check_status, 20ms);
+}
+
+void Cluster::wait_for_convergence() {
+  wait_for_status("the controller to converge", [&](const ClusterStatus& status) {
+    return !cancel_drains(status) && status.is_converged && status.is_redundant() &&
+           is_fully_redundant();
+  });
+}
+
+void Cluster::recover_lost_groups() {
+  wait_for_status("the recovery", [&](const ClusterStatus& status) {
+    RecoverRequest request;
+    for (const GroupStatus& lost : status.groups) {
+      if (lost.health == GroupHealth::kLost) request.lost_generations[lost.group] = lost.generation;
+    }
+    if (!request.lost_generations.empty()) call_controller(request);
+    return status.is_redundant() && is_fully_redundant();
+  });
+}
+
+void Cluster::withhold_commits(Duration duration) {
+  for (const Process* store : stores_) send_command(*store, WithholdCommits{duration});
+}
+
+bool Cluster::cancel_drains(const ClusterStatus& status) {
+  DrainRequest request{.is_cancelled = true};
+  for (const NodeStatus& node : status.nodes) {
+    if (node.state == NodeState::kDraining || node.state == NodeState::kDrained) {
+      request.nodes.push_back(node.id);
+    }
+  }
+  if (!request.nodes.empty()) call_controller(request);
+  return !request.nodes.empty();
+}
+
+ReloadRequest Cluster::make_reload_request(ConfigVersion replaced_version) {
+  const LoadedChain& chain = chains_.emplace_back(
+      load_chain(make_config_bundle(settings_, std::ssize(chains_)), settings_.registry));
+  return {replaced_version, {chain.version, chain.config.plan}, pack_bundle(chain.bundle)};
+}
+
+Process& Cluster::start_store(std::size_t index) {
+  Process& process = network_.replace_process(stores_, "store", index);
+  const Duration skew = settings_.wall_clock_skew * static_cast<int>(index);
+  process.start<StoreNode>(
+      process, settings_.registry,
+      StoreOptions{.node = make_node_options(process, index),
+                   .allows_fault_injection = true,
+                   .read_wall_clock = [this, skew] { return get_wall_time() + skew; },
+                   .save_suspended_batch = settings_.save_suspended_batch});
+  control_plane_.register_node<StoreNode>(process);
+  return process;
+}
+
+Process& Cluster::start_instance(std::size_t index) {
+  Process& process = network_.replace_process(instances_, "instance", index);
+  const std::vector<FunctionConfig>& functions = chains_.front().config.functions;
+  InstanceOptions options{.node = make_node_options(process, index), .loads_in_background = false};
+  const std::size_t function_index = index / settings_.instance_count;
+  if (function_index < functions.size())
+    options.requested_function = functions[function_index].name;
+  process.start<InstanceNode>(process, settings_.registry, options);
+  control_plane_.register_node<InstanceNode>(process);
+  return process;
+}
+
+Process& Cluster::start_edge(std::size_t index) {
+  Process& process = network_.replace_process(edges_, "edge", index);
+  process.start<TrafficEdge>(process, make_access(), chains_.front().config.plan, settings_,
+                             *oracle_, [this] { return get_wall_time(); });
+  return process;
+}
+
+std::vector<HostedReplica> Cluster::list_replicas(const GroupId& group) const {
+  std::vector<HostedReplica> replicas;
+  for (Process* store : stores_) {
+    if (!store->is_alive()) continue;
+    for (ReplicaReport& report : store->get_node<StoreNode>().make_report().replicas) {
+      if (report.group == group && !report.is_empty) replicas.push_back({store, std::move(report)});
+    }
+  }
+  return replicas;
+}
+
+std::optional<HostedReplica> Cluster::find_leader(const GroupId& group) const {
+  std::optional<HostedReplica> leader;
+  for (HostedReplica& replica : list_replicas(group)) {
+    if (replica.report.is_leader && (!leader || replica.report.term > leader->report.term)) {
+      leader = std::move(replica);
+    }
+  }
+  return leader;
+}
+
+bool Cluster::is_fully_redundant() const {
+  return std::ranges::all_of(layout_.list_groups(), [&](const GroupId& group) {
+    const std::optional<HostedReplica> leader = find_leader(group);
+    return leader && leader->report.is_membership_stable &&
+           std::ssize(leader->report.caught_up_voters) == settings_.replica_count;
+  });
+}
+
+bool Cluster::can_lose_store(const Process& store) const {
+  return std::ranges::all_of(layout_.list_groups(), [&](const GroupId& group) {
+    const std::vector<HostedReplica> replicas = list_replicas(group);
+    std::uint64_t stable_index = 0;
+    std::set<NodeId> survivors;
+    for (const auto& [process, report] : replicas) {
+      if (report.is_membership_stable)
+        stable_index = std::max(stable_index, report.membership_index);
+      if (process != &store) survivors.insert(process->get_id());
+    }
+    std::set<NodeId> lost_members;
+    for (const auto& [process, report] : replicas) {
+      if (report.membership_index < stable_index) continue;
+      const Membership membership{report.voters, report.outgoing_voters, report.learners};
+      for (const NodeId& member : membership.get_members()) {
+        if (!survivors.contains(member)) lost_members.insert(member);
+      }
+    }
+    return std::ssize(lost_members) <= settings_.replica_count / 2;
+  });
+}
+
+void Cluster::note_data_loss() {
+  settings_.allows_lost_outcomes = true;
+  oracle_->note_data_loss();
+  wire_monitor_->note_data_loss();
+}
+
+void Cluster::set_sending(bool is_sending) {
+  for (Process* edge : edges_) {
+    if (!edge->is_alive()) continue;
+    edge->get_node<TrafficEdge>().set_sending(is_sending);
+    edge->wake();
+  }
+}
+
+NodeOptions Cluster::make_node_options(const Process& process, std::size_t index) const {
+  return {.name = process.get_name(),
+          .failure_domain = fmt::format("host:{}", index % settings_.store_count),
+          .timeouts = settings_.timeouts,
+          .report_interval = kReportInterval};
+}
+
+ClusterAccess Cluster::make_access() const {
+  ClusterAccess access{.layout = layout_};
+  for (const Process* store : stores_) access.store_addresses.push_back(store->get_id().address);
+  return access;
+}
+
+void Cluster::start_collector() {
+  collector_.emplace(reader_->start<ClusterClient>(*reader_, make_access()), layout_);
+  poll_collector();
+}
+
+void Cluster::poll_collector() {
+  collector_->poll();
+  scheduler_.schedule_after(kCollectorInterval, [this] { poll_collector(); });
+}
+
+void Cluster::wait_for_outcomes() {
+  wait_until("the outcomes of all records", [&] {
+    return std::ranges::all_of(edges_, [](const Process* edge) {
+      return edge->get_node<TrafficEdge>().get_client().get_pending_count() == 0;
+    });
+  });
+}
+
+}  // namespace chainkeeper::simulation

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "protocol/node_options.h"
+#include "simulation/operator_client.h"
+#include "simulation/oracle.h"
+#include "simulation/traffic_edge.h"
+#include "simulation/wire_monitor.h"
+#include "verify/history_collector.h"
+
+namespace chainkeeper::simulation {
+
+// A replica and the process that hosts it.
+struct HostedReplica {
+  Process* process = nullptr;
+  ReplicaReport report;
+};
+
+// The production nodes of one cluster, with traffic, in one thread. The functions that let time
+// pass throw Violation.
+class Cluster {
+ public:
+  // Starts the processes. No time passes.
+  explicit Cluster(Settings settings);
+
+  // Initializes the cluster, waits until it has converged, and starts the traffic.
+  void start();
+
+  // Ends all faults and restarts the dead processes.
+  void heal();
+
+  // Heals the cluster, and requires that every outstanding record gets its outcome, that full
+  // redundancy returns, and that new traffic passes every partition. It stops the traffic.
+  void require_progress();
+
+  // Calls require_progress, reads the history, and verifies it.
+  VerificationResult finish();
+
+  void run_for(Duration duration) { scheduler_.run_for(duration); }
+  void wait_until(std::string_view description, const std::function<bool()>& predicate,
+                  Duration check_interval = 1ms);
+  ControlReply call_controller(const OperatorRequest& request);
+  void wait_for_status(std::string_view description,
+                       const std::function<bool(const ClusterStatus&)>& predicate);
+  // Also cancels every drain, because one can leave too few nodes for full redundancy.
+  void wait_for_convergence();
+
+  // Orders the recovery of each group that the status shows as lost, until all are redundant.
+  void recover_lost_groups();
+  void withhold_commits(Duration duration);
+
+  // Returns a request for a configuration that this cluster has not had.
+  ReloadRequest make_reload_request(ConfigVersion replaced_version);
+
+  // Each kills the process at `index`, if there is one, and starts a new incarnation.
+  Process& start_store(std::size_t index);
+  Process& start_instance(std::size_t index);
+  Process& start_edge(std::size_t index);
+
+  const std::vector<Process*>& get_stores() const { return stores_; }
+  const std::vector<Process*>& get_instances() const { return instances_; }
+  const std::vector<Process*>& get_edges() const { return edges_; }
+  TrafficEdge& get_edge(std::size_t index) const { return edges_[index]->get_node<TrafficEdge>(); }
+
+  // These read the live nodes directly, whatever the network does.
+  std::vector<HostedReplica> list_replicas(const GroupId& group) const;
+  std::optional<HostedReplica> find_leader(const GroupId& group) const;
+  bool is_fully_redundant() const;
+
+  // Returns whether every group keeps a majority of each membership that may still take effect.
+  bool can_lose_store(const Process& store) const;
+
+  // Ends the checks that hold only while no group has lost committed state.
+  void note_data_loss();
+
+  void set_sending(bool is_sending);
+  // Steps the wall clock that store nodes read, or the capture clock of the edges.
+  void step_wall_clock(Duration step) { wall_clock_offset_ += step; }
+  Time get_wall_time() const { return Time{wall_clock_offset_ + scheduler_.get_time()}; }
+
+  // Sends `message` from a process outside the cluster.
+  template <typename Message>
+  void send_command(const Process& to, const Message& message) {
+    reader_->send_message(to.get_id(), message);
+  }
+
+  const Settings& get_settings() const { return settings_; }
+  const ClusterLayout& get_layout() const { return layout_; }
+  Scheduler& get_scheduler() { return scheduler_; }
+  Network& get_network() { return network_; }
+  ControlPlane& get_control_plane() { return control_plane_; }
+  OperatorClient& get_operator() { return *operator_; }
+  WireMonitor& get_wire_monitor() { return *wire_monitor_; }
+  const StoreHistory& get_history() { return collector_->get_history(); }
+
+ private:
+  NodeOptions make_node_options(const Process& process, std::size_t index) const;
+  ClusterAccess make_access() const;
+  bool cancel_drains(const ClusterStatus& status);  // Returns whether there was one.
+  void start_collector();
+  void poll_collector();
+  void wait_for_outcomes();
+
+  Settings settings_;
+  std::deque<LoadedChain> chains_;  // By revision.
+  Duration wall_clock_offset_ = 1'800'000'000s;
+  std::optional<Oracle> oracle_;  // Outlives the edges.
+  Scheduler scheduler_;
+  Network network_;
+  ControlPlane control_plane_;
+  ClusterLayout layout_;
+  std::optional<WireMonitor> wire_monitor_;
+  std::vector<Process*> stores_;
+  std::vector<Process*> instances_;
+  std::vector<Process*> edges_;
+  Process* reader_ = nullptr;
+  OperatorClient* operator_ = nullptr;
+  ClusterStatus last_status_;
+  std::optional<HistoryCollector> collector_;
+};
+
+}  // namespace chainkeeper::simulation

@@ -1,0 +1,108 @@
+#include "simulation/control_plane.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+// Shorter than the defaults, so that repairs happen while a run's other faults still do.
+constexpr ControllerOptions kControllerOptions{
+    .node_timeout = 400ms, .settling_time = 200ms, .restart_timeout = 1s};
+constexpr Duration kLeaseDuration = 200ms;
+constexpr Duration kMaxPollInterval = 20ms;
+
+}  // namespace
+
+ControlPlane::ControlPlane(Scheduler& scheduler, Network& network, const Settings& settings)
+    : scheduler_(scheduler), network_(network), random_(mix_hash(settings.seed, 1)) {
+  for (int index = 0; index < settings.controller_count; ++index) start_controller(index);
+  scheduler_.schedule_after(0ms, [this] { poll_etcd(); });
+}
+
+Process& ControlPlane::start_controller(std::size_t index) {
+  Client& client = clients_.emplace_back();
+  client.process = &network_.replace_process(processes_, "controller", index);
+  client.process->start<Controller>(*client.process, client, kControllerOptions);
+  return *client.process;
+}
+
+Process* ControlPlane::find_elected_controller() const {
+  return lease_holder_ != nullptr ? lease_holder_->process : nullptr;
+}
+
+void ControlPlane::stop_etcd(Duration duration, EtcdDisk disk) {
+  outage_end_ = std::max(outage_end_, scheduler_.get_time() + duration);
+  if (disk == EtcdDisk::kIntact) return;
+  lease_holder_ = nullptr;
+  stored_specs_.resize(disk == EtcdDisk::kOld ? random_.draw_below(stored_specs_.size() + 1) : 0);
+}
+
+void ControlPlane::cut_from_etcd(std::size_t controller_index, Duration duration) {
+  std::ranges::find(clients_, processes_[controller_index], &Client::process)->cut_end =
+      scheduler_.get_time() + duration;
+}
+
+void ControlPlane::heal() {
+  outage_end_ = {};
+  for (Client& client : clients_) client.cut_end = {};
+}
+
+void ControlPlane::poll_etcd() {
+  scheduler_.schedule_after(random_.draw_between(1ms, kMaxPollInterval), [this] { poll_etcd(); });
+  if (scheduler_.get_time() < outage_end_) return;
+  update_election();
+  for (Client& client : clients_) {
+    if (reaches_etcd(client)) poll_client(client);
+  }
+  notify_watchers();
+}
+
+bool ControlPlane::reaches_etcd(const Client& client) const {
+  return client.process->is_alive() && !client.process->is_paused() &&
+         scheduler_.get_time() >= client.cut_end;
+}
+
+void ControlPlane::update_election() {
+  const Duration now = scheduler_.get_time();
+  if (lease_holder_ != nullptr && reaches_etcd(*lease_holder_)) lease_end_ = now + kLeaseDuration;
+  if (lease_holder_ != nullptr && now < lease_end_) return;
+  std::vector<Client*> candidates;
+  for (Client& client : clients_) {
+    if (reaches_etcd(client)) candidates.push_back(&client);
+  }
+  lease_holder_ = candidates.empty() ? nullptr : random_.draw_element(candidates);
+  lease_end_ = now + kLeaseDuration;
+  ++election_count_;
+}
+
+void ControlPlane::poll_client(Client& client) {
+  Process& process = *client.process;
+  Controller& controller = process.get_node<Controller>();
+  if (&client != lease_holder_) {
+    if (std::exchange(client.election, 0) == 0) return;
+    return process.post_task([&controller] { controller.handle_deposition(); });
+  }
+  if (std::exchange(client.election, election_count_) != election_count_) {
+    std::optional<ClusterSpec> stored;
+    if (!stored_specs_.empty()) stored = decode_spec(get_text_bytes(stored_specs_.back()));
+    process.post_task([&client, &controller, stored, election = election_count_] {
+      client.announced_election = election;
+      controller.handle_election(stored, client.process->get_time());
+    });
+  }
+  const auto write = std::exchange(client.unsaved_spec, std::nullopt);
+  if (!write || write->first != election_count_) return;
+  stored_specs_.push_back(encode_spec(write->second));
+  process.post_task([&controller] { controller.handle_saved_spec(); });
+}
+
+void ControlPlane::notify_watchers() {
+  std::erase_if(watchers_, [](const Watcher& watcher) { return !watcher.process->is_alive(); });
+  const Process* controller = find_elected_controller();
+  for (Watcher& watcher : watchers_) {
+    if (controller == nullptr || watcher.controller == controller) continue;
+    if (!random_.draw_chance(0.7)) continue;
+    watcher.controller = controller;
+    watcher.process->post_task(std::bind_front(watcher.set_controller, controller->get_id()));
+  }
+}
+
+}  // namespace chainkeeper::simulation

@@ -1,0 +1,294 @@
+#include "simulation/fault_injector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "simulation/require.h"
+
+namespace chainkeeper::simulation {
+
+void FaultInjector::inject_faults(Duration duration) {
+  std::vector<Fault> faults;
+  for (const Fault fault : {&FaultInjector::kill_store,
+                            &FaultInjector::kill_instance,
+                            &FaultInjector::restart_edge,
+                            &FaultInjector::pause_process,
+                            &FaultInjector::delay_process,
+                            &FaultInjector::isolate_process,
+                            &FaultInjector::cut_link,
+                            &FaultInjector::split_network,
+                            &FaultInjector::reset_connection,
+                            &FaultInjector::degrade_network,
+                            &FaultInjector::withhold_commits,
+                            &FaultInjector::transfer_leadership,
+                            &FaultInjector::step_wall_clock,
+                            &FaultInjector::kill_controller,
+                            &FaultInjector::cut_controller_from_etcd,
+                            &FaultInjector::stop_etcd,
+                            &FaultInjector::scale_function,
+                            &FaultInjector::move_partitions,
+                            &FaultInjector::drain_node,
+                            &FaultInjector::reload_config}) {
+    faults.insert(faults.end(), random_.draw_element({0, 0, 1, 3}), fault);
+  }
+  const Duration max_interval = random_.draw_element({20ms, 60ms, 200ms});
+  Scheduler& scheduler = cluster_.get_scheduler();
+  for (const Duration end = scheduler.get_time() + duration; scheduler.get_time() < end;) {
+    // A short interval makes the next fault hit the recovery from this one.
+    cluster_.run_for(random_.draw_between(0ms, random_.draw_chance(0.3) ? 3ms : max_interval));
+    const std::string description = faults.empty() ? "" : (this->*random_.draw_element(faults))();
+    if (description.empty()) continue;
+    ++fault_count_;
+    spdlog::info("{:8} us: {}", scheduler.get_time() / 1us, description);
+  }
+}
+
+void FaultInjector::destroy_majority() {
+  cluster_.require_progress();
+  cluster_.set_sending(true);
+  cluster_.run_for(draw_duration() / 10);
+  const GroupId group = random_.draw_element(cluster_.get_layout().list_groups());
+  cluster_.wait_until("a leader", [&] { return cluster_.find_leader(group).has_value(); });
+  std::vector<NodeId> voters = cluster_.find_leader(group)->report.voters;
+  const int survivor_count = random_.draw_between(0, static_cast<int>(voters.size()) / 2);
+  for (int count = 0; count < survivor_count; ++count) {
+    voters.erase(voters.begin() + random_.draw_below(voters.size()));
+  }
+  spdlog::info("leave {} replicas of {}", survivor_count,
+               cluster_.get_layout().format_group(group));
+  ++fault_count_;
+  cluster_.note_data_loss();
+  for (const NodeId& voter : voters) network_.kill(*network_.find_process(voter));
+  cluster_.heal();
+
+  cluster_.run_for(100ms);
+  cluster_.wait_for_status("a lost group", [&](const ClusterStatus& status) {
+    require(!cluster_.find_leader(group), "a group has a leader without a majority");
+    return std::ranges::find(status.groups, group, &GroupStatus::group)->health ==
+           GroupHealth::kLost;
+  });
+  cluster_.recover_lost_groups();
+}
+
+std::string FaultInjector::kill_store() {
+  const std::size_t index = random_.draw_below(cluster_.get_stores().size());
+  Process& store = *cluster_.get_stores()[index];
+  if (!cluster_.can_lose_store(store)) return "";
+  return kill_and_restart(store, [&cluster = cluster_, index] { cluster.start_store(index); });
+}
+
+std::string FaultInjector::kill_instance() {
+  const std::size_t index = random_.draw_below(cluster_.get_instances().size());
+  return kill_and_restart(*cluster_.get_instances()[index],
+                          [&cluster = cluster_, index] { cluster.start_instance(index); });
+}
+
+std::string FaultInjector::restart_edge() {
+  const std::size_t index = random_.draw_below(cluster_.get_edges().size());
+  return "restart " + cluster_.start_edge(index).get_name();
+}
+
+std::string FaultInjector::pause_process() {
+  Process& process = draw_process();
+  const Duration duration = draw_duration();
+  process.pause(duration);
+  return fmt::format("pause {} for {} ms", process.get_name(), duration / 1ms);
+}
+
+std::string FaultInjector::delay_process() {
+  Process& process = draw_process();
+  const Duration delay = random_.draw_element<Duration>({kDefaultMaxInputDelay, 2ms, 20ms});
+  process.set_max_input_delay(delay);
+  return fmt::format("delay the input of {} by up to {} us", process.get_name(), delay / 1us);
+}
+
+std::string FaultInjector::isolate_process() {
+  const Process& process = draw_process();
+  const Duration duration = draw_duration();
+  const bool holds_messages = random_.draw_chance(0.5);
+  const int direction = random_.draw_between(-1, 1);
+  for (const Process* peer : network_.get_processes()) {
+    if (direction >= 0) network_.cut(process, *peer, duration, holds_messages);
+    if (direction <= 0) network_.cut(*peer, process, duration, holds_messages);
+  }
+  return fmt::format("cut the {} of {} for {} ms",
+                     direction == 0 ? "links" : (direction > 0 ? "output" : "input"),
+                     process.get_name(), duration / 1ms);
+}
+
+std::string FaultInjector::cut_link() {
+  const Process& from = draw_process();
+  const Process& to = draw_process();
+  const Duration duration = draw_duration();
+  network_.cut(from, to, duration, /*holds_messages=*/random_.draw_chance(0.5));
+  return fmt::format("cut {} to {} for {} ms", from.get_name(), to.get_name(), duration / 1ms);
+}
+
+std::string FaultInjector::split_network() {
+  std::array<std::vector<const Process*>, 2> sides;
+  for (const Process* process : network_.get_processes()) {
+    sides[random_.draw_below(2)].push_back(process);
+  }
+  const Duration duration = draw_duration();
+  const bool holds_messages = random_.draw_chance(0.5);
+  std::string names;
+  for (const Process* first : sides[0]) {
+    names += " " + first->get_name();
+    for (const Process* second : sides[1]) {
+      network_.cut(*first, *second, duration, holds_messages);
+      network_.cut(*second, *first, duration, holds_messages);
+    }
+  }
+  return fmt::format("separate{} for {} ms", names, duration / 1ms);
+}
+
+std::string FaultInjector::reset_connection() {
+  Process& first = draw_process();
+  Process& second = draw_process();
+  if (&first == &second) return "";
+  network_.reset_connection(first, second);
+  return fmt::format("reset the connection of {} and {}", first.get_name(), second.get_name());
+}
+
+std::string FaultInjector::degrade_network() {
+  NetworkConditions& conditions = network_.get_conditions();
+  conditions.datagram_loss_probability = random_.draw_element({0.0, 0.01, 0.2});
+  conditions.message_loss_probability = random_.draw_element({0.0, 0.01, 0.1});
+  conditions.duplicate_probability = random_.draw_element({0.0, 0.1});
+  conditions.reorder_probability = random_.draw_element({0.0, 0.02, 0.2});
+  conditions.max_reorder_delay = random_.draw_element({2ms, 20ms, 300ms});
+  return fmt::format("lose {} of datagrams and {} of messages, duplicate {}, reorder {}",
+                     conditions.datagram_loss_probability, conditions.message_loss_probability,
+                     conditions.duplicate_probability, conditions.reorder_probability);
+}
+
+std::string FaultInjector::withhold_commits() {
+  const Duration duration = draw_duration();
+  cluster_.withhold_commits(duration);
+  return fmt::format("withhold commits for {} ms", duration / 1ms);
+}
+
+std::string FaultInjector::transfer_leadership() {
+  const ClusterLayout& layout = cluster_.get_layout();
+  const GroupId group = random_.draw_element(layout.list_groups());
+  const std::optional<HostedReplica> leader = cluster_.find_leader(group);
+  if (!leader) return "";
+  const NodeId target = random_.draw_element(leader->report.voters);
+  cluster_.send_command(*leader->process, TransferLeadership{layout.cluster_id, group, target});
+  return "transfer the leadership of " + layout.format_group(group);
+}
+
+std::string FaultInjector::step_wall_clock() {
+  const Duration step = random_.draw_element<Duration>({-3600s, -100ms, 100ms, 3600s});
+  cluster_.step_wall_clock(step);
+  return fmt::format("step the wall clock by {} ms", step / 1ms);
+}
+
+std::string FaultInjector::kill_controller() {
+  ControlPlane& control_plane = cluster_.get_control_plane();
+  const std::size_t index = random_.draw_below(control_plane.get_controllers().size());
+  return kill_and_restart(*control_plane.get_controllers()[index],
+                          [&control_plane, index] { control_plane.start_controller(index); });
+}
+
+std::string FaultInjector::cut_controller_from_etcd() {
+  ControlPlane& control_plane = cluster_.get_control_plane();
+  const std::size_t index = random_.draw_below(control_plane.get_controllers().size());
+  const Duration duration = draw_duration();
+  control_plane.cut_from_etcd(index, duration);
+  return fmt::format("cut controller:{} from etcd for {} ms", index, duration / 1ms);
+}
+
+std::string FaultInjector::stop_etcd() {
+  constexpr std::array kDiskNames{"an intact", "an old", "an empty"};
+  const std::size_t disk = random_.draw_below(kDiskNames.size());
+  const Duration duration = draw_duration();
+  cluster_.get_control_plane().stop_etcd(duration, static_cast<EtcdDisk>(disk));
+  return fmt::format("stop etcd for {} ms, with {} disk", duration / 1ms, kDiskNames[disk]);
+}
+
+std::string FaultInjector::scale_function() {
+  const ScaleRequest request{draw_function(),
+                             static_cast<std::uint32_t>(random_.draw_between(1, 4))};
+  cluster_.get_operator().send_request(request);
+  return fmt::format("scale function {} to {}", request.function_index, request.instance_count);
+}
+
+std::string FaultInjector::move_partitions() {
+  const std::uint8_t function = draw_function();
+  const auto partition =
+      static_cast<std::uint16_t>(random_.draw_below(cluster_.get_layout().partition_count));
+  send_request([function, partition](const ClusterStatus& status) {
+    return make_move_request(status, function, {partition}, /*target=*/{});
+  });
+  return fmt::format("move partition {} of function {}", partition, function);
+}
+
+std::string FaultInjector::drain_node() {
+  const Process& process = *random_.draw_element(
+      random_.draw_chance(0.7) ? cluster_.get_stores() : cluster_.get_instances());
+  const DrainRequest request{{process.get_id()}};
+  OperatorClient& client = cluster_.get_operator();
+  const Duration duration = draw_duration();
+  client.send_request(request);
+  cluster_.get_scheduler().schedule_after(duration, [&client, nodes = request.nodes] {
+    client.send_request(DrainRequest{nodes, /*is_cancelled=*/true});
+  });
+  return fmt::format("drain {} for {} ms", process.get_name(), duration / 1ms);
+}
+
+std::string FaultInjector::reload_config() {
+  send_request([&cluster = cluster_](const ClusterStatus& status) {
+    return cluster.make_reload_request(status.config.version);
+  });
+  return "reload";
+}
+
+void FaultInjector::send_request(
+    std::function<OperatorRequest(const ClusterStatus&)> make_request) {
+  OperatorClient& client = cluster_.get_operator();
+  client.send_request(StatusRequest{},
+                      [&client, make_request = std::move(make_request)](const ControlReply& reply) {
+                        if (!reply.status->layout) return;
+                        try {
+                          client.send_request(make_request(*reply.status));
+                        } catch (const InputError& error) {
+                          spdlog::info("the command is refused: {}", error.what());
+                        }
+                      });
+}
+
+std::uint8_t FaultInjector::draw_function() {
+  return random_.draw_below(cluster_.get_layout().functions.size());
+}
+
+std::string FaultInjector::kill_and_restart(Process& process, std::function<void()> restart) {
+  if (!process.is_alive()) return "";
+  const bool is_silent = random_.draw_chance(0.3);
+  const Duration delay = draw_duration();
+  network_.kill(process, is_silent);
+  cluster_.get_scheduler().schedule_after(
+      delay, [&network = network_, &process, restart = std::move(restart)] {
+        const std::vector<Process*>& processes = network.get_processes();
+        if (std::ranges::find(processes, &process) != processes.end()) restart();
+      });
+  return fmt::format("kill {}{} for {} ms", process.get_name(), is_silent ? " silently" : "",
+                     delay / 1ms);
+}
+
+Duration FaultInjector::draw_duration() {
+  return random_.draw_between(1ms, random_.draw_element({10ms, 100ms, 100ms, 400ms, 1500ms}));
+}
+
+Process& FaultInjector::draw_process() {
+  const GroupId group = random_.draw_element(cluster_.get_layout().list_groups());
+  const std::optional<HostedReplica> leader = cluster_.find_leader(group);
+  const int choice = random_.draw_between(0, 3);
+  if (leader && choice == 0) return *leader->process;
+  if (leader && choice == 1 && group.is_partition()) {
+    const StageReport stage = random_.draw_element(leader->report.partition->stages);
+    if (Process* instance = network_.find_process(stage.active_instance)) return *instance;
+  }
+  return *random_.draw_element(network_.get_processes());
+}
+
+}  // namespace chainkeeper::simulation

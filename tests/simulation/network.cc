@@ -1,0 +1,236 @@
+#include "simulation/network.h"
+
+#include <xxhash.h>
+
+#include "simulation/require.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+constexpr std::uint32_t kFirstAddress = 0x0a00'0001;
+constexpr std::uint16_t kPort = 7000;
+// A node that asks for an immediate poll still lets simulated time advance.
+constexpr Duration kMinIterationDuration = 5us;
+
+std::size_t get_address_index(const SocketAddress& address) { return address.ip - kFirstAddress; }
+
+}  // namespace
+
+void Process::send_encoded_message(const NodeId& to, const MessageBuffer& message) {
+  Process* receiver = network_.find_process(to);
+  if (receiver == nullptr) return;
+  ByteWriter bytes(message.size());
+  message.visit_parts([&](ByteView part) { bytes.write_bytes(part); });
+  network_.transmit({InputKind::kMessage, this, receiver, bytes.release()});
+}
+
+void Process::send_encoded_datagram(const SocketAddress& to, ByteView datagram) {
+  require(datagram.size() <= kMaxDatagramBytes, "{} sent a datagram of {} bytes", name_,
+          datagram.size());
+  if (Process* receiver = network_.find_process(to)) {
+    network_.transmit({InputKind::kDatagram, this, receiver, SharedBytes::copy_from(datagram)});
+  }
+}
+
+void Process::disconnect(const NodeId& peer) {
+  Process* other = network_.find_process(peer);
+  if (other != nullptr && other->is_alive()) network_.close_connection(*this, *other);
+}
+
+MonotonicTime Process::get_time() const {
+  return MonotonicTime(network_.scheduler_.get_time() + clock_offset_);
+}
+
+bool Process::is_paused() const { return network_.scheduler_.get_time() < resume_time_; }
+
+void Process::post_task(Scheduler::Task task) {
+  tasks_.push_back(std::move(task));
+  wake();
+}
+
+void Process::wake() {
+  wake_at(network_.scheduler_.get_time() + network_.random_.draw_between(0us, max_input_delay_));
+}
+
+void Process::pause(Duration duration) {
+  resume_time_ = std::max(resume_time_, network_.scheduler_.get_time() + duration);
+}
+
+void Process::wake_at(Duration time) {
+  if (time >= wake_time_) return;
+  wake_time_ = time;
+  network_.scheduler_.schedule_at(time, [this, time] {
+    if (time == wake_time_) run_iteration();
+  });
+}
+
+void Process::run_iteration() {
+  const Duration time = network_.scheduler_.get_time();
+  wake_time_ = Duration::max();
+  if (!is_alive()) return;
+  if (is_paused()) return wake_at(resume_time_);
+  // A process that was stopped in the middle of its loop polls before it reads its input.
+  if (time == resume_time_ && network_.random_.draw_chance(0.5)) node_->poll(get_time());
+  for (const Scheduler::Task& task : std::exchange(tasks_, {})) task();
+  try {
+    for (; !inputs_.empty(); inputs_.pop_front()) network_.deliver(inputs_.front());
+  } catch (const ProcessCrash&) {
+    return network_.kill(*this);
+  }
+  const MonotonicTime deadline = node_->poll(get_time());
+  if (deadline == MonotonicTime::max()) return;
+  wake_at(time + std::max(deadline - get_time(), kMinIterationDuration));
+}
+
+Process& Network::add_process(const std::string& name) {
+  const auto previous = std::ranges::find(latest_processes_, name, &Process::get_name);
+  const auto index = static_cast<std::uint32_t>(previous - latest_processes_.begin());
+  if (previous == latest_processes_.end()) {
+    latest_processes_.emplace_back();
+    links_.emplace_back();
+    for (std::vector<Link>& row : links_) row.resize(links_.size());
+  } else {
+    kill(**previous);
+    (*previous)->refuses_connections_ = true;
+  }
+  const NodeId id{random_.draw() | 1U, {kFirstAddress + index, kPort}};
+  processes_.push_back(std::make_unique<Process>(*this, name, id, random_.draw_between(5s, 1000s)));
+  latest_processes_[index] = process_by_incarnation_[id.incarnation] = processes_.back().get();
+  return *processes_.back();
+}
+
+Process& Network::replace_process(std::vector<Process*>& processes, std::string_view role,
+                                  std::size_t index) {
+  processes.resize(std::max(processes.size(), index + 1));
+  processes[index] = &add_process(fmt::format("{}:{}", role, index));
+  return *processes[index];
+}
+
+void Network::kill(Process& process, bool is_silent) {
+  if (!process.is_alive()) return;
+  process.node_.reset();
+  process.inputs_.clear();
+  process.refuses_connections_ = !is_silent;
+  if (is_silent) return;
+  for (Process* peer : latest_processes_) {
+    const bool was_connected = std::exchange(get_link(process, *peer).is_connected, false) ||
+                               std::exchange(get_link(*peer, process).is_connected, false);
+    if (was_connected) transmit({InputKind::kDisconnect, &process, peer});
+  }
+}
+
+void Network::cut(const Process& from, const Process& to, Duration duration, bool holds_messages) {
+  Link& link = get_link(from, to);
+  link.cut_end = std::max(link.cut_end, scheduler_.get_time() + duration);
+  link.holds_messages = holds_messages;
+}
+
+void Network::isolate(const Process& process, Duration duration, bool holds_messages) {
+  for (const Process* peer : latest_processes_) {
+    if (peer == &process) continue;
+    cut(process, *peer, duration, holds_messages);
+    cut(*peer, process, duration, holds_messages);
+  }
+}
+
+void Network::reset_connection(Process& first, Process& second) {
+  close_connection(first, second);
+  transmit({InputKind::kDisconnect, &second, &first});
+}
+
+void Network::heal() {
+  filter_ = nullptr;
+  conditions_ = {.latency = conditions_.latency, .jitter = conditions_.jitter};
+  for (std::vector<Link>& row : links_) {
+    for (Link& link : row) link.cut_end = {};
+  }
+  for (const std::unique_ptr<Process>& process : processes_) {
+    process->is_output_discarded_ = !process->is_alive();
+    process->resume_time_ = {};
+    process->max_input_delay_ = kDefaultMaxInputDelay;
+    process->wake();
+  }
+}
+
+Process* Network::find_process(const NodeId& id) const {
+  const auto found = process_by_incarnation_.find(id.incarnation);
+  return found != process_by_incarnation_.end() ? found->second : nullptr;
+}
+
+Process* Network::find_process(const SocketAddress& address) const {
+  const std::size_t index = get_address_index(address);
+  return index < latest_processes_.size() ? latest_processes_[index] : nullptr;
+}
+
+Network::Link& Network::get_link(const Process& from, const Process& to) {
+  return links_[get_address_index(from.id_.address)][get_address_index(to.id_.address)];
+}
+
+void Network::close_connection(Process& closer, Process& peer) {
+  bool was_connected = false;
+  for (Link* link : {&get_link(closer, peer), &get_link(peer, closer)}) {
+    was_connected |= std::exchange(link->is_connected, false);
+    ++link->connection_count;
+    link->last_message_time = {};
+  }
+  if (was_connected) transmit({InputKind::kDisconnect, &closer, &peer});
+}
+
+void Network::transmit(const Envelope& envelope) {
+  for (const Observer& observer : send_observers_) observer(envelope);
+  if (filter_ && !filter_(envelope)) return;
+  Link& link = get_link(*envelope.from, *envelope.to);
+  const bool is_datagram = envelope.kind == InputKind::kDatagram;
+  if (envelope.kind == InputKind::kMessage) link.is_connected = true;
+  if (scheduler_.get_time() < link.cut_end && (is_datagram || !link.holds_messages)) return;
+  if (random_.draw_chance(is_datagram ? conditions_.datagram_loss_probability
+                                      : conditions_.message_loss_probability)) {
+    return;
+  }
+  schedule_arrival(envelope, link);
+  if (random_.draw_chance(conditions_.duplicate_probability)) schedule_arrival(envelope, link);
+}
+
+void Network::schedule_arrival(const Envelope& envelope, Link& link) {
+  const bool is_datagram = envelope.kind == InputKind::kDatagram;
+  Duration time = std::max(scheduler_.get_time(), link.cut_end) + conditions_.latency +
+                  random_.draw_between(0us, conditions_.jitter);
+  Duration& last_time = is_datagram ? link.last_datagram_time : link.last_message_time;
+  if (random_.draw_chance(conditions_.reorder_probability)) {
+    time += random_.draw_between(0us, conditions_.max_reorder_delay);
+  } else {
+    last_time = time = std::max(time, last_time);
+  }
+  scheduler_.schedule_at(
+      time, [this, envelope, is_datagram, connection_count = link.connection_count] {
+        Process& receiver = *envelope.to;
+        if (envelope.kind == InputKind::kMessage) {
+          if (receiver.refuses_connections_)
+            transmit({InputKind::kDisconnect, &receiver, envelope.from});
+          if (connection_count != get_link(*envelope.from, receiver).connection_count) return;
+        }
+        if (!receiver.is_alive() || (is_datagram && envelope.from->is_output_discarded_)) return;
+        receiver.inputs_.push_back(envelope);
+        receiver.wake();
+      });
+}
+
+// A DecodeError is not caught, because every simulated node sends well-formed bytes.
+void Network::deliver(const Envelope& envelope) {
+  Process& receiver = *envelope.to;
+  const NodeId& from = envelope.from->id_;
+  const ByteView bytes = envelope.bytes.get_view();
+  const std::uint64_t header = mix_hash(scheduler_.get_time().count(), receiver.id_.incarnation);
+  trace_digest_ = XXH3_64bits_withSeed(bytes.data(), bytes.size(), trace_digest_ ^ header);
+  for (const Observer& observer : delivery_observers_) observer(envelope);
+  switch (envelope.kind) {
+    case InputKind::kMessage:
+      return receiver.node_->handle_message(from, bytes, receiver.get_time());
+    case InputKind::kDatagram:
+      return receiver.node_->handle_datagram(from.address, bytes, receiver.get_time());
+    case InputKind::kDisconnect:
+      return receiver.node_->handle_disconnect(from, receiver.get_time());
+  }
+}
+
+}  // namespace chainkeeper::simulation

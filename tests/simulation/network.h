@@ -1,0 +1,186 @@
+// Simulated processes and the network between them.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "net/node.h"
+#include "protocol/types.h"
+#include "simulation/random.h"
+#include "simulation/scheduler.h"
+
+namespace chainkeeper::simulation {
+
+// Function code throws this to end its process, as a segmentation fault would.
+struct ProcessCrash {};
+
+class Network;
+class Process;
+
+inline constexpr Duration kDefaultMaxInputDelay = 50us;
+
+enum class InputKind : std::uint8_t { kMessage, kDatagram, kDisconnect };
+
+struct Envelope {
+  InputKind kind = InputKind::kMessage;
+  Process* from = nullptr;
+  Process* to = nullptr;
+  SharedBytes bytes;
+
+  // Calls `handler(const Type&)` if this is a message or datagram of that type.
+  template <typename Type, typename Handler>
+  void visit(const Handler& handler) const {
+    constexpr bool kIsMessage = std::is_same_v<decltype(Type::kType), const MessageType>;
+    if (kind != (kIsMessage ? InputKind::kMessage : InputKind::kDatagram)) return;
+    dispatch(bytes.get_view(), [&](const Type& decoded) { handler(decoded); });
+  }
+};
+
+struct NetworkConditions {
+  Duration latency = 50us;
+  Duration jitter = 50us;
+  double datagram_loss_probability = 0;
+  double message_loss_probability = 0;
+  double duplicate_probability = 0;
+  double reorder_probability = 0;
+  Duration max_reorder_delay = 20ms;
+};
+
+// One incarnation of a node, with its own monotonic clock.
+class Process final : public Transport {
+ public:
+  Process(Network& network, std::string name, const NodeId& id, Duration clock_offset)
+      : network_(network), name_(std::move(name)), id_(id), clock_offset_(clock_offset) {}
+
+  const NodeId& get_id() const override { return id_; }
+  void send_encoded_message(const NodeId& to, const MessageBuffer& message) override;
+  void send_encoded_datagram(const SocketAddress& to, ByteView datagram) override;
+  void disconnect(const NodeId& peer) override;
+
+  template <typename NodeType, typename... Arguments>
+  NodeType& start(Arguments&&... arguments) {
+    node_ = std::make_unique<NodeType>(std::forward<Arguments>(arguments)...);
+    wake();
+    return get_node<NodeType>();
+  }
+
+  template <typename NodeType>
+  NodeType& get_node() const {
+    return dynamic_cast<NodeType&>(*node_);
+  }
+
+  const std::string& get_name() const { return name_; }
+  MonotonicTime get_time() const;
+  bool is_alive() const { return node_ != nullptr; }
+  bool is_paused() const;
+
+  // Runs `task` in the process's loop, unless the process dies first.
+  void post_task(Scheduler::Task task);
+  // Schedules a poll, for a caller that has used the node directly.
+  void wake();
+  void pause(Duration duration);
+  // Makes the process wait up to `delay` before it handles input, as an overloaded one does.
+  void set_max_input_delay(Duration delay) { max_input_delay_ = delay; }
+
+ private:
+  friend Network;
+
+  void wake_at(Duration time);
+  void run_iteration();
+
+  Network& network_;
+  std::string name_;
+  NodeId id_;
+  Duration clock_offset_;
+  std::unique_ptr<Node> node_;
+  std::deque<Envelope> inputs_;
+  std::vector<Scheduler::Task> tasks_;
+  Duration wake_time_ = Duration::max();
+  Duration resume_time_{};
+  Duration max_input_delay_ = kDefaultMaxInputDelay;
+  bool refuses_connections_ = false;
+  bool is_output_discarded_ = false;
+};
+
+class Network {
+ public:
+  using Observer = std::function<void(const Envelope&)>;
+  using Filter = std::function<bool(const Envelope&)>;
+
+  Network(Scheduler& scheduler, std::uint64_t seed) : scheduler_(scheduler), random_(seed) {}
+
+  // A name that was used before gets the same address, and a new incarnation.
+  Process& add_process(const std::string& name);
+  // Adds the process "`role`:`index`", and stores it in `processes` at `index`.
+  Process& replace_process(std::vector<Process*>& processes, std::string_view role,
+                           std::size_t index);
+
+  // Peers get no notification if `is_silent`, as after a power loss.
+  void kill(Process& process, bool is_silent = false);
+
+  // Blocks one direction. Datagrams are lost. Messages are lost too, unless `holds_messages`: then
+  // they arrive after the cut, as TCP retransmissions do.
+  void cut(const Process& from, const Process& to, Duration duration, bool holds_messages = false);
+  void isolate(const Process& process, Duration duration, bool holds_messages = false);
+
+  // Discards the messages in flight between the two, and notifies both.
+  void reset_connection(Process& first, Process& second);
+
+  // Ends all cuts, pauses, delays and losses. Discards the datagrams in flight from dead processes,
+  // so that the records of a dead edge cannot be stamped after the final state is read.
+  void heal();
+
+  NetworkConditions& get_conditions() { return conditions_; }
+  // `observer` sees each envelope when it is sent.
+  void add_observer(Observer observer) { send_observers_.push_back(std::move(observer)); }
+  // An envelope is lost if `filter` returns false.
+  void set_filter(Filter filter) { filter_ = std::move(filter); }
+  // `observer` sees each envelope just before its receiver handles it.
+  void add_delivery_observer(Observer observer) {
+    delivery_observers_.push_back(std::move(observer));
+  }
+  Process* find_process(const NodeId& id) const;
+  // Returns the latest incarnation at each address.
+  const std::vector<Process*>& get_processes() const { return latest_processes_; }
+
+  // Returns a hash of the time, receiver and bytes of every delivery so far.
+  std::uint64_t get_trace_digest() const { return trace_digest_; }
+
+ private:
+  friend Process;
+
+  // One direction between two addresses.
+  struct Link {
+    Duration cut_end{};
+    Duration last_message_time{};
+    Duration last_datagram_time{};
+    std::uint64_t connection_count = 0;  // A message arrives only on its own connection.
+    bool holds_messages = false;
+    bool is_connected = false;
+  };
+
+  Link& get_link(const Process& from, const Process& to);
+  Process* find_process(const SocketAddress& address) const;
+  void close_connection(Process& closer, Process& peer);
+  void transmit(const Envelope& envelope);
+  void schedule_arrival(const Envelope& envelope, Link& link);
+  void deliver(const Envelope& envelope);
+
+  Scheduler& scheduler_;
+  Random random_;
+  NetworkConditions conditions_;
+  std::map<std::uint64_t, Process*> process_by_incarnation_;
+  std::vector<std::unique_ptr<Process>> processes_;
+  std::vector<Process*> latest_processes_;  // By address.
+  std::vector<std::vector<Link>> links_;    // By the addresses of the sender and the receiver.
+  Filter filter_;
+  std::vector<Observer> send_observers_;
+  std::vector<Observer> delivery_observers_;
+  std::uint64_t trace_digest_ = 0;
+};
+
+}  // namespace chainkeeper::simulation

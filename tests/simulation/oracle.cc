@@ -1,0 +1,126 @@
+#include "simulation/oracle.h"
+
+#include "protocol/data_messages.h"
+#include "runtime/batch.h"
+#include "simulation/require.h"
+#include "verify/recorded_source.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+SharedBytes encode_record(const Record& record) {
+  ByteWriter writer(kRecordHeaderBytes + record.body.size());
+  write_record(writer, record);
+  return writer.release();
+}
+
+}  // namespace
+
+class Oracle::Source final : public PartitionSource {
+ public:
+  explicit Source(RecordMap records) : records_(std::move(records)) {}
+
+  void read_records(ByteWriter& records, std::size_t max_record_count) override {
+    for (; max_record_count > 0 && next_sequence_ < records_.size(); --max_record_count) {
+      require(records_.contains(next_sequence_), "sequence {} is missing", next_sequence_);
+      records.write_bytes(records_[next_sequence_++].record.get_view());
+    }
+  }
+
+  void check_outcome(const Outcome& expected) override {
+    const SharedBytes& entry = records_.at(expected.sequence).history_entry;
+    if (!entry.empty()) RecordedSource({entry.get_view()}).check_outcome(expected);
+  }
+
+  void check_end() override {}  // Each outcome is stored with its record.
+
+ private:
+  RecordMap records_;
+  std::uint64_t next_sequence_ = 0;
+};
+
+Oracle::Oracle(Network& network, const ClusterLayout& layout, const LoadedChain& chain)
+    : partitions_(layout.partition_count) {
+  const auto payload_type = std::ranges::find(chain.types, true, &FunctionType::needs_payload);
+  has_payload_function_ = payload_type != chain.types.end();
+  observed_function_index_ = has_payload_function_ ? payload_type - chain.types.begin() : 0;
+  layout_ = layout;
+  network.add_observer([this](const Envelope& envelope) {
+    envelope.visit<ProcessBatch>([&](const ProcessBatch& message) {
+      if (message.earlier_actions.size() != observed_function_index_) return;
+      partitions_[message.header.partition].dispatched_messages[message.batch] = envelope.bytes;
+    });
+  });
+}
+
+void Oracle::add_outcome(std::uint32_t partition, const Record& record, const Outcome& outcome) {
+  StampPosition position;
+  position.advance(outcome);
+  partitions_[partition].position = std::max(partitions_[partition].position, position);
+  require(layout_.clock_mode == ClockMode::kLive || outcome.time >= record.time,
+          "partition {}: sequence {} is stamped before its capture time", partition,
+          outcome.sequence);
+  if (record.kind == RecordKind::kTick) return;
+  const Record stamped{record.kind, outcome.time, record.body};
+  ByteWriter entry;
+  write_history_entry(entry, stamped, outcome);
+  const bool is_new =
+      partitions_[partition]
+          .records.try_emplace(outcome.sequence, encode_record(stamped), entry.release())
+          .second;
+  require(is_new || !is_history_intact_, "partition {}: two records have sequence {}", partition,
+          outcome.sequence);
+}
+
+std::vector<StampPosition> Oracle::get_positions() const {
+  std::vector<StampPosition> positions(partitions_.size());
+  std::ranges::transform(partitions_, positions.begin(), &Partition::position);
+  return positions;
+}
+
+VerificationResult Oracle::verify(std::span<const LoadedChain* const> chains,
+                                  const StoreHistory& history) const {
+  std::deque<Source> storage;
+  std::vector<PartitionSource*> sources;
+  for (std::uint32_t partition = 0; partition < partitions_.size(); ++partition) {
+    const auto summary = read_summary<PartitionSummary>(
+        history.final_snapshots.at(GroupId::for_partition(partition)));
+    sources.push_back(&storage.emplace_back(complete_records(partition, summary.next_sequence)));
+  }
+  VerificationResult result = verify_history(layout_, chains, sources, history);
+  if (result.violation) throw Violation(*result.violation);
+  return result;
+}
+
+// Adds the dispatched records before `end_sequence` that no edge has an outcome for.
+Oracle::RecordMap Oracle::complete_records(std::uint32_t partition,
+                                           std::uint64_t end_sequence) const {
+  RecordMap records = partitions_[partition].records;
+  std::uint64_t added_count = 0;
+  ParsedBatch batch;
+  const auto add_batch = [&](const ProcessBatch& message) {
+    const auto parse =
+        has_payload_function_ ? &ParsedBatch::parse_records : &ParsedBatch::parse_descriptors;
+    (batch.*parse)(message.input.get_view(), message.first_sequence, message.end_time);
+    ByteReader reader(message.input.get_view());
+    for (const ParsedRecord& parsed : batch.get_records()) {
+      const Record record = has_payload_function_
+                                ? read_record(reader)
+                                : Record{parsed.kind, parsed.packet.time, parsed.packet.bytes};
+      const std::uint64_t sequence = parsed.packet.sequence;
+      if (record.kind == RecordKind::kTick || sequence >= end_sequence) continue;
+      if (records.contains(sequence)) continue;
+      records[sequence] = {encode_record(record)};
+      if (is_packet(record.kind)) ++added_count;
+    }
+  };
+  for (const auto& [index, bytes] : partitions_[partition].dispatched_messages) {
+    dispatch(bytes.get_view(), add_batch);
+  }
+  require(added_count <= partitions_[partition].unanswered_count,
+          "partition {}: {} stamped packets have no outcome, expected at most {}", partition,
+          added_count, partitions_[partition].unanswered_count);
+  return records;
+}
+
+}  // namespace chainkeeper::simulation

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "simulation/network.h"
+#include "verify/verifier.h"
+
+namespace chainkeeper::simulation {
+
+// Collects what the edges sent and received, and checks it with the verifier (P2 to P5).
+//
+// Some stamped records reach no simulated edge: those of a dead or expired edge, and the reloads
+// that a controller submits. The oracle takes those from the batches that the leaders dispatch.
+class Oracle {
+ public:
+  Oracle(Network& network, const ClusterLayout& layout, const LoadedChain& chain);
+
+  // Throws Violation if another record has the same stamp.
+  void add_outcome(std::uint32_t partition, const Record& record, const Outcome& outcome);
+
+  // Allows one stamped packet of `partition` whose outcome no edge received.
+  void add_unanswered_record(std::uint32_t partition) { ++partitions_[partition].unanswered_count; }
+
+  // Allows sequences to repeat, as they may after a group has lost committed state.
+  void note_data_loss() { is_history_intact_ = false; }
+
+  // Returns, by partition, the latest position of any outcome.
+  std::vector<StampPosition> get_positions() const;
+
+  // Throws Violation.
+  VerificationResult verify(std::span<const LoadedChain* const> chains,
+                            const StoreHistory& history) const;
+
+ private:
+  struct StampedRecord {
+    SharedBytes record;         // With its stamp time.
+    SharedBytes history_entry;  // Empty if no edge received the outcome.
+  };
+  using RecordMap = std::map<std::uint64_t, StampedRecord>;  // By sequence.
+
+  struct Partition {
+    RecordMap records;
+    std::map<BatchIndex, SharedBytes> dispatched_messages;
+    std::uint64_t unanswered_count = 0;
+    StampPosition position;
+  };
+
+  class Source;
+
+  RecordMap complete_records(std::uint32_t partition, std::uint64_t end_sequence) const;
+
+  ClusterLayout layout_;
+  bool has_payload_function_;  // Without one, an unanswered packet cannot be verified.
+  std::size_t observed_function_index_;
+  std::vector<Partition> partitions_;
+  bool is_history_intact_ = true;
+};
+
+}  // namespace chainkeeper::simulation

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "chainkeeper/time.h"
+
+namespace chainkeeper::simulation {
+
+struct RunResult {
+  std::optional<std::string> violation;
+  std::uint64_t trace_digest = 0;  // Equal for two runs only if they delivered the same bytes.
+  std::uint64_t verified_record_count = 0;
+  std::uint64_t fault_count = 0;
+  Duration simulated_duration{};
+};
+
+// Runs a cluster whose shape, traffic and faults are a function of `seed` alone. It logs each fault
+// at the info level.
+RunResult run_seed(std::uint64_t seed);
+
+}  // namespace chainkeeper::simulation

@@ -1,0 +1,229 @@
+// Counterexamples to simpler designs of the instances and the functions.
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/scenario.h"
+#include "store/replica.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+using InstanceTrapTest = Scenario;
+
+// Ends its process on each UDP packet to port 9, while `is_defective` is set.
+class CrashingFunction final : public Function {
+ public:
+  explicit CrashingFunction(const bool& is_defective) : is_defective_(is_defective) {}
+
+  void process_packet(const Packet& packet, Context& /*context*/) override {
+    if (is_defective_ && packet.flow.remote_port == 9) throw ProcessCrash{};
+  }
+
+ private:
+  const bool& is_defective_;
+};
+
+FunctionType make_crashing_type(const bool& is_defective) {
+  return {.name = "crashing", .load = [&](ConfigReader&, const AddressPlan&) -> FunctionFactory {
+            return [&](TableSetup&, std::uint32_t) {
+              return std::make_unique<CrashingFunction>(is_defective);
+            };
+          }};
+}
+
+// Submits a packet from the subscriber 100.64.1.1 to partition 0.
+void submit_packet(Cluster& cluster, std::uint8_t protocol, std::uint16_t remote_port) {
+  cluster.get_edge(0).submit_record(
+      0, RecordKind::kOutboundPacket,
+      build_packet({.source = make_endpoint("100.64.1.1", 5000),
+                    .destination = make_endpoint("203.0.113.200", remote_port),
+                    .protocol = protocol,
+                    .tcp_flags = kTcpSyn}));
+  cluster.get_edges()[0]->wake();
+}
+
+TEST_F(InstanceTrapTest, PausedInstanceRepeatsTrimmedBatchAndGetsStale) {
+  settings.mean_burst_interval = 1ms;
+  Cluster& cluster = start_cluster();
+  Process& paused = get_active_instance(0);
+  int stale_count = 0;
+  observe<ShardReply>([&](const Envelope& envelope, const ShardReply& reply) {
+    if (envelope.to == &paused && reply.status == ShardStatus::kStale) ++stale_count;
+  });
+  paused.pause(300ms);
+  cluster.run_for(200ms);
+  ASSERT_NE(&get_active_instance(0), &paused);
+  cluster.run_for(200ms);
+  ASSERT_GT(stale_count, 0);
+  // The verifier sees the resumed instance's cache once it is active again.
+  cluster.wait_until("its return", [&] { return &get_active_instance(0) == &paused; });
+  cluster.run_for(100ms);
+  cluster.finish();
+}
+
+TEST_F(InstanceTrapTest, StandbyRefusesExactlyTheFlowsThatItsPredecessorRefused) {
+  settings.partition_count = 1;
+  settings.mean_burst_interval = 1ms;
+  Cluster& cluster = start_cluster();
+  const std::uint64_t drop_count = count_drops("flow_limit");
+  withhold_commits(150ms);
+  cluster.run_for(100ms);
+  cluster.get_network().kill(get_active_instance(0));
+  cluster.run_for(60ms);
+  ASSERT_GT(count_drops("flow_limit"), drop_count);
+  ASSERT_GT(cluster.get_wire_monitor().get_reproduced_count(), 50);
+  cluster.finish();
+}
+
+TEST_F(InstanceTrapTest, ShardServesTwoConfigurationsDuringReload) {
+  settings.function_types = {"scan_detector"};
+  Cluster& cluster = start_cluster();
+  const Process* controller = cluster.get_control_plane().find_elected_controller();
+  drop_if<IngressHeader>([&](const Envelope& envelope, const IngressHeader& header) {
+    return envelope.from == controller && header.partition == 1;
+  });
+  const ConfigVersion version = start_reload();
+  cluster.wait_until("the reload",
+                     [&] { return get_partition_report(0).config_version == version; });
+  const std::size_t scan_count = count_events("\"scan\"");
+  cluster.run_for(500ms);
+  // The next leader has applied the same operations as a follower, without any configuration.
+  cluster.get_network().kill(*wait_for_leader(kFirstShard).process);
+  cluster.run_for(500ms);
+  ASSERT_NE(get_partition_report(1).config_version, version);
+  ASSERT_GT(count_events("\"scan\""), scan_count);
+  cluster.finish();
+}
+
+TEST_F(InstanceTrapTest, StreamStateWaitsForItsPatternDatabase) {
+  settings.function_types = {"ids"};
+  settings.partition_count = 1;
+  Cluster& cluster = start_cluster();
+  const ConfigVersion old_version = get_partition_report(0).config_version;
+  withhold_commits(60s);
+  start_reload();
+  cluster.run_for(500ms);
+  ASSERT_EQ(get_partition_report(0).config_version, old_version);
+  // The replacements get the old rules only, and the batches to replay span the reload.
+  int withheld_count = 0;
+  drop_if<LoadFunction>([&](const Envelope&, const LoadFunction& load) {
+    const bool is_new = compute_config_version(load.bundle) != old_version;
+    withheld_count += is_new ? 1 : 0;
+    return is_new;
+  });
+  cluster.start_instance(0);
+  cluster.start_instance(1);
+  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+  withhold_commits(0s);
+  cluster.run_for(2s);
+  ASSERT_GT(withheld_count, 0);
+  const PartitionReport report = get_partition_report(0);
+  ASSERT_FALSE(report.stages[0].active_instance.is_empty());
+  EXPECT_EQ(report.config_version, old_version);
+
+  const std::size_t alert_count = count_events("\"alert\"");
+  cluster.finish();
+  EXPECT_GT(count_events("\"alert\""), alert_count);
+}
+
+TEST_F(InstanceTrapTest, IdsStateBytesAreEqualOnEveryInstance) {
+  settings.function_types = {"ids"};
+  settings.mean_burst_interval = 1ms;
+  Cluster& cluster = start_cluster();
+  const std::size_t alert_count = count_events("\"alert\"");
+  withhold_commits(300ms);
+  cluster.run_for(250ms);
+  cluster.get_network().kill(get_active_instance(0));
+  cluster.run_for(100ms);
+  ASSERT_GT(cluster.get_wire_monitor().get_reproduced_count(), 100);
+  ASSERT_GT(count_events("\"alert\""), alert_count);
+  cluster.finish();
+}
+
+TEST_F(InstanceTrapTest, WaitingForShardElectionIsNotAStall) {
+  Cluster& cluster = start_cluster();
+  const std::uint64_t term = wait_for_leader(kFirstShard).report.term;
+  drop_if<RaftEnvelope>(
+      [](const Envelope&, const RaftEnvelope& raft) { return raft.group == kFirstShard; });
+  cluster.run_for(1500ms);
+  ASSERT_FALSE(cluster.find_leader(kFirstShard));
+  ASSERT_GT(get_partition_report(0).stages[0].pending_record_count, 100);
+  cluster.heal();
+  ASSERT_GT(wait_for_leader(kFirstShard).report.term, term);
+  wait_for_commits(0);
+  EXPECT_EQ(sum_counter(&NodeCounters::instance_failover_count), 0);
+  cluster.finish();
+}
+
+TEST_F(InstanceTrapTest, ExceptionDropsOnlyItsPacket) {
+  Cluster& cluster = start_cluster();
+  int exception_count = 0;
+  cluster.get_edge(0).set_outcome_observer([&](std::uint32_t, const Outcome& outcome) {
+    if (outcome.verdict == Verdict::kDrop && outcome.drop_reason == kExceptionReason) {
+      ++exception_count;
+    }
+  });
+  cluster.run_for(500ms);
+  ASSERT_GT(exception_count, 0);
+  EXPECT_EQ(sum_counter(&NodeCounters::instance_failover_count), 0);
+  cluster.finish();
+}
+
+TEST_F(InstanceTrapTest, CrashingPacketSuspendsOnlyItsPartition) {
+  bool is_defective = true;
+  std::set<std::uint32_t> saved_partitions;
+  settings.registry.push_back(make_crashing_type(is_defective));
+  settings.function_types = {"crashing"};
+  settings.save_suspended_batch = [&](std::uint32_t partition, BatchIndex, ByteView) {
+    saved_partitions.insert(partition);
+  };
+  Cluster& cluster = start_cluster();
+  submit_packet(cluster, kUdp, 9);
+  int crash_count = 0;
+  for (int step = 0; step < 200; ++step) {
+    cluster.run_for(100ms);
+    crash_count += std::ranges::count(cluster.get_instances(), false, &Process::is_alive);
+    cluster.heal();
+  }
+  ASSERT_GE(crash_count, 3);
+  EXPECT_LE(crash_count, 12) << "the suspension has no backoff";
+  EXPECT_TRUE(saved_partitions.contains(0));
+  EXPECT_THAT(get_partition_report(0).alarm, testing::HasSubstr("suspended"));
+  wait_for_commits(1);
+  EXPECT_EQ(get_partition_report(1).alarm, "");
+
+  is_defective = false;
+  cluster.finish();
+}
+
+TEST_F(InstanceTrapTest, BlockedAttemptsDoNotRenewTheBlock) {
+  settings.function_types = {"scan_detector"};
+  settings.partition_count = 1;
+  Cluster& cluster = start_cluster();
+  cluster.set_sending(false);
+  cluster.run_for(1s);
+  std::vector<Verdict> verdicts;
+  cluster.get_edge(0).set_outcome_observer(
+      [&](std::uint32_t, const Outcome& outcome) { verdicts.push_back(outcome.verdict); });
+  const std::size_t scan_count = count_events("\"scan\"");
+  const auto probe_ports = [&](std::uint16_t first_port, int count) {
+    for (int index = 0; index < count; ++index) submit_packet(cluster, kTcp, first_port + index);
+  };
+
+  // The attempts fail after 60 ms, and the block then lasts 100 ms.
+  probe_ports(100, 4);
+  cluster.run_for(80ms);
+  probe_ports(200, 50);
+  cluster.run_for(30ms);
+  ASSERT_EQ(std::ranges::count(verdicts, Verdict::kDrop), 50);
+  cluster.get_network().kill(get_active_instance(0));
+  cluster.run_for(80ms);
+  probe_ports(300, 1);
+  cluster.run_for(40ms);
+  ASSERT_EQ(verdicts.size(), 55);
+  EXPECT_EQ(verdicts.back(), Verdict::kForward);
+  EXPECT_EQ(count_events("\"scan\""), scan_count + 1);
+  cluster.finish();
+}
+
+}  // namespace
+}  // namespace chainkeeper::simulation

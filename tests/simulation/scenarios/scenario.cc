@@ -1,0 +1,85 @@
+#include "simulation/scenarios/scenario.h"
+
+#include "store/store_node.h"
+
+namespace chainkeeper::simulation {
+
+Cluster& Scenario::start_cluster() {
+  cluster_.emplace(settings).start();
+  cluster_->run_for(100ms);
+  return *cluster_;
+}
+
+HostedReplica Scenario::wait_for_leader(const GroupId& group) {
+  cluster_->wait_until("a leader", [&] { return cluster_->find_leader(group).has_value(); });
+  return *cluster_->find_leader(group);
+}
+
+PartitionReport Scenario::get_partition_report(std::uint32_t partition) {
+  return *wait_for_leader(GroupId::for_partition(partition)).report.partition;
+}
+
+Process& Scenario::get_active_instance(std::uint32_t partition, std::size_t function_index) {
+  Process* instance = nullptr;
+  cluster_->wait_until("an active instance", [&] {
+    const StageReport stage = get_partition_report(partition).stages.at(function_index);
+    instance = cluster_->get_network().find_process(stage.active_instance);
+    return instance != nullptr;
+  });
+  return *instance;
+}
+
+std::size_t Scenario::get_store_index(const Process& store) const {
+  return std::ranges::find(cluster_->get_stores(), &store) - cluster_->get_stores().begin();
+}
+
+std::uint64_t Scenario::sum_counter(std::uint64_t NodeCounters::*counter) const {
+  std::uint64_t sum = 0;
+  for (const Process* store : cluster_->get_stores()) {
+    if (store->is_alive()) sum += store->get_node<StoreNode>().make_report().counters.*counter;
+  }
+  return sum;
+}
+
+std::uint64_t Scenario::count_drops(std::string_view reason) {
+  const FunctionType& type = get_function_type(settings.registry, settings.function_types.front());
+  std::uint64_t count = 0;
+  for (int partition = 0; partition < settings.partition_count; ++partition) {
+    for (const DropCount& drops : get_partition_report(partition).drop_counts) {
+      const bool is_declared = drops.stage == 1 && drops.reason < type.drop_reasons.size();
+      if (is_declared && type.drop_reasons[drops.reason] == reason) count += drops.packet_count;
+    }
+  }
+  return count;
+}
+
+std::size_t Scenario::count_events(std::string_view text) {
+  std::size_t count = 0;
+  for (const PartitionEvents& partition : cluster_->get_history().partitions) {
+    count += std::ranges::count_if(partition.events, [&](const LoggedEvent& logged) {
+      const auto* event = std::get_if<FunctionEvent>(&logged);
+      return event != nullptr && event->json.find(text) != std::string::npos;
+    });
+  }
+  return count;
+}
+
+void Scenario::withhold_commits(Duration duration) {
+  cluster_->withhold_commits(duration);
+  cluster_->run_for(1ms);
+}
+
+ConfigVersion Scenario::start_reload() {
+  const ReloadRequest request = cluster_->make_reload_request(
+      cluster_->call_controller(StatusRequest{}).status->config.version);
+  EXPECT_EQ(cluster_->call_controller(request).code, ReplyCode::kAccepted);
+  return request.config.version;
+}
+
+void Scenario::wait_for_commits(std::uint32_t partition) {
+  const std::uint64_t count = get_partition_report(partition).committed_record_count;
+  cluster_->wait_until(
+      "a commit", [&] { return get_partition_report(partition).committed_record_count > count; });
+}
+
+}  // namespace chainkeeper::simulation

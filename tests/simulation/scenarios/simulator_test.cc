@@ -1,0 +1,74 @@
+// The simulator itself: it is reproducible, and its checks can fail.
+#include <gmock/gmock.h>
+
+#include "simulation/random_run.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+using SimulatorTest = Scenario;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+TEST_F(SimulatorTest, SeedReproducesEveryDeliveredByte) {
+  std::set<std::uint64_t> digests;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    const RunResult first = run_seed(seed);
+    EXPECT_EQ(run_seed(seed).trace_digest, first.trace_digest) << "seed " << seed;
+    digests.insert(first.trace_digest);
+  }
+  EXPECT_EQ(digests.size(), 20);
+}
+
+TEST_F(SimulatorTest, DetectsAlteredPacket) {
+  Cluster& cluster = start_cluster();
+  bool is_altered = false;
+  cluster.get_network().add_observer([&](const Envelope& envelope) {
+    envelope.visit<IngressHeader>([&](const IngressHeader&) {
+      if (envelope.bytes.size() < kIngressHeaderBytes + 50 || std::exchange(is_altered, true))
+        return;
+      envelope.bytes.get_mutable_data()[envelope.bytes.size() - 1] ^= 1U;
+    });
+  });
+  cluster.run_for(100ms);
+  ASSERT_TRUE(is_altered);
+  EXPECT_THROW(cluster.finish(), Violation);
+}
+
+TEST_F(SimulatorTest, DetectsLackOfProgress) {
+  Cluster& cluster = start_cluster();
+  cluster.start_store(0);
+  cluster.start_store(1);
+  EXPECT_THAT([&] { cluster.finish(); }, ThrowsMessage<Violation>(HasSubstr("no progress")));
+}
+
+TEST_F(SimulatorTest, TrafficAndFailoverContinueWithoutControllerAndEtcd) {
+  Cluster& cluster = start_cluster();
+  cluster.get_control_plane().stop_etcd(60s, EtcdDisk::kIntact);
+  cluster.get_network().kill(*cluster.get_control_plane().find_elected_controller());
+  cluster.get_network().kill(get_active_instance(0));
+  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+  cluster.run_for(200ms);
+  wait_for_commits(0);
+  wait_for_commits(1);
+  cluster.finish();
+}
+
+TEST_F(SimulatorTest, RecoveryOfIdleClusterFromOneReplicaLosesNothing) {
+  settings.clock_mode = ClockMode::kCapture;
+  Cluster& cluster = start_cluster();
+  cluster.require_progress();
+  cluster.run_for(200ms);
+  cluster.start_store(0);
+  cluster.start_store(1);
+  cluster.run_for(1s);
+  ASSERT_FALSE(cluster.find_leader(kFirstPartition));
+  cluster.recover_lost_groups();
+  ASSERT_EQ(wait_for_leader(kFirstPartition).report.generation, 1);
+  cluster.get_edge(0).submit_record(0, RecordKind::kTick);
+  cluster.finish();
+}
+
+}  // namespace
+}  // namespace chainkeeper::simulation

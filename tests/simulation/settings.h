@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "config/chain_config.h"
+#include "protocol/types.h"
+#include "simulation/network.h"
+
+namespace chainkeeper::simulation {
+
+// The built-in functions and "digest".
+const FunctionRegistry& get_simulated_functions();
+
+// The shape of a simulated cluster and of its traffic.
+struct Settings {
+  std::uint64_t seed = 1;
+  FunctionRegistry registry = get_simulated_functions();
+  std::vector<std::string> function_types{"digest"};
+  int partition_count = 2;
+  int replica_count = 3;
+  int store_count = 3;
+  int instance_count = 2;  // Of each function.
+  int spare_count = 0;
+  int shard_count = 2;  // Of each function with shared state.
+  int edge_count = 1;
+  int controller_count = 1;
+  ClockMode clock_mode = ClockMode::kLive;
+  std::uint64_t window_byte_count = 1 << 20;
+  Timeouts timeouts;
+  NetworkConditions network;
+  Duration wall_clock_skew{};  // Between each store node and the next.
+  std::function<void(std::uint32_t, BatchIndex, ByteView)> save_suspended_batch;
+  bool allows_lost_outcomes = false;  // For runs in which edges expire.
+
+  std::size_t max_datagram_byte_count = 1472;
+  Duration mean_burst_interval = 5ms;  // Of each edge.
+  int max_burst_packet_count = 8;
+};
+
+// Returns a configuration whose timeouts and limits are small enough to be reached within a
+// simulated second. Each `revision` has other parameters and rules, and is a valid reload.
+ConfigBundle make_config_bundle(const Settings& settings, int revision);
+
+std::string to_string(const Settings& settings);
+
+}  // namespace chainkeeper::simulation

@@ -1,0 +1,77 @@
+#include "simulation/traffic_edge.h"
+
+#include "packet/parser.h"
+#include "simulation/require.h"
+
+namespace chainkeeper::simulation {
+
+TrafficEdge::TrafficEdge(Transport& transport, const ClusterAccess& access, const AddressPlan& plan,
+                         const Settings& settings, Oracle& oracle, CaptureClock read_capture_clock)
+    : plan_(plan),
+      settings_(settings),
+      oracle_(oracle),
+      read_capture_clock_(std::move(read_capture_clock)),
+      client_(transport, access, {.max_datagram_byte_count = settings.max_datagram_byte_count}),
+      random_(transport.get_id().incarnation),
+      source_(random_.draw()),
+      pending_records_(plan.partition_count) {
+  get_client().set_outcome_handler([this](std::uint32_t partition, const Outcome& outcome) {
+    handle_outcome(partition, outcome);
+  });
+}
+
+void TrafficEdge::submit_record(std::uint32_t partition, RecordKind kind, ByteView body) {
+  const Time time = read_capture_clock_();
+  if (!get_client().submit_record(partition, {kind, time, body})) return;
+  pending_records_[partition].push_back({kind, time, SharedBytes::copy_from(body)});
+}
+
+TrafficEdge::~TrafficEdge() {
+  for (std::uint32_t partition = 0; partition < pending_records_.size(); ++partition) {
+    for (; !pending_records_[partition].empty(); pending_records_[partition].pop_front()) {
+      oracle_.add_unanswered_record(partition);
+    }
+  }
+}
+
+MonotonicTime TrafficEdge::poll(MonotonicTime now) {
+  if (is_sending_ && now >= next_burst_time_) {
+    next_burst_time_ = now + random_.draw_between(1us, 2 * settings_.mean_burst_interval);
+    send_burst();
+  }
+  get_client().flush();
+  return std::min(client_.poll(now), is_sending_ ? next_burst_time_ : MonotonicTime::max());
+}
+
+void TrafficEdge::send_burst() {
+  for (int count = random_.draw_between(1, settings_.max_burst_packet_count); count > 0; --count) {
+    const SourcePacket packet = source_.generate_packet();
+    submit_record(steer_packet(plan_, packet.bytes, packet.direction),
+                  get_record_kind(packet.direction), packet.bytes);
+  }
+  const auto partition = static_cast<std::uint32_t>(random_.draw_below(plan_.partition_count));
+  const std::size_t function_index = random_.draw_below(settings_.function_types.size());
+  const int choice = random_.draw_between(0, 19);
+  if (choice == 0) submit_record(partition, RecordKind::kTick);
+  if (choice == 1 && settings_.function_types[function_index] == "digest") {
+    submit_record(partition, RecordKind::kCommand, make_command_body(function_index, "{}"));
+  }
+}
+
+void TrafficEdge::handle_outcome(std::uint32_t partition, const Outcome& outcome) {
+  std::deque<PendingRecord>& pending_records = pending_records_[partition];
+  require(!pending_records.empty(), "partition {}: an outcome has no record", partition);
+  const PendingRecord pending = std::move(pending_records.front());
+  pending_records.pop_front();
+  if (outcome.verdict == Verdict::kLost) {
+    require(settings_.allows_lost_outcomes, "partition {}: an outcome is lost", partition);
+    return oracle_.add_unanswered_record(partition);
+  }
+  if (observe_outcome_) observe_outcome_(partition, outcome);
+  oracle_.add_outcome(partition, {pending.kind, pending.time, pending.body.get_view()}, outcome);
+  if (outcome.kind == RecordKind::kOutboundPacket && outcome.verdict == Verdict::kForward) {
+    source_.handle_forwarded_packet(outcome.packet);
+  }
+}
+
+}  // namespace chainkeeper::simulation

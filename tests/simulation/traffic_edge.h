@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "edge/cluster_client.h"
+#include "simulation/oracle.h"
+#include "simulation/packet_source.h"
+#include "simulation/settings.h"
+
+namespace chainkeeper::simulation {
+
+// The production edge client with a traffic source. It gives every outcome to the oracle.
+class TrafficEdge final : public Node {
+ public:
+  using CaptureClock = std::function<Time()>;
+
+  TrafficEdge(Transport& transport, const ClusterAccess& access, const AddressPlan& plan,
+              const Settings& settings, Oracle& oracle, CaptureClock read_capture_clock);
+  // Tells the oracle that the outstanding records will get no outcome.
+  ~TrafficEdge() override;
+
+  void set_sending(bool is_sending) { is_sending_ = is_sending; }
+  void set_outcome_observer(OutcomeHandler observer) { observe_outcome_ = std::move(observer); }
+  void submit_record(std::uint32_t partition, RecordKind kind, ByteView body = {});
+
+  EdgeClient& get_client() { return client_.get_edge(); }
+
+  void handle_message(const NodeId& from, ByteView message, MonotonicTime now) override {
+    client_.handle_message(from, message, now);
+  }
+  void handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) override {
+    client_.handle_datagram(from, datagram, now);
+  }
+  void handle_disconnect(const NodeId& peer, MonotonicTime now) override {
+    client_.handle_disconnect(peer, now);
+  }
+  MonotonicTime poll(MonotonicTime now) override;
+
+ private:
+  struct PendingRecord {
+    RecordKind kind = RecordKind::kTick;
+    Time time;
+    SharedBytes body;
+  };
+
+  void send_burst();
+  void handle_outcome(std::uint32_t partition, const Outcome& outcome);
+
+  const AddressPlan& plan_;
+  const Settings& settings_;
+  Oracle& oracle_;
+  CaptureClock read_capture_clock_;
+  ClusterClient client_;
+  Random random_;
+  PacketSource source_;
+  std::vector<std::deque<PendingRecord>> pending_records_;  // By partition.
+  OutcomeHandler observe_outcome_;
+  bool is_sending_ = true;
+  MonotonicTime next_burst_time_;
+};
+
+}  // namespace chainkeeper::simulation

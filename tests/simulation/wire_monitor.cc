@@ -1,0 +1,70 @@
+#include "simulation/wire_monitor.h"
+
+#include "runtime/outcome.h"
+#include "simulation/require.h"
+#include "store/replica.h"
+
+namespace chainkeeper::simulation {
+
+WireMonitor::WireMonitor(Network& network, std::uint32_t partition_count, std::size_t replica_count)
+    : majority_count_(replica_count / 2 + 1), partitions_(partition_count) {
+  network.add_delivery_observer([this](const Envelope& envelope) { observe_delivery(envelope); });
+  network.add_observer([this](const Envelope& envelope) {
+    envelope.visit<ProcessBatch>([&](const ProcessBatch& message) {
+      partitions_[message.header.partition].first_sequences[message.batch] = message.first_sequence;
+      function_indexes_[envelope.to] = message.earlier_actions.size();
+    });
+    envelope.visit<BatchResult>(
+        [&](const BatchResult& result) { check_result(*envelope.from, result); });
+    envelope.visit<EgressHeader>([&](const EgressHeader&) { check_frame(envelope); });
+  });
+}
+
+void WireMonitor::observe_delivery(const Envelope& envelope) {
+  envelope.visit<RaftEnvelope>([&](const RaftEnvelope& raft) {
+    const auto* request = std::get_if<AppendRequest>(&raft.message);
+    if (request == nullptr || !raft.group.is_partition()) return;
+    Partition& partition = partitions_[raft.group.index];
+    for (const RaftEntry& entry : request->entries) {
+      if (entry.kind != RaftEntryKind::kCommand) continue;
+      const auto decoded = decode_from_bytes<PartitionEntry>(entry.data);
+      const auto* commit = std::get_if<CommitEntry>(&decoded);
+      if (commit == nullptr || commit->batch <= partition.replicated_batch) continue;
+      std::set<const Process*>& holders = partition.commit_holders[commit->batch];
+      holders.insert({envelope.from, envelope.to});
+      if (holders.size() >= majority_count_) partition.replicated_batch = commit->batch;
+    }
+  });
+}
+
+void WireMonitor::check_frame(const Envelope& envelope) const {
+  ByteReader reader(envelope.bytes.get_view().subspan(1));
+  const auto header = decode<EgressHeader>(reader);
+  // A recovered partition starts with one voter.
+  if (header.generation > 0 || majority_count_ == 1) return;
+  const Partition& partition = partitions_[header.partition];
+  const auto unreplicated = partition.first_sequences.upper_bound(partition.replicated_batch);
+  if (unreplicated == partition.first_sequences.end()) return;
+  for (std::uint64_t next_sequence = header.first_stamp_sequence; !reader.is_at_end();) {
+    read_outcome(reader, next_sequence);
+    require(next_sequence <= unreplicated->second,
+            "P1: {} released sequence {} of partition {} before a majority had the commit entry "
+            "of batch {}",
+            envelope.from->get_name(), next_sequence - 1, header.partition, unreplicated->first);
+  }
+}
+
+void WireMonitor::check_result(const Process& instance, const BatchResult& result) {
+  if (!is_history_intact_) return;
+  const std::size_t function_index = function_indexes_.at(&instance);
+  const FirstResult& first =
+      first_results_
+          .try_emplace({result.partition, function_index, result.batch}, &instance, result.result)
+          .first->second;
+  require(std::ranges::equal(first.bytes.get_view(), result.result.get_view()),
+          "{} and {} returned different results for batch {} of partition {}",
+          first.instance->get_name(), instance.get_name(), result.batch, result.partition);
+  if (first.instance != &instance) ++reproduced_count_;
+}
+
+}  // namespace chainkeeper::simulation
