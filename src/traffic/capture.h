@@ -2,6 +2,7 @@
 // interfaces have different link types, and it copies every frame.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -20,7 +21,22 @@ struct CapturedPacket {
   std::uint16_t byte_count = 0;
 
   ByteView get_bytes() const { return {data, byte_count}; }
+
+  // Starts loading the first `max_byte_count` bytes into the CPU cache.
+  void prefetch_bytes(std::size_t max_byte_count) const {
+    constexpr std::size_t kCacheLineBytes = 64;
+    for (std::size_t offset = 0; offset < std::min<std::size_t>(byte_count, max_byte_count); offset += kCacheLineBytes) {
+      __builtin_prefetch(data + offset);
+    }
+  }
 };
+
+// For a pass over all packets that is at `index` and reads only headers.
+inline void prefetch_later_header(std::span<const CapturedPacket> packets, std::size_t index) {
+  constexpr std::size_t kDistance = 16;
+  constexpr std::size_t kHeaderBytes = 128;
+  if (index + kDistance < packets.size()) packets[index + kDistance].prefetch_bytes(kHeaderBytes);
+}
 
 struct Capture {
   MappedFile file;

@@ -21,6 +21,7 @@ std::map<std::size_t, std::size_t> find_late_first_fragments(
     }
   });
   for (; index < packets.size(); ++index) {
+    prefetch_later_header(packets, index);
     // The direction only selects whose byte limit applies, and the addresses imply it.
     orderer.submit_packet(packets[index].get_bytes(), Direction::kOutbound, index,
                           packets[index].time.time_since_epoch());

@@ -15,6 +15,10 @@ using Status = PacketResult::Status;
 constexpr std::size_t kMaxPollPacketCount = 2048;
 constexpr Duration kStallTimeout = 20ms;
 
+// The packets of one partition are scattered over the capture, so each is a cache miss.
+constexpr std::size_t kPrefetchDistance = 4;
+constexpr std::size_t kPrefetchBytes = 512;
+
 void write_body(ByteView original, const ReplyDecision& decision, MutableByteView body) {
   std::ranges::copy(original, body.begin());
   if (decision.action == ReplyAction::kReaddress) {
@@ -64,6 +68,11 @@ void Replayer::handle_outcome(std::uint32_t partition_index, const Outcome& outc
   partition.completed_time = std::max(partition.completed_time, record.time);
   partition.position.advance(outcome);
   if (record.pass.kind == RecordKind::kTick) return;
+  if (partition.pending.size() > 2 * kPrefetchDistance) {
+    const Pass& later = partition.pending[kPrefetchDistance].pass;
+    capture_.packets[later.packet_index].prefetch_bytes(kPrefetchBytes);
+    prefetch_entries(partition.pending[2 * kPrefetchDistance].pass);
+  }
 
   ByteView body = get_original_body(record.pass);
   if (record.decision.action == ReplyAction::kReaddress) {
@@ -127,6 +136,7 @@ std::vector<PacketResult> Replayer::take_results() {
 void Replayer::assign_passes(const AddressPlan& plan) {
   results_.reserve(capture_.packets.size());
   for (std::uint32_t index = 0; index < capture_.packets.size(); ++index) {
+    prefetch_later_header(capture_.packets, index);
     const ByteView bytes = capture_.packets[index].get_bytes();
     Packet packet;
     parse_packet(bytes, Direction::kOutbound, packet);
@@ -197,6 +207,10 @@ void Replayer::send_passes(std::uint32_t partition_index, Time time_limit, Monot
       return;
     }
     has_advanced_ = true;
+    if (const std::size_t later = partition.next_pass_index + kPrefetchDistance; later < end) {
+      capture_.packets[partition.passes[later].packet_index].prefetch_bytes(kPrefetchBytes);
+      prefetch_entries(partition.passes[std::min(later + kPrefetchDistance, end - 1)]);
+    }
   }
 }
 
@@ -258,6 +272,11 @@ void Replayer::append_record(std::uint32_t partition_index, const PendingRecord&
   if (partition.pending.empty()) partition.progress_time = now;
   partition.pending.push_back(record);
   partition.sent_time = record.time;
+}
+
+void Replayer::prefetch_entries(const Pass& pass) const {
+  __builtin_prefetch(&capture_.packets[pass.packet_index]);
+  __builtin_prefetch(&results_[pass.packet_index]);
 }
 
 ByteView Replayer::get_original_body(const Pass& pass) const {

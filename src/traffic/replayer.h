@@ -121,6 +121,7 @@ class Replayer {
   bool send_pass(std::uint32_t partition_index, const Pass& pass, MonotonicTime now);
   void send_ticks(const SkewLimit& limit, MonotonicTime now);
   void append_record(std::uint32_t partition_index, const PendingRecord& record, MonotonicTime now);
+  void prefetch_entries(const Pass& pass) const;
   ByteView get_original_body(const Pass& pass) const;
   void finish_pass(const Pass& pass, const Outcome& outcome, MonotonicTime now);
 

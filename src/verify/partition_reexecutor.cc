@@ -5,9 +5,8 @@
 namespace chainkeeper {
 namespace {
 
-// A batch fits the L2 cache, and the pipeline hides the usual waits for other partitions.
+// A batch fits the L2 cache.
 constexpr std::uint64_t kBatchRecordCount = 256;
-constexpr std::size_t kPipelineDepth = 8;
 
 }  // namespace
 
@@ -51,14 +50,14 @@ bool PartitionReexecutor::advance() {
   while (!batches_.empty() && batches_.front()->next_step == get_step_count() &&
          batches_.front()->pending_request_counts[to_index(Phase::kComplete)] == 0) {
     check_outcomes(*batches_.front());
-    if (free_batches_.size() < kPipelineDepth) free_batches_.push_back(std::move(batches_.front()));
+    if (free_batches_.size() < context_.pipeline_depth) free_batches_.push_back(std::move(batches_.front()));
     batches_.pop_front();
     if (batches_.empty() && boundaries_.empty()) {
       source_.check_end();
       event_checker_.check_end();
     }
   }
-  return has_new_batch || (!boundaries_.empty() && batches_.size() < kPipelineDepth);
+  return has_new_batch || (!boundaries_.empty() && batches_.size() < context_.pipeline_depth);
 }
 
 bool PartitionReexecutor::extend_pipeline() {
@@ -75,7 +74,7 @@ bool PartitionReexecutor::awaits_results(std::size_t function_index) const {
 
 bool PartitionReexecutor::read_batch() {
   if (boundaries_.empty()) return false;
-  if (batches_.size() >= kPipelineDepth) {
+  if (batches_.size() >= context_.pipeline_depth) {
     if (extra_batch_count_ == 0) return false;
     --extra_batch_count_;
   }

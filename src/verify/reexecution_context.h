@@ -16,6 +16,7 @@ struct ReexecutionContext {
   const ClusterLayout& layout;
   std::span<const LoadedChain* const> chains;
   const StoreHistory& history;
+  std::size_t pipeline_depth = 0;  // The batches that a partition may hold without a stall.
   // Makes a partition run again. Safe in any thread.
   std::function<void(std::uint32_t partition)> wake_partition;
 

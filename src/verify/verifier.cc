@@ -11,6 +11,14 @@
 namespace chainkeeper {
 namespace {
 
+// The recorded order has runs of operations from one partition. The other partitions can use their
+// threads meanwhile only by reading ahead, which costs memory: about 250 kB for each batch.
+std::size_t choose_pipeline_depth(std::size_t thread_count, std::size_t partition_count) {
+  constexpr std::size_t kMinDepth = 8;
+  constexpr std::size_t kTotalBatchCount = 2048;
+  return thread_count == 1 ? kMinDepth : std::max(kMinDepth, kTotalBatchCount / partition_count);
+}
+
 // Runs the partitions that can advance, on any number of threads. A shard runs in the thread that
 // submits operations to it.
 class Verifier {
@@ -183,7 +191,7 @@ VerificationResult verify_history(const ClusterLayout& layout,
                       history.partitions.size() == layout.partition_count,
                   "{} chains, {} sources and {} event logs for {} partitions", chains.size(),
                   sources.size(), history.partitions.size(), layout.partition_count);
-  ReexecutionContext context{layout, chains, history};
+  ReexecutionContext context{layout, chains, history, choose_pipeline_depth(options.thread_count, layout.partition_count)};
   std::optional<std::string> violation;
   try {
     Verifier(context, sources, options).run();
