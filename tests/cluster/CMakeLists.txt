@@ -7,3 +7,9 @@ target_compile_definitions(chainkeeper_cluster_support PUBLIC
 add_dependencies(chainkeeper_cluster_support chainkeeper)
 
 chainkeeper_add_test(cluster . chainkeeper_cluster_support)
+
+foreach(mode tun vxlan)
+  add_test(NAME GatewayDemo.${mode} COMMAND ${PROJECT_SOURCE_DIR}/scripts/gateway-demo ${mode})
+  set_tests_properties(GatewayDemo.${mode} PROPERTIES ENVIRONMENT CHAINKEEPER=$<TARGET_FILE:chainkeeper>
+    SKIP_RETURN_CODE 77 RUN_SERIAL ON TIMEOUT 900 LABELS cluster)
+endforeach()

@@ -41,13 +41,17 @@ struct Delivery {
   PacketBytes bytes;
 };
 
-// Raft tolerates no peer that lies: a replica stops by design if a committed entry is invalid, or
-// if two bootstraps name different voters.
+// Raft tolerates no peer that lies: a replica stops by design if a committed entry or a snapshot is
+// invalid, or if two bootstraps name different voters.
 bool is_trusted(const Delivery& delivery) {
   const auto type = static_cast<MessageType>(delivery.bytes[0]);
-  return !delivery.is_datagram &&
-         (type == MessageType::kRaft || type == MessageType::kBootstrapGroup);
+  return !delivery.is_datagram && delivery.to.port < kStoreCount &&
+         (type == MessageType::kRaft || type == MessageType::kPieces ||
+          type == MessageType::kRaftSnapshotOffer || type == MessageType::kBootstrapGroup);
 }
+
+// The port of a node is its index.
+NodeId make_node_id(std::uint16_t index) { return {index + 1U, {1, index}}; }
 
 // A table grows to any slot that a well-formed delta names, which would exhaust the fuzzer's
 // memory.
@@ -76,9 +80,8 @@ bool has_large_slot(ByteView message) {
 
 class QueueTransport final : public Transport {
  public:
-  // The port of a node is its index.
   QueueTransport(std::uint16_t index, std::deque<Delivery>& queue)
-      : id_{index + 1U, {1, index}}, queue_(queue) {}
+      : id_(make_node_id(index)), queue_(queue) {}
 
   const NodeId& get_id() const override { return id_; }
   void disconnect(const NodeId& /*peer*/) override {}
@@ -87,7 +90,7 @@ class QueueTransport final : public Transport {
     PacketBytes bytes;
     message.visit_parts(
         [&](ByteView part) { bytes.insert(bytes.end(), part.begin(), part.end()); });
-    if (to.incarnation == to.address.port + 1U) queue_.push_back({id_, to.address, false, bytes});
+    if (to == make_node_id(to.address.port)) queue_.push_back({id_, to.address, false, bytes});
   }
 
   void send_encoded_datagram(const SocketAddress& to, ByteView datagram) override {
