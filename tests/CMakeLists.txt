@@ -5,7 +5,7 @@ add_library(chainkeeper_test_include INTERFACE)
 target_include_directories(chainkeeper_test_include INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
 chainkeeper_add_module(test_support support chainkeeper_test_include chainkeeper_base GTest::gmock)
 
-foreach(module api base packet config state net raft protocol store instance edge gateway control launcher)
+foreach(module api base packet config state net raft protocol store instance edge gateway collector)
   chainkeeper_add_test(${module} unit/${module} chainkeeper_${module})
 endforeach()
 
@@ -17,7 +17,12 @@ endforeach()
 target_link_libraries(ids_test PRIVATE chainkeeper_traffic)
 target_link_libraries(scan_detector_test PRIVATE chainkeeper_traffic)
 target_link_libraries(traffic_test PRIVATE chainkeeper_launcher)
+target_link_libraries(collector_test PRIVATE chainkeeper_launcher)
 
 add_subdirectory(cluster)
+foreach(module control launcher)
+  chainkeeper_add_test(${module} unit/${module} chainkeeper_cluster_support chainkeeper_store
+    chainkeeper_instance chainkeeper_functions)
+endforeach()
 add_subdirectory(fuzz)
 add_subdirectory(simulation)

@@ -16,9 +16,14 @@ constexpr int kFailureCountBeforeWarning = 50;
 
 }  // namespace
 
+void commit_fenced(EtcdClient& etcd, const NodeId& controller, EtcdTransaction transaction) {
+  transaction.expected_values.emplace_back(kControllerKey, encode_etcd_value(controller));
+  if (!etcd.commit_transaction(transaction)) throw EtcdError("a guard of a write to etcd failed");
+}
+
 EtcdStorage::EtcdStorage(const EtcdEndpoints& endpoints, SocketTransport& transport,
                          Listener listener)
-    : encoded_id_(encode_etcd_value(transport.get_id())),
+    : id_(transport.get_id()),
       listener_(std::move(listener)),
       tasks_(transport),
       etcd_(endpoints),
@@ -77,10 +82,10 @@ void EtcdStorage::maintain_election() {
     // An etcd with an empty disk can give the new key the revision of the old one.
     if (election_mod_revision_ != 0) election_mod_revision_ = -1;
     etcd_.commit_transaction({.expected_mod_revisions = {{kControllerKey, 0}},
-                              .puts = {{kControllerKey, encoded_id_, lease_}}});
+                              .puts = {{kControllerKey, encode_etcd_value(id_), lease_}}});
     holder = etcd_.read_key(kControllerKey);
   }
-  if (holder.value != encoded_id_) {
+  if (holder.value != encode_etcd_value(id_)) {
     if (std::exchange(election_mod_revision_, 0) == 0) return;
     spdlog::warn("another controller has been elected");
     tasks_.post_task(listener_.handle_deposition);
@@ -142,29 +147,24 @@ void EtcdStorage::write_spec(const ClusterSpec& spec) {
     bundle.clear();
   }
   // The guard keeps a delayed copy of this request from replacing a later revision.
-  commit_fenced({.expected_mod_revisions = {{kSpecKey, stored.mod_revision}},
+  commit_fenced(etcd_, id_, {.expected_mod_revisions = {{kSpecKey, stored.mod_revision}},
                  .puts = {{kSpecKey, encode_spec(stripped)}},
                  .deleted_prefixes = {unused_prefixes.begin(), unused_prefixes.end()}});
   tasks_.post_task(listener_.handle_saved_spec);
 }
 
 void EtcdStorage::write_summary(const ClusterSummary& summary) {
-  commit_fenced({.puts = {{kSummaryKey, encode_etcd_value(summary)}}});
+  commit_fenced(etcd_, id_, {.puts = {{kSummaryKey, encode_etcd_value(summary)}}});
 }
 
 void EtcdStorage::write_bundle(ConfigVersion version, const PackedBundle& bundle) {
   const std::string prefix = get_bundle_prefix(version);
-  commit_fenced({.deleted_prefixes = {prefix}});
+  commit_fenced(etcd_, id_, {.deleted_prefixes = {prefix}});
   for (std::size_t offset = 0; offset < bundle.size(); offset += EtcdClient::kMaxValueBytes) {
-    commit_fenced({.puts = {{fmt::format("{}{:010}", prefix, offset),
+    commit_fenced(etcd_, id_, {.puts = {{fmt::format("{}{:010}", prefix, offset),
                              bundle.substr(offset, EtcdClient::kMaxValueBytes)}}});
     etcd_.renew_lease(lease_);
   }
-}
-
-void EtcdStorage::commit_fenced(EtcdTransaction transaction) {
-  transaction.expected_values.emplace_back(kControllerKey, encoded_id_);
-  if (!etcd_.commit_transaction(transaction)) throw EtcdError("a guard of a write to etcd failed");
 }
 
 EtcdController::EtcdController(SocketTransport& transport, const EtcdEndpoints& endpoints,

@@ -13,6 +13,9 @@
 
 namespace chainkeeper {
 
+// Commits `transaction` only if `controller` holds the election. Throws EtcdError otherwise.
+void commit_fenced(EtcdClient& etcd, const NodeId& controller, EtcdTransaction transaction);
+
 // A write belongs to the election that the event loop knew of when it asked for it.
 template <typename T>
 struct EtcdWrite {
@@ -52,9 +55,8 @@ class EtcdStorage final : public ControllerStorage {
   void write_spec(const ClusterSpec& spec);
   void write_summary(const ClusterSummary& summary);
   void write_bundle(ConfigVersion version, const PackedBundle& bundle);
-  void commit_fenced(EtcdTransaction transaction);
 
-  std::string encoded_id_;
+  NodeId id_;
   Listener listener_;
   TaskQueue tasks_;
   std::uint64_t announced_election_ = 0;  // Only for the event loop.

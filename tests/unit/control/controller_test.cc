@@ -1,0 +1,309 @@
+#include <gmock/gmock.h>
+
+#include <bit>
+#include <numeric>
+
+#include "memory_cluster.h"
+
+namespace chainkeeper {
+namespace {
+
+using testing::Each;
+using testing::Field;
+using testing::HasSubstr;
+
+constexpr std::uint64_t kClusterId = 7;
+constexpr std::uint32_t kPartitionCount = 8;
+
+MATCHER(IsAccepted, "") {
+  *result_listener << arg.reason;
+  return arg.code == ReplyCode::kAccepted;
+}
+
+MATCHER_P(IsRejectedWith, text, "") {
+  *result_listener << arg.reason;
+  return arg.code == ReplyCode::kRejected && arg.reason.find(text) != std::string::npos;
+}
+
+auto has_health(GroupHealth health) { return Each(Field(&GroupStatus::health, health)); }
+
+std::vector<NodeId> list_active_instances(const ClusterStatus& status, std::size_t function) {
+  std::vector<NodeId> instances;
+  for (const GroupStatus& group : status.groups) {
+    if (group.partition) instances.push_back(group.partition->stages[function].active_instance);
+  }
+  return instances;
+}
+
+int count_differences(const std::vector<NodeId>& left, const std::vector<NodeId>& right) {
+  return std::inner_product(left.begin(), left.end(), right.begin(), 0, std::plus{},
+                            std::not_equal_to{});
+}
+
+class ControllerTest : public testing::Test {
+ protected:
+  ClusterStatus start_cluster(std::size_t store_count, std::size_t instance_count = 4) {
+    stores = cluster.add_stores(store_count);
+    instances = cluster.add_instances(instance_count);
+    EXPECT_THAT(cluster.send_request(make_init(kClusterId)), IsAccepted());
+    return cluster.wait_until_converged();
+  }
+
+  InitRequest make_init(std::uint64_t cluster_id) const {
+    return make_init_request(chain, ClockMode::kLive, cluster_id, /*random_seed=*/1);
+  }
+
+  ReloadRequest make_reload(const LoadedChain& next) const {
+    return {chain.version, {next.version, next.config.plan}, pack_bundle(next.bundle)};
+  }
+
+  ControlReply recover_lost_groups() {
+    RecoverRequest request;
+    for (const GroupStatus& group : cluster.fetch_status().groups) {
+      request.lost_generations[group.group] = group.generation;
+    }
+    return cluster.send_request(request);
+  }
+
+  int count_placement_commands() {
+    return cluster.command_counts[MessageType::kSetVoters] +
+           cluster.command_counts[MessageType::kTransferLeadership] +
+           cluster.command_counts[MessageType::kAssignInstances];
+  }
+
+  LoadedChain chain = load_test_chain(kPartitionCount, /*instance_count=*/2);
+  MemoryCluster cluster;
+  std::vector<NodeId> stores;
+  std::vector<NodeId> instances;
+};
+
+TEST_F(ControllerTest, StartsRedundantGroupsWithWarmStandbysAndThenSendsNothing) {
+  const ClusterStatus status = start_cluster(3);
+
+  EXPECT_THAT(status.groups, has_health(GroupHealth::kRedundant));
+  for (const NodeId& store : stores) EXPECT_THAT(status.find_node(store)->primary_count, testing::AnyOf(3, 4));
+  for (const NodeId& instance : instances) {
+    EXPECT_EQ(status.find_node(instance)->primary_count, kPartitionCount / 2);
+    EXPECT_EQ(status.find_node(instance)->secondary_count, kPartitionCount / 2);
+  }
+  cluster.command_counts.clear();
+  cluster.run_for(2s);
+  EXPECT_THAT(cluster.command_counts, testing::IsEmpty());
+}
+
+TEST_F(ControllerTest, InitNeedsEnoughStoresAndHappensOnce) {
+  cluster.add_stores(2);
+  EXPECT_THAT(cluster.send_request(ScaleRequest{0, 1}), IsRejectedWith("run `init` first"));
+  EXPECT_THAT(cluster.send_request(make_init(kClusterId)), IsRejectedWith("2 store nodes"));
+  start_cluster(1);
+  EXPECT_THAT(cluster.send_request(make_init(kClusterId)), IsAccepted());
+  EXPECT_THAT(cluster.send_request(make_init(8)), IsRejectedWith("already initialized"));
+}
+
+TEST_F(ControllerTest, InitRefusesNodesOfAnotherCluster) {
+  start_cluster(3);
+  for (const NodeId& store : stores) cluster.kill_node(store);
+  cluster.stored_spec.reset();
+  cluster.replace_controller();
+  cluster.add_stores(3);
+  EXPECT_THAT(cluster.send_request(make_init(8)), IsRejectedWith("already belongs to cluster"));
+}
+
+TEST_F(ControllerTest, SendsNoCommandBeforeTheSpecIsStored) {
+  cluster.add_stores(3);
+  cluster.is_storage_available = false;
+  EXPECT_EQ(cluster.send_request(make_init(kClusterId)).code, ReplyCode::kUnavailable);
+  EXPECT_THAT(cluster.command_counts, testing::IsEmpty());
+}
+
+TEST_F(ControllerTest, StoredInitDoesNotBootstrapRestartedNodes) {
+  stores = cluster.add_stores(3);
+  ASSERT_THAT(cluster.send_request(make_init(kClusterId)), IsAccepted());
+  const ClusterSpec initial_spec = cluster.stored_spec.value();
+  ASSERT_FALSE(initial_spec.origins.empty());
+  for (const NodeId& store : stores) cluster.kill_node(store);
+  cluster.stored_spec = initial_spec;
+  cluster.replace_controller();
+  cluster.add_stores(3);
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.fetch_status().groups, has_health(GroupHealth::kLost));
+}
+
+TEST_F(ControllerTest, RunsOnTwoReplicasUntilAStoreAppearsAndRepairsAFewGroupsAtATime) {
+  start_cluster(3);
+  cluster.kill_node(stores[0]);
+  EXPECT_THAT(cluster.wait_until_converged().groups, has_health(GroupHealth::kDegraded));
+
+  const NodeId replacement = cluster.add_stores(1).front();
+  while (cluster.command_counts[MessageType::kSetVoters] == 0) cluster.run_for(1ms);
+  EXPECT_EQ(cluster.command_counts[MessageType::kSetVoters], 4);
+  const ClusterStatus status = cluster.wait_until_converged();
+  EXPECT_THAT(status.groups, has_health(GroupHealth::kRedundant));
+  EXPECT_GE(status.find_node(replacement)->primary_count, 3);
+}
+
+TEST_F(ControllerTest, SpreadsGroupsOntoAddedStoresAndOffADrainedOne) {
+  start_cluster(3);
+  EXPECT_THAT(cluster.send_request(DrainRequest{{stores[0]}}), IsRejectedWith("would remain"));
+  const std::vector<NodeId> added = cluster.add_stores(3);
+  ClusterStatus status = cluster.wait_until_converged();
+  for (const NodeId& store : added) EXPECT_GE(status.find_node(store)->primary_count, 1);
+
+  ASSERT_THAT(cluster.send_request(DrainRequest{{stores[0]}}), IsAccepted());
+  EXPECT_FALSE(cluster.fetch_status().are_drained({stores[0]}));
+  status = cluster.wait_for_status([&](auto& current) { return current.are_drained({stores[0]}); });
+  EXPECT_THAT(status.groups, Each(Field(&GroupStatus::voters, Not(testing::Contains(stores[0])))));
+  EXPECT_THAT(status.groups, has_health(GroupHealth::kRedundant));
+
+  ASSERT_THAT(cluster.send_request(DrainRequest{{stores[0]}, /*is_cancelled=*/true}), IsAccepted());
+  EXPECT_EQ(cluster.wait_until_converged().find_node(stores[0])->state, NodeState::kInUse);
+}
+
+TEST_F(ControllerTest, DissolvesASetWhoseDeadMemberDoesNotReturn) {
+  start_cluster(6);
+  cluster.kill_node(stores[0]);
+  EXPECT_FALSE(cluster.wait_until_converged().is_redundant());
+  cluster.run_for(ControllerOptions{}.restart_timeout);
+  EXPECT_TRUE(cluster.wait_until_converged().is_redundant());
+}
+
+TEST_F(ControllerTest, ScaleAndMoveChangeOnlyThePartitionsThatTheyMust) {
+  const std::vector<NodeId> initial = list_active_instances(start_cluster(3, 6), 0);
+  ASSERT_THAT(cluster.send_request(ScaleRequest{0, 4}), IsAccepted());
+  const ClusterStatus scaled = cluster.wait_until_converged();
+  EXPECT_EQ(count_differences(initial, list_active_instances(scaled, 0)), kPartitionCount / 2);
+
+  const auto partitions = choose_partitions(scaled.functions[0].placement, 0.375, {});
+  ASSERT_THAT(cluster.send_request(make_move_request(scaled, 0, partitions, {})), IsAccepted());
+  cluster.replace_controller();
+  const std::vector<NodeId> moved = list_active_instances(cluster.wait_until_converged(), 0);
+  EXPECT_EQ(count_differences(list_active_instances(scaled, 0), moved), 3);
+  EXPECT_THAT(cluster.send_request(MoveRequest{0, {{0, stores[0]}}}),
+              IsRejectedWith("not a running instance"));
+}
+
+TEST_F(ControllerTest, FunctionWithoutInstancesGetsTheNextSpare) {
+  const ClusterStatus before = start_cluster(3);
+  const std::vector<Candidate>& own = before.functions[1].placement.instances;
+  EXPECT_THAT(cluster.send_request(DrainRequest{{own[0].id, own[1].id}}),
+              IsRejectedWith("no instance of scan_detector"));
+  for (const Candidate& instance : own) cluster.kill_node(instance.id);
+  cluster.run_for(3s);
+  EXPECT_THAT(list_active_instances(cluster.fetch_status(), 1), Each(NodeId{}));
+
+  const NodeId spare = cluster.add_instances(1).front();
+  EXPECT_THAT(list_active_instances(cluster.wait_until_converged(), 1), Each(spare));
+}
+
+TEST_F(ControllerTest, NewOrPausedControllerMovesNothing) {
+  start_cluster(7, 7);
+  ASSERT_THAT(cluster.send_request(ScaleRequest{1, 3}), IsAccepted());
+  cluster.wait_until_converged();
+  cluster.command_counts.clear();
+
+  cluster.replace_controller();
+  cluster.wait_until_converged();
+  cluster.set_paused(cluster.get_controller_id(), true);
+  cluster.run_for(5s);
+  cluster.set_paused(cluster.get_controller_id(), false);
+  cluster.wait_until_converged();
+  EXPECT_EQ(count_placement_commands(), 0);
+}
+
+TEST_F(ControllerTest, AdoptsTheNewestSpecFromStoresWhenEtcdIsOldEmptyOrOfAnotherCluster) {
+  start_cluster(3, 5);
+  const ClusterSpec old_spec = cluster.stored_spec.value();
+  ClusterSpec foreign_spec = old_spec;
+  foreign_spec.layout.cluster_id = 99;
+  foreign_spec.revision = 1000;
+  ASSERT_THAT(cluster.send_request(ScaleRequest{0, 3}), IsAccepted());
+  cluster.wait_until_converged();
+  const std::string expected = encode_spec(cluster.stored_spec.value());
+  cluster.command_counts.clear();
+
+  for (const auto& stored : std::vector<std::optional<ClusterSpec>>{old_spec, {}, foreign_spec}) {
+    cluster.stored_spec = stored;
+    cluster.replace_controller();
+    EXPECT_EQ(cluster.wait_until_converged().functions[0].placement.instances.size(), 3);
+    EXPECT_EQ(encode_spec(cluster.stored_spec.value()), expected);
+  }
+  EXPECT_EQ(count_placement_commands(), 0);
+}
+
+TEST_F(ControllerTest, GroupWithoutMajorityStopsUntilItIsRecovered) {
+  start_cluster(3);
+  EXPECT_THAT(recover_lost_groups(), IsRejectedWith("has a quorum"));
+  for (const Generation generation : {1, 2}) {
+    // The first time one replica survives, and the second time none.
+    for (std::size_t index = generation == 1 ? 1 : 0; index < stores.size(); ++index) {
+      cluster.kill_node(stores[index]);
+    }
+    std::ranges::copy(cluster.add_stores(3), std::back_inserter(stores));
+    cluster.run_for(5s);
+    EXPECT_THAT(cluster.fetch_status().groups, has_health(GroupHealth::kLost));
+
+    ASSERT_THAT(recover_lost_groups(), IsAccepted());
+    const ClusterStatus status = cluster.wait_until_converged();
+    EXPECT_THAT(status.groups, has_health(GroupHealth::kRedundant));
+    EXPECT_THAT(status.groups, Each(Field(&GroupStatus::generation, generation)));
+    EXPECT_EQ(cluster.command_counts[MessageType::kRecoverGroup], status.groups.size());
+  }
+}
+
+TEST_F(ControllerTest, ReloadReachesEveryPartitionAcrossAControllerChange) {
+  start_cluster(3);
+  const LoadedChain next = load_test_chain(kPartitionCount, 2, "udp_timeout = '400s'");
+  ASSERT_THAT(cluster.send_request(make_reload(next)), IsAccepted());
+  cluster.replace_controller();
+
+  for (const GroupStatus& group : cluster.wait_until_converged().groups) {
+    if (!group.partition) continue;
+    EXPECT_EQ(group.partition->config_version, next.version);
+    EXPECT_EQ(group.partition->stamped_record_count, 1);
+  }
+  EXPECT_EQ(cluster.stored_spec->bundles.size(), 1);
+  EXPECT_THAT(cluster.send_request(make_reload(load_test_chain(kPartitionCount, 3))),
+              IsRejectedWith("another reload"));
+}
+
+TEST_F(ControllerTest, ReloadThatAnInstanceCannotLoadChangesNothing) {
+  start_cluster(3);
+  LoadedChain next = load_test_chain(kPartitionCount, 2, "udp_timeout = '400s'");
+  next.bundle.text.replace(next.bundle.text.find("400s"), 4, "soon");
+  next.version = compute_config_version(next.bundle);
+  ASSERT_THAT(cluster.send_request(make_reload(next)), IsAccepted());
+
+  const ClusterStatus status = cluster.wait_until_converged();
+  EXPECT_THAT(status.reload_error, HasSubstr("udp_timeout"));
+  EXPECT_EQ(status.config.version, chain.version);
+  EXPECT_EQ(status.groups[0].partition->stamped_record_count, 0);
+}
+
+// CHAINKEEPER_TEST_NODES=1000 prints the figures in docs/deployment.md.
+TEST(LargeClusterTest, ConvergesAndRepairsWithLinearMessages) {
+  const char* setting = std::getenv("CHAINKEEPER_TEST_NODES");
+  const std::size_t node_count = setting == nullptr ? 60 : std::stoul(setting);
+  const std::uint32_t partition_count = std::bit_ceil(node_count);
+  MemoryCluster cluster;
+  const std::vector<NodeId> stores = cluster.add_stores(node_count * 2 / 5 + 2);
+  const std::vector<NodeId> instances = cluster.add_instances(node_count * 3 / 5 - 2);
+  const LoadedChain chain = load_test_chain(partition_count, instances.size() / 2);
+  ASSERT_THAT(cluster.send_request(make_init_request(chain, ClockMode::kLive, 1, 1)), IsAccepted());
+  ASSERT_TRUE(cluster.wait_until_converged().is_redundant());
+
+  const auto measure_load = [&](const char* phase) {
+    cluster.controller_cpu_time = {};
+    cluster.run_for(4s);
+    fmt::print("{}: the controller used {:.3f} cores\n", phase, cluster.controller_cpu_time / 4.0s);
+  };
+  measure_load("idle");
+  cluster.kill_node(stores[0]);
+  cluster.kill_node(instances[0]);
+  measure_load("repair");
+  EXPECT_TRUE(cluster.wait_until_converged().is_redundant());
+  fmt::print("the largest command had {} bytes\n", cluster.max_command_byte_count);
+  EXPECT_LT(cluster.max_command_byte_count, 2000 + 100 * partition_count);
+}
+
+}  // namespace
+}  // namespace chainkeeper

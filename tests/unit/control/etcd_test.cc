@@ -1,0 +1,178 @@
+// These tests run a real etcd.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "cluster/support/program.h"
+#include "control/cluster_lookup.h"
+#include "control/controller_watcher.h"
+#include "control/etcd_schema.h"
+#include "control/etcd_storage.h"
+#include "control/controller_client.h"
+#include "launcher/local_etcd.h"
+
+namespace chainkeeper {
+namespace {
+
+// An EtcdStorage, with the events that its controller would get.
+struct Contender {
+  explicit Contender(const EtcdEndpoints& endpoints)
+      : storage(endpoints, transport,
+                {[this](std::optional<ClusterSpec> spec) {
+                   ++election_count;
+                   stored = std::move(spec);
+                 },
+                 [this] { ++deposition_count; }, [this] { ++save_count; }}) {}
+
+  bool wait_for_count(const int& counter, int expected, Duration timeout = 60s) {
+    MessageReceiver receiver([](const NodeId&, ByteView) {});
+    return wait_until(
+        [&] {
+          transport.run_once(receiver, 1ms);
+          return counter == expected;
+        },
+        timeout);
+  }
+
+  int election_count = 0;
+  int deposition_count = 0;
+  int save_count = 0;
+  std::optional<ClusterSpec> stored;
+  SocketTransport transport{kAnyLoopbackPort};
+  EtcdStorage storage;
+};
+
+ClusterSpec make_spec(std::uint64_t revision, const ConfigBundle& bundle) {
+  const ConfigVersion version = compute_config_version(bundle);
+  return {.revision = revision,
+          .layout = {.cluster_id = 1, .partition_count = 1},
+          .replica_count = 1,
+          .config = {version},
+          .bundles = {{version, pack_bundle(bundle)}}};
+}
+
+class EtcdTest : public testing::Test {
+ protected:
+  void SetUp() override { start_etcd("first"); }
+
+  void start_etcd(const std::string& data_directory) {
+    pid = group.start_process(etcd.make_process_spec(directory.get_path() / data_directory)).pid;
+    ASSERT_TRUE(wait_until([&] {
+      try {
+        return client.commit_transaction({.puts = {{"/probe", "up"}}});
+      } catch (const EtcdError&) {
+        return false;
+      }
+    }));
+  }
+
+  void stop_etcd() {
+    group.kill_process(pid);
+    group.wait_for_exit(pid);
+  }
+
+  TemporaryDirectory directory;
+  LocalEtcd etcd;
+  ProcessGroup group{directory.get_path(), {}};
+  pid_t pid = 0;
+  EtcdEndpoints endpoints{etcd.get_address()};
+  EtcdClient client{endpoints};
+};
+
+TEST_F(EtcdTest, EachGuardCanFailAndCanHold) {
+  const std::string binary("a\0\xff", 3);
+  EXPECT_FALSE(client.commit_transaction({.expected_values = {{"/key", ""}}}));
+  const EtcdTransaction create{.expected_mod_revisions = {{"/key", 0}}, .puts = {{"/key", binary}}};
+  EXPECT_TRUE(client.commit_transaction(create));
+  EXPECT_FALSE(client.commit_transaction(create));
+
+  const EtcdEntry entry = client.read_key("/key");
+  EXPECT_EQ(entry.value, binary);
+  const auto remove = [&](const std::string& value, std::int64_t revision) {
+    client.commit_transaction({{{"/key", value}}, {{"/key", revision}}, {}, {"/k"}});
+    return !client.read_key("/key").value;
+  };
+  EXPECT_FALSE(remove("other", entry.mod_revision));
+  EXPECT_FALSE(remove(binary, entry.mod_revision - 1));
+  EXPECT_TRUE(remove(binary, entry.mod_revision));
+  EXPECT_TRUE(client.read_key("/probe").value);
+}
+
+TEST_F(EtcdTest, ReportsARevokedLeaseAnOversizedValueAndADeadEndpoint) {
+  const std::int64_t lease = client.grant_lease(60s);
+  EXPECT_TRUE(client.renew_lease(lease));
+  client.revoke_lease(lease);
+  EXPECT_FALSE(client.renew_lease(lease));
+  EXPECT_THROW(client.commit_transaction({.puts = {{"/key", std::string(1'700'000, 'x')}}}), EtcdError);
+
+  const LocalEtcd never_started;
+  EtcdClient rotating({never_started.get_address(), etcd.get_address()});
+  EXPECT_THROW(rotating.read_key("/probe"), EtcdError);
+  EXPECT_EQ(rotating.read_key("/probe").value, "up");
+}
+
+TEST_F(EtcdTest, OneContenderIsElectedAndItsSuccessorReadsABundleAboveTheRequestLimit) {
+  ConfigBundle bundle{"chain.toml", "text"};
+  std::mt19937 random(1);
+  std::generate_n(std::back_inserter(bundle.files["rules"]), 3'500'000, random);
+  Contender first(endpoints);
+  ASSERT_TRUE(first.wait_for_count(first.election_count, 1));
+  Contender second(endpoints);
+  second.storage.save_spec(make_spec(9, {}));
+  first.storage.save_spec(make_spec(1, {"chain.toml", "replaced"}));
+  ASSERT_TRUE(first.wait_for_count(first.save_count, 1));
+  first.storage.save_spec(make_spec(2, bundle));
+  ASSERT_TRUE(first.wait_for_count(first.save_count, 2));
+  EXPECT_FALSE(second.wait_for_count(second.election_count, 1, 300ms));
+
+  first.storage.resign();
+  ASSERT_TRUE(second.wait_for_count(second.election_count, 1));
+  EXPECT_EQ(second.save_count, 0);
+  EXPECT_TRUE(encode_spec(second.stored.value()) == encode_spec(make_spec(2, bundle)));
+  EXPECT_TRUE(fetch_config_bundle(endpoints, second.stored->config.version).files == bundle.files);
+  EXPECT_EQ(client.list_keys(std::string(kBundlePrefix)).size(), 4);
+}
+
+TEST_F(EtcdTest, FencedWriteFailsOnceAnotherControllerHoldsTheKey) {
+  Contender deposed(endpoints);
+  ASSERT_TRUE(deposed.wait_for_count(deposed.election_count, 1));
+  const NodeId& id = deposed.transport.get_id();
+  EXPECT_NO_THROW(commit_fenced(client, id, {.puts = {{"/key", "before"}}}));
+
+  client.commit_transaction({.puts = {{kControllerKey, encode_etcd_value(NodeId{5})}}});
+  EXPECT_THROW(commit_fenced(client, id, {.puts = {{"/key", "after"}}}), EtcdError);
+  EXPECT_EQ(client.read_key("/key").value, "before");
+  deposed.storage.save_spec(make_spec(1, {}));
+  ASSERT_TRUE(deposed.wait_for_count(deposed.deposition_count, 1));
+  EXPECT_FALSE(client.read_key(kSpecKey).value);
+}
+
+TEST_F(EtcdTest, ElectedControllerOutlastsEtcdAndLearnsThatItsDiskIsEmpty) {
+  Contender contender(endpoints);
+  ASSERT_TRUE(contender.wait_for_count(contender.election_count, 1));
+  contender.storage.save_spec(make_spec(1, {}));
+  ASSERT_TRUE(contender.wait_for_count(contender.save_count, 1));
+  stop_etcd();
+  start_etcd("empty");
+
+  ASSERT_TRUE(contender.wait_for_count(contender.election_count, 2));
+  EXPECT_FALSE(contender.stored);
+  EXPECT_EQ(contender.deposition_count, 0);
+}
+
+TEST_F(EtcdTest, WatcherFollowsElectionsAcrossARestartOfEtcd) {
+  std::atomic<std::uint64_t> incarnation = 0;
+  const ControllerWatcher watcher(endpoints, [&](const NodeId& id) { incarnation = id.incarnation; });
+  for (const std::uint64_t expected : {1, 2, 3}) {
+    if (expected == 3) {
+      stop_etcd();
+      start_etcd("empty");
+    }
+    client.commit_transaction({.puts = {{kControllerKey, encode_etcd_value(NodeId{expected})}}});
+    // Below the timeout of an idle watch, after which the key is read anyway.
+    EXPECT_TRUE(wait_until([&] { return incarnation == expected; }, 8s));
+  }
+}
+
+}  // namespace
+}  // namespace chainkeeper

@@ -1,0 +1,196 @@
+#include "memory_cluster.h"
+
+#include <ctime>
+
+#include <spdlog/spdlog.h>
+
+#include "control/controller_client.h"
+#include "functions/builtin.h"
+#include "instance/instance_node.h"
+#include "store/store_node.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr Duration kTestTimeout = 60s;
+
+const FunctionRegistry& get_registry() {
+  static const FunctionRegistry registry = get_builtin_functions();
+  return registry;
+}
+
+Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + Duration(time.tv_nsec);
+}
+
+}  // namespace
+
+LoadedChain load_test_chain(std::uint32_t partition_count, std::uint32_t instance_count,
+                            std::string_view nat_keys) {
+  const std::string text = fmt::format(R"(
+    cluster.partitions = {0}
+    network.subscriber_prefixes = ["100.64.0.0/10"]
+    [[function]]
+    type = "nat"
+    instances = {1}
+    public_prefixes = ["198.18.0.0/22"]
+    {2}
+    [[function]]
+    type = "scan_detector"
+    instances = {1})",
+                                       partition_count, instance_count, nat_keys);
+  return load_chain({"chain.toml", text}, get_registry());
+}
+
+struct MemoryCluster::Endpoint final : Transport {
+  Endpoint(MemoryCluster& owner, const NodeId& node_id) : cluster(owner), id(node_id) {}
+
+  const NodeId& get_id() const override { return id; }
+
+  void send_encoded_message(const NodeId& to, const MessageBuffer& message) override {
+    std::vector<std::uint8_t>& bytes = cluster.deliveries_.emplace_back(Delivery{id, to}).bytes;
+    message.visit_parts([&](ByteView part) { bytes.insert(bytes.end(), part.begin(), part.end()); });
+    if (id != cluster.controller_id_ || to == cluster.client_->id) return;
+    ++cluster.command_counts[static_cast<MessageType>(bytes[0])];
+    cluster.max_command_byte_count = std::max(cluster.max_command_byte_count, bytes.size());
+  }
+
+  void send_encoded_datagram(const SocketAddress& to, ByteView datagram) override {
+    cluster.deliveries_.push_back({id, {0, to}, {datagram.begin(), datagram.end()}});
+  }
+
+  void disconnect(const NodeId& /*peer*/) override {}
+
+  MemoryCluster& cluster;
+  NodeId id;
+  std::unique_ptr<Node> node;  // Null once it is killed.
+  std::function<void(const NodeId&)> set_controller;
+  bool is_paused = false;
+  std::vector<Delivery> inbox;
+  MonotonicTime deadline;
+};
+
+MemoryCluster::MemoryCluster(Duration step) : step_(step), client_(&add_endpoint()) {
+  spdlog::set_level(spdlog::level::off);
+  client_->node = std::make_unique<MessageReceiver>([this](const NodeId&, ByteView message) {
+    dispatch(message, [&](ControlReply reply) { reply_ = std::move(reply); });
+  });
+  replace_controller();
+}
+
+MemoryCluster::~MemoryCluster() = default;
+
+std::vector<NodeId> MemoryCluster::add_stores(std::size_t count) {
+  return add_nodes<StoreNode>("store", count, StoreOptions{.read_wall_clock = [] { return Time(1s); }});
+}
+
+std::vector<NodeId> MemoryCluster::add_instances(std::size_t count) {
+  return add_nodes<InstanceNode>("instance", count, InstanceOptions{.loads_in_background = false});
+}
+
+void MemoryCluster::kill_node(const NodeId& id) { endpoints_[id.address.ip]->node.reset(); }
+
+void MemoryCluster::set_paused(const NodeId& id, bool is_paused) {
+  endpoints_[id.address.ip]->is_paused = is_paused;
+}
+
+void MemoryCluster::replace_controller() {
+  if (controller_ != nullptr) kill_node(controller_id_);
+  unsaved_spec_.reset();
+  Endpoint& endpoint = add_endpoint();
+  controller_id_ = endpoint.id;
+  ControllerStorage& storage = *this;
+  auto controller = std::make_unique<Controller>(endpoint, storage, ControllerOptions{});
+  controller_ = controller.get();
+  endpoint.node = std::move(controller);
+  controller_->handle_election(stored_spec, now_);
+  for (const auto& other : endpoints_) {
+    if (other->node && other->set_controller) other->set_controller(controller_id_);
+  }
+}
+
+void MemoryCluster::run_for(Duration duration) {
+  for (const MonotonicTime end_time = now_ + duration; now_ < end_time;) run_step();
+}
+
+ControlReply MemoryCluster::send_request(const OperatorRequest& request) {
+  const MonotonicTime deadline = now_ + kTestTimeout;
+  do {
+    reply_.reset();
+    client_->send_message(controller_id_, ControlRequest{1, request});
+    while (!reply_ && now_ < deadline) run_step();
+    if (!reply_) return {.code = ReplyCode::kUnavailable};
+  } while (reply_->code == ReplyCode::kUnavailable);
+  return *reply_;
+}
+
+ClusterStatus MemoryCluster::wait_for_status(
+    const std::function<bool(const ClusterStatus&)>& is_done) {
+  for (const MonotonicTime deadline = now_ + kTestTimeout; now_ < deadline;) {
+    if (ClusterStatus status = fetch_status(); is_done(status)) return status;
+  }
+  throw std::runtime_error("the expected status did not occur");
+}
+
+ClusterStatus MemoryCluster::wait_until_converged() {
+  run_for(ControllerOptions{}.node_timeout + 200ms);
+  return wait_for_status([](const ClusterStatus& status) { return status.is_converged; });
+}
+
+MemoryCluster::Endpoint& MemoryCluster::add_endpoint() {
+  const auto index = static_cast<std::uint32_t>(endpoints_.size());
+  const NodeId id{hash_value(index), {index, 1}};
+  return *endpoints_.emplace_back(std::make_unique<Endpoint>(*this, id));
+}
+
+template <typename ReportingNode, typename Options>
+std::vector<NodeId> MemoryCluster::add_nodes(const std::string& role, std::size_t count,
+                                             Options options) {
+  std::vector<NodeId> ids;
+  while (ids.size() < count) {
+    const std::size_t index = name_counts_[role]++;
+    options.node = {fmt::format("{}:{}", role, index), fmt::format("host:{}", index % 3)};
+    Endpoint& endpoint = add_endpoint();
+    auto node = std::make_unique<ReportingNode>(endpoint, get_registry(), options);
+    endpoint.set_controller = std::bind_front(&ReportingNode::set_controller, node.get());
+    endpoint.set_controller(controller_id_);
+    endpoint.node = std::move(node);
+    ids.push_back(endpoint.id);
+  }
+  return ids;
+}
+
+void MemoryCluster::run_step() {
+  now_ += step_;
+  if (unsaved_spec_ && is_storage_available) {
+    stored_spec = std::exchange(unsaved_spec_, std::nullopt);
+    controller_->handle_saved_spec();
+  }
+  for (Delivery& delivery : std::exchange(deliveries_, {})) {
+    endpoints_[delivery.to.address.ip]->inbox.push_back(std::move(delivery));
+  }
+  for (const auto& endpoint : endpoints_) {
+    if (!endpoint->node) endpoint->inbox.clear();
+    if (!endpoint->node || endpoint->is_paused) continue;
+    const bool is_controller = endpoint->id == controller_id_;
+    if (is_controller) controller_cpu_time -= read_thread_cpu_time();
+    run_endpoint(*endpoint);
+    if (is_controller) controller_cpu_time += read_thread_cpu_time();
+  }
+}
+
+void MemoryCluster::run_endpoint(Endpoint& endpoint) {
+  if (endpoint.inbox.empty() && now_ < endpoint.deadline) return;
+  for (const Delivery& delivery : std::exchange(endpoint.inbox, {})) {
+    if (delivery.to.is_empty()) {
+      endpoint.node->handle_datagram(delivery.from.address, delivery.bytes, now_);
+    } else {
+      endpoint.node->handle_message(delivery.from, delivery.bytes, now_);
+    }
+  }
+  endpoint.deadline = std::min(endpoint.node->poll(now_), now_ + 100ms);
+}
+
+}  // namespace chainkeeper

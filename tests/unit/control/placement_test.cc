@@ -1,0 +1,314 @@
+#include <gmock/gmock.h>
+
+#include <map>
+#include <random>
+#include <set>
+
+#include "control/instance_placement.h"
+#include "control/instance_reconciler.h"
+#include "control/replica_placement.h"
+
+namespace chainkeeper {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr std::uint32_t kReplicaCount = 3;
+constexpr int kSeedCount = 200;
+
+NodeId make_id(std::uint64_t number) { return {number + 1}; }
+
+std::vector<Candidate> make_candidates(std::size_t count, std::size_t domain_count) {
+  std::vector<Candidate> candidates;
+  candidates.reserve(count);
+  for (std::size_t index = 0; index < count; ++index) {
+    candidates.push_back({make_id(index), index % domain_count});
+  }
+  return candidates;
+}
+
+ReplicaPlacement place_new_groups(std::size_t group_count, const ReplicaConstraints& constraints) {
+  return place_replicas({{}, std::vector(group_count, kUnplaced)}, constraints);
+}
+
+std::set<NodeId> get_members(const ReplicaPlacement& placement, std::size_t group) {
+  const auto& set = placement.replica_sets.at(placement.leader_slots[group] / kReplicaCount);
+  return {set.begin(), set.end()};
+}
+
+std::size_t count_moved_groups(const ReplicaPlacement& before, const ReplicaPlacement& after) {
+  std::size_t count = 0;
+  for (std::size_t group = 0; group < before.leader_slots.size(); ++group) {
+    count += get_members(before, group) != get_members(after, group);
+  }
+  return count;
+}
+
+int get_spread(const std::vector<int>& counts) {
+  return std::ranges::max(counts) - std::ranges::min(counts);
+}
+
+void check_replica_properties(const ReplicaPlacement& placement,
+                              const ReplicaConstraints& constraints) {
+  EXPECT_EQ(place_replicas(placement, constraints), placement);
+  std::set<NodeId> members;
+  for (const auto& set : placement.replica_sets) {
+    EXPECT_EQ(set.size(), kReplicaCount);
+    for (const NodeId& member : set) EXPECT_TRUE(members.insert(member).second);
+  }
+  const auto is_member = [&](const Candidate& store) { return members.contains(store.id); };
+  const std::size_t live_member_count = std::ranges::count_if(constraints.stores, is_member);
+  // No spare is idle while a set lacks a member.
+  EXPECT_EQ(live_member_count, std::min(members.size(), constraints.stores.size()));
+  std::vector<int> leader_counts(members.size());
+  for (const std::uint32_t slot : placement.leader_slots) ++leader_counts.at(slot);
+  EXPECT_LE(get_spread(leader_counts), 1);
+}
+
+TEST(ReplicaPlacementTest, FormsDisjointSetsAcrossDomains) {
+  const ReplicaConstraints constraints{kReplicaCount, make_candidates(62, 5)};
+  const ReplicaPlacement placement = place_new_groups(258, constraints);
+
+  check_replica_properties(placement, constraints);
+  EXPECT_EQ(placement.replica_sets.size(), 20);
+  for (const auto& set : placement.replica_sets) {
+    std::set<std::uint64_t> domains;
+    for (const NodeId& member : set) domains.insert((member.incarnation - 1) % 5);
+    EXPECT_EQ(domains.size(), kReplicaCount);
+  }
+}
+
+TEST(ReplicaPlacementTest, ReplacesDeadMemberFromAnUnusedDomainAndMovesNothingElse) {
+  ReplicaConstraints constraints{kReplicaCount, make_candidates(8, 3)};
+  const ReplicaPlacement before = place_new_groups(18, constraints);
+  std::erase(constraints.stores, Candidate{make_id(1), 1});
+
+  ReplicaPlacement expected = before;
+  std::ranges::replace(expected.replica_sets[0], make_id(1), make_id(7));
+  EXPECT_NE(expected, before);
+  EXPECT_EQ(place_replicas(before, constraints), expected);
+}
+
+TEST(ReplicaPlacementTest, UsesSpareOfTheSameDomainUntilABetterOneAppears) {
+  ReplicaConstraints constraints{kReplicaCount, make_candidates(4, 3)};
+  ReplicaPlacement placement = place_new_groups(4, constraints);
+  std::erase(constraints.stores, Candidate{make_id(2), 2});
+  placement = place_replicas(placement, constraints);
+  EXPECT_THAT(get_members(placement, 0), ElementsAre(make_id(0), make_id(1), make_id(3)));
+
+  constraints.stores.push_back({make_id(9), 2});
+  EXPECT_THAT(get_members(place_replicas(placement, constraints), 0),
+              testing::IsSupersetOf({make_id(1), make_id(9)}));
+}
+
+TEST(ReplicaPlacementTest, AddedSetTakesOnlyItsShare) {
+  const ReplicaPlacement before = place_new_groups(72, {kReplicaCount, make_candidates(9, 3)});
+  EXPECT_EQ(
+      count_moved_groups(before, place_replicas(before, {kReplicaCount, make_candidates(12, 3)})),
+      18);
+}
+
+TEST(ReplicaPlacementTest, DissolvesDegradedSetOnlyWhenAllowedAndMostSetsAreComplete) {
+  ReplicaConstraints constraints{kReplicaCount, make_candidates(9, 3)};
+  const ReplicaPlacement before = place_new_groups(27, constraints);
+  constraints.stores.pop_back();
+  EXPECT_EQ(place_replicas(before, constraints), before);
+
+  constraints.dissolves_degraded_sets = true;
+  EXPECT_EQ(count_moved_groups(before, place_replicas(before, constraints)), 9);
+
+  std::erase_if(constraints.stores, [](const Candidate& store) { return store.domain == 2; });
+  EXPECT_EQ(place_replicas(before, constraints), before);
+}
+
+TEST(ReplicaPlacementTest, InfersThePlacementOfAHalfFinishedRepair) {
+  ReplicaConstraints constraints{kReplicaCount, make_candidates(7, 3)};
+  const ReplicaPlacement before = place_new_groups(24, constraints);
+  constraints.stores.erase(constraints.stores.begin());
+  const ReplicaPlacement after = place_replicas(before, constraints);
+  std::vector<ObservedGroup> groups;
+  for (std::size_t group = 0; group < 24; ++group) {
+    const std::set<NodeId> voters = get_members(group == 0 ? after : before, group);
+    groups.push_back({{voters.begin(), voters.end()}, *voters.rbegin()});
+  }
+
+  const auto inferred = place_replicas(infer_replica_placement(groups, constraints), constraints);
+  EXPECT_EQ(count_moved_groups(after, inferred), 0);
+}
+
+TEST(ReplicaPlacementTest, KeepsItsPropertiesWhileNodesComeAndGo) {
+  for (int seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const std::size_t domain_count = 1 + random() % 6;
+    ReplicaConstraints constraints{kReplicaCount, make_candidates(3 + random() % 20, domain_count)};
+    ReplicaPlacement placement = place_new_groups(1 + random() % 80, constraints);
+    for (int step = 0; step < 30; ++step) {
+      if (random() % 2 == 0 || constraints.stores.empty()) {
+        constraints.stores.push_back({make_id(100 + step), random() % domain_count});
+      } else {
+        const auto victim = constraints.stores.begin() + random() % constraints.stores.size();
+        if (random() % 2 == 0) constraints.drained_nodes.push_back(victim->id);
+        constraints.stores.erase(victim);
+      }
+      constraints.dissolves_degraded_sets = random() % 2 == 0;
+      placement = place_replicas(placement, constraints);
+      check_replica_properties(placement, constraints);
+    }
+  }
+}
+
+class InstancePlacementTest : public testing::Test {
+ protected:
+  void create_partitions(std::size_t partition_count, std::size_t leader_count) {
+    placement = {{}, std::vector<InstancePair>(partition_count)};
+    leader_slots.clear();
+    for (std::size_t index = 0; index < partition_count; ++index) {
+      leader_slots.push_back(index % leader_count);
+    }
+  }
+
+  // Returns the number of partitions whose active instance changed.
+  int place_on(std::vector<Candidate> instances, const std::map<std::uint16_t, NodeId>& pins = {}) {
+    const std::vector<InstancePair> before = placement.partitions;
+    placement.instances = std::move(instances);
+    place_partitions(placement, leader_slots, pins);
+    int moved_count = 0;
+    for (std::size_t index = 0; index < before.size(); ++index) {
+      moved_count += before[index].active != placement.partitions[index].active;
+    }
+    return moved_count;
+  }
+
+  std::vector<int> count_actives(const std::vector<Candidate>& instances) const {
+    std::vector<int> counts;
+    counts.reserve(instances.size());
+    for (const Candidate& instance : instances) {
+      counts.push_back(std::ranges::count(placement.partitions, instance.id, &InstancePair::active));
+    }
+    return counts;
+  }
+
+  // The partitions that can stay are those within an even split that favors the fullest.
+  int compute_fewest_moves(const std::vector<Candidate>& instances) const {
+    std::vector<int> counts = count_actives(instances);
+    std::ranges::sort(counts, std::greater{});
+    const std::size_t total = placement.partitions.size();
+    int moved_count = total;
+    for (std::size_t rank = 0; rank < counts.size(); ++rank) {
+      moved_count -= std::min<int>(counts[rank], total / counts.size() + (rank < total % counts.size()));
+    }
+    return moved_count;
+  }
+
+  void check_standbys() const {
+    std::map<NodeId, std::uint64_t> domains;
+    std::set<std::uint64_t> distinct_domains;
+    for (const auto& [id, domain] : placement.instances) distinct_domains.insert(domains[id] = domain);
+    for (const auto& [active, standby] : placement.partitions) {
+      ASSERT_EQ(domains.contains(standby), domains.size() > 1);
+      EXPECT_NE(standby, active);
+      EXPECT_TRUE(distinct_domains.size() == 1 || domains.at(active) != domains.at(standby));
+    }
+  }
+
+  std::size_t get_max_peer_count() const {
+    std::map<std::uint32_t, std::set<NodeId>> peers;
+    std::size_t max_count = 0;
+    for (std::size_t index = 0; index < leader_slots.size(); ++index) {
+      std::set<NodeId>& own = peers[leader_slots[index]];
+      own.insert({placement.partitions[index].active, placement.partitions[index].standby});
+      max_count = std::max(max_count, own.size());
+    }
+    return max_count;
+  }
+
+  FunctionPlacement placement;
+  std::vector<std::uint32_t> leader_slots;
+};
+
+TEST_F(InstancePlacementTest, BalancesWithTheFewestMovesWhileInstancesComeAndGo) {
+  for (int seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    create_partitions(1 + random() % 100, 1 + random() % 12);
+    const std::size_t domain_count = 1 + random() % 5;
+    std::vector<Candidate> instances = make_candidates(1 + random() % 10, domain_count);
+    for (int step = 0; step < 15; ++step) {
+      const int fewest_moves = compute_fewest_moves(instances);
+      EXPECT_EQ(place_on(instances), fewest_moves);
+      EXPECT_LE(get_spread(count_actives(instances)), 1);
+      check_standbys();
+      const FunctionPlacement first = placement;
+      place_on(instances);
+      EXPECT_EQ(placement, first);
+      if (random() % 2 == 0 || instances.size() == 1) {
+        instances.push_back({make_id(100 + step), random() % domain_count});
+      } else {
+        instances.erase(instances.begin() + random() % instances.size());
+      }
+    }
+  }
+}
+
+TEST_F(InstancePlacementTest, PeersOfALeaderDoNotGrowWithTheCluster) {
+  for (const std::size_t scale : {1, 4, 16, 64}) {
+    SCOPED_TRACE(scale);
+    create_partitions(16 * scale, 3 * scale);
+    place_on(make_candidates(3 * scale, 3));
+    EXPECT_LE(get_max_peer_count(), 4);
+    place_on(make_candidates(4 * scale, 3));
+    EXPECT_LE(get_max_peer_count(), 6);
+  }
+}
+
+TEST_F(InstancePlacementTest, PinMovesOnePartitionAndKeepsTheOldInstanceAsStandby) {
+  create_partitions(16, 3);
+  place_on(make_candidates(4, 4));
+  const InstancePair before = placement.partitions[5];
+
+  EXPECT_EQ(place_on(placement.instances, {{5, before.standby}}), 1);
+  EXPECT_EQ(placement.partitions[5].active, before.standby);
+  EXPECT_EQ(place_on(placement.instances), 1);
+}
+
+TEST(InstanceSelectionTest, DealsScarceSparesInTurnAndRespectsRequestedFunctions) {
+  std::vector<InstanceCandidate> candidates;
+  for (const Candidate& node : make_candidates(5, 2)) candidates.push_back({node});
+  candidates[4].function_index = 1;
+  std::vector<FunctionPlacement> functions(2);
+
+  select_instances(functions, {4, 2}, candidates);
+  EXPECT_EQ(functions[0].instances.size(), 3);
+  EXPECT_THAT(functions[1].instances, ElementsAre(candidates[4].node, candidates[3].node));
+}
+
+TEST(InstanceSelectionTest, ScalingInKeepsTwoDomains) {
+  std::vector<InstanceCandidate> candidates;
+  for (const std::uint64_t domain : {0, 0, 0, 1}) {
+    candidates.push_back({{make_id(candidates.size()), domain}, 0});
+  }
+  std::vector<FunctionPlacement> functions(1);
+  select_instances(functions, {4}, candidates);
+  select_instances(functions, {2}, candidates);
+  EXPECT_THAT(functions[0].instances, ElementsAre(candidates[0].node, candidates[3].node));
+}
+
+TEST(AssignmentTest, KeepsOldInstancesUntilThePlannedOnesAreActiveAndWarm) {
+  const NodeId old_active = make_id(0);
+  const NodeId old_standby = make_id(1);
+  const InstancePair plan{make_id(2), make_id(3)};
+  const auto get_next = [&](const StageReport& stage) {
+    return get_next_assignment(plan, stage, [](const NodeId&) { return true; });
+  };
+
+  EXPECT_THAT(get_next({old_active, {old_active, old_standby}}),
+              ElementsAre(plan.active, old_active, plan.standby, old_standby));
+  EXPECT_THAT(get_next({plan.active, {plan.active, old_active}}),
+              ElementsAre(plan.active, plan.standby, old_active));
+  EXPECT_THAT(get_next({plan.active, {plan.active, plan.standby, old_active}}),
+              ElementsAre(plan.active, plan.standby));
+}
+
+}  // namespace
+}  // namespace chainkeeper

@@ -1,0 +1,145 @@
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cluster/support/program.h"
+#include "functions/builtin.h"
+#include "launcher/fault_injector.h"
+
+namespace chainkeeper {
+namespace {
+
+using testing::Contains;
+using testing::Key;
+using testing::Not;
+
+constexpr const char* kConfig = R"(
+  cluster.partitions = 4
+  network.subscriber_prefixes = ["100.64.0.0/10"]
+  [[function]]
+  type = "scan_detector"
+  name = "scan")";
+
+bool is_stopped(pid_t pid) {
+  return read_file(fmt::format("/proc/{}/status", pid)).find("T (stopped)") != std::string::npos;
+}
+
+class LocalClusterTest : public testing::Test {
+ protected:
+  // Starts the cluster too.
+  FaultInjector& prepare_faults(std::string_view entries) {
+    const FaultSchedule schedule =
+        parse_fault_schedule("faults.toml", fmt::format("fault = [{}]", entries), chain.config);
+    cluster.emplace(chain, LocalClusterOptions{.executable = CHAINKEEPER_PROGRAM,
+                                               .processes_path = directory.get_path() / "list.json",
+                                               .controller_count = get_controller_count(schedule)});
+    return injector.emplace(*cluster, schedule);
+  }
+
+  std::map<std::string, pid_t> read_pids() const {
+    std::map<std::string, pid_t> pids;
+    for (const Json& entry : Json::parse(read_file(directory.get_path() / "list.json"))) {
+      pids[entry["name"]] = entry["pid"];
+    }
+    return pids;
+  }
+
+  ClusterStatus wait_until_converged() const {
+    return ControllerClient(cluster->get_etcd_endpoints(), 60s)
+        .wait_for_status(
+            [](auto& status) { return status.is_converged && status.is_redundant(); }, "convergence");
+  }
+
+  FunctionRegistry registry = get_builtin_functions();
+  LoadedChain chain = load_chain({"chain.toml", kConfig}, registry);
+  TemporaryDirectory directory;
+  std::optional<LocalCluster> cluster;
+  std::optional<FaultInjector> injector;
+};
+
+TEST_F(LocalClusterTest, InjectsEachFaultAtItsFractionAndAccountsForDeadProcesses) {
+  FaultInjector& faults = prepare_faults(R"(
+    {at = 0.2, action = "pause", target = "store:1", duration = "1h"},
+    {at = 0.5, action = "kill", target = "scan:0"})");
+  const std::map<std::string, pid_t> pids = read_pids();
+  EXPECT_EQ(pids.size(), 7);
+  EXPECT_EQ(cluster->collect_reports().size(), 5);
+  const double cpu_seconds = cluster->get_cpu_seconds().at("scan");
+
+  faults.report_progress(0.49);
+  EXPECT_EQ(faults.get_injected_count(), 1);
+  EXPECT_TRUE(wait_until([&] { return is_stopped(pids.at("store:1")); }));
+  faults.report_progress(0.5);
+  EXPECT_TRUE(wait_until([&] { return !read_pids().contains("scan:0"); }));
+  EXPECT_TRUE(wait_until([&] { return !is_process_running(pids.at("scan:0")); }));
+  EXPECT_FALSE(faults.is_finished());
+  EXPECT_GE(cluster->get_cpu_seconds().at("scan"), cpu_seconds);
+  EXPECT_EQ(cluster->collect_reports().size(), 5);
+  EXPECT_THAT(cluster->get_crashes(), testing::IsEmpty());
+
+  kill(pids.at("scan:1"), SIGKILL);
+  ASSERT_TRUE(wait_until([&] { return !cluster->get_crashes().empty(); }));
+  EXPECT_THAT(cluster->get_crashes()[0], testing::StartsWith("scan:1 got signal 9"));
+  injector.reset();
+  cluster.reset();
+  for (const auto& [name, pid] : pids) EXPECT_FALSE(is_process_running(pid)) << name;
+}
+
+TEST_F(LocalClusterTest, CompletesOperationsWhileEtcdAndTheElectedControllerFail) {
+  prepare_faults(R"(
+    {at = 0.1, action = "restart", target = "etcd", duration = "50ms"},
+    {at = 0.1, action = "pause", target = "controller:1", duration = "10ms"},
+    {at = 0.2, action = "kill", target = "controller"},
+    {at = 0.3, action = "scale", target = "scan", instances = 4},
+    {at = 0.3, action = "move", target = "scan", fraction = 0.5},
+    {at = 0.4, action = "add_store"},
+    {at = 0.5, action = "drain", target = "store:0"})")
+      .finish();
+
+  const ClusterStatus status = wait_until_converged();
+  EXPECT_EQ(status.functions[0].placement.instances.size(), 4);
+  EXPECT_EQ(status.nodes[0].state, NodeState::kDrained);
+  EXPECT_EQ(status.layout->cluster_id, cluster->get_access().layout.cluster_id);
+  EXPECT_EQ(read_pids().size(), 10);
+}
+
+TEST_F(LocalClusterTest, FinishesWithoutAController) {
+  prepare_faults(R"(
+    {at = 0.1, action = "kill", target = "controller"},
+    {at = 0.2, action = "scale", target = "scan", instances = 3})")
+      .finish();
+  EXPECT_THAT(read_pids(), Not(Contains(Key("controller"))));
+  EXPECT_EQ(injector->get_injected_count(), 2);
+}
+
+TEST_F(LocalClusterTest, IsolatesAndRestartsTheCurrentLeaders) {
+  FaultInjector& faults = prepare_faults(R"(
+    {at = 0.1, action = "isolate", target = "store:leader:1", duration = "2s", direction = "inbound"},
+    {at = 0.9, action = "restart", target = "store:shared-leader"})");
+  const ClusterStatus before = wait_until_converged();
+  faults.report_progress(0.1);
+  ControllerClient client(cluster->get_etcd_endpoints(), 60s);
+  const auto has_new_leader = [&](const ClusterStatus& status) {
+    return !status.groups[1].leader.is_empty() && status.groups[1].leader != before.groups[1].leader;
+  };
+  client.wait_for_status(has_new_leader, "a failover");
+
+  const NodeId shard_leader = wait_until_converged().groups.back().leader;
+  faults.finish();
+  client.wait_for_status([&](auto& status) { return !status.find_node(shard_leader); }, "a restart");
+  EXPECT_THAT(wait_until_converged().groups.back().voters, Not(Contains(shard_leader)));
+}
+
+TEST_F(LocalClusterTest, KillsEveryNodeOfAHost) {
+  prepare_faults(R"({at = 0, action = "kill", target = "host:1"})").finish();
+  EXPECT_THAT(read_pids(), testing::ElementsAre(Key("controller"), Key("etcd"), Key("scan:0"),
+                                                Key("store:0"), Key("store:2")));
+}
+
+TEST_F(LocalClusterTest, SaysWhichProgramIsMissing) {
+  const auto start = [&] { LocalCluster(chain, {.executable = directory.get_path() / "absent"}); };
+  EXPECT_THAT(start, testing::ThrowsMessage<std::system_error>(testing::HasSubstr("absent")));
+}
+
+}  // namespace
+}  // namespace chainkeeper

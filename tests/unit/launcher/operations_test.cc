@@ -1,0 +1,157 @@
+// Operates a cluster from `up` through the command line.
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "chainkeeper/table.h"
+#include "cluster/support/program.h"
+
+namespace chainkeeper {
+namespace {
+
+using testing::HasSubstr;
+
+class OperationsTest : public testing::Test {
+ protected:
+  void TearDown() override { run_command({"down"}); }
+
+  std::string write_config(std::string_view public_prefixes = R"("198.18.0.0/29")") const {
+    const std::string path = directory.get_path() / "chain.toml";
+    std::ofstream(path) << fmt::format(R"(
+      cluster.partitions = 4
+      network.subscriber_prefixes = ["100.64.0.0/10"]
+      function = [{{type = "nat", public_prefixes = [{}]}}, {{type = "scan_detector"}}])",
+                                       public_prefixes);
+    return path;
+  }
+
+  std::vector<std::string> add_directory(std::vector<std::string> arguments) const {
+    arguments.push_back("--cluster-dir=" + directory.get_path().string());
+    return arguments;
+  }
+
+  ProgramResult run_command(const std::vector<std::string>& arguments) const {
+    return run_program(add_directory(arguments));
+  }
+
+  Json run_json(std::vector<std::string> arguments, int expected_status = 0) const {
+    arguments.emplace_back("--json");
+    const ProgramResult result = run_command(arguments);
+    EXPECT_EQ(result.exit_status, expected_status) << arguments[0] << ": " << result.standard_error;
+    return Json::parse(result.standard_output, nullptr, /*allow_exceptions=*/false);
+  }
+
+  void expect_refusal(const std::vector<std::string>& arguments, const std::string& cause) const {
+    const ProgramResult result = run_command(arguments);
+    EXPECT_EQ(result.exit_status, 2) << cause;
+    EXPECT_THAT(result.standard_error, HasSubstr(cause));
+  }
+
+  std::map<std::string, pid_t> read_pids() const {
+    std::map<std::string, pid_t> pids;
+    for (const Json& entry : Json::parse(read_file(directory.get_path() / "processes.json"))) {
+      pids[entry["name"]] = entry["pid"];
+    }
+    return pids;
+  }
+
+  bool wait_for_output(const std::vector<std::string>& arguments, std::string_view text) const {
+    return wait_until([&] { return run_command(arguments).standard_output.find(text) != std::string::npos; });
+  }
+
+  TemporaryDirectory directory;
+};
+
+TEST_F(OperationsTest, ScalesMovesDrainsReloadsAndStops) {
+  EXPECT_EQ(run_command({"status"}).exit_status, 1);
+  run_json({"up", "--config", write_config()});
+  expect_refusal({"up", "--config", write_config()}, "already running");
+  expect_refusal({"init", "--config", write_config()}, "already initialized");
+  EXPECT_EQ(run_json({"status"})["health"], "healthy");
+
+  EXPECT_EQ(run_json({"scale", "nat", "4"})["moved_partitions"].size(), 2);
+  expect_refusal({"scale", "ids", "4"}, "it has nat, scan_detector");
+  expect_refusal({"scale", "nat", "four"}, "not an integer");
+  run_json({"move", "nat", "--fraction=1", "--to=nat:3"});
+  EXPECT_EQ(run_json({"status", "--address=100.64.0.7"})["instances"]["nat"]["active"], "nat:3");
+  expect_refusal({"move", "nat", "--partition=4"}, "partition 4 does not exist");
+  EXPECT_EQ(run_json({"drain", "nat:3", "nat:2"})["drained"].size(), 2);
+  expect_refusal({"drain", "host:0"}, "store nodes would remain");
+
+  const Json version = run_json({"status"})["config_version"];
+  expect_refusal({"reload", "--config", write_config(R"("198.19.0.0/29")")}, "only be appended");
+  expect_refusal({"status", "--address=198.19.0.1"}, "neither");
+  EXPECT_EQ(run_json({"status"})["config_version"], version);
+  EXPECT_EQ(run_json({"reload", "--config", write_config(R"("198.18.0.0/29", "198.19.0.0/29")")})["changed"], true);
+  EXPECT_EQ(run_json({"status", "--address=198.19.0.1"})["partition"], 1);
+
+  const std::map<std::string, pid_t> pids = read_pids();
+  EXPECT_EQ(run_json({"down"})["stopped"], true);
+  for (const auto& [name, pid] : pids) EXPECT_FALSE(is_process_running(pid)) << name;
+  EXPECT_EQ(run_json({"down"})["stopped"], false);
+}
+
+TEST_F(OperationsTest, CollectsEachBlockOnceAcrossCollectorCrashes) {
+  run_json({"up", "--config", write_config()});
+  constexpr int kBlockCount = 8;
+  for (int index = 0; index < kBlockCount; ++index) {
+    run_json({"block", fmt::format("100.64.0.{}", index)});
+    const std::map<std::string, pid_t> pids = read_pids();
+    if (index % 3 == 1 && pids.contains("collector")) kill(pids.at("collector"), SIGKILL);
+  }
+  EXPECT_EQ(run_json({"state", "--address=100.64.0.1", "--table=blocks"})["value"]["kind"], "manual");
+  run_json({"unblock", "100.64.0.1"});
+  ASSERT_TRUE(wait_for_output({"events", "--address=100.64.0.1"}, "unblock"));
+  const auto count_events = [&] {
+    return std::ranges::count(run_command({"events", "--type=scan_command"}).standard_output, '\n');
+  };
+  EXPECT_TRUE(wait_until([&] { return count_events() > kBlockCount; }));
+  EXPECT_EQ(count_events(), kBlockCount + 1);
+  expect_refusal({"unblock", "100.64.0.1"}, "not blocked");
+  expect_refusal({"block", "100.64.0.0/24"}, "not one IP address");
+}
+
+TEST_F(OperationsTest, NamesAffectedSubscribersAndRecoversOnlyOnConfirmation) {
+  run_json({"up", "--config", write_config()});
+  run_json({"block", "100.64.0.7"});
+  for (const char* name : {"store:0", "store:1"}) kill(read_pids().at(name), SIGKILL);
+  const RunningProgram first(add_directory({"store"}));
+  const RunningProgram second(add_directory({"store"}));
+  ASSERT_TRUE(wait_for_output({"status"}, "partitions 0-3, nat shard 0, scan_detector shard 0: stopped"));
+  EXPECT_EQ(run_json({"status"}, 1)["affected"][1]["public_addresses"],
+            Json({"198.18.0.1", "198.18.0.5"}));
+  EXPECT_EQ(run_json({"status", "--address=100.64.0.7"}, 1)["affected"], true);
+
+  EXPECT_EQ(run_json({"recover"}, 1)["groups"][0]["surviving_replicas"], 1);
+  EXPECT_EQ(run_json({"status"}, 1)["health"], "unavailable");
+  run_json({"recover", "--accept-data-loss"});
+  EXPECT_TRUE(wait_for_output({"status"}, "6 of 6 groups have 3 replicas"));
+  run_json({"unblock", "100.64.0.7"});
+}
+
+TEST_F(OperationsTest, NoProcessOutlivesTheSupervisor) {
+  for (const int signal : {SIGINT, SIGKILL}) {
+    RunningProgram supervisor(add_directory({"up", "--foreground", "--config", write_config()}));
+    ASSERT_TRUE(wait_for_output({"status"}, "healthy"));
+    const std::map<std::string, pid_t> pids = read_pids();
+    const std::string command_line = read_file(fmt::format("/proc/{}/cmdline", pids.at("etcd")));
+    const std::filesystem::path etcd_directory =
+        command_line.c_str() + command_line.find("--data-dir=") + std::strlen("--data-dir=");
+    ASSERT_TRUE(std::filesystem::exists(etcd_directory));
+    kill(pids.at("nat:0"), SIGSTOP);
+
+    supervisor.send_signal(signal);
+    EXPECT_EQ(supervisor.wait_for_exit().exit_status, 128 + signal);
+    for (const auto& entry : pids) {
+      EXPECT_TRUE(wait_until([&] { return !is_process_running(entry.second); })) << entry.first;
+    }
+    EXPECT_EQ(std::filesystem::remove_all(etcd_directory.parent_path()) > 0, signal == SIGKILL);
+  }
+}
+
+}  // namespace
+}  // namespace chainkeeper
