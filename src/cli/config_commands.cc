@@ -10,6 +10,8 @@
 namespace chainkeeper {
 namespace {
 
+constexpr Duration kNodeStartTime = 5s;
+
 struct ConfigOptions : OperatorOptions {
   std::filesystem::path config_path;
   bool uses_capture_time = false;
@@ -30,6 +32,14 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
       make_init_request(chain, options.uses_capture_time ? ClockMode::kCapture : ClockMode::kLive,
                         generate_random_id(), generate_random_id());
   ControllerClient client(get_etcd_endpoints(options.cluster), options.timeout);
+  // A script may start the nodes and `init` together.
+  const MonotonicTime deadline =
+      get_monotonic_time() + std::min(options.timeout / 2, kNodeStartTime);
+  const auto has_stores = [&](const ClusterStatus& status) {
+    const std::size_t count = std::ranges::count(status.nodes, NodeRole::kStore, &NodeStatus::role);
+    return count >= request.replica_count || get_monotonic_time() >= deadline;
+  };
+  client.wait_for_status(has_stores, "the store nodes reported to the controller");
   client.send_request(request);
   const auto is_ready = [](const ClusterStatus& status) {
     return status.layout && status.is_redundant() &&
@@ -85,8 +95,8 @@ int run_reload(const ConfigOptions& options, const FunctionRegistry& registry) {
   }
   print_warnings(list_ignored_changes(current, chain.config));
 
-  session.client.send_request(
-      ReloadRequest{current_version, {chain.version, chain.config.plan}, pack_bundle(chain.bundle)});
+  session.client.send_request(ReloadRequest{
+      current_version, {chain.version, chain.config.plan}, pack_bundle(chain.bundle)});
   session.client.wait_for_status(
       [&](const ClusterStatus& status) { return is_reload_complete(status, chain.version); },
       "every partition used the new configuration; the reload continues");
@@ -106,7 +116,8 @@ ConfigOptions& add_config_option(Command& command) {
 }  // namespace
 
 void add_config_commands(Command& program, const FunctionRegistry& registry) {
-  Command& check = program.add_subcommand("check", "Validate a configuration and print all warnings");
+  Command& check =
+      program.add_subcommand("check", "Validate a configuration and print all warnings");
   ConfigOptions& check_options = add_config_option(check);
   check.add_flag("--json", check_options.prints_json, "Print the result as JSON");
   check.set_action([&] { return run_check(check_options, registry); });

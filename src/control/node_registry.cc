@@ -29,6 +29,11 @@ void NodeRegistry::record_report(const NodeId& from, NodeReport report, Monotoni
   const auto [position, is_new] = nodes_.try_emplace(from);
   KnownNode& node = position->second;
   if (is_new) {
+    // Two processes cannot listen on one address, so this is a restart. A late report of the old
+    // process costs only time, because the next one of the new process revives it.
+    for (auto& [id, other] : nodes_) {
+      if (id.address == from.address) other.expiry_time = std::min(other.expiry_time, now);
+    }
     node.id = from;
     node.sampled_record_count = report.counters.processed_record_count;
     node.sample_time = now;

@@ -101,20 +101,24 @@ class SetBuilder {
     return false;
   }
 
-  bool dissolve_set() {
-    const std::size_t complete_count =
-        std::ranges::count_if(sets_, [&](const ReplicaSet& set) { return is_complete(set); });
-    // The loss of a whole domain degrades most sets. Regrouping would then copy most of the state
-    // onto fewer nodes, and gain no tolerance of the next domain failure.
-    const bool dissolves_degraded =
-        constraints_.dissolves_degraded_sets && 2 * complete_count >= sets_.size();
+  bool should_dissolve(const ReplicaSet& set, std::size_t complete_set_count) const {
     const auto is_drained = [&](const NodeId& id) {
       return contains_node(constraints_.drained_nodes, id);
     };
-    const auto set = std::ranges::find_if(sets_, [&](const ReplicaSet& members) {
-      return !is_complete(members) &&
-             (dissolves_degraded || (sets_.size() > 1 && std::ranges::any_of(members, is_drained)));
-    });
+    if (std::ranges::any_of(set, is_drained)) return sets_.size() > 1;
+    // The loss of a whole domain degrades most sets. Regrouping would then copy most of the state
+    // onto fewer nodes, and gain no tolerance of the next domain failure.
+    if (is_complete(set) || 2 * complete_set_count < sets_.size()) return false;
+    // Groups without a majority need a complete set as soon as they are recovered.
+    return constraints_.dissolves_degraded_sets ||
+           !has_majority(set, [&](const NodeId& id) { return domains_.contains(id); });
+  }
+
+  bool dissolve_set() {
+    const std::size_t complete_count =
+        std::ranges::count_if(sets_, [&](const ReplicaSet& set) { return is_complete(set); });
+    const auto set = std::ranges::find_if(
+        sets_, [&](const ReplicaSet& members) { return should_dissolve(members, complete_count); });
     if (set == sets_.end()) return false;
     for (const NodeId& member : *set) release_member(member);
     const std::uint32_t first_slot = (set - sets_.begin()) * constraints_.replica_count;

@@ -6,6 +6,17 @@
 #include "memory_cluster.h"
 
 namespace chainkeeper {
+
+void PrintTo(const GroupStatus& group, std::ostream* output) {
+  *output << fmt::format("(index {}, generation {}, health {}, {} of {} voters)", group.group.index,
+                         group.generation, static_cast<int>(group.health), group.replica_count,
+                         group.voters.size());
+}
+
+void PrintTo(const ControlReply& reply, std::ostream* output) {
+  *output << fmt::format("(code {}, reason \"{}\")", static_cast<int>(reply.code), reply.reason);
+}
+
 namespace {
 
 using testing::Each;
@@ -15,13 +26,9 @@ using testing::HasSubstr;
 constexpr std::uint64_t kClusterId = 7;
 constexpr std::uint32_t kPartitionCount = 8;
 
-MATCHER(IsAccepted, "") {
-  *result_listener << arg.reason;
-  return arg.code == ReplyCode::kAccepted;
-}
+MATCHER(IsAccepted, "") { return arg.code == ReplyCode::kAccepted; }
 
 MATCHER_P(IsRejectedWith, text, "") {
-  *result_listener << arg.reason;
   return arg.code == ReplyCode::kRejected && arg.reason.find(text) != std::string::npos;
 }
 
@@ -45,6 +52,7 @@ class ControllerTest : public testing::Test {
   ClusterStatus start_cluster(std::size_t store_count, std::size_t instance_count = 4) {
     stores = cluster.add_stores(store_count);
     instances = cluster.add_instances(instance_count);
+    cluster.run_for(50ms);
     EXPECT_THAT(cluster.send_request(make_init(kClusterId)), IsAccepted());
     return cluster.wait_until_converged();
   }
@@ -81,7 +89,8 @@ TEST_F(ControllerTest, StartsRedundantGroupsWithWarmStandbysAndThenSendsNothing)
   const ClusterStatus status = start_cluster(3);
 
   EXPECT_THAT(status.groups, has_health(GroupHealth::kRedundant));
-  for (const NodeId& store : stores) EXPECT_THAT(status.find_node(store)->primary_count, testing::AnyOf(3, 4));
+  for (const NodeId& store : stores)
+    EXPECT_THAT(status.find_node(store)->primary_count, testing::AnyOf(3, 4));
   for (const NodeId& instance : instances) {
     EXPECT_EQ(status.find_node(instance)->primary_count, kPartitionCount / 2);
     EXPECT_EQ(status.find_node(instance)->secondary_count, kPartitionCount / 2);
@@ -152,7 +161,8 @@ TEST_F(ControllerTest, SpreadsGroupsOntoAddedStoresAndOffADrainedOne) {
   ASSERT_THAT(cluster.send_request(DrainRequest{{stores[0]}}), IsAccepted());
   EXPECT_FALSE(cluster.fetch_status().are_drained({stores[0]}));
   status = cluster.wait_for_status([&](auto& current) { return current.are_drained({stores[0]}); });
-  EXPECT_THAT(status.groups, Each(Field(&GroupStatus::voters, Not(testing::Contains(stores[0])))));
+  EXPECT_THAT(status.groups,
+              Each(Field(&GroupStatus::voters, testing::Not(testing::Contains(stores[0])))));
   EXPECT_THAT(status.groups, has_health(GroupHealth::kRedundant));
 
   ASSERT_THAT(cluster.send_request(DrainRequest{{stores[0]}, /*is_cancelled=*/true}), IsAccepted());
