@@ -67,6 +67,9 @@ void add_capture_counts(const Replayer& replayer, Json& summary) {
   packets["unsent"] = replayer.get_packet_count() - packets["offered"].get<std::uint64_t>();
   packets["hairpinned"] = replayer.get_hairpinned_count();
   summary["skipped_frames"] = replayer.get_capture().skipped_frame_count;
+  if (const std::optional<Duration> skew = replayer.get_max_skew()) {
+    summary["max_skew_seconds"] = std::chrono::duration<double>(*skew).count();
+  }
 }
 
 void print_summary(const Json& summary, bool prints_json) {

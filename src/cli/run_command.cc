@@ -70,6 +70,7 @@ class Run {
     const InterruptDelay interrupt;
     ReplaySession session(chain_, std::move(capture_), cluster->get_access(), get_session_options(),
                           output_, interrupt.get_flag());
+    print_input_warnings(session.get_replayer());
     replay_capture(*cluster, session, interrupt.get_flag());
     if (!interrupt.get_flag()) cluster.reset();
     const TrafficTotals traffic = session.get_totals();
@@ -93,6 +94,19 @@ class Run {
     // A stall that the schedule asks for is no failure.
     for (const Fault& fault : faults_) options.progress_timeout += fault.duration;
     return options;
+  }
+
+  void print_input_warnings(const Replayer& replayer) const {
+    if (arguments_.faults_path && faults_.empty()) {
+      print_warnings({arguments_.faults_path->string() + ": the file has no [[fault]] table"});
+    }
+    const Duration skew = replayer.get_max_skew().value_or(Duration::zero());
+    if (!arguments_.replay.session.replay.max_skew && skew >= 2s) {
+      print_warnings({fmt::format(
+          "the capture is long and sparse, so partitions may be {} s apart in capture time; "
+          "--max-skew 1s is slower and keeps shared windows and buckets more exact",
+          skew / 1s)});
+    }
   }
 
   void replay_capture(LocalCluster& cluster, ReplaySession& session,

@@ -80,6 +80,7 @@ class Replayer {
   std::vector<StampPosition> get_positions() const;
   TrafficTotals get_totals() const;
   std::uint64_t get_hairpinned_count() const { return hairpinned_count_; }
+  std::optional<Duration> get_max_skew() const { return max_skew_; }
   const Capture& get_capture() const { return capture_; }
 
   // Returns the results in capture order. The replayer cannot continue afterwards.

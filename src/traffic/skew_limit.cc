@@ -15,7 +15,7 @@ constexpr Duration kTolerableSkew = 1s;
 
 // The round trips that a replay may spend on a skew below and above kTolerableSkew.
 constexpr double kTightRoundTripBudget = 256;
-constexpr double kTolerableRoundTripBudget = 8192;
+constexpr double kTolerableRoundTripBudget = 4096;
 
 // A paced replay keeps at least this much of its sending time in flight.
 constexpr double kMinPacedStretchSeconds = 0.01;

@@ -50,6 +50,7 @@ bool PartitionReexecutor::advance() {
   while (!batches_.empty() && batches_.front()->next_step == get_step_count() &&
          batches_.front()->pending_request_counts[to_index(Phase::kComplete)] == 0) {
     check_outcomes(*batches_.front());
+    record_byte_count_ -= batches_.front()->records.size();
     if (free_batches_.size() < context_.pipeline_depth) free_batches_.push_back(std::move(batches_.front()));
     batches_.pop_front();
     if (batches_.empty() && boundaries_.empty()) {
@@ -57,7 +58,7 @@ bool PartitionReexecutor::advance() {
       event_checker_.check_end();
     }
   }
-  return has_new_batch || (!boundaries_.empty() && batches_.size() < context_.pipeline_depth);
+  return has_new_batch || (!boundaries_.empty() && !is_pipeline_full());
 }
 
 bool PartitionReexecutor::extend_pipeline() {
@@ -72,9 +73,16 @@ bool PartitionReexecutor::awaits_results(std::size_t function_index) const {
   });
 }
 
+bool PartitionReexecutor::is_pipeline_full() const {
+  // The second bound is for captures of offloaded segments, which reach 64 kB.
+  constexpr std::size_t kUsualPacketBytes = 1500;
+  return batches_.size() >= context_.pipeline_depth ||
+         record_byte_count_ >= context_.pipeline_depth * kBatchRecordCount * kUsualPacketBytes;
+}
+
 bool PartitionReexecutor::read_batch() {
   if (boundaries_.empty()) return false;
-  if (batches_.size() >= context_.pipeline_depth) {
+  if (is_pipeline_full()) {
     if (extra_batch_count_ == 0) return false;
     --extra_batch_count_;
   }
@@ -99,6 +107,7 @@ bool PartitionReexecutor::read_batch() {
   if (batch.ends_at_snapshot) check_end_of_records();
   has_read_snapshot_batch_ |= batch.ends_at_snapshot;
 
+  record_byte_count_ += batch.records.size();
   batch.parsed.parse_records(batch.records.get_view(), batch.first_sequence, position_.time);
   batch.parser_actions.clear();
   batch.parsed.write_parser_actions(batch.parser_actions);

@@ -45,6 +45,7 @@ class PartitionReexecutor {
     std::array<std::atomic<std::uint32_t>, kPhaseCount> pending_request_counts{};
   };
 
+  bool is_pipeline_full() const;
   bool read_batch();
   void read_records(Batch& batch);
   void check_end_of_records();
@@ -70,6 +71,7 @@ class PartitionReexecutor {
   bool has_read_snapshot_batch_ = false;
   std::size_t extra_batch_count_ = 0;
   std::deque<std::unique_ptr<Batch>> batches_;
+  std::size_t record_byte_count_ = 0;  // Of `batches_`.
   std::vector<std::unique_ptr<Batch>> free_batches_;
   ByteWriter outcome_;
   std::optional<std::string> state_violation_;

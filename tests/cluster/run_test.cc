@@ -103,6 +103,18 @@ TEST_F(RunTest, KeepsTheWindowOfOnePartitionWhileOthersAreBusy) {
   EXPECT_EQ(scans[0]["src_ip"], "100.64.0.2");
 }
 
+TEST_F(RunTest, KeepsSendingWhileCommitsAreWithheld) {
+  // Far longer in capture time than the skew that outcomes would have to allow.
+  std::vector<TimedPacket> packets;
+  packets.reserve(2000);
+  for (int index = 0; index < 2000; ++index) packets.push_back(make_syn(index * 100ms, index % 20, 80));
+  const RunResult result = run_chain(kConfig, write_capture("outbound.pcap", packets), R"(fault = [
+      {at = 0, action = "withhold_commits", target = "store", duration = "5s"},
+      {at = 1, action = "kill", target = "nat:0"}])", {"--max-skew", "5s"});
+  ASSERT_TRUE(is_verified(result));
+  EXPECT_GT(result.read_summary()["replayed_packets"], 300);
+}
+
 TEST_F(RunTest, VerifiesACaptureWithoutPackets) {
   const RunResult result = run_chain(kConfig, write_capture("empty.pcap", {}));
   EXPECT_TRUE(is_verified(result));
@@ -166,6 +178,32 @@ TEST_F(RunTest, LeavesARecordThatVerifyChecks) {
   EXPECT_THAT(verify_content(altered).standard_error, HasSubstr("format version"));
   EXPECT_EQ(verify_content(original.substr(0, original.size() - 9)).exit_status, 2);
 }
+
+// The parameter selects the capture clock.
+class ReplayTest : public RunTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(ReplayTest, RecordsAVerifiableReplayOnAClusterThatHasState) {
+  const std::string cluster_directory = get_path("cluster");
+  std::vector<std::string> arguments{"up", "--foreground", "--config", write_file("chain.toml", kConfig),
+                                     "--cluster-dir", cluster_directory};
+  if (GetParam()) arguments.emplace_back("--capture-time");
+  const RunningProgram cluster(arguments);
+  ASSERT_TRUE(wait_until(
+      [&] { return run_program({"status", "--cluster-dir", cluster_directory}).exit_status == 0; }));
+
+  for (const std::size_t expected_block_count : {20, 0}) {
+    RunResult result{run_program({"replay", "--cluster-dir", cluster_directory, "--input",
+                                  input_path_, "--output-dir", get_path("output")}),
+                     get_path("output")};
+    ASSERT_EQ(result.exit_status, 0) << result.standard_error;
+    EXPECT_EQ(result.read_egress().size(), 1000);
+    EXPECT_EQ(result.read_events("nat_block").size(), expected_block_count);
+    const ProgramResult verification = run_program({"verify", result.directory});
+    EXPECT_EQ(verification.exit_status, 0) << verification.standard_error;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Clocks, ReplayTest, testing::Bool());
 
 class BadInputTest : public RunTest {
  protected:
