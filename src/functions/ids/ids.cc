@@ -23,7 +23,7 @@ class IntrusionDetector : public Function {
         buffers_(setup, quotas_),
         flows_(setup, settings_, quotas_, buffers_),
         defragmenter_(setup, settings_, quotas_, buffers_, counters_),
-        matcher_(rules),
+        matcher_(setup, rules),
         names_(rules, buffers_, matcher_),
         reassembler_(settings_, buffers_, matcher_, names_),
         actions_(settings_, rules, buffers_) {}

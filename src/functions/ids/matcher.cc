@@ -7,9 +7,6 @@
 namespace chainkeeper::ids {
 namespace {
 
-// Bounds the events that one packet can cause.
-constexpr std::size_t kMaxMatchesPerRule = 256;
-
 RuleProtocol get_rule_protocol(const Packet& packet) {
   if (packet.protocol == kTcp) return RuleProtocol::kTcp;
   if (packet.protocol == kUdp) return RuleProtocol::kUdp;
@@ -142,10 +139,19 @@ bool Matcher::has_stream_match(std::uint32_t rule_index) const {
                              [&](const Match& match) { return match.rule_index == rule_index; });
 }
 
-std::optional<Range> Matcher::find_in_buffer(const MatchPlan& plan, const Window& window) {
-  PlanSearch search(plan, window);
-  const auto range = search.find_in_buffer();
+PlanSearch Matcher::start_search(const MatchPlan& plan, const Window& window) const {
+  return {plan, window, step_budget_.get_step_limit(inspection_->packet, window.bytes.size())};
+}
+
+void Matcher::finish_search(const PlanSearch& search, const Window& window) {
+  step_budget_.charge(inspection_->packet, window.bytes.size(), search.get_step_count());
   if (search.has_exceeded_step_limit()) inspection_->note_limit(&Counters::step_limit_hits);
+}
+
+std::optional<Range> Matcher::find_in_buffer(const MatchPlan& plan, const Window& window) {
+  PlanSearch search = start_search(plan, window);
+  const auto range = search.find_in_buffer();
+  finish_search(search, window);
   return range;
 }
 
@@ -185,16 +191,11 @@ Position Matcher::advance_rule(std::uint32_t rule_index, const Window& window,
   for (const PartialMatch& item : stored)
     cursors_.at(item.chain_index) = {item.position, item.stage_index};
 
-  PlanSearch search(rule.payload_plan, window);
-  for (std::size_t count = 0; const auto range = search.find_in_stream(cursors_); ++count) {
-    if (!matches_conditions(rule, *inspection_)) continue;
-    if (count < kMaxMatchesPerRule) {
-      matches_.push_back({rule_index, MatchSource::kStream, *range});
-    } else {
-      ++inspection_->counters.suppressed_matches;
-    }
+  PlanSearch search = start_search(rule.payload_plan, window);
+  while (const auto range = search.find_in_stream(cursors_)) {
+    if (matches_conditions(rule, *inspection_)) matches_.push_back({rule_index, MatchSource::kStream, *range});
   }
-  if (search.has_exceeded_step_limit()) inspection_->note_limit(&Counters::step_limit_hits);
+  finish_search(search, window);
 
   auto next = partial_matches.erase(stored.begin(), stored.end());
   for (std::size_t index = cursors_.size(); index-- > 0;) {

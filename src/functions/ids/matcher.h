@@ -1,4 +1,4 @@
-// Collects the rules that match one packet. It keeps nothing from one packet to the next.
+// Collects the rules that match one packet. Its buffers carry nothing to the next packet.
 #pragma once
 
 #include <cstdint>
@@ -9,6 +9,7 @@
 #include "flow.h"
 #include "plan_search.h"
 #include "rule_set.h"
+#include "step_budget.h"
 
 namespace chainkeeper::ids {
 
@@ -31,7 +32,7 @@ struct PartialMatch {
 
 class Matcher {
  public:
-  explicit Matcher(const RuleSet& rules) : rules_(rules) {}
+  Matcher(TableSetup& setup, const RuleSet& rules) : rules_(rules), step_budget_(setup) {}
 
   // `inspection` must outlive the calls for this packet.
   void start_packet(Inspection& inspection);
@@ -67,6 +68,8 @@ class Matcher {
   bool matches_endpoints(const Rule& rule) const;
   bool matches_name(const NameSection& section);
   bool has_stream_match(std::uint32_t rule_index) const;
+  PlanSearch start_search(const MatchPlan& plan, const Window& window) const;
+  void finish_search(const PlanSearch& search, const Window& window);
   std::optional<Range> find_in_buffer(const MatchPlan& plan, const Window& window);
   void select_probes(const ProbeIndex& probes, const Window& window,
                      RuleIndexes& rule_indexes) const;
@@ -76,6 +79,7 @@ class Matcher {
                         std::vector<PartialMatch>& partial_matches);
 
   const RuleSet& rules_;
+  StepBudget step_budget_;
   Inspection* inspection_ = nullptr;
   const RuleGroup* group_ = nullptr;
   __uint128_t source_address_ = 0;

@@ -3,19 +3,6 @@
 #include <algorithm>
 
 namespace chainkeeper::ids {
-namespace {
-
-// The step limit grows with the window, so that a search in linear time never reaches it.
-constexpr std::int64_t kBaseStepCount = 20'000;
-constexpr std::int64_t kStepsPerByte = 16;
-
-}  // namespace
-
-PlanSearch::PlanSearch(const MatchPlan& plan, const Window& window)
-    : plan_(plan),
-      window_(window),
-      step_budget_(kBaseStepCount +
-                   kStepsPerByte * static_cast<std::int64_t>(window.bytes.size())) {}
 
 Outcome PlanSearch::advance_chain(const Chain& chain, ChainCursor& cursor) {
   for (; cursor.stage_index < chain.stages.size(); ++cursor.stage_index) {

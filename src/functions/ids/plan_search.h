@@ -1,6 +1,7 @@
 // Matches the chains of a rule against a whole buffer, or against a stream as it arrives.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -18,7 +19,8 @@ struct ChainCursor {
 // One search of one window, with a bound on its work.
 class PlanSearch {
  public:
-  PlanSearch(const MatchPlan& plan, const Window& window);
+  PlanSearch(const MatchPlan& plan, const Window& window, std::int64_t step_limit)
+ : plan_(plan), window_(window), step_limit_(step_limit), step_budget_(step_limit) {}
 
   // Returns the first occurrence in a window that is a whole buffer.
   std::optional<Range> find_in_buffer();
@@ -30,6 +32,7 @@ class PlanSearch {
   // After find_in_stream has returned nothing: the first position that the next window needs.
   Position get_resume_position() const { return resume_position_; }
 
+  std::int64_t get_step_count() const { return step_limit_ - std::max<std::int64_t>(step_budget_, 0); }
   bool has_exceeded_step_limit() const { return step_budget_ < 0; }
 
  private:
@@ -37,6 +40,7 @@ class PlanSearch {
 
   const MatchPlan& plan_;
   const Window& window_;
+  const std::int64_t step_limit_;
   std::int64_t step_budget_;
   Position resume_position_ = kUnbounded;
   Range occurrence_{kUnbounded, 0};

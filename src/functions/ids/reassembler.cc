@@ -113,13 +113,7 @@ bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segmen
 
   const Position first_undelivered = stream.get_next_position();
   if (segment.begin > first_undelivered && !hold_segment(inspection, segment)) return false;
-  for (const Range& range : new_bytes_.intervals) {
-    if (range.begin >= first_undelivered) break;
-    const Range late = range.intersect({0, first_undelivered});
-    skipped_.remove(late);
-    matcher_.match_isolated(
-        {.bytes = segment.get_bytes(late), .begin = late.begin, .origin = kOrigin});
-  }
+  inspect_late_bytes(segment, first_undelivered);
   const std::size_t first_match_index = matcher_.get_matches().size();
   const bool is_held = segment.begin > stream.get_next_position();
   if (is_held) {
@@ -132,12 +126,16 @@ bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segmen
   remove_reported_matches(first_match_index, !is_held);
   inspection.counters.inspected_bytes += new_bytes_.count_values();
   skip_acknowledged_gaps(inspection, kAcknowledgedGapBytes);
+  if (reported_.size() > kMaxReportedMatchCount) {
+    inspection.note_limit(&Counters::out_of_order_limit_hits);
+    while (!held_.is_empty()) skip_gap(inspection, held_.intervals[0].begin);
+  }
   store_state(inspection);
   return true;
 }
 
 // Sets new_bytes_ to the positions of `segment` that were neither delivered nor held.
-void Reassembler::find_new_bytes(Inspection& inspection, const Window& segment) {
+void Reassembler::find_new_bytes(const Inspection& inspection, const Window& segment) {
   const Range range = get_range(segment);
   new_bytes_.assign(range.intersect({inspection.get_stream().get_next_position(), kUnbounded}));
   new_bytes_.remove(held_);
@@ -165,6 +163,16 @@ bool Reassembler::try_to_hold(Inspection& inspection, const Window& segment) {
   return held_.count_values() + peer_held_.count_values() + new_bytes_.count_values() <=
              settings_.max_out_of_order_bytes &&
          buffers_.hold(inspection.get_owner(), held_, segment.begin, segment.bytes);
+}
+
+// Inspects the new bytes of `segment` that belong to skipped gaps.
+void Reassembler::inspect_late_bytes(const Window& segment, Position first_undelivered) {
+  for (const Range& range : new_bytes_.intervals) {
+    const Range late = range.intersect({0, first_undelivered});
+    if (late.is_empty()) return;
+    skipped_.remove(late);
+    matcher_.match_isolated({.bytes = segment.get_bytes(late), .begin = late.begin, .origin = kOrigin});
+  }
 }
 
 void Reassembler::inspect_held(const Inspection& inspection, const Window& segment) {
@@ -230,8 +238,6 @@ void Reassembler::remove_reported_matches(std::size_t first_index, bool is_in_or
     const bool is_repeat = report != reported_.end();
     if (is_repeat) reported_.erase(report);
     if (is_in_order) return is_repeat;
-    // A match that cannot be remembered is reported when its bytes are delivered in order.
-    if (reported_.size() + new_reports_.size() >= kMaxReportedMatchCount) return true;
     new_reports_.push_back({match.range, rule.text_hash});
     return is_repeat;
   };

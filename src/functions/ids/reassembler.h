@@ -38,9 +38,10 @@ class Reassembler {
   void inspect_alone(Inspection& inspection);
   void pass_depth(Inspection& inspection, const Window& segment);
   bool inspect_unordered(Inspection& inspection, const Window& segment);
-  void find_new_bytes(Inspection& inspection, const Window& segment);
+  void find_new_bytes(const Inspection& inspection, const Window& segment);
   bool hold_segment(Inspection& inspection, const Window& segment);
   bool try_to_hold(Inspection& inspection, const Window& segment);
+  void inspect_late_bytes(const Window& segment, Position first_undelivered);
   void inspect_held(const Inspection& inspection, const Window& segment);
   void deliver_run(Inspection& inspection, const Window& segment);
   void skip_gap(Inspection& inspection, Position position);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <new>
+#include <utility>
 
 #include <fmt/format.h>
 #define PCRE2_CODE_UNIT_WIDTH 8
@@ -61,8 +62,18 @@ bool find_start_assertion(std::string_view pattern) {
   return false;
 }
 
-int count_step(pcre2_callout_block* /*block*/, void* step_budget) {
-  return --*static_cast<std::int64_t*>(step_budget) < 0 ? PCRE2_ERROR_CALLOUT : 0;
+struct StepCounter {
+  std::int64_t& step_budget;
+  std::size_t offset;  // At the previous callout.
+};
+
+// A repeat reads many bytes between two callouts, so the distance counts too.
+int count_step(pcre2_callout_block* block, void* data) {
+  constexpr std::size_t kBytesPerStep = 16;
+  auto& counter = *static_cast<StepCounter*>(data);
+  const std::size_t previous = std::exchange(counter.offset, block->current_position);
+  counter.step_budget -= 1 + (counter.offset - std::min(previous, counter.offset)) / kBytesPerStep;
+  return counter.step_budget < 0 ? PCRE2_ERROR_CALLOUT : 0;
 }
 
 struct MatchScratch {
@@ -107,7 +118,8 @@ Regex::Regex(std::string_view pattern, std::string_view flags) {
 Regex::Result Regex::search(std::string_view subject, std::size_t start_offset,
                             bool is_buffer_start, std::int64_t& step_budget) const {
   thread_local const MatchScratch scratch;
-  pcre2_set_callout(scratch.context.get(), count_step, &step_budget);
+  StepCounter counter{step_budget, start_offset};
+  pcre2_set_callout(scratch.context.get(), count_step, &counter);
   const int status =
       pcre2_match(code_.get(), reinterpret_cast<PCRE2_SPTR>(subject.data()), subject.size(),
                   start_offset, PCRE2_PARTIAL_SOFT | (is_buffer_start ? 0 : PCRE2_NOTBOL),

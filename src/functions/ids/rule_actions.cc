@@ -7,6 +7,12 @@
 #include "thresholds.h"
 
 namespace chainkeeper::ids {
+namespace {
+
+// Bounds the events that one packet can cause.
+constexpr std::size_t kMaxMatchesPerRule = 256;
+
+}  // namespace
 
 bool RuleActions::enforce_block(const Packet& packet, const Flow& flow, Context& context) const {
   if (flow.is_blocked) {
@@ -21,13 +27,18 @@ bool RuleActions::enforce_block(const Packet& packet, const Flow& flow, Context&
 void RuleActions::apply_matches(Inspection& inspection, std::vector<Match>& matches) {
   const BufferOwner owner = inspection.get_owner(Direction::kOutbound);
   buffers_.load(owner, BlobKind::kFlowbits, flowbits_);
+  match_counts_.clear();
   sort_matches(matches);
   if (!apply_pass_rules(inspection, matches)) {
     for (const Match& match : matches) {
       const Rule& rule = rules_.get_rule(match.rule_index);
       if (rule.action == Action::kPass || !test_flowbits(rule)) continue;
       change_flowbits(rule);
-      apply_rule(inspection, rule);
+      if (count_match(rule) <= kMaxMatchesPerRule) {
+        apply_rule(inspection, rule);
+      } else {
+        ++inspection.counters.suppressed_matches;
+      }
     }
   }
   if (inspection.has_row() && !buffers_.store(owner, BlobKind::kFlowbits, flowbits_)) {
@@ -75,6 +86,14 @@ bool RuleActions::apply_pass_rules(Inspection& inspection, const std::vector<Mat
                                  (rule.matches_streams() || rule.buffer == Buffer::kTlsServerName);
   }
   return is_passed;
+}
+
+// Returns the number of the rule's matches in this packet so far.
+std::size_t RuleActions::count_match(const Rule& rule) {
+  for (auto& [counted_rule, count] : match_counts_) {
+    if (counted_rule == &rule) return ++count;
+  }
+  return match_counts_.emplace_back(&rule, 1).second;
 }
 
 void RuleActions::apply_rule(Inspection& inspection, const Rule& rule) const {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "matcher.h"
@@ -28,6 +29,7 @@ class RuleActions {
  private:
   void sort_matches(std::vector<Match>& matches) const;
   bool apply_pass_rules(Inspection& inspection, const std::vector<Match>& matches);
+  std::size_t count_match(const Rule& rule);
   void apply_rule(Inspection& inspection, const Rule& rule) const;
   bool test_flowbits(const Rule& rule) const;
   void change_flowbits(const Rule& rule);
@@ -36,6 +38,7 @@ class RuleActions {
   const Settings& settings_;
   const RuleSet& rules_;
   BufferStore& buffers_;
+  std::vector<std::pair<const Rule*, std::size_t>> match_counts_;  // For the current packet.
   std::vector<std::uint64_t> flowbits_;  // Those of the current flow.
 };
 

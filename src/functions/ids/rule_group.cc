@@ -165,6 +165,7 @@ void RuleGroup::add_name_rule(const Rule& rule, std::uint32_t rule_index) {
 void RuleGroup::compile(ScannerCache& cache) {
   if (pending_selections_.empty()) return;
   std::vector<Literal> literals;
+  literals.reserve(pending_selections_.size());
   for (const auto& [literal, selection] : pending_selections_) literals.push_back(literal);
   std::ranges::stable_partition(literals, LiteralScanner::is_long);
   for (const Literal& literal : literals) selections_.push_back(std::move(pending_selections_[literal]));

@@ -152,6 +152,24 @@ TEST(IdsLimitTest, RetainedBytesAndEventsPerPacketAreBounded) {
   EXPECT_EQ(detector.sum_counter("suppressed_matches"), 744);
 }
 
+TEST(IdsLimitTest, BacktrackingUsesOnlyItsSubscribersSteps) {
+  Detector detector(make_rule("udp", R"(pcre:"/a[^!]*!x|evil/";)"), {.partition_count = 1});
+  const std::string costly_payload = std::string(600, 'a') + "!evil";
+  for (int count = 0; count < 2000; ++count) detector.send_udp(costly_payload);
+  const int alert_count = detector.take_alerts()[1];
+  EXPECT_GT(alert_count, 100);
+  EXPECT_LT(alert_count, 1000);
+  EXPECT_EQ(detector.sum_counter("step_limit_hits"), 2000 - alert_count);
+
+  detector.send_udp("evil");
+  detector.send_udp(costly_payload, make_endpoint("100.64.0.8", 1));
+  detector.advance_time(std::chrono::seconds(1));
+  detector.send_udp(costly_payload);
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 3}}));
+  detector.advance_time(std::chrono::seconds(11));
+  EXPECT_EQ(detector.count_rows("ids", "step_budgets"), 0);
+}
+
 TEST(IdsLimitTest, AFlowWithoutMatchesHasOneRowAndSmallDeltas) {
   Detector detector(make_evil_rule(), {.partition_count = 1});
   constexpr std::uint16_t kFlowCount = 200;

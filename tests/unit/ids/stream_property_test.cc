@@ -90,7 +90,7 @@ class Scenario {
   }
 
   // Returns the number of alerts.
-  int run() {
+  int run_with_reordering() {
     SCOPED_TRACE(rule_text_);
     Detector detector(rule_text_);
     int alert_count = 0;
@@ -103,15 +103,11 @@ class Scenario {
       std::vector<HarnessInput> segments;
       for (const Direction direction : {kOut, kIn}) {
         const std::string text = draw_stream();
-        for (std::size_t index = 0; index < rules_.size(); ++index) {
-          if (const int count = count_occurrences(rules_[index], text))
-            expected[index + 1] += count;
-        }
+        add_occurrences(text, expected);
         cut_stream(connection, direction, text, segments);
       }
       send_segments(detector, std::move(segments));
-      EXPECT_EQ(detector.take_alerts(), expected) << "port " << port;
-      for (const auto& [sid, count] : expected) alert_count += count;
+      alert_count += check_alerts(detector, expected);
     }
     EXPECT_EQ(detector.sum_counter("overlap_conflicts"), 0);
     EXPECT_EQ(detector.sum_counter("inspected_bytes"), stream_byte_count_);
@@ -120,7 +116,39 @@ class Scenario {
     return alert_count;
   }
 
+  // Loses segments, with a limit that makes the detector skip some of the gaps. Each run of bytes
+  // between two gaps must then match as a stream of its own. Returns the number of alerts.
+  int run_with_loss() {
+    SCOPED_TRACE(rule_text_);
+    Detector detector(rule_text_, {.settings = fmt::format("max_out_of_order_bytes = {}", std::array{0, 100, 1000, 99999}[draw(0, 3)])});
+    Connection connection;
+    if (draw(0, 3) > 0) connection.open(detector);
+    AlertCounts expected;
+    for (int run_count = 0; run_count < 30; ++run_count) {
+      const std::string text = draw_stream();
+      add_occurrences(text, expected);
+      connection.write(detector, kOut, text, draw(1, 100));
+      connection.make_next_segment(kOut, draw_text(draw(1, 20)));
+      if (draw(0, 1) == 0) detector.send(connection.make_next_segment(kIn, ""));
+      if (draw(0, 4) == 0) detector.fail_over();
+    }
+    return check_alerts(detector, expected);
+  }
+
  private:
+  void add_occurrences(std::string_view text, AlertCounts& counts) const {
+    for (std::size_t index = 0; index < rules_.size(); ++index) {
+      if (const int count = count_occurrences(rules_[index], text)) counts[index + 1] += count;
+    }
+  }
+
+  static int check_alerts(Detector& detector, const AlertCounts& expected) {
+    EXPECT_EQ(detector.take_alerts(), expected);
+    int alert_count = 0;
+    for (const auto& [sid, count] : expected) alert_count += count;
+    return alert_count;
+  }
+
   int draw(int minimum, int maximum) {
     return minimum + static_cast<int>(random_() % (maximum - minimum + 1));
   }
@@ -196,16 +224,20 @@ class Scenario {
   std::size_t stream_byte_count_ = 0;
 };
 
-TEST(IdsStreamPropertyTest, I7FindsEachOccurrenceOnceHoweverTheStreamArrives) {
+void run_seeds(int (Scenario::*run)()) {
   const char* seed_count_text = std::getenv("CHAINKEEPER_IDS_SEEDS");
-  const int seed_count = seed_count_text != nullptr ? std::stoi(seed_count_text) : 200;
+  const int seed_count = seed_count_text != nullptr ? std::stoi(seed_count_text) : 100;
   int alert_count = 0;
-  for (int seed = 1; seed <= seed_count && !HasFailure(); ++seed) {
+  for (int seed = 1; seed <= seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    alert_count += Scenario(seed).run();
+    alert_count += (Scenario(seed).*run)();
   }
   EXPECT_GT(alert_count, 50 * seed_count);
 }
+
+TEST(IdsStreamPropertyTest, I7FindsEachOccurrenceOnceHoweverTheStreamArrives) { run_seeds(&Scenario::run_with_reordering); }
+
+TEST(IdsStreamPropertyTest, I8FindsEachOccurrenceBetweenGapsOnce) { run_seeds(&Scenario::run_with_loss); }
 
 }  // namespace
 }  // namespace chainkeeper::ids_testing

@@ -1,0 +1,28 @@
+// Bounds the matching work of each rule, and that which one subscriber's traffic can cause.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "chainkeeper/packet.h"
+#include "chainkeeper/table.h"
+
+namespace chainkeeper::ids {
+
+// Every search has a number of free steps, which is enough unless it backtracks. Further steps come
+// from a token bucket of the subscriber. Steps are counted rather than timed, so replicas agree.
+class StepBudget {
+ public:
+  explicit StepBudget(TableSetup& setup);
+
+  // Returns the steps that one rule may take in `window_size` bytes.
+  std::int64_t get_step_limit(const Packet& packet, std::size_t window_size) const;
+
+  void charge(const Packet& packet, std::size_t window_size, std::int64_t step_count);
+
+ private:
+  // The time at which a subscriber's bucket is full again, which is also the row's deadline.
+  Table<IpAddress, std::int64_t> refill_times_;
+};
+
+}  // namespace chainkeeper::ids
