@@ -12,7 +12,7 @@ namespace {
 
 // A round visits every group, so a larger cluster gets fewer rounds.
 constexpr Duration kMinRoundInterval = 2ms;
-constexpr Duration kRoundIntervalPerPartition = 50us;
+constexpr Duration kRoundIntervalPerPartition = 150us;
 constexpr Duration kIdleRoundInterval = 100ms;
 constexpr Duration kMaxPollGap = 1s;
 constexpr Duration kMaxOriginDelay = 1s;
@@ -93,7 +93,7 @@ MonotonicTime Controller::poll(MonotonicTime now) {
   const auto get_round_time = [&] {
     const std::uint32_t partition_count = spec_ ? spec_->layout.partition_count : 0;
     const Duration interval = kMinRoundInterval + partition_count * kRoundIntervalPerPartition;
-    return last_round_time_ + (has_input_ ? interval : kIdleRoundInterval);
+    return last_round_time_ + interval + (has_input_ ? 0ms : kIdleRoundInterval);
   };
   if (now >= get_round_time()) run_round(now);
   Node* edge = config_reconciler_ ? config_reconciler_->find_edge() : nullptr;

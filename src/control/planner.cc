@@ -84,8 +84,10 @@ void Planner::update_placement(const ClusterView& view, MonotonicTime now) {
 }
 
 Planner::Inputs Planner::collect_inputs(const ClusterView& view) {
-  Inputs inputs{view.spec.revision,
-                {.replica_count = view.spec.replica_count, .drained_nodes = view.spec.drained_nodes}};
+  Inputs inputs{
+      view.spec.revision,
+      {.replica_count = view.spec.replica_count, .drained_nodes = view.spec.drained_nodes}};
+  inputs.replicas.is_recovering = !view.spec.origins.empty() && !view.spec.generations.empty();
   for (const KnownNode* store : view.stores) {
     if (!view.is_drained(store->id)) inputs.replicas.stores.push_back(store->make_candidate());
   }
@@ -93,8 +95,7 @@ Planner::Inputs Planner::collect_inputs(const ClusterView& view) {
     const NodeReport& report = instance->report;
     const bool has_failed = !report.load_error.empty() && report.loaded_versions.empty();
     if (has_failed || view.is_drained(instance->id)) continue;
-    inputs.instances.push_back(
-        {instance->make_candidate(), view.get_function_index(report)});
+    inputs.instances.push_back({instance->make_candidate(), view.get_function_index(report)});
   }
   return inputs;
 }

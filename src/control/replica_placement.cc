@@ -105,13 +105,15 @@ class SetBuilder {
     const auto is_drained = [&](const NodeId& id) {
       return contains_node(constraints_.drained_nodes, id);
     };
-    if (std::ranges::any_of(set, is_drained)) return sets_.size() > 1;
+    const bool is_lost =
+        !has_majority(set, [&](const NodeId& id) { return domains_.contains(id); });
+    if (std::ranges::any_of(set, is_drained) || (is_lost && constraints_.is_recovering)) {
+      return sets_.size() > 1;
+    }
     // The loss of a whole domain degrades most sets. Regrouping would then copy most of the state
     // onto fewer nodes, and gain no tolerance of the next domain failure.
-    if (is_complete(set) || 2 * complete_set_count < sets_.size()) return false;
-    // Groups without a majority need a complete set as soon as they are recovered.
-    return constraints_.dissolves_degraded_sets ||
-           !has_majority(set, [&](const NodeId& id) { return domains_.contains(id); });
+    return constraints_.dissolves_degraded_sets && !is_complete(set) &&
+           2 * complete_set_count >= sets_.size();
   }
 
   bool dissolve_set() {

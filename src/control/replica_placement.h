@@ -30,6 +30,8 @@ struct ReplicaConstraints {
   // Whether a set with a dead member and no spare hands its groups to the other sets. That copies
   // several times more state than a replacement, so the caller first waits for a restart.
   bool dissolves_degraded_sets = false;
+  // An operator has confirmed that the sets without a majority will not get it back.
+  bool is_recovering = false;
 
   friend bool operator==(const ReplicaConstraints&, const ReplicaConstraints&) = default;
 };

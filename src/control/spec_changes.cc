@@ -139,7 +139,12 @@ class SpecEditor {
       };
       return {{std::ranges::max(survivors, {}, get_progress).node}, /*has_survivor=*/true};
     }
-    std::vector<NodeId> voters = get_planned_members(view_, placement_.replicas, position);
+    // If its own set has no member left, the group starts on another, and is placed afterwards.
+    std::vector<NodeId> voters;
+    for (std::size_t offset = 0; offset < view_.groups.size() && voters.empty(); ++offset) {
+      voters = get_planned_members(view_, placement_.replicas,
+                                   (position + offset) % view_.groups.size());
+    }
     if (voters.empty()) {
       throw InputError(fmt::format("no store node can hold {}; start {} store nodes first",
                                    next_.layout.format_group(group.group), next_.replica_count));

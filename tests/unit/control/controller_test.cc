@@ -295,8 +295,8 @@ TEST(LargeClusterTest, ConvergesAndRepairsWithLinearMessages) {
   const std::size_t node_count = setting == nullptr ? 60 : std::stoul(setting);
   const std::uint32_t partition_count = std::bit_ceil(node_count);
   MemoryCluster cluster;
-  const std::vector<NodeId> stores = cluster.add_stores(node_count * 2 / 5 + 2);
-  const std::vector<NodeId> instances = cluster.add_instances(node_count * 3 / 5 - 2);
+  const std::vector<NodeId> stores = cluster.add_stores(node_count * 2 / 15 * 3 + 2);
+  const std::vector<NodeId> instances = cluster.add_instances(node_count - stores.size());
   const LoadedChain chain = load_test_chain(partition_count, instances.size() / 2);
   ASSERT_THAT(cluster.send_request(make_init_request(chain, ClockMode::kLive, 1, 1)), IsAccepted());
   ASSERT_TRUE(cluster.wait_until_converged().is_redundant());
