@@ -121,10 +121,12 @@ check_download_through_faults() {
 }
 
 check_rate_limit() {
-  local direction result rates=()
+  local direction result rates=() port=5200
   add_subscriber $plan_subscriber
   for direction in "" --reverse; do
-    result=$(run_iperf --bind $plan_subscriber --time 6 $direction)
+    start_iperf_server $((++port))
+    result=$(run_in handsets iperf3 --client "$server_address" --port $port --bind $plan_subscriber \
+      --time 6 --json $direction) || fail "iperf3 $direction: $result"
     # The policer's bound is burst + rate * time. TCP, with its headers, gets somewhat less.
     jq --exit-status --argjson rate $plan_bits_per_second --argjson burst $plan_burst_bits \
       '.end.sum_received | .bytes * 8 <= $burst + $rate * .seconds and .bits_per_second >= 0.7 * $rate' \

@@ -140,12 +140,8 @@ start_cluster() {
   "$chainkeeper" up --config scripts/gateway/chain.toml >/dev/null
 }
 
-# run_iperf CLIENT_FLAG...: prints the result as JSON. $iperf_port selects the port.
-run_iperf() {
-  local port=${iperf_port:-5201} server_pid
-  run_in server iperf3 --server --one-off --port "$port" >/dev/null &
-  server_pid=$!
-  wait_until "iperf3 listens" is_listening server "$port"
-  run_in handsets iperf3 --client $server_address --port "$port" --json "$@"
-  wait $server_pid
+# start_iperf_server PORT: it ends with the sandbox.
+start_iperf_server() {
+  run_in server iperf3 --server --port "$1" &>/dev/null &
+  wait_until "iperf3 listens" is_listening server "$1"
 }
