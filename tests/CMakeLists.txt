@@ -18,6 +18,8 @@ target_link_libraries(ids_test PRIVATE chainkeeper_traffic)
 target_link_libraries(scan_detector_test PRIVATE chainkeeper_traffic)
 target_link_libraries(traffic_test PRIVATE chainkeeper_launcher)
 target_link_libraries(collector_test PRIVATE chainkeeper_launcher)
+# It examines ten million packets.
+set_source_files_properties(unit/bench/traffic_test.cc PROPERTIES COMPILE_OPTIONS -O2)
 
 add_subdirectory(cluster)
 foreach(module control launcher)

@@ -16,6 +16,7 @@ namespace {
 
 constexpr double kInitialRatePerCore = 25'000;
 constexpr double kFaultLoad = 0.7;
+constexpr Duration kProgressInterval = std::chrono::seconds{5};
 
 double to_milliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
@@ -95,8 +96,14 @@ class Session {
     check_processes();
     cluster_.reset();
     const std::array chains{&chain};
+    MonotonicTime print_time = get_monotonic_time();
+    const auto print_progress = [&](std::uint64_t record_count) {
+      if (get_monotonic_time() - print_time < kProgressInterval) return;
+      print_time = get_monotonic_time();
+      fmt::print(stderr, "{:>12} packets verified\n", record_count);
+    };
     report.verification = verify_history(access_.layout, chains, generator_.rewind_sources(),
-                                         history, {.thread_count = options_.core_count});
+                                         history, {options_.core_count, print_progress});
     report.observations.add_history(chain, history);
   }
 

@@ -1,0 +1,73 @@
+// `chainkeeper bench` and `generate`, end to end. No test depends on whether a rate meets the
+// limit.
+#include "cluster/support/run_fixture.h"
+
+namespace chainkeeper {
+namespace {
+
+class BenchTest : public RunFixture {
+ protected:
+  static Json run_bench(std::vector<std::string> flags) {
+    flags.insert(flags.begin(), {"bench", "--flows", "5000", "--partitions", "4", "--store-nodes",
+                                 "3", "--instances", "2", "--threads", "2", "--json"});
+    const ProgramResult result = run_program(flags);
+    EXPECT_EQ(result.exit_status, 0) << result.standard_error;
+    Json summary = Json::parse(result.standard_output);
+    EXPECT_EQ(summary["verified"], true);
+    EXPECT_EQ(summary["whole_run"]["unintended_drops"], 0);
+    return summary;
+  }
+};
+
+TEST_F(BenchTest, VerifiesARunInWhichAnInstanceAndAStoreNodeDie) {
+  const std::string faults = write_file("faults.toml", R"(
+      fault = [{at = 0.2, action = "kill", target = "nat:0"},
+               {at = 0.6, action = "kill", target = "store:shared-leader"}])");
+
+  const Json summary = run_bench({"--rate", "10000", "--duration", "3s", "--faults", faults});
+
+  EXPECT_NEAR(summary["packets"]["offered"], 30'000, 10);
+  EXPECT_EQ(summary["faults_injected"], 2);
+  EXPECT_GT(summary["failovers"], 0);
+  EXPECT_GE(summary["concurrent_flows"], 5000);
+  EXPECT_GT(summary["drops"]["rate_limiter"]["over_subscriber_rate"], 0);
+}
+
+TEST_F(BenchTest, EndsAnOverloadedRunAndCountsItsLostPackets) {
+  const Json summary = run_bench({"--workload", "shared", "--rate", "1e9", "--duration", "1s"});
+
+  EXPECT_NEAR(summary["packets"]["offered"], 1e9, 10);
+  EXPECT_GT(summary["packets"]["stamped"], 0);
+  EXPECT_GT(summary["packets"]["lost_before_stamp"], 0);
+  EXPECT_EQ(summary["meets_limit"], false);
+}
+
+TEST_F(BenchTest, VerifiesEveryTrialOfASearch) {
+  const Json summary = run_bench({"--duration", "100ms"});
+
+  EXPECT_EQ(summary["meets_limit"], summary.contains("highest_packets_per_second"));
+  EXPECT_GT(summary["packets"]["stamped"], 0);
+}
+
+TEST_F(BenchTest, GeneratedCaptureHasAlertsScansAndRateLimiting) {
+  const ProgramResult generation =
+      run_program({"generate", "--output", get_path("input.pcap"), "--write-config",
+                   get_path("chain.toml"), "--json"});
+  ASSERT_EQ(generation.exit_status, 0) << generation.standard_error;
+  const Json totals = Json::parse(generation.standard_output);
+
+  const RunResult result{run_program({"run", "--config", get_path("chain.toml"), "--input",
+                                      get_path("input.pcap"), "--output-dir", get_path("output")}),
+                         get_path("output")};
+
+  ASSERT_TRUE(is_verified(result));
+  Json drops = result.read_summary()["drops"];
+  EXPECT_GT(totals["signatures_planted"], 10);
+  EXPECT_EQ(result.read_events("alert").size(), totals["signatures_planted"]);
+  EXPECT_EQ(result.read_events("scan").size(), 2);  // A subscriber and a remote host.
+  EXPECT_GT(drops["scan_detector"]["source_blocked"], 0);
+  EXPECT_EQ(drops["rate_limiter"]["over_subscriber_rate"], totals["over_limit_packets"]);
+}
+
+}  // namespace
+}  // namespace chainkeeper
