@@ -180,6 +180,19 @@ class StageSearch {
     return Outcome::kIncomplete;
   }
 
+  // Returns the first position at which a match, or a partial one, can start. PCRE2 would try every
+  // position before it, which is far slower than a search for a literal.
+  Position find_first_trigger() const {
+    const Position end = window_.get_end();
+    if (stage_.triggers.empty() || first_start_ >= end) return first_start_;
+    const std::string_view text = window_.get_bytes({first_start_, end});
+    std::size_t offset = text.size() - std::min(text.size(), kTailBytes);
+    for (const Literal& trigger : stage_.triggers) {
+      offset = std::min(offset, find_literal(text.substr(0, offset + trigger.bytes.size()), trigger));
+    }
+    return first_start_ + static_cast<Position>(offset);
+  }
+
   Outcome run_check(const Regex& regex, std::size_t index, Position cursor, Position start) {
     const PayloadCheck& check = stage_.checks[index];
     const Position end = window_.get_end();
@@ -189,7 +202,7 @@ class StageSearch {
     const bool is_buffer_start = !is_lead(index) || subject_begin == window_.origin;
     Outcome outcome =
         regex.is_anchored() && !subject.empty() ? Outcome::kMismatch : Outcome::kIncomplete;
-    for (Position next = is_lead(index) ? first_start_ : start; next <= end && step_budget_ >= 0;) {
+    for (Position next = is_lead(index) ? find_first_trigger() : start; next <= end && step_budget_ >= 0;) {
       const Regex::Result result =
           regex.search(subject, next - subject_begin, is_buffer_start, step_budget_);
       if (check.is_negated) return continue_if(result.outcome == Outcome::kMatch, index, cursor);
