@@ -1,0 +1,64 @@
+# What the intrusion detector keeps for a stream
+
+## Problem
+
+A signature must be found once however a TCP stream is cut, for 4 million flows. The state must be
+equal byte for byte on every replica, and each changed word is sent to four other processes. The
+budget was 200 B of rows per flow and well under 1 µs per packet.
+
+## Options
+
+Measured on 1,340 B of random payload, with 2,000 patterns (one direction of the generated set),
+Vectorscan 5.4.9. Times are the range of the minimum of 41 repeats over three runs, on a loaded
+machine. Stream mode includes the expand and compress that determinism needs.
+
+| Option | Scan time | State for each direction | Compile time |
+| --- | --- | --- | --- |
+| Stream mode, first literals only | 613 to 932 ns | 33 B compressed | 0.05 s |
+| Stream mode, whole rules as expressions | 677 to 908 ns | 68 B compressed on average, 1,698 B in full | 1.65 s |
+| Block mode, 8-byte triggers and a 7-byte tail | 512 to 553 ns | 8 B | 0.08 s |
+
+Stream state with literals only would still need a second mechanism for `within`, `byte_test` and
+look-around. With whole rules it has a variable size, is void after each reload, and its bytes are
+equal between replicas only by a behaviour that the library does not promise.
+
+A tail as long as the longest literal (31 B) was not built: it changes four words per segment
+instead of one, and still does not cover rules with several contents.
+
+## Choice
+
+The trigger of a rule is the first 8 bytes of its *first* content, not its best content. Then no
+match can begin more than 7 bytes before the segment in which it is noticed. The search returns
+match, mismatch or undecided, and only the last retains bytes. A rule is cut into stages at each
+unbounded `distance`, and between stages the state is one 16-byte cursor, named by a hash of the
+rule's text. So there is no bound on such distances, and a reload keeps the cursors.
+
+Result: a row of 112 B, 116 B per flow with the quota rows, and 6.2 B of delta per packet when flows
+send trains of 1 to 8 packets. The cost is that a weak first content, such as `|30 82|`, is a
+trigger.
+
+Out-of-order segments are inspected on arrival, with the held bytes next to them, and their matches
+are remembered. Waiting for the gap instead would delay a drop, and would lose the alert whenever an
+earlier function dropped a segment that nobody retransmits.
+
+## What went wrong
+
+- The first version used 390 B per flow with the public rules, and filled the buffer quota. Two
+  rules combine `byte_jump` `from_beginning` with an unbounded search, so they were undecided in every
+  flow and retained its first 8 KiB. Limiting such rules to the first 64 stream bytes, or one segment,
+  gave 117 B.
+- Suppressing each match that overlaps a remembered one lost an alert (12 instead of 13 at seed 9 of
+  the property test): with more context, two occurrences can overlap one earlier report. Each report
+  now cancels exactly one match.
+- Matches beyond the 1,024 remembered ones were deferred until the gap closed. The property test
+  with lost segments showed at seed 107 that they were then never reported. That limit now skips the
+  gap.
+- A limit on steps for each search did not bound what one subscriber costs: a one-byte segment can
+  repeat a search of 8 KiB that stays just below it. Steps beyond a small allowance now come from a
+  token bucket for each subscriber.
+
+## Not solved
+
+Negated keywords and `endswith` are decided on the bytes that have arrived, so a cut can cause an
+alert that the whole stream would not. Waiting for more bytes would instead miss every match at the
+end of a request.
