@@ -26,5 +26,7 @@ foreach(module control launcher)
   chainkeeper_add_test(${module} unit/${module} chainkeeper_cluster_support chainkeeper_store
     chainkeeper_instance chainkeeper_functions)
 endforeach()
+add_subdirectory(blackbox)
+add_subdirectory(scenarios)
 add_subdirectory(fuzz)
 add_subdirectory(simulation)

@@ -1,0 +1,19 @@
+# Registers each test method in the *_test.py files of the current directory as MODULE.METHOD.
+function(chainkeeper_add_python_tests)
+  file(GLOB paths CONFIGURE_DEPENDS *_test.py)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${paths})
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME package)
+  foreach(path IN LISTS paths)
+    cmake_path(GET path STEM module)
+    file(STRINGS ${path} definitions REGEX "^    def test_")
+    foreach(definition IN LISTS definitions)
+      string(REGEX MATCH "test_[a-z0-9_]+" method "${definition}")
+      add_test(NAME ${module}.${method} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+        COMMAND python3 -m unittest tests.${package}.${module} -k "*.${method}")
+      set_tests_properties(${module}.${method} PROPERTIES LABELS cluster PROCESSORS 8 TIMEOUT 900
+        ENVIRONMENT CHAINKEEPER=$<TARGET_FILE:chainkeeper> FAIL_REGULAR_EXPRESSION "Ran 0 tests")
+    endforeach()
+  endforeach()
+endfunction()
+
+chainkeeper_add_python_tests()

@@ -1,0 +1,42 @@
+"""Writes seeded input for a cluster, or checks the record of its replay on a new cluster."""
+
+import argparse
+import sys
+from pathlib import Path
+
+from .chain import Chain
+from .checks import CHECKS, find_violations
+from .packets import write_capture
+from .record import read_record
+from .traffic import generate_mixed_traffic
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python3 -m tests.blackbox", description=__doc__)
+    parser.add_argument("command", choices=("generate", "check"))
+    parser.add_argument("directory", type=Path,
+                        help="has chain.toml, input.pcap and, for `check`, output/")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--packets", type=int, default=200_000)
+    parser.add_argument("--partitions", type=int, default=16)
+    parser.add_argument("--instances", type=int, default=2)
+    parser.add_argument("--live-clock", action="store_true",
+                        help="for both commands: the cluster does not use the capture's times")
+    arguments = parser.parse_args()
+    directory: Path = arguments.directory
+    if arguments.command == "generate":
+        directory.mkdir(parents=True, exist_ok=True)
+        Chain(partition_count=arguments.partitions, instance_count=arguments.instances,
+              has_live_clock=arguments.live_clock).write_config(directory)
+        write_capture(directory / "input.pcap",
+                      generate_mixed_traffic(arguments.seed, arguments.packets,
+                                             uses_timers=not arguments.live_clock))
+        return 0
+    record = read_record(directory / "input.pcap", directory / "output",
+                         has_live_clock=arguments.live_clock)
+    violations = find_violations(record)
+    print("\n".join(violations) or f"{len(record.rows)} packets pass all {len(CHECKS)} checks")
+    return 1 if violations else 0
+
+
+sys.exit(main())

@@ -1,0 +1,168 @@
+"""Drives the product through its commands, files and signals.
+
+CHAINKEEPER names the program, and CHAINKEEPER_SEED selects the traffic. The files of a failed
+test are kept.
+"""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from pathlib import Path
+
+from .chain import Chain
+from .checks import find_violations
+from .packets import Frame, write_capture
+from .record import Json, Record, read_record
+
+ROOT_DIRECTORY = Path(__file__).resolve().parents[2]
+PROGRAM = os.environ.get("CHAINKEEPER", ROOT_DIRECTORY / "build/release/bin/chainkeeper")
+SEED = int(os.environ.get("CHAINKEEPER_SEED", 1))
+TIMEOUT_SECONDS = 120
+
+Argument = str | int | Path
+
+
+def wait_until(is_done: Callable[[], object], description: str) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not is_done():
+        if time.monotonic() > deadline:
+            raise AssertionError(f"waited {TIMEOUT_SECONDS} s until {description}")
+        time.sleep(0.02)
+
+
+class ProductTest(unittest.TestCase):
+    """Has a directory with one chain, one input capture and one output."""
+
+    def run(self, result: unittest.TestResult | None = None) -> unittest.TestResult | None:
+        result = result or self.defaultTestResult()
+        self.directory = Path(tempfile.mkdtemp(prefix="chainkeeper-check-"))
+        failure_count = len(result.failures) + len(result.errors)
+        super().run(result)
+        if len(result.failures) + len(result.errors) == failure_count:
+            shutil.rmtree(self.directory)
+        else:
+            print(f"The files of {self.id()} are in {self.directory}")
+        return result
+
+    def setUp(self) -> None:
+        self.input_path = self.directory / "input.pcap"
+        self.output_directory = self.directory / "output"
+        self.cluster_directory = self.directory / "cluster"
+        self.environment = {name: value for name, value in os.environ.items()
+                            if not name.startswith("CHAINKEEPER_")}
+        self.environment["CHAINKEEPER_CLUSTER_DIR"] = str(self.cluster_directory)
+
+    def write_input(self, chain: Chain, frames: Iterable[Frame]) -> None:
+        self.chain = chain
+        self.config_path = chain.write_config(self.directory)
+        write_capture(self.input_path, frames)
+
+    def run_command(self, *arguments: Argument, expected_status: int | None = 0) -> str:
+        process = subprocess.run([PROGRAM, *map(str, arguments)], env=self.environment, text=True,
+                                 capture_output=True, check=False)
+        if expected_status is not None:
+            self.assertEqual(process.returncode, expected_status,
+                             f"{arguments}:\n{process.stdout}{process.stderr}")
+        return process.stdout
+
+    def start_command(self, log_name: str, *arguments: Argument) -> subprocess.Popen[bytes]:
+        with (self.directory / f"{log_name}.log").open("wb") as log:
+            process = subprocess.Popen([PROGRAM, *map(str, arguments)], env=self.environment,
+                                       stdout=log, stderr=log)
+        self.addCleanup(process.wait)
+        self.addCleanup(process.kill)
+        return process
+
+    def run_capture(self, *options: Argument) -> Json:
+        """Runs a temporary cluster, and returns its summary."""
+        self.run_command("run", "--config", self.config_path, "--input", self.input_path,
+                         "--output-dir", self.output_directory, *options)
+        return self.read_summary()
+
+    def read_summary(self) -> Json:
+        summary: Json = json.loads((self.output_directory / "summary.json").read_text())
+        return summary
+
+    def read_record(self) -> Record:
+        return read_record(self.input_path, self.output_directory, self.chain.functions,
+                           self.chain.has_live_clock)
+
+    def check_record(self) -> Record:
+        record = self.read_record()
+        if violations := find_violations(record):
+            self.fail("\n".join(violations))
+        return record
+
+
+class ClusterTest(ProductTest):
+    """Has a cluster from `up`, whose processes the test signals itself."""
+
+    def start_cluster(self, chain: Chain, frames: Iterable[Frame]) -> None:
+        self.write_input(chain, frames)
+        clock_options = [] if chain.has_live_clock else ["--capture-time"]
+        self.run_command("up", "--config", self.config_path, *clock_options)
+        self.addCleanup(self.run_command, "down")
+        processes = json.loads((self.cluster_directory / "processes.json").read_text())
+        self.pids: dict[str, int] = {process["name"]: process["pid"] for process in processes}
+
+    def start_store(self, name: str, *options: Argument) -> None:
+        self.pids[name] = self.start_command(
+            name, "store", "--name", name, "--failure-domain", name, *options).pid
+        self.wait_for_status(lambda status: any(node["name"] == name for node in status["nodes"]),
+                             f"{name} registered")
+
+    def send_signal(self, signal_number: signal.Signals, *names: str) -> None:
+        for name in names:
+            os.kill(self.pids[name], signal_number)
+
+    def pause_processes(self, *names: str) -> None:
+        self.send_signal(signal.SIGSTOP, *names)
+        for name in names:
+            stat_path = Path(f"/proc/{self.pids[name]}/stat")
+            wait_until(lambda: stat_path.read_text().split()[2] == "T", f"{name} stopped")
+
+    def get_status(self) -> Json:
+        status: Json = json.loads(self.run_command("status", "--json", expected_status=None))
+        return status
+
+    def wait_for_status(self, is_expected: Callable[[Json], object], description: str) -> None:
+        def is_done() -> object:
+            # While the controller is unreachable, `status` prints nothing.
+            with suppress(json.JSONDecodeError):
+                return is_expected(self.get_status())
+            return False
+
+        wait_until(is_done, description)
+
+    def start_replay(self, packets_per_second: int, *options: Argument) -> None:
+        self.replay = self.start_command(
+            "replay", "replay", "--input", self.input_path, "--output-dir", self.output_directory,
+            "--rate", packets_per_second, "--timeout", f"{TIMEOUT_SECONDS}s", *options)
+
+    def get_egress_byte_count(self) -> int:
+        path = self.output_directory / "egress.pcap"
+        return path.stat().st_size if path.exists() else 0
+
+    def wait_for_egress(self) -> None:
+        """Waits until more packets have left, and asserts that the replay has not ended."""
+        byte_count = self.get_egress_byte_count()
+        wait_until(lambda: self.get_egress_byte_count() > byte_count
+                   or self.replay.poll() is not None, "packets left")
+        self.assertIsNone(self.replay.poll(), "the replay ended before the fault")
+
+    def interrupt_replay(self) -> None:
+        self.replay.send_signal(signal.SIGINT)
+        self.replay.wait()
+
+    def finish_replay(self) -> Record:
+        self.assertEqual(self.replay.wait(), 0, (self.directory / "replay.log").read_text())
+        record = self.check_record()
+        self.run_command("verify", self.output_directory)
+        return record

@@ -1,0 +1,1 @@
+"""The operator's scenarios and fault tests, on real processes."""
