@@ -1,5 +1,6 @@
 #include "gateway/batched_udp_socket.h"
 
+#include <linux/sock_diag.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
@@ -27,8 +28,14 @@ struct MessageParts {
 
   sockaddr_in address;
   iovec data;
-  alignas(cmsghdr) std::array<std::uint8_t, 2 * CMSG_SPACE(sizeof(int))> control;
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(int))> control;
 };
+
+// Returns the size of the datagrams that the kernel joined in a message (UDP_GRO).
+std::size_t get_segment_byte_count(const msghdr& header) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&header);
+  return control != nullptr ? load_unaligned<int>(CMSG_DATA(control)) : kReceiveSlotBytes;
+}
 
 }  // namespace
 
@@ -37,23 +44,23 @@ BatchedUdpSocket::BatchedUdpSocket(const SocketAddress& address)
       receive_buffer_(kReceiveSlotCount * kReceiveSlotBytes),
       send_buffer_(kSendBufferBytes) {
   check_system_call(set_option(socket_, SOL_UDP, UDP_GRO, 1), "UDP_GRO");
-  check_system_call(set_option(socket_, SOL_SOCKET, SO_RXQ_OVFL, 1), "SO_RXQ_OVFL");
   check_system_call(set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO),
                     "IP_MTU_DISCOVER");
 }
 
-void BatchedUdpSocket::receive_datagrams(std::size_t max_count,
-                                         const DatagramHandler& handle_datagram) {
+std::size_t BatchedUdpSocket::receive_datagrams(std::size_t max_count,
+                                                const DatagramHandler& handle_datagram) {
   std::array<MessageParts, kReceiveSlotCount> parts;
   std::array<mmsghdr, kReceiveSlotCount> messages;
-  for (std::size_t datagram_count = 0; datagram_count < max_count;) {
+  std::size_t datagram_count = 0;
+  while (datagram_count < max_count) {
     for (std::size_t index = 0; index < kReceiveSlotCount; ++index) {
       parts[index].data = {&receive_buffer_[index * kReceiveSlotBytes], kReceiveSlotBytes};
       messages[index].msg_hdr = parts[index].get_header(parts[index].control.size());
     }
     const int count = recvmmsg(socket_.get(), messages.data(), messages.size(), 0, nullptr);
     for (int index = 0; index < count; ++index) {
-      const std::size_t segment_byte_count = read_control_messages(messages[index].msg_hdr);
+      const std::size_t segment_byte_count = get_segment_byte_count(messages[index].msg_hdr);
       ByteView rest(&receive_buffer_[index * kReceiveSlotBytes], messages[index].msg_len);
       do {
         const ByteView datagram = rest.first(std::min(rest.size(), segment_byte_count));
@@ -62,22 +69,19 @@ void BatchedUdpSocket::receive_datagrams(std::size_t max_count,
         handle_datagram(from_sockaddr(parts[index].address), datagram);
       } while (!rest.empty());
     }
-    if (count < std::ssize(messages)) return;
+    if (count < std::ssize(messages)) break;
   }
+  return datagram_count;
 }
 
-// Returns the size of the datagrams that the kernel joined in this message.
-std::size_t BatchedUdpSocket::read_control_messages(msghdr& header) {
-  std::size_t segment_byte_count = kReceiveSlotBytes;
-  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
-       control = CMSG_NXTHDR(&header, control)) {
-    const auto value = load_unaligned<std::uint32_t>(CMSG_DATA(control));
-    if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) segment_byte_count = value;
-    if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SO_RXQ_OVFL) {
-      receive_drop_count_ += value - std::exchange(kernel_drop_total_, value);
-    }
-  }
-  return segment_byte_count;
+// SO_RXQ_OVFL would save this call, but its control message causes an oops in Linux 7.3 with
+// CONFIG_HARDENED_USERCOPY.
+std::uint64_t BatchedUdpSocket::take_receive_drop_count() {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof(values);
+  check_system_call(getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, values.data(), &size),
+                    "SO_MEMINFO");
+  return values[SK_MEMINFO_DROPS] - std::exchange(receive_drop_total_, values[SK_MEMINFO_DROPS]);
 }
 
 bool BatchedUdpSocket::Run::can_append(const SocketAddress& address,
@@ -106,7 +110,8 @@ void BatchedUdpSocket::flush() {
     const Run& run = runs_[index];
     parts[index] = {to_sockaddr(run.to), {&send_buffer_[run.offset], run.byte_count}};
     msghdr& header = messages[index].msg_hdr;
-    header = parts[index].get_header(run.datagram_count > 1 ? CMSG_SPACE(sizeof(std::uint16_t)) : 0);
+    header =
+        parts[index].get_header(run.datagram_count > 1 ? CMSG_SPACE(sizeof(std::uint16_t)) : 0);
     if (cmsghdr* control = CMSG_FIRSTHDR(&header)) {
       control->cmsg_len = CMSG_LEN(sizeof(std::uint16_t));
       control->cmsg_level = SOL_UDP;

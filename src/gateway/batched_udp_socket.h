@@ -23,15 +23,15 @@ class BatchedUdpSocket {
 
   int get_descriptor() const { return socket_.get(); }
 
-  // Reads until no datagram waits, or until it has read at least `max_count`.
-  void receive_datagrams(std::size_t max_count, const DatagramHandler& handle_datagram);
+  // Reads until no datagram waits, or until it has read at least `max_count`. Returns the count.
+  std::size_t receive_datagrams(std::size_t max_count, const DatagramHandler& handle_datagram);
 
   // Queues a datagram and returns its bytes, which the caller fills at once.
   MutableByteView append_datagram(const SocketAddress& to, std::size_t byte_count);
   void flush();
 
   // Each returns the number of datagrams that were lost since its previous call.
-  std::uint64_t take_receive_drop_count() { return std::exchange(receive_drop_count_, 0); }
+  std::uint64_t take_receive_drop_count();
   std::uint64_t take_send_failure_count() { return std::exchange(send_failure_count_, 0); }
 
  private:
@@ -47,15 +47,12 @@ class BatchedUdpSocket {
     std::size_t datagram_count = 0;
   };
 
-  std::size_t read_control_messages(msghdr& header);
-
   FileDescriptor socket_;
   std::vector<std::uint8_t> receive_buffer_;
   std::vector<std::uint8_t> send_buffer_;
   std::size_t queued_byte_count_ = 0;
   std::vector<Run> runs_;
-  std::uint32_t kernel_drop_total_ = 0;
-  std::uint64_t receive_drop_count_ = 0;
+  std::uint32_t receive_drop_total_ = 0;
   std::uint64_t send_failure_count_ = 0;
 };
 

@@ -20,13 +20,15 @@ struct FrameHeader {
   EthernetHeader ethernet;
 };
 
+constexpr std::size_t kMinOverflowBatchSize = 16;
 constexpr std::size_t kOverheadBytes =
     ipv4::kMinHeaderBytes + udp::kHeaderBytes + sizeof(FrameHeader);
 
 // RFC 7348 section 4.3: an endpoint must not fragment, so each packet has to fit the route.
 std::size_t choose_mtu(const SocketAddress& address, Side side, const VxlanOptions& options) {
   const std::size_t route_mtu = find_route(address.ip, options.peer).mtu;
-  const std::size_t mtu = std::max(options.mtu != 0 ? options.mtu : route_mtu - kOverheadBytes, kMinMtu);
+  const std::size_t mtu =
+      std::max(options.mtu != 0 ? options.mtu : route_mtu - kOverheadBytes, kMinMtu);
   if (mtu + kOverheadBytes > route_mtu) {
     throw InputError(fmt::format(
         "the {} MTU of {} needs a route MTU of {}, but the route to {} has an MTU of {}",
@@ -41,7 +43,8 @@ class VxlanInterfaces final : public Interfaces {
                   GatewayCounters& counters)
       : options_(options), counters_(counters), socket_(address) {
     if (options.inside.vni == options.outside.vni) {
-      throw InputError(fmt::format("the inside and the outside VNI are both {}", options.inside.vni));
+      throw InputError(
+          fmt::format("the inside and the outside VNI are both {}", options.inside.vni));
     }
     for (const Side side : kSides) options_[side].mtu = choose_mtu(address, side, options[side]);
   }
@@ -51,10 +54,12 @@ class VxlanInterfaces final : public Interfaces {
   std::vector<int> get_descriptors() const override { return {socket_.get_descriptor()}; }
 
   void receive_packets(int /*descriptor*/, const PacketHandler& handle_packet) override {
-    socket_.receive_datagrams(kMaxReceiveBatchPackets,
-                              [&](const SocketAddress& from, ByteView datagram) {
-                                handle_datagram(from, datagram, handle_packet);
-                              });
+    const std::size_t count = socket_.receive_datagrams(
+        kMaxReceiveBatchPackets, [&](const SocketAddress& from, ByteView datagram) {
+          handle_datagram(from, datagram, handle_packet);
+        });
+    // A buffer that has overflowed yields a large batch, so a small one needs no system call.
+    if (count < kMinOverflowBatchSize) return;
     counters_.add_drops(GatewayDrop::kReceiveBufferFull, socket_.take_receive_drop_count());
   }
 

@@ -100,6 +100,22 @@ TEST_F(VxlanInterfacesTest, KeepsBoundariesAndOrderOfBatchedPackets) {
   EXPECT_TRUE(receive_frames(expected_frames.size()) == expected_frames);
 }
 
+TEST_F(VxlanInterfacesTest, CountsFramesThatOverflowTheReceiveBuffer) {
+  constexpr std::size_t kFrameCount = 1000;
+  constexpr int kBufferBytes = 50'000;
+  const int descriptor = interfaces_->get_descriptors().at(0);
+  ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_RCVBUF, &kBufferBytes, sizeof(kBufferBytes)), 0);
+  const PacketBytes frame = build_frame(1, kGatewayMacAddress, kPeerMac, kIpv4EtherType, {0x45});
+  for (std::size_t index = 1; index < kFrameCount; ++index) {
+    std::ranges::copy(frame, peer_.append_datagram(address_, frame.size()).begin());
+    peer_.flush();
+  }
+  send_datagram(frame);
+  EXPECT_LT(received_.size(), kFrameCount);
+  EXPECT_EQ(received_.size() + counters_.get_drop_count(GatewayDrop::kReceiveBufferFull),
+            kFrameCount);
+}
+
 TEST_F(VxlanInterfacesTest, AnswersArpRequestsButNotProbes) {
   // clang-format off
   send_frame(1, kArpEtherType, {0, 1, 8, 0, 6, 4, 0, 1,  2, 0, 0, 0, 0, 1,  0, 0, 0, 0,
