@@ -39,7 +39,7 @@ void Cluster::start() {
   const ControlReply reply = call_controller(init);
   require(reply.code == ReplyCode::kAccepted, "init was rejected: {}", reply.reason);
   start_collector();
-  wait_for_convergence();
+  if (settings_.waits_for_convergence) wait_for_convergence();
   for (int index = 0; index < settings_.edge_count; ++index) start_edge(index);
 }
 
@@ -61,9 +61,9 @@ void Cluster::heal() {
 void Cluster::require_progress() {
   heal();
   set_sending(false);
-  wait_for_outcomes();
   wait_until("the replies to all requests", [&] { return operator_->is_idle(); });
   wait_for_convergence();
+  wait_for_outcomes();
   // The ticks also bring every partition's capture time to the end.
   for (std::uint32_t partition = 0; partition < layout_.partition_count; ++partition) {
     get_edge(0).submit_record(partition, RecordKind::kTick);
@@ -230,8 +230,15 @@ bool Cluster::can_lose_store(const Process& store) const {
         if (!survivors.contains(member)) lost_members.insert(member);
       }
     }
-    return std::ssize(lost_members) <= settings_.replica_count / 2;
+    return !replicas.empty() && std::ssize(lost_members) <= settings_.replica_count / 2;
   });
+}
+
+bool Cluster::can_lose_etcd() const {
+  const auto is_holder = [](const Process* store) {
+    return store->is_alive() && store->get_node<StoreNode>().make_report().document_revision > 0;
+  };
+  return std::ranges::count_if(stores_, is_holder) > settings_.replica_count / 2;
 }
 
 void Cluster::note_data_loss() {

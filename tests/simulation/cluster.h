@@ -25,7 +25,7 @@ class Cluster {
   // Starts the processes. No time passes.
   explicit Cluster(Settings settings);
 
-  // Initializes the cluster, waits until it has converged, and starts the traffic.
+  // Initializes the cluster and starts the traffic.
   void start();
 
   // Ends all faults and restarts the dead processes.
@@ -71,6 +71,9 @@ class Cluster {
 
   // Returns whether every group keeps a majority of each membership that may still take effect.
   bool can_lose_store(const Process& store) const;
+
+  // Returns whether enough store nodes have a copy of the controller's spec.
+  bool can_lose_etcd() const;
 
   // Ends the checks that hold only while no group has lost committed state.
   void note_data_loss();

@@ -30,9 +30,10 @@ void FaultInjector::inject_faults(Duration duration) {
                             &FaultInjector::reload_config}) {
     faults.insert(faults.end(), random_.draw_element({0, 0, 1, 3}), fault);
   }
-  const Duration max_interval = random_.draw_element({20ms, 60ms, 200ms});
+  const Duration max_interval = random_.draw_element({20ms, 60ms, 200ms}) * time_scale_;
   Scheduler& scheduler = cluster_.get_scheduler();
-  for (const Duration end = scheduler.get_time() + duration; scheduler.get_time() < end;) {
+  for (const Duration end = scheduler.get_time() + duration * time_scale_;
+       scheduler.get_time() < end;) {
     // A short interval makes the next fault hit the recovery from this one.
     cluster_.run_for(random_.draw_between(0ms, random_.draw_chance(0.3) ? 3ms : max_interval));
     const std::string description = faults.empty() ? "" : (this->*random_.draw_element(faults))();
@@ -45,7 +46,7 @@ void FaultInjector::inject_faults(Duration duration) {
 void FaultInjector::destroy_majority() {
   cluster_.require_progress();
   cluster_.set_sending(true);
-  cluster_.run_for(draw_duration() / 10);
+  cluster_.run_for(random_.draw_between(0ms, 50ms));
   const GroupId group = random_.draw_element(cluster_.get_layout().list_groups());
   cluster_.wait_until("a leader", [&] { return cluster_.find_leader(group).has_value(); });
   std::vector<NodeId> voters = cluster_.find_leader(group)->report.voters;
@@ -200,7 +201,7 @@ std::string FaultInjector::cut_controller_from_etcd() {
 
 std::string FaultInjector::stop_etcd() {
   constexpr std::array kDiskNames{"an intact", "an old", "an empty"};
-  const std::size_t disk = random_.draw_below(kDiskNames.size());
+  const std::size_t disk = cluster_.can_lose_etcd() ? random_.draw_below(kDiskNames.size()) : 0;
   const Duration duration = draw_duration();
   cluster_.get_control_plane().stop_etcd(duration, static_cast<EtcdDisk>(disk));
   return fmt::format("stop etcd for {} ms, with {} disk", duration / 1ms, kDiskNames[disk]);
@@ -276,7 +277,8 @@ std::string FaultInjector::kill_and_restart(Process& process, std::function<void
 }
 
 Duration FaultInjector::draw_duration() {
-  return random_.draw_between(1ms, random_.draw_element({10ms, 100ms, 100ms, 400ms, 1500ms}));
+  const Duration limit = random_.draw_element({10ms, 100ms, 100ms, 400ms, 1500ms});
+  return random_.draw_between(1ms, limit * time_scale_);
 }
 
 Process& FaultInjector::draw_process() {

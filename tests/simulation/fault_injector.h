@@ -11,8 +11,12 @@ namespace chainkeeper::simulation {
 // them, so that rare combinations are frequent in some runs.
 class FaultInjector {
  public:
-  FaultInjector(Cluster& cluster, std::uint64_t seed)
-      : cluster_(cluster), network_(cluster.get_network()), random_(seed) {}
+  // `time_scale` multiplies every duration and interval.
+  FaultInjector(Cluster& cluster, std::uint64_t seed, int time_scale)
+      : cluster_(cluster),
+        network_(cluster.get_network()),
+        random_(seed),
+        time_scale_(time_scale) {}
 
   // Runs the cluster for `duration`. Some faults outlast that, until the cluster is healed. None
   // destroys a majority's memory.
@@ -59,6 +63,7 @@ class FaultInjector {
   Cluster& cluster_;
   Network& network_;
   Random random_;
+  int time_scale_;
   std::uint64_t fault_count_ = 0;
 };
 

@@ -11,6 +11,7 @@ constexpr std::uint32_t kFirstAddress = 0x0a00'0001;
 constexpr std::uint16_t kPort = 7000;
 // A node that asks for an immediate poll still lets simulated time advance.
 constexpr Duration kMinIterationDuration = 5us;
+constexpr Duration kMaxDelayAfterHealing = 100ms;
 
 std::size_t get_address_index(const SocketAddress& address) { return address.ip - kFirstAddress; }
 
@@ -79,7 +80,11 @@ void Process::run_iteration() {
   }
   const MonotonicTime deadline = node_->poll(get_time());
   if (deadline == MonotonicTime::max()) return;
-  wake_at(time + std::max(deadline - get_time(), kMinIterationDuration));
+  const Duration timer_time = time + std::max(deadline - get_time(), kMinIterationDuration);
+  if (timer_time >= wake_time_) return;
+  // An unchanged deadline still has its event.
+  if (std::exchange(timer_time_, timer_time) == timer_time) wake_time_ = timer_time;
+  wake_at(timer_time);
 }
 
 Process& Network::add_process(const std::string& name) {
@@ -143,6 +148,13 @@ void Network::heal() {
   conditions_ = {.latency = conditions_.latency, .jitter = conditions_.jitter};
   for (std::vector<Link>& row : links_) {
     for (Link& link : row) link.cut_end = {};
+  }
+  // Held messages would block their connection until the time at which the cut was due to end.
+  for (Process* from : latest_processes_) {
+    for (Process* to : latest_processes_) {
+      const Duration delay = get_link(*from, *to).last_message_time - scheduler_.get_time();
+      if (delay > kMaxDelayAfterHealing) reset_connection(*from, *to);
+    }
   }
   for (const std::unique_ptr<Process>& process : processes_) {
     process->is_output_discarded_ = !process->is_alive();

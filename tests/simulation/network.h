@@ -100,6 +100,7 @@ class Process final : public Transport {
   std::deque<Envelope> inputs_;
   std::vector<Scheduler::Task> tasks_;
   Duration wake_time_ = Duration::max();
+  Duration timer_time_{};
   Duration resume_time_{};
   Duration max_input_delay_ = kDefaultMaxInputDelay;
   bool refuses_connections_ = false;

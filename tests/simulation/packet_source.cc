@@ -15,6 +15,11 @@ constexpr std::uint32_t kRemoteSequence = 7000;
 
 }  // namespace
 
+PacketSource::PacketSource(std::uint64_t seed, int max_payload_byte_count)
+    : random_(seed), max_payload_byte_count_(max_payload_byte_count), flows_(kFlowCount) {
+  while (text_.size() < kText.size() + max_payload_byte_count) text_ += kText;
+}
+
 SourcePacket PacketSource::generate_packet() {
   if (!queued_packets_.empty()) {
     SourcePacket packet = std::move(queued_packets_.front());
@@ -76,7 +81,8 @@ void PacketSource::start_flow(Flow& flow) {
 PacketBytes PacketSource::continue_flow(Flow& flow) {
   PacketSpec& spec = flow.next_packet;
   const bool is_syn = spec.protocol == kTcp && spec.tcp_flags == kTcpSyn;
-  spec.payload = is_syn ? "" : kText.substr(flow.text_offset, random_.draw_between(1, 30));
+  const int byte_count = is_syn ? 0 : random_.draw_between(1, max_payload_byte_count_);
+  spec.payload = std::string_view(text_).substr(flow.text_offset, byte_count);
   spec.ip_id = random_.draw();
   PacketBytes bytes = build_packet(spec);
   flow.text_offset = (flow.text_offset + spec.payload.size()) % kText.size();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <string>
 #include <vector>
 
 #include "chainkeeper/packet_builder.h"
@@ -17,7 +18,7 @@ struct SourcePacket {
 // middle of IDS signatures, replies to the translated addresses, scans, fragments and garbage.
 class PacketSource {
  public:
-  explicit PacketSource(std::uint64_t seed) : random_(seed), flows_(kFlowCount) {}
+  PacketSource(std::uint64_t seed, int max_payload_byte_count);
 
   SourcePacket generate_packet();
 
@@ -38,6 +39,8 @@ class PacketSource {
   PacketBytes generate_inbound_scan();
 
   Random random_;
+  int max_payload_byte_count_;
+  std::string text_;  // Repeats one phrase, so a payload can start at any offset of it.
   std::vector<Flow> flows_;
   std::deque<SourcePacket> queued_packets_;
 };

@@ -16,7 +16,7 @@ std::vector<std::string> draw_function_types(Random& random) {
        {"nat", "scan_detector", "rate_limiter", "ids"}});
 }
 
-Settings draw_settings(std::uint64_t seed, Random& random) {
+Settings draw_settings(std::uint64_t seed, int time_scale, Random& random) {
   Settings settings{.seed = seed, .function_types = draw_function_types(random)};
   settings.partition_count = random.draw_between(1, 3);
   settings.replica_count = random.draw_element({1, 3, 3, 3, 3, 3, 3, 5});
@@ -29,7 +29,15 @@ Settings draw_settings(std::uint64_t seed, Random& random) {
   settings.network.latency = random.draw_element<Duration>({20us, 200us, 1ms});
   settings.network.jitter = settings.network.latency * random.draw_element({1, 1, 6});
   settings.max_datagram_byte_count = random.draw_element({200, 1472, 65'000});
-  settings.mean_burst_interval = random.draw_element({3ms, 10ms, 30ms}) * settings.edge_count;
+  settings.mean_burst_interval =
+      random.draw_element({3ms, 10ms, 30ms}) * settings.edge_count * time_scale;
+  settings.waits_for_convergence = random.draw_chance(0.8);
+  // A few runs fill the windows, and have snapshots of several messages.
+  if (time_scale == 1 && random.draw_chance(0.01)) {
+    settings.max_burst_packet_count = 60;
+    settings.max_payload_byte_count = 1400;
+  }
+  settings.allows_lost_outcomes = time_scale > 1;
   if (random.draw_chance(0.1)) {
     settings.timeouts.edge_timeout = 150ms;
     settings.allows_lost_outcomes = true;
@@ -41,18 +49,21 @@ Settings draw_settings(std::uint64_t seed, Random& random) {
 
 RunResult run_seed(std::uint64_t seed) {
   Random random(~seed);
-  const Settings settings = draw_settings(seed, random);
+  // A few runs have faults that outlast the protocols' longest timeouts.
+  const int time_scale = random.draw_chance(0.02) ? 20 : 1;
+  const Settings settings = draw_settings(seed, time_scale, random);
   const bool has_disaster = random.draw_chance(0.05);
   spdlog::info("seed {}: {}", seed, to_string(settings));
   RunResult result;
   Cluster cluster(settings);
-  FaultInjector injector(cluster, random.draw());
+  FaultInjector injector(cluster, random.draw(), time_scale);
   try {
     cluster.start();
     injector.inject_faults(random.draw_between(300ms, 1500ms));
     if (has_disaster) {
       // A recovery loses committed state, so its history matches no failure-free run.
       injector.destroy_majority();
+      injector.inject_faults(300ms);
       cluster.require_progress();
     } else {
       result.verified_record_count = cluster.finish().record_count;

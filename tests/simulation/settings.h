@@ -31,11 +31,13 @@ struct Settings {
   NetworkConditions network;
   Duration wall_clock_skew{};  // Between each store node and the next.
   std::function<void(std::uint32_t, BatchIndex, ByteView)> save_suspended_batch;
+  bool waits_for_convergence = true;  // Before the traffic starts.
   bool allows_lost_outcomes = false;  // For runs in which edges expire.
 
   std::size_t max_datagram_byte_count = 1472;
   Duration mean_burst_interval = 5ms;  // Of each edge.
   int max_burst_packet_count = 8;
+  int max_payload_byte_count = 30;
 };
 
 // Returns a configuration whose timeouts and limits are small enough to be reached within a
