@@ -121,6 +121,18 @@ TEST(ReplicaPlacementTest, DissolvesDegradedSetOnlyWhenAllowedAndMostSetsAreComp
   EXPECT_EQ(place_replicas(before, constraints), before);
 }
 
+TEST(ReplicaPlacementTest, MergesDegradedSetsWhenEnoughDomainsRemain) {
+  ReplicaConstraints constraints{kReplicaCount, make_candidates(6, 6)};
+  const ReplicaPlacement before = place_new_groups(12, constraints);
+  std::erase_if(constraints.stores, [&](const Candidate& store) {
+    return store.id == before.replica_sets[0][0] || store.id == before.replica_sets[1][0];
+  });
+  constraints.dissolves_degraded_sets = true;
+  const ReplicaPlacement after = place_replicas(before, constraints);
+  EXPECT_EQ(after.replica_sets.size(), 1);
+  check_replica_properties(after, constraints);
+}
+
 TEST(ReplicaPlacementTest, InfersThePlacementOfAHalfFinishedRepair) {
   ReplicaConstraints constraints{kReplicaCount, make_candidates(7, 3)};
   const ReplicaPlacement before = place_new_groups(24, constraints);
