@@ -65,6 +65,8 @@ void InstanceLink::deactivate() {
 
 void InstanceLink::penalize() {
   const MonotonicTime now = context_.store.now;
+  // Failures during a penalty belong to the same incident.
+  if (now < penalty_end_) return;
   penalty_ = now - penalty_end_ < kMaxPenalty ? std::clamp(2 * penalty_, kMinPenalty, kMaxPenalty)
                                               : kMinPenalty;
   penalty_end_ = now + penalty_;
