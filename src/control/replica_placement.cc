@@ -110,10 +110,11 @@ class SetBuilder {
     if (std::ranges::any_of(set, is_drained) || (is_lost && constraints_.is_recovering)) {
       return sets_.size() > 1;
     }
-    // The loss of a whole domain degrades most sets. Regrouping would then copy most of the state
-    // onto fewer nodes, and gain no tolerance of the next domain failure.
+    // The loss of a whole domain degrades most sets. Unless enough domains remain, regrouping would
+    // copy most of the state onto fewer nodes, and gain no tolerance of the next domain failure.
+    const bool has_enough_domains = required_domain_count_ == constraints_.replica_count;
     return constraints_.dissolves_degraded_sets && !is_complete(set) &&
-           2 * complete_set_count >= sets_.size();
+           (has_enough_domains || 2 * complete_set_count >= sets_.size());
   }
 
   bool dissolve_set() {
