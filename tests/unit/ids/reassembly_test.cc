@@ -241,6 +241,27 @@ TEST_F(IdsReassemblyTest, I9InspectsAFlowThatWasJoinedMidway) {
   EXPECT_EQ(detector.count_rows("ids", "pages"), 0);
 }
 
+TEST(IdsChecksumTest, I7MatchesTranslatedFragmentsInBothDirections) {
+  Detector detector(make_evil_rule(),
+                    {.settings = "verify_checksums = true", .earlier_functions = kNatFunction});
+  Connection inside;
+  const PacketBytes syn = detector.send(inside.make_segment(kOut, -1, "", kTcpSyn)).bytes;
+  Connection outside{
+      {IpAddress::from_ipv4(load_big_endian32(&syn[12])), load_big_endian16(&syn[20])}};
+  detector.send(outside.make_segment(kIn, -1, "", kTcpSyn | kTcpAck));
+  for (const HarnessInput& segment : {inside.make_next_segment(kOut, "..evil signature"),
+                                      outside.make_next_segment(kIn, "..evil signature")}) {
+    for (const PacketBytes& fragment : fragment_packet(segment.bytes, 24, 3)) {
+      EXPECT_TRUE(detector.send_packet(segment.direction, fragment).is_forwarded);
+    }
+  }
+  const std::vector<Json> alerts = detector.take_events_of("alert");
+  ASSERT_EQ(alerts.size(), 2);
+  EXPECT_EQ(alerts[0]["flow_id"], alerts[1]["flow_id"]);
+  EXPECT_EQ(alerts[1]["dest_port"], kClient.port);
+  EXPECT_EQ(alerts[1]["public_port"], outside.local.port);
+}
+
 TEST(IdsChecksumTest, I9OptionKeepsBadSegmentsOutOfTheStream) {
   for (const bool is_fragmented : {false, true}) {
     for (const bool verifies : {false, true}) {
