@@ -14,7 +14,7 @@ struct VerifyArguments {
 
 // Accepts the output directory of `run` or `replay`, or the record in it.
 std::filesystem::path find_record(const std::filesystem::path& directory) {
-  const std::filesystem::path nested = directory / RunOutput::kRecordDirectoryName;
+  std::filesystem::path nested = directory / RunOutput::kRecordDirectoryName;
   std::error_code ignored;
   if (std::filesystem::is_directory(nested, ignored)) return nested;
   if (has_record(directory)) return directory;
