@@ -26,6 +26,8 @@ void scan_lines(const std::filesystem::path& directory,
     for (std::size_t number = 1; std::getline(file, line) && !file.eof(); ++number) {
       try {
         if (is_relevant(line)) visit(line, Json::parse(line));
+      } catch (const std::system_error&) {
+        throw;  // From `visit`, and no fault of the line.
       } catch (const std::exception& error) {
         throw InputError(fmt::format("{}:{}: {}", path.string(), number, error.what()));
       }

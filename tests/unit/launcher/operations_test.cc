@@ -20,7 +20,7 @@ class OperationsTest : public testing::Test {
   void TearDown() override { run_command({"down"}); }
 
   std::string write_config(std::string_view public_prefixes = R"("198.18.0.0/29")") const {
-    const std::string path = directory.get_path() / "chain.toml";
+    std::string path = directory.get_path() / "chain.toml";
     std::ofstream(path) << fmt::format(R"(
       cluster.partitions = 4
       network.subscriber_prefixes = ["100.64.0.0/10"]
@@ -60,7 +60,8 @@ class OperationsTest : public testing::Test {
   }
 
   bool wait_for_output(const std::vector<std::string>& arguments, std::string_view text) const {
-    return wait_until([&] { return run_command(arguments).standard_output.find(text) != std::string::npos; });
+    return wait_until(
+        [&] { return run_command(arguments).standard_output.find(text) != std::string::npos; });
   }
 
   TemporaryDirectory directory;
@@ -86,7 +87,9 @@ TEST_F(OperationsTest, ScalesMovesDrainsReloadsAndStops) {
   expect_refusal({"reload", "--config", write_config(R"("198.19.0.0/29")")}, "only be appended");
   expect_refusal({"status", "--address=198.19.0.1"}, "neither");
   EXPECT_EQ(run_json({"status"})["config_version"], version);
-  EXPECT_EQ(run_json({"reload", "--config", write_config(R"("198.18.0.0/29", "198.19.0.0/29")")})["changed"], true);
+  EXPECT_EQ(run_json({"reload", "--config",
+                      write_config(R"("198.18.0.0/29", "198.19.0.0/29")")})["changed"],
+            true);
   EXPECT_EQ(run_json({"status", "--address=198.19.0.1"})["partition"], 1);
 
   const std::map<std::string, pid_t> pids = read_pids();
@@ -103,7 +106,8 @@ TEST_F(OperationsTest, CollectsEachBlockOnceAcrossCollectorCrashes) {
     const std::map<std::string, pid_t> pids = read_pids();
     if (index % 3 == 1 && pids.contains("collector")) kill(pids.at("collector"), SIGKILL);
   }
-  EXPECT_EQ(run_json({"state", "--address=100.64.0.1", "--table=blocks"})["value"]["kind"], "manual");
+  EXPECT_EQ(run_json({"state", "--address=100.64.0.1", "--table=blocks"})["value"]["kind"],
+            "manual");
   run_json({"unblock", "100.64.0.1"});
   ASSERT_TRUE(wait_for_output({"events", "--address=100.64.0.1"}, "unblock"));
   const auto count_events = [&] {
@@ -121,7 +125,8 @@ TEST_F(OperationsTest, NamesAffectedSubscribersAndRecoversOnlyOnConfirmation) {
   for (const char* name : {"store:0", "store:1"}) kill(read_pids().at(name), SIGKILL);
   const RunningProgram first(add_directory({"store"}));
   const RunningProgram second(add_directory({"store"}));
-  ASSERT_TRUE(wait_for_output({"status"}, "partitions 0-3, nat shard 0, scan_detector shard 0: stopped"));
+  ASSERT_TRUE(
+      wait_for_output({"status"}, "partitions 0-3, nat shard 0, scan_detector shard 0: stopped"));
   EXPECT_EQ(run_json({"status"}, 1)["affected"][1]["public_addresses"],
             Json({"198.18.0.1", "198.18.0.5"}));
   EXPECT_EQ(run_json({"status", "--address=100.64.0.7"}, 1)["affected"], true);

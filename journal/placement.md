@@ -1,0 +1,72 @@
+# Placement of replicas and instances
+
+## The problem
+
+Each peer costs a node one system call per loop, so placement decides how much batching survives.
+Replicas are in memory, so it also decides how many pairs of failures end a group. And a controller
+can be replaced at any moment, with an etcd that has lost its disk.
+
+## Replicas: disjoint sets
+
+The choice between random triples and disjoint ones was made from the research figures (60 nodes,
+two killed: some group stops in 35% of trials against 3%), not from a new measurement. The cost is
+that capacity comes in steps of `replicas` nodes, and that a fourth node is only a spare. Sets of
+3 to 5 nodes with rotating triples would use every node; they were not built, because a cluster
+without spares must then take a node from another set for each repair.
+
+A group is placed on a *slot* (set and member index), not on a node. A replacement inherits the
+slot, and the instances are placed by slot too. A store failure and its repair therefore move no
+instance assignment, and the leader that returns has the same few peers as before.
+
+## Instances: fill by leader
+
+Partitions are sorted by leader slot and poured into instances up to an exact quota. When the
+instances change, only the excess moves, taken from the leaders for which an instance does least. A
+property test compares the number of moves with the minimum over 3,000 random steps.
+
+Measured on a local cluster with 128 partitions, 24 leaders and 4 x 20 instances: 16 leaders had 8
+instance peers and 8 had 12, active and standby together. The floor is 8. Dealing partitions round
+robin would give up to 48 (6 partitions x 4 functions x 2, computed, not run).
+
+Standbys have only a soft quota. With 4 instances in domains 0, 1, 2, 0 the first run gave them 2,
+6, 4 and 4 standbys. A warm standby is kept even when another would balance better, because
+replacing it costs a snapshot.
+
+`move` fights a balancer: the partitions would move straight back, or others would move to make up
+for them. So a move is stored with the list of instances at that time, and suspends balancing for
+that function until the list changes.
+
+## Placement is not stored
+
+Storing it would write etcd and the store nodes' copies at every failure, and would make repair
+depend on etcd. Instead a new controller infers it from the groups' reports. During a repair two
+voter lists overlap; the one with more live members wins. A test replaces and then pauses the
+controller of a settled cluster, and counts zero placement commands.
+
+## What went wrong
+
+The recovery test killed two of three store nodes silently and started three new ones. The new nodes
+reported before the dead ones timed out, so they formed a second set and took part of the groups.
+No spare was left for the first set, and after `recover` six groups stayed on one replica.
+
+- First fix: dissolve a set without a majority at once, if at least half of the sets are complete.
+  The second round of the same test then failed: three live nodes were split over two broken sets,
+  and none was complete.
+- Dissolving every set without a majority was rejected on paper. A controller that is cut off
+  together with one domain sees exactly that, and would regroup the whole cluster.
+- Kept: such sets dissolve while a `recover` is in progress, since the operator has then said that
+  the missing nodes are gone. A new process on the address of an old one also ends the old one's
+  timeout.
+
+## Controller load
+
+In-memory network, 1,000 nodes, 1,024 partitions, single runs on a machine with a load average
+above 40 on 32 cores, so the difference between the rows is approximate.
+
+| Interval between rounds | Idle | Repair |
+| --- | --- | --- |
+| 53 ms | 0.285 cores | 0.283 |
+| 156 ms | 0.188 | 0.239 |
+
+A third as many rounds saved only a third of the idle load, which suggests that decoding 5,000
+reports per second is most of the rest. It was not profiled.
