@@ -1,0 +1,41 @@
+# The CPU time of `scripts/test`
+
+## Problem
+
+`scripts/test` must finish within 90 minutes on two cores, which is 10,800 CPU seconds. Every source
+file is parsed by a release build, a sanitizer build, a fuzzer build and clang-tidy. From the
+per-file times below, 220 source and 130 test files would have taken about 11,200 s before any test
+ran.
+
+## Options
+
+CPU seconds for one file, single runs on a loaded EPYC VM.
+
+| File | `-O2` | `-O0` | Sanitizers, `-O1` | Sanitizers, `-O0` | clang-tidy | With delayed template parsing |
+| --- | --- | --- | --- | --- | --- | --- |
+| `tests/unit/nat/pool_test.cc` | 11.8 | 5.9 | 22.1 | 7.3 | 16.5 | 11.7 |
+| `src/functions/nat/flow_table.cc` | 3.8 | | 6.8 | 5.0 | 12.5 | 9.3 |
+| `src/raft/raft.cc` | 1.4 | | 2.6 | 2.2 | 6.4 | 4.0 |
+
+- **Test sources at `-O0`:** taken, except for the simulator. The code under test stays optimized.
+- **One build for sanitizers and fuzzers:** taken. It saves a build of `src/`, but the coverage
+  callbacks slow the tests: the unit tests take nine times as long as in the release build.
+- **`-fdelayed-template-parsing` for clang-tidy:** taken. No single check dominates (the largest is
+  8%); the time goes into matching the library headers again for each file.
+- **Precompiled headers:** 0.7 to 4.8 s less per file and build. Not taken: they hide missing
+  includes, and need special settings for ccache and clang-tidy. This is the next step if the budget
+  runs out.
+- **Unity builds:** not tried. Names in the unnamed namespaces of different files would collide.
+
+## Result
+
+A fresh clone with 304 source files, before the simulator was added, on 8 cores that other jobs also
+used:
+
+| Stage | CPU seconds |
+| --- | --- |
+| `release`: build and 529 tests | 1,506 |
+| `sanitize`: build and 485 tests | 2,445 |
+| `fuzz`: ten fuzzers | 99 |
+| `lint` | 2,230 |
+| Total | 6,280: 52 minutes on two cores, by division |
