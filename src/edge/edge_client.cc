@@ -178,7 +178,7 @@ void EdgeClient::send_empty_frame(Stream& stream, bool is_probe) {
 bool EdgeClient::adopt_leader(Stream& stream, Generation generation, std::uint64_t term,
                               const SocketAddress& leader) {
   const auto order = std::tie(generation, term) <=> std::tie(stream.generation, stream.term);
-  if (order <= 0) return order == 0 && stream.leader;
+  if (std::is_lteq(order)) return std::is_eq(order) && stream.leader;
   const bool was_recovered = generation != stream.generation;
   stream.generation = generation;
   stream.term = term;

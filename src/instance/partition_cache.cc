@@ -14,8 +14,8 @@ constexpr Duration kAbandonTimeout = 20s;
 bool PartitionCache::accept_header(const NodeId& from, const LeaderHeader& header) {
   const auto order = std::tie(header.generation, header.term, header.epoch) <=>
                      std::tie(header_.generation, header_.term, header_.epoch);
-  if (order < 0) return false;
-  if (order > 0) {
+  if (std::is_lt(order)) return false;
+  if (std::is_gt(order)) {
     has_reported_gap_ = false;
     if (header.generation != header_.generation || (fetcher_ && from != leader_)) discard();
   }

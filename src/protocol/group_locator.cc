@@ -50,12 +50,12 @@ bool GroupLocator::handle_location(const GroupLocation& location) {
   Group& group = found->second;
   const auto order = std::tie(location.generation, location.term) <=>
                      std::tie(group.location.generation, group.location.term);
-  if (location.leader.is_empty() || order < 0) {
+  if (location.leader.is_empty() || std::is_lt(order)) {
     if (!location.members.empty()) add_routes({{location.group, location.members}});
     return false;
   }
   group.location = location;
-  return order > 0;
+  return std::is_gt(order);
 }
 
 }  // namespace chainkeeper
