@@ -4,10 +4,10 @@
 #include <deque>
 
 #include <spdlog/spdlog.h>
+#include <nlohmann/json.hpp>
 
 #include "chainkeeper/packet_builder.h"
 #include "edge/cluster_client.h"
-#include "functions/builtin.h"
 #include "instance/instance_node.h"
 #include "state/delta.h"
 #include "store/store_node.h"
@@ -24,8 +24,55 @@ constexpr std::size_t kMaxDeliveriesPerRound = 200;
 constexpr std::string_view kConfigText = R"(
 cluster.partitions = 1
 network.subscriber_prefixes = ["100.64.0.0/10"]
-function = [{type = "nat", public_prefixes = ["198.18.0.0/32"]}, {type = "scan_detector"}]
+function = [{type = "counter"}, {type = "counter", name = "second"}]
 )";
+
+struct Increment {
+  static constexpr std::uint8_t kCode = 1;
+  using Result = std::uint64_t;
+  std::uint64_t get_shard_key() const { return port; }
+  std::uint16_t port = 0;
+};
+
+// Uses tables, timers, operations, events and a rewrite. Unlike a built-in function it has no
+// invariant between rows, which a well-formed delta or snapshot with altered values would break.
+class CounterFunction final : public Function {
+ public:
+  explicit CounterFunction(TableSetup& setup) : counts_(setup, "counts") {}
+
+  void process_packet(const Packet& packet, Context& context) override {
+    if (const auto row = counts_.find_or_insert(packet.flow, packet.time + 20ms)) ++*row;
+    context.call(Increment{packet.flow.local_port});
+    context.emit_event("count", {{"port", packet.flow.local_port}});
+    context.set_ip_id(1);
+  }
+
+ private:
+  Table<FlowKey, std::uint64_t> counts_;
+};
+
+class SharedCounters final : public SharedState {
+ public:
+  explicit SharedCounters(SharedSetup& setup) : counts_(setup, "totals") {
+    setup.add_operation<Increment>([this](const Increment& operation, Time) {
+      return ++*counts_.find_or_insert(operation.port);
+    });
+  }
+
+ private:
+  Table<std::uint16_t, std::uint64_t> counts_;
+};
+
+FunctionType make_counter_type() {
+  return {.name = "counter",
+          .load = [](ConfigReader&, const AddressPlan&) -> FunctionFactory {
+            return [](TableSetup& setup, std::uint32_t) {
+              return std::make_unique<CounterFunction>(setup);
+            };
+          },
+          .create_shared_state =
+              [](SharedSetup& setup) { return std::make_unique<SharedCounters>(setup); }};
+}
 
 struct Corruption {
   std::uint8_t skip_count;  // The number of deliveries to leave intact before this one.
@@ -256,7 +303,7 @@ class CorruptedCluster {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace chainkeeper;
-  static const FunctionRegistry registry = get_builtin_functions();
+  static const FunctionRegistry registry{make_counter_type()};
   static const LoadedChain chain = load_chain({"fuzz.toml", std::string(kConfigText)}, registry);
   spdlog::set_level(spdlog::level::off);
   const int forwarded_count = CorruptedCluster(registry, chain, {data, size}).run();

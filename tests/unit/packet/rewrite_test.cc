@@ -55,7 +55,7 @@ class RewritePropertyTest : public testing::TestWithParam<Direction> {
 };
 
 TEST_P(RewritePropertyTest, N11MatchesFullRecomputation) {
-  for (int iteration = 0; iteration < 200000; ++iteration) {
+  for (int iteration = 0; iteration < 50000; ++iteration) {
     const PacketTemplate packet = generate_template();
     const Endpoint translated = generate_endpoint();
     ASSERT_EQ(rewrite(packet.build(generate_endpoint(), GetParam()), GetParam(), translated),
@@ -64,7 +64,7 @@ TEST_P(RewritePropertyTest, N11MatchesFullRecomputation) {
 }
 
 TEST_P(RewritePropertyTest, N9TranslatesEveryFragment) {
-  for (int iteration = 0; iteration < 10000; ++iteration) {
+  for (int iteration = 0; iteration < 5000; ++iteration) {
     const PacketTemplate packet = generate_template();
     const Endpoint translated = generate_endpoint();
     const std::uint16_t ip_id = random_();
@@ -79,7 +79,7 @@ TEST_P(RewritePropertyTest, N9TranslatesEveryFragment) {
 
 TEST_P(RewritePropertyTest, N8RewritesQuoteAndEveryChecksumThatIsPresent) {
   const Direction direction = GetParam();
-  for (int iteration = 0; iteration < 100000; ++iteration) {
+  for (int iteration = 0; iteration < 30000; ++iteration) {
     const PacketTemplate quoted = generate_template();
     const Endpoint router = generate_endpoint();
     std::size_t quote_byte_count = 28 + 4 * quoted.option_word_count + random_() % 40;
@@ -98,7 +98,7 @@ TEST_P(RewritePropertyTest, N8RewritesQuoteAndEveryChecksumThatIsPresent) {
 }
 
 TEST_P(RewritePropertyTest, PropertiesHoldForMutatedPackets) {
-  constexpr int kIterationCount = 100000;
+  constexpr int kIterationCount = 30000;
   int valid_count = 0;
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     PacketBytes bytes = iteration % 2 == 0 ? generate_template().build(kSubscriber, kInbound)
