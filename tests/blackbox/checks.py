@@ -109,10 +109,11 @@ class Checker:
     def check_egress_order(self) -> Messages:
         positions: dict[str, tuple[int, int, int]] = {}
         for row in self.forwarded_rows:
-            subscriber = get_flow(decode_packet(self.record.inputs[row.input_index].data))[0].local[0]
+            flow, _ = get_flow(decode_packet(self.record.inputs[row.input_index].data))
+            subscriber = flow.local[0]
             time_ns = self.record.egress[row.egress_index].time_ns
-            partition, last_index, last_time_ns = positions.get(subscriber, (row.partition, -1, 0))
-            if row.partition != partition or row.egress_index < last_index or time_ns < last_time_ns:
+            partition, last_index, last_ns = positions.get(subscriber, (row.partition, -1, 0))
+            if row.partition != partition or row.egress_index < last_index or time_ns < last_ns:
                 yield f"packet {row.input_index} is out of order for subscriber {subscriber}"
             positions[subscriber] = row.partition, row.egress_index, time_ns
 
@@ -160,7 +161,7 @@ class Checker:
         first_endpoints: dict[str, Endpoint] = {}
         for row, _, key, public in self.translations:
             if first_endpoints.setdefault(key, public) != public:
-                yield f"packet {row.input_index} moves {key} from {first_endpoints[key]} to {public}"
+                yield f"packet {row.input_index}: {key} is {public}, not {first_endpoints[key]}"
 
     def check_port_blocks(self) -> Messages:
         blocks: defaultdict[str, list[Json]] = defaultdict(list)

@@ -34,7 +34,12 @@ def wait_until(is_done: Callable[[], object], description: str) -> None:
     while not is_done():
         if time.monotonic() > deadline:
             raise AssertionError(f"waited {TIMEOUT_SECONDS} s until {description}")
-        time.sleep(0.02)
+        time.sleep(0.05)
+
+
+def read_pids(directory: Path) -> dict[str, int]:
+    processes = json.loads((directory / "processes.json").read_text())
+    return {process["name"]: process["pid"] for process in processes}
 
 
 class ProductTest(unittest.TestCase):
@@ -44,7 +49,10 @@ class ProductTest(unittest.TestCase):
         result = result or self.defaultTestResult()
         self.directory = Path(tempfile.mkdtemp(prefix="chainkeeper-check-"))
         failure_count = len(result.failures) + len(result.errors)
-        super().run(result)
+        try:
+            super().run(result)
+        finally:
+            self.doCleanups()  # After Ctrl-C too, because a cluster from `up` outlives its caller.
         if len(result.failures) + len(result.errors) == failure_count:
             shutil.rmtree(self.directory)
         else:
@@ -82,9 +90,28 @@ class ProductTest(unittest.TestCase):
 
     def run_capture(self, *options: Argument) -> Json:
         """Runs a temporary cluster, and returns its summary."""
-        self.run_command("run", "--config", self.config_path, "--input", self.input_path,
-                         "--output-dir", self.output_directory, *options)
+        return self.finish_run(self.start_run(*options))
+
+    def start_run(self, *options: Argument) -> subprocess.Popen[bytes]:
+        return self.start_command("run", "run", "--config", self.config_path, "--input",
+                                  self.input_path, "--output-dir", self.output_directory, *options)
+
+    def finish_run(self, process: subprocess.Popen[bytes]) -> Json:
+        self.assertEqual(process.wait(), 0, (self.directory / "run.log").read_text())
         return self.read_summary()
+
+    def get_status(self) -> Json:
+        status: Json = json.loads(self.run_command("status", "--json", expected_status=None))
+        return status
+
+    def wait_for_status(self, is_expected: Callable[[Json], object], description: str) -> None:
+        def is_done() -> object:
+            # While the controller is unreachable, `status` prints nothing.
+            with suppress(json.JSONDecodeError):
+                return is_expected(self.get_status())
+            return False
+
+        wait_until(is_done, description)
 
     def read_summary(self) -> Json:
         summary: Json = json.loads((self.output_directory / "summary.json").read_text())
@@ -109,8 +136,7 @@ class ClusterTest(ProductTest):
         clock_options = [] if chain.has_live_clock else ["--capture-time"]
         self.run_command("up", "--config", self.config_path, *clock_options)
         self.addCleanup(self.run_command, "down")
-        processes = json.loads((self.cluster_directory / "processes.json").read_text())
-        self.pids: dict[str, int] = {process["name"]: process["pid"] for process in processes}
+        self.pids = read_pids(self.cluster_directory)
 
     def start_store(self, name: str, *options: Argument) -> None:
         self.pids[name] = self.start_command(
@@ -127,19 +153,6 @@ class ClusterTest(ProductTest):
         for name in names:
             stat_path = Path(f"/proc/{self.pids[name]}/stat")
             wait_until(lambda: stat_path.read_text().split()[2] == "T", f"{name} stopped")
-
-    def get_status(self) -> Json:
-        status: Json = json.loads(self.run_command("status", "--json", expected_status=None))
-        return status
-
-    def wait_for_status(self, is_expected: Callable[[Json], object], description: str) -> None:
-        def is_done() -> object:
-            # While the controller is unreachable, `status` prints nothing.
-            with suppress(json.JSONDecodeError):
-                return is_expected(self.get_status())
-            return False
-
-        wait_until(is_done, description)
 
     def start_replay(self, packets_per_second: int, *options: Argument) -> None:
         self.replay = self.start_command(

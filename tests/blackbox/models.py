@@ -67,7 +67,7 @@ class ScanModel:
         self.counters[source]["failed"] += 1
         self.failed_targets[source].add(target)
         target_count = len(self.failed_targets[source])
-        if target_count >= chain.SCAN_THRESHOLD and target_count > self.counters[source]["answered"]:
+        if target_count >= max(chain.SCAN_THRESHOLD, self.counters[source]["answered"] + 1):
             self.blocked_sources.add(source)
 
     def expire_attempts(self, time_ns: int) -> None:

@@ -1,0 +1,105 @@
+"""Faults whose steps wait for `status`, on a cluster from `up`."""
+
+import json
+import sysconfig
+import time
+from datetime import date, timedelta
+from signal import SIGCONT, SIGKILL
+
+from ..blackbox.chain import Chain
+from ..blackbox.checks import Checker
+from ..blackbox.fixture import SEED, ClusterTest
+from ..blackbox.packets import NANOSECONDS_PER_SECOND
+from ..blackbox.record import Json
+from ..blackbox.traffic import generate_mixed_traffic
+
+LIBRARY_DIRECTORY = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}"
+
+
+def list_groups(status: Json) -> list[Json]:
+    return [*status.get("partitions", []), *status.get("shards", [])]
+
+
+def is_redundant_without(status: Json, name: str) -> bool:
+    return status["redundant"] and all(name not in group["voters"] for group in list_groups(status))
+
+
+class LiveClusterTest(ClusterTest):
+    def test_every_store_node_in_turn(self) -> None:
+        self.start_cluster(Chain(), generate_mixed_traffic(SEED, 100_000))
+        self.start_replay(5000)
+        for index in range(3):
+            name = f"store:{index}"
+            self.wait_for_egress()
+            self.send_signal(SIGKILL, name)
+            self.start_store(f"replacement:{index}")
+            self.wait_for_status(lambda status: is_redundant_without(status, name),
+                                 f"the replicas of {name} were replaced")
+        self.wait_for_egress()
+        self.finish_replay()
+
+    def test_wall_clock_steps(self) -> None:
+        offset_path = self.directory / "clock-offset"
+        offset_path.write_text("+0d\n")
+        original_environment = dict(self.environment)
+        # The initializers of jemalloc and libfaketime call each other and deadlock, so a library
+        # without malloc takes jemalloc's name.
+        (self.directory / "libjemalloc.so.2").symlink_to(f"{LIBRARY_DIRECTORY}/libm.so.6")
+        self.environment.update(LD_PRELOAD=f"{LIBRARY_DIRECTORY}/faketime/libfaketimeMT.so.1",
+                                LD_LIBRARY_PATH=str(self.directory), FAKETIME_NO_CACHE="1",
+                                FAKETIME_TIMESTAMP_FILE=str(offset_path),
+                                FAKETIME_DONT_FAKE_MONOTONIC="1")
+        start_seconds = time.time()
+        self.start_cluster(Chain(has_live_clock=True),
+                           generate_mixed_traffic(SEED, 50_000, uses_timers=False))
+        self.environment = original_environment
+        self.start_replay(5000)
+        # After each step the pause causes elections, so that new leaders see the wrong clock.
+        for days, name in (30, "store:0"), (-30, "store:1"):
+            self.wait_for_egress()
+            offset_path.with_suffix(".new").write_text(f"{days:+}d\n")
+            offset_path.with_suffix(".new").replace(offset_path)
+            self.pause_processes(name)
+            self.wait_for_status(
+                lambda status: all(group["leader"] not in (None, name)
+                                   for group in list_groups(status)), f"{name} led no group")
+            self.send_signal(SIGCONT, name)
+            logs = "".join(path.read_text() for path in self.cluster_directory.glob("logs/store*"))
+            self.assertIn(f"{date.today() + timedelta(days):%Y-%m-%d}", logs)
+        self.wait_for_egress()
+
+        # Every flow would have expired after 30 days, which the final state would show.
+        times = [frame.time_ns / NANOSECONDS_PER_SECOND for frame in self.finish_replay().egress]
+        self.assertGreater(min(times), start_seconds - 1)
+        self.assertLess(max(times), time.time() + 1)
+
+    def test_lost_majority_restarts_only_by_recover(self) -> None:
+        chain = Chain()
+        self.start_cluster(chain, generate_mixed_traffic(SEED, 50_000))
+        self.start_replay(5000, "--no-record")
+        self.wait_for_egress()
+        self.send_signal(SIGKILL, "store:0", "store:1")
+        for index in range(2):
+            self.start_store(f"replacement:{index}")
+
+        def is_lost(status: Json) -> bool:
+            return all(group["health"] == "lost" for group in list_groups(status))
+
+        self.wait_for_status(is_lost, "every group was lost")
+        egress_byte_count = self.get_egress_byte_count()
+        plan = json.loads(self.run_command("recover", "--json", expected_status=1))
+        self.assertTrue(plan["groups"] and all(group["loss"] for group in plan["groups"]))
+        time.sleep(3)  # Spare nodes are available, so a wrong automatic repair would happen now.
+        status = json.loads(self.run_command("status", "--json", expected_status=1))
+        self.assertTrue(is_lost(status))
+        self.assertEqual(len(status["affected"]), chain.partition_count)
+        self.assertEqual(self.get_egress_byte_count(), egress_byte_count)
+
+        self.run_command("recover", "--accept-data-loss")
+        self.wait_for_egress()
+        self.wait_for_status(lambda status: status["redundant"], "every group had three replicas")
+        self.assertEqual(self.replay.wait(), 0)
+        # Packets in flight may be lost across `recover`, but none may leave twice.
+        record = self.read_record()
+        self.assertEqual(list(Checker(record).check_delivery()), [])
+        self.assertEqual(len({frame.data for frame in record.egress}), len(record.egress))
