@@ -3,12 +3,13 @@
 import json
 import sysconfig
 import time
-from datetime import date, timedelta
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
 from signal import SIGCONT, SIGKILL
 
 from ..blackbox.chain import Chain
 from ..blackbox.checks import Checker
-from ..blackbox.fixture import SEED, ClusterTest
+from ..blackbox.fixture import SEED, ClusterTest, wait_until
 from ..blackbox.packets import NANOSECONDS_PER_SECOND
 from ..blackbox.record import Json
 from ..blackbox.traffic import generate_mixed_traffic
@@ -53,9 +54,12 @@ class LiveClusterTest(ClusterTest):
         self.start_cluster(Chain(has_live_clock=True),
                            generate_mixed_traffic(SEED, 50_000, uses_timers=False))
         self.environment = original_environment
+        for name in filter(lambda name: ":" in name, self.pids):
+            self.assertIn("libfaketime", Path(f"/proc/{self.pids[name]}/maps").read_text())
+        log_path = self.cluster_directory / "logs/controller.log"
         self.start_replay(5000)
-        # After each step the pause causes elections, so that new leaders see the wrong clock.
-        for days, name in (30, "store:0"), (-30, "store:1"):
+        # Each pause causes elections under the wrong clock, and a log line that shows that clock.
+        for days, name in (40, "store:0"), (-40, "store:1"):
             self.wait_for_egress()
             offset_path.with_suffix(".new").write_text(f"{days:+}d\n")
             offset_path.with_suffix(".new").replace(offset_path)
@@ -63,12 +67,12 @@ class LiveClusterTest(ClusterTest):
             self.wait_for_status(
                 lambda status: all(group["leader"] not in (None, name)
                                    for group in list_groups(status)), f"{name} led no group")
+            month = f"{datetime.now(UTC) + timedelta(days):%Y-%m}"
+            wait_until(lambda: f"\n{month}" in log_path.read_text(), f"a log line had {month}")
             self.send_signal(SIGCONT, name)
-            logs = "".join(path.read_text() for path in self.cluster_directory.glob("logs/store*"))
-            self.assertIn(f"{date.today() + timedelta(days):%Y-%m-%d}", logs)
         self.wait_for_egress()
 
-        # Every flow would have expired after 30 days, which the final state would show.
+        # Every flow would have expired after 40 days, which the final state would show.
         times = [frame.time_ns / NANOSECONDS_PER_SECOND for frame in self.finish_replay().egress]
         self.assertGreater(min(times), start_seconds - 1)
         self.assertLess(max(times), time.time() + 1)
