@@ -18,20 +18,6 @@ constexpr double kInitialRatePerCore = 25'000;
 constexpr double kFaultLoad = 0.7;
 constexpr Duration kProgressInterval = std::chrono::seconds{5};
 
-double to_milliseconds(Duration duration) {
-  return std::chrono::duration<double, std::milli>(duration).count();
-}
-
-void print_trial(const TrialPlan& plan, const TrialResult& result) {
-  fmt::print(
-      stderr,
-      "{:>12.0f} packets/s for {:>4.1f} s: p50 {:.2f} ms, p99 {:.2f} ms, max {:.1f} ms: {}\n",
-      plan.packets_per_second, to_milliseconds(result.traffic.duration) / 1000,
-      to_milliseconds(result.traffic.latency.get_quantile(0.5)),
-      to_milliseconds(result.traffic.latency.get_quantile(0.99)),
-      to_milliseconds(result.traffic.latency.get_max()), result.meets_limit() ? "holds" : "fails");
-}
-
 // Returns the sum over all groups of the highest `count` that a replica reports.
 std::uint64_t sum_groups(const std::vector<NodeReport>& reports,
                          std::uint64_t ReplicaReport::*count) {
@@ -50,10 +36,7 @@ std::uint64_t sum_groups(const std::vector<NodeReport>& reports,
 NodeReport subtract_counters(const std::vector<NodeReport>& after,
                              const std::vector<NodeReport>& before) {
   NodeReport difference;
-  for (const auto counter :
-       {&NodeCounters::refused_record_count, &NodeCounters::replayed_record_count,
-        &NodeCounters::instance_failover_count, &NodeCounters::instance_move_count,
-        &NodeCounters::moved_record_count, &NodeCounters::leader_failover_count}) {
+  for (const auto counter : kSummedCounters) {
     std::uint64_t& sum = difference.counters.*counter;
     for (const NodeReport& node : after) sum += node.counters.*counter;
     for (const NodeReport& node : before) sum -= std::min(sum, node.counters.*counter);

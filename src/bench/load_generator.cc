@@ -27,7 +27,8 @@ void pin_thread(std::uint32_t cpu) {
   }
 }
 
-// Returns the partitions, with those of one leader next to each other.
+}  // namespace
+
 std::vector<std::uint32_t> order_by_leader(const ClusterAccess& access) {
   std::vector<NodeId> leaders(access.layout.partition_count);
   for (const GroupRoute& route : access.routes) {
@@ -41,7 +42,24 @@ std::vector<std::uint32_t> order_by_leader(const ClusterAccess& access) {
   return partitions;
 }
 
-}  // namespace
+void read_final_history(HistoryCollector& collector, const std::vector<StampPosition>& positions,
+                        const std::function<void(const std::function<bool()>&)>& wait_until) {
+  collector.read_final_state(positions);
+  std::uint64_t progress_count = collector.get_progress_count();
+  MonotonicTime progress_time = get_monotonic_time();
+  wait_until([&] {
+    const MonotonicTime now = get_monotonic_time();
+    if (collector.get_progress_count() != progress_count) {
+      progress_count = collector.get_progress_count();
+      progress_time = now;
+    }
+    if (now - progress_time > kHistoryTimeout) {
+      throw std::runtime_error(
+          fmt::format("waited {} s for {}", kHistoryTimeout / 1s, collector.describe_wait()));
+    }
+    return collector.poll();
+  });
+}
 
 LoadGenerator::LoadGenerator(const TrafficModel& model, const ClusterAccess& access,
                              const GeneratorOptions& options, std::function<void()> check_health)
@@ -106,21 +124,7 @@ const StoreHistory& LoadGenerator::read_history() {
   std::vector<StampPosition> positions;
   positions.reserve(partitions_.size());
   for (const auto& traffic : partitions_) positions.push_back(traffic->get_position());
-  collector_.read_final_state(positions);
-  std::uint64_t progress_count = collector_.get_progress_count();
-  MonotonicTime progress_time = get_monotonic_time();
-  wait_until([&] {
-    const MonotonicTime now = get_monotonic_time();
-    if (collector_.get_progress_count() != progress_count) {
-      progress_count = collector_.get_progress_count();
-      progress_time = now;
-    }
-    if (now - progress_time > kHistoryTimeout) {
-      throw std::runtime_error(
-          fmt::format("waited {} s for {}", kHistoryTimeout / 1s, collector_.describe_wait()));
-    }
-    return collector_.poll();
-  });
+  read_final_history(collector_, positions, std::bind_front(&LoadGenerator::wait_until, this));
   return collector_.get_history();
 }
 

@@ -1,6 +1,7 @@
 // The result of a benchmark, and its summary.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -10,6 +11,12 @@
 #include "bench/trial.h"
 
 namespace chainkeeper::bench {
+
+// The counters of nodes that a summary adds up.
+inline constexpr std::array kSummedCounters{
+    &NodeCounters::refused_record_count,    &NodeCounters::replayed_record_count,
+    &NodeCounters::instance_failover_count, &NodeCounters::instance_move_count,
+    &NodeCounters::moved_record_count,      &NodeCounters::leader_failover_count};
 
 // A trial, and what the cluster did during it.
 struct Measurement {

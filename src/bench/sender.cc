@@ -22,7 +22,8 @@ constexpr Duration kOutcomeTimeout = 60s;
 Sender::Sender(const ClusterAccess& access, const SenderOptions& options,
                std::vector<PartitionTraffic*> partitions)
     : flush_interval_(options.flush_interval),
-      transport_(kLoopbackAddress),
+      latency_limit_(options.latency_limit),
+      transport_(options.address),
       client_(transport_, access, {.max_datagram_byte_count = options.max_datagram_byte_count}),
       partitions_(std::move(partitions)),
       partitions_by_index_(access.layout.partition_count) {
@@ -99,8 +100,8 @@ void Sender::handle_outcome(std::uint32_t partition, const Outcome& outcome) {
   const Duration latency =
       (datagram_time_ - control_->wall_start) - (outcome.time - control_->start);
   result_.traffic.add_outcome(outcome, /*ip_byte_count=*/0, latency);  // The streams count bytes.
-  if (latency > kLatencyLimit) {
-    ++result_.late_count;
+  if (latency > latency_limit_) {
+    result_.add_late_packet(outcome.time - control_->start, latency);
     ++unreported_late_count_;
   }
 }

@@ -18,6 +18,8 @@ struct SenderOptions {
   // Each partition sends the packets that have become due once per interval.
   Duration flush_interval = std::chrono::microseconds{500};
   std::size_t max_datagram_byte_count = kMaxDatagramBytes;
+  SocketAddress address = kLoopbackAddress;
+  Duration latency_limit = kLatencyLimit;
 };
 
 // What the senders of one trial share.
@@ -63,6 +65,7 @@ class Sender final : private Node {
   TrialResult finish_trial(std::uint64_t unsent_count = 0);
 
   Duration flush_interval_;
+  Duration latency_limit_;
   SocketTransport transport_;
   ClusterClient client_;
   std::vector<PartitionTraffic*> partitions_;

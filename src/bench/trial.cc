@@ -1,6 +1,29 @@
 #include "bench/trial.h"
 
+#include <algorithm>
+
+#include <fmt/format.h>
+
 namespace chainkeeper::bench {
+namespace {
+
+double to_milliseconds(Duration duration) {
+  return std::chrono::duration<double, std::milli>(duration).count();
+}
+
+void add_late_second(std::vector<LateSecond>& seconds, std::size_t index, const LateSecond& late) {
+  if (index >= seconds.size()) seconds.resize(index + 1);
+  seconds[index].packet_count += late.packet_count;
+  seconds[index].max_latency = std::max(seconds[index].max_latency, late.max_latency);
+}
+
+}  // namespace
+
+void TrialResult::add_late_packet(Duration offset, Duration latency) {
+  ++late_count;
+  add_late_second(late_seconds, std::max(offset, Duration::zero()) / std::chrono::seconds{1},
+                  {1, latency});
+}
 
 void TrialResult::set_sent(const StreamCounters& counters, std::uint64_t unsent_count) {
   sent = counters;
@@ -13,11 +36,24 @@ void TrialResult::merge(const TrialResult& other) {
   sent += other.sent;
   traffic.merge(other.traffic);
   late_count += other.late_count;
+  for (std::size_t index = 0; index < other.late_seconds.size(); ++index) {
+    add_late_second(late_seconds, index, other.late_seconds[index]);
+  }
 }
 
 bool TrialResult::meets_limit() const {
   return traffic.stamped_count == traffic.offered_count &&
          static_cast<double>(late_count) <= kMaxLateShare * static_cast<double>(sent.packet_count);
+}
+
+void print_trial(const TrialPlan& plan, const TrialResult& result) {
+  fmt::print(
+      stderr,
+      "{:>12.0f} packets/s for {:>4.1f} s: p50 {:.2f} ms, p99 {:.2f} ms, max {:.1f} ms: {}\n",
+      plan.packets_per_second, to_milliseconds(result.traffic.duration) / 1000,
+      to_milliseconds(result.traffic.latency.get_quantile(0.5)),
+      to_milliseconds(result.traffic.latency.get_quantile(0.99)),
+      to_milliseconds(result.traffic.latency.get_max()), result.meets_limit() ? "holds" : "fails");
 }
 
 }  // namespace chainkeeper::bench

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <vector>
 
 #include "bench/packet_stream.h"
 #include "traffic/summary.h"
@@ -22,12 +23,22 @@ struct TrialPlan {
   bool stops_on_failure = false;  // Ends the trial once it can no longer meet the limit.
 };
 
+// The late packets that were due in one second of a trial.
+struct LateSecond {
+  std::uint64_t packet_count = 0;
+  Duration max_latency{};
+};
+
 struct TrialResult {
   StreamCounters sent;
   // `offered_count` includes the packets that were due and never queued, because the cluster was
   // behind. `duration` lasts until the last outcome.
   TrafficTotals traffic;
   std::uint64_t late_count = 0;
+  std::vector<LateSecond> late_seconds;  // Up to the last second that has a late packet.
+
+  // `offset` is the time from the start of the trial at which the packet was due.
+  void add_late_packet(Duration offset, Duration latency);
 
   // Sets `sent`, and the totals that follow from it, once every packet has its outcome.
   void set_sent(const StreamCounters& counters, std::uint64_t unsent_count);
@@ -37,5 +48,8 @@ struct TrialResult {
 
   bool meets_limit() const;
 };
+
+// Prints one line to standard error.
+void print_trial(const TrialPlan& plan, const TrialResult& result);
 
 }  // namespace chainkeeper::bench

@@ -1,7 +1,6 @@
 #include <sched.h>
 
 #include <algorithm>
-#include <charconv>
 #include <system_error>
 
 #include <fmt/format.h>
@@ -65,23 +64,6 @@ Duration parse_trial_duration(const std::string& text) {
   }
   if (duration < 10ms || duration > 24h) throw InputError("--duration: expected 10ms to 24h");
   return duration;
-}
-
-// Applies "N", for every function, or "FUNCTION=N".
-void apply_instance_count(const std::string& text, std::map<std::string, std::uint32_t>& counts) {
-  const std::size_t separator = text.find('=');
-  const std::string function = separator == std::string::npos ? "" : text.substr(0, separator);
-  const char* end = text.data() + text.size();
-  std::uint32_t count = 0;
-  const bool is_number = std::from_chars(text.data() + (separator + 1), end, count).ptr == end;
-  if (!is_number || count == 0 || (!function.empty() && !counts.contains(function))) {
-    throw InputError(fmt::format(
-        "--instances: '{}' is not N or FUNCTION=N, with N above 0 and a function of the workload",
-        text));
-  }
-  for (auto& [name, function_count] : counts) {
-    if (function.empty() || name == function) function_count = count;
-  }
 }
 
 bench::ChainOptions make_chain_options(const BenchFlags& flags, bench::Workload workload,

@@ -1,5 +1,7 @@
 #include "cli/workload_options.h"
 
+#include <charconv>
+
 #include <fmt/format.h>
 
 #include "chainkeeper/config.h"
@@ -20,6 +22,22 @@ bench::TrafficOptions make_traffic_options(const WorkloadFlags& flags,
   const std::uint64_t flow_count = flags.flow_count.value_or(default_flow_count);
   check_range("--flows", flow_count, 1, bench::kMaxFlowCount);
   return {bench::parse_workload(flags.name), flow_count, flags.seed};
+}
+
+void apply_instance_count(const std::string& text, std::map<std::string, std::uint32_t>& counts) {
+  const std::size_t separator = text.find('=');
+  const std::string function = separator == std::string::npos ? "" : text.substr(0, separator);
+  const char* end = text.data() + text.size();
+  std::uint32_t count = 0;
+  const bool is_number = std::from_chars(text.data() + (separator + 1), end, count).ptr == end;
+  if (!is_number || count == 0 || (!function.empty() && !counts.contains(function))) {
+    throw InputError(fmt::format(
+        "--instances: '{}' is not N or FUNCTION=N, with N above 0 and a function of the workload",
+        text));
+  }
+  for (auto& [name, function_count] : counts) {
+    if (function.empty() || name == function) function_count = count;
+  }
 }
 
 double check_range(std::string_view flag, double value, double minimum, double maximum) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -22,6 +23,9 @@ void add_workload_options(Command& command, WorkloadFlags& flags, std::string_vi
 // Throws InputError.
 bench::TrafficOptions make_traffic_options(const WorkloadFlags& flags,
                                            std::uint64_t default_flow_count);
+
+// Applies "N", for every function, or "FUNCTION=N". Throws InputError.
+void apply_instance_count(const std::string& text, std::map<std::string, std::uint32_t>& counts);
 
 // Returns `value`. Throws InputError, which names `flag`, if it is outside the range.
 double check_range(std::string_view flag, double value, double minimum, double maximum);

@@ -1,0 +1,181 @@
+#include "bench/cluster_benchmark.h"
+
+#include <algorithm>
+#include <array>
+#include <thread>
+
+#include <spdlog/spdlog.h>
+
+#include "bench/coordinator.h"
+#include "bench/rate_search.h"
+#include "control/cluster_lookup.h"
+#include "control/controller_client.h"
+#include "traffic/progress_printer.h"
+
+namespace chainkeeper::bench {
+namespace {
+
+constexpr double kInitialRatePerNode = 2'000;
+constexpr Duration kStatusTimeout = 60s;
+
+double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+bool is_ready(const ClusterStatus& status) {
+  return status.layout && status.is_redundant() &&
+         std::ranges::all_of(status.functions, &FunctionStatus::is_converged);
+}
+
+// The increase of a node's counter. A node that has died since `before` may be missing.
+std::uint64_t sum_increases(const ClusterStatus& before, const ClusterStatus& after,
+                            std::uint64_t NodeCounters::*counter) {
+  std::uint64_t sum = 0;
+  for (const NodeStatus& node : after.nodes) {
+    const NodeStatus* earlier = before.find_node(node.id);
+    sum += node.counters.*counter - (earlier == nullptr ? 0 : earlier->counters.*counter);
+  }
+  return sum;
+}
+
+std::vector<std::uint64_t> count_operations_by_group(const ClusterStatus& before,
+                                                     const ClusterStatus& after) {
+  std::vector<std::uint64_t> counts;
+  for (std::size_t index = 0; index < after.groups.size(); ++index) {
+    const std::uint64_t count = after.groups[index].shared_operation_count;
+    counts.push_back(count - std::min(count, before.groups.at(index).shared_operation_count));
+  }
+  return counts;
+}
+
+Json describe_late_seconds(const TrialResult& result) {
+  Json seconds = Json::array();
+  for (std::size_t index = 0; index < result.late_seconds.size(); ++index) {
+    const LateSecond& late = result.late_seconds[index];
+    if (late.packet_count == 0) continue;
+    seconds.push_back({{"second", index},
+                       {"packets", late.packet_count},
+                       {"max_latency_us", late.max_latency / 1us}});
+  }
+  return seconds;
+}
+
+class Session {
+ public:
+  Session(const LoadedChain& chain, const TrafficModel& model,
+          const ClusterBenchmarkOptions& options)
+      : chain_(chain), model_(model), options_(options), coordinator_(options.address) {}
+
+  ClusterReport run() {
+    create_cluster();
+    coordinator_.wait_for_generators(options_.generator_count, options_.start_timeout);
+    spdlog::info("opening {} flows", model_.options.flow_count);
+    coordinator_.open_flows({access_, chain_.config.plan, model_.options, /*partitions=*/{},
+                             options_.flush_interval, options_.latency_limit});
+    measure();
+    verify();
+    return std::move(result_);
+  }
+
+ private:
+  void create_cluster() {
+    spdlog::info("waiting for {} nodes", options_.node_count);
+    ControllerClient(options_.etcd, options_.start_timeout)
+        .wait_for_status(
+            [&](const ClusterStatus& status) { return status.nodes.size() >= options_.node_count; },
+            fmt::format("{} nodes reported to the controller", options_.node_count));
+    spdlog::info("creating the cluster");
+    const MonotonicTime start_time = get_monotonic_time();
+    ControllerClient client(options_.etcd, options_.start_timeout);
+    client.send_request(
+        make_init_request(chain_, ClockMode::kCapture, generate_random_id(), model_.options.seed));
+    const ClusterStatus status = client.wait_for_status(is_ready, "the new cluster was ready");
+    result_.start_duration = get_monotonic_time() - start_time;
+    spdlog::info("the cluster was ready after {:.1f} s", to_seconds(result_.start_duration));
+    access_ = find_cluster(options_.etcd).access;
+    for (const GroupStatus& group : status.groups) {
+      GroupRoute& route = access_.routes.emplace_back(GroupRoute{group.group, group.voters});
+      std::ranges::partition(route.members, [&](const NodeId& id) { return id == group.leader; });
+    }
+  }
+
+  ClusterStatus fetch_status() const {
+    return ControllerClient(options_.etcd, kStatusTimeout).fetch_status();
+  }
+
+  void measure() {
+    Report& report = result_.report;
+    if (options_.rates.empty()) {
+      search_rate(kInitialRatePerNode * options_.node_count, options_.duration,
+                  std::bind_front(&Session::measure_trial, this));
+      if (report.measurement.result.meets_limit()) {
+        report.highest_rate = report.measurement.plan.packets_per_second;
+      }
+    }
+    for (const double rate : options_.rates) {
+      coordinator_.run_trial({rate, kWarmUpDuration});
+      measure_trial({rate, options_.duration});
+    }
+    report.totals = coordinator_.get_totals();
+    report.flow_count = coordinator_.get_established_flow_count();
+  }
+
+  // Returns whether the trial met the limit.
+  bool measure_trial(const TrialPlan& plan) {
+    const ClusterStatus before = fetch_status();
+    const Time start_time(std::chrono::system_clock::now());
+    spdlog::info("starting a trial at {:.0f} packets/s", plan.packets_per_second);
+    Measurement& measurement = result_.report.measurement = {plan, coordinator_.run_trial(plan)};
+    const TrialResult& result = measurement.result;
+    print_trial(plan, result);
+    const ClusterStatus after = fetch_status();
+    NodeCounters& counters = measurement.cluster.reports.emplace_back().counters;
+    for (const auto counter : kSummedCounters) {
+      counters.*counter = sum_increases(before, after, counter);
+    }
+    const std::vector<std::uint64_t> operation_counts = count_operations_by_group(before, after);
+    for (const std::uint64_t count : operation_counts) measurement.shared_operation_count += count;
+
+    Json& trial = result_.trials.emplace_back(make_traffic_summary(chain_, result.traffic));
+    trial.update({{"start_time", format_time(start_time)},
+                  {"offered_packets_per_second", plan.packets_per_second},
+                  {"meets_limit", result.meets_limit()},
+                  {"instance_failovers", counters.instance_failover_count},
+                  {"leader_failovers", counters.leader_failover_count},
+                  {"busiest_shard_operations_per_second",
+                   std::ranges::max(operation_counts) / to_seconds(result.traffic.duration)},
+                  {"late_seconds", describe_late_seconds(result)}});
+    return result.meets_limit();
+  }
+
+  void verify() {
+    Report& report = result_.report;
+    spdlog::info("reading the records and the final state");
+    const StoreHistory& history = coordinator_.read_history(model_);
+    for (const GroupStatus& group : fetch_status().groups) {
+      report.state_byte_count += group.state_byte_count;
+    }
+    const std::uint64_t packet_count = report.totals.sent.packet_count;
+    spdlog::info("verifying {} packets; the nodes are no longer needed", packet_count);
+    ProgressPrinter progress;
+    report.verification = verify_history(
+        access_.layout, std::array{&chain_}, coordinator_.get_sources(), history,
+        {std::max(std::thread::hardware_concurrency(), 1U),
+         [&](std::uint64_t count) { progress.report_count("verified", count, packet_count); }});
+    report.observations.add_history(chain_, history);
+  }
+
+  const LoadedChain& chain_;
+  const TrafficModel& model_;
+  const ClusterBenchmarkOptions& options_;
+  Coordinator coordinator_;
+  ClusterAccess access_;
+  ClusterReport result_;
+};
+
+}  // namespace
+
+ClusterReport run_cluster_benchmark(const LoadedChain& chain, const TrafficModel& model,
+                                    const ClusterBenchmarkOptions& options) {
+  return Session(chain, model, options).run();
+}
+
+}  // namespace chainkeeper::bench

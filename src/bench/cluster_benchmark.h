@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include <nlohmann/json.hpp>
+
+#include "bench/report.h"
+#include "bench/traffic_model.h"
+#include "control/etcd_client.h"
+
+namespace chainkeeper::bench {
+
+struct ClusterBenchmarkOptions {
+  EtcdEndpoints etcd;
+  SocketAddress address;  // Generators and store nodes reach the coordinator there.
+  std::uint32_t node_count = 0;
+  std::uint32_t generator_count = 0;
+  std::vector<double> rates;  // One trial each. Empty: search for the highest rate.
+  Duration duration{};
+  Duration latency_limit{};
+  Duration flush_interval{};
+  Duration start_timeout{};  // For the nodes and for the generators.
+};
+
+struct ClusterReport {
+  Report report;
+  Duration start_duration{};  // From the last node's first report until the cluster was ready.
+  Json trials = Json::array();
+};
+
+// Creates a cluster from running nodes that belong to none, loads it from remote generators, and
+// verifies everything that was sent. Prints its progress to standard error. Throws
+// std::runtime_error if the run cannot finish.
+ClusterReport run_cluster_benchmark(const LoadedChain& chain, const TrafficModel& model,
+                                    const ClusterBenchmarkOptions& options);
+
+}  // namespace chainkeeper::bench

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "bench/generator_messages.h"
+#include "verify/history_collector.h"
+
+namespace chainkeeper::bench {
+
+// Runs trials with generators in other processes, on a new cluster with ClockMode::kCapture. It
+// reads the events and the final state itself, and collects the generators' records, so that one
+// verifier checks the order of shared operations across all of them. The methods throw
+// std::runtime_error if a generator fails or the cluster stops answering.
+class Coordinator final : private Node {
+ public:
+  explicit Coordinator(const SocketAddress& address) : transport_(address) {}
+
+  void wait_for_generators(std::size_t generator_count, Duration timeout);
+
+  // Deals out the partitions, and opens the flows. `assignment.partitions` is ignored.
+  void open_flows(GeneratorAssignment assignment);
+
+  // Ignores `plan.stops_on_failure`: generators that stop at different times would leave gaps in
+  // which handshakes time out.
+  TrialResult run_trial(const TrialPlan& plan);
+
+  // Ends the traffic, takes the records, and reads the final state.
+  const StoreHistory& read_history(const TrafficModel& model);
+
+  // Returns the sources for the verifier, after read_history.
+  std::vector<PartitionSource*> get_sources() const;
+
+  const TrialResult& get_totals() const { return totals_; }
+  std::uint64_t get_established_flow_count() const { return established_flow_count_; }
+
+ private:
+  void handle_message(const NodeId& from, ByteView message, MonotonicTime now) override;
+  void handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) override;
+  void handle_disconnect(const NodeId& peer, MonotonicTime now) override;
+  MonotonicTime poll(MonotonicTime now) override;
+
+  void wait_until(const std::function<bool()>& is_done);
+  void call_generators(const auto& request, Duration timeout);
+  TrialResult run_step(const StepRequest& request);
+
+  SocketTransport transport_;
+  std::optional<ClusterClient> client_;
+  std::optional<HistoryCollector> collector_;
+  std::size_t generator_count_ = 0;
+  std::set<NodeId> generators_;
+  std::set<NodeId> awaited_generators_;
+  std::vector<StepReply> step_replies_;
+  std::vector<TrafficRecord> records_;
+  std::vector<std::unique_ptr<PartitionTraffic>> partitions_;
+  Time time_ = kStartTime;  // At or after that of every packet so far.
+  TrialResult totals_;
+  std::uint64_t established_flow_count_ = 0;
+};
+
+}  // namespace chainkeeper::bench

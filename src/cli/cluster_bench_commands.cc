@@ -1,0 +1,142 @@
+// `bench-cluster` and `bench-generator`: the benchmark on separate machines.
+#include <fmt/format.h>
+
+#include "bench/builtin_chain.h"
+#include "bench/cluster_benchmark.h"
+#include "bench/remote_generator.h"
+#include "cli/cluster_options.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/workload_options.h"
+#include "control/controller_client.h"
+
+namespace chainkeeper {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct CoordinatorFlags {
+  ClusterOptions cluster;
+  WorkloadFlags workload;
+  std::uint32_t partition_count = 0;
+  std::uint32_t shard_count = 1;
+  std::vector<std::string> instance_counts;
+  bench::ClusterBenchmarkOptions benchmark{
+      .duration = 20s, .latency_limit = 50ms, .flush_interval = 2ms, .start_timeout = 300s};
+};
+
+void check_flags(const CoordinatorFlags& flags) {
+  const bench::ClusterBenchmarkOptions& options = flags.benchmark;
+  check_range("--partitions", flags.partition_count, 1, 4096);
+  check_range("--shards", flags.shard_count, 1, 64);
+  check_range("--generators", options.generator_count, 1, flags.partition_count);
+  for (const double rate : options.rates) check_range("--rate", rate, 1, 1e9);
+  if (options.duration < 10ms || options.duration > 24h) {
+    throw InputError("--duration: expected 10ms to 24h");
+  }
+  if (options.flush_interval < 1us || options.flush_interval > 100ms) {
+    throw InputError("--flush-interval: expected 1us to 100ms");
+  }
+  if (options.address.ip == 0 || options.address.port == 0) {
+    throw InputError("--listen: expected an address and a port that the generators can reach");
+  }
+}
+
+LoadedChain load_builtin_chain(const CoordinatorFlags& flags, const bench::TrafficOptions& traffic,
+                               const FunctionRegistry& registry) {
+  bench::ChainOptions options = bench::get_default_chain_options(traffic.workload, 1);
+  options.partition_count = flags.partition_count;
+  options.shard_count = flags.shard_count;
+  for (const std::string& text : flags.instance_counts) {
+    apply_instance_count(text, options.instance_counts);
+  }
+  std::uint64_t instance_count = 0;
+  for (const auto& [function, count] : options.instance_counts) instance_count += count;
+  if (flags.benchmark.node_count < instance_count + 3) {
+    throw InputError(fmt::format("--nodes: {} is less than {} instances and 3 store nodes",
+                                 flags.benchmark.node_count, instance_count));
+  }
+  options.store_node_count = flags.benchmark.node_count - instance_count;
+  return load_chain(bench::make_builtin_chain(traffic, options), registry);
+}
+
+int run_coordinator(CoordinatorFlags& flags, const FunctionRegistry& registry) {
+  check_flags(flags);
+  const bench::TrafficOptions traffic = make_traffic_options(
+      flags.workload, bench::get_default_flow_count(bench::parse_workload(flags.workload.name)));
+  const LoadedChain chain = load_builtin_chain(flags, traffic, registry);
+  flags.benchmark.etcd = get_etcd_endpoints(flags.cluster);
+  const bench::TrafficModel model(traffic, chain.config.plan);
+  const bench::ClusterReport result = bench::run_cluster_benchmark(chain, model, flags.benchmark);
+
+  std::vector<std::string> errors = bench::check_expected_counts(chain, result.report);
+  if (const auto violation = result.report.verification.value_or(VerificationResult{}).violation) {
+    errors.insert(errors.begin(), *violation);
+  }
+  for (const std::string& error : errors) fmt::print(stderr, "error: {}\n", error);
+  Json summary = bench::make_report_summary(chain, traffic, result.report);
+  // The coordinator cannot see the processes of other machines.
+  for (const char* key :
+       {"cpu_seconds", "packets_per_core_second", "duplicate_operations_suppressed"}) {
+    summary.erase(key);
+  }
+  summary["ready_seconds"] = std::chrono::duration<double>(result.start_duration).count();
+  summary["latency_limit_us"] = flags.benchmark.latency_limit / 1us;
+  summary["trials"] = result.trials;
+  if (!errors.empty()) summary.update({{"verified", false}, {"error", errors.front()}});
+  print_json(summary);
+  return errors.empty() ? kExitSuccess : kExitFailure;
+}
+
+void add_coordinator_command(Command& program, const FunctionRegistry& registry) {
+  Command& command = program.add_subcommand(
+      "bench-cluster", "Create a cluster from running nodes, measure it, and verify the run");
+  auto& flags = command.create_options<CoordinatorFlags>();
+  bench::ClusterBenchmarkOptions& options = flags.benchmark;
+  add_cluster_options(command, flags.cluster);
+  command.add_required_option("--listen HOST:PORT", options.address,
+                              "The address at which generators and store nodes reach this process");
+  command.add_required_option("--nodes N", options.node_count,
+                              "Store nodes and instances to wait for");
+  command.add_required_option("--generators N", options.generator_count,
+                              "`bench-generator` processes to wait for");
+  command.add_required_option("--partitions N", flags.partition_count, "Such as 2 per store node");
+  command.add_option("--instances [FUNCTION=]N", flags.instance_counts,
+                     "Instances of every function or of one; default 4, or 20 for `shared`");
+  command.add_option("--shards N", flags.shard_count,
+                     "Shards of the scan detector and of the rate limiter; default 1");
+  add_workload_options(command, flags.workload, "4000000, or 1000000 for `shared`");
+  command.add_option("--rate PPS", options.rates,
+                     "Packets per second of one trial; may be repeated; default: search for the "
+                     "highest rate with no loss and a p99 latency within --latency-limit");
+  command.add_option("--duration TIME", options.duration, "Length of a trial; default 20s");
+  command.add_option("--latency-limit TIME", options.latency_limit,
+                     "A packet with a longer latency is late; default 50ms");
+  command.add_option("--flush-interval TIME", options.flush_interval,
+                     "How often a generator sends the packets that are due; default 2ms");
+  command.add_option("--timeout TIME", options.start_timeout,
+                     "How long to wait for nodes and generators; default 300s");
+  command.set_footer(
+      "The nodes must belong to no cluster. Prints the summary as one line of JSON.\n"
+      "Exit status: 0 if the run was verified; 1 if not, or if it did not finish; 2 for bad "
+      "input.");
+  command.set_action([&flags, &registry] { return run_coordinator(flags, registry); });
+}
+
+}  // namespace
+
+void add_cluster_bench_commands(Command& program, const FunctionRegistry& registry) {
+  add_coordinator_command(program, registry);
+  Command& command =
+      program.add_subcommand("bench-generator", "Send a part of the traffic of `bench-cluster`");
+  auto& coordinator = command.create_options<SocketAddress>();
+  command.add_required_option("--coordinator HOST:PORT", coordinator,
+                              "The --listen address of `bench-cluster`");
+  command.set_footer("Uses one thread, and exits when the benchmark's traffic has ended.");
+  command.set_action([&coordinator] {
+    bench::run_remote_generator(find_source_address(coordinator), coordinator);
+    return kExitSuccess;
+  });
+}
+
+}  // namespace chainkeeper
