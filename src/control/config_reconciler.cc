@@ -39,7 +39,8 @@ std::optional<ClusterSpec> ConfigReconciler::advance_reload(const ClusterView& v
   if (!spec.pending_config) {
     if (spec.bundles.size() == 1 || !is_active_ || !spec.origins.empty()) return std::nullopt;
     ClusterSpec next = spec;
-    std::erase_if(next.bundles, [&](const auto& item) { return item.first != spec.config.version; });
+    std::erase_if(next.bundles,
+                  [&](const auto& item) { return item.first != spec.config.version; });
     return next;
   }
   const ConfigVersion version = spec.pending_config->version;
@@ -123,7 +124,8 @@ bool ConfigReconciler::activate_config(const ClusterView& view, MonotonicTime no
     if (edge_->get_edge().get_pending_count(partition) > 0) {
       next_submit_times_[partition] = now + kResubmitDelay;
     } else if (now >= next_submit_times_[partition]) {
-      edge_->get_edge().submit_record(partition, {RecordKind::kReload, {}, get_bytes(version)});
+      const ConditionalReload reload{version, report->committed_record_count};
+      edge_->get_edge().submit_record(partition, {RecordKind::kReload, {}, get_bytes(reload)});
       next_submit_times_[partition] = now + kResubmitDelay;
     }
   }

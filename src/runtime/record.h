@@ -18,7 +18,7 @@ enum class RecordKind : std::uint8_t {
   kHairpinPacket,  // An inbound packet that a subscriber sent.
   kTick,           // Only advances the time; has no body and takes no sequence number.
   kCommand,        // The body is a function index (1 byte) and JSON text.
-  kReload,         // The body is a ConfigVersion.
+  kReload,         // The body is a ConfigVersion or a ConditionalReload.
 };
 
 // A packet of this size and its outcome header fit one UDP datagram.
@@ -84,6 +84,14 @@ inline std::size_t count_records(ByteView records) {
 }
 
 std::vector<std::uint8_t> make_command_body(std::size_t function_index, std::string_view json);
+
+// A reload that takes effect only if its sender had seen every earlier reload of the partition.
+// Otherwise the leader stamps it with the current version. A delayed record of a former controller
+// could else name a version that no instance can load any more.
+struct ConditionalReload {
+  ConfigVersion version{};
+  std::uint64_t observed_sequence = 0;  // The sender knows the records before this one.
+};
 
 inline ConfigVersion get_reload_version(ByteView body) {
   return load_unaligned<ConfigVersion>(body.data());

@@ -59,6 +59,9 @@ void PartitionState::apply(StampEntry& entry) {
     apply(
         AcknowledgeEntry{entry.edge, has_skipped ? entry.first_edge_sequence : entry.acknowledged});
   }
+  if (entry.reloaded_version != ConfigVersion{}) {
+    core_.reload_end_sequence = start.next_sequence + entry.sequence_count;
+  }
   core_.stamped_byte_count += entry.records.size() + kBatchOverheadBytes;
   core_.pending_batches.push_back({start, std::move(entry)});
 }

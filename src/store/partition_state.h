@@ -80,6 +80,9 @@ class PartitionState final : public StateMachine {
   std::uint64_t get_stamped_byte_count() const { return core_.stamped_byte_count; }
   std::uint64_t get_freed_byte_count() const { return core_.freed_byte_count; }
 
+  // Returns the end of the last stamped batch that has a reload record, or 0.
+  std::uint64_t get_reload_end_sequence() const { return core_.reload_end_sequence; }
+
  private:
   // Everything that a snapshot has besides the checkpoint and the tables.
   struct Core {
@@ -90,6 +93,7 @@ class PartitionState final : public StateMachine {
     std::map<std::uint16_t, std::uint64_t> drop_counts;  // By stage << 8 | reason.
     std::uint64_t stamped_byte_count = 0;
     std::uint64_t freed_byte_count = 0;
+    std::uint64_t reload_end_sequence = 0;
   };
 
   static std::vector<SharedBytes*> list_buffers(Core& core);

@@ -19,7 +19,10 @@ std::size_t get_header_byte_count() {
 Stamper::Stamper(LeaderContext& context)
     : context_(context),
       time_(context.state.get_time()),
-      accepted_byte_count_(context.state.get_stamped_byte_count()) {}
+      accepted_byte_count_(context.state.get_stamped_byte_count()),
+      next_sequence_(context.state.get_stamped().next_sequence),
+      reload_end_sequence_(context.state.get_reload_end_sequence()),
+      config_version_(context.state.get_stamped().config_version) {}
 
 bool Stamper::has_capacity() const {
   return get_window_byte_count() < context_.store.layout.window_byte_count &&
@@ -51,11 +54,23 @@ std::size_t Stamper::add_records(const StampEntry& header, ByteView records) {
     const Record record = read_record(reader);
     if (!is_live) time_ = std::clamp(record.time, time_, kNever - Duration{1});
     if (record.time != time_) set_record_time(copy + offset, time_);
-    if (record.kind != RecordKind::kTick) ++open_header_.sequence_count;
-    if (record.kind == RecordKind::kReload)
-      open_header_.reloaded_version = get_reload_version(record.body);
+    if (record.kind == RecordKind::kTick) continue;
+    ++open_header_.sequence_count;
+    ++next_sequence_;
+    if (record.kind == RecordKind::kReload) {
+      stamp_reload({copy + offset + kRecordHeaderBytes, record.body.size()});
+    }
   }
   return record_count;
+}
+
+void Stamper::stamp_reload(MutableByteView body) {
+  const bool is_outdated =
+      body.size() == sizeof(ConditionalReload) &&
+      load_unaligned<ConditionalReload>(body.data()).observed_sequence < reload_end_sequence_;
+  if (is_outdated) store_unaligned(body.data(), config_version_);
+  open_header_.reloaded_version = config_version_ = get_reload_version(body);
+  reload_end_sequence_ = next_sequence_;
 }
 
 void Stamper::poll() {

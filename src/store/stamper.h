@@ -27,6 +27,7 @@ class Stamper {
   std::uint64_t get_window_byte_count() const;
   void open_batch(const StampEntry& header, std::size_t record_byte_count);
   void close_batch();
+  void stamp_reload(MutableByteView body);
 
   LeaderContext& context_;
   StampEntry open_header_;
@@ -35,6 +36,10 @@ class Stamper {
   Time time_;
   std::uint64_t accepted_byte_count_;
   MonotonicTime last_batch_time_;
+  // These three include the records that are accepted and not yet stamped.
+  std::uint64_t next_sequence_;
+  std::uint64_t reload_end_sequence_;
+  ConfigVersion config_version_;
 };
 
 }  // namespace chainkeeper

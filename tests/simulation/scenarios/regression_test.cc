@@ -1,4 +1,4 @@
-// Defects that random seeds found. A seed's run changes with the code, so these are scripted.
+// Defects that were found and fixed. A seed's run changes with the code, so these are scripted.
 #include "simulation/scenarios/scenario.h"
 
 namespace chainkeeper::simulation {
@@ -20,6 +20,39 @@ TEST_F(RegressionTest, RefusesReloadBeyondTheVersionsThatInstancesKeep) {
   }
   EXPECT_EQ(cluster.call_controller(cluster.make_reload_request(version)).code,
             ReplyCode::kRejected);
+  cluster.finish();
+}
+
+TEST_F(RegressionTest, DelayedReloadOfFormerControllerChangesNothing) {
+  settings.controller_count = 2;
+  settings.partition_count = 1;
+  Cluster& cluster = start_cluster();
+  ControlPlane& control_plane = cluster.get_control_plane();
+  const Process* former = control_plane.find_elected_controller();
+  drop_if<IngressHeader>(
+      [&](const Envelope& envelope, const IngressHeader&) { return envelope.from == former; });
+  start_reload();
+  cluster.run_for(500ms);
+  control_plane.cut_from_etcd(control_plane.get_controllers()[0] == former ? 0 : 1, 500ms);
+  cluster.run_for(600ms);
+  cluster.wait_for_convergence();
+  const ConfigVersion version = start_reload();
+  cluster.wait_for_convergence();
+  // The new instances never get the version of the first reload.
+  for (const std::size_t index : {0, 1}) {
+    cluster.run_for(1s);
+    cluster.start_instance(index);
+  }
+  cluster.wait_for_convergence();
+
+  bool is_stamped = false;
+  observe<EgressHeader>([&](const Envelope& envelope, const EgressHeader& header) {
+    is_stamped |= envelope.to == former && header.stamped > 0;
+  });
+  cluster.heal();
+  cluster.wait_until("the delayed reload", [&] { return is_stamped; });
+  wait_for_commits(0);
+  EXPECT_EQ(get_partition_report(0).config_version, version);
   cluster.finish();
 }
 
