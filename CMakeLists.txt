@@ -27,6 +27,7 @@ include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
 add_subdirectory(src)
+include(cmake/install.cmake)
 if(CHAINKEEPER_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)

@@ -1,7 +1,9 @@
 # Modules in dependency order: each links only to modules above it.
 
 chainkeeper_add_module(api api fmt::fmt nlohmann_json::nlohmann_json)
-target_include_directories(chainkeeper_api PUBLIC ${PROJECT_SOURCE_DIR}/include)
+target_include_directories(chainkeeper_api PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+  $<INSTALL_INTERFACE:include>)
+target_compile_features(chainkeeper_api INTERFACE $<INSTALL_INTERFACE:cxx_std_20>)
 
 # The built-in functions have no include path to src/, so they can use only the public API.
 chainkeeper_add_module(nat functions/nat chainkeeper_api)
@@ -18,7 +20,7 @@ chainkeeper_add_module(functions functions chainkeeper_nat chainkeeper_scan_dete
 
 chainkeeper_add_module(base base chainkeeper_api Boost::headers absl::flat_hash_map spdlog::spdlog
   PkgConfig::xxhash Threads::Threads)
-target_include_directories(chainkeeper_base PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_include_directories(chainkeeper_base PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}>)
 
 chainkeeper_add_module(packet packet chainkeeper_base)
 
@@ -61,8 +63,11 @@ chainkeeper_add_module(cli cli chainkeeper_store chainkeeper_instance chainkeepe
   chainkeeper_launcher chainkeeper_collector chainkeeper_bench CLI11::CLI11)
 target_compile_definitions(chainkeeper_cli PRIVATE CHAINKEEPER_VERSION="${PROJECT_VERSION}")
 
-add_executable(chainkeeper cli/main/main.cc)
-target_link_libraries(chainkeeper PRIVATE chainkeeper_cli chainkeeper_functions)
+add_library(chainkeeper_program INTERFACE)
+target_link_libraries(chainkeeper_program INTERFACE chainkeeper_cli chainkeeper_functions)
 if(NOT CHAINKEEPER_SANITIZE)
-  target_link_libraries(chainkeeper PRIVATE PkgConfig::jemalloc)
+  target_link_libraries(chainkeeper_program INTERFACE PkgConfig::jemalloc)
 endif()
+
+add_executable(chainkeeper cli/main/main.cc)
+target_link_libraries(chainkeeper PRIVATE chainkeeper_program)

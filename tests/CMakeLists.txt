@@ -9,7 +9,7 @@ foreach(module api base packet config state net raft protocol store instance edg
   chainkeeper_add_test(${module} unit/${module} chainkeeper_${module})
 endforeach()
 
-foreach(module runtime nat scan_detector rate_limiter ids verify traffic bench)
+foreach(module runtime testing nat scan_detector rate_limiter ids verify traffic bench)
   chainkeeper_add_test(${module} unit/${module} chainkeeper_${module} chainkeeper_testing
     chainkeeper_functions)
 endforeach()
@@ -28,5 +28,6 @@ foreach(module control launcher)
 endforeach()
 add_subdirectory(blackbox)
 add_subdirectory(scenarios)
+add_subdirectory(sdk)
 add_subdirectory(fuzz)
 add_subdirectory(simulation)

@@ -77,6 +77,9 @@ class Harness {
   std::size_t count_state_bytes() const;
   std::size_t count_delta_bytes() const;
 
+  // Returns a hash of all rows of all tables, listed or not.
+  std::uint64_t compute_state_digest() const;
+
   const std::vector<std::string>& get_warnings() const;
 
  private:

@@ -1,11 +1,15 @@
-#include "cli/cli.h"
-
 #include <csignal>
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "chainkeeper/program.h"
 #include "cli/commands.h"
+
+// Read by jemalloc. Huge pages shorten lookups in large tables, and freed buffers stay mapped for
+// the next burst.
+extern "C" const char* const malloc_conf;
+const char* const malloc_conf = "thp:always,metadata_thp:auto,dirty_decay_ms:10000";
 
 namespace chainkeeper {
 

@@ -315,6 +315,14 @@ std::size_t Harness::count_state_bytes() const {
 
 std::size_t Harness::count_delta_bytes() const { return implementation_->delta_byte_count; }
 
+std::uint64_t Harness::compute_state_digest() const {
+  std::uint64_t digest = 0;
+  implementation_->visit_table_sets([&](std::size_t, const TableSet& tables) {
+    digest = hash_value(std::array{digest, tables.compute_digest()});
+  });
+  return digest;
+}
+
 const std::vector<std::string>& Harness::get_warnings() const {
   return implementation_->chain.warnings;
 }

@@ -1,0 +1,55 @@
+# Prometheus rules for one cluster, scraped under the job name "chainkeeper".
+groups:
+  - name: chainkeeper
+    rules:
+      - alert: ChainkeeperPartitionsStopped
+        expr: max(chainkeeper_cluster_stopped_partitions) > 0 or max(chainkeeper_partition_alarm) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Some partitions carry no traffic. `chainkeeper status` names the cause.
+      - alert: ChainkeeperRedundancyLost
+        expr: max(chainkeeper_cluster_groups{health="degraded"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups lack a replica. Restart or add a store node."
+      - alert: ChainkeeperControlPlaneDown
+        expr: absent(chainkeeper_cluster_status_available == 1)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: etcd or every controller is down. Traffic continues, but nothing is repaired.
+      - alert: ChainkeeperProcessDown
+        expr: up{job="chainkeeper"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is dead, or its event loop has stalled."
+      - alert: ChainkeeperInstancesMissing
+        expr: max by (function) (chainkeeper_function_requested_instances - chainkeeper_function_instances) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.function }} lacks {{ $value }} instances. Start more."
+      - alert: ChainkeeperEventsUncollected
+        expr: max(chainkeeper_partition_uncollected_event_bytes) > 16 * 2^20
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The collector is down or slow. A partition stops at 64 MiB of events.
+      - alert: ChainkeeperGatewayLosingPackets
+        expr: |
+          sum by (instance) (rate(chainkeeper_gateway_dropped_packets_total{
+            reason=~"queue_full|lost_in_cluster|receive_buffer_full|send_failed"}[2m])) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} loses packets to overload or to a failure."
+      - alert: ChainkeeperFrequentFailovers
+        expr: |
+          sum(changes(chainkeeper_store_leader_failovers_total[15m]))
+            + sum(changes(chainkeeper_store_instance_failovers_total[15m])) > 20
+        labels: {severity: warning}
+        annotations:
+          summary: Failovers repeat. Look for a crashing node, a lossy link or an overloaded host.

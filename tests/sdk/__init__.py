@@ -1,0 +1,1 @@
+"""Tests of the installed SDK and of the packages."""

@@ -1,0 +1,36 @@
+"""Builds the Debian packages, and uses them unpacked."""
+
+import json
+import shutil
+import subprocess
+
+from tests.sdk.support import InstallationTest, get_build_directory
+
+
+class PackageTest(InstallationTest):
+    def test_unpacked_package_runs_a_chain_and_has_valid_units(self) -> None:
+        self.run_command("cpack", "--config", get_build_directory() / "CPackConfig.cmake")
+        for package in self.directory.glob("*.deb"):
+            self.run_command("dpkg-deb", "--extract", package, "root")
+        (package,) = self.directory.glob("chainkeeper_*.deb")
+        dependencies = self.run_command("dpkg-deb", "--field", package, "Depends")
+        for name in ("etcd-server", "libsodium23", "libjemalloc2"):
+            self.assertIn(name, dependencies)
+        root = self.directory / "root"
+        self.assertTrue((root / "usr/lib/cmake/chainkeeper/chainkeeper-config.cmake").is_file())
+
+        program = root / "usr/bin/chainkeeper"
+        config = f"--config={root}/usr/share/chainkeeper/examples/chain.toml"
+        self.run_command(program, "generate", config, "--packets=20000", "--output=input.pcap")
+        summary = self.run_command(program, "run", config, "--input=input.pcap", "--output-dir=out",
+                                   "--json")
+        self.assertTrue(json.loads(summary)["verified"])
+
+        unit_directory = root / "usr/lib/systemd/system"
+        units = [path.name.replace("@", "@0") for path in unit_directory.iterdir()]
+        self.assertEqual(len(units), 5)
+        shutil.copy("/lib/systemd/system/sysinit.target", unit_directory)
+        # An unknown key causes only a warning, so the output must be empty too.
+        result = subprocess.run(["systemd-analyze", "verify", f"--root={root}", *units],
+                                cwd=self.directory, capture_output=True, text=True)
+        self.assertEqual((result.returncode, result.stdout + result.stderr), (0, ""))
