@@ -25,10 +25,11 @@ bool lacks_version(const NodeReport& instance, ConfigVersion version) {
 }  // namespace
 
 bool ConfigReconciler::reconcile_config(const ClusterView& view, const Placement& placement,
-                                        CommandSender& sender, MonotonicTime now) {
+                                        bool is_spec_published, CommandSender& sender,
+                                        MonotonicTime now) {
   observe_spec(view.spec, now);
   is_loaded_ = load_functions(view, placement, sender);
-  is_active_ = activate_config(view, now);
+  is_active_ = activate_config(view, is_spec_published, now);
   if (is_loaded_) load_messages_.clear();
   return is_loaded_ && is_active_ && !view.spec.pending_config;
 }
@@ -107,7 +108,8 @@ const SharedBytes& ConfigReconciler::get_load_message(const ClusterSpec& spec,
   return message;
 }
 
-bool ConfigReconciler::activate_config(const ClusterView& view, MonotonicTime now) {
+bool ConfigReconciler::activate_config(const ClusterView& view, bool is_spec_published,
+                                       MonotonicTime now) {
   const ConfigVersion version = view.spec.config.version;
   bool is_active = edge_ == nullptr || edge_->get_edge().get_pending_count() == 0;
   for (std::uint32_t partition = 0; partition < view.spec.layout.partition_count; ++partition) {
@@ -115,7 +117,7 @@ bool ConfigReconciler::activate_config(const ClusterView& view, MonotonicTime no
     const PartitionReport* report = group.find_partition_report();
     if (report != nullptr && report->config_version == version) continue;
     is_active = false;
-    if (report == nullptr || now < activation_time_) continue;
+    if (report == nullptr || !is_spec_published || now < activation_time_) continue;
     if (edge_ == nullptr) {
       edge_ = std::make_unique<ClusterClient>(transport_, ClusterAccess{view.spec.layout});
       next_submit_times_.resize(view.spec.layout.partition_count);

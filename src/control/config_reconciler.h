@@ -19,9 +19,10 @@ class ConfigReconciler {
  public:
   explicit ConfigReconciler(Transport& transport) : transport_(transport) {}
 
-  // Returns whether every instance and partition uses the current configuration.
-  bool reconcile_config(const ClusterView& view, const Placement& placement, CommandSender& sender,
-                        MonotonicTime now);
+  // Returns whether every instance and partition uses the current configuration. No partition
+  // changes until the store nodes have the spec, or one restored from them could lack its version.
+  bool reconcile_config(const ClusterView& view, const Placement& placement, bool is_spec_published,
+                        CommandSender& sender, MonotonicTime now);
 
   // Returns the next spec if the pending configuration has loaded or failed, or if an old bundle is
   // no longer in use.
@@ -35,7 +36,7 @@ class ConfigReconciler {
   bool load_functions(const ClusterView& view, const Placement& placement, CommandSender& sender);
   const SharedBytes& get_load_message(const ClusterSpec& spec, ConfigVersion version,
                                       std::uint8_t function_index);
-  bool activate_config(const ClusterView& view, MonotonicTime now);
+  bool activate_config(const ClusterView& view, bool is_spec_published, MonotonicTime now);
 
   Transport& transport_;
   std::map<std::pair<ConfigVersion, std::uint8_t>, SharedBytes> load_messages_;

@@ -178,9 +178,11 @@ void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
 
   is_converged_ = is_joined && planner_->is_current();
   is_converged_ &= reconcile_replicas(view, placement.replicas, sender_);
-  is_converged_ &= config_reconciler_->reconcile_config(view, placement, sender_, now);
+  const bool is_published = publish_spec(view);
+  is_converged_ &= is_published;
+  is_converged_ &=
+      config_reconciler_->reconcile_config(view, placement, is_published, sender_, now);
   is_converged_ &= route_publisher_.publish_routes(view, sender_, now);
-  is_converged_ &= publish_spec(view);
   is_function_converged_ = reconcile_assignments(view, placement.functions, sender_);
   for (const bool is_function_converged : is_function_converged_) {
     is_converged_ &= is_function_converged;

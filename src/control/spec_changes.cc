@@ -66,7 +66,9 @@ class SpecEditor {
     if (version != next_.config.version && request.replaced_version != next_.config.version) {
       throw InputError("another reload changed the configuration meanwhile; run `reload` again");
     }
-    if (next_.pending_config) next_.bundles.erase(next_.pending_config->version);
+    if (next_.pending_config && !is_in_use(next_.pending_config->version)) {
+      next_.bundles.erase(next_.pending_config->version);
+    }
     next_.pending_config.reset();
     if (version == next_.config.version) return;
     next_.pending_config = request.config;
@@ -94,6 +96,14 @@ class SpecEditor {
   }
 
  private:
+  // A pending version can be in use if a reload returns to it.
+  bool is_in_use(ConfigVersion version) const {
+    return std::ranges::any_of(view_.groups, [&](const GroupView& group) {
+      const PartitionReport* report = group.find_partition_report();
+      return report != nullptr && report->config_version == version;
+    });
+  }
+
   FunctionSpec& get_function(std::size_t index) {
     if (index < next_.functions.size()) return next_.functions[index];
     throw InputError(fmt::format("function index {} does not exist", index));

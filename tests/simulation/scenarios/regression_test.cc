@@ -56,6 +56,17 @@ TEST_F(RegressionTest, DelayedReloadOfFormerControllerChangesNothing) {
   cluster.finish();
 }
 
+TEST_F(RegressionTest, ReloadWaitsUntilStoreNodesHaveTheSpec) {
+  Cluster& cluster = start_cluster();
+  drop_if<ClusterDocument>([](const Envelope&, const ClusterDocument&) { return true; });
+  const ConfigVersion version = start_reload();
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.call_controller(StatusRequest{}).status->config.version, version);
+  EXPECT_NE(get_partition_report(0).config_version, version);
+  cluster.finish();
+  EXPECT_EQ(get_partition_report(0).config_version, version);
+}
+
 TEST_F(RegressionTest, GroupIsNotLostWhileTheReportOfItsNewVoterIsLate) {
   settings.replica_count = 1;
   settings.store_count = 2;
