@@ -46,9 +46,9 @@ void add_directory_option(Command& command, ClusterOptions& options) {
 
 ClusterDirectory get_cluster_directory(const ClusterOptions& options) {
   if (!options.directory.empty()) return ClusterDirectory(options.directory);
-  for (const auto& [variable, suffix] : {std::pair("CHAINKEEPER_CLUSTER_DIR", ""),
-                                         std::pair("XDG_STATE_HOME", "/chainkeeper"),
-                                         std::pair("HOME", "/.local/state/chainkeeper")}) {
+  for (const auto& [variable, suffix] :
+       {std::pair("CHAINKEEPER_CLUSTER_DIR", ""), std::pair("XDG_STATE_HOME", "/chainkeeper"),
+        std::pair("HOME", "/.local/state/chainkeeper")}) {
     const std::string value = get_environment_value(variable);
     if (!value.empty()) return ClusterDirectory(value + suffix);
   }

@@ -70,7 +70,8 @@ int Command::run(int argc, const char* const* argv) {
     return report_error(error, kExitBadInput);
   } catch (const std::system_error& error) {
     // The reader of the output, such as `head`, has all that it needs.
-    return error.code() == std::errc::broken_pipe ? kExitFailure : report_error(error, kExitFailure);
+    return error.code() == std::errc::broken_pipe ? kExitFailure
+                                                  : report_error(error, kExitFailure);
   } catch (const std::exception& error) {
     return report_error(error, kExitFailure);
   }

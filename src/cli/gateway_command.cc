@@ -44,7 +44,8 @@ std::atomic<bool> is_stop_requested = false;
 class ClusterWatcher {
  public:
   explicit ClusterWatcher(const ClusterOptions& options)
-      : thread_([this, &options](const std::stop_token& token) { watch_cluster(options, token); }) {}
+      : thread_([this, &options](const std::stop_token& token) { watch_cluster(options, token); }) {
+  }
 
   std::optional<RunningCluster> take_update() {
     const std::scoped_lock lock(mutex_);
@@ -86,7 +87,8 @@ void reject_if_set(bool is_set, std::string_view flag, std::string_view mode) {
   if (is_set) throw InputError(fmt::format("{} needs --mode {}", flag, mode));
 }
 
-const std::string& require_vxlan_flag(const std::optional<std::string>& value, std::string_view flag) {
+const std::string& require_vxlan_flag(const std::optional<std::string>& value,
+                                      std::string_view flag) {
   if (!value) throw InputError(fmt::format("--mode vxlan needs {}", flag));
   return *value;
 }
@@ -129,7 +131,8 @@ VxlanOptions make_vxlan_options(Side side, const SideOptions& options) {
   }
   const std::uint32_t vni = options.vni.value_or(side == Side::kInside ? 1 : 2);
   if (vni > kMaxVni) {
-    throw InputError(fmt::format("{} is {}, expected at most {}", format_flag(side, "vni"), vni, kMaxVni));
+    throw InputError(
+        fmt::format("{} is {}, expected at most {}", format_flag(side, "vni"), vni, kMaxVni));
   }
   return {peer, *peer_mac, vni, check_mtu(side, options)};
 }

@@ -25,8 +25,9 @@ void add_operator_options(Command& command, OperatorOptions& options,
   command.add_option("--timeout TIME", options.timeout,
                      fmt::format("How long to wait (default: {}s)", default_timeout.count()));
   command.add_flag("--json", options.prints_json, "Print the result as JSON");
-  command.set_footer(notes + "\nExit status: 0 on success, 1 on a failure or a timeout, 2 for bad "
-                             "input or a refused request.");
+  command.set_footer(notes +
+                     "\nExit status: 0 on success, 1 on a failure or a timeout, 2 for bad "
+                     "input or a refused request.");
 }
 
 OperatorSession::OperatorSession(const OperatorOptions& options)

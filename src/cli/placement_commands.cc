@@ -27,7 +27,8 @@ FunctionPlacement wait_for_function(ControllerClient& client, std::size_t functi
     const FunctionStatus& current = status.functions.at(function);
     return current.is_converged || current.placement.instances.empty();
   };
-  return client.wait_for_status(is_done, "every partition ran on its instance; the change continues")
+  return client
+      .wait_for_status(is_done, "every partition ran on its instance; the change continues")
       .functions[function]
       .placement;
 }
@@ -43,8 +44,8 @@ std::vector<std::size_t> list_moved_partitions(const FunctionPlacement& before,
 
 int run_scale(const PlacementOptions& options) {
   if (options.instance_count == 0 || options.instance_count > kMaxInstanceCount) {
-    throw InputError(fmt::format("COUNT is {}, expected 1 to {}", options.instance_count,
-                                 kMaxInstanceCount));
+    throw InputError(
+        fmt::format("COUNT is {}, expected 1 to {}", options.instance_count, kMaxInstanceCount));
   }
   OperatorSession session(options);
   const std::uint8_t function = get_function_index(*session.status.layout, options.function);
@@ -72,7 +73,9 @@ int run_scale(const PlacementOptions& options) {
   const auto moved = list_moved_partitions(session.status.functions[function].placement, after);
   return print_result(
       options,
-      {{"function", options.function}, {"instances", after.instances.size()}, {"moved_partitions", moved}},
+      {{"function", options.function},
+       {"instances", after.instances.size()},
+       {"moved_partitions", moved}},
       fmt::format("{} runs on {} instances; {} of {} partitions moved.", options.function,
                   after.instances.size(), moved.size(), after.partitions.size()));
 }
@@ -82,7 +85,8 @@ int run_move(const PlacementOptions& options) {
     throw InputError("give either --fraction or --partition");
   }
   if (options.fraction && (*options.fraction == 0 || *options.fraction > 1)) {
-    throw InputError(fmt::format("--fraction is {}, expected above 0 and at most 1", *options.fraction));
+    throw InputError(
+        fmt::format("--fraction is {}, expected above 0 and at most 1", *options.fraction));
   }
   OperatorSession session(options);
   const ClusterStatus& status = session.status;
@@ -90,12 +94,13 @@ int run_move(const PlacementOptions& options) {
   const std::vector<NodeId> targets =
       options.target.empty() ? std::vector<NodeId>(1) : find_nodes(status, options.target);
   if (targets.size() > 1) {
-    throw InputError(fmt::format("--to: \"{}\" names {} nodes, expected one instance", options.target,
-                                 targets.size()));
+    throw InputError(fmt::format("--to: \"{}\" names {} nodes, expected one instance",
+                                 options.target, targets.size()));
   }
   const FunctionPlacement& before = status.functions[function].placement;
   const std::vector<std::uint16_t> partitions =
-      options.fraction ? choose_partitions(before, *options.fraction, targets[0]) : options.partitions;
+      options.fraction ? choose_partitions(before, *options.fraction, targets[0])
+                       : options.partitions;
   session.client.send_request(make_move_request(status, function, partitions, targets[0]));
 
   const FunctionPlacement after = wait_for_function(session.client, function);
@@ -140,12 +145,14 @@ void add_placement_commands(Command& program) {
   auto& options = scale.create_options<PlacementOptions>();
   scale.add_required_option("NAME", options.function, "The function");
   scale.add_required_option("COUNT", options.instance_count, "The new number of instances");
-  add_operator_options(scale, options, 300s,
-                       "Uses spare instances; a local cluster starts more. Moves only the partitions "
-                       "that balance requires.");
+  add_operator_options(
+      scale, options, 300s,
+      "Uses spare instances; a local cluster starts more. Moves only the partitions "
+      "that balance requires.");
   scale.set_action([&] { return run_scale(options); });
 
-  Command& move = program.add_subcommand("move", "Give partitions to other instances of a function");
+  Command& move =
+      program.add_subcommand("move", "Give partitions to other instances of a function");
   move.add_required_option("NAME", options.function, "The function");
   move.add_option("--fraction SHARE", options.fraction, "The share of the partitions, such as 0.2");
   move.add_option("--partition N", options.partitions, "One partition; may be repeated");
@@ -155,7 +162,8 @@ void add_placement_commands(Command& program) {
                        "change.");
   move.set_action([&] { return run_move(options); });
 
-  Command& drain = program.add_subcommand("drain", "Move all work off nodes, so that they can stop");
+  Command& drain =
+      program.add_subcommand("drain", "Move all work off nodes, so that they can stop");
   drain.add_required_option("NODE", options.node_names, "Names, addresses or failure domains");
   drain.add_flag("--cancel", options.is_cancelled, "Put the nodes back in service");
   add_operator_options(drain, options, 300s,

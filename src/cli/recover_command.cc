@@ -21,9 +21,10 @@ std::string describe_loss(const GroupStatus& group) {
                : "restarts empty. It loses all its state and its uncollected events: its "
                  "subscribers' connections break, and their public ports are allocated again";
   }
-  return has_survivor ? "restarts from its most advanced surviving replica. It loses the last shared "
-                        "operations, and may count those in flight twice"
-                      : "restarts empty. It loses all its shared state, such as counters and blocks";
+  return has_survivor
+             ? "restarts from its most advanced surviving replica. It loses the last shared "
+               "operations, and may count those in flight twice"
+             : "restarts empty. It loses all its shared state, such as counters and blocks";
 }
 
 bool has_restarted(const ClusterStatus& status, const RecoverRequest& request) {
@@ -43,11 +44,13 @@ int run_recover(const RecoverOptions& options) {
     if (group.health != GroupHealth::kLost) continue;
     request.lost_generations[group.group] = group.generation;
     const std::string name = session.status.layout->format_group(group.group);
-    result["groups"].push_back(
-        {{"group", name}, {"surviving_replicas", group.replica_count}, {"loss", describe_loss(group)}});
+    result["groups"].push_back({{"group", name},
+                                {"surviving_replicas", group.replica_count},
+                                {"loss", describe_loss(group)}});
     names_by_loss[describe_loss(group)].push_back(name);
   }
-  if (names_by_loss.empty()) return print_result(options, result, "No group has lost its majority.");
+  if (names_by_loss.empty())
+    return print_result(options, result, "No group has lost its majority.");
 
   std::string text;
   for (const auto& [loss, names] : names_by_loss) {
@@ -55,9 +58,10 @@ int run_recover(const RecoverOptions& options) {
   }
   if (!options.accepts_loss) {
     print_result(options, result,
-                 text + "Nothing has changed. If the missing store nodes are only paused or cut off, "
-                        "bring them back instead: that loses nothing.\nOtherwise make sure that they "
-                        "have stopped, and run `recover --accept-data-loss`.");
+                 text +
+                     "Nothing has changed. If the missing store nodes are only paused or cut off, "
+                     "bring them back instead: that loses nothing.\nOtherwise make sure that they "
+                     "have stopped, and run `recover --accept-data-loss`.");
     return kExitFailure;
   }
   session.client.send_request(request);

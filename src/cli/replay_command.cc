@@ -38,7 +38,8 @@ int replay_to_cluster(const ReplayCommandArguments& arguments, const FunctionReg
   ReplaySession session(chain, std::move(capture), cluster.access, replay.session, output,
                         interrupt.get_flag());
   const std::optional<std::string> error = run_session(session, arguments.skips_record);
-  const RecordedStore store{cluster.access.layout.random_seed, chain.bundle, session.take_history()};
+  const RecordedStore store{cluster.access.layout.random_seed, chain.bundle,
+                            session.take_history()};
   output.flush_packets();
   if (error || arguments.skips_record) {
     remove_record(output.get_record_directory());

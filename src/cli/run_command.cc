@@ -28,7 +28,8 @@ std::string diagnose_partition(const ChainConfig& config, const std::vector<Node
   for (const NodeReport& report : reports) {
     for (const ReplicaReport& replica : report.replicas) {
       if (replica.is_leader) led_groups.push_back(replica.group);
-      if (replica.partition && replica.group.index == partition) leader_report = &*replica.partition;
+      if (replica.partition && replica.group.index == partition)
+        leader_report = &*replica.partition;
     }
   }
   if (leader_report == nullptr) return ": it has no leader, so a majority of its replicas is lost";
@@ -78,8 +79,8 @@ class Run {
     output_.flush_packets();
     if (!verification_.violation) verify_record(traffic, interrupt.get_flag());
 
-    Json summary =
-        make_summary(chain_, traffic, cluster_totals_, store_.history.final_snapshots, verification_);
+    Json summary = make_summary(chain_, traffic, cluster_totals_, store_.history.final_snapshots,
+                                verification_);
     add_capture_counts(session.get_replayer(), summary);
     output_.write_results(session.get_replayer().take_results(), store_.history);
     output_.write_summary(summary);
@@ -140,7 +141,8 @@ class Run {
     Replayer& replayer = session.get_replayer();
     MonotonicTime withholding_end;
     for (const Fault& fault : faults_) {
-      session.send_packets(std::llround(fault.at * static_cast<double>(replayer.get_packet_count())));
+      session.send_packets(
+          std::llround(fault.at * static_cast<double>(replayer.get_packet_count())));
       injector.report_progress(fault.at);
       if (fault.action != FaultAction::kWithholdCommits) continue;
       withholding_end = std::max(withholding_end, get_monotonic_time() + fault.duration);
@@ -155,8 +157,8 @@ class Run {
       report(count);
     };
     try {
-      verification_ = chainkeeper::verify_record(output_.get_record_directory(), store_,
-                                                 chain_, options);
+      verification_ =
+          chainkeeper::verify_record(output_.get_record_directory(), store_, chain_, options);
       keeps_record_ = arguments_.keeps_record || !verification_.is_verified();
     } catch (const ReplayError& error) {
       verification_.violation = error.what();

@@ -66,17 +66,20 @@ class ProblemList {
       }
     }
     if (!partitions.empty()) names.insert(names.begin(), format_partitions(partitions));
-    if (!names.empty()) problems_.push_back(fmt::format("{}: {}", fmt::join(names, ", "), description));
+    if (!names.empty())
+      problems_.push_back(fmt::format("{}: {}", fmt::join(names, ", "), description));
   }
 
   static std::string format_partitions(const std::vector<std::uint32_t>& partitions) {
-    return fmt::format("partition{} {}", partitions.size() == 1 ? "" : "s", format_ranges(partitions));
+    return fmt::format("partition{} {}", partitions.size() == 1 ? "" : "s",
+                       format_ranges(partitions));
   }
 
   void add_alarms() {
     for (const GroupStatus& group : status_.groups) {
       if (!group.partition || group.partition->alarm.empty()) continue;
-      problems_.push_back(fmt::format("partition {}: {}", group.group.index, group.partition->alarm));
+      problems_.push_back(
+          fmt::format("partition {}: {}", group.group.index, group.partition->alarm));
     }
   }
 

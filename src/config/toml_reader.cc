@@ -83,7 +83,8 @@ class TableReader final : public ConfigReader {
   double get_number(std::string_view key, double fallback, double minimum,
                     double maximum) override {
     const auto integer = read_if_integer(key);
-    const auto value = integer ? static_cast<double>(*integer) : read_value<double>(key, "a number");
+    const auto value =
+        integer ? static_cast<double>(*integer) : read_value<double>(key, "a number");
     return value ? check_range(key, *value, minimum, maximum) : fallback;
   }
 
@@ -120,8 +121,8 @@ class TableReader final : public ConfigReader {
 
   std::vector<std::string> get_strings(std::string_view key) override {
     std::vector<std::string> strings;
-    for (const toml::node* element : read_array(key, toml::node_type::string,
-                                                "an array of strings, such as [\"a\", \"b\"]")) {
+    for (const toml::node* element :
+         read_array(key, toml::node_type::string, "an array of strings, such as [\"a\", \"b\"]")) {
       strings.push_back(element->as_string()->get());
     }
     return strings;
@@ -160,7 +161,8 @@ class TableReader final : public ConfigReader {
     std::vector<ConfigReader*> readers;
     for (const toml::node* element :
          read_array(key, toml::node_type::table, fmt::format("[[{}]] tables", key))) {
-      readers.push_back(&get_child(*element->as_table(), fmt::format("{}[{}]", key, readers.size())));
+      readers.push_back(
+          &get_child(*element->as_table(), fmt::format("{}[{}]", key, readers.size())));
     }
     return readers;
   }
@@ -184,8 +186,8 @@ class TableReader final : public ConfigReader {
   void reject_unknown_keys() const {
     const std::vector<std::string> unread_keys = get_unread_keys();
     if (!unread_keys.empty()) {
-      reject_unknown_key(std::ranges::min(unread_keys, {},
-                                          [this](const std::string& key) { return get_line(key); }));
+      reject_unknown_key(std::ranges::min(
+          unread_keys, {}, [this](const std::string& key) { return get_line(key); }));
     }
     for (const auto& [name, child] : children_) child->reject_unknown_keys();
   }

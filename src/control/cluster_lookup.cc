@@ -29,19 +29,19 @@ PackedBundle read_bundle(EtcdClient& etcd, ConfigVersion version) {
 }
 
 RunningCluster find_cluster(const EtcdEndpoints& etcd) {
-  const auto summary = decode_etcd_value<ClusterSummary>(
-      read_from_any_endpoint(etcd, [](EtcdClient& client) { return client.read_key(kSummaryKey); }));
+  const auto summary = decode_etcd_value<ClusterSummary>(read_from_any_endpoint(
+      etcd, [](EtcdClient& client) { return client.read_key(kSummaryKey); }));
   if (!summary) {
     throw std::runtime_error(
         fmt::format("etcd at {} holds no cluster; run `init` first", to_string(etcd.front())));
   }
-  return {{summary->layout, summary->store_addresses}, summary->config.version,
-          summary->config.plan};
+  return {
+      {summary->layout, summary->store_addresses}, summary->config.version, summary->config.plan};
 }
 
 ConfigBundle fetch_config_bundle(const EtcdEndpoints& etcd, ConfigVersion version) {
-  return unpack_bundle(
-      read_from_any_endpoint(etcd, [&](EtcdClient& client) { return read_bundle(client, version); }));
+  return unpack_bundle(read_from_any_endpoint(
+      etcd, [&](EtcdClient& client) { return read_bundle(client, version); }));
 }
 
 }  // namespace chainkeeper

@@ -34,8 +34,9 @@ SocketAddress find_source_address(const SocketAddress& peer) {
   const FileDescriptor probe(
       check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
   const sockaddr_in native = to_sockaddr(peer);
-  check_system_call(connect(probe.get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
-                    "no route to " + to_string(peer));
+  check_system_call(
+      connect(probe.get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
+      "no route to " + to_string(peer));
   return {get_local_address(probe).ip, 0};
 }
 
@@ -93,8 +94,8 @@ ControlReply ControllerClient::attempt_call(const ControlRequest& request) {
       [&](const ControlReply& received) { return received.request_id == request.request_id; });
   if (reply) return std::move(*reply);
   return {.code = ReplyCode::kUnavailable,
-          .reason = fmt::format("the controller at {} does not answer",
-                                to_string(controller_.address))};
+          .reason =
+              fmt::format("the controller at {} does not answer", to_string(controller_.address))};
 }
 
 }  // namespace chainkeeper

@@ -65,8 +65,9 @@ std::optional<Reply> exchange_messages(
 class ControllerClient {
  public:
   // `check_progress` is called before each attempt, and may throw to end the wait.
-  ControllerClient(const EtcdEndpoints& endpoints, Duration timeout,
-                   std::function<void()> check_progress = [] {});
+  ControllerClient(
+      const EtcdEndpoints& endpoints, Duration timeout,
+      std::function<void()> check_progress = [] {});
 
   // Returns once the order is stored.
   void send_request(const OperatorRequest& request) { call_controller(request); }

@@ -67,8 +67,8 @@ enum class ReplyCode : std::uint8_t {
 };
 
 struct ControlReply {
-  static constexpr auto kType = static_cast<MessageType>(
-      static_cast<std::uint8_t>(MessageType::kFirstControllerMessage) + 1);
+  static constexpr auto kType =
+      static_cast<MessageType>(static_cast<std::uint8_t>(MessageType::kFirstControllerMessage) + 1);
   std::uint64_t request_id = 0;
   ReplyCode code = ReplyCode::kAccepted;
   std::string reason;                   // Unless accepted.

@@ -147,7 +147,8 @@ void EtcdStorage::write_spec(const ClusterSpec& spec) {
     bundle.clear();
   }
   // The guard keeps a delayed copy of this request from replacing a later revision.
-  commit_fenced(etcd_, id_, {.expected_mod_revisions = {{kSpecKey, stored.mod_revision}},
+  commit_fenced(etcd_, id_,
+                {.expected_mod_revisions = {{kSpecKey, stored.mod_revision}},
                  .puts = {{kSpecKey, encode_spec(stripped)}},
                  .deleted_prefixes = {unused_prefixes.begin(), unused_prefixes.end()}});
   tasks_.post_task(listener_.handle_saved_spec);
@@ -161,7 +162,8 @@ void EtcdStorage::write_bundle(ConfigVersion version, const PackedBundle& bundle
   const std::string prefix = get_bundle_prefix(version);
   commit_fenced(etcd_, id_, {.deleted_prefixes = {prefix}});
   for (std::size_t offset = 0; offset < bundle.size(); offset += EtcdClient::kMaxValueBytes) {
-    commit_fenced(etcd_, id_, {.puts = {{fmt::format("{}{:010}", prefix, offset),
+    commit_fenced(etcd_, id_,
+                  {.puts = {{fmt::format("{}{:010}", prefix, offset),
                              bundle.substr(offset, EtcdClient::kMaxValueBytes)}}});
     etcd_.renew_lease(lease_);
   }

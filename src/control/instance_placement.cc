@@ -68,14 +68,16 @@ class PartitionPlacer {
   void place(const std::map<std::uint16_t, NodeId>& pins) {
     for (const std::uint32_t partition : order_) {
       const auto pin = pins.find(partition);
-      set_active(partition, find_index(pin != pins.end() ? pin->second : get_old(partition).active));
+      set_active(partition,
+                 find_index(pin != pins.end() ? pin->second : get_old(partition).active));
     }
     const std::vector<std::uint32_t> quotas = compute_quotas(active_counts_, order_.size());
     if (pins.empty()) evict_excess_actives(quotas);
     place_actives(quotas);
     if (instances_.size() > 1) place_standbys();
     for (const std::uint32_t partition : order_) {
-      placement_.partitions[partition] = {get_id(actives_[partition]), get_id(standbys_[partition])};
+      placement_.partitions[partition] = {get_id(actives_[partition]),
+                                          get_id(standbys_[partition])};
     }
   }
 

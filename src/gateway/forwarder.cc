@@ -24,15 +24,16 @@ PacketBytes build_too_big_error(const Packet& packet, std::size_t mtu) {
   constexpr std::size_t kMaxIpv4QuoteBytes = 548;
   constexpr std::size_t kMaxIpv6QuoteBytes = 1232;
   const bool is_ipv4 = packet.is_ipv4();
-  return build_packet({.source = {packet.get_destination_address()},
-                       .destination = {packet.get_source_address()},
-                       .protocol = is_ipv4 ? kIcmp : kIcmpV6,
-                       .payload = get_text(packet.bytes)
-                                      .substr(0, is_ipv4 ? kMaxIpv4QuoteBytes : kMaxIpv6QuoteBytes),
-                       .icmp_type = static_cast<std::uint8_t>(is_ipv4 ? 3 : 2),
-                       .icmp_code = static_cast<std::uint8_t>(is_ipv4 ? 4 : 0),
-                       .icmp_rest = static_cast<std::uint32_t>(mtu),
-                       .has_dont_fragment = true});
+  return build_packet(
+      {.source = {packet.get_destination_address()},
+       .destination = {packet.get_source_address()},
+       .protocol = is_ipv4 ? kIcmp : kIcmpV6,
+       .payload =
+           get_text(packet.bytes).substr(0, is_ipv4 ? kMaxIpv4QuoteBytes : kMaxIpv6QuoteBytes),
+       .icmp_type = static_cast<std::uint8_t>(is_ipv4 ? 3 : 2),
+       .icmp_code = static_cast<std::uint8_t>(is_ipv4 ? 4 : 0),
+       .icmp_rest = static_cast<std::uint32_t>(mtu),
+       .has_dont_fragment = true});
 }
 
 // Returns nothing if `bytes` has no complete IP header.

@@ -109,8 +109,9 @@ void Gateway::open_session(const ClusterAccess& access) {
   if (session_) counters_.add_drops(GatewayDrop::kLostInCluster, get_edge().get_pending_count());
   session_ = std::move(session);
 
-  get_edge().set_outcome_handler(
-      [this](std::uint32_t /*partition*/, const Outcome& outcome) { forwarder_.handle_outcome(outcome); });
+  get_edge().set_outcome_handler([this](std::uint32_t /*partition*/, const Outcome& outcome) {
+    forwarder_.handle_outcome(outcome);
+  });
   for (const int descriptor : interfaces_.get_descriptors()) {
     session_->transport.watch_descriptor(descriptor, [this, descriptor] {
       if (is_draining_) return;

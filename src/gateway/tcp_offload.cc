@@ -98,9 +98,9 @@ bool is_joinable(const Packet& packet) {
   }
   const ByteView ip_header = packet.bytes.first(get_fixed_header_bytes(packet.bytes));
   const ByteView segment = packet.bytes.subspan(ip_header.size());
-  const bool has_plain_header = packet.is_ipv4()
-                                    ? ip_header[0] == 0x45 && finish_checksum(sum_words(ip_header)) == 0
-                                    : ip_header[ipv6::kNextHeaderOffset] == kTcp;
+  const bool has_plain_header =
+      packet.is_ipv4() ? ip_header[0] == 0x45 && finish_checksum(sum_words(ip_header)) == 0
+                       : ip_header[ipv6::kNextHeaderOffset] == kTcp;
   return has_plain_header &&
          finish_checksum(sum_pseudo_header(packet, segment.size()) + sum_words(segment)) == 0;
 }
@@ -108,7 +108,9 @@ bool is_joinable(const Packet& packet) {
 // Returns whether `headers` and `expected` differ only in lengths, checksums and the PSH flag.
 bool are_headers_equivalent(ByteView headers, MutableByteView expected) {
   const std::size_t transport_offset = get_fixed_header_bytes(expected);
-  const auto copy_field = [&](std::size_t offset) { std::copy_n(&headers[offset], 2, &expected[offset]); };
+  const auto copy_field = [&](std::size_t offset) {
+    std::copy_n(&headers[offset], 2, &expected[offset]);
+  };
   copy_field(is_ipv4_packet(expected) ? ipv4::kLengthOffset : ipv6::kPayloadLengthOffset);
   if (is_ipv4_packet(expected)) copy_field(ipv4::kChecksumOffset);
   copy_field(transport_offset + tcp::kChecksumOffset);
@@ -127,7 +129,8 @@ bool finish_offloads(const OffloadHeader& header, MutableByteView packet,
   if ((header.flags & OffloadHeader::kNeedsChecksum) != 0) {
     const std::size_t field_offset = header.checksum_start + header.checksum_offset;
     if (field_offset + 2 > packet.size()) return false;
-    const std::uint16_t checksum = finish_checksum(sum_words(packet.subspan(header.checksum_start)));
+    const std::uint16_t checksum =
+        finish_checksum(sum_words(packet.subspan(header.checksum_start)));
     // RFC 768 needs 0xffff for 0, and to TCP they are equal.
     store_unaligned<std::uint16_t>(&packet[field_offset], checksum == 0 ? 0xffff : checksum);
   }

@@ -20,7 +20,8 @@
 namespace chainkeeper {
 namespace {
 
-// The kernel's default of 500 packets overflows when the process waits a few milliseconds for a CPU.
+// The kernel's default of 500 packets overflows when the process waits a few milliseconds for a
+// CPU.
 constexpr int kDeviceQueueLength = 4096;
 
 struct TunDevice {
@@ -29,7 +30,8 @@ struct TunDevice {
 };
 
 FileDescriptor open_file(const std::string& path, int flags) {
-  return FileDescriptor(check_system_call(open(path.c_str(), flags | O_CLOEXEC), "cannot open " + path));
+  return FileDescriptor(
+      check_system_call(open(path.c_str(), flags | O_CLOEXEC), "cannot open " + path));
 }
 
 // Leaves the calling thread in the device's namespace.
@@ -78,7 +80,8 @@ class TunInterfaces final : public Interfaces {
         coalescers_{make_coalescer(Side::kInside), make_coalescer(Side::kOutside)} {
     if (options.inside.device == options.outside.device &&
         options.inside.network_namespace == options.outside.network_namespace) {
-      throw InputError(fmt::format("the inside and the outside device are both {}", options.inside.device));
+      throw InputError(
+          fmt::format("the inside and the outside device are both {}", options.inside.device));
     }
     for (const Side side : kSides) {
       // A thread of its own, because setns changes the calling thread permanently.
@@ -102,12 +105,14 @@ class TunInterfaces final : public Interfaces {
     while (packet_count < kMaxReceiveBatchPackets) {
       const ssize_t byte_count = read(descriptor, buffer_.data(), buffer_.size());
       if (byte_count < 0 && errno == EAGAIN) return;
-      check_system_call(byte_count, side == Side::kInside ? "cannot read the inside TUN device" : "cannot read the outside TUN device");
+      check_system_call(byte_count, side == Side::kInside ? "cannot read the inside TUN device"
+                                                          : "cannot read the outside TUN device");
       // The kernel returns the full size of a packet that does not fit.
       if (byte_count > std::ssize(buffer_) ||
-          !finish_offloads(load_unaligned<OffloadHeader>(buffer_.data()),
-                           MutableByteView(buffer_).first(byte_count).subspan(sizeof(OffloadHeader)),
-                           handle_finished_packet)) {
+          !finish_offloads(
+              load_unaligned<OffloadHeader>(buffer_.data()),
+              MutableByteView(buffer_).first(byte_count).subspan(sizeof(OffloadHeader)),
+              handle_finished_packet)) {
         ++packet_count;
         counters_.add_drops(GatewayDrop::kMalformed);
       }

@@ -18,7 +18,8 @@ using Kind = FaultTarget::Kind;
 
 // In the order of FaultAction.
 constexpr std::array<std::string_view, 9> kActionNames{
-    "kill", "restart", "pause", "isolate", "scale", "move", "withhold_commits", "drain", "add_store"};
+    "kill", "restart",          "pause", "isolate",  "scale",
+    "move", "withhold_commits", "drain", "add_store"};
 constexpr std::uint32_t kMaxControllerCount = 5;
 constexpr std::int64_t kMaxInstanceCount = 1024;
 constexpr Duration kMaxDuration = 3600s;
@@ -100,7 +101,8 @@ class FaultParser {
     if (found == config_.functions.end()) {
       reject_target("expected the name of a function: " + format_function_names());
     }
-    return {Kind::kFunction, target_, static_cast<std::uint32_t>(found - config_.functions.begin())};
+    return {Kind::kFunction, target_,
+            static_cast<std::uint32_t>(found - config_.functions.begin())};
   }
 
   std::optional<FaultTarget> parse_control_plane() const {
@@ -113,7 +115,8 @@ class FaultParser {
 
   FaultTarget parse_nodes() const {
     if (target_ == "store:shared-leader") {
-      if (std::ranges::all_of(config_.functions, [](auto& item) { return item.shard_count == 0; })) {
+      if (std::ranges::all_of(config_.functions,
+                              [](auto& item) { return item.shard_count == 0; })) {
         reject_target("no function of this chain has shared state");
       }
       return {Kind::kSharedLeader, target_};
@@ -133,10 +136,10 @@ class FaultParser {
         return {Kind::kProcess, fmt::format("{}:{}", name, *index)};
       }
     }
-    reject_target(fmt::format(
-        "expected NAME:INDEX for one of {}, store:INDEX, store:shared-leader, "
-        "store:leader:PARTITION, host:INDEX, controller, controller:INDEX or etcd",
-        format_function_names()));
+    reject_target(
+        fmt::format("expected NAME:INDEX for one of {}, store:INDEX, store:shared-leader, "
+                    "store:leader:PARTITION, host:INDEX, controller, controller:INDEX or etcd",
+                    format_function_names()));
   }
 
   void read_parameters(Fault& fault) const {

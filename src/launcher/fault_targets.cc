@@ -29,7 +29,8 @@ NodeId find_leader(const LocalCluster& cluster, const FaultTarget& target) {
 // Returns any running controller if etcd names none of them, and a dead one if all are dead.
 LocalProcess find_active_controller(const LocalCluster& cluster) {
   std::vector<LocalProcess> controllers = cluster.list_processes();
-  std::erase_if(controllers, [](auto& process) { return process.kind != ProcessKind::kController; });
+  std::erase_if(controllers,
+                [](auto& process) { return process.kind != ProcessKind::kController; });
   NodeId elected;
   try {
     if (controllers.size() > 1) {
@@ -49,7 +50,8 @@ LocalProcess find_active_controller(const LocalCluster& cluster) {
 std::vector<LocalProcess> find_target_processes(const LocalCluster& cluster,
                                                 const FaultTarget& target) {
   if (target.kind == Kind::kActiveController) return {find_active_controller(cluster)};
-  const bool is_leader = target.kind == Kind::kPartitionLeader || target.kind == Kind::kSharedLeader;
+  const bool is_leader =
+      target.kind == Kind::kPartitionLeader || target.kind == Kind::kSharedLeader;
   const NodeId leader = is_leader ? find_leader(cluster, target) : NodeId{};
   const auto is_target = [&](const LocalProcess& process) {
     if (is_leader) return process.kind == ProcessKind::kStore && process.id == leader;

@@ -68,10 +68,10 @@ void FaultTask::run_action() {
   if (fault_.action == FaultAction::kPause || targets.front().kind == ProcessKind::kEtcd) {
     return pause_processes(targets);
   }
-  send_for_duration(targets,
-                    InjectIsolation{fault_.duration,
-                                    /*blocks_input=*/fault_.direction != IsolationDirection::kOutbound,
-                                    /*blocks_output=*/fault_.direction != IsolationDirection::kInbound});
+  send_for_duration(
+      targets, InjectIsolation{fault_.duration,
+                               /*blocks_input=*/fault_.direction != IsolationDirection::kOutbound,
+                               /*blocks_output=*/fault_.direction != IsolationDirection::kInbound});
 }
 
 std::vector<LocalProcess> FaultTask::wait_for_targets() const {
@@ -136,8 +136,8 @@ void FaultTask::move_partitions(ControllerClient& client) {
       continue;
     }
     try {
-      return client.send_request(
-          make_move_request(status, function, choose_partitions(placement, fault_.fraction, {}), {}));
+      return client.send_request(make_move_request(
+          status, function, choose_partitions(placement, fault_.fraction, {}), {}));
     } catch (const InputError& error) {
       // Another fault has removed a target since the status was read.
       spdlog::info("{} starts again: {}", format_fault(fault_), error.what());

@@ -126,7 +126,8 @@ std::vector<LocalProcess> LocalCluster::start_instances(std::size_t function_ind
                is_running(process);
       });
   std::vector<LocalProcess> instances;
-  while (running_count + instances.size() < count) instances.push_back(make_instance(function_index));
+  while (running_count + instances.size() < count)
+    instances.push_back(make_instance(function_index));
   return start_processes(std::move(instances));
 }
 
@@ -144,13 +145,14 @@ void LocalCluster::start_collector(const std::filesystem::path& events_directory
 
 LocalProcess LocalCluster::make_process(ProcessKind kind, const std::string& name,
                                         const std::string& command) {
-  LocalProcess process{kind,
-                       {.name = name,
-                        .role = name.substr(0, name.rfind(':')),
-                        .program = options_.executable,
-                        .arguments = {"chainkeeper", command,
-                                      "--etcd=" + to_string(etcd_.get_address())}}};
-  if (kind != ProcessKind::kCollector) process.spec.arguments.emplace_back("--allow-fault-injection");
+  LocalProcess process{
+      kind,
+      {.name = name,
+       .role = name.substr(0, name.rfind(':')),
+       .program = options_.executable,
+       .arguments = {"chainkeeper", command, "--etcd=" + to_string(etcd_.get_address())}}};
+  if (kind != ProcessKind::kCollector)
+    process.spec.arguments.emplace_back("--allow-fault-injection");
   return process;
 }
 

@@ -149,7 +149,8 @@ std::map<std::string, double> ProcessGroup::get_cpu_seconds() const {
   const std::scoped_lock lock(mutex_);
   std::map<std::string, double> seconds;
   for (const Child& child : children_) {
-    seconds[child.role] += child.wait_status ? child.final_cpu_seconds : read_cpu_seconds(child.pid);
+    seconds[child.role] +=
+        child.wait_status ? child.final_cpu_seconds : read_cpu_seconds(child.pid);
   }
   return seconds;
 }
@@ -181,11 +182,13 @@ StartedProcess ProcessGroup::fork_child(const ProcessSpec& spec) {
   const FileDescriptor write_end(ends[1]);
 
   ExecArguments exec{spec.program.c_str(), {}, write_end.get(), log.get(), getpid()};
-  for (const std::string& text : spec.arguments) exec.argv.push_back(const_cast<char*>(text.c_str()));
+  for (const std::string& text : spec.arguments)
+    exec.argv.push_back(const_cast<char*>(text.c_str()));
   exec.argv.push_back(nullptr);
   if (spec.cpu) CPU_SET(*spec.cpu, &exec.cpus.emplace());
   started.pid = spawn_child(exec);
-  children_.push_back({.name = spec.name, .role = spec.role, .pid = started.pid, .is_killed = exec.error != 0});
+  children_.push_back(
+      {.name = spec.name, .role = spec.role, .pid = started.pid, .is_killed = exec.error != 0});
   if (exec.error != 0) {
     throw std::system_error(exec.error, std::generic_category(),
                             fmt::format("cannot start {} as {}", spec.program, spec.name));

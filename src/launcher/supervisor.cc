@@ -40,7 +40,8 @@ StartedInstances start_instances(LocalCluster& cluster, const StartInstances& re
 }  // namespace
 
 void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
-                    LocalClusterOptions options, const std::function<void(const SocketAddress& etcd)>& handle_ready) {
+                    LocalClusterOptions options,
+                    const std::function<void(const SocketAddress& etcd)>& handle_ready) {
   const FileDescriptor lock = directory.acquire_lock();
   const InterruptCleanup cleanup([&] { directory.remove_runtime_files(); });
   options.log_directory = directory.get_log_directory();
@@ -59,7 +60,8 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
   for (std::size_t logged_count = 0;;) {
     transport.run_once(receiver, kCheckInterval);
     const std::vector<std::string> crashes = cluster.get_crashes();
-    for (; logged_count < crashes.size(); ++logged_count) spdlog::error("{}", crashes[logged_count]);
+    for (; logged_count < crashes.size(); ++logged_count)
+      spdlog::error("{}", crashes[logged_count]);
     cluster.restart_process("collector");
   }
 }

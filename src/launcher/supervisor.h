@@ -10,10 +10,11 @@
 namespace chainkeeper {
 
 // Starts a cluster and its event collector, calls `handle_ready`, and then serves until SIGINT or
-// SIGTERM ends the process. It restarts only the collector, without which the partitions would stop.
-[[noreturn]] void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
-                                 LocalClusterOptions options,
-                                 const std::function<void(const SocketAddress& etcd)>& handle_ready);
+// SIGTERM ends the process. It restarts only the collector, without which the partitions would
+// stop.
+[[noreturn]] void run_supervisor(
+    const LoadedChain& chain, const ClusterDirectory& directory, LocalClusterOptions options,
+    const std::function<void(const SocketAddress& etcd)>& handle_ready);
 
 // Makes the supervisor start instances of a function until `count` run. Returns the new ones.
 std::vector<NodeId> request_instances(const NodeId& supervisor, std::uint8_t function_index,

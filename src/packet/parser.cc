@@ -268,10 +268,15 @@ ByteView find_transport_message(const Packet& packet) {
 }  // namespace
 
 std::string_view get_name(ParseError error) {
-  static constexpr std::array<std::string_view, 9> kNames{
-      "none",           "truncated_ip_header",  "bad_ip_version", "bad_ip_length",
-      "bad_ip_address", "bad_extension_header", "bad_fragment",   "truncated_transport_header",
-      "bad_transport_length"};
+  static constexpr std::array<std::string_view, 9> kNames{"none",
+                                                          "truncated_ip_header",
+                                                          "bad_ip_version",
+                                                          "bad_ip_length",
+                                                          "bad_ip_address",
+                                                          "bad_extension_header",
+                                                          "bad_fragment",
+                                                          "truncated_transport_header",
+                                                          "bad_transport_length"};
   const auto index = static_cast<std::size_t>(error);
   return index < kNames.size() ? kNames[index] : "unknown";
 }

@@ -90,8 +90,9 @@ bool Raft::decide_pre_vote(const NodeId& from, const VoteRequest& request, Monot
   if (std::is_lt(order) || wins_tie) {
     // The sender has no leader either, so it would now grant this replica's pre-vote.
     if (election_.votes.empty()) {
-      election_deadline_ = std::min(
-          election_deadline_, std::max(now, last_pre_vote_time_ + options_.pre_vote_retry_interval));
+      election_deadline_ =
+          std::min(election_deadline_,
+                   std::max(now, last_pre_vote_time_ + options_.pre_vote_retry_interval));
     }
     return false;
   }

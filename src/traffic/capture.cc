@@ -153,7 +153,8 @@ Capture parse_capture(const std::string& path, ByteView bytes) {
     (is_pcap(bytes) ? visit_pcap_frames : visit_pcapng_frames)(
         bytes, [&](const Frame& frame) { add_frame(frame, capture); });
   } catch (const DecodeError& error) {
-    throw InputError(fmt::format("{}: frame {}: {}", path, count_frames(capture) + 1, error.what()));
+    throw InputError(
+        fmt::format("{}: frame {}: {}", path, count_frames(capture) + 1, error.what()));
   }
   return capture;
 }

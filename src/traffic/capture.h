@@ -25,7 +25,8 @@ struct CapturedPacket {
   // Starts loading the first `max_byte_count` bytes into the CPU cache.
   void prefetch_bytes(std::size_t max_byte_count) const {
     constexpr std::size_t kCacheLineBytes = 64;
-    for (std::size_t offset = 0; offset < std::min<std::size_t>(byte_count, max_byte_count); offset += kCacheLineBytes) {
+    for (std::size_t offset = 0; offset < std::min<std::size_t>(byte_count, max_byte_count);
+         offset += kCacheLineBytes) {
       __builtin_prefetch(data + offset);
     }
   }
@@ -41,7 +42,7 @@ inline void prefetch_later_header(std::span<const CapturedPacket> packets, std::
 struct Capture {
   MappedFile file;
   std::vector<CapturedPacket> packets;
-  Time end_time;  // The latest timestamp of any frame.
+  Time end_time;                               // The latest timestamp of any frame.
   std::uint64_t skipped_frame_count = 0;       // Frames that are not IP.
   std::uint64_t stepped_back_frame_count = 0;  // Frames that got the time of an earlier one.
   bool has_nanosecond_times = false;

@@ -5,7 +5,8 @@
 namespace chainkeeper {
 
 void LatencyHistogram::merge(const LatencyHistogram& other) {
-  for (std::size_t index = 0; index < counts_.size(); ++index) counts_[index] += other.counts_[index];
+  for (std::size_t index = 0; index < counts_.size(); ++index)
+    counts_[index] += other.counts_[index];
   sample_count_ += other.sample_count_;
   max_ = std::max(max_, other.max_);
 }

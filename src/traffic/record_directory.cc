@@ -98,18 +98,16 @@ void remove_record(const std::filesystem::path& directory) {
 
 RecordedStore read_recorded_store(const std::filesystem::path& directory) {
   RecordedStore store;
-  read_record_file(directory / kStoreFileName, [&](ByteReader& reader) {
-    decode_into(reader, store);
-  });
+  read_record_file(directory / kStoreFileName,
+                   [&](ByteReader& reader) { decode_into(reader, store); });
   return store;
 }
 
 VerificationResult verify_record(const std::filesystem::path& directory, const RecordedStore& store,
-                                 const LoadedChain& chain,
-                                 const VerifierOptions& options) {
+                                 const LoadedChain& chain, const VerifierOptions& options) {
   // The verifier uses neither the clock mode nor the cluster's ID.
-  const ClusterLayout layout = make_cluster_layout(chain.config, chain.version,
-                                                   ClockMode::kCapture, 0, store.random_seed);
+  const ClusterLayout layout =
+      make_cluster_layout(chain.config, chain.version, ClockMode::kCapture, 0, store.random_seed);
   std::vector<std::vector<ByteView>> chunks(layout.partition_count);
   const MappedFile file = read_record_file(directory / kPacketsFileName, [&](ByteReader& reader) {
     if (store.history.partitions.size() != chunks.size()) {

@@ -50,7 +50,6 @@ RecordedStore read_recorded_store(const std::filesystem::path& directory);
 // Verifies the packets in `directory` against `store`. `chain` is its loaded bundle. Throws
 // InputError if the file is not a record of this cluster's layout.
 VerificationResult verify_record(const std::filesystem::path& directory, const RecordedStore& store,
-                                 const LoadedChain& chain,
-                                 const VerifierOptions& options);
+                                 const LoadedChain& chain, const VerifierOptions& options);
 
 }  // namespace chainkeeper

@@ -27,13 +27,14 @@ ReplaySession::ReplaySession(const LoadedChain& chain, Capture capture, const Cl
       transport_(options.listen_address),
       client_(transport_, access),
       edge_(client_.get_edge()),
-      replayer_(chain, std::move(capture), get_replay_options(options.replay, layout_), *this,
-                [&output, knows_times = options.is_new_cluster &&
-                                        layout_.clock_mode == ClockMode::kCapture](
-                    std::uint32_t partition, Record record, const Outcome& outcome, bool is_egress) {
-                  if (!knows_times) record.time = outcome.time;
-                  output.add_outcome(partition, record, outcome, is_egress);
-                }),
+      replayer_(
+          chain, std::move(capture), get_replay_options(options.replay, layout_), *this,
+          [&output,
+           knows_times = options.is_new_cluster && layout_.clock_mode == ClockMode::kCapture](
+              std::uint32_t partition, Record record, const Outcome& outcome, bool is_egress) {
+            if (!knows_times) record.time = outcome.time;
+            output.add_outcome(partition, record, outcome, is_egress);
+          }),
       collector_(std::in_place, client_, layout_, options.acknowledges_events) {
   edge_.set_outcome_handler([this](std::uint32_t partition, const Outcome& outcome) {
     replayer_.handle_outcome(partition, outcome, get_monotonic_time());

@@ -39,7 +39,9 @@ Replayer::Replayer(const LoadedChain& chain, Capture capture, const ReplayOption
   hoist_first_fragments(capture_.packets);
   assign_passes(chain.config.plan);
   for (Partition& partition : partitions_) partition.completed_time = get_next_time(partition);
-  const bool has_shards = std::ranges::any_of(chain.config.functions, [](const FunctionConfig& function) { return function.shard_count > 0; });
+  const bool has_shards =
+      std::ranges::any_of(chain.config.functions,
+                          [](const FunctionConfig& function) { return function.shard_count > 0; });
   if (options.clock_mode == ClockMode::kCapture && has_shards) {
     max_skew_ = options.max_skew ? *options.max_skew
                                  : choose_max_skew(capture_.packets, options.packets_per_second);
@@ -198,8 +200,8 @@ Time Replayer::get_next_time(const Partition& partition) const {
 
 void Replayer::send_passes(std::uint32_t partition_index, Time time_limit, MonotonicTime now) {
   Partition& partition = partitions_[partition_index];
-  const std::size_t end = std::min(partition.passes.size(),
-                                   partition.next_pass_index + kMaxPollPacketCount);
+  const std::size_t end =
+      std::min(partition.passes.size(), partition.next_pass_index + kMaxPollPacketCount);
   for (; partition.next_pass_index < end; ++partition.next_pass_index) {
     const Pass& pass = partition.passes[partition.next_pass_index];
     if (pass.packet_index >= released_count_ || get_next_time(partition) > time_limit ||
@@ -253,7 +255,8 @@ void Replayer::send_ticks(const SkewLimit& limit, MonotonicTime now) {
     const Partition& partition = partitions_[index];
     const Time time = std::min(get_next_time(partition),
                                limit.get_tick_limit(index, last_packet_time_, next_packet_time));
-    const Time known_time = std::max(partition.completed_time, partition.sent_time.value_or(Time{}));
+    const Time known_time =
+        std::max(partition.completed_time, partition.sent_time.value_or(Time{}));
     const bool is_final = time == capture_.end_time && partition.sent_time != time &&
                           handled_count_ == results_.size();
     const bool is_lagging = max_skew_ && time - known_time > *max_skew_ / 2;

@@ -133,7 +133,7 @@ class Replayer {
   ReplyTable replies_;
   std::optional<Duration> max_skew_;  // Absent if no result depends on the skew.
   std::vector<Partition> partitions_;
-  std::vector<PacketResult> results_;  // Parallel to capture_.packets.
+  std::vector<PacketResult> results_;                               // Parallel to capture_.packets.
   absl::flat_hash_map<std::uint32_t, PacketBytes> hairpin_bodies_;  // By packet index.
   ByteWriter readdressed_body_;
 
@@ -144,7 +144,7 @@ class Replayer {
   std::size_t handled_count_ = 0;
   std::uint64_t hairpinned_count_ = 0;
   bool has_advanced_ = false;  // In this poll, which may have left more to send.
-  Time last_packet_time_;  // The latest of any packet that was sent.
+  Time last_packet_time_;      // The latest of any packet that was sent.
   TrafficTotals totals_;
 };
 

@@ -8,7 +8,6 @@
 namespace chainkeeper {
 namespace {
 
-
 // Returns a lower bound on the time for which the NAT keeps an idle mapping.
 Duration find_mapping_timeout(const LoadedChain& chain) {
   constexpr Duration kShortestDefault = std::chrono::seconds(15);
@@ -125,7 +124,8 @@ ReplyDecision ReplyTable::decide_for_flow(const FlowKey& flow) {
   if (binding.is_remote_initiated) return {};
   if (!binding.is_current && binding.pending_count > 0) return {.action = ReplyAction::kHold};
   if (!binding.has_left_chain) return {.action = ReplyAction::kLeaveUnsent};
-  return {binding.address, binding.port, needs_translation ? ReplyAction::kReaddress : ReplyAction::kSend};
+  return {binding.address, binding.port,
+          needs_translation ? ReplyAction::kReaddress : ReplyAction::kSend};
 }
 
 }  // namespace chainkeeper

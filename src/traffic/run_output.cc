@@ -21,9 +21,10 @@ std::filesystem::path prepare_directory(const std::filesystem::path& directory,
   std::error_code ignored;
   for (const std::string_view name : kNames) {
     if (std::filesystem::equivalent(directory / name, input_path, ignored)) {
-      throw InputError(fmt::format("{}: the output would replace the input; choose another "
-                                   "--output-dir",
-                                   input_path.string()));
+      throw InputError(
+          fmt::format("{}: the output would replace the input; choose another "
+                      "--output-dir",
+                      input_path.string()));
     }
   }
   for (const std::string_view name : kNames) std::filesystem::remove(directory / name, ignored);

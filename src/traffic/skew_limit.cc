@@ -23,9 +23,9 @@ constexpr double kMinPacedStretchSeconds = 0.01;
 bool fits_stretches(std::span<const CapturedPacket> packets, Duration length, double max_count) {
   for (double count = 1; !packets.empty(); ++count) {
     if (count > max_count) return false;
-    packets = {std::ranges::upper_bound(packets, packets.front().time + length, {},
-                                        &CapturedPacket::time),
-               packets.end()};
+    packets = {
+        std::ranges::upper_bound(packets, packets.front().time + length, {}, &CapturedPacket::time),
+        packets.end()};
   }
   return true;
 }

@@ -141,9 +141,10 @@ std::string format_summary(const Json& summary) {
       get_count("/faults_injected"), get_count("/failovers"), get_count("/replayed_packets"),
       get_count("/duplicate_operations_suppressed"));
   if (summary.at("verified") == false) return text + "verified    no\n";
-  return text + fmt::format("verified    yes: every packet, {} events, {} shared operations, {} rows\n",
-                            get_count("/events"), get_count("/shared_operations"),
-                            get_count("/state_rows"));
+  return text +
+         fmt::format("verified    yes: every packet, {} events, {} shared operations, {} rows\n",
+                     get_count("/events"), get_count("/shared_operations"),
+                     get_count("/state_rows"));
 }
 
 }  // namespace chainkeeper

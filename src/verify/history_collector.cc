@@ -2,8 +2,12 @@
 
 namespace chainkeeper {
 
-HistoryCollector::HistoryCollector(ClusterClient& client, const ClusterLayout& layout, bool acknowledges_events)
-    : client_(client), layout_(layout), groups_(layout.list_groups()), acknowledges_events_(acknowledges_events) {
+HistoryCollector::HistoryCollector(ClusterClient& client, const ClusterLayout& layout,
+                                   bool acknowledges_events)
+    : client_(client),
+      layout_(layout),
+      groups_(layout.list_groups()),
+      acknowledges_events_(acknowledges_events) {
   history_.partitions.resize(layout.partition_count);
   client.get_event_reader().start([this](std::uint32_t partition, LoggedEvent&& event) {
     handle_event(partition, std::move(event));

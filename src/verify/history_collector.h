@@ -15,7 +15,8 @@ class HistoryCollector {
  public:
   // Starts the client's event reader. If `acknowledges_events`, the store may discard the events
   // that it receives. `client` must not be driven after the collector is destroyed.
-  HistoryCollector(ClusterClient& client, const ClusterLayout& layout, bool acknowledges_events = true);
+  HistoryCollector(ClusterClient& client, const ClusterLayout& layout,
+                   bool acknowledges_events = true);
 
   // Starts reading snapshots that are at or after `positions`, which is by partition. Call it once,
   // after the last outcome.

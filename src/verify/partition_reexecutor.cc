@@ -40,7 +40,8 @@ PartitionReexecutor::PartitionReexecutor(ReexecutionContext& context, std::uint3
     }
   }
   boundaries_.push_back({final_summary_.next_sequence, final_summary_.time});
-  boundaries_.push_back({final_summary_.next_sequence, std::max(final_summary_.time, log.end_time)});
+  boundaries_.push_back(
+      {final_summary_.next_sequence, std::max(final_summary_.time, log.end_time)});
   std::ranges::sort(boundaries_);
 }
 
@@ -51,7 +52,8 @@ bool PartitionReexecutor::advance() {
          batches_.front()->pending_request_counts[to_index(Phase::kComplete)] == 0) {
     check_outcomes(*batches_.front());
     record_byte_count_ -= batches_.front()->records.size();
-    if (free_batches_.size() < context_.pipeline_depth) free_batches_.push_back(std::move(batches_.front()));
+    if (free_batches_.size() < context_.pipeline_depth)
+      free_batches_.push_back(std::move(batches_.front()));
     batches_.pop_front();
     if (batches_.empty() && boundaries_.empty()) {
       source_.check_end();
@@ -117,8 +119,9 @@ bool PartitionReexecutor::read_batch() {
 }
 
 void PartitionReexecutor::read_records(Batch& batch) {
-  source_.read_records(batch.records, std::min(kBatchRecordCount, boundaries_.front().next_sequence -
-                                                                      position_.next_sequence));
+  source_.read_records(
+      batch.records,
+      std::min(kBatchRecordCount, boundaries_.front().next_sequence - position_.next_sequence));
   if (batch.records.empty()) {
     throw Violation(fmt::format("sequence {}: no outcome was received, but the store stamped {}",
                                 position_.next_sequence, final_summary_.next_sequence));
@@ -140,8 +143,9 @@ void PartitionReexecutor::check_end_of_records() {
   ByteWriter rest;
   source_.read_records(rest, 1);
   if (!rest.empty() || position_.next_sequence != final_summary_.next_sequence) {
-    throw Violation(fmt::format("sequence {}: an outcome was received, but the store ends before it",
-                                final_summary_.next_sequence));
+    throw Violation(
+        fmt::format("sequence {}: an outcome was received, but the store ends before it",
+                    final_summary_.next_sequence));
   }
   if (position_.time != final_summary_.time || config_version_ != final_summary_.config_version) {
     throw Violation(fmt::format(
@@ -201,8 +205,8 @@ void PartitionReexecutor::submit_operations(Batch& batch, std::size_t function_i
 
 void PartitionReexecutor::compare_state(std::size_t function_index, Phase phase) {
   try {
-    context_.check_tables(executors_[function_index]->get_tables(), phase,
-                                         final_snapshot_, function_index);
+    context_.check_tables(executors_[function_index]->get_tables(), phase, final_snapshot_,
+                          function_index);
   } catch (const Violation& violation) {
     // A wrong outcome explains a wrong row, and names a sequence, so it is reported first.
     if (!state_violation_) {

@@ -40,8 +40,8 @@ class PartitionReexecutor {
     bool ends_at_snapshot = false;
     std::size_t next_step = 0;
     ByteWriter parser_actions;
-    std::vector<FunctionOutput> outputs;            // By function.
-    std::vector<ByteWriter> results;                // By shard, for the current function.
+    std::vector<FunctionOutput> outputs;  // By function.
+    std::vector<ByteWriter> results;      // By shard, for the current function.
     std::array<std::atomic<std::uint32_t>, kPhaseCount> pending_request_counts{};
   };
 

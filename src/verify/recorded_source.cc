@@ -55,7 +55,8 @@ std::string describe_difference(const OutcomeSummary& received, const OutcomeSum
 
 void check_stamp(const OutcomeSummary& summary, std::optional<std::uint64_t> expected_sequence) {
   if (summary.header.verdict == Verdict::kLost) {
-    throw Violation(fmt::format("sequence {}: the outcome was lost", expected_sequence.value_or(0)));
+    throw Violation(
+        fmt::format("sequence {}: the outcome was lost", expected_sequence.value_or(0)));
   }
   if (expected_sequence && summary.sequence != *expected_sequence) {
     throw Violation(fmt::format(

@@ -32,7 +32,8 @@ struct ReexecutionContext {
     compare_tables(expected, phase, stored, function_index);
     const std::lock_guard lock(row_counts_mutex);
     for (const TableSet::Entry& entry : expected.get_entries()) {
-      if (entry.phase == phase) row_counts[{function_index, entry.name}] += entry.table->get_row_count();
+      if (entry.phase == phase)
+        row_counts[{function_index, entry.name}] += entry.table->get_row_count();
     }
   }
 

@@ -125,7 +125,7 @@ void ShardReexecutor::compare_state_if_due() {
   if (position_ != final_summary_.operation_count) return;
   executor_.advance_time(final_summary_.time);
   context_.check_tables(executor_.get_tables(), Phase::kProcess, final_snapshot_,
-                                       group_.function_index);
+                        group_.function_index);
 }
 
 }  // namespace chainkeeper

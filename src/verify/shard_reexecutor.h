@@ -17,7 +17,7 @@ struct OperationRequest {
   std::uint32_t operation_count = 0;
   std::uint64_t first_sequence = 0;  // Of the batch.
   bool precedes_snapshot = false;    // The partition's final snapshot includes the batch.
-  ByteWriter* results = nullptr;  // Null for the complete phase, which needs none.
+  ByteWriter* results = nullptr;     // Null for the complete phase, which needs none.
   // Decremented once all operations are executed. At zero the partition is woken.
   std::atomic<std::uint32_t>* pending_request_count = nullptr;
 };

@@ -61,7 +61,7 @@ void compare_table(const TableSet::Entry& expected, const StoredRows& stored) {
 }  // namespace
 
 void compare_tables(const TableSet& expected, Phase phase, const Snapshot& stored,
-                             std::size_t function_index) {
+                    std::size_t function_index) {
   const std::vector<TableSet::Entry>& entries = expected.get_entries();
   for (const SnapshotPiece& piece : stored) {
     if (piece.kind == PieceKind::kPage && piece.function_index == function_index &&

@@ -191,7 +191,8 @@ VerificationResult verify_history(const ClusterLayout& layout,
                       history.partitions.size() == layout.partition_count,
                   "{} chains, {} sources and {} event logs for {} partitions", chains.size(),
                   sources.size(), history.partitions.size(), layout.partition_count);
-  ReexecutionContext context{layout, chains, history, choose_pipeline_depth(options.thread_count, layout.partition_count)};
+  ReexecutionContext context{layout, chains, history,
+                             choose_pipeline_depth(options.thread_count, layout.partition_count)};
   std::optional<std::string> violation;
   try {
     Verifier(context, sources, options).run();

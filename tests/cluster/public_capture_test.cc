@@ -99,7 +99,8 @@ TEST_P(PublicCaptureTest, GivesTheStatedResultsWithAndWithoutFaults) {
   const RunResult clean = run_case(capture, functions, "");
   ASSERT_TRUE(is_verified(clean));
   std::map<int, int> alert_counts;
-  for (const Json& alert : clean.read_events("alert")) ++alert_counts[alert["alert"]["signature_id"]];
+  for (const Json& alert : clean.read_events("alert"))
+    ++alert_counts[alert["alert"]["signature_id"]];
   EXPECT_EQ(alert_counts, capture.alert_counts);
   if (capture.packet_count != 0) {
     EXPECT_EQ(clean.read_packet_rows().size(), capture.packet_count);
@@ -148,7 +149,8 @@ TEST_F(PublicCaptureFixture, CountsTheAttemptsOfALanScan) {
          {"attempts": 18, "answered": 4, "failed": 6, "refused": 0, "blocked": false}})"_json));
     EXPECT_THAT(result.read_events("scan"), testing::IsEmpty());
 
-    const RunResult strict = run_case(capture, R"({type = "scan_detector", threshold = 4})", faults);
+    const RunResult strict =
+        run_case(capture, R"({type = "scan_detector", threshold = 4})", faults);
     ASSERT_TRUE(is_verified(strict));
     EXPECT_EQ(strict.read_events("scan").size(), 1);
   }

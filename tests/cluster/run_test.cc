@@ -17,10 +17,11 @@ constexpr std::string_view kConfig = R"(
     function = [{type = "nat", public_prefixes = ["198.18.0.0/24"]}, {type = "scan_detector"}])";
 
 TimedPacket make_syn(Duration offset, std::uint32_t subscriber_index, std::uint16_t port) {
-  return {offset, build_packet({.source = {IpAddress::from_ipv4(0x64400001 + subscriber_index), port},
-                                .destination = make_endpoint("203.0.113.1", port),
-                                .protocol = kTcp,
-                                .tcp_flags = kTcpSyn})};
+  return {offset,
+          build_packet({.source = {IpAddress::from_ipv4(0x64400001 + subscriber_index), port},
+                        .destination = make_endpoint("203.0.113.1", port),
+                        .protocol = kTcp,
+                        .tcp_flags = kTcpSyn})};
 }
 
 // Returns `flow_count` UDP exchanges of 20 subscribers.
@@ -52,8 +53,8 @@ class RunTest : public RunFixture {
 
   static void expect_no_process_left(const RunResult& result) {
     ASSERT_FALSE(result.read_pids().empty());
-    EXPECT_TRUE(wait_until([&] { return std::ranges::none_of(result.read_pids(), is_process_running); },
-                           10s));
+    EXPECT_TRUE(wait_until(
+        [&] { return std::ranges::none_of(result.read_pids(), is_process_running); }, 10s));
   }
 
   std::vector<TimedPacket> packets_ = make_exchanges(500);
@@ -94,8 +95,7 @@ TEST_F(RunTest, KeepsTheWindowOfOnePartitionWhileOthersAreBusy) {
     packets.push_back(make_syn(index * 650ms, 2 + index % 30, 80));
   }
   const RunResult result =
-      run_chain(kConfig,
-                write_capture("scans.pcap", packets),
+      run_chain(kConfig, write_capture("scans.pcap", packets),
                 R"(fault = [{at = 0.3, action = "pause", target = "nat:0", duration = "200ms"}])");
   ASSERT_TRUE(is_verified(result));
   const std::vector<Json> scans = result.read_events("scan");
@@ -107,10 +107,12 @@ TEST_F(RunTest, KeepsSendingWhileCommitsAreWithheld) {
   // Far longer in capture time than the skew that outcomes would have to allow.
   std::vector<TimedPacket> packets;
   packets.reserve(2000);
-  for (int index = 0; index < 2000; ++index) packets.push_back(make_syn(index * 100ms, index % 20, 80));
+  for (int index = 0; index < 2000; ++index)
+    packets.push_back(make_syn(index * 100ms, index % 20, 80));
   const RunResult result = run_chain(kConfig, write_capture("outbound.pcap", packets), R"(fault = [
       {at = 0, action = "withhold_commits", target = "store", duration = "5s"},
-      {at = 1, action = "kill", target = "nat:0"}])", {"--max-skew", "5s"});
+      {at = 1, action = "kill", target = "nat:0"}])",
+                                     {"--max-skew", "5s"});
   ASSERT_TRUE(is_verified(result));
   EXPECT_GT(result.read_summary()["replayed_packets"], 300);
 }
@@ -152,7 +154,9 @@ TEST_F(RunTest, WritesFilesAndLeavesNoProcessAfterAnInterrupt) {
   expect_no_process_left(result);
 }
 
-TEST_F(RunTest, LeavesNoProcessAfterItIsKilled) { expect_no_process_left(run_until_signal(SIGKILL)); }
+TEST_F(RunTest, LeavesNoProcessAfterItIsKilled) {
+  expect_no_process_left(run_until_signal(SIGKILL));
+}
 
 TEST_F(RunTest, LeavesARecordThatVerifyChecks) {
   const RunResult result = run_chain(kConfig, input_path_, "", {"--record"});
@@ -184,12 +188,17 @@ class ReplayTest : public RunTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(ReplayTest, RecordsAVerifiableReplayOnAClusterThatHasState) {
   const std::string cluster_directory = get_path("cluster");
-  std::vector<std::string> arguments{"up", "--foreground", "--config", write_file("chain.toml", kConfig),
-                                     "--cluster-dir", cluster_directory};
+  std::vector<std::string> arguments{"up",
+                                     "--foreground",
+                                     "--config",
+                                     write_file("chain.toml", kConfig),
+                                     "--cluster-dir",
+                                     cluster_directory};
   if (GetParam()) arguments.emplace_back("--capture-time");
   const RunningProgram cluster(arguments);
-  ASSERT_TRUE(wait_until(
-      [&] { return run_program({"status", "--cluster-dir", cluster_directory}).exit_status == 0; }));
+  ASSERT_TRUE(wait_until([&] {
+    return run_program({"status", "--cluster-dir", cluster_directory}).exit_status == 0;
+  }));
 
   for (const std::size_t expected_block_count : {20, 0}) {
     RunResult result{run_program({"replay", "--cluster-dir", cluster_directory, "--input",
@@ -222,8 +231,9 @@ TEST_F(BadInputTest, RejectsABadConfiguration) {
 
 TEST_F(BadInputTest, RejectsABadCapture) {
   const std::string content = read_file(input_path_);
-  expect_rejection(run_chain(kConfig, write_file("cut.pcap", content.substr(0, content.size() - 1))),
-                   {"cut.pcap", "frame 1000", "cut off"});
+  expect_rejection(
+      run_chain(kConfig, write_file("cut.pcap", content.substr(0, content.size() - 1))),
+      {"cut.pcap", "frame 1000", "cut off"});
   expect_rejection(run_chain(kConfig, write_file("empty.pcap", "")), {"empty.pcap", "empty"});
   expect_rejection(run_chain(kConfig, get_path("absent.pcap")), {"absent.pcap"});
 }

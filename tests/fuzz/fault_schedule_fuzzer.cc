@@ -3,13 +3,15 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace chainkeeper;
-  static const ChainConfig config{.functions = {{"nat", "nat", 2, 0}, {"s", "scan_detector", 2, 1}}};
+  static const ChainConfig config{
+      .functions = {{"nat", "nat", 2, 0}, {"s", "scan_detector", 2, 1}}};
   const std::string text(get_text({data, size}));
   for (const std::string& document :
        {text, "[[fault]]\nat = 0\n" + text,
         "[[fault]]\nat = 0\naction = 'kill'\ntarget = '" + text + "'"}) {
     try {
-      for (const Fault& fault : parse_fault_schedule("fuzz.toml", document, config)) format_fault(fault);
+      for (const Fault& fault : parse_fault_schedule("fuzz.toml", document, config))
+        format_fault(fault);
     } catch (const InputError&) {
       // The expected result for most inputs.
     }

@@ -26,8 +26,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   constexpr std::int64_t kSegmentBytes = 11;
   const std::int64_t last_offset = std::ssize(payload) / kSegmentBytes * kSegmentBytes;
   for (std::int64_t offset = 0; offset <= last_offset; offset += kSegmentBytes) {
-    check_result(detector->send(forward.make_segment(kOut, offset, payload.substr(offset, kSegmentBytes))));
-    check_result(detector->send(backward.make_segment(kIn, last_offset - offset, payload.substr(last_offset - offset, kSegmentBytes))));
+    check_result(
+        detector->send(forward.make_segment(kOut, offset, payload.substr(offset, kSegmentBytes))));
+    check_result(detector->send(backward.make_segment(
+        kIn, last_offset - offset, payload.substr(last_offset - offset, kSegmentBytes))));
   }
   return 0;
 }

@@ -24,11 +24,13 @@ pass tcp any any -> any any (content:"PA"; sid:10;)
 )";
 
 Detector make_detector(std::string_view limit_action) {
-  return Detector(std::string(kRules),
-                  {.settings = fmt::format("stream_depth = 9000\nmatch_span = 64\nmax_flows = 3\n"
-                                           "max_out_of_order_bytes = 5000\nmax_buffer_bytes = 30000\n"
-                                           "limit_action = '{}'", limit_action),
-                   .partition_count = 1});
+  return Detector(
+      std::string(kRules),
+      {.settings = fmt::format("stream_depth = 9000\nmatch_span = 64\nmax_flows = 3\n"
+                               "max_out_of_order_bytes = 5000\nmax_buffer_bytes = 30000\n"
+                               "limit_action = '{}'",
+                               limit_action),
+       .partition_count = 1});
 }
 
 std::vector<HarnessInput> draw_packets(FuzzedDataProvider& input, Connection& connection) {
@@ -38,16 +40,21 @@ std::vector<HarnessInput> draw_packets(FuzzedDataProvider& input, Connection& co
   HarnessInput packet;
   switch (input.ConsumeIntegralInRange(0, 4)) {
     case 0:
-      packet = {kOut, build_packet({.source = connection.local, .destination = connection.remote, .payload = payload})};
+      packet = {kOut, build_packet({.source = connection.local,
+                                    .destination = connection.remote,
+                                    .payload = payload})};
       break;
     case 1:
-      packet = connection.make_segment(direction, input.ConsumeIntegral<std::int32_t>(), payload, input.ConsumeIntegral<std::uint8_t>());
+      packet = connection.make_segment(direction, input.ConsumeIntegral<std::int32_t>(), payload,
+                                       input.ConsumeIntegral<std::uint8_t>());
       break;
     case 2:
-      packet = connection.make_segment(direction, input.ConsumeIntegral<std::int8_t>() - 1, payload, input.ConsumeIntegral<std::uint8_t>());
+      packet = connection.make_segment(direction, input.ConsumeIntegral<std::int8_t>() - 1, payload,
+                                       input.ConsumeIntegral<std::uint8_t>());
       break;
     case 3:
-      connection.sent_byte_counts[static_cast<std::size_t>(direction)] += input.ConsumeIntegral<std::int8_t>();
+      connection.sent_byte_counts[static_cast<std::size_t>(direction)] +=
+          input.ConsumeIntegral<std::int8_t>();
       [[fallthrough]];
     default:
       packet = connection.make_next_segment(direction, payload);
@@ -56,8 +63,10 @@ std::vector<HarnessInput> draw_packets(FuzzedDataProvider& input, Connection& co
   std::vector<HarnessInput> fragments;
   const std::size_t fragment_bytes = input.ConsumeIntegralInRange(3, 40) * 8;
   const auto loss_mask = input.ConsumeIntegral<std::uint8_t>();
-  for (std::size_t index = 0; PacketBytes& fragment : fragment_packet(packet.bytes, fragment_bytes, 1)) {
-    if (((loss_mask >> (index++ % 8)) & 1U) == 0) fragments.push_back({packet.direction, std::move(fragment)});
+  for (std::size_t index = 0;
+       PacketBytes & fragment : fragment_packet(packet.bytes, fragment_bytes, 1)) {
+    if (((loss_mask >> (index++ % 8)) & 1U) == 0)
+      fragments.push_back({packet.direction, std::move(fragment)});
   }
   return fragments;
 }
@@ -65,15 +74,21 @@ std::vector<HarnessInput> draw_packets(FuzzedDataProvider& input, Connection& co
 void run_sequence(FuzzedDataProvider& input) {
   // A new detector compiles its rules, which would take most of the time. Its state is gone after
   // each input, apart from the counters.
-  static std::array detectors{make_detector("forward"), make_detector("forward"), make_detector("drop"), make_detector("drop")};
+  static std::array detectors{make_detector("forward"), make_detector("forward"),
+                              make_detector("drop"), make_detector("drop")};
   const std::size_t first = input.ConsumeBool() ? 2 : 0;
   const std::span pair(&detectors[first], 2);
-  std::array<Connection, 4> connections{{{}, {kClientV6, kServerV6}, {kClient, {kServer.address, 53}}, {kClient, {kServer.address, 443}}}};
+  std::array<Connection, 4> connections{{{},
+                                         {kClientV6, kServerV6},
+                                         {kClient, {kServer.address, 53}},
+                                         {kClient, {kServer.address, 443}}}};
   while (input.remaining_bytes() > 0) {
     const auto choice = input.ConsumeIntegral<std::uint8_t>();
     if (choice >= 224) pair[1].fail_over();
-    for (Detector& detector : pair) detector.advance_time(std::chrono::seconds(choice >= 248 ? 70 : 0));
-    for (const HarnessInput& packet : draw_packets(input, connections[choice % connections.size()])) {
+    for (Detector& detector : pair)
+      detector.advance_time(std::chrono::seconds(choice >= 248 ? 70 : 0));
+    for (const HarnessInput& packet :
+         draw_packets(input, connections[choice % connections.size()])) {
       const std::string reason = pair[0].send(packet).drop_reason;
       if (reason == "exception" || reason != pair[1].send(packet).drop_reason) std::abort();
     }

@@ -93,7 +93,8 @@ void FlowTable::update_state(Flow& flow, const Packet& packet) {
     if (!packet.payload.empty()) flow.is_reset = false;
     if (!stream.has_origin && !packet.payload.empty()) join_stream(stream, packet);
   }
-  if (has_flags(packet, kTcpAck) && !has_flags(packet, kTcpRst)) resolve_disputed_origin(flow, packet);
+  if (has_flags(packet, kTcpAck) && !has_flags(packet, kTcpRst))
+    resolve_disputed_origin(flow, packet);
   stream.has_sent = true;
 }
 
@@ -136,7 +137,8 @@ void FlowTable::resolve_disputed_origin(Flow& flow, const Packet& packet) {
   }
 }
 
-void FlowTable::restart_stream(Flow& flow, const FlowKey& key, Direction direction, std::uint32_t origin_sequence) {
+void FlowTable::restart_stream(Flow& flow, const FlowKey& key, Direction direction,
+                               std::uint32_t origin_sequence) {
   buffers_.erase_all({key, flow.allocation, direction});
   Stream& stream = flow.get_stream(direction);
   stream = {.has_sent = true};

@@ -27,7 +27,8 @@ class FlowTable {
  private:
   void handle_syn(Flow& flow, const Packet& packet);
   void resolve_disputed_origin(Flow& flow, const Packet& packet);
-  void restart_stream(Flow& flow, const FlowKey& key, Direction direction, std::uint32_t origin_sequence);
+  void restart_stream(Flow& flow, const FlowKey& key, Direction direction,
+                      std::uint32_t origin_sequence);
   void erase_buffers(const FlowKey& key, Flow& flow);
   Duration get_timeout(const Flow& flow, const FlowKey& key) const;
 

@@ -11,7 +11,8 @@
 namespace chainkeeper::ids {
 
 // A blocked Bloom filter of the 4-byte substrings (grams) of each literal's first 8 bytes, and of
-// those 8 bytes together. Wherever a literal occurs, one of its five grams starts at a multiple of five.
+// those 8 bytes together. Wherever a literal occurs, one of its five grams starts at a multiple of
+// five.
 class GramFilter {
  public:
   static constexpr std::size_t kMinLiteralBytes = 8;
@@ -20,12 +21,14 @@ class GramFilter {
   // Each literal has at least kMinLiteralBytes.
   explicit GramFilter(const std::vector<Literal>& literals);
 
-  // Returns the first of `offset`, `offset + kStride` and so on at which `bytes` may have a gram of a
-  // literal that occurs there, or npos.
+  // Returns the first of `offset`, `offset + kStride` and so on at which `bytes` may have a gram of
+  // a literal that occurs there, or npos.
   std::size_t find_candidate(std::string_view bytes, std::size_t offset) const;
 
  private:
-  std::size_t get_word_index(std::uint64_t hash) const { return (hash >> 32U) & (words_.size() - 1); }
+  std::size_t get_word_index(std::uint64_t hash) const {
+    return (hash >> 32U) & (words_.size() - 1);
+  }
   bool may_contain(std::uint64_t hash) const;
   bool may_have_prefix(std::string_view bytes, std::size_t gram_offset) const;
 

@@ -65,9 +65,8 @@ LiteralDatabase::LiteralDatabase(const std::vector<Literal>& literals, std::uint
   std::iota(indexes.begin(), indexes.end(), first_index);
   hs_database_t* database = nullptr;
   hs_compile_error_t* error = nullptr;
-  if (hs_compile_multi(patterns.data(), flags.data(), indexes.data(), 
-                           literals.size(), HS_MODE_BLOCK, nullptr, &database,
-                           &error) != HS_SUCCESS) {
+  if (hs_compile_multi(patterns.data(), flags.data(), indexes.data(), literals.size(),
+                       HS_MODE_BLOCK, nullptr, &database, &error) != HS_SUCCESS) {
     const std::string message = fmt::format("hs_compile_multi failed: {}", error->message);
     hs_free_compile_error(error);
     throw std::runtime_error(message);

@@ -18,8 +18,10 @@ LiteralScanner::LiteralScanner(const std::vector<Literal>& literals) {
     filter_.emplace(long_literals);
     long_literals_.emplace(long_literals, 0);
   }
-  if (first_short != literals.end()) short_literals_.emplace(std::vector(first_short, literals.end()), long_literals.size());
-  for (const Literal& literal : literals) max_literal_size_ = std::max(max_literal_size_, literal.bytes.size());
+  if (first_short != literals.end())
+    short_literals_.emplace(std::vector(first_short, literals.end()), long_literals.size());
+  for (const Literal& literal : literals)
+    max_literal_size_ = std::max(max_literal_size_, literal.bytes.size());
 }
 
 void LiteralScanner::scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
@@ -31,7 +33,8 @@ void LiteralScanner::scan(std::string_view bytes, std::vector<std::uint32_t>& in
   indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
 }
 
-void LiteralScanner::scan_long_literals(std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
+void LiteralScanner::scan_long_literals(std::string_view bytes,
+                                        std::vector<std::uint32_t>& indexes) const {
   std::size_t offset = filter_->find_candidate(bytes, 0);
   for (std::size_t count = 0; offset != std::string_view::npos; ++count) {
     const std::size_t begin = offset - std::min(offset, GramFilter::kStride - 1);

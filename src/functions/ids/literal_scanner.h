@@ -19,7 +19,9 @@ class LiteralScanner {
   // The long literals come first.
   explicit LiteralScanner(const std::vector<Literal>& literals);
 
-  static bool is_long(const Literal& literal) { return literal.bytes.size() >= GramFilter::kMinLiteralBytes; }
+  static bool is_long(const Literal& literal) {
+    return literal.bytes.size() >= GramFilter::kMinLiteralBytes;
+  }
 
   // Replaces `indexes` with the sorted indexes of the literals that occur in `bytes`.
   void scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;

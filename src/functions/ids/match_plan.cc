@@ -120,13 +120,16 @@ void choose_triggers(Stage& stage) {
 }
 
 bool has_trigger_below(const Stage& stage, std::size_t byte_count) {
-  return std::ranges::any_of(stage.triggers, [&](const Literal& trigger) { return trigger.bytes.size() < byte_count; });
+  return std::ranges::any_of(
+      stage.triggers, [&](const Literal& trigger) { return trigger.bytes.size() < byte_count; });
 }
 
 // A short trigger slows the scan of every packet. Few flows reach a later stage, above all after a
 // selective first one, so it is cheaper to try that stage on each of their segments.
 void remove_short_triggers(Chain& chain) {
-  const std::size_t min_size = has_trigger_below(chain.stages.front(), kMinSelectiveBytes) ? kMinSelectiveBytes : kTailBytes + 1;
+  const std::size_t min_size = has_trigger_below(chain.stages.front(), kMinSelectiveBytes)
+                                   ? kMinSelectiveBytes
+                                   : kTailBytes + 1;
   for (Stage& stage : std::span(chain.stages).subspan(1)) {
     if (has_trigger_below(stage, min_size)) stage.triggers.clear();
   }

@@ -193,7 +193,8 @@ Position Matcher::advance_rule(std::uint32_t rule_index, const Window& window,
 
   PlanSearch search = start_search(rule.payload_plan, window);
   while (const auto range = search.find_in_stream(cursors_)) {
-    if (matches_conditions(rule, *inspection_)) matches_.push_back({rule_index, MatchSource::kStream, *range});
+    if (matches_conditions(rule, *inspection_))
+      matches_.push_back({rule_index, MatchSource::kStream, *range});
   }
   finish_search(search, window);
 

@@ -20,7 +20,7 @@ struct ChainCursor {
 class PlanSearch {
  public:
   PlanSearch(const MatchPlan& plan, const Window& window, std::int64_t step_limit)
- : plan_(plan), window_(window), step_limit_(step_limit), step_budget_(step_limit) {}
+      : plan_(plan), window_(window), step_limit_(step_limit), step_budget_(step_limit) {}
 
   // Returns the first occurrence in a window that is a whole buffer.
   std::optional<Range> find_in_buffer();
@@ -32,7 +32,9 @@ class PlanSearch {
   // After find_in_stream has returned nothing: the first position that the next window needs.
   Position get_resume_position() const { return resume_position_; }
 
-  std::int64_t get_step_count() const { return step_limit_ - std::max<std::int64_t>(step_budget_, 0); }
+  std::int64_t get_step_count() const {
+    return step_limit_ - std::max<std::int64_t>(step_budget_, 0);
+  }
   bool has_exceeded_step_limit() const { return step_budget_ < 0; }
 
  private:

@@ -24,7 +24,8 @@ bool belongs_to_stream(const Packet& packet, const Stream& stream, const Window&
       ((packet.tcp_flags & kTcpSyn) != 0 && segment.begin != kOrigin)) {
     return false;
   }
-  if (stream.is_origin_disputed) return segment.begin >= kOrigin && segment.begin <= stream.get_next_position() + kOrigin;
+  if (stream.is_origin_disputed)
+    return segment.begin >= kOrigin && segment.begin <= stream.get_next_position() + kOrigin;
   return segment.begin >= 0 && !(stream.has_unseen_start && segment.get_end() <= kOrigin);
 }
 
@@ -35,8 +36,9 @@ bool Reassembler::inspect_segment(Inspection& inspection) {
   const Stream& stream = inspection.get_stream();
   note_acknowledgement(inspection);
   if (packet.payload.empty()) return false;
-  Window segment{
-      .bytes = get_text(packet.payload), .begin = stream.get_position(get_payload_sequence(packet)), .origin = kOrigin};
+  Window segment{.bytes = get_text(packet.payload),
+                 .begin = stream.get_position(get_payload_sequence(packet)),
+                 .origin = kOrigin};
   if (!inspection.has_row() || !belongs_to_stream(packet, stream, segment)) [[unlikely]] {
     inspect_alone(inspection);
     return true;
@@ -171,7 +173,8 @@ void Reassembler::inspect_late_bytes(const Window& segment, Position first_undel
     const Range late = range.intersect({0, first_undelivered});
     if (late.is_empty()) return;
     skipped_.remove(late);
-    matcher_.match_isolated({.bytes = segment.get_bytes(late), .begin = late.begin, .origin = kOrigin});
+    matcher_.match_isolated(
+        {.bytes = segment.get_bytes(late), .begin = late.begin, .origin = kOrigin});
   }
 }
 

@@ -39,7 +39,7 @@ class RuleActions {
   const RuleSet& rules_;
   BufferStore& buffers_;
   std::vector<std::pair<const Rule*, std::size_t>> match_counts_;  // For the current packet.
-  std::vector<std::uint64_t> flowbits_;  // Those of the current flow.
+  std::vector<std::uint64_t> flowbits_;                            // Those of the current flow.
 };
 
 }  // namespace chainkeeper::ids

@@ -57,7 +57,8 @@ Probe make_probe(const MatchPlan& plan, std::uint32_t rule_index) {
 bool needs_stream_probe(const Rule& rule, const Chain& chain) {
   const std::vector<Literal>& triggers = chain.stages.front().triggers;
   if (triggers.empty()) return true;
-  const auto shortest = std::ranges::min_element(triggers, {}, [](const Literal& item) { return item.bytes.size(); });
+  const auto shortest =
+      std::ranges::min_element(triggers, {}, [](const Literal& item) { return item.bytes.size(); });
   const Position start_limit = chain.get_start_limit();
   if (start_limit == 1) return true;
   if (start_limit != kUnbounded) return !is_selective(*shortest);
@@ -76,7 +77,8 @@ void ProbeIndex::ProbeList::add(const Probe& probe) {
   start_limit = std::max(start_limit, probe.start_limit);
   // A probe that also applies after the first byte cannot be found by that byte.
   if (!probe.tests_first_byte() || probe.start_limit > 1) return other_probes.push_back(probe);
-  const auto next = std::ranges::upper_bound(first_byte_probes, fold_case(probe.guard_byte), {}, get_folded_guard);
+  const auto next = std::ranges::upper_bound(first_byte_probes, fold_case(probe.guard_byte), {},
+                                             get_folded_guard);
   first_byte_probes.insert(next, probe);
   first_bytes.set(fold_case(probe.guard_byte));
 }
@@ -87,7 +89,9 @@ void ProbeIndex::ProbeList::select(const Window& window, RuleIndexes& rule_index
   const auto select_from = [&](std::span<const Probe> probes) {
     for (const Probe& probe : probes) {
       const auto index = static_cast<std::size_t>(probe.guard_offset - window_offset);
-      if (index < window.bytes.size() && (window.bytes[index] & probe.guard_mask) != probe.guard_byte) continue;
+      if (index < window.bytes.size() &&
+          (window.bytes[index] & probe.guard_mask) != probe.guard_byte)
+        continue;
       if (window_offset < probe.start_limit) rule_indexes.push_back(probe.rule_index);
     }
   };
@@ -168,7 +172,8 @@ void RuleGroup::compile(ScannerCache& cache) {
   literals.reserve(pending_selections_.size());
   for (const auto& [literal, selection] : pending_selections_) literals.push_back(literal);
   std::ranges::stable_partition(literals, LiteralScanner::is_long);
-  for (const Literal& literal : literals) selections_.push_back(std::move(pending_selections_[literal]));
+  for (const Literal& literal : literals)
+    selections_.push_back(std::move(pending_selections_[literal]));
   pending_selections_.clear();
   auto& scanner = cache[literals];
   if (!scanner) scanner = std::make_shared<LiteralScanner>(literals);

@@ -86,7 +86,9 @@ class StageSearch {
     const Outcome outcome = run_checks(0, stage_.is_at_start ? window_.origin : cursor);
     if (step_budget_ < 0) return {.resume_position = window_.get_end()};
     if (outcome == Outcome::kMatch) return {.match = match_};
-    if (outcome == Outcome::kMismatch || window_.get_end() - window_.origin >= stage_.decision_limit) return {};
+    if (outcome == Outcome::kMismatch ||
+        window_.get_end() - window_.origin >= stage_.decision_limit)
+      return {};
     return {.resume_position = undecided_start_ - stage_.lookbehind};
   }
 
@@ -188,7 +190,8 @@ class StageSearch {
     const std::string_view text = window_.get_bytes({first_start_, end});
     std::size_t offset = text.size() - std::min(text.size(), kTailBytes);
     for (const Literal& trigger : stage_.triggers) {
-      offset = std::min(offset, find_literal(text.substr(0, offset + trigger.bytes.size()), trigger));
+      offset =
+          std::min(offset, find_literal(text.substr(0, offset + trigger.bytes.size()), trigger));
     }
     return first_start_ + static_cast<Position>(offset);
   }
@@ -202,7 +205,8 @@ class StageSearch {
     const bool is_buffer_start = !is_lead(index) || subject_begin == window_.origin;
     Outcome outcome =
         regex.is_anchored() && !subject.empty() ? Outcome::kMismatch : Outcome::kIncomplete;
-    for (Position next = is_lead(index) ? find_first_trigger() : start; next <= end && step_budget_ >= 0;) {
+    for (Position next = is_lead(index) ? find_first_trigger() : start;
+         next <= end && step_budget_ >= 0;) {
       const Regex::Result result =
           regex.search(subject, next - subject_begin, is_buffer_start, step_budget_);
       if (check.is_negated) return continue_if(result.outcome == Outcome::kMatch, index, cursor);

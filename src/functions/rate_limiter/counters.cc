@@ -25,7 +25,8 @@ Json describe_counters(const Plan& plan, const Counters& counters) {
 void describe_subscriber(const SubscriberKey& subscriber, const Counters& counters,
                          const Settings& settings, Json& key, Json& value) {
   if (counters.is_zero()) return;
-  key = fmt::format("{} {}", to_string(subscriber.get_id()), get_direction_name(subscriber.get_direction()));
+  key = fmt::format("{} {}", to_string(subscriber.get_id()),
+                    get_direction_name(subscriber.get_direction()));
   value = describe_counters(settings.get_plan(subscriber.get_id()), counters);
 }
 
@@ -41,7 +42,8 @@ PlanTable::PlanTable(TableSetup& setup, std::string_view name, Phase phase,
                                               Json& key, Json& value) {
     const Plan* plan = settings.find_plan(plan_key.get_id());
     if (plan == nullptr || row.counters.is_zero()) return;
-    key = fmt::format("{} {} {}", plan->name, get_direction_name(plan_key.get_direction()), partition);
+    key = fmt::format("{} {} {}", plan->name, get_direction_name(plan_key.get_direction()),
+                      partition);
     value = describe_counters(*plan, row.counters);
     value["untracked_packets"] = row.untracked_packet_count;
   });

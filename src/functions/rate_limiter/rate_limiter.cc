@@ -172,8 +172,8 @@ class RateLimiter final : public Function {
   void expire_subscriber(SubscriberRow row, Time now) {
     const SubscriberKey key = row.get_key();
     const Plan& plan = settings_.get_plan(key.get_id());
-    apply_reloads(key.get_id(), *row, plan, plans_.get_value({plan.id, key.get_direction()}, now).generation,
-                  now);
+    apply_reloads(key.get_id(), *row, plan,
+                  plans_.get_value({plan.id, key.get_direction()}, now).generation, now);
     row.set_deadline(std::min<Time>(row->bucket.get_full_time(now), now + kMaxIdleTimeout));
   }
 

@@ -8,7 +8,9 @@
 namespace chainkeeper::scan_detector {
 
 BlockFilter::BlockFilter(TableSetup& setup, const Settings& settings)
-    : settings_(settings), refused_flows_(setup, "refused_flows", {.phase = Phase::kComplete}), affected_subscribers_(setup, "affected_subscribers", {.phase = Phase::kComplete}) {}
+    : settings_(settings),
+      refused_flows_(setup, "refused_flows", {.phase = Phase::kComplete}),
+      affected_subscribers_(setup, "affected_subscribers", {.phase = Phase::kComplete}) {}
 
 bool BlockFilter::filter_attempt(const Packet& packet, std::optional<BlockStatus> block, Time now) {
   if (const FlowRow previous = find_flow(packet.flow)) previous.erase();
@@ -48,7 +50,8 @@ BlockFilter::FlowRow BlockFilter::find_flow(const FlowKey& key) {
 bool BlockFilter::has_capacity(Direction direction) const {
   const std::size_t subscriber_row_count =
       direction == Direction::kOutbound ? settings_.max_subscriber_flow_count : 0;
-  return std::max(refused_flows_.get_row_count(), affected_subscribers_.get_row_count()) < subscriber_row_count + settings_.max_remote_flow_count;
+  return std::max(refused_flows_.get_row_count(), affected_subscribers_.get_row_count()) <
+         subscriber_row_count + settings_.max_remote_flow_count;
 }
 
 // Until the block ends, the row outlasts that of AttemptTracker, which treats the flow's packets as

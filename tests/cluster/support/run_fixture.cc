@@ -42,7 +42,8 @@ std::vector<CsvRow> RunResult::read_packet_rows() const {
     const std::vector<std::string> fields = split_text(line + ',', ',');
     EXPECT_EQ(fields.size(), columns.size()) << line;
     CsvRow& row = rows.emplace_back();
-    for (std::size_t index = 0; index < columns.size(); ++index) row[columns[index]] = fields.at(index);
+    for (std::size_t index = 0; index < columns.size(); ++index)
+      row[columns[index]] = fields.at(index);
   }
   return rows;
 }
@@ -115,9 +116,9 @@ std::vector<std::string> RunFixture::prepare_run(std::string_view config,
                                                  const std::vector<std::string>& flags,
                                                  RunResult& result) {
   result.directory = get_path(fmt::format("output{}", ++run_count_));
-  std::vector<std::string> arguments{"run",     "--config",   write_file("chain.toml", config),
-                                     "--input", capture_path, "--output-dir",
-                                     result.directory};
+  std::vector<std::string> arguments{
+      "run",          "--config",      write_file("chain.toml", config), "--input", capture_path,
+      "--output-dir", result.directory};
   if (!faults.empty()) {
     arguments.insert(arguments.end(), {"--faults", write_file("faults.toml", faults)});
   }

@@ -46,7 +46,8 @@ class RunFixture : public testing::Test {
   std::string write_file(const std::string& name, std::string_view content) const;
   std::string write_capture(const std::string& name, const std::vector<TimedPacket>& packets) const;
 
-  // `config` and `faults` are TOML text; `faults` may be empty. Each call has a directory of its own.
+  // `config` and `faults` are TOML text; `faults` may be empty. Each call has a directory of its
+  // own.
   RunResult run_chain(std::string_view config, const std::string& capture_path,
                       std::string_view faults = "", const std::vector<std::string>& flags = {});
 

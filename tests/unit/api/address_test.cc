@@ -34,10 +34,10 @@ TEST(AddressPlanTest, GivesAnIpv6SubscriberOnePartition) {
 }
 
 TEST(AddressPlanTest, AssignsEachPoolAddressToOnePartition) {
-  const AddressPlan plan{.partition_count = 7,
-                         .public_prefixes = {*parse_prefix("198.18.0.0/30"),
-                                             *parse_prefix("203.0.113.9"),
-                                             *parse_prefix("198.19.0.0/28")}};
+  const AddressPlan plan{
+      .partition_count = 7,
+      .public_prefixes = {*parse_prefix("198.18.0.0/30"), *parse_prefix("203.0.113.9"),
+                          *parse_prefix("198.19.0.0/28")}};
   std::multiset<std::uint32_t> addresses;
   for (std::uint32_t partition = 0; partition < plan.partition_count; ++partition) {
     for (const std::uint32_t address : plan.get_public_addresses(partition)) {

@@ -15,7 +15,8 @@ using testing::ElementsAre;
 constexpr std::uint64_t kClusterId = 1;
 
 std::string make_block_event(int second, std::string_view action, std::string_view subscriber,
-                             std::string_view public_address = "198.18.0.1", int first_port = 1024) {
+                             std::string_view public_address = "198.18.0.1",
+                             int first_port = 1024) {
   return fmt::format(R"({{"timestamp":"{}","event_type":"nat_block","action":"{}","first_port":{},)"
                      R"("last_port":{},"public_ip":"{}","subscriber_ip":"{}"}})"
                      "\n",
@@ -81,20 +82,22 @@ TEST_F(EventArchiveTest, RefusesASecondWriterAndADamagedCheckpoint) {
 }
 
 TEST_F(EventArchiveTest, NamesOneSubscriberForAnAddressPortAndTime) {
-  open_archive().append_lines(make_block_event(10, "allocate", "100.64.0.1") +
-                                  make_block_event(11, "allocate", "100.64.0.8", "198.18.0.10") +
-                                  make_block_event(12, "allocate", "100.64.0.9", "198.18.0.1", 1536) +
-                                  make_block_event(20, "release", "100.64.0.1") +
-                                  make_block_event(30, "allocate", "100.64.0.2"),
-                              {{0, 5}});
+  open_archive().append_lines(
+      make_block_event(10, "allocate", "100.64.0.1") +
+          make_block_event(11, "allocate", "100.64.0.8", "198.18.0.10") +
+          make_block_event(12, "allocate", "100.64.0.9", "198.18.0.1", 1536) +
+          make_block_event(20, "release", "100.64.0.1") +
+          make_block_event(30, "allocate", "100.64.0.2"),
+      {{0, 5}});
   EXPECT_THAT(find_subscribers(1024, 10s - 1us), ElementsAre());
   EXPECT_THAT(find_subscribers(1024, 10s), ElementsAre("100.64.0.1"));
   EXPECT_THAT(find_subscribers(1535, 15s), ElementsAre("100.64.0.1"));
   EXPECT_THAT(find_subscribers(1536, 15s), ElementsAre("100.64.0.9"));
   EXPECT_THAT(find_subscribers(1024, 20s), ElementsAre());
   EXPECT_THAT(find_subscribers(1024, 99s), ElementsAre("100.64.0.2"));
-  EXPECT_EQ(read_events({.address = parse_address("198.18.0.1"), .since = Time(11s), .until = Time(20s)}),
-            make_block_event(12, "allocate", "100.64.0.9", "198.18.0.1", 1536));
+  EXPECT_EQ(
+      read_events({.address = parse_address("198.18.0.1"), .since = Time(11s), .until = Time(20s)}),
+      make_block_event(12, "allocate", "100.64.0.9", "198.18.0.1", 1536));
 
   // A new cluster has none of the old one's blocks.
   EXPECT_THAT(open_archive(kClusterId + 1, Time(50s)).get_cursors(), ElementsAre());

@@ -5,10 +5,10 @@
 
 #include "cluster/support/program.h"
 #include "control/cluster_lookup.h"
+#include "control/controller_client.h"
 #include "control/controller_watcher.h"
 #include "control/etcd_schema.h"
 #include "control/etcd_storage.h"
-#include "control/controller_client.h"
 #include "launcher/local_etcd.h"
 
 namespace chainkeeper {
@@ -103,7 +103,8 @@ TEST_F(EtcdTest, ReportsARevokedLeaseAnOversizedValueAndADeadEndpoint) {
   EXPECT_TRUE(client.renew_lease(lease));
   client.revoke_lease(lease);
   EXPECT_FALSE(client.renew_lease(lease));
-  EXPECT_THROW(client.commit_transaction({.puts = {{"/key", std::string(1'700'000, 'x')}}}), EtcdError);
+  EXPECT_THROW(client.commit_transaction({.puts = {{"/key", std::string(1'700'000, 'x')}}}),
+               EtcdError);
 
   const LocalEtcd never_started;
   EtcdClient rotating({never_started.get_address(), etcd.get_address()});
@@ -162,7 +163,8 @@ TEST_F(EtcdTest, ElectedControllerOutlastsEtcdAndLearnsThatItsDiskIsEmpty) {
 
 TEST_F(EtcdTest, WatcherFollowsElectionsAcrossARestartOfEtcd) {
   std::atomic<std::uint64_t> incarnation = 0;
-  const ControllerWatcher watcher(endpoints, [&](const NodeId& id) { incarnation = id.incarnation; });
+  const ControllerWatcher watcher(endpoints,
+                                  [&](const NodeId& id) { incarnation = id.incarnation; });
   for (const std::uint64_t expected : {1, 2, 3}) {
     if (expected == 3) {
       stop_etcd();

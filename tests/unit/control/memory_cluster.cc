@@ -51,7 +51,8 @@ struct MemoryCluster::Endpoint final : Transport {
 
   void send_encoded_message(const NodeId& to, const MessageBuffer& message) override {
     std::vector<std::uint8_t>& bytes = cluster.deliveries_.emplace_back(Delivery{id, to}).bytes;
-    message.visit_parts([&](ByteView part) { bytes.insert(bytes.end(), part.begin(), part.end()); });
+    message.visit_parts(
+        [&](ByteView part) { bytes.insert(bytes.end(), part.begin(), part.end()); });
     if (id != cluster.controller_id_ || to == cluster.client_->id) return;
     ++cluster.command_counts[static_cast<MessageType>(bytes[0])];
     cluster.max_command_byte_count = std::max(cluster.max_command_byte_count, bytes.size());
@@ -83,7 +84,8 @@ MemoryCluster::MemoryCluster(Duration step) : step_(step), client_(&add_endpoint
 MemoryCluster::~MemoryCluster() = default;
 
 std::vector<NodeId> MemoryCluster::add_stores(std::size_t count) {
-  return add_nodes<StoreNode>("store", count, StoreOptions{.read_wall_clock = [] { return Time(1s); }});
+  return add_nodes<StoreNode>("store", count,
+                              StoreOptions{.read_wall_clock = [] { return Time(1s); }});
 }
 
 std::vector<NodeId> MemoryCluster::add_instances(std::size_t count) {

@@ -196,7 +196,8 @@ class InstancePlacementTest : public testing::Test {
     std::vector<int> counts;
     counts.reserve(instances.size());
     for (const Candidate& instance : instances) {
-      counts.push_back(std::ranges::count(placement.partitions, instance.id, &InstancePair::active));
+      counts.push_back(
+          std::ranges::count(placement.partitions, instance.id, &InstancePair::active));
     }
     return counts;
   }
@@ -208,7 +209,8 @@ class InstancePlacementTest : public testing::Test {
     const std::size_t total = placement.partitions.size();
     int moved_count = total;
     for (std::size_t rank = 0; rank < counts.size(); ++rank) {
-      moved_count -= std::min<int>(counts[rank], total / counts.size() + (rank < total % counts.size()));
+      moved_count -=
+          std::min<int>(counts[rank], total / counts.size() + (rank < total % counts.size()));
     }
     return moved_count;
   }
@@ -216,7 +218,8 @@ class InstancePlacementTest : public testing::Test {
   void check_standbys() const {
     std::map<NodeId, std::uint64_t> domains;
     std::set<std::uint64_t> distinct_domains;
-    for (const auto& [id, domain] : placement.instances) distinct_domains.insert(domains[id] = domain);
+    for (const auto& [id, domain] : placement.instances)
+      distinct_domains.insert(domains[id] = domain);
     for (const auto& [active, standby] : placement.partitions) {
       ASSERT_EQ(domains.contains(standby), domains.size() > 1);
       EXPECT_NE(standby, active);

@@ -42,13 +42,13 @@ class ForwarderTest : public testing::Test, public Interfaces {
   std::vector<Submitted> submitted_;
   BySide<std::vector<PacketBytes>> sent_;
   GatewayCounters counters_;
-  Forwarder forwarder_{plan_, *this,
-                       [this](std::uint32_t partition, const Record& record) {
-                         submitted_.push_back(
-                             {partition, record.kind, {record.body.begin(), record.body.end()}});
-                         return has_capacity_;
-                       },
-                       counters_};
+  Forwarder forwarder_{
+      plan_, *this,
+      [this](std::uint32_t partition, const Record& record) {
+        submitted_.push_back({partition, record.kind, {record.body.begin(), record.body.end()}});
+        return has_capacity_;
+      },
+      counters_};
 };
 
 TEST_F(ForwarderTest, SteersEachSideToItsLocalAddressWithoutPadding) {
@@ -127,7 +127,10 @@ TEST_F(ForwarderTest, CountsDropsAndDeliversGeneratedPackets) {
 
 TEST_F(ForwarderTest, AnswersOversizedPacketsWithTheEgressMtu) {
   const auto make_spec = [&](const Endpoint& source, const Endpoint& destination) {
-    return PacketSpec{.source = source, .destination = destination, .payload = large_payload_, .has_dont_fragment = true};
+    return PacketSpec{.source = source,
+                      .destination = destination,
+                      .payload = large_payload_,
+                      .has_dont_fragment = true};
   };
   receive(Side::kOutside, make_spec(kServer, kPublic));
   receive(Side::kOutside, make_spec(kServerV6, kSubscriberV6));

@@ -43,9 +43,12 @@ class TcpOffloadTest : public testing::Test {
 
   std::mt19937 random_{11};
   std::vector<PacketBytes> input_;
-  std::array<PacketSpec, 2> flows_{
-      {{.source = kServer, .destination = kSubscriber, .protocol = kTcp, .tcp_sequence = 0xffff0000, .ip_id = 0xfff0},
-       {kServerV6, kSubscriberV6, kTcp}}};
+  std::array<PacketSpec, 2> flows_{{{.source = kServer,
+                                     .destination = kSubscriber,
+                                     .protocol = kTcp,
+                                     .tcp_sequence = 0xffff0000,
+                                     .ip_id = 0xfff0},
+                                    {kServerV6, kSubscriberV6, kTcp}}};
 };
 
 TEST_F(TcpOffloadTest, JoinsBulkSegmentsUpToTheMaximumPacketSize) {
@@ -67,7 +70,8 @@ TEST_F(TcpOffloadTest, ReproducesAnySequenceOfPacketsExactly) {
     flow->protocol = random_() % 30 == 0 ? kUdp : kTcp;
     flow->tcp_flags = random_() % 10 == 0 ? kTcpAck | (1U << (random_() % 8)) : kTcpAck;
     append_segment(*flow, random_() % 10 == 0 ? random_() % 200 : 101);
-    if (random_() % 20 == 0) input_.back()[random_() % input_.back().size()] ^= 1U << (random_() % 8);
+    if (random_() % 20 == 0)
+      input_.back()[random_() % input_.back().size()] ^= 1U << (random_() % 8);
   }
   EXPECT_LT(run_round_trip().size(), input_.size() / 2);
 }
@@ -75,8 +79,8 @@ TEST_F(TcpOffloadTest, ReproducesAnySequenceOfPacketsExactly) {
 TEST(FinishOffloadsTest, CompletesPartialUdpChecksum) {
   const PacketBytes expected = build_packet({kSubscriber, kServer, kUdp, "abc"});
   PacketBytes bytes = expected;
-  store_unaligned<std::uint16_t>(
-      &bytes[26], ~finish_checksum(sum_pseudo_header(kSubscriber.address, kServer.address, kUdp, 11)));
+  store_unaligned<std::uint16_t>(&bytes[26], ~finish_checksum(sum_pseudo_header(
+                                                 kSubscriber.address, kServer.address, kUdp, 11)));
   EXPECT_TRUE(finish_offloads(
       {.flags = OffloadHeader::kNeedsChecksum, .checksum_start = 20, .checksum_offset = 6}, bytes,
       [](ByteView) {}));
@@ -85,8 +89,10 @@ TEST(FinishOffloadsTest, CompletesPartialUdpChecksum) {
 
 TEST(FinishOffloadsTest, RejectsHeadersThatDoNotFitThePacket) {
   PacketBytes bytes = build_packet({kSubscriber, kServer, kTcp, "abc"});
-  for (const OffloadHeader& header : std::vector<OffloadHeader>{
-           {1, 0, 0, 0, 20, 22}, {1, 1, 40, 0, 20, 16}, {1, 1, 40, 1, 24, 16}, {1, 1, 40, 1, 0, 16}}) {
+  for (const OffloadHeader& header : std::vector<OffloadHeader>{{1, 0, 0, 0, 20, 22},
+                                                                {1, 1, 40, 0, 20, 16},
+                                                                {1, 1, 40, 1, 24, 16},
+                                                                {1, 1, 40, 1, 0, 16}}) {
     EXPECT_FALSE(finish_offloads(header, bytes, [](ByteView) { ADD_FAILURE(); }));
   }
 }

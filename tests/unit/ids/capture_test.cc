@@ -60,14 +60,17 @@ class IdsCaptureTest : public testing::Test {
     const std::filesystem::path path = capture_directory / test.name / "input.pcap";
     const Capture capture = load_capture(exists(path) ? path.string() : path.string() + "ng");
     AddressPlan plan;
-    for (const std::string& client : test.clients) plan.subscriber_prefixes.push_back(*parse_prefix(client));
+    for (const std::string& client : test.clients)
+      plan.subscriber_prefixes.push_back(*parse_prefix(client));
     Time time = capture.packets.at(0).time;
     for (const CapturedPacket& captured : capture.packets) {
       detector.advance_time(captured.time - std::exchange(time, captured.time));
       Packet packet;
       parse_packet(captured.get_bytes(), kOut, packet);
-      const HarnessResult result = detector.send_packet(plan.is_subscriber(packet.get_source_address()) ? kOut : kIn, captured.get_bytes());
-      EXPECT_TRUE(result.is_forwarded) << "frame " << captured.frame_index + 1 << ": " << result.drop_reason;
+      const HarnessResult result = detector.send_packet(
+          plan.is_subscriber(packet.get_source_address()) ? kOut : kIn, captured.get_bytes());
+      EXPECT_TRUE(result.is_forwarded)
+          << "frame " << captured.frame_index + 1 << ": " << result.drop_reason;
       if (fails_over) detector.fail_over();
     }
   }
@@ -79,8 +82,9 @@ TEST_F(IdsCaptureTest, CapturesGiveTheirKnownAlerts) {
   for (const CaptureCase& test : kCaptureCases) {
     for (const bool fails_over : {false, true}) {
       SCOPED_TRACE(test.name);
-      Detector detector(read_file(capture_directory / test.name / "test.rules"),
-                        {.subscriber_prefixes = fmt::format("'{}'", fmt::join(test.clients, "','"))});
+      Detector detector(
+          read_file(capture_directory / test.name / "test.rules"),
+          {.subscriber_prefixes = fmt::format("'{}'", fmt::join(test.clients, "','"))});
       replay_capture(test, detector, fails_over);
       EXPECT_EQ(detector.take_alerts(), test.expected_alerts);
       EXPECT_EQ(detector.sum_counter("overlap_conflicts"), 0);
@@ -94,8 +98,11 @@ TEST_F(IdsCaptureTest, I5LoadsThePublicRuleSetAndReportsEveryOtherRule) {
   const std::vector<std::string>& warnings = detector.get_warnings();
   const std::size_t skipped_count = warnings.size() - 1;
   EXPECT_GE(kRuleCount - skipped_count, 7000);
-  EXPECT_THAT(warnings.back(), testing::EndsWith(fmt::format(" {} rules loaded, {} skipped", kRuleCount - skipped_count, skipped_count)));
-  EXPECT_THAT(std::span(warnings.data(), skipped_count), testing::Each(testing::HasSubstr(": rule skipped: '")));
+  EXPECT_THAT(warnings.back(),
+              testing::EndsWith(fmt::format(" {} rules loaded, {} skipped",
+                                            kRuleCount - skipped_count, skipped_count)));
+  EXPECT_THAT(std::span(warnings.data(), skipped_count),
+              testing::Each(testing::HasSubstr(": rule skipped: '")));
 
   Connection connection;
   connection.open(detector, kIn);

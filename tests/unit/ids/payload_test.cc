@@ -181,7 +181,7 @@ TEST(IdsPayloadTest, FindsEachOfManyLiteralsAtEveryAlignment) {
   std::mt19937 random(1);
   std::vector<std::string> literals(300);
   std::string rules;
-  for (int sid = 1; std::string& literal : literals) {
+  for (int sid = 1; std::string & literal : literals) {
     literal.resize(6 + random() % 30);
     std::ranges::generate(literal, [&] { return static_cast<char>('a' + random() % 26); });
     rules += make_rule("udp", fmt::format("content:\"{}\";", literal), sid++);

@@ -120,7 +120,9 @@ class Scenario {
   // between two gaps must then match as a stream of its own. Returns the number of alerts.
   int run_with_loss() {
     SCOPED_TRACE(rule_text_);
-    Detector detector(rule_text_, {.settings = fmt::format("max_out_of_order_bytes = {}", std::array{0, 100, 1000, 99999}[draw(0, 3)])});
+    Detector detector(rule_text_,
+                      {.settings = fmt::format("max_out_of_order_bytes = {}",
+                                               std::array{0, 100, 1000, 99999}[draw(0, 3)])});
     Connection connection;
     if (draw(0, 3) > 0) connection.open(detector);
     AlertCounts expected;
@@ -235,9 +237,13 @@ void run_seeds(int (Scenario::*run)()) {
   EXPECT_GT(alert_count, 50 * seed_count);
 }
 
-TEST(IdsStreamPropertyTest, I7FindsEachOccurrenceOnceHoweverTheStreamArrives) { run_seeds(&Scenario::run_with_reordering); }
+TEST(IdsStreamPropertyTest, I7FindsEachOccurrenceOnceHoweverTheStreamArrives) {
+  run_seeds(&Scenario::run_with_reordering);
+}
 
-TEST(IdsStreamPropertyTest, I8FindsEachOccurrenceBetweenGapsOnce) { run_seeds(&Scenario::run_with_loss); }
+TEST(IdsStreamPropertyTest, I8FindsEachOccurrenceBetweenGapsOnce) {
+  run_seeds(&Scenario::run_with_loss);
+}
 
 }  // namespace
 }  // namespace chainkeeper::ids_testing

@@ -27,8 +27,9 @@ TEST(FaultScheduleTest, OrdersFaultsAndLetsThemNameProcessesThatEarlierOnesStart
 
   std::vector<std::string> names;
   for (const Fault& fault : schedule) names.push_back(format_fault(fault));
-  EXPECT_THAT(names, testing::ElementsAre("move nat", "scale scan", "add_store store",
-                                          "isolate scan:4", "drain store:3", "restart controller:2"));
+  EXPECT_THAT(names,
+              testing::ElementsAre("move nat", "scale scan", "add_store store", "isolate scan:4",
+                                   "drain store:3", "restart controller:2"));
   EXPECT_EQ(schedule[0].fraction, 0.2);
   EXPECT_EQ(schedule[1].instance_count, 5);
   EXPECT_EQ(schedule[1].target.index, 1);
@@ -66,15 +67,17 @@ TEST(FaultScheduleTest, NamesTheFileTheKeyAndTheCauseOfAnError) {
       {R"(at = 0, action = "kill", target = "host:-1")", "target.*host:0 to host:2"},
       {R"(at = 0, action = "kill", target = "nat:0", duration = "1s")", "duration"},
       {R"(at = 0, action = "pause", target = "nat:0")", "duration.*required"},
-      {R"(at = 0, action = "scale", target = "nat:0", instances = 3)", "target.*name of a function"},
+      {R"(at = 0, action = "scale", target = "nat:0", instances = 3)",
+       "target.*name of a function"},
       {R"(at = 0, action = "scale", target = "nat", instances = 0)", "instances"},
       {R"(at = 0, action = "move", target = "nat", fraction = 0)", "fraction.*above 0"},
       {R"(at = 0, action = "drain", target = "etcd")", "target.*only nodes"},
       {R"(at = 0, action = "withhold_commits", target = "nat:0", duration = "1s")", "target"}};
   for (const auto& [keys, pattern] : expected_errors) {
     const std::string entry = "{" + keys + "}";
-    EXPECT_THAT([&] { parse_faults(entry); },
-                testing::ThrowsMessage<InputError>(testing::ContainsRegex("faults.toml.*" + pattern)))
+    EXPECT_THAT(
+        [&] { parse_faults(entry); },
+        testing::ThrowsMessage<InputError>(testing::ContainsRegex("faults.toml.*" + pattern)))
         << keys;
   }
 }

@@ -46,8 +46,8 @@ class LocalClusterTest : public testing::Test {
 
   ClusterStatus wait_until_converged() const {
     return ControllerClient(cluster->get_etcd_endpoints(), 60s)
-        .wait_for_status(
-            [](auto& status) { return status.is_converged && status.is_redundant(); }, "convergence");
+        .wait_for_status([](auto& status) { return status.is_converged && status.is_redundant(); },
+                         "convergence");
   }
 
   FunctionRegistry registry = get_builtin_functions();
@@ -120,13 +120,15 @@ TEST_F(LocalClusterTest, IsolatesAndRestartsTheCurrentLeaders) {
   faults.report_progress(0.1);
   ControllerClient client(cluster->get_etcd_endpoints(), 60s);
   const auto has_new_leader = [&](const ClusterStatus& status) {
-    return !status.groups[1].leader.is_empty() && status.groups[1].leader != before.groups[1].leader;
+    return !status.groups[1].leader.is_empty() &&
+           status.groups[1].leader != before.groups[1].leader;
   };
   client.wait_for_status(has_new_leader, "a failover");
 
   const NodeId shard_leader = wait_until_converged().groups.back().leader;
   faults.finish();
-  client.wait_for_status([&](auto& status) { return !status.find_node(shard_leader); }, "a restart");
+  client.wait_for_status([&](auto& status) { return !status.find_node(shard_leader); },
+                         "a restart");
   EXPECT_THAT(wait_until_converged().groups.back().voters, Not(Contains(shard_leader)));
 }
 

@@ -75,7 +75,8 @@ TEST_F(RaftReplicationTest, ProbesAtOnceAfterDisconnect) {
 TEST_F(RaftReplicationTest, TrimsEveryLogWhenAllReplicasMatch) {
   cluster.propose_values(0, 100);
   cluster.run_for(20ms);
-  for (int index = 0; index < 3; ++index) EXPECT_EQ(cluster.get_raft(index).get_log_byte_count(), 0);
+  for (int index = 0; index < 3; ++index)
+    EXPECT_EQ(cluster.get_raft(index).get_log_byte_count(), 0);
 }
 
 TEST_F(RaftReplicationTest, NewLeaderUpdatesLaggingFollowerWithoutSnapshot) {

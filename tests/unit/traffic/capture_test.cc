@@ -95,7 +95,9 @@ std::vector<TimedPacket> list_packets(const Capture& capture) {
   return packets;
 }
 
-Capture parse_file(const std::string& file) { return parse_capture("in.pcap", get_text_bytes(file)); }
+Capture parse_file(const std::string& file) {
+  return parse_capture("in.pcap", get_text_bytes(file));
+}
 
 std::string get_error(const std::string& file) {
   try {
@@ -121,8 +123,8 @@ TEST(CaptureTest, FindsThePacketBehindEachLinkHeader) {
       {228, packet}};
   for (const auto& [link_type, frame] : frames) {
     const FileBuilder builder;
-    EXPECT_EQ(list_packets(parse_file(builder.make_pcap_header(link_type) +
-                                      builder.make_pcap_frame(frame))),
+    EXPECT_EQ(list_packets(
+                  parse_file(builder.make_pcap_header(link_type) + builder.make_pcap_frame(frame))),
               std::vector<TimedPacket>({{1'000'000'000, packet}}))
         << "link type " << link_type;
   }
@@ -165,10 +167,11 @@ TEST(CaptureTest, CountsOtherFramesAndKeepsTimeFromSteppingBack) {
   const FileBuilder builder;
   const std::string ip = make_ethernet_frame("\x08\0"s, make_ip_packet());
   const std::string arp = make_ethernet_frame("\x08\x06", std::string(28, 'a'));
-  const Capture capture = parse_file(
-      builder.make_pcap_header(kEthernet) + builder.make_pcap_frame(ip, 5) +
-      builder.make_pcap_frame(arp, 5, 0, /*cut_byte_count=*/8) + builder.make_pcap_frame("runt", 5) +
-      builder.make_pcap_frame(ip, 3) + builder.make_pcap_frame(arp, 9));
+  const Capture capture =
+      parse_file(builder.make_pcap_header(kEthernet) + builder.make_pcap_frame(ip, 5) +
+                 builder.make_pcap_frame(arp, 5, 0, /*cut_byte_count=*/8) +
+                 builder.make_pcap_frame("runt", 5) + builder.make_pcap_frame(ip, 3) +
+                 builder.make_pcap_frame(arp, 9));
   ASSERT_EQ(capture.packets.size(), 2);
   EXPECT_EQ(capture.packets[1].frame_index, 3);
   EXPECT_EQ(capture.packets[1].time, Time{5000ms});

@@ -53,14 +53,16 @@ class ReplayFixture final : private RecordSink {
 
   void add_udp(Duration offset, const Endpoint& source, const Endpoint& destination,
                std::size_t payload_byte_count = 10) {
-    add_packet(offset, build_packet({source, destination, kUdp, std::string(payload_byte_count, 'x')}));
+    add_packet(offset,
+               build_packet({source, destination, kUdp, std::string(payload_byte_count, 'x')}));
   }
 
   Replayer& start(const ReplayOptions& options = {}) {
     egress.clear();
     return replayer_.emplace(
         chain_, capture_, options, static_cast<RecordSink&>(*this),
-        [this](std::uint32_t partition, const Record& record, const Outcome& outcome, bool is_egress) {
+        [this](std::uint32_t partition, const Record& record, const Outcome& outcome,
+               bool is_egress) {
           const SentRecord sent{record.kind, record.time, {record.body.begin(), record.body.end()}};
           EXPECT_EQ(sent, partitions_[partition].pending.front());
           observed[partition].push_back(sent);
@@ -81,8 +83,8 @@ class ReplayFixture final : private RecordSink {
     partition.harness->advance_time(record.time - partition.harness->get_time());
     HarnessResult result{.is_forwarded = true};
     if (is_packet(record.kind)) {
-      result = partition.harness->send_batch(
-          {{get_direction(record.kind), record.body, record.kind == RecordKind::kHairpinPacket}})[0];
+      result = partition.harness->send_batch({{get_direction(record.kind), record.body,
+                                               record.kind == RecordKind::kHairpinPacket}})[0];
     }
     replayer_->handle_outcome(index,
                               {.kind = record.kind,
@@ -115,7 +117,9 @@ class ReplayFixture final : private RecordSink {
     return statuses;
   }
 
-  Time get_partition_time(std::uint32_t index) const { return partitions_[index].harness->get_time(); }
+  Time get_partition_time(std::uint32_t index) const {
+    return partitions_[index].harness->get_time();
+  }
   const std::deque<SentRecord>& get_pending(std::uint32_t index) const {
     return partitions_[index].pending;
   }
@@ -279,8 +283,8 @@ TEST(ReplayerTest, SendsTheSameRecordsWhenOutcomesArriveInAnotherOrder) {
       for (int index = 0; index < 1500; ++index) {
         offset += random() % 100 == 0 ? 2500ms : 1ms;
         Endpoint source = make_subscriber(random() % 8, 5000 + random() % 2);
-        Endpoint destination = random() % 10 == 0 ? make_subscriber(random() % 8)
-                                                  : make_server(80 + random() % 3);
+        Endpoint destination =
+            random() % 10 == 0 ? make_subscriber(random() % 8) : make_server(80 + random() % 3);
         if (random() % 2 == 0) std::swap(source, destination);
         fixture.add_udp(offset, source, destination, random() % 1200);
       }

@@ -23,7 +23,11 @@ TEST_F(ResultFilesTest, KeepsNamesAsTextInPacketRows) {
   chain.types = {{.drop_reasons = {"a,\"b\""}}};
   const std::vector<PacketResult> results{
       {.sequence = 0, .latency = Duration{1500}, .egress_index = 4, .status = Status::kForwarded},
-      {.sequence = 7, .frame_index = 2, .partition = 3, .status = Status::kDropped, .drop_stage = 1},
+      {.sequence = 7,
+       .frame_index = 2,
+       .partition = 3,
+       .status = Status::kDropped,
+       .drop_stage = 1},
       {.frame_index = 3, .partition = 3},
       {.frame_index = 4, .partition = 3, .status = Status::kInFlight}};
   write_packets_csv(path_, chain, results);
@@ -37,8 +41,9 @@ TEST_F(ResultFilesTest, KeepsNamesAsTextInPacketRows) {
 
 TEST_F(ResultFilesTest, OrdersEventsByTimeAndThenByLogPosition) {
   StoreHistory history;
-  history.partitions = {{{FunctionEvent{.json = "2,z"}, SharedOrder{}, FunctionEvent{.json = "2,a"}}},
-                        {{FunctionEvent{.json = "1,m"}}}};
+  history.partitions = {
+      {{FunctionEvent{.json = "2,z"}, SharedOrder{}, FunctionEvent{.json = "2,a"}}},
+      {{FunctionEvent{.json = "1,m"}}}};
   write_events_jsonl(path_, history);
   EXPECT_EQ(read_output(), "1,m\n2,z\n2,a\n");
 }

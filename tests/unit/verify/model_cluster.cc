@@ -21,7 +21,8 @@ using Counters = SharedCounters<std::uint64_t>;
 class TicketFunction final : public Function {
  public:
   TicketFunction(TableSetup& setup, std::int64_t modulus)
-      : ports_(setup, "ports"), totals_(setup, "totals", {.phase = Phase::kComplete}),
+      : ports_(setup, "ports"),
+        totals_(setup, "totals", {.phase = Phase::kComplete}),
         modulus_(modulus) {
     ports_.set_expiry_handler([](auto row, Context& context) {
       context.call(Counters::Add{row.get_key() % 3, *row});
@@ -89,7 +90,8 @@ class ModelCluster {
     partitions_.resize(history_.layout.partition_count);
     for (const GroupId& group : history_.layout.list_groups()) {
       if (!group.is_partition()) {
-        shards_[group].executor = std::make_unique<ShardExecutor>(chain.types[group.function_index]);
+        shards_[group].executor =
+            std::make_unique<ShardExecutor>(chain.types[group.function_index]);
         continue;
       }
       for (std::size_t function = 0; function < chain.types.size(); ++function) {
@@ -106,8 +108,8 @@ class ModelCluster {
     if (options_.ticks_after_snapshots) run_ticks(200ms);
     for (const auto& [group, shard] : shards_) {
       Snapshot& snapshot = history_.store.final_snapshots[group];
-      snapshot = {{.bytes = encode_to_bytes(
-                       ShardSummary{shard.position, 0, shard.executor->get_time()})}};
+      snapshot = {
+          {.bytes = encode_to_bytes(ShardSummary{shard.position, 0, shard.executor->get_time()})}};
       append_tables(snapshot, group.function_index, shard.executor->get_tables());
     }
     if (options_.ticks_after_snapshots) run_ticks(200ms);
@@ -146,10 +148,10 @@ class ModelCluster {
   void add_traffic() {
     for (std::size_t index = 0; index < options_.packet_count; ++index) {
       time_ += std::chrono::milliseconds(random_() % 20);
-      const PacketBytes packet = build_packet(
-          {.source = {IpAddress::from_ipv4(0x64400001 + random_() % 40), 5000},
-           .destination = make_endpoint("203.0.113.1", 1 + random_() % 60),
-           .payload = "payload"});
+      const PacketBytes packet =
+          build_packet({.source = {IpAddress::from_ipv4(0x64400001 + random_() % 40), 5000},
+                        .destination = make_endpoint("203.0.113.1", 1 + random_() % 60),
+                        .payload = "payload"});
       const std::uint32_t partition =
           steer_packet(chains_[0]->config.plan, packet, Direction::kOutbound);
       ByteWriter& records = partitions_[partition].open_records;
@@ -216,7 +218,8 @@ class ModelCluster {
     return true;
   }
 
-  bool execute_request(std::size_t partition, std::size_t function, Phase phase, std::size_t index) {
+  bool execute_request(std::size_t partition, std::size_t function, Phase phase,
+                       std::size_t index) {
     Stage& stage = partitions_[partition].stages[function];
     std::size_t& executed_count = stage.executed_counts[to_index(phase)][index];
     if (executed_count ==
@@ -229,10 +232,10 @@ class ModelCluster {
     Shard& shard = shards_.at(GroupId::for_shard(function, index));
     shard.executor->execute_operations(operations[index].bytes.get_view(), std::nullopt,
                                        batch.results[function][index]);
-    history_.store.partitions[partition].events.emplace_back(SharedOrder{
-        static_cast<std::uint8_t>(function), phase, static_cast<std::uint16_t>(index),
-        operations[index].count, shard.position, std::nullopt, batch.parsed.get_next_sequence(),
-        batch.parsed.get_end_time()});
+    history_.store.partitions[partition].events.emplace_back(
+        SharedOrder{static_cast<std::uint8_t>(function), phase, static_cast<std::uint16_t>(index),
+                    operations[index].count, shard.position, std::nullopt,
+                    batch.parsed.get_next_sequence(), batch.parsed.get_end_time()});
     shard.position += operations[index].count;
     return true;
   }
