@@ -55,3 +55,7 @@ count empties itself and fetches a snapshot.
 Seed 424: the first version offered snapshots only from a ready leader. A new leader whose only
 other voter needed a snapshot could not commit its no-op, so it never became ready and never
 offered. Any leader now offers. After that fix, seeds 1 to 10,000 passed; the suite runs 500.
+
+The cluster simulator found a second one: `clear` refused whenever the replica's own membership had a
+higher index, also if that entry came from a deposed leader and could never commit. It now takes the
+term of the leader that reported the removal. See [simulator.md](simulator.md).

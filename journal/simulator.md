@@ -1,0 +1,72 @@
+# The simulator
+
+## Design
+
+Nodes are sans-I/O, so the simulator is a scheduler, a `Transport` and a model of etcd.
+
+- **The verifier is not enough for P1.** Results are a pure function of the logs, so a batch that is
+  released before its commit gives the same outcomes when it is replayed. A monitor on the wire
+  therefore compares each egress frame with the commit entries that were delivered.
+- **Records without an outcome.** A dead edge's packets and a controller's reloads are stamped, but
+  no simulated edge sees them. The oracle takes them from the dispatched batches, and bounds their
+  number by what the edges left unanswered, so a double stamp still shows.
+- **Worker processes, not threads.** An invariant check aborts. The parent reports the seed and
+  starts another worker.
+- **Cost.** A seed takes 45 ms of CPU and 2.2 simulated seconds on average. In the first profile the
+  event heap took about 20%: it moved `std::function` objects, and each input scheduled the same
+  timer again. I fixed both together with a change of the workload, so I have no figure for the gain.
+
+Before the controller existed, I ran 4,500 seeds with a temporary stand-in for it. They found the
+first defect below and nothing in the store, instance or edge protocols. No later seed found a wrong
+outcome, event or final state in product code either: every other defect was a lack of progress.
+
+## Defects found
+
+A seed's run changes with the code, so each number holds only for the code of its time.
+
+| Seed | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 1 | The verifier rejects every run | Instances left the batch's end out of `SharedOrder` | Log it |
+| 58, 120 | No convergence | Quick reloads put five versions in the spec; an instance keeps four, so each load evicted a needed one | Refuse that reload |
+| 179, 3656 | A removed learner stays for ever | It held a membership entry that never committed, with a higher index than the stable one, so it refused `RemoveReplica` | The command names the leader's term |
+| 3973 | A group is leaderless for ever after `recover` | During a membership change, outdated reports showed a healthy group as lost. A second `recover` was accepted, and chose a survivor that had just been removed | Live voters count for `node_timeout`; a survivor without state makes the group lost again |
+| 4379 | Groups stay at two replicas with four live store nodes | The nodes were split over two incomplete sets, and sets were regrouped only if half were complete | Regroup whenever enough domains remain |
+| 16496, 31030 | A planned move does not happen within 30 s | An instance's penalty doubled on each failure, also while it was running, so a burst reached 32 s | A running penalty is not doubled |
+| 96814 | A partition stops for ever | A reload took effect before the store nodes had the spec. etcd lost its disk, the restored spec showed the version as pending, and the next reload discarded its bundle | Activate only after the spec is published |
+| None | A partition stops for ever | A former controller's delayed reload record named a version that no instance had any more. I suspected it from reading the code; a scripted scenario confirmed it, and no random seed did | The record is conditional on the sequence that its sender has seen |
+
+Four failures were defects of the simulator: a dead edge's datagram arrived after the final snapshot
+(228, 1777); messages held by a cut outlived the healing (5103); and drains that the run had not yet
+cancelled left too few nodes (164, 5796).
+
+## Long runs
+
+| Commit | Seeds | Result |
+| --- | --- | --- |
+| 2e24fc7 | 1 to 100,000 | 99,999 passed; 96814 is in the table above. 5.5 million faults, 63 million verified records, 76 CPU minutes |
+| 07ef106 | 100,001 to 130,000 | 29,999 passed; 102006 is open |
+
+**Open: seed 102006 at 07ef106.** etcd returns with an old or empty disk repeatedly, with two
+controllers, network splits and reloads. At the end a controller starts from revision 2 and counts up
+to 11 again, without restoring the spec from a store node. Both partitions have stamped reloads whose
+bundles that spec lacks, the replacement instances never get them, and the partitions stop. My guess,
+not confirmed: the controller accepted requests before any store node's report showed the newer spec,
+and revision numbers cannot tell the two histories apart afterwards.
+
+## Planted bugs
+
+Each was a temporary edit of commit 2e24fc7, run from seed 1.
+
+| Bug | Edit | First seed | Message |
+| --- | --- | --- | --- |
+| Release before commit | `Replica::poll` passes each proposed `CommitEntry` to `EdgeServer::release_batch` | 1 | P1: store:1 released sequence 0 of partition 1 before a majority had the commit entry |
+| No operation deduplication | `ShardState::answer_request` executes a repeat again, and still answers from the result log | 3 | The forwarded packet differs from the expected one |
+| Dispatch before the stamp commits | `Replica::poll` sends each proposed `StampEntry` to the first function's active instance | 164 | The leader rejects a result that belongs to another batch's records |
+| Early trimming | `BatchPipeline::send_request` sends `finished_` instead of the committed checkpoint | 59 | No progress: records never get their outcomes |
+| A restarted node that votes | A restarted store keeps its incarnation; a vote request creates a replica; an empty `Raft` votes | 88 | A group has a leader without a majority. Seed 229 shows the damage: two different results for one batch |
+
+The last bug needs the reused incarnation, or no message would reach the restarted node. That edit
+alone fails seeds 39, 92 and 175 of the first 300, so I counted only seeds that pass with it.
+
+Early dispatch was the hardest to find, at about one seed in 70. It needs a stamp that reaches an
+instance but no follower, and then a new leader that cuts the batch differently.
