@@ -21,6 +21,9 @@ class ByteReader {
   explicit ByteReader(ByteView bytes) : remaining_(bytes) {}
   // read_shared_bytes then returns slices of `owner`, which must outlive the reader.
   explicit ByteReader(const SharedBytes& owner) : remaining_(owner.get_view()), owner_(&owner) {}
+  // The same for ranges of at least `min_slice_byte_count`, unless `owner` is null.
+  ByteReader(ByteView bytes, const SharedBytes* owner, std::size_t min_slice_byte_count)
+      : remaining_(bytes), owner_(owner), min_slice_byte_count_(min_slice_byte_count) {}
 
   ByteView read_bytes(std::size_t byte_count) {
     if (byte_count > remaining_.size()) [[unlikely]] {
@@ -33,7 +36,8 @@ class ByteReader {
 
   SharedBytes read_shared_bytes(std::size_t byte_count) {
     const ByteView bytes = read_bytes(byte_count);
-    return owner_ != nullptr ? owner_->slice(bytes) : SharedBytes::copy_from(bytes);
+    return owner_ != nullptr && byte_count >= min_slice_byte_count_ ? owner_->slice(bytes)
+                                                                    : SharedBytes::copy_from(bytes);
   }
 
   template <PlainData T>
@@ -53,6 +57,7 @@ class ByteReader {
 
   ByteView remaining_;
   const SharedBytes* owner_ = nullptr;
+  std::size_t min_slice_byte_count_ = 0;
 };
 
 }  // namespace chainkeeper

@@ -9,7 +9,8 @@
 // Read by jemalloc. Huge pages shorten lookups in large tables, and freed buffers stay mapped for
 // the next burst.
 extern "C" const char* const malloc_conf;
-const char* const malloc_conf = "thp:always,metadata_thp:auto,dirty_decay_ms:10000";
+const char* const malloc_conf =
+    "thp:always,metadata_thp:auto,dirty_decay_ms:10000,tcache_max:524288";
 
 namespace chainkeeper {
 

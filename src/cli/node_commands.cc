@@ -27,6 +27,7 @@ struct ProcessOptions {
   bool allows_fault_injection = false;
 
   NodeOptions node;
+  Duration busy_poll_duration{};
   std::string function;
   std::filesystem::path crash_directory;
   ControllerOptions controller;
@@ -50,6 +51,9 @@ ProcessOptions& add_node_options(Command& command) {
                      "The name in `status` and `drain` (default: ROLE@HOST:PORT)");
   command.add_option("--failure-domain NAME", options.node.failure_domain,
                      "Nodes that can fail together share it (default: the host name)");
+  command.add_option("--busy-poll TIME", options.busy_poll_duration,
+                     "Poll instead of sleeping until no input has arrived for this long; use it on "
+                     "a dedicated CPU (default: 0s)");
   Timeouts& timeouts = options.node.timeouts;
   command.add_option("--heartbeat-interval TIME", timeouts.heartbeat_interval,
                      "The time between heartbeats to a peer (default: 10ms)");
@@ -94,11 +98,13 @@ NodeOptions complete_node_options(NodeOptions node, std::string_view role, const
 
 template <typename ReportingNode>
 [[noreturn]] void serve_node(SocketTransport& transport, ReportingNode& node,
-                             const ClusterOptions& cluster) {
+                             const ProcessOptions& options) {
+  transport.set_busy_poll_duration(options.busy_poll_duration);
   TaskQueue tasks(transport);
-  const ControllerWatcher watcher(get_etcd_endpoints(cluster), [&](const NodeId& controller) {
-    tasks.post_task([&node, controller] { node.set_controller(controller); });
-  });
+  const ControllerWatcher watcher(
+      get_etcd_endpoints(options.cluster), [&](const NodeId& controller) {
+        tasks.post_task([&node, controller] { node.set_controller(controller); });
+      });
   serve_forever(transport, node);
 }
 
@@ -121,6 +127,7 @@ void save_batch(const std::filesystem::path& directory, std::uint32_t partition,
 
 int run_store(const ProcessOptions& options, const FunctionRegistry& registry) {
   SocketTransport transport(check_listen_address(options.address), options.allows_fault_injection);
+  transport.enable_zero_copy();
   StoreOptions store{complete_node_options(options.node, "store", transport.get_id()),
                      options.allows_fault_injection,
                      [] { return Time(std::chrono::system_clock::now()); }};
@@ -128,7 +135,7 @@ int run_store(const ProcessOptions& options, const FunctionRegistry& registry) {
     store.save_suspended_batch = std::bind_front(save_batch, options.crash_directory);
   }
   StoreNode node(transport, registry, std::move(store));
-  serve_node(transport, node, options.cluster);
+  serve_node(transport, node, options);
 }
 
 int run_instance(const ProcessOptions& options, const FunctionRegistry& registry) {
@@ -137,7 +144,7 @@ int run_instance(const ProcessOptions& options, const FunctionRegistry& registry
   InstanceNode node(
       transport, registry,
       {complete_node_options(options.node, role, transport.get_id()), options.function});
-  serve_node(transport, node, options.cluster);
+  serve_node(transport, node, options);
 }
 
 int run_controller(const ProcessOptions& options) {

@@ -97,7 +97,7 @@ void InstanceNode::handle_leader_message(const NodeId& from, const LeaderHeader&
 
 bool InstanceNode::handle_data_message(const NodeId& from, ByteView message) {
   return dispatch(
-      message,
+      make_message_reader(context_.transport, message),
       [&](ProcessBatch batch) {
         handle_leader_message(from, batch.header,
                               [&](PartitionCache& cache) { cache.handle_process(batch); });

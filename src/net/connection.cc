@@ -3,7 +3,6 @@
 #include <sys/socket.h>
 #include <sys/uio.h>
 
-#include <algorithm>
 #include <array>
 
 #include "net/node.h"
@@ -11,82 +10,83 @@
 namespace chainkeeper {
 namespace {
 
-using LengthPrefix = std::uint32_t;
-
-// Output is queued in parts of about this size, each released once it is written.
-constexpr std::size_t kOutputPartBytes = std::size_t{1} << 20U;
-constexpr std::size_t kMaxVectorCount = 512;
-
-bool would_block() { return errno == EAGAIN || errno == EINTR; }
-
-// Returns the size of the frame that `input` starts with, or of its prefix if that is incomplete.
-std::size_t get_frame_byte_count(ByteView input) {
-  if (input.size() < sizeof(LengthPrefix)) return sizeof(LengthPrefix);
-  return sizeof(LengthPrefix) + load_unaligned<LengthPrefix>(input.data());
-}
+constexpr std::size_t kInputBytes = std::size_t{12} << 10U;
+constexpr std::size_t kMaxBytesPerReceive = std::size_t{512} << 10U;
+constexpr std::uint32_t kMaxUnreportedBytes = std::uint32_t{1} << 20U;
 
 }  // namespace
 
-void Connection::queue_message(const MessageBuffer& message) {
-  if (output_.empty() || output_.back().size() >= kOutputPartBytes) output_.emplace_back();
-  output_.back().write(static_cast<LengthPrefix>(message.size()));
-  output_.back().append(message);
-  queued_byte_count_ += sizeof(LengthPrefix) + message.size();
-}
-
 void Connection::allow_large_messages() { max_message_byte_count_ = kMaxMessageBytes; }
 
-bool Connection::flush() {
-  while (queued_byte_count_ > 0) {
-    std::array<iovec, kMaxVectorCount> vectors;
-    msghdr header{.msg_iov = vectors.data()};
-    std::size_t skipped_byte_count = written_byte_count_;
-    std::size_t offered_byte_count = 0;
-    output_.front().visit_parts([&](ByteView part) {
-      const std::size_t skip = std::min(skipped_byte_count, part.size());
-      skipped_byte_count -= skip;
-      if (skip == part.size() || header.msg_iovlen == vectors.size()) return;
-      vectors[header.msg_iovlen++] = {const_cast<std::uint8_t*>(part.data()) + skip,
-                                      part.size() - skip};
-      offered_byte_count += part.size() - skip;
-    });
-    const ssize_t byte_count = sendmsg(socket_.get(), &header, MSG_NOSIGNAL);
-    if (byte_count < 0) return would_block();
-    queued_byte_count_ -= byte_count;
-    written_byte_count_ += byte_count;
-    if (written_byte_count_ == output_.front().size()) {
-      written_byte_count_ = 0;
-      output_.front().clear();
-      if (output_.size() > 1) output_.pop_front();
+void Connection::queue_message(const MessageBuffer& message) {
+  reported_byte_count_ = read_byte_count_;
+  writer_.queue(
+      get_bytes(FrameHeader{static_cast<std::uint32_t>(message.size()), read_byte_count_}),
+      message);
+}
+
+bool Connection::owes_receipt() const {
+  return read_byte_count_ - reported_byte_count_ >= kMaxUnreportedBytes;
+}
+
+bool Connection::receive(const MessageHandler& handle) {
+  for (std::size_t total = 0; total < kMaxBytesPerReceive;) {
+    const std::size_t large_byte_count = large_message_.size() - large_message_offset_;
+    const std::size_t input_offset = input_.size();
+    std::array<iovec, 2> vectors{
+        {{large_message_.get_mutable_data() + large_message_offset_, large_byte_count},
+         {input_.extend(kInputBytes), kInputBytes}}};
+    msghdr header{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    const ssize_t result = recvmsg(socket_.get(), &header, 0);
+    const std::size_t byte_count = std::max<ssize_t>(result, 0);
+    input_.truncate(input_offset + byte_count - std::min(byte_count, large_byte_count));
+    if (result <= 0) return result < 0 && would_block();
+    total += byte_count;
+    read_byte_count_ += byte_count;
+    large_message_offset_ += std::min(byte_count, large_byte_count);
+    if (byte_count < large_byte_count) return true;
+    if (!large_message_.empty()) {
+      const SharedBytes message = std::move(large_message_);
+      large_message_ = {};
+      large_message_offset_ = 0;
+      handle(message.get_view(), &message);
     }
-    if (static_cast<std::size_t>(byte_count) < offered_byte_count) break;
+    if (!handle_buffered_input(handle)) return false;
+    if (byte_count < large_byte_count + kInputBytes) break;
   }
   return true;
 }
 
-bool Connection::receive(MutableByteView scratch, const std::function<void(ByteView)>& handle) {
-  const ssize_t byte_count = recv(socket_.get(), scratch.data(), scratch.size(), 0);
-  if (byte_count <= 0) return byte_count < 0 && would_block();
-  ByteView input = scratch.first(byte_count);
-  while (!input.empty()) {
-    if (partial_input_.empty() && get_frame_byte_count(input) <= input.size()) {
-      const std::size_t frame_byte_count = get_frame_byte_count(input);
-      handle(input.first(frame_byte_count).subspan(sizeof(LengthPrefix)));
-      input = input.subspan(frame_byte_count);
-      continue;
-    }
-    const std::size_t expected_byte_count = get_frame_byte_count(partial_input_.get_view());
-    if (expected_byte_count > max_message_byte_count_) return false;
-    const ByteView part =
-        input.first(std::min(input.size(), expected_byte_count - partial_input_.size()));
-    partial_input_.write_bytes(part);
-    input = input.subspan(part.size());
-    if (partial_input_.size() == get_frame_byte_count(partial_input_.get_view())) {
-      handle(partial_input_.get_view().subspan(sizeof(LengthPrefix)));
-      if (partial_input_.size() > kOutputPartBytes) partial_input_ = {};
-      partial_input_.clear();
+bool Connection::shut_down() {
+  shutdown(socket_.get(), SHUT_WR);
+  return !writer_.has_lent_pages();
+}
+
+bool Connection::discard_input() {
+  const ssize_t result = recv(socket_.get(), nullptr, kMaxBytesPerReceive, MSG_TRUNC);
+  return result > 0 || (result < 0 && would_block());
+}
+
+// Leaves less than a frame header in the input buffer.
+bool Connection::handle_buffered_input(const MessageHandler& handle) {
+  ByteView input = input_.get_view();
+  while (input.size() >= sizeof(FrameHeader)) {
+    const auto header = load_unaligned<FrameHeader>(input.data());
+    if (header.message_byte_count > max_message_byte_count_) return false;
+    writer_.release_read_bytes(header.read_byte_count);
+    input = input.subspan(sizeof(FrameHeader));
+    if (header.message_byte_count > input.size()) {
+      large_message_ = SharedBytes::allocate(header.message_byte_count);
+      large_message_offset_ = input.size();
+      std::memcpy(large_message_.get_mutable_data(), input.data(), input.size());
+      input = input.last(0);
+    } else if (header.message_byte_count > 0) {
+      handle(input.first(header.message_byte_count), nullptr);
+      input = input.subspan(header.message_byte_count);
     }
   }
+  std::memmove(input_.data(), input.data(), input.size());
+  input_.truncate(input.size());
   return true;
 }
 

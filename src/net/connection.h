@@ -1,41 +1,64 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 
-#include "base/node_id.h"
 #include "net/file_descriptor.h"
-#include "net/message_buffer.h"
+#include "net/stream_writer.h"
 
 namespace chainkeeper {
 
-// Length-prefixed messages on a non-blocking stream socket.
+// Framed messages on a non-blocking stream socket. Each frame also says how much of the opposite
+// stream its sender has read, which lets the peer release the pages that it lent to the kernel.
 class Connection {
  public:
-  explicit Connection(FileDescriptor socket) : socket_(std::move(socket)) {}
+  // `owner` is null, or holds `message` and little else.
+  using MessageHandler = std::function<void(ByteView message, const SharedBytes* owner)>;
+
+  Connection(FileDescriptor socket, bool lends_pages)
+      : socket_(std::move(socket)), writer_(socket_.get(), lends_pages) {}
 
   int get_descriptor() const { return socket_.get(); }
-  std::size_t get_queued_byte_count() const { return queued_byte_count_; }
-
-  void queue_message(const MessageBuffer& message);
+  std::size_t get_queued_byte_count() const { return writer_.get_queued_byte_count(); }
 
   // Until this is called, only a few bytes are buffered for a peer that is not yet trusted.
   void allow_large_messages();
 
-  // Writes as much as the socket accepts. Returns false if the connection failed.
-  bool flush();
+  void queue_message(const MessageBuffer& message);
 
-  // Reads once, using `scratch`, and calls `handle` for each complete message. Returns false if the
-  // connection is closed or has failed, or if a message is too large.
-  bool receive(MutableByteView scratch, const std::function<void(ByteView)>& handle);
+  // Returns true if the peer needs a frame, even an empty one, to learn what has been read.
+  bool owes_receipt() const;
+
+  // Writes as much as the socket accepts. Returns false if the connection failed.
+  bool flush() { return writer_.flush(); }
+
+  // Reads a bounded amount, and calls `handle` for each complete message that is not empty. Returns
+  // false if the connection has ended, or if a message is too large.
+  bool receive(const MessageHandler& handle);
+
+  // Ends the output. Returns true if the object may now be destroyed. Otherwise the peer may still
+  // read lent pages, and the caller keeps it until discard_input() returns false.
+  bool shut_down();
+  bool discard_input();
 
  private:
+  struct FrameHeader {
+    std::uint32_t message_byte_count = 0;
+    std::uint32_t read_byte_count = 0;  // Modulo 2^32.
+  };
+
+  bool handle_buffered_input(const MessageHandler& handle);
+
   FileDescriptor socket_;
-  std::deque<MessageBuffer> output_;
-  std::size_t written_byte_count_ = 0;  // Of output_.front().
-  std::size_t queued_byte_count_ = 0;
+  StreamWriter writer_;
   std::size_t max_message_byte_count_ = 256;
-  ByteWriter partial_input_;  // The start of a message, with its length prefix.
+  std::uint32_t read_byte_count_ = 0;
+  std::uint32_t reported_byte_count_ = 0;
+
+  // Small messages are handled in place. The rest of a large one is read straight into a buffer of
+  // its own, which the node can keep.
+  ByteWriter input_;
+  SharedBytes large_message_;
+  std::size_t large_message_offset_ = 0;
 };
 
 }  // namespace chainkeeper

@@ -17,6 +17,9 @@ Result check_system_call(Result result, std::string_view description) {
   return result;
 }
 
+// Returns whether errno says only that a non-blocking call must be repeated later.
+inline bool would_block() { return errno == EAGAIN || errno == EINTR; }
+
 class FileDescriptor {
  public:
   FileDescriptor() = default;

@@ -34,6 +34,10 @@ class Transport {
     return kMaxDatagramBytes;
   }
 
+  // Returns the buffer that holds the input being handled, if a node may keep parts of it instead
+  // of copying them; otherwise null.
+  virtual const SharedBytes* get_input_owner() const { return nullptr; }
+
   // Discards the connection to `peer` and the messages that wait for it.
   virtual void disconnect(const NodeId& peer) = 0;
 
@@ -91,8 +95,7 @@ struct HandledType<void (Class::*)(Argument) const> {
 // Decodes a message or datagram and calls the lambda whose parameter has its type. Returns false
 // if there is none. Throws DecodeError.
 template <typename... Handlers>
-bool dispatch(ByteView bytes, const Handlers&... handlers) {
-  ByteReader reader(bytes);
+bool dispatch(ByteReader reader, const Handlers&... handlers) {
   const auto type = reader.read<std::uint8_t>();
   const auto try_handler = [&]<typename Handler>(const Handler& handler) {
     using Message = typename detail::HandledType<Handler>::Type;
@@ -101,6 +104,18 @@ bool dispatch(ByteView bytes, const Handlers&... handlers) {
     return true;
   };
   return (try_handler(handlers) || ...);
+}
+
+template <typename... Handlers>
+bool dispatch(ByteView bytes, const Handlers&... handlers) {
+  return dispatch(ByteReader(bytes), handlers...);
+}
+
+// Returns a reader that copies only the small SharedBytes fields of the message being handled. A
+// small field must not keep a large message alive.
+inline ByteReader make_message_reader(const Transport& transport, ByteView message) {
+  constexpr std::size_t kMinSliceBytes = std::size_t{16} << 10U;
+  return {message, transport.get_input_owner(), kMinSliceBytes};
 }
 
 }  // namespace chainkeeper

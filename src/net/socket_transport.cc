@@ -1,6 +1,6 @@
 #include "net/socket_transport.h"
 
-#include <sys/epoll.h>
+#include <sched.h>
 #include <sys/prctl.h>
 
 #include <algorithm>
@@ -80,23 +80,20 @@ void SocketTransport::run_once(Node& node, Duration max_wait) {
     node.handle_disconnect(peer, now);
   const MonotonicTime deadline = std::min(node.poll(now), now + max_wait);
   flush();
-  for (const int descriptor : closed_descriptors_) links_.erase(descriptor);
-  closed_descriptors_.clear();
+  destroy_closed_links();
 
-  const Duration wait = std::max(deadline - get_monotonic_time(), Duration::zero());
-  const timespec timeout{wait / 1s, (wait % 1s).count()};
   std::array<epoll_event, 128> events;
-  const int event_count =
-      epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
-  if (event_count < 0 && errno == EINTR) return;
-  check_system_call(event_count, "epoll_pwait2");
-
+  const int event_count = wait_for_events(events, deadline);
   now = get_monotonic_time();
+  if (event_count > 0) last_input_time_ = now;
   for (const epoll_event& event : std::span(events).first(event_count)) {
     const int descriptor = event.data.fd;
     if (const auto found = links_.find(descriptor); found != links_.end()) {
       if ((event.events & EPOLLOUT) != 0) unflushed_descriptors_.push_back(descriptor);
       if ((event.events & ~EPOLLOUT) != 0) receive_messages(*found->second, node, now);
+    } else if (const auto draining = draining_links_.find(descriptor);
+               draining != draining_links_.end()) {
+      if (!draining->second->connection.discard_input()) draining_links_.erase(draining);
     } else if (descriptor == sockets_.listener.get()) {
       accept_link(now);
     } else if (const auto watcher = watchers_.find(descriptor); watcher != watchers_.end()) {
@@ -133,8 +130,8 @@ SocketTransport::Link& SocketTransport::add_link(FileDescriptor socket, const No
   const int descriptor = socket.get();
   set_interest(EPOLL_CTL_ADD, descriptor, EPOLLIN);
   Link& link = *(links_[descriptor] = std::make_unique<Link>(
-                     Connection(std::move(socket)), Handshake(id_, peer, key_ ? &*key_ : nullptr),
-                     peer, get_monotonic_time()));
+                     Connection(std::move(socket), lends_pages_),
+                     Handshake(id_, peer, key_ ? &*key_ : nullptr), peer, get_monotonic_time()));
   return link;
 }
 
@@ -184,14 +181,39 @@ void SocketTransport::close_link(Link& link, bool notifies_node) {
   if (notifies_node && !link.peer.is_empty()) disconnected_peers_.push_back(link.peer);
 }
 
+void SocketTransport::destroy_closed_links() {
+  for (const int descriptor : closed_descriptors_) {
+    auto entry = links_.extract(descriptor);
+    if (entry.mapped()->connection.shut_down()) continue;
+    set_interest(EPOLL_CTL_MOD, descriptor, EPOLLIN);
+    draining_links_.insert(std::move(entry));
+  }
+  closed_descriptors_.clear();
+}
+
+int SocketTransport::wait_for_events(std::span<epoll_event> events, MonotonicTime deadline) {
+  while (true) {
+    const MonotonicTime now = get_monotonic_time();
+    const bool is_polling = now < std::min(deadline, last_input_time_ + busy_poll_duration_);
+    const Duration wait =
+        is_polling ? Duration::zero() : std::max(deadline - now, Duration::zero());
+    const timespec timeout{wait / 1s, (wait % 1s).count()};
+    const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
+    if (count < 0 && errno == EINTR) return 0;
+    if (check_system_call(count, "epoll_pwait2") > 0 || !is_polling) return count;
+    sched_yield();  // Several polling processes may share a CPU.
+  }
+}
+
 void SocketTransport::set_interest(int operation, int descriptor, std::uint32_t events) {
   epoll_event event{.events = events, .data = {.fd = descriptor}};
   check_system_call(epoll_ctl(epoll_.get(), operation, descriptor, &event), "epoll_ctl");
 }
 
 void SocketTransport::receive_messages(Link& link, Node& node, MonotonicTime now) {
-  const bool is_open = link.connection.receive(scratch_, [&](ByteView message) {
+  const bool is_open = link.connection.receive([&](ByteView message, const SharedBytes* owner) {
     if (link.is_closed) return;
+    input_owner_ = owner;
     try {
       handle_link_message(link, message, node, now);
     } catch (const DecodeError& error) {
@@ -200,7 +222,9 @@ void SocketTransport::receive_messages(Link& link, Node& node, MonotonicTime now
       close_link(link, true);
     }
   });
+  input_owner_ = nullptr;
   if (!is_open) close_link(link, true);
+  if (!link.is_closed && link.connection.owes_receipt()) queue_message(link, {});
 }
 
 void SocketTransport::handle_link_message(Link& link, ByteView message, Node& node,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/epoll.h>
+
 #include <functional>
 #include <map>
 #include <memory>
@@ -41,11 +43,20 @@ class SocketTransport final : public Transport {
   std::size_t get_max_payload_bytes(const SocketAddress& to) override {
     return datagrams_.get_max_payload_bytes(to);
   }
+  const SharedBytes* get_input_owner() const override { return input_owner_; }
   void disconnect(const NodeId& peer) override;
 
   // Polls `node`, writes its output, waits for input until the node's deadline or at most
   // `max_wait`, and passes the input to the node.
   void run_once(Node& node, Duration max_wait);
+
+  // Makes run_once poll instead of sleeping until no input has arrived for `duration`. Waking a
+  // sleeping process costs the sender about as much as the message itself.
+  void set_busy_poll_duration(Duration duration) { busy_poll_duration_ = duration; }
+
+  // Makes new connections send large output without copying it. The process must ignore SIGPIPE,
+  // and must not destroy this object while a peer may still read.
+  void enable_zero_copy() { lends_pages_ = true; }
 
   // Calls `on_readable` from run_once whenever `descriptor` is readable.
   void watch_descriptor(int descriptor, std::function<void()> on_readable);
@@ -69,7 +80,9 @@ class SocketTransport final : public Transport {
   void accept_link(MonotonicTime now);
   void queue_message(Link& link, const MessageBuffer& message);
   void continue_handshake(Link& link, ByteView message);
+  void destroy_closed_links();
   void close_link(Link& link, bool notifies_node);
+  int wait_for_events(std::span<epoll_event> events, MonotonicTime deadline);
   void set_interest(int operation, int descriptor, std::uint32_t events);
   void receive_messages(Link& link, Node& node, MonotonicTime now);
   void handle_link_message(Link& link, ByteView message, Node& node, MonotonicTime now);
@@ -83,6 +96,7 @@ class SocketTransport final : public Transport {
   FileDescriptor epoll_;
   absl::flat_hash_map<int, std::unique_ptr<Link>> links_;  // By descriptor.
   absl::flat_hash_map<NodeId, Link*> links_by_peer_;       // The link that is used for sending.
+  absl::flat_hash_map<int, std::unique_ptr<Link>> draining_links_;  // Closed, with lent pages.
   std::vector<int> unflushed_descriptors_;
   std::vector<int> closed_descriptors_;
   std::vector<NodeId> disconnected_peers_;
@@ -90,6 +104,10 @@ class SocketTransport final : public Transport {
   std::vector<std::uint8_t> scratch_;
   InjectIsolation isolation_{.blocks_input = false, .blocks_output = false};
   MonotonicTime isolation_end_;
+  bool lends_pages_ = false;
+  const SharedBytes* input_owner_ = nullptr;
+  Duration busy_poll_duration_{};
+  MonotonicTime last_input_time_;
 };
 
 inline MonotonicTime get_monotonic_time() { return std::chrono::steady_clock::now(); }

@@ -40,11 +40,21 @@ void steer_bulk_datagrams(const FileDescriptor& socket) {
       "SO_ATTACH_REUSEPORT_CBPF");
 }
 
+void configure_stream(const FileDescriptor& socket) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // BBR paces bursts, and its periodic RTT probe shrinks the window for 200 ms. Reno is always
+  // there.
+  constexpr std::string_view kCongestionControl = "reno";
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
+             kCongestionControl.size());
+}
+
 NodeSockets bind_node_sockets(const SocketAddress& address) {
   NodeSockets sockets;
   // The exclusive TCP port keeps a second node from joining the shared UDP port.
   sockets.listener = create_socket(SOCK_STREAM);
   check_system_call(set_option(sockets.listener, SOL_SOCKET, SO_REUSEADDR, 1), "SO_REUSEADDR");
+  configure_stream(sockets.listener);  // Accepted sockets inherit the options.
   bind_socket(sockets.listener, address);
   check_system_call(listen(sockets.listener.get(), SOMAXCONN),
                     "cannot listen on " + to_string(address));
@@ -112,7 +122,7 @@ NodeSockets open_node_sockets(const SocketAddress& address) {
 
 FileDescriptor start_connection(const SocketAddress& address) {
   FileDescriptor socket = create_socket(SOCK_STREAM);
-  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  configure_stream(socket);
   const sockaddr_in native = to_sockaddr(address);
   const int result =
       connect(socket.get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native));
@@ -120,9 +130,7 @@ FileDescriptor start_connection(const SocketAddress& address) {
 }
 
 FileDescriptor accept_connection(const FileDescriptor& listener) {
-  FileDescriptor socket(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (socket.is_open()) set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  return socket;
+  return FileDescriptor(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
 }
 
 void enlarge_socket_buffers(const FileDescriptor& socket) {

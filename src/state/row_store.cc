@@ -14,6 +14,9 @@ void RowStore::append_page(SharedBytes page) {
     throw DecodeError(fmt::format("page has {} bytes, expected {}", page.size(),
                                   row_byte_count_ * kPageRowCount));
   }
+  if (reinterpret_cast<std::uintptr_t>(page.data()) % alignof(std::uint64_t) != 0) {
+    page = SharedBytes::copy_from(page.get_view());
+  }
   addresses_.push_back(reinterpret_cast<std::uintptr_t>(page.data()) | kSharedFlag);
   pages_.push_back(std::move(page));
 }

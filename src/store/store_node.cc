@@ -72,7 +72,7 @@ MonotonicTime StoreNode::poll(MonotonicTime now) {
 
 bool StoreNode::handle_data_message(const NodeId& from, ByteView message) {
   return dispatch(
-      message,
+      make_message_reader(store_.transport, message),
       [&](RaftEnvelope envelope) {
         // Only a leader can introduce a group, so a vote request never preempts its bootstrap.
         Replica* replica = std::holds_alternative<AppendRequest>(envelope.message)

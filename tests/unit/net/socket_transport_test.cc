@@ -66,6 +66,7 @@ class SocketTransportTest : public testing::Test {
 };
 
 TEST_F(SocketTransportTest, DeliversMessagesOfAnySizeInOrderAndRepliesOnTheSameConnection) {
+  sender.transport->enable_zero_copy();
   std::mt19937 random(1);
   std::vector<std::string> expected;
   for (int index = 0; index < 2000; ++index) {
@@ -79,6 +80,32 @@ TEST_F(SocketTransportTest, DeliversMessagesOfAnySizeInOrderAndRepliesOnTheSameC
   receiver.transport->send_message(receiver.last_sender, make_payload("reply"));
   ASSERT_TRUE(run_until([&] { return !sender.messages.empty(); }));
   EXPECT_EQ(sender.last_sender, receiver.transport->get_id());
+}
+
+TEST_F(SocketTransportTest, KeepsLentPagesUntilThePeerHasReadThem) {
+  sender.transport->enable_zero_copy();
+  const Payload payload = make_payload(std::string(2'000'000, 'a'));
+  sender.transport->send_message(receiver.transport->get_id(), payload);
+  for (int count = 0; count < 20; ++count) sender.transport->run_once(sender, 1ms);
+  EXPECT_FALSE(payload.bytes.is_unique());
+  ASSERT_TRUE(run_until([&] {
+    sender.transport->send_message(receiver.transport->get_id(),
+                                   make_payload(std::string(50'000, 'b')));
+    return payload.bytes.is_unique();
+  }));
+  EXPECT_TRUE(receiver.messages.at(0) == std::string(2'000'000, 'a'));
+}
+
+TEST_F(SocketTransportTest, KeepsLentPagesAfterADisconnectUntilThePeerCloses) {
+  sender.transport->enable_zero_copy();
+  const Payload payload = make_payload(std::string(30'000, 'a'));
+  sender.transport->send_message(receiver.transport->get_id(), payload);
+  for (int count = 0; count < 20; ++count) sender.transport->run_once(sender, 1ms);
+  sender.transport->disconnect(receiver.transport->get_id());
+  for (int count = 0; count < 20; ++count) sender.transport->run_once(sender, 1ms);
+  EXPECT_FALSE(payload.bytes.is_unique());
+  ASSERT_TRUE(run_until([&] { return payload.bytes.is_unique(); }));
+  EXPECT_TRUE(receiver.messages == std::vector{std::string(30'000, 'a')});
 }
 
 TEST_F(SocketTransportTest, RefusesAMessageForAnotherIncarnation) {
