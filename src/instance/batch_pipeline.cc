@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kLocateDelay = 6ms;
 // A new leader or a closed connection causes a resend at once; this covers the remaining losses.
 constexpr Duration kResendTimeout = 200ms;
+constexpr Duration kMaxResendInterval = 1600ms;
 constexpr std::size_t kMaxFreeBatchCount = 64;
 
 }  // namespace
@@ -107,7 +108,10 @@ MonotonicTime BatchPipeline::poll() {
     if (!request.reply)
       context_.locator->refresh(GroupId::for_shard(function_index_, request.shard), context_.now);
   }
-  if (context_.now - std::max(progress_time_, resend_time_) >= kResendTimeout) resend_requests();
+  // The interval doubles without progress, so that an overloaded shard gets no extra load.
+  const Duration interval =
+      std::clamp(resend_time_ - progress_time_, kResendTimeout, kMaxResendInterval);
+  if (context_.now - std::max(progress_time_, resend_time_) >= interval) resend_requests();
   return context_.now + kLocateDelay / 2;
 }
 
