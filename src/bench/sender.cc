@@ -27,6 +27,7 @@ Sender::Sender(const ClusterAccess& access, const SenderOptions& options,
       client_(transport_, access, {.max_datagram_byte_count = options.max_datagram_byte_count}),
       partitions_(std::move(partitions)),
       partitions_by_index_(access.layout.partition_count) {
+  transport_.set_busy_poll_duration(options.busy_poll_duration);
   for (PartitionTraffic* traffic : partitions_) {
     partitions_by_index_[traffic->get_partition()] = traffic;
   }

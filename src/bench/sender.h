@@ -15,6 +15,7 @@ namespace chainkeeper::bench {
 inline constexpr SocketAddress kLoopbackAddress{.ip = 0x7f000001};
 
 struct SenderOptions {
+  Duration busy_poll_duration{};
   // Each partition sends the packets that have become due once per interval.
   Duration flush_interval = std::chrono::microseconds{500};
   std::size_t max_datagram_byte_count = kMaxDatagramBytes;

@@ -8,6 +8,7 @@
 
 #include "bench/benchmark.h"
 #include "bench/builtin_chain.h"
+#include "bench/cpu_plan.h"
 #include "bench/in_process.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -20,6 +21,8 @@ using namespace std::chrono_literals;
 
 // Without --rate, the functions of --in-process see the times of the target rate.
 constexpr double kInProcessRate = 6'250'000;
+
+constexpr Duration kBusyPollDuration = 2ms;
 
 struct BenchFlags {
   WorkloadFlags workload;
@@ -38,6 +41,7 @@ struct BenchFlags {
   std::vector<std::string> instance_counts;
   std::optional<std::uint32_t> thread_count;
   bench::SenderOptions sender;
+  std::optional<Duration> busy_poll_duration;
   bool pins_cpus = false;
 };
 
@@ -117,7 +121,7 @@ bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags,
   const std::uint32_t thread_count =
       check_range("--threads",
                   flags.thread_count.value_or(flags.runs_in_process ? core_count
-                                                                    : std::max(core_count / 6, 1U)),
+                                                                    : std::max(core_count / 8, 1U)),
                   1, 1024);
   bench::BenchmarkOptions options{
       .packets_per_second = flags.rate,
@@ -127,12 +131,25 @@ bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags,
       .cluster = {.log_directory = flags.log_directory,
                   .clock_mode = ClockMode::kCapture,
                   .random_seed = flags.workload.seed}};
-  if (flags.pins_cpus) {
-    const auto generator_cpus = cpus.end() - std::min(thread_count, core_count / 2);
+  return options;
+}
+
+// Where the machine has enough CPUs, the processes are pinned and poll instead of sleeping.
+void assign_cpus(const BenchFlags& flags, const LoadedChain& chain,
+                 bench::BenchmarkOptions& options) {
+  const std::vector<std::uint32_t> cpus = list_usable_cpus();
+  const auto plan = bench::plan_dedicated_cpus(chain, options.generator.thread_count, cpus);
+  if (plan) {
+    options.cluster.cpus = plan->node_cpus;
+    options.generator.cpus = plan->generator_cpus;
+  } else if (flags.pins_cpus) {
+    const auto generator_cpus =
+        cpus.end() - std::min(options.generator.thread_count, options.core_count / 2);
     options.cluster.cpus.assign(cpus.begin(), generator_cpus);
     options.generator.cpus.assign(generator_cpus, cpus.end());
   }
-  return options;
+  options.cluster.busy_poll_duration = options.generator.sender.busy_poll_duration =
+      flags.busy_poll_duration.value_or(plan ? kBusyPollDuration : 0ms);
 }
 
 int run_bench(const BenchFlags& flags, const FunctionRegistry& registry) {
@@ -141,6 +158,7 @@ int run_bench(const BenchFlags& flags, const FunctionRegistry& registry) {
       make_traffic_options(flags.workload, bench::get_default_flow_count(workload));
   bench::BenchmarkOptions options = make_benchmark_options(flags, list_usable_cpus());
   const LoadedChain chain = load_bench_chain(flags, traffic, options.core_count, registry);
+  assign_cpus(flags, chain, options);
   if (!flags.faults_path.empty()) {
     if (flags.runs_in_process) throw InputError("--faults needs a cluster; omit --in-process");
     options.faults = load_fault_schedule(flags.faults_path, chain.config);
@@ -176,13 +194,17 @@ void add_tuning_options(Command& command, BenchFlags& flags) {
                      "core count for `shared`");
   command.add_option(
       "--threads N", flags.thread_count,
-      "Generator threads; default one per 6 cores, or one per core with --in-process");
+      "Generator threads; default one per 8 cores, or one per core with --in-process");
   command.add_option("--flush-interval TIME", flags.sender.flush_interval,
                      "How often the generator sends the packets that are due; default 500us");
   command.add_option("--max-datagram BYTES", flags.sender.max_datagram_byte_count,
                      "Largest UDP payload between generator and cluster; 1 sends each packet "
                      "alone; default 65507");
-  command.add_flag("--pin", flags.pins_cpus, "Pin each node and generator thread to a CPU");
+  command.add_option("--busy-poll TIME", flags.busy_poll_duration,
+                     "How long nodes and generator threads poll before they sleep; default 2ms if "
+                     "there are enough CPUs to pin them, else 0s");
+  command.add_flag("--pin", flags.pins_cpus,
+                   "Pin nodes and generator threads even if they must share CPUs");
   command.add_option("--log-dir DIR", flags.log_directory, "Keep the logs of the nodes there");
 }
 

@@ -167,6 +167,7 @@ LocalProcess LocalCluster::make_node(ProcessKind kind, const std::string& role,
   node.spec.arguments.insert(
       node.spec.arguments.end(),
       {"--name=" + name, fmt::format("--failure-domain=host:{}", *node.host),
+       format_duration_flag("busy-poll", options_.busy_poll_duration),
        format_duration_flag("heartbeat-interval", timeouts.heartbeat_interval),
        format_duration_flag("failure-timeout", timeouts.failure_timeout),
        format_duration_flag("stall-timeout", timeouts.stall_timeout),

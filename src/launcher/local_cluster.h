@@ -25,6 +25,7 @@ struct LocalClusterOptions {
   ClockMode clock_mode = ClockMode::kLive;
   std::uint64_t random_seed = 0;
   Timeouts timeouts;
+  Duration busy_poll_duration{};
   std::uint32_t controller_count = 1;
   // Store nodes, then instances, are each pinned to the next of these CPUs. Empty for no pinning.
   std::vector<std::uint32_t> cpus;

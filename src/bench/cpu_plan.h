@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "config/chain_config.h"
+
+namespace chainkeeper::bench {
+
+struct CpuPlan {
+  std::vector<std::uint32_t> node_cpus;  // Of the store nodes, then of each function's instances.
+  std::vector<std::uint32_t> generator_cpus;
+};
+
+// Gives a CPU of its own to each store node, generator thread and instance that reads payload, and
+// leaves one for the controller and etcd. The other instances share the rest, at most two to a CPU.
+// Returns nothing if `cpus` is too short for that.
+std::optional<CpuPlan> plan_dedicated_cpus(const LoadedChain& chain, std::uint32_t thread_count,
+                                           std::vector<std::uint32_t> cpus);
+
+}  // namespace chainkeeper::bench
