@@ -73,7 +73,7 @@ class Checker:
         for row in self.forwarded_rows:
             packet = decode_packet(self.record.inputs[row.input_index].data)
             flow, is_outbound = get_flow(packet)
-            if packet.flags == SYN:
+            if packet.flags == SYN and "scan_detector" in self.record.functions:
                 counts[packet.source[0], "attempts"] += 1
             if "rate_limiter" in self.record.functions:
                 direction = "outbound" if is_outbound else "inbound"

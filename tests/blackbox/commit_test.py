@@ -3,7 +3,7 @@
 import time
 from signal import SIGCONT, SIGKILL
 
-from .chain import Chain
+from .chain import ALL_FUNCTIONS, Chain
 from .checks import find_violations
 from .fixture import SEED, ClusterTest
 from .record import Json, parse_json_lines
@@ -19,9 +19,8 @@ def get_processed_count(status: Json, name: str) -> int:
 
 
 class CommitTest(ClusterTest):
-    def setUp(self) -> None:
-        super().setUp()
-        self.start_cluster(Chain(partition_count=1, instance_count=1),
+    def start_partition(self, functions: tuple[str, ...] = ALL_FUNCTIONS) -> None:
+        self.start_cluster(Chain(functions, partition_count=1, instance_count=1),
                            generate_mixed_traffic(SEED, 30_000))
         # With the default timeouts the leader steps down within 50 ms, which would hide an early
         # release. These nodes suspect nobody during the test.
@@ -34,6 +33,7 @@ class CommitTest(ClusterTest):
         self.followers = [name for name in STORES if name != self.leader]
 
     def test_releases_no_processed_batch_without_a_majority(self) -> None:
+        self.start_partition()
         # The last function is paused, so batches are stamped and none can commit.
         self.pause_processes("ids:0")
         self.start_replay(PACKETS_PER_SECOND, "--no-record")
@@ -52,6 +52,7 @@ class CommitTest(ClusterTest):
         self.assertEqual({row.verdict.verdict for row in record.rows} & {"forward", "drop"}, set())
 
     def test_followers_have_the_state_of_every_released_packet(self) -> None:
+        self.start_partition()
         self.start_replay(PACKETS_PER_SECOND, "--no-record")
         self.cut_off_and_kill_leader()
         # Without the edge, no resend can restore what the leader alone had.
@@ -64,6 +65,8 @@ class CommitTest(ClusterTest):
         self.assertEqual(find_violations(record, only_promise="P1"), [])
 
     def test_egress_stops_during_the_cut_and_resumes_without_loss(self) -> None:
+        # A shard whose leader is paused would stop egress by itself, so this chain has none.
+        self.start_partition(("ids",))
         self.start_replay(PACKETS_PER_SECOND)
         self.cut_off_and_kill_leader()
         self.send_signal(SIGCONT, *self.followers)

@@ -140,8 +140,9 @@ class ChainModel:
             return SOURCE_BLOCKED if is_outbound else UNSENT
         if "nat" in self.functions and is_outbound:
             self.mapped_endpoints.add((flow.protocol, flow.local))
-        passes = self.scan.process_packet(packet, flow, frame.time_ns)
-        if flow.local[0].startswith(chain.POOL_RANGE):
+        passes = ("scan_detector" not in self.functions
+                  or self.scan.process_packet(packet, flow, frame.time_ns))
+        if "nat" in self.functions and flow.local[0].startswith(chain.POOL_RANGE):
             self.scan.fail_attempt(flow)
             return NO_MAPPING
         if not passes:
