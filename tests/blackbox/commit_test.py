@@ -80,6 +80,6 @@ class CommitTest(ClusterTest):
         self.wait_for_egress()
         self.wait_for_egress()
         self.pause_processes(*self.followers)
-        # The extra second is for the batches that had committed before the cut.
-        time.sleep(1 + CUT_SECONDS)
+        # The extra time is for the batches that had committed before the cut.
+        time.sleep(CUT_SECONDS + 0.5)
         self.send_signal(SIGKILL, self.leader)
