@@ -102,8 +102,12 @@ void StageRouter::update_links() {
                          : std::make_unique<InstanceLink>(context_, function_index_, id));
   }
   for (auto& link : old_links) {
-    if (link && link.get() == active_) links_.push_back(std::move(link));
-    if (link) link->detach();
+    if (!link) continue;
+    if (link.get() == active_) {
+      links_.push_back(std::move(link));
+    } else {
+      link->detach();
+    }
   }
   context_.store.reports.note_change();
 }
