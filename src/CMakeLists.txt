@@ -49,6 +49,8 @@ chainkeeper_add_module(gateway gateway chainkeeper_edge)
 
 chainkeeper_add_module(control control chainkeeper_edge PkgConfig::httplib absl::strings)
 
+chainkeeper_add_module(monitoring monitoring chainkeeper_protocol PkgConfig::httplib absl::strings)
+
 chainkeeper_add_module(collector collector chainkeeper_edge absl::time)
 
 chainkeeper_add_module(verify verify chainkeeper_edge)
@@ -60,7 +62,7 @@ chainkeeper_add_module(launcher launcher chainkeeper_control)
 chainkeeper_add_module(bench bench chainkeeper_traffic chainkeeper_launcher)
 
 chainkeeper_add_module(cli cli chainkeeper_store chainkeeper_instance chainkeeper_gateway
-  chainkeeper_launcher chainkeeper_collector chainkeeper_bench CLI11::CLI11)
+  chainkeeper_launcher chainkeeper_collector chainkeeper_monitoring chainkeeper_bench CLI11::CLI11)
 target_compile_definitions(chainkeeper_cli PRIVATE CHAINKEEPER_VERSION="${PROJECT_VERSION}")
 
 add_library(chainkeeper_program INTERFACE)

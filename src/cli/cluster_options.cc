@@ -1,5 +1,7 @@
 #include "cli/cluster_options.h"
 
+#include <unistd.h>
+
 #include <cstdlib>
 
 #include <absl/strings/str_split.h>
@@ -19,15 +21,42 @@ std::vector<std::string> get_etcd_lists(const ClusterOptions& options) {
   return has_flag || variable.empty() ? options.etcd_lists : std::vector{variable};
 }
 
-SocketAddress parse_etcd_endpoint(std::string_view text) {
-  constexpr std::string_view kScheme = "http://";
-  std::string_view authority = text.starts_with(kScheme) ? text.substr(kScheme.size()) : text;
-  if (authority.ends_with('/')) authority.remove_suffix(1);
-  if (authority.find('/') == std::string_view::npos) {
-    if (const auto address = resolve_socket_address(authority)) return *address;
-  }
+std::string get_tls_path(const std::string& flag_value, const char* variable) {
+  std::string path = flag_value.empty() ? get_environment_value(variable) : flag_value;
+  if (path.empty() || access(path.c_str(), R_OK) == 0) return path;
   throw InputError(
-      fmt::format("--etcd: \"{}\" is not HOST:PORT or http://HOST:PORT with an IPv4 host", text));
+      fmt::format("etcd TLS file {}: {}", path, std::generic_category().message(errno)));
+}
+
+EtcdTlsFiles get_tls_files(const EtcdTlsFiles& flags) {
+  EtcdTlsFiles files{get_tls_path(flags.ca_path, "CHAINKEEPER_ETCD_CA_FILE"),
+                     get_tls_path(flags.certificate_path, "CHAINKEEPER_ETCD_CERT_FILE"),
+                     get_tls_path(flags.key_path, "CHAINKEEPER_ETCD_KEY_FILE")};
+  if (files.certificate_path.empty() == files.key_path.empty()) return files;
+  throw InputError("--etcd-cert-file and --etcd-key-file need each other");
+}
+
+EtcdEndpoint parse_etcd_endpoint(std::string_view text, const EtcdTlsFiles& files) {
+  std::string_view authority = text.substr(0, text.size() - (text.ends_with('/') ? 1 : 0));
+  const bool uses_tls = authority.starts_with("https://");
+  if (uses_tls || authority.starts_with("http://"))
+    authority.remove_prefix(authority.find('/') + 2);
+  const auto address = authority.find('/') == std::string_view::npos
+                           ? resolve_socket_address(authority)
+                           : std::nullopt;
+  if (!address) {
+    throw InputError(fmt::format(
+        "--etcd: \"{}\" is not [http:// or https://]HOST:PORT with an IPv4 host", text));
+  }
+  EtcdEndpoint endpoint(*address);
+  if (uses_tls) {
+    endpoint.tls_host = authority.substr(0, authority.rfind(':'));
+    endpoint.tls_files = files;
+  } else if (!files.ca_path.empty() || !files.key_path.empty()) {
+    throw InputError(
+        fmt::format("--etcd: \"{}\" must start with https://, because TLS files are set", text));
+  }
+  return endpoint;
 }
 
 }  // namespace
@@ -35,6 +64,13 @@ SocketAddress parse_etcd_endpoint(std::string_view text) {
 void add_cluster_options(Command& command, ClusterOptions& options) {
   command.add_option("--etcd HOST:PORT,...", options.etcd_lists,
                      "The cluster's etcd (default: $CHAINKEEPER_ETCD, or else the local cluster)");
+  command.add_option(
+      "--etcd-ca-file FILE", options.etcd_tls.ca_path,
+      "For https:// endpoints (default: $CHAINKEEPER_ETCD_CA_FILE, or the system's)");
+  command.add_option("--etcd-cert-file FILE", options.etcd_tls.certificate_path,
+                     "A client certificate for etcd (default: $CHAINKEEPER_ETCD_CERT_FILE)");
+  command.add_option("--etcd-key-file FILE", options.etcd_tls.key_path,
+                     "That certificate's private key (default: $CHAINKEEPER_ETCD_KEY_FILE)");
   add_directory_option(command, options);
 }
 
@@ -69,7 +105,7 @@ EtcdEndpoints get_etcd_endpoints(const ClusterOptions& options) {
   EtcdEndpoints endpoints;
   for (const std::string& list : get_etcd_lists(options)) {
     for (const std::string& text : std::vector<std::string>(absl::StrSplit(list, ','))) {
-      endpoints.push_back(parse_etcd_endpoint(text));
+      endpoints.push_back(parse_etcd_endpoint(text, get_tls_files(options.etcd_tls)));
     }
   }
   return endpoints;

@@ -15,9 +15,10 @@ namespace chainkeeper {
 struct ClusterOptions {
   std::vector<std::string> etcd_lists;  // The values of --etcd.
   std::filesystem::path directory;      // Of a local cluster; empty for the default.
+  EtcdTlsFiles etcd_tls;
 };
 
-// Adds --etcd and --cluster-dir.
+// Adds --etcd, its TLS options and --cluster-dir.
 void add_cluster_options(Command& command, ClusterOptions& options);
 
 // Adds only --cluster-dir.

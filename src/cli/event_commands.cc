@@ -8,6 +8,7 @@
 #include "cli/cluster_options.h"
 #include "cli/cluster_session.h"
 #include "cli/commands.h"
+#include "cli/monitoring_options.h"
 #include "cli/output.h"
 #include "collector/event_archive.h"
 #include "collector/event_query.h"
@@ -21,6 +22,7 @@ constexpr int kCommitsPerLookup = 10;
 
 struct EventOptions {
   ClusterOptions cluster;
+  MonitoringOptions monitoring;
   std::filesystem::path directory;
   EventFilter filter;
   std::optional<IpAddress> public_address;
@@ -48,17 +50,27 @@ void apply_lookup(std::future<RunningCluster>& lookup, ClusterSession& session) 
   session.client.get_locator().add_seeds(access.store_addresses);
 }
 
+void add_collector_metrics(std::uint64_t event_count, std::uint64_t missed_count,
+                           MetricSet& metrics) {
+  metrics.add_sample("collector_events_total", "Events written to disk.", event_count);
+  metrics.add_sample("collector_missed_batches_total",
+                     "Batches whose events another collector took.", missed_count);
+}
+
 int run_collector(const EventOptions& options) {
+  const auto metrics = start_monitoring(options.monitoring, "collector");
   const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
   ClusterSession session(etcd);
   EventArchive archive(get_events_directory(options), session.cluster.access.layout.cluster_id,
                        std::chrono::system_clock::now());
   EventReader& reader = session.client.get_event_reader();
   std::string lines;
+  std::uint64_t event_count = 0;
   reader.start(
       [&](std::uint32_t /*partition*/, const LoggedEvent& event) {
         if (const auto* emitted = std::get_if<FunctionEvent>(&event)) {
           lines.append(emitted->json).push_back('\n');
+          ++event_count;
         }
       },
       archive.get_cursors());
@@ -72,6 +84,9 @@ int run_collector(const EventOptions& options) {
     reader.acknowledge_events();
     if (std::exchange(missed_count, reader.get_missed_count()) != reader.get_missed_count()) {
       spdlog::error("another collector has taken the events of {} batches", missed_count);
+    }
+    if (metrics && metrics->is_snapshot_requested()) {
+      metrics->publish_snapshot(std::bind_front(add_collector_metrics, event_count, missed_count));
     }
     if (lookup.valid() && lookup.wait_for(0s) == std::future_status::ready) {
       apply_lookup(lookup, session);
@@ -149,6 +164,7 @@ void add_event_commands(Command& program) {
 
   Command& collector = program.add_subcommand("collector", "Write a cluster's events to disk");
   add_cluster_options(collector, options.cluster);
+  add_monitoring_options(collector, options.monitoring);
   collector.set_footer(
       "A cluster needs exactly one: a partition stops when 64 MiB of its events are "
       "uncollected. `up` starts one.");

@@ -9,10 +9,12 @@
 
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
+#include "cli/monitoring_options.h"
 #include "cli/output.h"
 #include "gateway/gateway.h"
 #include "gateway/tun_interfaces.h"
 #include "gateway/vxlan_interfaces.h"
+#include "monitoring/process_metrics.h"
 
 namespace chainkeeper {
 namespace {
@@ -32,6 +34,7 @@ struct SideOptions {
 
 struct GatewayOptions {
   ClusterOptions cluster;
+  MonitoringOptions monitoring;
   std::string mode = "tun";
   std::optional<std::string> listen_address;
   BySide<SideOptions> sides;
@@ -163,6 +166,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
   if (cluster.access.layout.clock_mode != ClockMode::kLive) {
     throw InputError("the cluster takes its time from a capture, so it cannot carry live traffic");
   }
+  const auto metrics = start_monitoring(options.monitoring, fmt::format("gateway:{}", getpid()));
   GatewayCounters counters;
   const std::unique_ptr<Interfaces> interfaces = open_interfaces(counters);
   Gateway gateway(*interfaces, counters, cluster.access, cluster.plan);
@@ -180,6 +184,10 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
   MonotonicTime report_time = get_monotonic_time();
   while (!is_stop_requested) {
     gateway.run_once(kMaxWait);
+    if (metrics && metrics->is_snapshot_requested()) {
+      metrics->publish_snapshot(
+          std::bind_front(add_gateway_metrics, gateway.build_report(registry)));
+    }
     if (const auto update = watcher.take_update()) {
       gateway.update_cluster(update->access, update->plan);
     }
@@ -216,6 +224,7 @@ void add_gateway_command(Command& program, const FunctionRegistry& registry) {
       "gateway", "Carry IP traffic between two interfaces through a running cluster");
   auto& options = command.create_options<GatewayOptions>();
   add_cluster_options(command, options.cluster);
+  add_monitoring_options(command, options.monitoring);
   command.add_option("--mode MODE", options.mode, "tun (default) or vxlan");
   command.add_option("--listen HOST[:PORT]", options.listen_address,
                      "vxlan: the tunnel endpoint of this gateway (default port 4789)");

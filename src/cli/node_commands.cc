@@ -7,22 +7,32 @@
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
+#include <nlohmann/json.hpp>
 
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
+#include "cli/monitoring_options.h"
+#include "cli/status_json.h"
+#include "control/controller_client.h"
 #include "control/controller_watcher.h"
 #include "control/etcd_storage.h"
 #include "instance/instance_node.h"
 #include "launcher/interrupt.h"
 #include "launcher/local_etcd.h"
+#include "monitoring/process_metrics.h"
 #include "store/store_node.h"
 #include "traffic/capture_writer.h"
 
 namespace chainkeeper {
 namespace {
 
+// Bounds how long a scrape waits for an idle event loop.
+constexpr Duration kMaxWait = 100ms;
+constexpr Duration kStatusTimeout = 1s;
+
 struct ProcessOptions {
   ClusterOptions cluster;
+  MonitoringOptions monitoring;
   SocketAddress address = kAnyLoopbackPort;
   bool allows_fault_injection = false;
 
@@ -36,6 +46,7 @@ struct ProcessOptions {
 ProcessOptions& add_process_options(Command& command) {
   auto& options = command.create_options<ProcessOptions>();
   add_cluster_options(command, options.cluster);
+  add_monitoring_options(command, options.monitoring);
   command.add_option("--listen HOST:PORT", options.address,
                      "The address at which peers reach this node, by TCP and UDP; port 0 selects a "
                      "free port (default: 127.0.0.1:0)");
@@ -89,23 +100,30 @@ NodeOptions complete_node_options(NodeOptions node, std::string_view role, const
   return node;
 }
 
-[[noreturn]] void serve_forever(SocketTransport& transport, Node& node) {
+[[noreturn]] void serve_forever(SocketTransport& transport, Node& node, MetricsServer* metrics,
+                                const std::function<MetricsServer::Snapshot()>& take_snapshot) {
   spdlog::info("listening as {}", to_string(transport.get_id()));
   fmt::print("{}\n", to_string(transport.get_id()));
   std::fflush(stdout);
-  while (true) transport.run_once(node, 1s);
+  while (true) {
+    transport.run_once(node, kMaxWait);
+    if (metrics != nullptr && metrics->is_snapshot_requested())
+      metrics->publish_snapshot(take_snapshot());
+  }
 }
 
 template <typename ReportingNode>
 [[noreturn]] void serve_node(SocketTransport& transport, ReportingNode& node,
                              const ProcessOptions& options) {
   transport.set_busy_poll_duration(options.busy_poll_duration);
+  const auto metrics = start_monitoring(options.monitoring, node.make_report().name);
   TaskQueue tasks(transport);
   const ControllerWatcher watcher(
       get_etcd_endpoints(options.cluster), [&](const NodeId& controller) {
         tasks.post_task([&node, controller] { node.set_controller(controller); });
       });
-  serve_forever(transport, node);
+  serve_forever(transport, node, metrics.get(),
+                [&] { return std::bind_front(add_node_metrics, node.make_report()); });
 }
 
 void save_batch(const std::filesystem::path& directory, std::uint32_t partition, BatchIndex batch,
@@ -147,13 +165,30 @@ int run_instance(const ProcessOptions& options, const FunctionRegistry& registry
   serve_node(transport, node, options);
 }
 
-int run_controller(const ProcessOptions& options) {
+// Asks the elected controller, so every controller reports the same. Returns null on a failure.
+Json fetch_status_json(const EtcdEndpoints& etcd, const FunctionRegistry& registry) {
+  try {
+    return make_status_json(ControllerClient(etcd, kStatusTimeout).fetch_status(), registry);
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("the metrics lack the cluster's status: {}", error.what());
+    return nullptr;
+  }
+}
+
+int run_controller(const ProcessOptions& options, const FunctionRegistry& registry) {
   if (options.controller.node_timeout < 500ms)
     throw InputError("--node-timeout must be at least 500ms");
   SocketTransport transport(check_listen_address(options.address), options.allows_fault_injection);
-  EtcdController controller(transport, get_etcd_endpoints(options.cluster), options.controller);
+  const auto metrics =
+      start_monitoring(options.monitoring, "controller@" + to_string(transport.get_id().address));
+  const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
+  EtcdController controller(transport, etcd, options.controller);
   const InterruptCleanup cleanup([&] { controller.resign(); });
-  serve_forever(transport, controller.get_node());
+  serve_forever(transport, controller.get_node(), metrics.get(), [&] {
+    return [&](MetricSet& samples) {
+      add_cluster_metrics(fetch_status_json(etcd, registry), samples);
+    };
+  });
 }
 
 }  // namespace
@@ -178,7 +213,7 @@ void add_node_commands(Command& program, const FunctionRegistry& registry) {
   controller.add_option("--restart-timeout TIME", options.controller.restart_timeout,
                         "How long a replica set without a spare waits for a dead member before its "
                         "groups move to other sets (default: 30s)");
-  controller.set_action([&] { return run_controller(options); });
+  controller.set_action([&] { return run_controller(options, registry); });
 }
 
 }  // namespace chainkeeper

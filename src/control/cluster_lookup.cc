@@ -1,6 +1,7 @@
 #include "control/cluster_lookup.h"
 
 #include "control/etcd_schema.h"
+#include "net/cluster_key.h"
 
 namespace chainkeeper {
 namespace {
@@ -20,6 +21,22 @@ auto read_from_any_endpoint(const EtcdEndpoints& endpoints, const Reader& read) 
 
 }  // namespace
 
+std::string compute_key_fingerprint() {
+  const std::optional<ClusterKey>& key = get_process_key();
+  return key ? std::string(get_text(key->compute_tag(ClusterKey::Purpose::kDocument, {}))) : "";
+}
+
+void check_key_fingerprint(EtcdClient& etcd) {
+  const std::optional<std::string> expected = etcd.read_key(kFingerprintKey).value;
+  const std::string actual = compute_key_fingerprint();
+  if (!expected || actual == *expected) return;
+  throw InputError(
+      actual.empty() ? "the cluster needs its key; set --key-file or $CHAINKEEPER_KEY_FILE"
+      : expected->empty()
+          ? "the cluster runs without a key; remove --key-file and $CHAINKEEPER_KEY_FILE"
+          : "the cluster has a different key; check --key-file and $CHAINKEEPER_KEY_FILE");
+}
+
 PackedBundle read_bundle(EtcdClient& etcd, ConfigVersion version) {
   const std::string prefix = get_bundle_prefix(version);
   PackedBundle bundle;
@@ -29,11 +46,14 @@ PackedBundle read_bundle(EtcdClient& etcd, ConfigVersion version) {
 }
 
 RunningCluster find_cluster(const EtcdEndpoints& etcd) {
-  const auto summary = decode_etcd_value<ClusterSummary>(read_from_any_endpoint(
-      etcd, [](EtcdClient& client) { return client.read_key(kSummaryKey); }));
+  const auto summary =
+      decode_etcd_value<ClusterSummary>(read_from_any_endpoint(etcd, [](EtcdClient& client) {
+        check_key_fingerprint(client);
+        return client.read_key(kSummaryKey);
+      }));
   if (!summary) {
-    throw std::runtime_error(
-        fmt::format("etcd at {} holds no cluster; run `init` first", to_string(etcd.front())));
+    throw std::runtime_error(fmt::format("etcd at {} holds no cluster; run `init` first",
+                                         to_string(etcd.front().address)));
   }
   return {
       {summary->layout, summary->store_addresses}, summary->config.version, summary->config.plan};

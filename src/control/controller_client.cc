@@ -47,7 +47,7 @@ bool MessageReceiver::is_disconnected(const NodeId& peer) const {
 ControllerClient::ControllerClient(const EtcdEndpoints& endpoints, Duration timeout,
                                    std::function<void()> check_progress)
     : etcd_(endpoints),
-      transport_(find_source_address(endpoints.front())),
+      transport_(find_source_address(endpoints.front().address)),
       deadline_(get_monotonic_time() + timeout),
       check_progress_(std::move(check_progress)) {}
 
@@ -81,6 +81,7 @@ ControlReply ControllerClient::call_controller(const OperatorRequest& request) {
 ControlReply ControllerClient::attempt_call(const ControlRequest& request) {
   try {
     if (controller_.is_empty()) {
+      check_key_fingerprint(etcd_);
       controller_ = decode_etcd_value<NodeId>(etcd_.read_key(kControllerKey)).value_or(NodeId{});
     }
   } catch (const EtcdError& error) {

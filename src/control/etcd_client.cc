@@ -9,6 +9,7 @@
 
 #include "base/invariant.h"
 #include "chainkeeper/address.h"
+#include "chainkeeper/config.h"
 
 namespace chainkeeper {
 namespace {
@@ -48,6 +49,24 @@ std::vector<std::string> get_column(const Json& range_reply, const char* field) 
   return column;
 }
 
+std::unique_ptr<httplib::Client> make_connection(const EtcdEndpoint& endpoint) {
+  const std::string ip = to_string(IpAddress::from_ipv4(endpoint.address.ip));
+  if (endpoint.tls_host.empty())
+    return std::make_unique<httplib::Client>(ip, endpoint.address.port);
+  const EtcdTlsFiles& files = endpoint.tls_files;
+  auto connection = std::make_unique<httplib::Client>(
+      fmt::format("https://{}:{}", endpoint.tls_host, endpoint.address.port),
+      files.certificate_path, files.key_path);
+  if (!connection->is_valid()) {
+    throw InputError(fmt::format("{} and {} are not a PEM certificate and its private key",
+                                 files.certificate_path, files.key_path));
+  }
+  connection->set_hostname_addr_map({{endpoint.tls_host, ip}});
+  connection->set_ca_cert_path(files.ca_path);
+  connection->enable_server_certificate_verification(true);
+  return connection;
+}
+
 }  // namespace
 
 struct EtcdClient::State {
@@ -58,7 +77,8 @@ struct EtcdClient::State {
 
   [[noreturn]] void fail(std::string_view cause) {
     const std::size_t failed_index = std::exchange(index, (index + 1) % endpoints.size());
-    throw EtcdError(fmt::format("etcd at {}: {}", to_string(endpoints[failed_index]), cause));
+    throw EtcdError(
+        fmt::format("etcd at {}: {}", to_string(endpoints[failed_index].address), cause));
   }
 
   Json post(const std::string& path, const Json& body) {
@@ -82,9 +102,8 @@ struct EtcdClient::State {
 EtcdClient::EtcdClient(const EtcdEndpoints& endpoints) : state_(std::make_unique<State>()) {
   CHECK_INVARIANT(!endpoints.empty(), "endpoints is empty");
   state_->endpoints = endpoints;
-  for (const SocketAddress& endpoint : endpoints) {
-    auto& connection = state_->connections.emplace_back(std::make_unique<httplib::Client>(
-        to_string(IpAddress::from_ipv4(endpoint.ip)), endpoint.port));
+  for (const EtcdEndpoint& endpoint : endpoints) {
+    auto& connection = state_->connections.emplace_back(make_connection(endpoint));
     connection->set_keep_alive(true);
     connection->set_tcp_nodelay(true);
     connection->set_connection_timeout(kConnectTimeout);

@@ -14,7 +14,23 @@
 
 namespace chainkeeper {
 
-using EtcdEndpoints = std::vector<SocketAddress>;
+// The paths of PEM files.
+struct EtcdTlsFiles {
+  std::string ca_path;           // Empty for the system's certificate authorities.
+  std::string certificate_path;  // Empty, as is key_path, for no client certificate.
+  std::string key_path;
+};
+
+struct EtcdEndpoint {
+  // Plain HTTP.
+  EtcdEndpoint(const SocketAddress& plain_address) : address(plain_address) {}
+
+  SocketAddress address;
+  std::string tls_host;  // If not empty, selects HTTPS. The server's certificate must name it.
+  EtcdTlsFiles tls_files;
+};
+
+using EtcdEndpoints = std::vector<EtcdEndpoint>;
 
 // etcd was unreachable or refused the request. A write may have taken effect nevertheless.
 class EtcdError : public std::runtime_error {
@@ -48,6 +64,7 @@ class EtcdClient {
   // A request must be smaller than 1.5 MiB.
   static constexpr std::size_t kMaxValueBytes = std::size_t{1} << 20U;
 
+  // Throws InputError if a client certificate or its key is unusable.
   explicit EtcdClient(const EtcdEndpoints& endpoints);
   ~EtcdClient();
 

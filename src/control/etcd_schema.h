@@ -12,6 +12,8 @@ namespace chainkeeper {
 
 // The NodeId of the elected controller, under its lease.
 inline constexpr const char* kControllerKey = "/chainkeeper/controller";
+// compute_key_fingerprint() of the controller that was elected last.
+inline constexpr const char* kFingerprintKey = "/chainkeeper/key_fingerprint";
 // The ClusterSpec, with empty bundles.
 inline constexpr const char* kSpecKey = "/chainkeeper/spec";
 inline constexpr const char* kSummaryKey = "/chainkeeper/summary";
@@ -21,6 +23,13 @@ inline constexpr std::string_view kBundlePrefix = "/chainkeeper/bundles/";
 inline std::string get_bundle_prefix(ConfigVersion version) {
   return fmt::format("{}{:016x}/", kBundlePrefix, static_cast<std::uint64_t>(version));
 }
+
+// Identifies the cluster key of this process without revealing it. Empty if there is no key.
+std::string compute_key_fingerprint();
+
+// Throws InputError if the cluster has another key than this process. Nodes ignore such a process,
+// so this only replaces a timeout by its cause.
+void check_key_fingerprint(EtcdClient& etcd);
 
 // Throws EtcdError, also if the bundle does not exist.
 PackedBundle read_bundle(EtcdClient& etcd, ConfigVersion version);

@@ -82,7 +82,8 @@ void EtcdStorage::maintain_election() {
     // An etcd with an empty disk can give the new key the revision of the old one.
     if (election_mod_revision_ != 0) election_mod_revision_ = -1;
     etcd_.commit_transaction({.expected_mod_revisions = {{kControllerKey, 0}},
-                              .puts = {{kControllerKey, encode_etcd_value(id_), lease_}}});
+                              .puts = {{kControllerKey, encode_etcd_value(id_), lease_},
+                                       {kFingerprintKey, compute_key_fingerprint()}}});
     holder = etcd_.read_key(kControllerKey);
   }
   if (holder.value != encode_etcd_value(id_)) {

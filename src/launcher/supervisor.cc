@@ -49,8 +49,8 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
   LocalCluster cluster(chain, options);
   cluster.start_collector(directory.get_events_directory());
   SocketTransport transport(kAnyLoopbackPort);
-  directory.write_endpoints({cluster.get_etcd_endpoints().front(), transport.get_id()});
-  handle_ready(cluster.get_etcd_endpoints().front());
+  directory.write_endpoints({cluster.get_etcd_endpoints().front().address, transport.get_id()});
+  handle_ready(cluster.get_etcd_endpoints().front().address);
 
   MessageReceiver receiver([&](const NodeId& from, ByteView message) {
     dispatch(message, [&](const StartInstances& request) {

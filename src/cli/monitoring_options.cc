@@ -1,0 +1,66 @@
+#include "cli/monitoring_options.h"
+
+#include <cstdlib>
+#include <fstream>
+
+#include <absl/strings/str_replace.h>
+#include <spdlog/spdlog.h>
+#include <nlohmann/json.hpp>
+
+#include "chainkeeper/config.h"
+#include "monitoring/json_log.h"
+
+namespace chainkeeper {
+namespace {
+
+// The processes of a local cluster inherit it.
+constexpr const char* kDirectoryVariable = "CHAINKEEPER_METRICS_DIR";
+
+SocketAddress parse_metrics_address(const std::string& text) {
+  const bool has_host = text.find(':') != std::string::npos;
+  if (const auto address = resolve_socket_address(has_host ? text : "127.0.0.1:" + text))
+    return *address;
+  throw InputError(
+      fmt::format("--metrics-listen: \"{}\" is not [HOST:]PORT with an IPv4 host", text));
+}
+
+// Writes a file for Prometheus's file-based service discovery, which must never read half of one.
+void write_target_file(const std::filesystem::path& directory, const std::string& node_name,
+                       const SocketAddress& address) {
+  using Json = nlohmann::json;
+  const Json target{{"targets", {to_string(address)}}, {"labels", {{"instance", node_name}}}};
+  const std::string stem = directory / absl::StrReplaceAll(node_name, {{"/", "_"}});
+  std::filesystem::create_directories(directory);
+  std::ofstream file(stem + ".tmp");
+  file << Json::array({target}).dump(-1, ' ', false, Json::error_handler_t::replace) << '\n';
+  if (!file.flush()) throw std::runtime_error(fmt::format("cannot write {}.tmp", stem));
+  std::filesystem::rename(stem + ".tmp", stem + ".json");
+}
+
+}  // namespace
+
+void add_monitoring_options(Command& command, MonitoringOptions& options) {
+  command.add_option("--metrics-listen [HOST:]PORT", options.listen_address,
+                     "Serve Prometheus metrics at /metrics; HOST defaults to 127.0.0.1");
+  command.add_option("--metrics-dir DIR", options.target_directory,
+                     fmt::format("Serve metrics, by default on a free loopback port, and write a "
+                                 "Prometheus target file here (default: ${})",
+                                 kDirectoryVariable));
+}
+
+std::unique_ptr<MetricsServer> start_monitoring(const MonitoringOptions& options,
+                                                const std::string& node_name) {
+  spdlog::set_formatter(make_json_log_formatter(node_name));
+  std::filesystem::path directory = options.target_directory;
+  const char* variable = std::getenv(kDirectoryVariable);
+  if (directory.empty() && variable != nullptr) directory = variable;
+  if (!options.listen_address && directory.empty()) return nullptr;
+
+  auto server =
+      std::make_unique<MetricsServer>(parse_metrics_address(options.listen_address.value_or("0")));
+  if (!directory.empty()) write_target_file(directory, node_name, server->get_address());
+  spdlog::info("serving metrics at http://{}/metrics", to_string(server->get_address()));
+  return server;
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,1 @@
+chainkeeper_add_python_tests()

@@ -1,0 +1,41 @@
+# For `promtool test rules`. Every series is healthy for 10 minutes, and then faulty.
+rule_files: [../../monitoring/alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: chainkeeper_cluster_stopped_partitions, values: 0+0x10 2+0x30}
+      - {series: 'chainkeeper_cluster_groups{health="degraded"}', values: 0+0x10 4+0x30}
+      - {series: 'chainkeeper_cluster_groups{health="redundant"}', values: 16+0x10 12+0x30}
+      - {series: 'chainkeeper_cluster_status_available{instance="a"}', values: 1+0x10 0+0x30}
+      - {series: 'chainkeeper_cluster_status_available{instance="b"}', values: 0+0x40}
+      - {series: 'up{job="chainkeeper",instance="a"}', values: 1+0x10 0+0x30}
+      - {series: 'up{job="other"}', values: 0+0x40}
+      - {series: 'chainkeeper_function_requested_instances{function="nat"}', values: 4+0x40}
+      - {series: 'chainkeeper_function_instances{function="nat"}', values: 4+0x10 3+0x30}
+      - {series: chainkeeper_partition_uncollected_event_bytes, values: 9000+0x10 20000000+0x30}
+      - {series: 'chainkeeper_gateway_dropped_packets_total{reason="queue_full"}', values: 0+0x10 9+9x30}
+      - {series: 'chainkeeper_gateway_dropped_packets_total{reason="malformed"}', values: 0+9x40}
+      - {series: chainkeeper_store_leader_failovers_total, values: 0+0x5 64+0x4 65+1x30}
+      - {series: chainkeeper_store_instance_failovers_total, values: 0+0x10 1+1x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 10m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="ChainkeeperPartitionsStopped"}', value: 1}
+          - {labels: '{alertname="ChainkeeperRedundancyLost"}', value: 1}
+          - {labels: '{alertname="ChainkeeperControlPlaneDown"}', value: 1}
+          - {labels: '{alertname="ChainkeeperProcessDown"}', value: 1}
+          - {labels: '{alertname="ChainkeeperInstancesMissing"}', value: 1}
+          - {labels: '{alertname="ChainkeeperEventsUncollected"}', value: 1}
+          - {labels: '{alertname="ChainkeeperGatewayLosingPackets"}', value: 1}
+          - {labels: '{alertname="ChainkeeperFrequentFailovers"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: chainkeeper_cluster_stopped_partitions, values: 0+0x5}
+      - {series: 'chainkeeper_partition_alarm{partition="3"}', values: 1+0x5}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="ChainkeeperPartitionsStopped", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{}', value: 1}]

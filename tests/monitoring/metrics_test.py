@@ -1,0 +1,114 @@
+"""Checks the files in monitoring/ and the manual against the output of a real cluster."""
+
+import json
+import re
+import signal
+import socket
+import subprocess
+import urllib.request
+
+from ..blackbox.chain import ALL_FUNCTIONS, Chain
+from ..blackbox.fixture import ROOT_DIRECTORY, SEED, ClusterTest, wait_until
+from ..blackbox.packets import UDP, Packet, encode_packet
+from ..blackbox.traffic import generate_mixed_traffic
+
+METRIC_NAME = r"chainkeeper_[a-z_]+"
+# RFC 7348 section 5 for VNI 2, the outside, and then an Ethernet header for IPv4.
+VXLAN_HEADERS = bytes.fromhex("08000000 00000200 020000000002 020000000001 0800")
+
+
+def sum_samples(text: str, prefix: str) -> int:
+    return sum(int(line.rsplit(" ", 1)[1]) for line in text.splitlines()
+               if line.startswith(f"chainkeeper_{prefix}"))
+
+
+class MetricsTest(ClusterTest):
+    def scrape_targets(self, pattern: str = "*") -> list[str]:
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        texts = []
+        for path in self.directory.glob(f"targets/{pattern}.json"):
+            (address,) = json.loads(path.read_text())[0]["targets"]
+            self.assertTrue(address.startswith("127.0.0.1:"))
+            with opener.open(f"http://{address}/metrics") as response:
+                texts.append(response.read().decode())
+        return texts
+
+    def wait_for_sum(self, pattern: str, prefix: str, expected: int) -> None:
+        wait_until(lambda: sum_samples("".join(self.scrape_targets(pattern)), prefix) == expected,
+                   f"{prefix} was {expected}")
+
+    def run_promtool(self, *arguments: str, text: str = "") -> None:
+        result = subprocess.run(["promtool", *arguments], input=text, text=True,
+                                cwd=ROOT_DIRECTORY, capture_output=True)
+        self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
+
+    def send_through_gateway(self) -> None:
+        """Sends one packet to an unmapped public port, which the NAT drops."""
+        router = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        router.bind(("127.0.0.1", 0))
+        with socket.socket(type=socket.SOCK_DGRAM) as reservation:
+            reservation.bind(("127.0.0.1", 0))
+            address = reservation.getsockname()
+        peer_flags = [flag for side in ("inside", "outside")
+                      for flag in (f"--{side}-peer=127.0.0.1:{router.getsockname()[1]}",
+                                   f"--{side}-peer-mac=02:00:00:00:00:01")]
+        self.start_command("gateway", "gateway", "--mode=vxlan", f"--listen=127.0.0.1:{address[1]}",
+                           *peer_flags)
+        wait_until(lambda: "forwarding" in (self.directory / "gateway.log").read_text(),
+                   "the gateway started")
+        packet = Packet(UDP, ("192.0.2.1", 53), ("198.18.0.1", 9))
+        router.sendto(VXLAN_HEADERS + encode_packet(packet), address)
+
+    def test_cluster_serves_the_documented_metrics_and_logs_json(self) -> None:
+        self.environment["CHAINKEEPER_METRICS_DIR"] = str(self.directory / "targets")
+        frames = generate_mixed_traffic(SEED, 2000, uses_timers=False)
+        self.start_cluster(Chain(ALL_FUNCTIONS, has_live_clock=True), frames)
+        self.run_command("replay", "--input", self.input_path, "--output-dir",
+                         self.output_directory)
+        self.wait_for_sum("controller*", "partition_packets_total", len(frames))
+        self.send_through_gateway()
+        self.wait_for_sum("gateway*", 'gateway_chain_dropped_packets_total{function="nat"', 1)
+        self.wait_for_sum("controller*", "partition_packets_total", len(frames) + 1)
+
+        texts = self.scrape_targets()
+        self.assertEqual(len(texts), len(self.pids))  # With the gateway, and without etcd.
+        for text in texts:
+            self.run_promtool("check", "metrics", text=text)
+        output = "".join(texts)
+        self.assertGreaterEqual(sum_samples(output, "store_packets_total"), len(frames))
+        self.assertGreater(sum_samples(output, "collector_events_total"), 0)
+        names = set(re.findall(f"^{METRIC_NAME}", output, re.MULTILINE))
+        for file_name in ("alerts.yml", "dashboard.json"):
+            content = (ROOT_DIRECTORY / "monitoring" / file_name).read_text()
+            self.assertEqual(set(re.findall(METRIC_NAME, content)) - names, set(), file_name)
+        manual = (ROOT_DIRECTORY / "docs/monitoring.md").read_text()
+        documented_names = re.findall(r"`([a-z]+_[a-z_]+)`", manual.split("## ")[2])
+        self.assertEqual({f"chainkeeper_{name}" for name in documented_names}, names)
+
+        for path in [self.directory / "gateway.log", *self.cluster_directory.glob("logs/*")]:
+            if path.stem not in ("etcd", "supervisor"):
+                fields = {tuple(json.loads(line)) for line in path.read_text().splitlines()}
+                self.assertEqual(fields, {("time", "level", "node", "message")}, path)
+
+    def test_metrics_of_the_alerts_follow_faults(self) -> None:
+        self.environment["CHAINKEEPER_METRICS_DIR"] = str(self.directory / "targets")
+        self.start_cluster(Chain(("nat",), 4, instance_count=2), [])
+        self.wait_for_sum("controller*", "function_instances", 2)
+        self.send_signal(signal.SIGKILL, "store:0", "nat:0")
+        self.wait_for_sum("controller*", 'cluster_groups{health="degraded"}', 4)
+        self.wait_for_sum("controller*", "function_instances", 1)
+        self.send_signal(signal.SIGKILL, "store:1")
+        self.wait_for_sum("controller*", "cluster_stopped_partitions", 4)
+        self.wait_for_sum("controller*", "cluster_status_available", 1)
+        self.send_signal(signal.SIGKILL, "etcd")
+        self.wait_for_sum("controller*", "cluster_status_available", 0)
+
+    def test_alert_rules_fire_and_dashboard_queries_parse(self) -> None:
+        self.run_promtool("check", "rules", "--lint-fatal", "monitoring/alerts.yml")
+        self.run_promtool("test", "rules", "tests/monitoring/alert_cases.yml")
+        dashboard = json.loads((ROOT_DIRECTORY / "monitoring/dashboard.json").read_text())
+        rules = [{"record": "query", "expr": target["expr"].replace("$__rate_interval", "1m")}
+                 for panel in dashboard["panels"] for target in panel["targets"]]
+        rule_path = self.directory / "dashboard.yml"
+        rule_path.write_text(json.dumps({"groups": [{"name": "dashboard", "rules": rules}]}))
+        self.run_promtool("check", "rules", "--lint=none", str(rule_path))
