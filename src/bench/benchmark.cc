@@ -7,6 +7,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/cpu_plan.h"
 #include "bench/rate_search.h"
 #include "launcher/fault_injector.h"
 #include "verify/verifier.h"
@@ -144,10 +145,13 @@ Report run_benchmark(const LoadedChain& chain, const TrafficModel& model,
   Report report;
   fmt::print(stderr, "Starting {} store nodes with {} partitions\n",
              chain.config.cluster.store_node_count, chain.config.cluster.partition_count);
+  const std::vector<std::uint32_t> all_cpus = list_usable_cpus();
+  if (!options.service_cpus.empty()) pin_thread(options.service_cpus);
   Session session(chain, model, options);
   fmt::print(stderr, "Opening {} flows of {} subscribers\n", model.options.flow_count,
              get_subscriber_count(model.options));
   session.measure(report);
+  pin_thread(all_cpus);
   fmt::print(stderr, "Verifying {} packets\n", report.totals.sent.packet_count);
   session.verify(chain, report);
   return report;

@@ -14,6 +14,7 @@ struct BenchmarkOptions {
   Duration duration{};
   FaultSchedule faults;
   std::uint32_t core_count = 1;
+  std::vector<std::uint32_t> service_cpus;  // See CpuPlan; empty for no pinning.
   GeneratorOptions generator;
   LocalClusterOptions cluster;
 };

@@ -151,6 +151,13 @@ ChainOptions get_default_chain_options(Workload workload, std::uint32_t core_cou
     options.instance_counts = {{"scan_detector", 20}};
   } else {
     options.instance_counts = {{"nat", 4}, {"scan_detector", 4}, {"rate_limiter", 4}, {"ids", 4}};
+    if (store_node_count >= 12) {
+      // One partition per store node gives the largest batches, and a further replica set then
+      // holds only the shards, whose leaders have the most peers.
+      options.partition_count = store_node_count;
+      options.store_node_count += 3;
+      if (workload == Workload::kOperator) options.instance_counts["ids"] = store_node_count / 2;
+    }
   }
   return options;
 }

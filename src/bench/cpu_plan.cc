@@ -1,6 +1,30 @@
 #include "bench/cpu_plan.h"
 
+#include <sched.h>
+
+#include <system_error>
+
 namespace chainkeeper::bench {
+
+std::vector<std::uint32_t> list_usable_cpus() {
+  cpu_set_t mask{};
+  if (sched_getaffinity(0, sizeof(mask), &mask) != 0) {
+    throw std::system_error(errno, std::generic_category(), "sched_getaffinity");
+  }
+  std::vector<std::uint32_t> cpus;
+  for (std::uint32_t cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+void pin_thread(const std::vector<std::uint32_t>& cpus) {
+  cpu_set_t mask{};
+  for (const std::uint32_t cpu : cpus) CPU_SET(cpu, &mask);
+  if (sched_setaffinity(0, sizeof(mask), &mask) != 0) {
+    throw std::system_error(errno, std::generic_category(), "sched_setaffinity");
+  }
+}
 
 std::optional<CpuPlan> plan_dedicated_cpus(const LoadedChain& chain, std::uint32_t thread_count,
                                            std::vector<std::uint32_t> cpus) {
@@ -13,7 +37,7 @@ std::optional<CpuPlan> plan_dedicated_cpus(const LoadedChain& chain, std::uint32
   if (cpus.size() < dedicated_count + (sharing_count + 1) / 2) return std::nullopt;
   const std::size_t shared_cpu_count = cpus.size() - dedicated_count;
 
-  CpuPlan plan;
+  CpuPlan plan{.service_cpus = {cpus.front()}};
   const auto take_cpus = [&](std::size_t count, std::vector<std::uint32_t>& destination) {
     for (; count > 0; --count, cpus.pop_back()) destination.push_back(cpus.back());
   };

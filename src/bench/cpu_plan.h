@@ -11,7 +11,14 @@ namespace chainkeeper::bench {
 struct CpuPlan {
   std::vector<std::uint32_t> node_cpus;  // Of the store nodes, then of each function's instances.
   std::vector<std::uint32_t> generator_cpus;
+  std::vector<std::uint32_t> service_cpus;  // For the controller, etcd and the event reader.
 };
+
+// Returns the CPUs on which this thread may run.
+std::vector<std::uint32_t> list_usable_cpus();
+
+// Restricts this thread, and the threads and processes that it starts, to `cpus`.
+void pin_thread(const std::vector<std::uint32_t>& cpus);
 
 // Gives a CPU of its own to each store node, generator thread and instance that reads payload, and
 // leaves one for the controller and etcd. The other instances share the rest, at most two to a CPU.

@@ -1,7 +1,5 @@
 #include "bench/load_generator.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <future>
 #include <numeric>
@@ -9,6 +7,8 @@
 #include <system_error>
 
 #include <fmt/format.h>
+
+#include "bench/cpu_plan.h"
 
 namespace chainkeeper::bench {
 namespace {
@@ -18,14 +18,6 @@ using namespace std::chrono_literals;
 constexpr Duration kThreadStartDelay = 10ms;
 constexpr Duration kHealthCheckInterval = 500ms;
 constexpr Duration kHistoryTimeout = 60s;
-
-void pin_thread(std::uint32_t cpu) {
-  cpu_set_t cpus{};
-  CPU_SET(cpu, &cpus);
-  if (sched_setaffinity(0, sizeof(cpus), &cpus) != 0) {
-    throw std::system_error(errno, std::generic_category(), fmt::format("pinning to CPU {}", cpu));
-  }
-}
 
 }  // namespace
 
@@ -150,7 +142,7 @@ TrialResult LoadGenerator::run_senders(SenderMethod method, TrialControl& contro
   try {
     for (std::size_t index = 0; index < senders_.size(); ++index) {
       results.push_back(std::async(std::launch::async, [&, index] {
-        if (!options_.cpus.empty()) pin_thread(options_.cpus[index % options_.cpus.size()]);
+        if (!options_.cpus.empty()) pin_thread({options_.cpus[index % options_.cpus.size()]});
         return (*senders_[index].*method)(control);
       }));
     }

@@ -1,5 +1,3 @@
-#include <sched.h>
-
 #include <algorithm>
 #include <system_error>
 
@@ -44,18 +42,6 @@ struct BenchFlags {
   std::optional<Duration> busy_poll_duration;
   bool pins_cpus = false;
 };
-
-std::vector<std::uint32_t> list_usable_cpus() {
-  cpu_set_t mask{};
-  if (sched_getaffinity(0, sizeof(mask), &mask) != 0) {
-    throw std::system_error(errno, std::generic_category(), "sched_getaffinity");
-  }
-  std::vector<std::uint32_t> cpus;
-  for (std::uint32_t cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
-  }
-  return cpus;
-}
 
 // A number without a unit is in seconds.
 Duration parse_trial_duration(const std::string& text) {
@@ -137,11 +123,12 @@ bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags,
 // Where the machine has enough CPUs, the processes are pinned and poll instead of sleeping.
 void assign_cpus(const BenchFlags& flags, const LoadedChain& chain,
                  bench::BenchmarkOptions& options) {
-  const std::vector<std::uint32_t> cpus = list_usable_cpus();
+  const std::vector<std::uint32_t> cpus = bench::list_usable_cpus();
   const auto plan = bench::plan_dedicated_cpus(chain, options.generator.thread_count, cpus);
   if (plan) {
     options.cluster.cpus = plan->node_cpus;
     options.generator.cpus = plan->generator_cpus;
+    options.service_cpus = plan->service_cpus;
   } else if (flags.pins_cpus) {
     const auto generator_cpus =
         cpus.end() - std::min(options.generator.thread_count, options.core_count / 2);
@@ -156,7 +143,7 @@ int run_bench(const BenchFlags& flags, const FunctionRegistry& registry) {
   const bench::Workload workload = bench::parse_workload(flags.workload.name);
   const bench::TrafficOptions traffic =
       make_traffic_options(flags.workload, bench::get_default_flow_count(workload));
-  bench::BenchmarkOptions options = make_benchmark_options(flags, list_usable_cpus());
+  bench::BenchmarkOptions options = make_benchmark_options(flags, bench::list_usable_cpus());
   const LoadedChain chain = load_bench_chain(flags, traffic, options.core_count, registry);
   assign_cpus(flags, chain, options);
   if (!flags.faults_path.empty()) {
