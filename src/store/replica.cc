@@ -192,8 +192,11 @@ void Replica::update_role() {
   if (is_leading() || !raft_.is_ready_leader()) return;
 
   leading_term_ = raft_.get_term();
-  if (!previous_leader_.is_empty() && !is_peer_alive(previous_leader_))
+  if (!previous_leader_.is_empty() && !is_peer_alive(previous_leader_)) {
     ++store_.counters.leader_failover_count;
+    spdlog::info("leading {} in term {}, after {} failed", store_.layout.format_group(group_),
+                 leading_term_, to_string(previous_leader_));
+  }
   previous_leader_ = {};
   if (store_.layout.clock_mode == ClockMode::kLive && !clock_.is_set()) {
     clock_.observe(store_.options.read_wall_clock(), store_.now);

@@ -122,7 +122,7 @@ void StageRouter::select_active_link() {
       if (link.get() == active_ || !link->is_ready_to_take_over()) continue;
       if (is_stalled) {
         active_->penalize();
-        ++counters.instance_failover_count;
+        note_failover(*link, "stalled");
       } else {
         ++counters.instance_move_count;
         counters.moved_record_count += count_uncommitted_records();
@@ -134,9 +134,17 @@ void StageRouter::select_active_link() {
   if (has_failed) active_->penalize();
   has_lost_instance_ |= has_failed;
   InstanceLink* replacement = find_replacement();
-  if (replacement != nullptr && std::exchange(has_lost_instance_, false))
-    ++counters.instance_failover_count;
+  if (replacement != nullptr && std::exchange(has_lost_instance_, false)) {
+    note_failover(*replacement, "failed");
+  }
   switch_to(replacement);
+}
+
+void StageRouter::note_failover(const InstanceLink& replacement, std::string_view cause) {
+  ++context_.store.counters.instance_failover_count;
+  spdlog::info("partition {}: the {} instance {}; switching to {}", context_.partition,
+               context_.store.layout.functions[function_index_].name, cause,
+               to_string(replacement.get_id()));
 }
 
 InstanceLink* StageRouter::find_replacement() const {

@@ -38,6 +38,7 @@ class StageRouter {
   void update_links();
   void select_active_link();
   InstanceLink* find_replacement() const;
+  void note_failover(const InstanceLink& replacement, std::string_view cause);
   void switch_to(InstanceLink* link);
   void suspend();
   std::uint64_t count_uncommitted_records() const;
