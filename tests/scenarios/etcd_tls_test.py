@@ -24,7 +24,8 @@ class EtcdTlsTest(ProductTest):
 
     def start_etcd(self) -> int:
         port = self.reserve_port()
-        client_url, peer_url = f"https://127.0.0.1:{port}", f"http://127.0.0.1:{self.reserve_port()}"
+        client_url = f"https://127.0.0.1:{port}"
+        peer_url = f"http://127.0.0.1:{self.reserve_port()}"
         with (self.directory / "etcd.log").open("wb") as log:
             process = subprocess.Popen(
                 ["etcd", f"--listen-client-urls={client_url}",
