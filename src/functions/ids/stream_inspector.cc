@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <cstring>
 
-#define XXH_INLINE_ALL
 #include <xxhash.h>
+#ifdef __x86_64__
+// Redirects XXH3_64bits to the widest vector instructions of this CPU. The hash is the same.
+#include <xxh_x86dispatch.h>
+#endif
 
 #include "name_parser.h"
 
