@@ -34,7 +34,15 @@ struct IntervalSet {
     return next != intervals.end() && next->begin <= value ? &*next : nullptr;
   }
 
-  bool contains(T value) const { return find(value) != nullptr; }
+  bool contains(T value) const {
+    // Most sets are small, and the branches of a binary search are unpredictable.
+    constexpr std::size_t kMaxLinearSearchCount = 4;
+    if (intervals.size() > kMaxLinearSearchCount) return find(value) != nullptr;
+    bool is_member = false;
+    for (const auto& item : intervals) is_member |= (item.begin <= value) & (value < item.end);
+    return is_member;
+  }
+
   bool is_empty() const { return intervals.empty(); }
 
   bool overlaps(const Interval<T>& interval) const {
