@@ -26,13 +26,12 @@ class GramFilter {
   std::size_t find_candidate(std::string_view bytes, std::size_t offset) const;
 
  private:
-  std::size_t get_word_index(std::uint64_t hash) const {
-    return (hash >> 32U) & (words_.size() - 1);
-  }
-  bool may_contain(std::uint64_t hash) const;
+  bool may_contain(std::uint32_t key) const;
   bool may_have_prefix(std::string_view bytes, std::size_t gram_offset) const;
+  std::size_t find_candidate_with_avx2(std::string_view bytes, std::size_t offset) const;
 
-  std::vector<std::uint32_t> words_;  // A gram clears its bits. The size is a power of two.
+  std::vector<std::uint32_t> words_;  // A key clears its bits. The size is a power of two.
+  int index_shift_;                   // Reduces a 32-bit hash to an index of words_.
 };
 
 }  // namespace chainkeeper::ids
