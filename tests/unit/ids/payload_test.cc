@@ -50,6 +50,24 @@ void check_cases(const std::vector<PayloadCase>& cases) {
   }
 }
 
+TEST(IdsPayloadTest, DecidesConditionsOnAbsentBytesAtTheSegmentEnd) {
+  const auto count_alerts = [](std::string_view options, std::string_view payload,
+                               std::size_t segment_size) {
+    Detector detector(make_rule("tcp", options));
+    open_connection(detector, kClient).write(detector, kOut, payload, segment_size);
+    return detector.take_alerts().size();
+  };
+  constexpr std::string_view kSuffix = R"(content:".exe"; endswith;)";
+  EXPECT_EQ(count_alerts(kSuffix, "a.exe.txt", 9), 0);
+  EXPECT_EQ(count_alerts(kSuffix, "a.exe.txt", 5), 1);
+  constexpr std::string_view kNegation = R"(content:"GET "; content:!"ok"; within:8;)";
+  EXPECT_EQ(count_alerts(kNegation, "GET /ok", 7), 0);
+  EXPECT_EQ(count_alerts(kNegation, "GET /ok", 5), 1);
+  check_cases({{R"(content:"GET "; isdataat:8,relative; content:!"ok"; within:8;)",
+                {"GET /no/index"},
+                {"GET /ok/index", "GET /indexok"}}});
+}
+
 TEST(IdsPayloadTest, I1MatchesContent) {
   check_cases({
       {R"(content:"evil";)", {"evil", "an evil one", "evevil"}, {"EVIL", "evi", "ev il"}},
