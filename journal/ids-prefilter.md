@@ -23,6 +23,7 @@ the minimum of 41 repeats, in each of two runs on a loaded machine.
 AVX2 was no faster than scalar code, so the filter is portable: stride 5, a table of patterns, a
 multiplicative hash, and 64 KiB for 2,000 literals. Vectorscan remains the matcher. It runs on a few
 bytes around each candidate, and on the rest of the packet after six candidates.
+An AVX2 search at stride 5 came later ([compute-cost.md](compute-cost.md)).
 
 With that alone Vectorscan still had 11% of the samples, because each false candidate cost a call on
 a cold database. Testing the five possible 8-byte prefixes in the same filter first took the whole
