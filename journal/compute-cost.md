@@ -26,6 +26,11 @@ Shares of the chain's samples in three runs of each binary, with 100,000 flows:
 The store that had 23% of `process_batch`'s samples looked like a store-forwarding stall, but
 removing the temporary gained nothing measurable.
 
+All changes together, in three later alternating runs, took the detector from 481, 431 and 557 ns per
+packet to 332, 397 and 299 ns. Most of that is the machine's load. Relative to the sum of the other
+functions and the packet handling in the same run, it went from 1.19, 1.21 and 1.19 to 1.07, 1.06 and
+1.11, or about 10%. In the earlier runs that ratio went from 1.16, 1.21 and 1.16 to 1.24, 1.08 and 1.11.
+
 ## The gram filter
 
 The profile could not separate the filters, so they ran alternately in one process: 2,000 literals,
