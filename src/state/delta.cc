@@ -15,14 +15,20 @@ void prefetch_row_changes(const RowStore& rows, ByteView changes) {
 void ReplicatedTables::validate_delta(ByteView delta) const {
   visit_delta_sections(delta, [&](const DeltaSection& section, ByteView changes) {
     std::uint16_t& known_byte_count = validated_row_byte_counts_[section.table_index];
-    if (known_byte_count == 0 && section.table_index < tables_.size()) {
-      known_byte_count = tables_[section.table_index].get_row_byte_count();
+    std::uint32_t slot_count = validated_slot_counts_[section.table_index];
+    if (section.table_index < tables_.size()) {
+      const RowStore& rows = tables_[section.table_index];
+      if (known_byte_count == 0) known_byte_count = rows.get_row_byte_count();
+      slot_count = std::max(slot_count, rows.get_slot_count());
     }
     if (known_byte_count != 0 && known_byte_count != section.row_byte_count) {
       throw DecodeError(fmt::format("delta has rows of {} bytes for table {}, expected {}",
                                     section.row_byte_count, section.table_index, known_byte_count));
     }
-    visit_row_changes(changes, section.row_byte_count, [](const RowChange&) {});
+    visit_row_changes(changes, section.row_byte_count, [&](const RowChange& change) {
+      slot_count = extend_slot_count(slot_count, change.slot);
+    });
+    validated_slot_counts_[section.table_index] = slot_count;
     known_byte_count = section.row_byte_count;
   });
 }

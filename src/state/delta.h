@@ -3,8 +3,13 @@
 //
 // For each changed table: a DeltaSection, then for each row a RowChangeHeader and the new value of
 // every word in its mask. A change with an empty mask erases the row.
+//
+// A change extends a table by at most one page, so a delta cannot make its receiver allocate much
+// more than it writes. Slots are allocated lowest first, and the first row of a page is listed even
+// if it was inserted and erased again.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
@@ -74,6 +79,19 @@ void visit_row_changes(ByteView changes, std::size_t row_byte_count, Visitor vis
   }
 }
 
+// Returns the slot count of a table of `slot_count` slots after a change of `slot`. Throws
+// DecodeError if that skips a page. The first page always counts as present.
+inline std::uint32_t extend_slot_count(std::uint32_t slot_count, std::uint32_t slot) {
+  if (slot < slot_count) [[likely]]
+    return slot_count;
+  const std::uint32_t limit =
+      std::max(slot_count, RowStore::kPageRowCount) + RowStore::kPageRowCount;
+  if (slot >= limit) {
+    throw DecodeError(fmt::format("delta has slot {}, expected less than {}", slot, limit));
+  }
+  return (slot / RowStore::kPageRowCount + 1) * RowStore::kPageRowCount;
+}
+
 // Starts loading the rows that `changes` will write.
 void prefetch_row_changes(const RowStore& rows, ByteView changes);
 
@@ -95,6 +113,7 @@ class ReplicatedTables {
   std::vector<RowStore> tables_;
   // By table; 0 if unknown. A leader validates deltas before the first one has created the table.
   mutable std::array<std::uint16_t, kMaxTableCount> validated_row_byte_counts_{};
+  mutable std::array<std::uint32_t, kMaxTableCount> validated_slot_counts_{};
 };
 
 }  // namespace chainkeeper

@@ -25,6 +25,8 @@ std::uint64_t load_word(const std::uint8_t* row, std::size_t offset = 0) {
 
 bool is_used(const std::uint8_t* row) { return (load_word(row) & kUsedFlag) != 0; }
 
+bool is_page_start(std::uint32_t slot) { return slot != 0 && slot % RowStore::kPageRowCount == 0; }
+
 Time get_timer_deadline(const std::uint8_t* row) {
   return is_used(row) ? detail::get_row_deadline(row) : kNever;
 }
@@ -173,7 +175,7 @@ void RawTable::write_delta(std::size_t table_index, ByteWriter& writer) {
         mask |= static_cast<std::uint32_t>(has_changed) << (offset / kWordBytes);
       }
     }
-    if (mask != 0 || is_used(original) != is_used(row)) {
+    if (mask != 0 || is_used(original) != is_used(row) || (!is_used(row) && is_page_start(slot))) {
       store_unaligned(output, RowChangeHeader{slot, mask});
       output = words;
     }
@@ -197,6 +199,7 @@ void RawTable::apply_changes(const DeltaSection& section, ByteView changes) {
   prefetch_row_changes(rows_, changes);
   const std::uint32_t key_mask = ((1U << (key_byte_count_ / kWordBytes)) - 1) << 1U;
   visit_row_changes(changes, row_byte_count, [&](const RowChange& change) {
+    extend_slot_count(rows_.get_slot_count(), change.slot);
     std::uint8_t* row = rows_.get_mutable_row(change.slot);
     if (change.word_mask != 0 && (change.word_mask & (key_mask | 1U)) == 0) {
       change.apply_to(row, row_byte_count);

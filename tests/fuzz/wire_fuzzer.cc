@@ -9,7 +9,6 @@
 #include "chainkeeper/packet_builder.h"
 #include "edge/cluster_client.h"
 #include "instance/instance_node.h"
-#include "state/delta.h"
 #include "store/store_node.h"
 
 namespace chainkeeper {
@@ -99,31 +98,6 @@ bool is_trusted(const Delivery& delivery) {
 
 // The port of a node is its index.
 NodeId make_node_id(std::uint16_t index) { return {index + 1U, {1, index}}; }
-
-// A table grows to any slot that a well-formed delta names, which would exhaust the fuzzer's
-// memory.
-bool has_large_slot(ByteView message) {
-  constexpr std::uint32_t kMaxSlot = 1U << 16U;
-  bool is_large = false;
-  const auto check_deltas = [&](const auto& deltas) {
-    for (const ByteView delta : deltas) {
-      visit_delta_sections(delta, [&](const DeltaSection& section, ByteView changes) {
-        visit_row_changes(changes, section.row_byte_count,
-                          [&](const RowChange& change) { is_large |= change.slot > kMaxSlot; });
-      });
-    }
-  };
-  try {
-    dispatch(
-        message, [&](const FollowBatch& batch) { check_deltas(batch.deltas); },
-        [&](const BatchResult& result) {
-          check_deltas(decode_from_bytes<FunctionResult>(result.result).deltas);
-        });
-  } catch (const DecodeError&) {
-    // The node must reject the message itself.
-  }
-  return is_large;
-}
 
 class QueueTransport final : public Transport {
  public:
@@ -254,7 +228,7 @@ class CorruptedCluster {
     try {
       if (delivery.is_datagram) {
         node.handle_datagram(delivery.from.address, delivery.bytes, now_);
-      } else if (!has_large_slot(delivery.bytes)) {
+      } else {
         node.handle_message(delivery.from, delivery.bytes, now_);
       }
     } catch (const DecodeError&) {

@@ -4,6 +4,7 @@
 #include <random>
 #include <set>
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "base/monotonic_time.h"
@@ -152,6 +153,34 @@ TEST(ReplicatedTablesTest, RejectsTwoRowSizesForATableThatDoesNotExistYet) {
   const ReplicatedTables replica;
   replica.validate_delta(get_bytes(DeltaSection{.row_byte_count = 16}));
   EXPECT_THROW(replica.validate_delta(get_bytes(DeltaSection{.row_byte_count = 24})), DecodeError);
+}
+
+TEST(ReplicatedTablesTest, RejectsASlotThatSkipsAPage) {
+  Tables tables;
+  ByteWriter delta;
+  delta.write(DeltaSection{.row_byte_count = 40, .byte_count = sizeof(RowChangeHeader)});
+  delta.write(RowChangeHeader{.slot = 2 * RowStore::kPageRowCount});
+  const auto is_slot_error = testing::ThrowsMessage<DecodeError>(testing::HasSubstr("slot 512"));
+  EXPECT_THAT([&] { ReplicatedTables().validate_delta(delta.get_view()); }, is_slot_error);
+  EXPECT_THAT([&] { tables.set.apply_delta(delta.get_view(), {}); }, is_slot_error);
+}
+
+TEST(ReplicatedTablesTest, AcceptsAHighSlotAboveRowsThatOneBatchInsertedAndErased) {
+  constexpr std::uint32_t kRowCount = 5 * RowStore::kPageRowCount + 7;
+  const auto make_key = [](std::uint32_t index) {
+    return Key{static_cast<std::uint8_t>(index), static_cast<std::uint8_t>(index >> 8U)};
+  };
+  Tables active;
+  for (std::uint32_t index = 0; index <= kRowCount; ++index) active.table.insert(make_key(index));
+  for (std::uint32_t index = 0; index < kRowCount; ++index)
+    active.table.find(make_key(index)).erase();
+  const SharedBytes delta = active.take_delta();
+
+  EXPECT_NO_THROW(ReplicatedTables().validate_delta(delta.get_view()));
+  Tables standby;
+  standby.set.apply_delta(delta.get_view(), {});
+  EXPECT_EQ(standby.table.get_row_count(), 1);
+  EXPECT_EQ(standby.set.compute_digest(), active.set.compute_digest());
 }
 
 }  // namespace
