@@ -34,7 +34,9 @@ class FaultInjector {
   // if a fault failed.
   void finish();
 
-  std::size_t get_injected_count() const { return tasks_.size(); }
+  // Leaves out each `scale`, `move` and `drain` that no controller accepted. Call it after
+  // finish().
+  std::size_t get_injected_count() const { return tasks_.size() - context_.skipped_count; }
 
  private:
   void start_due_faults(double sent_fraction);

@@ -37,7 +37,9 @@ void FaultTask::run_fault() {
   try {
     run_action();
   } catch (const FaultAbandoned& reason) {
-    spdlog::warn("{} did not complete: {}", format_fault(fault_), reason.what());
+    if (!has_effect_) ++context_.skipped_count;
+    spdlog::warn("{} did not {}: {}", format_fault(fault_), has_effect_ ? "complete" : "run",
+                 reason.what());
   } catch (const std::exception& error) {
     throw std::runtime_error(fmt::format("{} failed: {}", format_fault(fault_), error.what()));
   }
@@ -51,14 +53,17 @@ void FaultTask::run_action() {
                             [this] { check_control_plane(); });
     if (fault_.action == FaultAction::kDrain) return drain_nodes(client);
     if (fault_.action == FaultAction::kAddStore) {
+      has_effect_ = true;
       return wait_for_nodes(client, {context_.cluster.add_store()});
     }
     if (fault_.action == FaultAction::kScale) scale_function(client, fault_.instance_count);
     if (fault_.action == FaultAction::kMove) move_partitions(client);
+    has_effect_ = true;
     request_.set_value();
     return wait_for_function(client);
   }
   const std::vector<LocalProcess> targets = wait_for_targets();
+  has_effect_ = true;
   if (fault_.action == FaultAction::kKill) return context_.cluster.kill_processes(targets);
   if (fault_.action == FaultAction::kRestart) return restart_processes(targets);
   if (fault_.action == FaultAction::kWithholdCommits) {
@@ -160,6 +165,7 @@ void FaultTask::drain_nodes(ControllerClient& client) {
   DrainRequest request;
   for (const LocalProcess& node : nodes) request.nodes.push_back(node.id);
   client.send_request(request);
+  has_effect_ = true;
   request_.set_value();
   const auto is_done = [&](const ClusterStatus& status) {
     return status.are_drained(request.nodes) || has_lost_group(status);

@@ -15,6 +15,8 @@ struct FaultContext {
   LocalCluster& cluster;
   std::shared_future<void> cancellation;
   std::atomic<int> control_plane_restart_count = 0;  // Of etcd and controllers, in progress.
+  std::atomic<std::size_t> skipped_count =
+      0;  // Faults that were abandoned before they had an effect.
 };
 
 // Carries out one fault, in the calling thread.
@@ -54,6 +56,7 @@ class FaultTask {
   std::shared_future<void> previous_request_;
   std::promise<void> injection_;
   std::promise<void> request_;
+  bool has_effect_ = false;  // The controller has accepted the request, or none is needed.
 };
 
 }  // namespace chainkeeper

@@ -33,6 +33,16 @@ TEST_F(BenchTest, VerifiesARunInWhichAnInstanceAndAStoreNodeDie) {
   EXPECT_GT(summary["drops"]["rate_limiter"]["over_subscriber_rate"], 0);
 }
 
+TEST_F(BenchTest, DoesNotCountAMoveThatNoControllerAccepted) {
+  const std::string faults = write_file("faults.toml", R"(
+      fault = [{at = 0.1, action = "kill", target = "controller"},
+               {at = 0.9, action = "move", target = "nat", fraction = 0.5}])");
+
+  const Json summary = run_bench({"--rate", "1000", "--duration", "1s", "--faults", faults});
+
+  EXPECT_EQ(summary["faults_injected"], 1);
+}
+
 TEST_F(BenchTest, EndsAnOverloadedRunAndCountsItsLostPackets) {
   const Json summary = run_bench({"--workload", "shared", "--rate", "1e9", "--duration", "1s"});
 
