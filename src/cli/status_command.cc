@@ -79,6 +79,17 @@ void print_nodes(const Json& nodes, const std::string& role) {
   print_table(rows);
 }
 
+void print_spare_store_note(const Json& status) {
+  const auto is_spare_store = [](const Json& node) {
+    return node["role"] == "store" && node["state"] == "spare";
+  };
+  if (!status.contains("replicas") || std::ranges::none_of(status["nodes"], is_spare_store)) return;
+  fmt::print(
+      "Store nodes carry load in sets of {}. A spare carries none until it replaces a member or "
+      "completes a set.\n",
+      format_cell(status["replicas"]));
+}
+
 void print_partitions(const Json& partitions, const Json& functions) {
   TextTable rows{{"PARTITION", "HEALTH", "LEADER", "REPLICAS", "PACKETS", "LAG"}};
   for (const Json& function : functions) rows.front().push_back(function["name"]);
@@ -105,6 +116,7 @@ void print_status(const Json& status, bool lists_partitions) {
   if (!status["problems"].empty()) fmt::print("\n");
   for (const Json& problem : status["problems"]) fmt::print("! {}.\n", format_cell(problem));
   print_nodes(status["nodes"], "store");
+  print_spare_store_note(status);
   print_nodes(status["nodes"], "instance");
   if (!lists_partitions || !status.contains("partitions")) return;
   fmt::print("\n");
