@@ -10,8 +10,6 @@ constexpr Duration kPlanPropagationDelay = 2500ms;
 constexpr Duration kLoadErrorDelay = 2s;
 // Lets the leader's report show the effect of a record before another is submitted.
 constexpr Duration kResubmitDelay = 1s;
-// Bounds the bundles that are on their way to instances.
-constexpr std::size_t kMaxUnacknowledgedByteCount = std::size_t{128} << 20U;
 
 bool contains_version(const std::vector<ConfigVersion>& versions, ConfigVersion version) {
   return std::ranges::find(versions, version) != versions.end();
@@ -28,10 +26,11 @@ bool ConfigReconciler::reconcile_config(const ClusterView& view, const Placement
                                         bool is_spec_published, CommandSender& sender,
                                         MonotonicTime now) {
   observe_spec(view.spec, now);
+  const bool is_replicated = replicator_.replicate_bundles(view, sender);
   is_loaded_ = load_functions(view, placement, sender);
   is_active_ = activate_config(view, is_spec_published, now);
   if (is_loaded_) load_messages_.clear();
-  return is_loaded_ && is_active_ && !view.spec.pending_config;
+  return is_replicated && is_loaded_ && is_active_ && !view.spec.pending_config;
 }
 
 std::optional<ClusterSpec> ConfigReconciler::advance_reload(const ClusterView& view,
@@ -77,18 +76,24 @@ void ConfigReconciler::observe_spec(const ClusterSpec& spec, MonotonicTime now) 
 
 bool ConfigReconciler::load_functions(const ClusterView& view, const Placement& placement,
                                       CommandSender& sender) {
+  std::map<ConfigVersion, const PackedBundle*> bundles;
+  for (const auto* source : {&view.spec.bundles, &replicator_.get_restored_bundles()}) {
+    for (const auto& [version, bundle] : *source) bundles.try_emplace(version, &bundle);
+  }
   bool is_loaded = true;
   std::size_t byte_count = 0;
   for (std::size_t function = 0; function < placement.functions.size(); ++function) {
     for (const Candidate& instance : placement.functions[function].instances) {
       const KnownNode* node = view.registry.find_live_node(instance.id);
       if (node == nullptr) continue;
-      for (const auto& [version, bundle] : view.spec.bundles) {
+      for (const auto& [version, bundle] : bundles) {
         is_loaded &= contains_version(node->report.loaded_versions, version);
-        if (!lacks_version(node->report, version) || byte_count > kMaxUnacknowledgedByteCount) {
+        if (!lacks_version(node->report, version) ||
+            byte_count > kMaxUnacknowledgedBundleByteCount) {
           continue;
         }
-        const SharedBytes& message = get_load_message(view.spec, version, function);
+        const SharedBytes& message =
+            get_load_message(view.get_cluster_id(), version, *bundle, function);
         sender.send_encoded_command(node->id, static_cast<std::uint64_t>(version), message);
         byte_count += message.size();
       }
@@ -97,13 +102,14 @@ bool ConfigReconciler::load_functions(const ClusterView& view, const Placement& 
   return is_loaded;
 }
 
-const SharedBytes& ConfigReconciler::get_load_message(const ClusterSpec& spec,
+const SharedBytes& ConfigReconciler::get_load_message(std::uint64_t cluster_id,
                                                       ConfigVersion version,
+                                                      const PackedBundle& bundle,
                                                       std::uint8_t function_index) {
   SharedBytes& message = load_messages_[{version, function_index}];
   if (message.empty()) {
-    message = CommandSender::encode_message(LoadFunction{spec.layout.cluster_id, function_index,
-                                                         unpack_bundle(spec.bundles.at(version))});
+    message = CommandSender::encode_message(
+        LoadFunction{cluster_id, function_index, unpack_bundle(bundle)});
   }
   return message;
 }
@@ -115,9 +121,14 @@ bool ConfigReconciler::activate_config(const ClusterView& view, bool is_spec_pub
   for (std::uint32_t partition = 0; partition < view.spec.layout.partition_count; ++partition) {
     const GroupView& group = view.groups[partition];
     const PartitionReport* report = group.find_partition_report();
-    if (report != nullptr && report->config_version == version) continue;
+    if (report != nullptr && report->config_version == version &&
+        report->stamped_config_version == version)
+      continue;
     is_active = false;
     if (report == nullptr || !is_spec_published || now < activation_time_) continue;
+    if (!group.has_quorum([&](const NodeId& voter) { return has_bundle(view, voter, version); })) {
+      continue;
+    }
     if (edge_ == nullptr) {
       edge_ = std::make_unique<ClusterClient>(transport_, ClusterAccess{view.spec.layout});
       next_submit_times_.resize(view.spec.layout.partition_count);

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "control/bundle_replicator.h"
 #include "control/cluster_view.h"
 #include "control/command_sender.h"
 #include "control/planner.h"
@@ -28,17 +29,21 @@ class ConfigReconciler {
   // no longer in use.
   std::optional<ClusterSpec> advance_reload(const ClusterView& view, MonotonicTime now) const;
 
+  // Throws DecodeError.
+  void handle_bundle(const StoredBundle& bundle) { replicator_.handle_bundle(bundle); }
+
   // Returns the edge that submits the records, or nullptr if none was needed yet.
   Node* find_edge() { return edge_.get(); }
 
  private:
   void observe_spec(const ClusterSpec& spec, MonotonicTime now);
   bool load_functions(const ClusterView& view, const Placement& placement, CommandSender& sender);
-  const SharedBytes& get_load_message(const ClusterSpec& spec, ConfigVersion version,
-                                      std::uint8_t function_index);
+  const SharedBytes& get_load_message(std::uint64_t cluster_id, ConfigVersion version,
+                                      const PackedBundle& bundle, std::uint8_t function_index);
   bool activate_config(const ClusterView& view, bool is_spec_published, MonotonicTime now);
 
   Transport& transport_;
+  BundleReplicator replicator_;
   std::map<std::pair<ConfigVersion, std::uint8_t>, SharedBytes> load_messages_;
   std::optional<ConfigVersion> pending_version_;
   MonotonicTime pending_start_time_;

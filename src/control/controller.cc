@@ -50,6 +50,7 @@ void Controller::handle_election(std::optional<ClusterSpec> stored, MonotonicTim
 
 void Controller::handle_deposition() {
   is_elected_ = false;
+  is_spec_confirmed_ = false;
   has_input_ = true;
   summary_hash_ = 0;
   quorum_times_.clear();
@@ -71,6 +72,9 @@ void Controller::handle_message(const NodeId& from, ByteView message, MonotonicT
   dispatch(
       message, [&](NodeReport report) { registry_.record_report(from, std::move(report), now); },
       [&](const ClusterDocument& document) { handle_document(document); },
+      [&](const StoredBundle& bundle) {
+        if (config_reconciler_) config_reconciler_->handle_bundle(bundle);
+      },
       [&](ControlRequest request) {
         if (requests_.size() < kMaxPendingRequestCount) {
           requests_.push_back({from, std::move(request)});
@@ -118,8 +122,9 @@ void Controller::run_round(MonotonicTime now) {
   if (!is_ready || !spec_) return answer_requests(nullptr, is_ready);
   ClusterView view(*spec_, registry_);
   mark_recent_quorums(view, now);
+  confirm_spec(view, now);
   reconcile(view, now);
-  advance_spec(view, now);
+  if (is_spec_confirmed_) advance_spec(view, now);
   answer_requests(&view, is_ready);
 }
 
@@ -129,6 +134,12 @@ void Controller::mark_recent_quorums(ClusterView& view, MonotonicTime now) {
     if (group.leader.report != nullptr || group.has_quorum()) quorum_time = now;
     group.had_recent_quorum = now < quorum_time + options_.node_timeout;
   }
+}
+
+void Controller::confirm_spec(const ClusterView& view, MonotonicTime now) {
+  const auto has_quorum = [](const GroupView& group) { return group.has_quorum(); };
+  is_spec_confirmed_ = is_spec_confirmed_ || std::ranges::all_of(view.groups, has_quorum) ||
+                       (!view.stores.empty() && now >= settling_end_ + options_.restart_timeout);
 }
 
 // Returns whether a store node holds a spec that this controller must adopt before it acts.
@@ -198,17 +209,20 @@ bool Controller::publish_spec(const ClusterView& view) {
     storage_.publish_summary(summary);
   }
 
+  // The plan has no live member while it lags behind store nodes that have just reported.
+  bool has_holder = false;
   bool is_published = true;
   const auto& sets = planner_->get_placement().replicas.replica_sets;
   for (const auto& set : std::span(sets).first(std::min(sets.size(), kDocumentSetCount))) {
     for (const NodeId& member : set) {
       const KnownNode* store = registry_.find_live_node(member);
+      has_holder |= store != nullptr;
       if (store == nullptr || store->report.document_revision >= view.spec.revision) continue;
       sender_.send_encoded_command(member, view.spec.revision, document_message_);
       is_published = false;
     }
   }
-  return is_published;
+  return has_holder && is_published;
 }
 
 // Makes the changes of the spec that follow from progress, and not from a request.
@@ -283,6 +297,9 @@ std::optional<ControlReply> Controller::answer_request(const OperatorRequest& re
   if (is_status) return ControlReply{.status = describe_cluster(view)};
   if (unsaved_spec_) return make_unavailable_reply("the controller is waiting for etcd");
   if (view == nullptr && init == nullptr) throw InputError("there is no cluster; run `init` first");
+  if (view != nullptr && !is_spec_confirmed_ && !std::holds_alternative<RecoverRequest>(request)) {
+    return make_unavailable_reply("the controller is waiting for a quorum of each group to report");
+  }
 
   ClusterSpec next = view == nullptr ? make_initial_spec(*init, registry_) : *spec_;
   if (view != nullptr) {
@@ -290,6 +307,7 @@ std::optional<ControlReply> Controller::answer_request(const OperatorRequest& re
     if (encode_spec(next) == encode_spec(*spec_)) return ControlReply{};
   }
   if (skips_settling) settling_end_ = {};
+  if (view == nullptr) is_spec_confirmed_ = true;
   ++next.revision;
   save_spec(std::move(next));
   return std::nullopt;

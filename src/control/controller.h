@@ -33,7 +33,8 @@ struct ControllerOptions {
   Duration node_timeout = 2s;
   // A new controller collects reports for this long before it acts.
   Duration settling_time = 1s;
-  // How long a replica set without a spare waits for its dead member to restart.
+  // How long a replica set without a spare waits for its dead member to restart, and a new
+  // controller for the reports of a group without a quorum before it changes the spec.
   Duration restart_timeout = 30s;
 };
 
@@ -62,6 +63,7 @@ class Controller final : public Node {
   void detect_stall(MonotonicTime now);
   void run_round(MonotonicTime now);
   void mark_recent_quorums(ClusterView& view, MonotonicTime now);
+  void confirm_spec(const ClusterView& view, MonotonicTime now);
   bool request_newer_documents();
   bool supersedes_spec(std::uint64_t cluster_id, std::uint64_t revision) const;
   void handle_document(const ClusterDocument& document);
@@ -83,6 +85,9 @@ class Controller final : public Node {
   CommandSender sender_;
 
   bool is_elected_ = false;
+  // Whether enough store nodes have reported since the election to rule out a newer spec. A change
+  // before that could give an old spec a revision that hides the newer one.
+  bool is_spec_confirmed_ = false;
   std::optional<ClusterSpec> spec_;  // Durable. Commands follow only from this one.
   std::optional<ClusterSpec> unsaved_spec_;
   SharedBytes document_message_;  // Encodes spec_.

@@ -3,6 +3,7 @@
 #include <map>
 #include <tuple>
 
+#include "control/bundle_replicator.h"
 #include "raft/membership.h"
 
 namespace chainkeeper {
@@ -63,7 +64,8 @@ void change_memberships(const ClusterView& view, std::vector<MembershipChange> c
     const auto is_busy = [&](const NodeId& node) {
       return transfer_counts[node] >= kMaxTransfersPerNode;
     };
-    if (std::ranges::any_of(involved, is_busy)) continue;
+    if (std::ranges::any_of(involved, is_busy) || !have_bundles_of_group(view, *group, voters))
+      continue;
     for (const NodeId& node : involved) ++transfer_counts[node];
     sender.send_command(group->leader.node, SetVoters{view.get_cluster_id(), group->group, voters});
   }

@@ -38,6 +38,7 @@ struct PartitionReport {
   InstanceAssignment assignment;
   std::vector<StageReport> stages;           // By function.
   ConfigVersion config_version{};            // As of the checkpoint.
+  ConfigVersion stamped_config_version{};    // After the last stamped record.
   Time time;                                 // As of the checkpoint.
   std::uint64_t stamped_record_count = 0;    // Without ticks.
   std::uint64_t committed_record_count = 0;  // Without ticks.
@@ -94,6 +95,7 @@ struct NodeReport {
 
   // Only from a store node.
   std::uint64_t document_revision = 0;
+  std::vector<ConfigVersion> stored_versions;  // Of each StoredBundle that it keeps.
   std::vector<ReplicaReport> replicas;
 
   // Only from an instance.
@@ -200,6 +202,20 @@ struct ClusterDocument {
 
 struct RequestDocument {
   static constexpr MessageType kType = MessageType::kRequestDocument;
+};
+
+// A configuration, opaque to store nodes. They keep it at least while one of their replicas uses
+// it, and answer RequestBundle with it, so that it is as durable as the records that need it.
+struct StoredBundle {
+  static constexpr MessageType kType = MessageType::kStoredBundle;
+  std::uint64_t cluster_id = 0;
+  ConfigVersion version{};
+  std::string content;
+};
+
+struct RequestBundle {
+  static constexpr MessageType kType = MessageType::kRequestBundle;
+  ConfigVersion version{};
 };
 
 // Makes a store node that allows fault injection append no commit entries for `duration`, so that

@@ -122,6 +122,8 @@ enum class MessageType : std::uint8_t {
   kRequestDocument,
   kClusterDocument,
   kWithholdCommits,
+  kRequestBundle,
+  kStoredBundle,
 
   kFirstControllerMessage = 64,  // The controller's own requests and replies start here.
 };

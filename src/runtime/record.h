@@ -85,9 +85,9 @@ inline std::size_t count_records(ByteView records) {
 
 std::vector<std::uint8_t> make_command_body(std::size_t function_index, std::string_view json);
 
-// A reload that takes effect only if its sender had seen every earlier reload of the partition.
-// Otherwise the leader stamps it with the current version. A delayed record of a former controller
-// could else name a version that no instance can load any more.
+// A reload that takes effect only if its sender had seen every earlier reload of the partition, and
+// the leader has its bundle. Otherwise the leader stamps it with the current version. A delayed
+// record of a former controller could else name a version that no instance can load any more.
 struct ConditionalReload {
   ConfigVersion version{};
   std::uint64_t observed_sequence = 0;  // The sender knows the records before this one.

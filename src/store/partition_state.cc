@@ -208,6 +208,7 @@ void PartitionState::fill_report(ReplicaReport& report) const {
   PartitionReport& partition = report.partition.emplace();
   partition.assignment = core_.assignment;
   partition.config_version = checkpoint_.config_version;
+  partition.stamped_config_version = get_stamped().config_version;
   partition.time = checkpoint_.time;
   partition.stamped_record_count = get_stamped().next_sequence;
   partition.committed_record_count = checkpoint_.next_sequence;

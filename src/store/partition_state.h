@@ -51,6 +51,9 @@ class PartitionState final : public StateMachine {
   Snapshot take_snapshot(bool is_for_replica) override;
   void load_piece(SnapshotPiece&& piece) override;
   void fill_report(ReplicaReport& report) const override;
+  void append_used_versions(std::vector<ConfigVersion>& versions) const override {
+    versions.insert(versions.end(), {checkpoint_.config_version, get_stamped().config_version});
+  }
 
   // Appends the pages of one function.
   void share_function_pages(std::size_t function_index, Snapshot& snapshot);

@@ -55,6 +55,9 @@ class Replica final : private RaftHost {
 
   GroupLocation get_location() const;
   ReplicaReport make_report() const;
+  void append_used_versions(std::vector<ConfigVersion>& versions) const {
+    if (state_) state_->append_used_versions(versions);
+  }
 
  private:
   struct Download {

@@ -67,7 +67,8 @@ std::size_t Stamper::add_records(const StampEntry& header, ByteView records) {
 void Stamper::stamp_reload(MutableByteView body) {
   const bool is_outdated =
       body.size() == sizeof(ConditionalReload) &&
-      load_unaligned<ConditionalReload>(body.data()).observed_sequence < reload_end_sequence_;
+      (load_unaligned<ConditionalReload>(body.data()).observed_sequence < reload_end_sequence_ ||
+       context_.store.bundles.find_bundle(get_reload_version(body)) == nullptr);
   if (is_outdated) store_unaligned(body.data(), config_version_);
   open_header_.reloaded_version = config_version_ = get_reload_version(body);
   reload_end_sequence_ = next_sequence_;

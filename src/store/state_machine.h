@@ -25,6 +25,9 @@ class StateMachine {
   virtual void load_piece(SnapshotPiece&& piece) = 0;
 
   virtual void fill_report(ReplicaReport& report) const = 0;
+
+  // Appends each configuration that an instance needs in order to continue from this state.
+  virtual void append_used_versions(std::vector<ConfigVersion>& /*versions*/) const {}
 };
 
 // Continues a group's time with this process's monotonic clock, so that neither a new leader nor a

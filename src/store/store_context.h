@@ -9,6 +9,7 @@
 #include "protocol/report_schedule.h"
 #include "protocol/snapshot.h"
 #include "runtime/batch.h"
+#include "store/bundle_store.h"
 
 namespace chainkeeper {
 
@@ -36,6 +37,7 @@ struct StoreContext {
   PeerMonitor peers;
   SnapshotServer snapshots;
   ReportSchedule reports;
+  BundleStore bundles;
   ClusterLayout layout;
   std::vector<const FunctionType*> function_types;  // Parallel to layout.functions.
   NodeCounters counters;

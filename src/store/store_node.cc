@@ -18,7 +18,8 @@ NodeReport StoreNode::make_report() const {
                     .cluster_id = store_.layout.cluster_id,
                     .routes_revision = routes_revision_,
                     .counters = store_.counters,
-                    .document_revision = document_.revision};
+                    .document_revision = document_.revision,
+                    .stored_versions = store_.bundles.list_versions()};
   for (const auto& [group, replica] : replicas_) report.replicas.push_back(replica->make_report());
   return report;
 }
@@ -165,6 +166,7 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
         if (leader != nullptr && is_own_cluster(command.cluster_id))
           leader->handle_assignment(command.assignment);
       },
+      [&](StoredBundle bundle) { store_bundle(std::move(bundle)); },
       [&](ClusterDocument document) {
         if (is_own_cluster(document.cluster_id) && document.revision > document_.revision) {
           document_ = std::move(document);
@@ -174,6 +176,11 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
   dispatch(
       message, [&](const RequestReport&) { store_.transport.send_message(from, make_report()); },
       [&](const RequestDocument&) { store_.transport.send_message(from, document_); },
+      [&](const RequestBundle& request) {
+        if (const StoredBundle* bundle = store_.bundles.find_bundle(request.version)) {
+          store_.transport.send_message(from, *bundle);
+        }
+      },
       [&](const WithholdCommits& command) {
         if (!store_.options.allows_fault_injection) return;
         store_.withhold_commits_until =
@@ -189,6 +196,13 @@ void StoreNode::join_cluster(const ClusterLayout& layout) {
   } catch (const InputError& error) {
     spdlog::error("cannot join cluster {:016x}: {}", layout.cluster_id, error.what());
   }
+}
+
+void StoreNode::store_bundle(StoredBundle bundle) {
+  if (!is_own_cluster(bundle.cluster_id)) return;
+  std::vector<ConfigVersion> used_versions;
+  for (const auto& [group, replica] : replicas_) replica->append_used_versions(used_versions);
+  store_.bundles.add_bundle(std::move(bundle), used_versions);
 }
 
 void StoreNode::answer_location_query(const SocketAddress& from, const LocateGroup& query) {

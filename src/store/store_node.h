@@ -27,6 +27,7 @@ class StoreNode final : public Node {
   bool handle_snapshot_message(const NodeId& from, ByteView message);
   void handle_control_message(const NodeId& from, ByteView message);
   void join_cluster(const ClusterLayout& layout);
+  void store_bundle(StoredBundle bundle);
   void answer_location_query(const SocketAddress& from, const LocateGroup& query);
 
   bool is_own_cluster(std::uint64_t cluster_id) const {

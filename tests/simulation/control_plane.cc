@@ -31,8 +31,12 @@ Process* ControlPlane::find_elected_controller() const {
 void ControlPlane::stop_etcd(Duration duration, EtcdDisk disk) {
   outage_end_ = std::max(outage_end_, scheduler_.get_time() + duration);
   if (disk == EtcdDisk::kIntact) return;
+  roll_back_etcd(disk == EtcdDisk::kOld ? random_.draw_below(stored_specs_.size() + 1) : 0);
+}
+
+void ControlPlane::roll_back_etcd(std::size_t write_count) {
   lease_holder_ = nullptr;
-  stored_specs_.resize(disk == EtcdDisk::kOld ? random_.draw_below(stored_specs_.size() + 1) : 0);
+  stored_specs_.resize(write_count);
 }
 
 void ControlPlane::cut_from_etcd(std::size_t controller_index, Duration duration) {

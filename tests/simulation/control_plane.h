@@ -35,8 +35,11 @@ class ControlPlane {
   }
 
   void stop_etcd(Duration duration, EtcdDisk disk);
+  std::size_t get_etcd_write_count() const { return stored_specs_.size(); }
+  // Makes etcd forget the election, and all but its first `write_count` writes.
+  void roll_back_etcd(std::size_t write_count);
   void cut_from_etcd(std::size_t controller_index, Duration duration);
-  // Ends both of the faults above.
+  // Ends the outage and the cuts.
   void heal();
 
  private:

@@ -67,6 +67,92 @@ TEST_F(RegressionTest, ReloadWaitsUntilStoreNodesHaveTheSpec) {
   EXPECT_EQ(get_partition_report(0).config_version, version);
 }
 
+TEST_F(RegressionTest, SpecIsNotPublishedWhileThePlanHasNoStoreNode) {
+  Cluster& cluster = start_cluster();
+  const ConfigVersion old_version = get_partition_report(0).config_version;
+  drop_if<NodeReport>(
+      [](const Envelope&, const NodeReport& report) { return report.role == NodeRole::kStore; });
+  cluster.get_control_plane().start_controller(0);
+  cluster.run_for(1s);
+  const ReloadRequest request = cluster.make_reload_request(old_version);
+  cluster.get_operator().send_request(request);
+  // The store nodes report now, and the plan takes them in only after its quiet period.
+  drop_if<ClusterDocument>([](const Envelope&, const ClusterDocument&) { return true; });
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.call_controller(StatusRequest{}).status->config.version,
+            request.config.version);
+  EXPECT_EQ(get_partition_report(0).config_version, old_version);
+  cluster.finish();
+}
+
+TEST_F(RegressionTest, OldSpecIsNotChangedBeforeTheStoreNodesReport) {
+  Cluster& cluster = start_cluster();
+  ControlPlane& control_plane = cluster.get_control_plane();
+  const std::size_t write_count = control_plane.get_etcd_write_count();
+  const ConfigVersion version = start_reload();
+  cluster.wait_for_convergence();
+
+  drop_if<NodeReport>([](const Envelope&, const NodeReport&) { return true; });
+  control_plane.roll_back_etcd(write_count);
+  control_plane.start_controller(0);
+  // These changes would take the old spec's revision past that of the store nodes' copy.
+  for (std::uint32_t count = 0; count < 10; ++count) {
+    cluster.get_operator().send_request(ScaleRequest{0, 1 + count % 2});
+    cluster.run_for(200ms);
+  }
+  EXPECT_EQ(control_plane.get_etcd_write_count(), write_count);
+  cluster.finish();
+  EXPECT_EQ(get_partition_report(0).config_version, version);
+}
+
+TEST_F(RegressionTest, VersionInUseIsLoadableUnderASpecThatLacksIt) {
+  Cluster& cluster = start_cluster();
+  ClusterSpec spec;
+  observe<ClusterDocument>([&](const Envelope&, const ClusterDocument& document) {
+    if (spec.revision == 0) spec = decode_spec(document.content.get_view());
+  });
+  const ConfigVersion version = start_reload();
+  cluster.wait_for_convergence();
+  ASSERT_EQ(get_partition_report(0).config_version, version);
+
+  // A history without the reload has reached a higher revision, and no instance has the version.
+  spec.revision += 100;
+  spec.pending_config.reset();
+  spec.bundles.erase(version);
+  cluster.send_command(*cluster.get_control_plane().find_elected_controller(),
+                       ClusterDocument{spec.layout.cluster_id, spec.revision,
+                                       SharedBytes::copy_from(get_text_bytes(encode_spec(spec)))});
+  for (Process* instance : cluster.get_instances()) cluster.get_network().kill(*instance);
+  cluster.run_for(100ms);
+  ASSERT_EQ(get_partition_report(0).config_version, version);
+  cluster.finish();
+  EXPECT_EQ(get_partition_report(0).config_version, spec.config.version);
+}
+
+TEST_F(RegressionTest, ReloadWaitsUntilAQuorumHasItsBundle) {
+  Cluster& cluster = start_cluster();
+  const Process* leader = wait_for_leader(kFirstPartition).process;
+  drop_if<StoredBundle>(
+      [&](const Envelope& envelope, const StoredBundle&) { return envelope.to != leader; });
+  const ConfigVersion version = start_reload();
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.call_controller(StatusRequest{}).status->config.version, version);
+  EXPECT_NE(get_partition_report(0).config_version, version);
+  cluster.finish();
+  EXPECT_EQ(get_partition_report(0).config_version, version);
+}
+
+TEST_F(RegressionTest, StoreNodeJoinsAPartitionOnlyWithItsBundle) {
+  settings.store_count = 3;
+  Cluster& cluster = start_cluster();
+  drop_if<StoredBundle>([](const Envelope&, const StoredBundle&) { return true; });
+  const NodeId restarted = cluster.start_store(0).get_id();
+  cluster.run_for(2s);
+  ASSERT_EQ(std::ranges::count(wait_for_leader(kFirstShard).report.voters, restarted), 1);
+  EXPECT_EQ(std::ranges::count(wait_for_leader(kFirstPartition).report.voters, restarted), 0);
+  cluster.finish();
+}
+
 TEST_F(RegressionTest, GroupIsNotLostWhileTheReportOfItsNewVoterIsLate) {
   settings.replica_count = 1;
   settings.store_count = 2;
