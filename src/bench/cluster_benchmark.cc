@@ -58,10 +58,10 @@ Json describe_late_seconds(const TrialResult& result) {
   return seconds;
 }
 
-class Session {
+class CoordinatedSession {
  public:
-  Session(const LoadedChain& chain, const TrafficModel& model,
-          const ClusterBenchmarkOptions& options)
+  CoordinatedSession(const LoadedChain& chain, const TrafficModel& model,
+                     const ClusterBenchmarkOptions& options)
       : chain_(chain), model_(model), options_(options), coordinator_(options.address) {}
 
   ClusterReport run() {
@@ -105,7 +105,7 @@ class Session {
     Report& report = result_.report;
     if (options_.rates.empty()) {
       search_rate(kInitialRatePerNode * options_.node_count, options_.duration,
-                  std::bind_front(&Session::measure_trial, this));
+                  std::bind_front(&CoordinatedSession::measure_trial, this));
       if (report.measurement.result.meets_limit()) {
         report.highest_rate = report.measurement.plan.packets_per_second;
       }
@@ -175,7 +175,7 @@ class Session {
 
 ClusterReport run_cluster_benchmark(const LoadedChain& chain, const TrafficModel& model,
                                     const ClusterBenchmarkOptions& options) {
-  return Session(chain, model, options).run();
+  return CoordinatedSession(chain, model, options).run();
 }
 
 }  // namespace chainkeeper::bench

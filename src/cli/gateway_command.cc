@@ -21,7 +21,7 @@ namespace {
 
 constexpr Duration kLookupInterval = 1s;
 constexpr Duration kDrainTimeout = 1s;
-constexpr Duration kMaxWait = 50ms;
+constexpr Duration kMaxGatewayWait = 50ms;
 
 struct SideOptions {
   std::optional<std::uint32_t> mtu;
@@ -183,7 +183,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
   };
   MonotonicTime report_time = get_monotonic_time();
   while (!is_stop_requested) {
-    gateway.run_once(kMaxWait);
+    gateway.run_once(kMaxGatewayWait);
     if (metrics && metrics->is_snapshot_requested()) {
       metrics->publish_snapshot(
           std::bind_front(add_gateway_metrics, gateway.build_report(registry)));

@@ -27,7 +27,7 @@ namespace chainkeeper {
 namespace {
 
 // Bounds how long a scrape waits for an idle event loop.
-constexpr Duration kMaxWait = 100ms;
+constexpr Duration kMaxNodeWait = 100ms;
 constexpr Duration kStatusTimeout = 1s;
 
 struct ProcessOptions {
@@ -106,7 +106,7 @@ NodeOptions complete_node_options(NodeOptions node, std::string_view role, const
   fmt::print("{}\n", to_string(transport.get_id()));
   std::fflush(stdout);
   while (true) {
-    transport.run_once(node, kMaxWait);
+    transport.run_once(node, kMaxNodeWait);
     if (metrics != nullptr && metrics->is_snapshot_requested())
       metrics->publish_snapshot(take_snapshot());
   }

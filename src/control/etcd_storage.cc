@@ -39,7 +39,7 @@ void EtcdStorage::resign() {
   worker_.join();
   try {
     if (lease_ != 0) etcd_.revoke_lease(lease_);
-  } catch (const EtcdError& error) {
+  } catch (const std::exception& error) {
     spdlog::warn("cannot resign, so the lease will expire: {}", error.what());
   }
 }

@@ -21,7 +21,6 @@ constexpr std::array<std::string_view, 9> kActionNames{
     "kill", "restart",          "pause", "isolate",  "scale",
     "move", "withhold_commits", "drain", "add_store"};
 constexpr std::uint32_t kMaxControllerCount = 5;
-constexpr std::int64_t kMaxInstanceCount = 1024;
 constexpr Duration kMaxDuration = 3600s;
 
 // Reads the faults in the order in which they happen, because `scale` and `add_store` create
@@ -158,7 +157,7 @@ class FaultParser {
         break;
       case FaultAction::kScale:
         require_key("instances");
-        fault.instance_count = table_->get_integer("instances", 0, 1, kMaxInstanceCount);
+        fault.instance_count = table_->get_integer("instances", 0, 1, kMaxLocalInstanceCount);
         break;
       case FaultAction::kMove:
         require_key("fraction");

@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration kCheckInterval = 1s;
 constexpr Duration kRequestTimeout = 120s;
-constexpr std::uint32_t kMaxInstanceCount = 1024;
 
 // The supervisor has a transport of its own, so these can reuse the controller's message types.
 struct StartInstances {
@@ -27,7 +26,7 @@ struct StartedInstances {
 StartedInstances start_instances(LocalCluster& cluster, const StartInstances& request) {
   StartedInstances reply;
   try {
-    const std::uint32_t count = std::min(request.count, kMaxInstanceCount);
+    const std::uint32_t count = std::min(request.count, kMaxLocalInstanceCount);
     for (const LocalProcess& process : cluster.start_instances(request.function_index, count)) {
       reply.instances.push_back(process.id);
     }

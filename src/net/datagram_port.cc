@@ -20,7 +20,7 @@ constexpr std::size_t kMaxSegmentBytes = 9216;
 constexpr std::size_t kReceiveBufferBytes = 65'536;
 constexpr std::size_t kBuffersPerCall = 8;
 constexpr std::size_t kMaxBuffersPerReceive = 256;
-constexpr std::size_t kMaxBytesPerReceive = std::size_t{1} << 20U;
+constexpr std::size_t kMaxDatagramBytesPerReceive = std::size_t{1} << 20U;
 
 // The tag covers both addresses, the size and this many bytes: every header, and all of a control
 // datagram. Hashing the packets too would cost more than the four functions together.
@@ -143,7 +143,8 @@ void DatagramPort::receive(int descriptor, MutableByteView scratch, const Handle
   std::array<sockaddr_in, kBuffersPerCall> addresses;
   std::array<ControlBuffer, kBuffersPerCall> controls;
   std::size_t byte_count = 0;
-  for (std::size_t total = 0; total < kMaxBuffersPerReceive && byte_count < kMaxBytesPerReceive;
+  for (std::size_t total = 0;
+       total < kMaxBuffersPerReceive && byte_count < kMaxDatagramBytesPerReceive;
        total += kBuffersPerCall) {
     for (std::size_t index = 0; index < kBuffersPerCall; ++index) {
       vectors[index] = to_iovec(scratch.subspan(index * kReceiveBufferBytes, kReceiveBufferBytes));

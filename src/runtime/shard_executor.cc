@@ -5,7 +5,7 @@
 namespace chainkeeper {
 namespace {
 
-constexpr std::size_t kPrefetchGroupSize = 32;
+constexpr std::size_t kOperationGroupSize = 32;
 
 // The context of an expiry handler in a shard, where only the time is available.
 class ShardTimerContext final : public Context {
@@ -35,7 +35,7 @@ ShardExecutor::ShardExecutor(const FunctionType& type) { state_ = type.create_sh
 
 void ShardExecutor::execute_operations(ByteView operations, std::optional<Time> logged_time,
                                        ByteWriter& results) {
-  std::array<EncodedOperation, kPrefetchGroupSize> group;
+  std::array<EncodedOperation, kOperationGroupSize> group;
   for (ByteReader reader(operations); !reader.is_at_end();) {
     std::size_t count = 0;
     for (; count < group.size() && !reader.is_at_end(); ++count) {

@@ -12,7 +12,7 @@ namespace {
 // Feedback and acknowledgements wait this long for a frame or an entry that can carry them.
 constexpr Duration kFeedbackDelay = 3ms;
 constexpr Duration kAcknowledgeDelay = 5ms;
-constexpr Duration kProbeInterval = 8ms;
+constexpr Duration kEdgeProbeInterval = 8ms;
 // An edge that fills half of the window and stays silent must not stop the other edges for long.
 constexpr Duration kBlockingEdgeTimeout = 2s;
 // A new leader announces itself to the edges that were active within this time.
@@ -126,7 +126,7 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   if (edge.feedback_deadline) deadline = *edge.feedback_deadline;
 
   if (!session.batches.empty() && session.batches.back().get_edge_end() > edge.acknowledged) {
-    const Duration interval = std::max(kProbeInterval, (now - edge.last_frame_time) / 8);
+    const Duration interval = std::max(kEdgeProbeInterval, (now - edge.last_frame_time) / 8);
     if (now - edge.last_send_time >= interval) send_empty_frame(edge, /*is_probe=*/true);
     deadline = std::min(deadline, edge.last_send_time + interval);
   }

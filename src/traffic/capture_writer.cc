@@ -2,6 +2,8 @@
 
 #include <pcap/pcap.h>
 
+#include <ratio>
+
 namespace chainkeeper {
 namespace {
 
@@ -20,11 +22,10 @@ CaptureWriter::CaptureWriter(const std::filesystem::path& path, bool has_nanosec
 }
 
 void CaptureWriter::write_packet(Time time, ByteView packet) {
-  constexpr std::int64_t kNanosecondsPerSecond = 1'000'000'000;
   const std::int64_t nanoseconds = time.time_since_epoch().count();
   pcap_pkthdr header{};
-  header.ts.tv_sec = nanoseconds / kNanosecondsPerSecond;
-  header.ts.tv_usec = nanoseconds % kNanosecondsPerSecond / (has_nanosecond_times_ ? 1 : 1000);
+  header.ts.tv_sec = nanoseconds / std::nano::den;
+  header.ts.tv_usec = nanoseconds % std::nano::den / (has_nanosecond_times_ ? 1 : 1000);
   header.caplen = header.len = packet.size();
   pcap_dump(reinterpret_cast<u_char*>(dumper_), &header, packet.data());
 }

@@ -12,7 +12,7 @@ constexpr std::uint64_t kSharedKeyCount = 7;
 
 enum class DropReason : std::uint8_t { kFlowLimit, kProcessDigest, kCompleteDigest };
 
-struct Settings {
+struct DigestSettings {
   std::uint64_t salt = 0;
   Duration timeout{};
   std::uint32_t max_flow_count = 0;
@@ -70,7 +70,7 @@ class DigestSharedState final : public SharedState {
 
 class DigestFunction final : public Function {
  public:
-  DigestFunction(TableSetup& setup, const Settings& settings)
+  DigestFunction(TableSetup& setup, const DigestSettings& settings)
       : settings_(settings),
         process_total_(setup, "process_total"),
         flows_(setup, "flows", {.max_row_count = settings.max_flow_count}),
@@ -153,7 +153,7 @@ class DigestFunction final : public Function {
     return digest;
   }
 
-  Settings settings_;
+  DigestSettings settings_;
   DigestTable process_total_;
   DigestTable flows_;
   DigestTable complete_total_;
@@ -161,7 +161,7 @@ class DigestFunction final : public Function {
 };
 
 FunctionFactory load_digest(ConfigReader& config, const AddressPlan& /*plan*/) {
-  const Settings settings{
+  const DigestSettings settings{
       .salt = static_cast<std::uint64_t>(config.get_integer("salt", 0, 0, 1'000'000)),
       .timeout = config.get_duration("timeout", 50ms),
       .max_flow_count = static_cast<std::uint32_t>(config.get_integer("max_flows", 64, 1, 1024))};

@@ -18,6 +18,7 @@
 namespace chainkeeper::ids_testing {
 
 using AlertCounts = std::map<int, int>;  // By signature ID.
+inline const AlertCounts kOneAlert{{1, 1}};
 
 inline constexpr Direction kOut = Direction::kOutbound;
 inline constexpr Direction kIn = Direction::kInbound;
@@ -49,6 +50,8 @@ inline std::string make_config(const ChainOptions& options) {
 inline std::string make_rule(std::string_view protocol, std::string_view options, int sid = 1) {
   return fmt::format("alert {} any any -> any any ({} sid:{};)\n", protocol, options, sid);
 }
+
+inline std::string make_evil_rule() { return make_rule("ip", R"(content:"evil signature";)"); }
 
 class Detector : public Harness {
  public:

@@ -8,10 +8,6 @@
 namespace chainkeeper::ids_testing {
 namespace {
 
-const AlertCounts kOneAlert{{1, 1}};
-
-std::string make_evil_rule() { return make_rule("ip", R"(content:"evil signature";)"); }
-
 Endpoint make_forged_source(std::uint32_t index) {
   return {IpAddress::from_ipv4(0x0b000000 + index), 1234};
 }

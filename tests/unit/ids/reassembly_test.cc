@@ -8,10 +8,7 @@ namespace {
 
 using std::chrono::seconds;
 
-const AlertCounts kOneAlert{{1, 1}};
 const AlertCounts kNoAlert;
-
-std::string make_evil_rule() { return make_rule("ip", R"(content:"evil signature";)"); }
 
 // Inserts a destination options header after the fixed IPv6 header.
 PacketBytes add_extension_header(PacketBytes packet) {

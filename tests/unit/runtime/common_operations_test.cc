@@ -12,14 +12,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-using Counters = SharedCounters<std::uint64_t>;
+using IntegerCounters = SharedCounters<std::uint64_t>;
 using Buckets = SharedTokenBuckets<std::uint64_t>;
 
 struct CommonState final : SharedState {
   explicit CommonState(SharedSetup& setup)
       : counters(setup, "counters", 2), buckets(setup, "buckets", 1) {}
 
-  Counters counters;
+  IntegerCounters counters;
   Buckets buckets;
 };
 
@@ -69,31 +69,31 @@ class CommonOperationsTest : public testing::Test {
 };
 
 TEST_F(CommonOperationsTest, AddReturnsTheSumAndFreesTheRowAtZero) {
-  EXPECT_EQ(execute(Counters::Add{1, 5}), 5);
-  EXPECT_EQ(execute(Counters::Add{1, -7}), -2);
-  EXPECT_EQ(execute(Counters::Add{2, 0}), 0);
+  EXPECT_EQ(execute(IntegerCounters::Add{1, 5}), 5);
+  EXPECT_EQ(execute(IntegerCounters::Add{1, -7}), -2);
+  EXPECT_EQ(execute(IntegerCounters::Add{2, 0}), 0);
   EXPECT_EQ(harness.count_rows("callback", "counters"), 1U);
-  EXPECT_EQ(execute(Counters::Add{1, 2}), 0);
+  EXPECT_EQ(execute(IntegerCounters::Add{1, 2}), 0);
   EXPECT_EQ(harness.count_rows("callback", "counters"), 0U);
 }
 
 TEST_F(CommonOperationsTest, AddWrapsAround) {
-  execute(Counters::Add{1, std::numeric_limits<std::int64_t>::max()});
-  EXPECT_EQ(execute(Counters::Add{1, 1}), std::numeric_limits<std::int64_t>::min());
+  execute(IntegerCounters::Add{1, std::numeric_limits<std::int64_t>::max()});
+  EXPECT_EQ(execute(IntegerCounters::Add{1, 1}), std::numeric_limits<std::int64_t>::min());
 }
 
 TEST_F(CommonOperationsTest, CompareAndSetStoresOnlyOnAMatch) {
-  EXPECT_EQ(execute(Counters::CompareAndSet{.key = 1, .expected = 0, .desired = 8}), 0);
-  EXPECT_EQ(execute(Counters::CompareAndSet{.key = 1, .expected = 0, .desired = 9}), 8);
-  EXPECT_EQ(execute(Counters::Add{1, 0}), 8);
+  EXPECT_EQ(execute(IntegerCounters::CompareAndSet{.key = 1, .expected = 0, .desired = 8}), 0);
+  EXPECT_EQ(execute(IntegerCounters::CompareAndSet{.key = 1, .expected = 0, .desired = 9}), 8);
+  EXPECT_EQ(execute(IntegerCounters::Add{1, 0}), 8);
 }
 
 TEST_F(CommonOperationsTest, FullTableRefusesOnlyNewRows) {
-  execute(Counters::Add{1, 1});
-  execute(Counters::Add{2, 1});
-  EXPECT_EQ(execute(Counters::Add{3, 1}), std::nullopt);
-  EXPECT_EQ(execute(Counters::CompareAndSet{.key = 3, .desired = 1}), std::nullopt);
-  EXPECT_EQ(execute(Counters::Add{2, 1}), 2);
+  execute(IntegerCounters::Add{1, 1});
+  execute(IntegerCounters::Add{2, 1});
+  EXPECT_EQ(execute(IntegerCounters::Add{3, 1}), std::nullopt);
+  EXPECT_EQ(execute(IntegerCounters::CompareAndSet{.key = 3, .desired = 1}), std::nullopt);
+  EXPECT_EQ(execute(IntegerCounters::Add{2, 1}), 2);
   EXPECT_EQ(execute(Buckets::Take{1, {8, 1}, 1}), true);
   EXPECT_EQ(execute(Buckets::Take{2, {8, 1}, 1}), std::nullopt);
 }
@@ -105,7 +105,7 @@ TEST_F(CommonOperationsTest, TokenBucketKeepsItsRowUntilItHasRefilled) {
   EXPECT_EQ(execute(Buckets::Take{1, limit, 501}), false);
   EXPECT_EQ(execute(Buckets::Take{1, limit, 500}), true);
   harness.advance_time(1000s);
-  execute(Counters::Add{1, 0});
+  execute(IntegerCounters::Add{1, 0});
   EXPECT_EQ(harness.count_rows("callback", "buckets"), 0U);
 }
 

@@ -11,9 +11,11 @@
 #include "traffic/capture_writer.h"
 
 namespace chainkeeper {
-namespace {
 
 using std::string_literals::operator""s;  // NOLINT(misc-unused-using-decls)
+
+namespace {
+
 using testing::AllOf;
 using testing::HasSubstr;
 
