@@ -6,7 +6,8 @@
 namespace chainkeeper {
 
 // Maps key hashes to slots by linear probing. A bucket keeps 32 bits of the hash, so growth and
-// erasure read no row.
+// erasure read no row. A large index has 64 segments that grow one at a time, so that no insertion
+// pauses for long.
 class SlotIndex {
  public:
   static constexpr std::uint32_t kNoSlot = ~std::uint32_t{0};
@@ -14,15 +15,20 @@ class SlotIndex {
   // Returns the first slot with `hash` for which `is_match(slot)` holds, or kNoSlot.
   template <typename Predicate>
   std::uint32_t find(std::uint32_t hash, Predicate is_match) const {
-    for (std::size_t position = hash & mask_;; position = (position + 1) & mask_) {
-      const Bucket bucket = buckets_[position];
+    const Segment& segment = segments_[get_segment_index(hash)];
+    for (std::size_t position = hash & segment.mask;; position = (position + 1) & segment.mask) {
+      const Bucket bucket = segment.buckets[position];
       if (bucket.slot == kNoSlot || (bucket.hash == hash && is_match(bucket.slot))) {
         return bucket.slot;
       }
     }
   }
 
-  void prefetch(std::uint32_t hash) const { __builtin_prefetch(&buckets_[hash & mask_]); }
+  void prefetch(std::uint32_t hash) const {
+    const Segment& segment = segments_[get_segment_index(hash)];
+    __builtin_prefetch(&segment.buckets[hash & segment.mask]);
+  }
+
   std::size_t size() const { return size_; }
 
   void insert(std::uint32_t hash, std::uint32_t slot);
@@ -35,10 +41,21 @@ class SlotIndex {
     std::uint32_t slot = kNoSlot;
   };
 
-  void store_bucket(Bucket bucket);
+  struct Segment {
+    std::vector<Bucket> buckets = std::vector<Bucket>(16);
+    std::uint32_t mask = 15;
+    std::uint32_t size = 0;
 
-  std::vector<Bucket> buckets_ = std::vector<Bucket>(16);
-  std::size_t mask_ = 15;
+    void insert(Bucket bucket);
+    void store_bucket(Bucket bucket);
+  };
+
+  std::size_t get_segment_index(std::uint32_t hash) const {
+    return (std::uint64_t{hash} << segment_bits_) >> 32U;
+  }
+
+  std::vector<Segment> segments_ = std::vector<Segment>(1);
+  unsigned segment_bits_ = 0;
   std::size_t size_ = 0;
 };
 

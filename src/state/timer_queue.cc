@@ -6,11 +6,11 @@ namespace chainkeeper {
 
 void TimerQueue::schedule(std::uint32_t slot, Time deadline) {
   if (deadline == kNever) return;
-  if (slot >= positions_.size()) positions_.resize(slot + 1, kAbsent);
+  while (slot >= positions_.size()) positions_.push_back(kAbsent);
   std::size_t position = positions_[slot];
   if (position == kAbsent) {
     position = heap_.size();
-    heap_.emplace_back();
+    heap_.push_back({});
   } else if (heap_[position].deadline <= deadline) {
     return;
   }
@@ -23,10 +23,10 @@ void TimerQueue::schedule(std::uint32_t slot, Time deadline) {
 }
 
 void TimerQueue::postpone_first(Time deadline) {
-  Entry entry{deadline, heap_.front().slot};
+  Entry entry{deadline, heap_[0].slot};
   if (deadline == kNever) {
     positions_[entry.slot] = kAbsent;
-    entry = heap_.back();
+    entry = heap_[heap_.size() - 1];
     heap_.pop_back();
     if (heap_.empty()) return;
   }

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
 #include "chainkeeper/time.h"
+#include "state/chunked_vector.h"
 
 namespace chainkeeper {
 
@@ -11,8 +11,8 @@ namespace chainkeeper {
 // deadline does not update it.
 class TimerQueue {
  public:
-  Time get_first_deadline() const { return heap_.empty() ? kNever : heap_.front().deadline; }
-  std::uint32_t get_first_slot() const { return heap_.front().slot; }
+  Time get_first_deadline() const { return heap_.empty() ? kNever : heap_[0].deadline; }
+  std::uint32_t get_first_slot() const { return heap_[0].slot; }
 
   // Ensures that the entry of `slot` is at or before `deadline`.
   void schedule(std::uint32_t slot, Time deadline);
@@ -31,8 +31,8 @@ class TimerQueue {
 
   void store_entry(std::size_t position, Entry entry);
 
-  std::vector<Entry> heap_;
-  std::vector<std::uint32_t> positions_;  // By slot.
+  ChunkedVector<Entry> heap_;
+  ChunkedVector<std::uint32_t> positions_;  // By slot.
 };
 
 }  // namespace chainkeeper
