@@ -15,6 +15,9 @@
 namespace chainkeeper::bench {
 namespace {
 
+// The flows are opened in a burst, and their first timers come due in a burst that would fail a
+// probe.
+constexpr Duration kSettlingDuration = 3500ms;
 constexpr double kInitialRatePerCore = 25'000;
 constexpr double kFaultLoad = 0.7;
 constexpr Duration kProgressInterval = std::chrono::seconds{5};
@@ -59,6 +62,8 @@ class Session {
     if (options_.packets_per_second) {
       measure_at_rate(*options_.packets_per_second, report);
     } else {
+      generator_.run_trial({kInitialRatePerCore * options_.core_count,
+                            std::min(kSettlingDuration, options_.duration)});
       search_rate(kInitialRatePerCore * options_.core_count, options_.duration,
                   [&](const TrialPlan& plan) {
                     report.measurement = measure_trial(plan, /*injector=*/nullptr);
