@@ -70,6 +70,10 @@ struct FunctionType {
 
   // Empty if the function has no shared state.
   std::function<std::unique_ptr<SharedState>(SharedSetup& setup)> create_shared_state;
+
+  // Increase it when the meaning of a row's bytes changes, so that older saved state is refused.
+  // A change of a table's name, position or row size is detected without it.
+  std::uint32_t state_version = 0;
 };
 
 // The function types that a program offers.

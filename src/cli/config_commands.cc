@@ -6,6 +6,7 @@
 #include "cli/operator_options.h"
 #include "cli/output.h"
 #include "cli/status_problems.h"
+#include "control/state_restorer.h"
 
 namespace chainkeeper {
 namespace {
@@ -15,6 +16,8 @@ constexpr Duration kNodeStartTime = 5s;
 struct ConfigOptions : OperatorOptions {
   std::filesystem::path config_path;
   bool uses_capture_time = false;
+  std::filesystem::path state_directory;
+  bool accepts_outdated_state = false;
 };
 
 int run_check(const ConfigOptions& options, const FunctionRegistry& registry) {
@@ -28,7 +31,12 @@ int run_check(const ConfigOptions& options, const FunctionRegistry& registry) {
 
 int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
   const LoadedChain chain = load_chain_and_warn(options.config_path, registry);
-  const InitRequest request =
+  std::optional<StateRestorer> restorer;
+  if (!options.state_directory.empty()) {
+    restorer.emplace(StateDirectory(options.state_directory), chain, registry,
+                     options.accepts_outdated_state);
+  }
+  InitRequest request =
       make_init_request(chain, options.uses_capture_time ? ClockMode::kCapture : ClockMode::kLive,
                         generate_random_id(), generate_random_id());
   ControllerClient client(get_etcd_endpoints(options.cluster), options.timeout);
@@ -40,7 +48,11 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
     return count >= request.replica_count || get_monotonic_time() >= deadline;
   };
   client.wait_for_status(has_stores, "the store nodes reported to the controller");
-  client.send_request(request);
+  if (restorer) {
+    restorer->initialize_cluster(request, get_etcd_endpoints(options.cluster), client);
+  } else {
+    client.send_request(request);
+  }
   const auto is_ready = [](const ClusterStatus& status) {
     return status.layout && status.is_redundant() &&
            std::ranges::all_of(status.functions, [](const FunctionStatus& function) {
@@ -95,8 +107,8 @@ int run_reload(const ConfigOptions& options, const FunctionRegistry& registry) {
   }
   print_warnings(list_ignored_changes(current, chain.config));
 
-  session.client.send_request(ReloadRequest{
-      current_version, {chain.version, chain.config.plan}, pack_bundle(chain.bundle)});
+  session.client.send_request(
+      ReloadRequest{current_version, make_config_revision(chain), pack_bundle(chain.bundle)});
   session.client.wait_for_status(
       [&](const ClusterStatus& status) { return is_reload_complete(status, chain.version); },
       "every partition used the new configuration; the reload continues");
@@ -126,6 +138,10 @@ void add_config_commands(Command& program, const FunctionRegistry& registry) {
   ConfigOptions& init_options = add_config_option(init);
   init.add_flag("--capture-time", init_options.uses_capture_time,
                 "Take time from replayed captures instead of the clock");
+  init.add_option("--state-dir DIR", init_options.state_directory,
+                  "Start from the state that `save` wrote here");
+  init.add_flag("--accept-outdated-state", init_options.accepts_outdated_state,
+                "Load that state even if a cluster has run past it");
   add_operator_options(init, init_options, 120s,
                        "Start etcd, a controller and the store nodes first. Nodes that already "
                        "belong to a cluster are refused.");

@@ -62,7 +62,8 @@ int run_collector(const EventOptions& options) {
   const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
   ClusterSession session(etcd);
   EventArchive archive(get_events_directory(options), session.cluster.access.layout.cluster_id,
-                       std::chrono::system_clock::now());
+                       std::chrono::system_clock::now(),
+                       session.cluster.access.layout.restored_cluster_id);
   EventReader& reader = session.client.get_event_reader();
   std::string lines;
   std::uint64_t event_count = 0;
@@ -70,6 +71,9 @@ int run_collector(const EventOptions& options) {
       [&](std::uint32_t /*partition*/, const LoggedEvent& event) {
         if (const auto* emitted = std::get_if<FunctionEvent>(&event)) {
           lines.append(emitted->json).push_back('\n');
+          ++event_count;
+        } else if (const auto* reported = std::get_if<StoreEvent>(&event)) {
+          lines.append(reported->json).push_back('\n');
           ++event_count;
         }
       },

@@ -23,6 +23,10 @@ class ProblemList {
   explicit ProblemList(const ClusterStatus& status) : status_(status) {}
 
   std::vector<std::string> list_problems() {
+    if (is_paused(status_.pause_epoch)) {
+      problems_.emplace_back(
+          "paused by `save` or `down`; `chainkeeper resume` lets it take packets again");
+    }
     add_group_problem(is_lost,
                       "stopped, because a majority of the replicas is dead or cut off. If those "
                       "nodes will not return, `chainkeeper recover` says what a restart loses");
@@ -135,7 +139,7 @@ std::vector<std::uint32_t> list_stopped_partitions(const ClusterStatus& status) 
   std::vector<std::uint32_t> partitions;
   for (const GroupStatus& group : status.groups) {
     if (!group.group.is_partition()) continue;
-    bool is_stopped = has_lost_shard || group.leader.is_empty() ||
+    bool is_stopped = has_lost_shard || is_paused(status.pause_epoch) || group.leader.is_empty() ||
                       (group.partition && !group.partition->alarm.empty());
     for (std::size_t function = 0; function < status.functions.size(); ++function) {
       is_stopped |= has_no_instance(group, function);

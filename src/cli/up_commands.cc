@@ -14,6 +14,7 @@
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/save_commands.h"
 #include "launcher/supervisor.h"
 #include "net/socket_transport.h"
 
@@ -28,18 +29,25 @@ struct UpOptions {
   std::uint32_t controller_count = 1;
   bool uses_capture_time = false;
   bool stays_in_foreground = false;
+  bool discards_state = false;
+  bool accepts_outdated_state = false;
+  Duration save_timeout = 120s;
   bool prints_json = false;
 };
 
 void print_ready(const UpOptions& options, const LoadedChain& chain,
-                 const ClusterDirectory& directory, const SocketAddress& etcd) {
+                 const ClusterDirectory& directory, const SocketAddress& etcd, bool is_restored) {
   const std::string path = directory.get_path();
   if (options.prints_json) {
-    print_json({{"directory", path}, {"etcd", to_string(etcd)}, {"pid", getpid()}});
+    print_json({{"directory", path},
+                {"etcd", to_string(etcd)},
+                {"pid", getpid()},
+                {"restored", is_restored}});
   } else {
     fmt::print("The cluster is up: {} partitions on {} store nodes, with etcd at {}.\n",
                chain.config.cluster.partition_count, chain.config.cluster.store_node_count,
                to_string(etcd));
+    if (is_restored) fmt::print("It has restored its saved state.\n");
     fmt::print("Its logs and events are in {}. Next: `chainkeeper status`, `chainkeeper down`.\n",
                path);
   }
@@ -65,9 +73,25 @@ int wait_for_supervisor(pid_t supervisor, const FileDescriptor& readiness) {
   return WIFEXITED(status) ? WEXITSTATUS(status) : kExitFailure;
 }
 
+std::optional<StateRestorer> load_saved_state(const UpOptions& options, const StateDirectory& state,
+                                              const LoadedChain& chain,
+                                              const FunctionRegistry& registry) {
+  if (options.discards_state) state.discard_set();
+  if (!state.has_files()) return std::nullopt;
+  try {
+    return StateRestorer(state, chain, registry, options.accepts_outdated_state);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format(
+        "{}\n`up --discard-state` deletes the saved state and starts empty", error.what()));
+  }
+}
+
 int run_up(const UpOptions& options, const FunctionRegistry& registry) {
   if (options.controller_count == 0 || options.controller_count > 5) {
     throw InputError("--controllers must be from 1 to 5");
+  }
+  if (options.discards_state && options.accepts_outdated_state) {
+    throw InputError("--discard-state and --accept-outdated-state exclude each other");
   }
   const LoadedChain chain = load_chain_and_warn(options.config_path, registry);
   const ClusterDirectory directory = get_cluster_directory(options.cluster);
@@ -84,12 +108,16 @@ int run_up(const UpOptions& options, const FunctionRegistry& registry) {
     setsid();
     prctl(PR_SET_PDEATHSIG, SIGTERM);
   }
+  const FileDescriptor lock = directory.acquire_lock();
+  std::optional<StateRestorer> restorer =
+      load_saved_state(options, StateDirectory(directory.get_state_directory()), chain, registry);
   const LocalClusterOptions cluster{
       .clock_mode = options.uses_capture_time ? ClockMode::kCapture : ClockMode::kLive,
       .random_seed = generate_random_id(),
-      .controller_count = options.controller_count};
+      .controller_count = options.controller_count,
+      .restorer = restorer ? &*restorer : nullptr};
   run_supervisor(chain, directory, cluster, [&](const SocketAddress& etcd) {
-    print_ready(options, chain, directory, etcd);
+    print_ready(options, chain, directory, etcd, restorer.has_value());
     if (options.stays_in_foreground) return;
     prctl(PR_SET_PDEATHSIG, 0);
     redirect_standard_streams(directory.get_log_directory() / "supervisor.log");
@@ -97,9 +125,26 @@ int run_up(const UpOptions& options, const FunctionRegistry& registry) {
   });
 }
 
+void save_local_state(const ClusterDirectory& directory, Duration timeout) {
+  try {
+    const std::optional<LocalEndpoints> endpoints = directory.find_endpoints();
+    if (!endpoints) throw std::runtime_error("the cluster is still starting");
+    save_state({endpoints->etcd}, StateDirectory(directory.get_state_directory()), timeout);
+  } catch (const std::exception& error) {
+    throw std::runtime_error(
+        fmt::format("cannot save the state: {}\nThe cluster is still up; `down --discard-state` "
+                    "stops it without saving",
+                    error.what()));
+  }
+}
+
 int run_down(const UpOptions& options) {
   const ClusterDirectory directory = get_cluster_directory(options.cluster);
   const bool was_running = directory.find_supervisor().has_value();
+  const bool saves_state = was_running && !options.discards_state;
+  if (saves_state) save_local_state(directory, options.save_timeout);
+  if (was_running && options.discards_state)
+    StateDirectory(directory.get_state_directory()).discard_set();
   const MonotonicTime deadline = get_monotonic_time() + kStopTimeout;
   while (const std::optional<pid_t> supervisor = directory.find_supervisor()) {
     check_system_call(kill(*supervisor, get_monotonic_time() < deadline ? SIGTERM : SIGKILL),
@@ -107,9 +152,10 @@ int run_down(const UpOptions& options) {
     std::this_thread::sleep_for(10ms);
   }
   if (options.prints_json) {
-    print_json({{"stopped", was_running}});
+    print_json({{"stopped", was_running}, {"saved", saves_state}});
   } else if (was_running) {
-    fmt::print("The cluster has stopped. Its logs and events remain in {}.\n",
+    fmt::print("The cluster has stopped. Its {} remain in {}.\n",
+               saves_state ? "state, logs and events" : "logs and events",
                directory.get_path().string());
   } else {
     fmt::print("No local cluster is running in {}.\n", directory.get_path().string());
@@ -127,11 +173,22 @@ void add_up_and_down_commands(Command& program, const FunctionRegistry& registry
   up.add_flag("--capture-time", options.uses_capture_time,
               "Take time from replayed captures instead of the clock");
   up.add_flag("--foreground", options.stays_in_foreground, "Run until Ctrl-C instead of returning");
-  up.set_footer("Returns once the cluster is ready. It listens only on loopback.");
+  up.add_flag("--discard-state", options.discards_state, "Delete the saved state, and start empty");
+  up.add_flag("--accept-outdated-state", options.accepts_outdated_state,
+              "Load the saved state even if a cluster has run past it");
+  up.set_footer(
+      "Restores the state that `down` saved, and returns once the cluster is ready. It listens "
+      "only on loopback.");
   up.set_action([&] { return run_up(options, registry); });
 
   Command& down = program.add_subcommand("down", "Stop the cluster that `up` started");
-  down.set_footer("The functions' state is lost. Exits with 0 also if no cluster was running.");
+  down.add_flag("--discard-state", options.discards_state,
+                "Save nothing, so that the next `up` starts empty");
+  down.add_option("--timeout TIME", options.save_timeout,
+                  "How long saving may take (default: 120s)");
+  down.set_footer(
+      "Saves the functions' state first. If that fails, the cluster keeps running and the exit "
+      "status is 1. Exits with 0 also if no cluster was running.");
   down.set_action([&] { return run_down(options); });
 
   for (Command* command : {&up, &down}) {

@@ -9,6 +9,8 @@
 
 #include <fmt/core.h>
 
+#include "net/durable_file.h"
+
 namespace chainkeeper {
 namespace {
 
@@ -29,20 +31,6 @@ std::uint32_t get_file_number(const std::filesystem::path& path) {
   return number;
 }
 
-void write_durably(const std::filesystem::path& path, int flags, std::uint64_t offset,
-                   ByteView bytes) {
-  const std::string description = "cannot write " + path.string();
-  const FileDescriptor file(check_system_call(
-      open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | flags, 0640), description));
-  while (!bytes.empty()) {
-    const ssize_t count =
-        check_system_call(pwrite(file.get(), bytes.data(), bytes.size(), offset), description);
-    offset += count;
-    bytes = bytes.subspan(count);
-  }
-  check_system_call(fdatasync(file.get()), description);
-}
-
 }  // namespace
 
 std::vector<std::filesystem::path> list_event_files(const std::filesystem::path& directory) {
@@ -55,7 +43,7 @@ std::vector<std::filesystem::path> list_event_files(const std::filesystem::path&
 }
 
 EventArchive::EventArchive(std::filesystem::path directory, std::uint64_t cluster_id, Time now,
-                           std::uint64_t max_file_byte_count)
+                           std::uint64_t restored_cluster_id, std::uint64_t max_file_byte_count)
     : directory_(std::move(directory)), max_file_byte_count_(max_file_byte_count) {
   std::filesystem::create_directories(directory_);
   directory_descriptor_ = FileDescriptor(check_system_call(
@@ -67,8 +55,11 @@ EventArchive::EventArchive(std::filesystem::path directory, std::uint64_t cluste
   if (checkpoint_.cluster_id == cluster_id) return;
   start_next_file();
   checkpoint_.cluster_id = cluster_id;
-  append_lines(fmt::format(R"({{"timestamp":"{}","event_type":"{}","cluster_id":"{:016x}"}}{})",
-                           format_time(now), kClusterStartEvent, cluster_id, '\n'),
+  const std::string origin =
+      restored_cluster_id == 0 ? ""
+                               : fmt::format(R"(,"restored_from":"{:016x}")", restored_cluster_id);
+  append_lines(fmt::format(R"({{"timestamp":"{}","event_type":"{}","cluster_id":"{:016x}"{}}}{})",
+                           format_time(now), kClusterStartEvent, cluster_id, origin, '\n'),
                {});
 }
 
@@ -112,18 +103,14 @@ void EventArchive::save_checkpoint() const {
   ByteWriter content;
   content.write(hash_bytes(encoded.get_view()));
   content.write_bytes(encoded.get_view());
-  const std::filesystem::path partial_path = directory_ / "checkpoint.partial";
-  write_durably(partial_path, O_TRUNC, 0, content.get_view());
-  std::filesystem::rename(partial_path, directory_ / kCheckpointFile);
-  check_system_call(fsync(directory_descriptor_.get()), "cannot sync " + directory_.string());
+  replace_file_durably(directory_ / kCheckpointFile, content.get_view());
 }
 
 void EventArchive::write_lines() const {
   if (checkpoint_.lines.empty()) return;
   write_durably(get_file_path(directory_, checkpoint_.file_number), 0, checkpoint_.offset,
                 get_text_bytes(checkpoint_.lines));
-  if (checkpoint_.offset > 0) return;
-  check_system_call(fsync(directory_descriptor_.get()), "cannot sync " + directory_.string());
+  if (checkpoint_.offset == 0) sync_directory(directory_);
 }
 
 // Returns 0 if the current file does not exist.

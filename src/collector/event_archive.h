@@ -29,6 +29,7 @@ class EventArchive {
   // Throws InputError if another process has the directory or its checkpoint is damaged, and
   // otherwise std::system_error. `now` is the timestamp of a kClusterStartEvent.
   EventArchive(std::filesystem::path directory, std::uint64_t cluster_id, Time now,
+               std::uint64_t restored_cluster_id,
                std::uint64_t max_file_byte_count = kDefaultMaxFileBytes);
 
   // Empty for a cluster of which nothing has been read.

@@ -2,6 +2,7 @@
 
 #include <cctype>
 #include <fstream>
+#include <map>
 
 #include <absl/time/time.h>
 #include <fmt/core.h>
@@ -52,6 +53,70 @@ bool contains_token(std::string_view text, const std::string& token, bool is_ipv
   return false;
 }
 
+// Follows the leases of one public address and port through restarts and recoveries.
+class LeaseHistory {
+ public:
+  void handle_block(const Json& event) {
+    const Time time = get_timestamp(event);
+    const bool is_release = event.at("action") == "release";
+    end_lease(time, /*is_inferred=*/!is_release);
+    if (is_release) return;
+    start_lease({{event.at("subscriber_ip"), event.at("first_port"), event.at("last_port")},
+                 event.at("partition"),
+                 event.at("sequence")},
+                time);
+  }
+
+  void handle_recovery(const Json& event) {
+    if (open_ && event.at("partition") == open_->partition &&
+        event.at("sequence") <= open_->sequence) {
+      end_lease(get_timestamp(event), /*is_inferred=*/true);
+    }
+  }
+
+  void handle_cluster_start(const Json& event) {
+    const std::string restored_id = event.value("restored_from", "");
+    const std::string previous_id = std::exchange(cluster_id_, event.at("cluster_id"));
+    if (open_) final_allocations_[previous_id] = *open_;
+    // The previous ID is unknown if the first file of that cluster has been removed.
+    if (!restored_id.empty() && (restored_id == previous_id || previous_id.empty())) return;
+    end_lease(get_timestamp(event), /*is_inferred=*/true);
+    const auto restored = final_allocations_.find(restored_id);
+    if (!restored_id.empty() && restored != final_allocations_.end()) {
+      start_lease(restored->second, get_timestamp(event));
+    }
+  }
+
+  std::vector<PortLease> take_leases() { return std::move(leases_); }
+
+ private:
+  struct Allocation {
+    PortLease lease;
+    std::uint32_t partition = 0;
+    std::uint64_t sequence = 0;
+  };
+
+  void start_lease(const Allocation& allocation, Time time) {
+    // An inferred end is only an upper bound.
+    if (!leases_.empty() && leases_.back().is_end_inferred) {
+      leases_.back().end = std::min(*leases_.back().end, std::max(time, leases_.back().start));
+    }
+    open_ = allocation;
+    leases_.emplace_back(allocation.lease).start = time;
+  }
+
+  void end_lease(Time time, bool is_inferred) {
+    if (!std::exchange(open_, std::nullopt)) return;
+    leases_.back().end = time;
+    leases_.back().is_end_inferred = is_inferred;
+  }
+
+  std::vector<PortLease> leases_;
+  std::optional<Allocation> open_;  // Of the last lease, until it ends.
+  std::string cluster_id_;
+  std::map<std::string, Allocation> final_allocations_;  // By cluster ID.
+};
+
 }  // namespace
 
 Time parse_time(std::string_view text) {
@@ -91,23 +156,20 @@ std::vector<PortLease> find_port_leases(const std::filesystem::path& directory,
   const std::string field = fmt::format(R"("public_ip":"{}")", to_string(public_address));
   const auto is_relevant = [&](const std::string& line) {
     return line.find(field) != std::string::npos ||
-           line.find(kClusterStartEvent) != std::string::npos;
+           line.find(kClusterStartEvent) != std::string::npos ||
+           line.find(kPartitionRecoveredEvent) != std::string::npos;
   };
-  std::vector<PortLease> leases;
-  scan_lines(directory, is_relevant, [&](const std::string& /*line*/, const Json& event) {
-    const bool is_block = event.at("event_type") == "nat_block" && event.at("first_port") <= port &&
-                          event.at("last_port") >= port;
-    if (!is_block && event.at("event_type") != kClusterStartEvent) return;
-    const bool is_release = is_block && event.at("action") == "release";
-    if (!leases.empty() && !leases.back().end) {
-      leases.back().end = get_timestamp(event);
-      leases.back().is_end_inferred = !is_release;
+  LeaseHistory history;
+  scan_lines(directory, is_relevant, [&](const std::string& line, const Json& event) {
+    const Json& type = event.at("event_type");
+    if (type == kClusterStartEvent) history.handle_cluster_start(event);
+    if (type == kPartitionRecoveredEvent) history.handle_recovery(event);
+    if (type == "nat_block" && line.find(field) != std::string::npos &&
+        event.at("first_port") <= port && event.at("last_port") >= port) {
+      history.handle_block(event);
     }
-    if (!is_block || is_release) return;
-    leases.push_back({event.at("subscriber_ip"), event.at("first_port"), event.at("last_port"),
-                      get_timestamp(event)});
   });
-  return leases;
+  return history.take_leases();
 }
 
 }  // namespace chainkeeper

@@ -11,7 +11,7 @@ namespace chainkeeper {
 
 namespace {
 
-constexpr std::uint32_t kSpecFormat = 1;
+constexpr std::uint32_t kSpecFormat = 2;
 constexpr std::uint32_t kMaxReplicaCount = 5;
 constexpr std::uint32_t kMaxPartitionCount = 4096;
 constexpr std::uint32_t kMaxShardCount = 64;

@@ -5,9 +5,11 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "control/table_layouts.h"
 #include "protocol/types.h"
 
 namespace chainkeeper {
@@ -23,8 +25,9 @@ ConfigBundle unpack_bundle(const PackedBundle& packed);
 // never starts in two ways, and it names incarnations, so it never applies to a restarted node.
 struct GroupOrigin {
   std::vector<NodeId> voters;
-  bool has_survivor = false;  // The one voter keeps its state. Otherwise all voters start empty.
+  bool has_survivor = false;  // The one voter keeps its state. Otherwise all voters bootstrap.
   ConfigVersion config_version{};
+  NodeId snapshot_source;  // As in BootstrapGroup.
 };
 
 // The result of `move`. It holds for as long as the function runs on exactly `instances`.
@@ -58,6 +61,10 @@ struct ClusterSpec {
   std::string reload_error;                      // Why the last pending_config was abandoned.
   // The versions above, and each older one that a partition may still use.
   std::map<ConfigVersion, PackedBundle> bundles;
+
+  PauseEpoch pause_epoch = 0;
+  std::set<std::string> state_directories;  // Those that may hold a set of the current pause.
+  TableLayouts table_layouts;               // As the program that ran `init` declares them.
 
   Generation get_generation(const GroupId& group) const;
 };

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -55,6 +56,7 @@ struct GroupStatus {
   std::uint64_t state_byte_count = 0;
   std::uint64_t shared_operation_count = 0;
   std::optional<PartitionReport> partition;
+  bool is_flushed = false;  // Its leader is at the cluster's pause epoch, with nothing in flight.
 };
 
 struct FunctionStatus {
@@ -74,6 +76,9 @@ struct ClusterStatus {
   std::vector<GroupStatus> groups;  // In the order of ClusterLayout::list_groups.
   std::vector<FunctionStatus> functions;
   bool is_converged = false;  // The controller has nothing left to do with the nodes that it has.
+  PauseEpoch pause_epoch = 0;
+  std::set<std::string> state_directories;  // Those that may hold a set of the current pause.
+  TableLayouts table_layouts;
 
   // Returns whether every group has all its replicas.
   bool is_redundant() const;

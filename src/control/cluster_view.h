@@ -32,6 +32,11 @@ struct GroupView {
 
   bool has_replica_on(const NodeId& node) const;
 
+  bool is_flushed_at(PauseEpoch epoch) const {
+    return leader.report != nullptr && leader.report->pause_epoch == epoch &&
+           leader.report->is_flushed;
+  }
+
   // Returns whether `predicate` holds for enough voters to elect a leader.
   bool has_quorum(const std::function<bool(const NodeId&)>& predicate) const;
   // Returns whether enough voters hold state.

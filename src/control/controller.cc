@@ -189,6 +189,7 @@ void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
 
   is_converged_ = is_joined && planner_->is_current();
   is_converged_ &= reconcile_replicas(view, placement.replicas, sender_);
+  is_converged_ &= reconcile_pause(view, sender_);
   const bool is_published = publish_spec(view);
   is_converged_ &= is_published;
   is_converged_ &=

@@ -6,10 +6,18 @@
 
 namespace chainkeeper {
 
+ConfigRevision make_config_revision(const LoadedChain& chain) {
+  return {chain.version, chain.config.plan};
+}
+
 InitRequest make_init_request(const LoadedChain& chain, ClockMode clock_mode,
                               std::uint64_t cluster_id, std::uint64_t random_seed) {
   return {make_cluster_layout(chain.config, chain.version, clock_mode, cluster_id, random_seed),
-          chain.config.cluster.replica_count, chain.config.plan, pack_bundle(chain.bundle)};
+          chain.config.cluster.replica_count,
+          make_config_revision(chain),
+          pack_bundle(chain.bundle),
+          /*node_count=*/0,
+          describe_table_layouts(chain)};
 }
 
 MoveRequest make_move_request(const ClusterStatus& status, std::size_t function_index,

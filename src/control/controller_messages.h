@@ -18,11 +18,13 @@ struct StatusRequest {};
 struct InitRequest {
   ClusterLayout layout;
   std::uint32_t replica_count = 0;
-  AddressPlan plan;
+  ConfigRevision config;
   PackedBundle bundle;
   // If not 0, the sender has started this many nodes itself, and there are no others. The
   // controller then waits for their reports, instead of for ControllerOptions::settling_time.
   std::uint32_t node_count = 0;
+  TableLayouts table_layouts;
+  NodeId snapshot_source;  // As in BootstrapGroup.
 };
 
 // Also ends the effect of earlier moves.
@@ -51,8 +53,17 @@ struct RecoverRequest {
   std::map<GroupId, Generation> lost_generations;
 };
 
-using OperatorRequest = std::variant<StatusRequest, InitRequest, ScaleRequest, MoveRequest,
-                                     DrainRequest, ReloadRequest, RecoverRequest>;
+struct PauseRequest {
+  std::string state_directory;  // Where the sender will save the state.
+};
+
+struct ResumeRequest {
+  PauseEpoch pause_epoch = 0;  // The pause to end.
+};
+
+using OperatorRequest =
+    std::variant<StatusRequest, InitRequest, ScaleRequest, MoveRequest, DrainRequest, ReloadRequest,
+                 RecoverRequest, PauseRequest, ResumeRequest>;
 
 struct ControlRequest {
   static constexpr MessageType kType = MessageType::kFirstControllerMessage;
@@ -74,6 +85,8 @@ struct ControlReply {
   std::string reason;                   // Unless accepted.
   std::optional<ClusterStatus> status;  // For a StatusRequest.
 };
+
+ConfigRevision make_config_revision(const LoadedChain& chain);
 
 InitRequest make_init_request(const LoadedChain& chain, ClockMode clock_mode,
                               std::uint64_t cluster_id, std::uint64_t random_seed);

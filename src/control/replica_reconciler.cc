@@ -26,8 +26,9 @@ void start_group(const ClusterView& view, const GroupView& group, const GroupOri
     if (origin.has_survivor) {
       sender.send_command(voter, RecoverGroup{view.get_cluster_id(), group.group, generation});
     } else {
-      sender.send_command(voter, BootstrapGroup{view.get_cluster_id(), group.group, generation,
-                                                origin.voters, origin.config_version});
+      sender.send_command(
+          voter, BootstrapGroup{view.get_cluster_id(), group.group, generation, origin.voters,
+                                origin.config_version, origin.snapshot_source});
     }
   }
 }
@@ -139,6 +140,24 @@ bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placeme
   }
   is_converged &= changes.empty();
   change_memberships(view, std::move(changes), sender);
+  return is_converged;
+}
+
+bool reconcile_pause(const ClusterView& view, CommandSender& sender) {
+  const PauseEpoch epoch = view.spec.pause_epoch;
+  bool is_converged = true;
+  bool are_partitions_flushed = true;
+  for (const GroupView& group : view.groups) {
+    if (group.group.is_partition()) {
+      are_partitions_flushed &= group.is_flushed_at(epoch);
+    } else if (!is_paused(epoch) || !are_partitions_flushed) {
+      break;  // A shard's marker must follow the last operation of every partition.
+    }
+    if (group.leader.report == nullptr || group.leader.report->pause_epoch >= epoch) continue;
+    sender.send_command(group.leader.node,
+                        SetPauseEpoch{view.get_cluster_id(), group.group, epoch});
+    is_converged = false;
+  }
   return is_converged;
 }
 

@@ -62,6 +62,7 @@ class SpecEditor {
 
   void operator()(const ReloadRequest& request) {
     const ConfigVersion version = request.config.version;
+    if (is_paused(next_.pause_epoch)) throw InputError("the cluster is paused; run `resume` first");
     if (next_.pending_config && next_.pending_config->version == version) return;
     if (version != next_.config.version && request.replaced_version != next_.config.version) {
       throw InputError("another reload changed the configuration meanwhile; run `reload` again");
@@ -93,6 +94,17 @@ class SpecEditor {
       next_.generations[group.group] = group.generation + 1;
       next_.origins[group.group] = make_recovery_origin(position);
     }
+  }
+
+  void operator()(const PauseRequest& request) {
+    if (!is_paused(next_.pause_epoch)) ++next_.pause_epoch;
+    next_.state_directories.insert(request.state_directory);
+  }
+
+  void operator()(const ResumeRequest& request) {
+    if (!is_paused(next_.pause_epoch) || request.pause_epoch != next_.pause_epoch) return;
+    ++next_.pause_epoch;
+    next_.state_directories.clear();
   }
 
  private:
@@ -179,11 +191,12 @@ void check_nodes_are_new(const NodeRegistry& registry) {
 
 ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& registry) {
   check_nodes_are_new(registry);
-  const ConfigVersion version = request.layout.initial_config_version;
+  const ConfigVersion version = request.config.version;
   ClusterSpec spec{.layout = request.layout,
                    .replica_count = request.replica_count,
-                   .config = {version, request.plan},
-                   .bundles = {{version, request.bundle}}};
+                   .config = request.config,
+                   .bundles = {{version, request.bundle}},
+                   .table_layouts = request.table_layouts};
   for (const FunctionConfig& function : request.layout.functions) {
     spec.functions.push_back({function.instance_count});
   }
@@ -198,7 +211,7 @@ ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& re
   for (std::size_t position = 0; position < view.groups.size(); ++position) {
     spec.origins[view.groups[position].group] = {
         get_planned_members(view, planner.get_placement().replicas, position),
-        /*has_survivor=*/false, version};
+        /*has_survivor=*/false, version, request.snapshot_source};
   }
   return spec;
 }

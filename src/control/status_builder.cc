@@ -35,6 +35,7 @@ GroupStatus describe_group(const ClusterView& view, const GroupView& group) {
     status.state_byte_count = report->state_byte_count;
     status.shared_operation_count = report->shared_operation_count;
     status.partition = report->partition;
+    status.is_flushed = group.is_flushed_at(view.spec.pause_epoch);
   }
   return status;
 }
@@ -179,6 +180,9 @@ ClusterStatus build_status(const ClusterView& view, const Placement& placement) 
   status.config = spec.config;
   if (spec.pending_config) status.pending_version = spec.pending_config->version;
   status.reload_error = spec.reload_error;
+  status.pause_epoch = spec.pause_epoch;
+  status.state_directories = spec.state_directories;
+  status.table_layouts = spec.table_layouts;
   for (const GroupView& group : view.groups) status.groups.push_back(describe_group(view, group));
   for (std::size_t index = 0; index < spec.functions.size(); ++index) {
     status.functions.push_back({spec.functions[index].instance_count, placement.functions[index]});

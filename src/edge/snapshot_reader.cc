@@ -8,8 +8,9 @@ constexpr Duration kOfferTimeout = 200ms;
 
 }  // namespace
 
-void SnapshotReader::read_snapshot(const GroupId& group, Handler handler) {
-  reads_[++last_request_id_] = {.group = group, .handler = std::move(handler)};
+void SnapshotReader::read_snapshot(const GroupId& group, Handler handler, PauseEpoch pause_epoch) {
+  reads_[++last_request_id_] = {
+      .group = group, .handler = std::move(handler), .pause_epoch = pause_epoch};
 }
 
 void SnapshotReader::handle_offer(const NodeId& from, const SnapshotOffer& offer,
@@ -46,7 +47,7 @@ MonotonicTime SnapshotReader::poll(MonotonicTime now) {
     const NodeId& leader = locator_.get_location(read.group).leader;
     if (!leader.is_empty() && now >= read.next_request_time) {
       read.next_request_time = now + kOfferTimeout;
-      transport_.send_message(leader, RequestSnapshot{read.group, request_id});
+      transport_.send_message(leader, RequestSnapshot{read.group, request_id, read.pause_epoch});
     }
   }
   return reads_.empty() ? MonotonicTime::max() : now + kPollInterval;

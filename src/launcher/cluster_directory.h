@@ -24,6 +24,7 @@ class ClusterDirectory {
   const std::filesystem::path& get_path() const { return path_; }
   std::filesystem::path get_log_directory() const { return path_ / "logs"; }
   std::filesystem::path get_events_directory() const { return path_ / "events"; }
+  std::filesystem::path get_state_directory() const { return path_ / "state"; }
   std::filesystem::path get_processes_path() const { return path_ / "processes.json"; }
 
   // Makes this process the supervisor until it ends or closes the result. Throws InputError if

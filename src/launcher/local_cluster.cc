@@ -217,7 +217,11 @@ void LocalCluster::initialize_cluster(const LoadedChain& chain, std::uint32_t no
       make_init_request(chain, options_.clock_mode, generate_random_id(), options_.random_seed);
   request.node_count = node_count;
   ControllerClient client(get_etcd_endpoints(), kStartTimeout, [this] { throw_if_crashed(); });
-  client.send_request(request);
+  if (options_.restorer != nullptr) {
+    options_.restorer->initialize_cluster(request, get_etcd_endpoints(), client);
+  } else {
+    client.send_request(request);
+  }
   const auto is_ready = [](const ClusterStatus& status) {
     for (const NodeStatus& node : status.nodes) {
       if (!node.error.empty()) throw std::runtime_error(node.name + ": " + node.error);

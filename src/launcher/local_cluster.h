@@ -10,6 +10,7 @@
 
 #include "config/chain_config.h"
 #include "control/etcd_client.h"
+#include "control/state_restorer.h"
 #include "edge/cluster_client.h"
 #include "launcher/local_etcd.h"
 #include "launcher/process_group.h"
@@ -32,6 +33,7 @@ struct LocalClusterOptions {
   std::uint32_t controller_count = 1;
   // Store nodes, then instances, are each pinned to the next of these CPUs. Empty for no pinning.
   std::vector<std::uint32_t> cpus;
+  StateRestorer* restorer = nullptr;  // Used only by the constructor. Null to start empty.
 };
 
 enum class ProcessKind : std::uint8_t { kEtcd, kController, kStore, kInstance, kCollector };

@@ -41,7 +41,6 @@ StartedInstances start_instances(LocalCluster& cluster, const StartInstances& re
 void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
                     LocalClusterOptions options,
                     const std::function<void(const SocketAddress& etcd)>& handle_ready) {
-  const FileDescriptor lock = directory.acquire_lock();
   const InterruptCleanup cleanup([&] { directory.remove_runtime_files(); });
   options.log_directory = directory.get_log_directory();
   options.processes_path = directory.get_processes_path();

@@ -11,7 +11,7 @@ namespace chainkeeper {
 
 // Starts a cluster and its event collector, calls `handle_ready`, and then serves until SIGINT or
 // SIGTERM ends the process. It restarts only the collector, without which the partitions would
-// stop.
+// stop. The caller holds the lock of `directory`.
 [[noreturn]] void run_supervisor(
     const LoadedChain& chain, const ClusterDirectory& directory, LocalClusterOptions options,
     const std::function<void(const SocketAddress& etcd)>& handle_ready);

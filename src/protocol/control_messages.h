@@ -69,6 +69,8 @@ struct ReplicaReport {
   // Only for a shard. Both counts are replicated.
   std::uint64_t shared_operation_count = 0;
   std::uint64_t suppressed_operation_count = 0;
+  PauseEpoch pause_epoch = 0;
+  bool is_flushed = false;  // Every stamped batch is committed, and every event is collected.
 };
 
 // Totals since the process started.
@@ -125,7 +127,7 @@ struct UpdateRoutes {
   std::vector<GroupRoute> routes;
 };
 
-// Creates an empty group. For one cluster, group and generation the sender must never use two
+// Creates a group. For one cluster, group and generation the sender must never use two
 // different `voters` lists. A generation above 0 replaces a group that has no replica left.
 struct BootstrapGroup {
   static constexpr MessageType kType = MessageType::kBootstrapGroup;
@@ -134,6 +136,17 @@ struct BootstrapGroup {
   Generation generation = 0;
   std::vector<NodeId> voters;  // The first becomes the leader.
   ConfigVersion config_version{};
+  NodeId snapshot_source;  // Answers RequestSnapshot with the first state. Empty: the group starts
+                           // empty.
+};
+
+// To the leader, which replicates `epoch` unless the group has a later one. For a shard it is only
+// a marker in the log.
+struct SetPauseEpoch {
+  static constexpr MessageType kType = MessageType::kSetPauseEpoch;
+  std::uint64_t cluster_id = 0;
+  GroupId group;
+  PauseEpoch epoch = 0;
 };
 
 // To the leader. It adds the new members as learners and switches by joint consensus.

@@ -76,6 +76,8 @@ struct RequestSnapshot {
   static constexpr MessageType kType = MessageType::kRequestSnapshot;
   GroupId group;
   std::uint64_t request_id = 0;
+  // If not 0, only a flushed state at this epoch will do, which excludes that of a replaced leader.
+  PauseEpoch pause_epoch = 0;
 };
 
 struct SnapshotOffer {

@@ -18,6 +18,12 @@ using BatchIndex = std::uint64_t;
 // Counts the disaster recoveries of a group. State of different generations is unrelated.
 using Generation = std::uint32_t;
 
+// Counts the times that an operator paused or resumed a cluster. While it is odd, no partition
+// stamps.
+using PauseEpoch = std::uint64_t;
+
+constexpr bool is_paused(PauseEpoch epoch) { return epoch % 2 == 1; }
+
 // A replication group: a partition, or a shard of a function.
 struct GroupId {
   static constexpr std::uint8_t kNoFunction = 0xff;
@@ -50,6 +56,7 @@ struct ClusterLayout {
   std::uint64_t window_byte_count = 0;
   std::vector<FunctionConfig> functions;  // Their instance counts are only the initial ones.
   ConfigVersion initial_config_version{};
+  std::uint64_t restored_cluster_id = 0;  // The cluster whose saved state this one started from.
 
   bool has_group(const GroupId& group) const;
 
@@ -124,6 +131,7 @@ enum class MessageType : std::uint8_t {
   kWithholdCommits,
   kRequestBundle,
   kStoredBundle,
+  kSetPauseEpoch,
 
   kFirstControllerMessage = 64,  // The controller's own requests and replies start here.
 };

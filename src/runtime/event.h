@@ -10,6 +10,9 @@
 
 namespace chainkeeper {
 
+// The event_type with which the store reports that the stamps from `sequence` on were lost.
+inline constexpr std::string_view kPartitionRecoveredEvent = "partition_recovered";
+
 // Events of one partition, function and phase are in stamp order.
 struct FunctionEvent {
   std::uint8_t function_index = 0;
@@ -32,7 +35,12 @@ struct SharedOrder {
   Time batch_end_time;
 };
 
-using LoggedEvent = std::variant<FunctionEvent, SharedOrder>;
+// Written by the store itself, so it is no result of the functions.
+struct StoreEvent {
+  std::string json;  // As in FunctionEvent.
+};
+
+using LoggedEvent = std::variant<FunctionEvent, SharedOrder, StoreEvent>;
 
 // Calls `visit(LoggedEvent&&)` for each encoded event. Throws DecodeError.
 template <typename Visitor>

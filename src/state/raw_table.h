@@ -54,6 +54,7 @@ class RawTable {
   ByteView get_key(const std::uint8_t* row) const {
     return {row + detail::kWordBytes, key_byte_count_};
   }
+  std::size_t get_key_byte_count() const { return key_byte_count_; }
   std::size_t get_row_count() const { return index_.size(); }
   std::size_t get_row_byte_count() const { return rows_.get_row_byte_count(); }
 

@@ -18,6 +18,7 @@ class EdgeServer {
   void handle_frame(const SocketAddress& from, const IngressHeader& header, ByteView records);
 
   MonotonicTime poll();
+  Stamper& get_stamper() { return stamper_; }
 
  private:
   struct Edge {

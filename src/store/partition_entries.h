@@ -48,7 +48,17 @@ struct AssignEntry {
   InstanceAssignment assignment;
 };
 
-using PartitionEntry =
-    std::variant<StampEntry, CommitEntry, AcknowledgeEntry, AcknowledgeEventsEntry, AssignEntry>;
+struct PauseEntry {
+  PauseEpoch epoch = 0;
+};
+
+// Precedes the first stamp of a generation above 0.
+struct RecoveryEntry {
+  std::uint16_t partition = 0;
+  Generation generation = 0;
+};
+
+using PartitionEntry = std::variant<StampEntry, CommitEntry, AcknowledgeEntry,
+                                    AcknowledgeEventsEntry, AssignEntry, PauseEntry, RecoveryEntry>;
 
 }  // namespace chainkeeper

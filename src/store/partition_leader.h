@@ -9,8 +9,7 @@ namespace chainkeeper {
 // all entries of earlier terms until its term ends, and nothing in it is needed by the next leader.
 class PartitionLeader {
  public:
-  explicit PartitionLeader(LeaderContext context)
-      : context_(std::move(context)), edges_(context_), dispatcher_(context_) {}
+  explicit PartitionLeader(LeaderContext context);
   PartitionLeader(const PartitionLeader&) = delete;
   PartitionLeader& operator=(const PartitionLeader&) = delete;
 

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "protocol/data_messages.h"
+#include "runtime/event.h"
 
 namespace chainkeeper {
 namespace {
@@ -45,6 +46,7 @@ void PartitionState::apply_entry(const SharedBytes& entry) {
 void PartitionState::apply(StampEntry& entry) {
   const PartitionSummary start = get_stamped();
   CHECK_INVARIANT(entry.end_time >= start.time, "batch {} goes back in time", start.batch + 1);
+  if (!core_.is_recovery_reported) report_recovery(start.next_sequence, entry.end_time);
   if (entry.edge != 0) {
     if (!core_.sessions.contains(entry.edge)) evict_idle_session();
     EdgeSession& session = core_.sessions[entry.edge];
@@ -95,6 +97,22 @@ void PartitionState::apply(const AcknowledgeEntry& entry) {
     free_batch(session.batches.front());
     session.batches.pop_front();
   }
+}
+
+void PartitionState::apply(const RecoveryEntry& entry) {
+  core_.recovery = entry;
+  core_.is_recovery_reported = false;
+}
+
+// The event waits for the next stamp, because a partition that restarts empty has no time before
+// it.
+void PartitionState::report_recovery(std::uint64_t next_sequence, Time time) {
+  std::string json = fmt::format(
+      R"({{"timestamp":"{}","event_type":"{}","partition":{},"sequence":{},"generation":{}}})",
+      format_time(time), kPartitionRecoveredEvent, core_.recovery.partition, next_sequence,
+      core_.recovery.generation);
+  core_.event_log.append(encode_to_bytes(LoggedEvent{StoreEvent{std::move(json)}}));
+  core_.is_recovery_reported = true;
 }
 
 void PartitionState::apply_results(const CommitEntry& entry) {

@@ -48,6 +48,10 @@ class PartitionState final : public StateMachine {
 
   void apply_entry(const SharedBytes& entry) override;
   Time get_time() const override { return get_stamped().time; }
+  PauseEpoch get_pause_epoch() const override { return core_.pause_epoch; }
+  bool is_flushed() const override {
+    return core_.pending_batches.empty() && core_.event_log.unacknowledged_byte_count == 0;
+  }
   Snapshot take_snapshot(bool is_for_replica) override;
   void load_piece(SnapshotPiece&& piece) override;
   void fill_report(ReplicaReport& report) const override;
@@ -74,6 +78,7 @@ class PartitionState final : public StateMachine {
 
   const std::map<EdgeId, EdgeSession>& get_sessions() const { return core_.sessions; }
   const EventLog& get_event_log() const { return core_.event_log; }
+  Generation get_generation() const { return core_.recovery.generation; }
   const InstanceAssignment& get_assignment() const { return core_.assignment; }
   const ReplicatedTables& get_tables(std::size_t function_index) const {
     return tables_[function_index];
@@ -96,6 +101,9 @@ class PartitionState final : public StateMachine {
     std::map<std::uint16_t, std::uint64_t> drop_counts;  // By stage << 8 | reason.
     std::uint64_t stamped_byte_count = 0;
     std::uint64_t freed_byte_count = 0;
+    PauseEpoch pause_epoch = 0;
+    RecoveryEntry recovery;  // The latest.
+    bool is_recovery_reported = true;
     std::uint64_t reload_end_sequence = 0;
   };
 
@@ -106,7 +114,10 @@ class PartitionState final : public StateMachine {
   void apply(const AcknowledgeEntry& entry);
   void apply(const AcknowledgeEventsEntry& entry) { core_.event_log.acknowledge(entry.index); }
   void apply(AssignEntry& entry) { core_.assignment = std::move(entry.assignment); }
+  void apply(const PauseEntry& entry) { core_.pause_epoch = entry.epoch; }
+  void apply(const RecoveryEntry& entry);
 
+  void report_recovery(std::uint64_t next_sequence, Time time);
   void apply_results(const CommitEntry& entry);
   void count_drops(std::size_t stage, ActionList actions);
   void retain_deltas(const CommitEntry& entry);

@@ -22,8 +22,13 @@ Replica::Replica(StoreContext& store, const GroupId& group, Generation generatio
 
 void Replica::bootstrap(const BootstrapGroup& command) {
   if (std::ranges::find(command.voters, store_.transport.get_id()) == command.voters.end()) return;
-  if (raft_.bootstrap({.voters = command.voters}, store_.now))
-    state_ = make_state(command.config_version);
+  if (command.snapshot_source.is_empty()) {
+    if (raft_.bootstrap({.voters = command.voters}, store_.now))
+      state_ = make_state(command.config_version);
+  } else if (raft_.get_term() == 0 && !download_) {
+    bootstrap_ = command;
+    store_.transport.send_message(command.snapshot_source, RequestSnapshot{group_});
+  }
 }
 
 void Replica::recover(Generation generation) {
@@ -38,6 +43,22 @@ void Replica::recover(Generation generation) {
 
 void Replica::remove(const RemoveReplica& command) {
   if (raft_.clear(command.membership_index, command.leader_term)) download_.reset();
+}
+
+void Replica::set_pause_epoch(PauseEpoch epoch) {
+  if (PartitionLeader* leader = get_partition_leader()) {
+    leader->get_edge_server().get_stamper().set_pause_epoch(epoch);
+  } else if (!group_.is_partition() && is_leading() && raft_.can_propose()) {
+    propose_shard_entry({}, std::nullopt, epoch);
+  }
+}
+
+void Replica::handle_saved_state_offer(const NodeId& from, const SnapshotHandle& snapshot) {
+  if (from != bootstrap_.snapshot_source || raft_.get_term() != 0 || download_) return;
+  download_ = {{},
+               SnapshotFetcher(store_.transport, from, snapshot, store_.now),
+               make_state({}),
+               /*is_saved_state=*/true};
 }
 
 void Replica::handle_snapshot_offer(const NodeId& from, const RaftSnapshotOffer& offer) {
@@ -56,7 +77,9 @@ void Replica::handle_pieces(const NodeId& from, Pieces& pieces) {
     download_->state->load_piece(std::move(piece));
   });
   if (!download_->fetcher.is_complete()) return;
-  if (raft_.restore(download_->metadata, store_.now)) {
+  if (download_->is_saved_state) {
+    install_saved_state(std::move(download_->state));
+  } else if (raft_.restore(download_->metadata, store_.now)) {
     partition_leader_.reset();
     leading_term_ = 0;
     state_ = std::move(download_->state);
@@ -67,6 +90,10 @@ void Replica::handle_pieces(const NodeId& from, Pieces& pieces) {
 
 void Replica::handle_snapshot_request(const NodeId& from, const RequestSnapshot& request) {
   if (!is_leading()) return;
+  if (request.pause_epoch != 0 &&
+      (request.pause_epoch != state_->get_pause_epoch() || !state_->is_flushed())) {
+    return;
+  }
   store_.transport.send_message(
       from, SnapshotOffer{group_, request.request_id,
                           store_.snapshots.offer(state_->take_snapshot(/*is_for_replica=*/false),
@@ -139,7 +166,11 @@ ReplicaReport Replica::make_report() const {
                        .membership_index = membership.index,
                        .is_membership_stable = raft_.is_membership_stable(),
                        .caught_up_voters = raft_.get_caught_up_voters()};
-  if (state_) state_->fill_report(report);
+  if (state_) {
+    report.pause_epoch = state_->get_pause_epoch();
+    report.is_flushed = state_->is_flushed();
+    state_->fill_report(report);
+  }
   if (report.partition) partition_leader_->fill_report(*report.partition);
   return report;
 }
@@ -178,6 +209,17 @@ std::unique_ptr<StateMachine> Replica::make_state(ConfigVersion config_version) 
                                       });
 }
 
+// Every voter loads the same snapshot, so it is the state at the start of the log.
+void Replica::install_saved_state(std::unique_ptr<StateMachine> state) {
+  if (!raft_.bootstrap({.voters = bootstrap_.voters}, store_.now)) return;
+  state_ = std::move(state);
+  observe_time();
+  // The time during which the cluster was down has passed for the functions too.
+  if (store_.layout.clock_mode == ClockMode::kLive) {
+    clock_.observe(store_.options.read_wall_clock(), store_.now);
+  }
+}
+
 void Replica::observe_time() {
   if (state_->get_time() != Time{}) clock_.observe(state_->get_time(), store_.now);
 }
@@ -209,8 +251,10 @@ void Replica::update_role() {
 }
 
 void Replica::propose_shard_entry(const NodeId& requester,
-                                  const std::optional<ShardRequest>& request) {
-  ShardEntry entry{std::nullopt, generation_ > 0, requester, request};
+                                  const std::optional<ShardRequest>& request,
+                                  PauseEpoch pause_epoch) {
+  ShardEntry entry{std::nullopt, generation_ > 0, requester,
+                   request,      pause_epoch,     store_.layout.restored_cluster_id != 0};
   if (store_.layout.clock_mode == ClockMode::kLive) entry.time = clock_.get_time(store_.now);
   raft_.propose(encode_to_bytes(entry, 128 + (request ? request->operations.size() : 0)));
   last_shard_entry_time_ = store_.now;

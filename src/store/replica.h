@@ -44,8 +44,10 @@ class Replica final : private RaftHost {
   void bootstrap(const BootstrapGroup& command);
   void recover(Generation generation);
   void remove(const RemoveReplica& command);
+  void set_pause_epoch(PauseEpoch epoch);
 
   void handle_snapshot_offer(const NodeId& from, const RaftSnapshotOffer& offer);
+  void handle_saved_state_offer(const NodeId& from, const SnapshotHandle& snapshot);
   void handle_pieces(const NodeId& from, Pieces& pieces);
   void handle_snapshot_request(const NodeId& from, const RequestSnapshot& request);
   // Throws DecodeError.
@@ -64,6 +66,7 @@ class Replica final : private RaftHost {
     SnapshotMetadata metadata;
     SnapshotFetcher fetcher;
     std::unique_ptr<StateMachine> state;
+    bool is_saved_state = false;  // It is for bootstrap_, and `metadata` is unused.
   };
 
   void send_raft_message(const NodeId& to, RaftMessage&& message) override;
@@ -74,9 +77,11 @@ class Replica final : private RaftHost {
 
   bool is_leading() const { return raft_.is_ready_leader() && leading_term_ == raft_.get_term(); }
   std::unique_ptr<StateMachine> make_state(ConfigVersion config_version);
+  void install_saved_state(std::unique_ptr<StateMachine> state);
   void observe_time();
   void update_role();
-  void propose_shard_entry(const NodeId& requester, const std::optional<ShardRequest>& request);
+  void propose_shard_entry(const NodeId& requester, const std::optional<ShardRequest>& request,
+                           PauseEpoch pause_epoch = 0);
   void note_changes();
 
   StoreContext& store_;
@@ -93,6 +98,7 @@ class Replica final : private RaftHost {
 
   std::map<NodeId, RaftSnapshotOffer> offers_;  // By receiver.
   std::optional<Download> download_;
+  BootstrapGroup bootstrap_;  // The latest one that has a snapshot source.
   std::tuple<Term, bool, LogIndex, bool> reported_status_;
 };
 

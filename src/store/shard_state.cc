@@ -9,6 +9,7 @@ namespace chainkeeper {
 void ShardState::apply_entry(const SharedBytes& bytes) {
   const auto entry = decode_from_bytes<ShardEntry>(bytes);
   if (entry.time) executor_.advance_time(*entry.time);
+  pause_epoch_ = std::max(pause_epoch_, entry.pause_epoch);
   if (entry.request) send_reply_(entry.requester, answer_request(entry));
 }
 
@@ -36,7 +37,9 @@ ShardReply ShardState::answer_request(const ShardEntry& entry) {
     summary_.suppressed_operation_count += operation_count;
   } else {
     // After a recovery of either group the marks are incomplete, and the instance knows better.
-    const bool was_recovered = entry.is_shard_recovered || origin.generation > 0;
+    // Saved state has no marks, so there the first request of each origin sets its mark.
+    const bool was_recovered = entry.is_shard_recovered || origin.generation > 0 ||
+                               (entry.is_cluster_restored && origin.next_index == 0);
     if (request.first_index != origin.next_index && !(was_recovered && request.is_oldest)) {
       const bool is_gap = was_recovered || request.first_index > origin.next_index;
       return {id, is_gap ? ShardStatus::kGap : ShardStatus::kMismatch};
@@ -61,7 +64,8 @@ Snapshot ShardState::take_snapshot(bool is_for_replica) {
   summary_.time = executor_.get_time();
   Snapshot snapshot{{.kind = PieceKind::kSummary, .bytes = encode_to_bytes(summary_)}};
   if (is_for_replica)
-    snapshot.push_back({.kind = PieceKind::kInternal, .bytes = encode_to_bytes(origins_)});
+    snapshot.push_back({.kind = PieceKind::kInternal,
+                        .bytes = encode_to_bytes(std::pair(pause_epoch_, origins_))});
   const std::vector<TableSet::Entry>& tables = executor_.get_tables().get_entries();
   for (std::size_t table = 0; table < tables.size(); ++table) {
     append_pages(snapshot, function_index_, table, tables[table].table->share_pages());
@@ -74,7 +78,8 @@ void ShardState::load_piece(SnapshotPiece&& piece) {
     summary_ = decode_from_bytes<ShardSummary>(piece.bytes);
     executor_.advance_time(summary_.time);
   } else if (piece.kind == PieceKind::kInternal) {
-    origins_ = decode_from_bytes<decltype(origins_)>(piece.bytes);
+    std::tie(pause_epoch_, origins_) =
+        decode_from_bytes<std::pair<PauseEpoch, decltype(origins_)>>(piece.bytes);
   } else {
     executor_.get_tables().append_page(piece.table_index, std::move(piece.bytes));
   }

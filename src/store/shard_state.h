@@ -18,6 +18,8 @@ struct ShardEntry {
   bool is_shard_recovered = false;
   NodeId requester;
   std::optional<ShardRequest> request;  // Absent in an entry that only advances the time.
+  PauseEpoch pause_epoch = 0;
+  bool is_cluster_restored = false;
 };
 
 // The replicated state of a shard: its tables, and what makes each request execute exactly once.
@@ -30,6 +32,8 @@ class ShardState final : public StateMachine {
 
   void apply_entry(const SharedBytes& entry) override;
   Time get_time() const override { return executor_.get_time(); }
+  PauseEpoch get_pause_epoch() const override { return pause_epoch_; }
+  bool is_flushed() const override { return true; }
   Snapshot take_snapshot(bool is_for_replica) override;
   void load_piece(SnapshotPiece&& piece) override;
   void fill_report(ReplicaReport& report) const override;
@@ -59,6 +63,7 @@ class ShardState final : public StateMachine {
   ReplySender send_reply_;
   ShardSummary summary_;  // Its time is set only in snapshots.
   std::map<std::pair<std::uint16_t, Phase>, Origin> origins_;
+  PauseEpoch pause_epoch_ = 0;
   ByteWriter results_;
 };
 

@@ -22,11 +22,12 @@ Stamper::Stamper(LeaderContext& context)
       accepted_byte_count_(context.state.get_stamped_byte_count()),
       next_sequence_(context.state.get_stamped().next_sequence),
       reload_end_sequence_(context.state.get_reload_end_sequence()),
-      config_version_(context.state.get_stamped().config_version) {}
+      config_version_(context.state.get_stamped().config_version),
+      pause_epoch_(context.state.get_pause_epoch()) {}
 
 bool Stamper::has_capacity() const {
   return get_window_byte_count() < context_.store.layout.window_byte_count &&
-         !context_.state.get_event_log().is_full();
+         !context_.state.get_event_log().is_full() && !is_paused(pause_epoch_);
 }
 
 bool Stamper::is_window_half_full() const {
@@ -72,6 +73,13 @@ void Stamper::stamp_reload(MutableByteView body) {
   if (is_outdated) store_unaligned(body.data(), config_version_);
   open_header_.reloaded_version = config_version_ = get_reload_version(body);
   reload_end_sequence_ = next_sequence_;
+}
+
+void Stamper::set_pause_epoch(PauseEpoch epoch) {
+  if (epoch <= pause_epoch_) return;
+  close_batch();
+  pause_epoch_ = epoch;
+  context_.propose(PauseEntry{epoch});
 }
 
 void Stamper::poll() {

@@ -9,7 +9,7 @@ class Stamper {
  public:
   explicit Stamper(LeaderContext& context);
 
-  // Returns false if the window or the event log is full.
+  // Returns false if the window or the event log is full, or the partition is paused.
   bool has_capacity() const;
   bool is_window_half_full() const;
 
@@ -19,6 +19,9 @@ class Stamper {
 
   // PartitionState::get_stamped_byte_count reaches this once all records added so far are stamped.
   std::uint64_t get_accepted_byte_count() const { return accepted_byte_count_; }
+
+  // Proposes `epoch` if it is new. No stamp follows the entry of a pause.
+  void set_pause_epoch(PauseEpoch epoch);
 
   // Proposes the open batch, or a tick if the partition is idle.
   void poll();
@@ -40,6 +43,7 @@ class Stamper {
   std::uint64_t next_sequence_;
   std::uint64_t reload_end_sequence_;
   ConfigVersion config_version_;
+  PauseEpoch pause_epoch_;  // The latest that is in the log or proposed.
 };
 
 }  // namespace chainkeeper

@@ -18,6 +18,11 @@ class StateMachine {
   // Returns the latest time in the log, or zero.
   virtual Time get_time() const = 0;
 
+  virtual PauseEpoch get_pause_epoch() const = 0;
+
+  // Returns whether the summary and the tables are all the state that a restart must keep.
+  virtual bool is_flushed() const = 0;
+
   // Without `is_for_replica` the snapshot has only the summary and the tables.
   virtual Snapshot take_snapshot(bool is_for_replica) = 0;
 

@@ -118,6 +118,10 @@ bool StoreNode::handle_snapshot_message(const NodeId& from, ByteView message) {
           replica->handle_snapshot_offer(from, offer);
         }
       },
+      [&](const SnapshotOffer& offer) {
+        if (Replica* replica = find_replica(offer.group))
+          replica->handle_saved_state_offer(from, offer.snapshot);
+      },
       [&](const RequestSnapshot& request) {
         if (Replica* replica = find_replica(request.group))
           replica->handle_snapshot_request(from, request);
@@ -160,6 +164,9 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
       },
       [&](const RecoverGroup& command) {
         if (Replica* replica = find_target(command)) replica->recover(command.generation);
+      },
+      [&](const SetPauseEpoch& command) {
+        if (Replica* replica = find_target(command)) replica->set_pause_epoch(command.epoch);
       },
       [&](const AssignInstances& command) {
         PartitionLeader* leader = find_leader(command.partition);

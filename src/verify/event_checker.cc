@@ -7,8 +7,11 @@ EventChecker::EventChecker(const ClusterLayout& layout,
     : streams_(layout.functions.size()) {
   for (const LoggedEvent& logged : logged_events) {
     std::visit(
-        [&](const auto& event) {
-          if (event.function_index >= streams_.size() || to_index(event.phase) >= kPhaseCount) {
+        [&]<typename Event>(const Event& event) {
+          if constexpr (std::is_same_v<Event, StoreEvent>) {
+            throw Violation(fmt::format("the history has the store's event {}", event.json));
+          } else if (event.function_index >= streams_.size() ||
+                     to_index(event.phase) >= kPhaseCount) {
             throw Violation(fmt::format("an event names function {} and phase {}",
                                         event.function_index, to_index(event.phase)));
           }

@@ -135,7 +135,7 @@ class ClusterTest(ProductTest):
         self.write_input(chain, frames)
         clock_options = [] if chain.has_live_clock else ["--capture-time"]
         self.run_command("up", "--config", self.config_path, *clock_options)
-        self.addCleanup(self.run_command, "down")
+        self.addCleanup(self.run_command, "down", "--discard-state")
         self.pids = read_pids(self.cluster_directory)
 
     def start_store(self, name: str, *options: Argument) -> None:

@@ -17,17 +17,19 @@ constexpr std::uint64_t kClusterId = 1;
 std::string make_block_event(int second, std::string_view action, std::string_view subscriber,
                              std::string_view public_address = "198.18.0.1",
                              int first_port = 1024) {
-  return fmt::format(R"({{"timestamp":"{}","event_type":"nat_block","action":"{}","first_port":{},)"
-                     R"("last_port":{},"public_ip":"{}","subscriber_ip":"{}"}})"
-                     "\n",
-                     format_time(Time(second * 1s)), action, first_port, first_port + 511,
-                     public_address, subscriber);
+  return fmt::format(
+      R"({{"timestamp":"{}","event_type":"nat_block","partition":1,"sequence":{},)"
+      R"("action":"{}","first_port":{},"last_port":{},"public_ip":"{}","subscriber_ip":"{}"}})"
+      "\n",
+      format_time(Time(second * 1s)), second, action, first_port, first_port + 511, public_address,
+      subscriber);
 }
 
 class EventArchiveTest : public testing::Test {
  protected:
-  EventArchive open_archive(std::uint64_t cluster_id = kClusterId, Time now = {}) const {
-    return {path, cluster_id, now, /*max_file_byte_count=*/1000};
+  EventArchive open_archive(std::uint64_t cluster_id = kClusterId, Time now = {},
+                            std::uint64_t restored_cluster_id = 0) const {
+    return {path, cluster_id, now, restored_cluster_id, /*max_file_byte_count=*/1000};
   }
 
   std::string read_events(EventFilter filter = {}) const {
@@ -103,6 +105,37 @@ TEST_F(EventArchiveTest, NamesOneSubscriberForAnAddressPortAndTime) {
   EXPECT_THAT(open_archive(kClusterId + 1, Time(50s)).get_cursors(), ElementsAre());
   EXPECT_THAT(find_subscribers(1024, 49s), ElementsAre("100.64.0.2"));
   EXPECT_THAT(find_subscribers(1024, 99s), ElementsAre());
+}
+
+TEST_F(EventArchiveTest, EndsALeaseOnlyIfARecoveryLostItsAllocation) {
+  const auto append_recovery = [&](Duration time, int partition, int sequence) {
+    open_archive().append_lines(
+        fmt::format(
+            R"({{"timestamp":"{}","event_type":"partition_recovered","partition":{},"sequence":{}}}{})",
+            format_time(Time(time)), partition, sequence, '\n'),
+        {});
+  };
+  open_archive().append_lines(make_block_event(10, "allocate", "100.64.0.1"), {});
+  append_recovery(20s, /*partition=*/2, /*sequence=*/0);
+  append_recovery(30s, /*partition=*/1, /*sequence=*/11);
+  EXPECT_THAT(find_subscribers(1024, 99s), ElementsAre("100.64.0.1"));
+  append_recovery(40s, /*partition=*/1, /*sequence=*/0);
+  EXPECT_THAT(find_subscribers(1024, 39s), ElementsAre("100.64.0.1"));
+  EXPECT_THAT(find_subscribers(1024, 40s), ElementsAre());
+}
+
+TEST_F(EventArchiveTest, ContinuesTheLeasesOfRestoredState) {
+  open_archive().append_lines(make_block_event(10, "allocate", "100.64.0.1"), {});
+  open_archive(kClusterId + 1, Time(20s), kClusterId)
+      .append_lines(make_block_event(30, "release", "100.64.0.1") +
+                        make_block_event(40, "allocate", "100.64.0.2"),
+                    {});
+  EXPECT_THAT(find_subscribers(1024, 25s), ElementsAre("100.64.0.1"));
+
+  // The outdated state of the first cluster returns the block to its first subscriber.
+  open_archive(kClusterId + 2, Time(50s), kClusterId);
+  EXPECT_THAT(find_subscribers(1024, 45s), ElementsAre("100.64.0.2"));
+  EXPECT_THAT(find_subscribers(1024, 55s), ElementsAre("100.64.0.1"));
 }
 
 TEST(EventQueryTest, ParsesTimesOnlyWithAZone) {

@@ -1,71 +1,9 @@
-// Operates a cluster from `up` through the command line.
-#include <gmock/gmock.h>
-
 #include <csignal>
-#include <fstream>
 
-#include <fmt/core.h>
-#include <nlohmann/json.hpp>
-
-#include "chainkeeper/table.h"
-#include "cluster/support/program.h"
+#include "operations_fixture.h"
 
 namespace chainkeeper {
 namespace {
-
-using testing::HasSubstr;
-
-class OperationsTest : public testing::Test {
- protected:
-  void TearDown() override { run_command({"down"}); }
-
-  std::string write_config(std::string_view public_prefixes = R"("198.18.0.0/29")") const {
-    std::string path = directory.get_path() / "chain.toml";
-    std::ofstream(path) << fmt::format(R"(
-      cluster.partitions = 4
-      network.subscriber_prefixes = ["100.64.0.0/10"]
-      function = [{{type = "nat", public_prefixes = [{}]}}, {{type = "scan_detector"}}])",
-                                       public_prefixes);
-    return path;
-  }
-
-  std::vector<std::string> add_directory(std::vector<std::string> arguments) const {
-    arguments.push_back("--cluster-dir=" + directory.get_path().string());
-    return arguments;
-  }
-
-  ProgramResult run_command(const std::vector<std::string>& arguments) const {
-    return run_program(add_directory(arguments));
-  }
-
-  Json run_json(std::vector<std::string> arguments, int expected_status = 0) const {
-    arguments.emplace_back("--json");
-    const ProgramResult result = run_command(arguments);
-    EXPECT_EQ(result.exit_status, expected_status) << arguments[0] << ": " << result.standard_error;
-    return Json::parse(result.standard_output, nullptr, /*allow_exceptions=*/false);
-  }
-
-  void expect_refusal(const std::vector<std::string>& arguments, const std::string& cause) const {
-    const ProgramResult result = run_command(arguments);
-    EXPECT_EQ(result.exit_status, 2) << cause;
-    EXPECT_THAT(result.standard_error, HasSubstr(cause));
-  }
-
-  std::map<std::string, pid_t> read_pids() const {
-    std::map<std::string, pid_t> pids;
-    for (const Json& entry : Json::parse(read_file(directory.get_path() / "processes.json"))) {
-      pids[entry["name"]] = entry["pid"];
-    }
-    return pids;
-  }
-
-  bool wait_for_output(const std::vector<std::string>& arguments, std::string_view text) const {
-    return wait_until(
-        [&] { return run_command(arguments).standard_output.find(text) != std::string::npos; });
-  }
-
-  TemporaryDirectory directory;
-};
 
 TEST_F(OperationsTest, ScalesMovesDrainsReloadsAndStops) {
   EXPECT_EQ(run_command({"status"}).exit_status, 1);
@@ -136,6 +74,7 @@ TEST_F(OperationsTest, NamesAffectedSubscribersAndRecoversOnlyOnConfirmation) {
   run_json({"recover", "--accept-data-loss"});
   EXPECT_TRUE(wait_for_output({"status"}, "6 of 6 groups have 3 replicas"));
   run_json({"unblock", "100.64.0.7"});
+  EXPECT_TRUE(wait_for_output({"events", "--type=partition_recovered"}, R"("partition":3)"));
 }
 
 TEST_F(OperationsTest, NoProcessOutlivesTheSupervisor) {

@@ -1,0 +1,179 @@
+#include "control/state_directory.h"
+
+#include <fcntl.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include <fmt/core.h>
+
+#include "net/durable_file.h"
+#include "net/file_descriptor.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr std::string_view kMagic = "CKSTATE\n";
+// Also covers the layout of pages, the hash of subscribers to partitions, and that of shard keys.
+constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::size_t kChecksumBytes = sizeof(std::uint64_t);
+constexpr const char* kManifestFile = "manifest";
+
+struct SnapshotHeader {
+  SavedSetId id;
+  GroupId group;
+};
+
+template <typename... Parts>
+void write_checked_file(const std::filesystem::path& path, const Parts&... parts) {
+  ByteWriter content;
+  content.write_bytes(get_text_bytes(kMagic));
+  content.write(kFormatVersion);
+  (encode(content, parts), ...);
+  content.write<std::uint64_t>(XXH3_64bits(content.data(), content.size()));
+  std::filesystem::create_directories(path.parent_path());
+  replace_file_durably(path, content.get_view());
+}
+
+template <typename Content>
+Content read_checked_file(const std::filesystem::path& path) {
+  if (!std::filesystem::exists(path)) throw InputError(fmt::format("{} is missing", path.string()));
+  const SharedBytes bytes = SharedBytes::allocate(std::filesystem::file_size(path));
+  std::ifstream file(path, std::ios::binary);
+  file.read(reinterpret_cast<char*>(bytes.get_mutable_data()), bytes.size());
+  check_system_call(file ? 0 : -1, "cannot read " + path.string());
+  try {
+    // Each page gets an aligned allocation of its own, because the reader has only a view.
+    ByteReader reader(bytes.get_view());
+    if (get_text(reader.read_bytes(kMagic.size())) != kMagic)
+      throw DecodeError("its signature is wrong");
+    if (const auto version = reader.read<std::uint32_t>(); version != kFormatVersion) {
+      throw InputError(fmt::format("{} has format version {}, and this program reads only {}",
+                                   path.string(), version, kFormatVersion));
+    }
+    const std::size_t checked_byte_count = bytes.size() - kChecksumBytes;
+    if (load_unaligned<std::uint64_t>(bytes.data() + checked_byte_count) !=
+        XXH3_64bits(bytes.data(), checked_byte_count)) {
+      throw DecodeError("its checksum is wrong");
+    }
+    return decode<Content>(reader);
+  } catch (const DecodeError& error) {
+    throw InputError(fmt::format("{} is damaged: {}", path.string(), error.what()));
+  }
+}
+
+}  // namespace
+
+std::string to_string(const SavedSetId& id) {
+  return fmt::format("{:016x}-{}", id.cluster_id, id.pause_epoch);
+}
+
+StateDirectory::StateDirectory(const std::filesystem::path& path)
+    : path_(std::filesystem::absolute(path).lexically_normal()) {
+  if (!path_.has_filename()) path_ = path_.parent_path();
+}
+
+bool StateDirectory::has_files() const {
+  return std::filesystem::exists(path_ / kManifestFile) || !list_snapshot_files().empty();
+}
+
+std::optional<SavedSetId> StateDirectory::find_set_id() const {
+  try {
+    return read_manifest().id;
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+}
+
+Manifest StateDirectory::read_manifest() const {
+  return read_checked_file<Manifest>(path_ / kManifestFile);
+}
+
+Snapshot StateDirectory::read_snapshot(const Manifest& manifest, const GroupId& group) const {
+  const std::filesystem::path path = get_snapshot_path(manifest, group);
+  auto [header, snapshot] = read_checked_file<std::pair<SnapshotHeader, Snapshot>>(path);
+  if (header.id != manifest.id) {
+    throw InputError(fmt::format("{} belongs to set {}, and the manifest to set {}", path.string(),
+                                 to_string(header.id), to_string(manifest.id)));
+  }
+  if (header.group != group) {
+    throw InputError(fmt::format("{} holds another group than {}", path.string(),
+                                 manifest.layout.format_group(group)));
+  }
+  return std::move(snapshot);
+}
+
+void StateDirectory::write_snapshot(const Manifest& manifest, const GroupId& group,
+                                    const Snapshot& snapshot) const {
+  write_checked_file(get_snapshot_path(manifest, group), SnapshotHeader{manifest.id, group},
+                     snapshot);
+}
+
+void StateDirectory::write_manifest(const Manifest& manifest) const {
+  write_checked_file(path_ / kManifestFile, manifest);
+  sync_directory(path_.parent_path());
+  remove_unlisted_snapshots();
+}
+
+void StateDirectory::remove_unlisted_snapshots() const {
+  const std::optional<SavedSetId> id = find_set_id();
+  for (const std::filesystem::path& path : list_snapshot_files()) {
+    if (!id || !path.filename().string().starts_with(to_string(*id) + "."))
+      std::filesystem::remove(path);
+  }
+}
+
+void StateDirectory::mark_consumed(const SavedSetId& id) const {
+  for (const std::filesystem::path& path : list_consumed_files()) {
+    write_durably(path, O_APPEND, 0, get_text_bytes(to_string(id) + "\n"));
+    sync_directory(path.parent_path());
+  }
+}
+
+bool StateDirectory::is_consumed(const SavedSetId& id) const {
+  for (const std::filesystem::path& path : list_consumed_files()) {
+    if (!std::filesystem::exists(path)) continue;
+    std::ifstream file(path);
+    check_system_call(file ? 0 : -1, "cannot read " + path.string());
+    // A power loss can leave a part of an earlier line in front of the ID.
+    for (std::string line; file >> line;) {
+      if (line.ends_with(to_string(id))) return true;
+    }
+  }
+  return false;
+}
+
+void StateDirectory::discard_set() const {
+  if (!has_files()) return;
+  if (const std::optional<SavedSetId> id = find_set_id()) mark_consumed(*id);
+  std::filesystem::remove(path_ / kManifestFile);
+  remove_unlisted_snapshots();
+  sync_directory(path_);
+}
+
+// The name has the set's ID, so that a save never overwrites the previous set before it is
+// complete.
+std::filesystem::path StateDirectory::get_snapshot_path(const Manifest& manifest,
+                                                        const GroupId& group) const {
+  std::string name = manifest.layout.format_group(group);
+  std::ranges::replace(name, ' ', '-');
+  return path_ / fmt::format("{}.{}.cksnapshot", to_string(manifest.id), name);
+}
+
+std::vector<std::filesystem::path> StateDirectory::list_snapshot_files() const {
+  std::vector<std::filesystem::path> paths;
+  if (!std::filesystem::is_directory(path_)) return paths;
+  for (const std::filesystem::path& path : std::filesystem::directory_iterator(path_)) {
+    if (path.extension() == ".cksnapshot" || path.string().ends_with(".cksnapshot.partial"))
+      paths.push_back(path);
+  }
+  return paths;
+}
+
+// The first moves with the directory. The second stays when a backup replaces the directory.
+std::vector<std::filesystem::path> StateDirectory::list_consumed_files() const {
+  return {path_ / "consumed", path_.string() + ".consumed"};
+}
+
+}  // namespace chainkeeper

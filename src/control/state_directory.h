@@ -1,0 +1,70 @@
+// The files of a cluster's saved state. docs/saved-state.md specifies their format.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "control/cluster_spec.h"
+#include "protocol/snapshot.h"
+
+namespace chainkeeper {
+
+// One pause of one cluster. Its groups do not change, so saving it twice gives an equivalent set.
+struct SavedSetId {
+  std::uint64_t cluster_id = 0;
+  PauseEpoch pause_epoch = 0;
+
+  friend bool operator==(const SavedSetId&, const SavedSetId&) = default;
+};
+
+std::string to_string(const SavedSetId& id);
+
+struct Manifest {
+  SavedSetId id;
+  ClusterLayout layout;
+  PackedBundle bundle;  // The configuration that every partition used.
+  TableLayouts table_layouts;
+};
+
+// Holds at most one complete set. Methods throw InputError, which names the file, for bad content,
+// and std::system_error for failed I/O.
+class StateDirectory {
+ public:
+  explicit StateDirectory(const std::filesystem::path& path);
+
+  const std::filesystem::path& get_path() const { return path_; }
+
+  // Returns whether there is a manifest or any snapshot.
+  bool has_files() const;
+
+  // Returns nothing unless there is an intact manifest.
+  std::optional<SavedSetId> find_set_id() const;
+
+  Manifest read_manifest() const;
+  Snapshot read_snapshot(const Manifest& manifest, const GroupId& group) const;
+
+  void write_snapshot(const Manifest& manifest, const GroupId& group,
+                      const Snapshot& snapshot) const;
+  // Completes the set, and then removes the snapshots of any other.
+  void write_manifest(const Manifest& manifest) const;
+  // Removes the snapshots that do not belong to the manifest's set.
+  void remove_unlisted_snapshots() const;
+
+  // A set is consumed once a cluster may have run past it. The mark is durable on return.
+  void mark_consumed(const SavedSetId& id) const;
+  bool is_consumed(const SavedSetId& id) const;
+
+  // Removes the set, whatever its condition.
+  void discard_set() const;
+
+ private:
+  std::filesystem::path get_snapshot_path(const Manifest& manifest, const GroupId& group) const;
+  std::vector<std::filesystem::path> list_snapshot_files() const;
+  std::vector<std::filesystem::path> list_consumed_files() const;
+
+  std::filesystem::path path_;
+};
+
+}  // namespace chainkeeper

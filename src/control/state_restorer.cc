@@ -1,0 +1,79 @@
+#include "control/state_restorer.h"
+
+#include <thread>
+
+#include <fmt/core.h>
+
+namespace chainkeeper {
+
+StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
+                             const FunctionRegistry& registry, bool accepts_outdated_state)
+    : directory_(std::move(directory)), manifest_(directory_.read_manifest()) {
+  const std::string name =
+      fmt::format("set {} in {}", to_string(manifest_.id), directory_.get_path().string());
+  if (!accepts_outdated_state && directory_.is_consumed(manifest_.id)) {
+    throw InputError(
+        fmt::format("{} is outdated: a cluster has run past it and stopped without saving. "
+                    "--accept-outdated-state loads it nevertheless",
+                    name));
+  }
+  try {
+    LoadedChain saved = load_chain(unpack_bundle(manifest_.bundle), registry);
+    saved.config.cluster.replica_count = chain.config.cluster.replica_count;
+    check_reload(saved.config, chain.config);
+    check_table_layouts(manifest_.table_layouts, describe_table_layouts(saved));
+    saved_config_ = make_config_revision(saved);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{} does not fit {}: {}", name, chain.bundle.path, error.what()));
+  }
+  for (const GroupId& group : manifest_.layout.list_groups()) {
+    snapshots_[group] = directory_.read_snapshot(manifest_, group);
+  }
+}
+
+void StateRestorer::initialize_cluster(InitRequest& request, const EtcdEndpoints& etcd,
+                                       ControllerClient& client) {
+  if (request.layout.clock_mode != manifest_.layout.clock_mode) {
+    throw InputError(
+        fmt::format("the state in {} was saved {} --capture-time", directory_.get_path().string(),
+                    manifest_.layout.clock_mode == ClockMode::kCapture ? "with" : "without"));
+  }
+  // The partitions start with the saved configuration, so that the functions see any change as a
+  // reload.
+  const ReloadRequest reload{saved_config_.version, std::exchange(request.config, saved_config_),
+                             std::exchange(request.bundle, manifest_.bundle)};
+  request.layout.initial_config_version = saved_config_.version;
+  request.layout.random_seed = manifest_.layout.random_seed;
+  request.layout.restored_cluster_id = manifest_.id.cluster_id;
+  SocketTransport transport(find_source_address(etcd.front().address));
+  request.snapshot_source = transport.get_id();
+  client.send_request(request);
+  // No group can start, and so no packet can be stamped, before the snapshots are served.
+  directory_.mark_consumed(manifest_.id);
+  {
+    const std::jthread server(
+        [&](const std::stop_token& token) { serve_snapshots(transport, token); });
+    client.wait_for_status(&ClusterStatus::is_redundant, "the store nodes loaded the saved state");
+  }
+  snapshots_.clear();
+  client.send_request(reload);
+}
+
+void StateRestorer::serve_snapshots(SocketTransport& transport,
+                                    const std::stop_token& token) const {
+  SnapshotServer server(transport);
+  MessageReceiver receiver([&](const NodeId& from, ByteView message) {
+    const MonotonicTime now = get_monotonic_time();
+    dispatch(
+        message, [&](const FetchPieces& fetch) { server.handle_fetch(from, fetch, now); },
+        [&](const RequestSnapshot& request) {
+          const auto found = snapshots_.find(request.group);
+          if (found == snapshots_.end()) return;
+          transport.send_message(from, SnapshotOffer{request.group, request.request_id,
+                                                     server.offer(found->second, now)});
+        });
+  });
+  while (!token.stop_requested()) transport.run_once(receiver, 10ms);
+}
+
+}  // namespace chainkeeper

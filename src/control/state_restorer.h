@@ -1,0 +1,34 @@
+// Starts a new cluster from saved state.
+#pragma once
+
+#include <map>
+#include <stop_token>
+
+#include "control/controller_client.h"
+#include "control/state_directory.h"
+
+namespace chainkeeper {
+
+class StateRestorer {
+ public:
+  // Reads and checks the whole set, and changes nothing. Throws InputError if the set is damaged,
+  // does not fit `chain` or this program, or is consumed and `accepts_outdated_state` is false.
+  StateRestorer(StateDirectory directory, const LoadedChain& chain,
+                const FunctionRegistry& registry, bool accepts_outdated_state);
+
+  // Sends `request`, which describes the chain, in a form that starts the groups from the set.
+  // Returns once every group has all its replicas and the reload to the chain's configuration is
+  // ordered.
+  void initialize_cluster(InitRequest& request, const EtcdEndpoints& etcd,
+                          ControllerClient& client);
+
+ private:
+  void serve_snapshots(SocketTransport& transport, const std::stop_token& token) const;
+
+  StateDirectory directory_;
+  Manifest manifest_;
+  ConfigRevision saved_config_;
+  std::map<GroupId, Snapshot> snapshots_;
+};
+
+}  // namespace chainkeeper

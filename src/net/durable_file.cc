@@ -1,0 +1,37 @@
+#include "net/durable_file.h"
+
+#include <fcntl.h>
+
+#include "net/file_descriptor.h"
+
+namespace chainkeeper {
+
+void write_durably(const std::filesystem::path& path, int flags, std::uint64_t offset,
+                   ByteView bytes) {
+  const std::string description = "cannot write " + path.string();
+  const FileDescriptor file(check_system_call(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | flags, 0640), description));
+  while (!bytes.empty()) {
+    const ssize_t count =
+        check_system_call(pwrite(file.get(), bytes.data(), bytes.size(), offset), description);
+    offset += count;
+    bytes = bytes.subspan(count);
+  }
+  check_system_call(fdatasync(file.get()), description);
+}
+
+void sync_directory(const std::filesystem::path& directory) {
+  const std::string description = "cannot sync " + directory.string();
+  const FileDescriptor descriptor(
+      check_system_call(open(directory.c_str(), O_RDONLY | O_CLOEXEC), description));
+  check_system_call(fsync(descriptor.get()), description);
+}
+
+void replace_file_durably(const std::filesystem::path& path, ByteView bytes) {
+  const std::filesystem::path partial_path = path.string() + ".partial";
+  write_durably(partial_path, O_TRUNC, 0, bytes);
+  std::filesystem::rename(partial_path, path);
+  sync_directory(std::filesystem::absolute(path).parent_path());
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,21 @@
+// Writes that survive a power loss. Each function throws std::system_error.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+#include "chainkeeper/bytes.h"
+
+namespace chainkeeper {
+
+// Creates the file if necessary. `flags` are further flags of open(2).
+void write_durably(const std::filesystem::path& path, int flags, std::uint64_t offset,
+                   ByteView bytes);
+
+// Makes the names of the files in `directory` durable.
+void sync_directory(const std::filesystem::path& directory);
+
+// Whenever the machine stops, the file has its old or its new content in full.
+void replace_file_durably(const std::filesystem::path& path, ByteView bytes);
+
+}  // namespace chainkeeper

@@ -1,0 +1,31 @@
+#include "control/table_layouts.h"
+
+#include <gmock/gmock.h>
+
+#include "memory_cluster.h"
+
+namespace chainkeeper {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+TEST(TableLayoutsTest, RefusesAnyChangeButAnAppendedTable) {
+  LoadedChain chain = load_test_chain(/*partition_count=*/4, /*instance_count=*/2);
+  const TableLayouts current = describe_table_layouts(chain);
+  TableLayouts shorter = current;
+  shorter.at("the partitions of nat").pop_back();
+  EXPECT_NO_THROW(check_table_layouts(shorter, current));
+  EXPECT_THAT([&] { check_table_layouts(current, shorter); },
+              ThrowsMessage<InputError>(HasSubstr("no such table")));
+
+  std::swap(chain.factories[0], chain.factories[1]);
+  EXPECT_THAT([&] { check_table_layouts(current, describe_table_layouts(chain)); },
+              ThrowsMessage<InputError>(HasSubstr("the partitions of nat were saved with table")));
+  chain.types[0].state_version = 7;
+  EXPECT_THAT([&] { check_table_layouts(current, describe_table_layouts(chain)); },
+              ThrowsMessage<InputError>(HasSubstr("this program has state version 7")));
+}
+
+}  // namespace
+}  // namespace chainkeeper

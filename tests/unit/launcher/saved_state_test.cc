@@ -1,0 +1,130 @@
+#include <csignal>
+
+#include "operations_fixture.h"
+
+namespace chainkeeper {
+namespace {
+
+using testing::HasSubstr;
+
+class SavedStateTest : public OperationsTest {
+ protected:
+  void start_with_block() {
+    EXPECT_EQ(run_json(up)["restored"], false);
+    run_json({"block", "100.64.0.7"});
+  }
+
+  bool is_blocked(const std::string& address) const {
+    return run_command({"state", "--table=blocks", "--json"}).standard_output.find(address) !=
+           std::string::npos;
+  }
+
+  std::filesystem::path find_snapshot(const std::filesystem::path& set,
+                                      const std::string& group) const {
+    for (const std::filesystem::path& path :
+         std::filesystem::directory_iterator(directory.get_path() / set)) {
+      if (path.string().ends_with(group + ".cksnapshot")) return path;
+    }
+    throw std::runtime_error("no snapshot of " + group);
+  }
+
+  void kill_cluster(const Json& up_result) const {
+    kill(up_result["pid"], SIGKILL);
+    ASSERT_TRUE(wait_until([&] { return !is_process_running(up_result["pid"]); }));
+  }
+
+  void expect_refusal_of_content(const std::filesystem::path& path, const std::string& content,
+                                 const std::string& cause) const {
+    const std::string original = read_file(path);
+    std::ofstream(path, std::ios::binary) << content;
+    expect_refusal(up, path.string() + cause);
+    std::ofstream(path, std::ios::binary) << original;
+  }
+
+  std::vector<std::string> up{"up", "--config", write_config()};
+  std::filesystem::path state_path = directory.get_path() / "state";
+  std::filesystem::path backup_path = directory.get_path() / "backup";
+};
+
+TEST_F(SavedStateTest, RestoresStateAndAppliesACompatibleConfiguration) {
+  start_with_block();
+  EXPECT_EQ(run_json({"down"})["saved"], true);
+  write_config(R"("198.19.0.0/29")");
+  expect_refusal(up, "only be appended");
+
+  write_config(R"("198.18.0.0/29", "198.19.0.0/29")");
+  EXPECT_EQ(run_json(up)["restored"], true);
+  EXPECT_TRUE(is_blocked("100.64.0.7"));
+  EXPECT_EQ(run_json({"status", "--address=198.19.0.1"})["partition"], 1);
+  run_json({"unblock", "100.64.0.7"});
+  EXPECT_FALSE(is_blocked("100.64.0.7"));
+
+  run_json({"down", "--discard-state"});
+  EXPECT_EQ(run_json(up)["restored"], false);
+}
+
+TEST_F(SavedStateTest, RefusesADamagedMixedOrOutdatedSetByName) {
+  start_with_block();
+  run_json({"down"});
+  std::filesystem::copy(state_path, backup_path);
+  run_json(up);
+  run_json({"block", "100.64.0.8"});
+  run_json({"down"});
+
+  const std::filesystem::path path = find_snapshot("state", "partition-2");
+  std::string content = read_file(path);
+  expect_refusal_of_content(path, content.substr(0, content.size() - 1), " is damaged");
+  expect_refusal_of_content(path, "", " is damaged");
+  expect_refusal_of_content(path, read_file(find_snapshot("backup", "partition-2")),
+                            " belongs to set");
+  expect_refusal_of_content(path, read_file(find_snapshot("state", "partition-1")),
+                            " holds another group");
+  content[content.size() / 2] ^= 1;
+  expect_refusal_of_content(path, content, " is damaged");
+  content[8] = 9;
+  expect_refusal_of_content(path, content, " has format version 9");
+  std::filesystem::remove(path);
+  expect_refusal(up, path.string() + " is missing");
+
+  std::filesystem::remove_all(state_path);
+  std::filesystem::rename(backup_path, state_path);
+  expect_refusal(up, "is outdated");
+  up.emplace_back("--accept-outdated-state");
+  run_json(up);
+  EXPECT_TRUE(is_blocked("100.64.0.7"));
+  EXPECT_FALSE(is_blocked("100.64.0.8"));
+}
+
+TEST_F(SavedStateTest, RefusesASetAfterTheClusterRanPastIt) {
+  const Json first = run_json(up);
+  run_json({"save"});
+  EXPECT_THAT(run_command({"status"}).standard_output, HasSubstr("paused"));
+  EXPECT_EQ(run_json({"resume"})["resumed"], true);
+  run_json({"block", "100.64.0.7"});
+  kill_cluster(first);
+  expect_refusal(up, "is outdated");
+
+  EXPECT_EQ(run_json({"up", "--config", write_config(), "--discard-state"})["restored"], false);
+  run_json({"down"});
+  kill_cluster(run_json(up));
+  expect_refusal(up, "is outdated");
+}
+
+TEST_F(SavedStateTest, KeepsRunningIfSavingFails) {
+  start_with_block();
+  std::filesystem::create_directories(state_path / "manifest.partial");
+  const ProgramResult result = run_command({"down"});
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("still up"));
+  run_json({"block", "100.64.0.8"});
+
+  std::filesystem::remove(state_path / "manifest.partial");
+  kill(read_pids().at("store:0"), SIGKILL);
+  run_json({"down"});
+  run_json(up);
+  EXPECT_TRUE(is_blocked("100.64.0.7"));
+  EXPECT_TRUE(is_blocked("100.64.0.8"));
+}
+
+}  // namespace
+}  // namespace chainkeeper
