@@ -92,32 +92,62 @@ count_resets() {
   done | awk '{total += $2} END {print total}'
 }
 
-check_download_through_faults() {
-  local public_address reset_count download_pid received_hash killed_nodes=()
-  public_address=$(fetch $subscriber /)
-  local partition=".partitions[${public_address##*.}]" # Pool address i belongs to partition i.
+# download_during COMMAND...: runs the command during one download, which must arrive intact.
+download_during() {
+  local reset_count download_pid received_hash
   reset_count=$(count_resets)
-  touch "$work_directory/download"
-  fetch $subscriber /download --limit-rate 25M --output "$work_directory/download" &
+  rm -f "$work_directory/stop"
+  : >"$work_directory/download"
+  fetch $subscriber /download --limit-rate "$download_rate" --output "$work_directory/download" &
   download_pid=$!
   wait_for_download_progress "its start"
-
-  kill_node "$partition.instances.nat.active"
-  kill_node "$partition.instances.ids.active"
-  kill_node "$partition.leader"
-  "$chainkeeper" scale nat 4 >/dev/null
-  "$chainkeeper" scale ids 4 >/dev/null
-  wait_until "the cluster has scaled out and is redundant" has_status \
-    '.redundant and ([.functions[].instances] == [4, 2, 2, 4])'
-  wait_for_download_progress "the scale-out"
-
+  "$@"
   touch "$work_directory/stop"
   wait $download_pid || fail "curl exited with status $?"
   received_hash=$(sha256sum "$work_directory/download" | cut -d ' ' -f 1)
   [[ $received_hash == "$(<"$work_directory/sent.sha256")" ]] || fail "the download has a wrong SHA-256"
   (($(count_resets) == reset_count)) || fail "a connection was reset during the download"
-  report curl "$(($(count_download_bytes) / mebibyte)) MiB, right SHA-256, no reset;" \
-    "killed ${killed_nodes[*]} on its path; scaled nat and ids to 4"
+}
+
+describe_download() { echo "$(($(count_download_bytes) / mebibyte)) MiB, right SHA-256, no reset;"; }
+
+# kill_and_scale PARTITION_QUERY
+kill_and_scale() {
+  kill_node "$1.instances.nat.active"
+  kill_node "$1.instances.ids.active"
+  kill_node "$1.leader"
+  "$chainkeeper" scale nat 4 >/dev/null
+  "$chainkeeper" scale ids 4 >/dev/null
+  wait_until "the cluster has scaled out and is redundant" has_status \
+    '.redundant and ([.functions[].instances] == [4, 2, 2, 4])'
+  wait_for_download_progress "the scale-out"
+}
+
+check_download_through_faults() {
+  local public_address killed_nodes=() download_rate=25M
+  public_address=$(fetch $subscriber /)
+  download_during kill_and_scale ".partitions[${public_address##*.}]" # Pool address i belongs to partition i.
+  report curl "$(describe_download) killed ${killed_nodes[*]} on its path; scaled nat and ids to 4"
+}
+
+# Sets restarted_count.
+reload_restart_and_stop() {
+  local config=$work_directory/chain.toml
+  cp scripts/gateway/chain.rules "$work_directory"
+  sed 's|100Gbit/s|90Gbit/s|' scripts/gateway/chain.toml >"$config"
+  "$chainkeeper" reload --config "$config" --json | jq --exit-status .changed >/dev/null
+  wait_for_download_progress "the reload"
+  restarted_count=$("$chainkeeper" restart --json | jq --exit-status '.restarted | length')
+  wait_for_download_progress "the rolling restart"
+  "$chainkeeper" down >/dev/null
+  "$chainkeeper" up --config "$config" >/dev/null
+  wait_for_download_progress "down and up"
+}
+
+check_download_through_operations() {
+  local restarted_count download_rate=10M
+  download_during reload_restart_and_stop
+  report curl "$(describe_download) a reload, a rolling restart of $restarted_count processes, down and up"
 }
 
 check_rate_limit() {

@@ -42,6 +42,7 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
   add_placement_commands(program);
   add_recover_command(program);
   add_save_commands(program);
+  add_restart_command(program);
   add_state_command(program, registry);
   add_event_commands(program);
   add_block_commands(program);

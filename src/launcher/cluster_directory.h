@@ -12,7 +12,7 @@ namespace chainkeeper {
 
 struct LocalEndpoints {
   SocketAddress etcd;
-  NodeId supervisor;  // Receives StartInstances.
+  NodeId supervisor;  // Receives the requests of supervisor.h.
 };
 
 // The files of the long-running local cluster that `up` starts.

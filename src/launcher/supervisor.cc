@@ -1,6 +1,9 @@
 #include "launcher/supervisor.h"
 
+#include <fstream>
+
 #include <spdlog/spdlog.h>
+#include <nlohmann/json.hpp>
 
 #include "control/controller_client.h"
 
@@ -17,18 +20,51 @@ struct StartInstances {
   std::uint32_t count = 0;
 };
 
-struct StartedInstances {
+struct StartedProcesses {
   static constexpr MessageType kType = ControlReply::kType;
-  std::vector<NodeId> instances;
+  std::vector<NodeId> ids;
   std::string error;
 };
 
-StartedInstances start_instances(LocalCluster& cluster, const StartInstances& request) {
-  StartedInstances reply;
+struct RestartProcess {
+  static constexpr MessageType kType = MessageType::kRequestReport;
+  std::string name;
+};
+
+StartedProcesses restart_process(LocalCluster& cluster, const RestartProcess& request) {
+  const auto list_named = [&] {
+    std::vector<LocalProcess> processes = cluster.list_processes();
+    std::erase_if(processes,
+                  [&](const LocalProcess& process) { return process.spec.name != request.name; });
+    return processes;
+  };
+  try {
+    cluster.kill_processes(list_named());
+    cluster.restart_process(request.name);
+  } catch (const std::exception& error) {
+    return {.error = error.what()};
+  }
+  StartedProcesses reply;
+  for (const LocalProcess& process : list_named()) reply.ids.push_back(process.id);
+  return reply;
+}
+
+template <typename Request>
+std::vector<NodeId> call_supervisor(const NodeId& supervisor, const Request& request) {
+  SocketTransport transport(kAnyLoopbackPort);
+  const auto reply =
+      exchange_messages<StartedProcesses>(transport, supervisor, request, kRequestTimeout);
+  if (!reply) throw std::runtime_error("the supervisor of the local cluster does not answer");
+  if (!reply->error.empty()) throw std::runtime_error(reply->error);
+  return reply->ids;
+}
+
+StartedProcesses start_instances(LocalCluster& cluster, const StartInstances& request) {
+  StartedProcesses reply;
   try {
     const std::uint32_t count = std::min(request.count, kMaxLocalInstanceCount);
     for (const LocalProcess& process : cluster.start_instances(request.function_index, count)) {
-      reply.instances.push_back(process.id);
+      reply.ids.push_back(process.id);
     }
   } catch (const std::exception& error) {
     reply.error = error.what();
@@ -51,9 +87,14 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
   handle_ready(cluster.get_etcd_endpoints().front().address);
 
   MessageReceiver receiver([&](const NodeId& from, ByteView message) {
-    dispatch(message, [&](const StartInstances& request) {
-      transport.send_message(from, start_instances(cluster, request));
-    });
+    dispatch(
+        message,
+        [&](const StartInstances& request) {
+          transport.send_message(from, start_instances(cluster, request));
+        },
+        [&](const RestartProcess& request) {
+          transport.send_message(from, restart_process(cluster, request));
+        });
   });
   for (std::size_t logged_count = 0;;) {
     transport.run_once(receiver, kCheckInterval);
@@ -66,12 +107,22 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
 
 std::vector<NodeId> request_instances(const NodeId& supervisor, std::uint8_t function_index,
                                       std::uint32_t count) {
-  SocketTransport transport(kAnyLoopbackPort);
-  const auto reply = exchange_messages<StartedInstances>(
-      transport, supervisor, StartInstances{function_index, count}, kRequestTimeout);
-  if (!reply) throw std::runtime_error("the supervisor of the local cluster does not answer");
-  if (!reply->error.empty()) throw std::runtime_error(reply->error);
-  return reply->instances;
+  return call_supervisor(supervisor, StartInstances{function_index, count});
+}
+
+NodeId request_restart(const NodeId& supervisor, const std::string& name) {
+  const std::vector<NodeId> ids = call_supervisor(supervisor, RestartProcess{name});
+  if (ids.empty()) throw std::runtime_error(fmt::format("`up` did not start {}", name));
+  return ids.front();
+}
+
+std::vector<std::string> list_process_names(const ClusterDirectory& directory) {
+  std::vector<std::string> names;
+  for (const nlohmann::json& process :
+       nlohmann::json::parse(std::ifstream(directory.get_processes_path()))) {
+    names.push_back(process.at("name"));
+  }
+  return names;
 }
 
 }  // namespace chainkeeper

@@ -20,4 +20,10 @@ namespace chainkeeper {
 std::vector<NodeId> request_instances(const NodeId& supervisor, std::uint8_t function_index,
                                       std::uint32_t count);
 
+// Makes the supervisor kill a process and start it again. Returns its new ID, if it has one.
+NodeId request_restart(const NodeId& supervisor, const std::string& name);
+
+// Returns the names of the supervisor's running processes.
+std::vector<std::string> list_process_names(const ClusterDirectory& directory);
+
 }  // namespace chainkeeper

@@ -77,6 +77,18 @@ TEST_F(OperationsTest, NamesAffectedSubscribersAndRecoversOnlyOnConfirmation) {
   EXPECT_TRUE(wait_for_output({"events", "--type=partition_recovered"}, R"("partition":3)"));
 }
 
+TEST_F(OperationsTest, RollingRestartReplacesEveryProcessAndKeepsTheState) {
+  run_json({"up", "--config", write_config()});
+  run_json({"block", "100.64.0.7"});
+  const std::map<std::string, pid_t> old_pids = read_pids();
+  EXPECT_EQ(run_json({"restart"})["restarted"].size(), old_pids.size() - 1);
+  const std::map<std::string, pid_t> new_pids = read_pids();
+  for (const auto& [name, pid] : old_pids)
+    EXPECT_EQ(new_pids.at(name) == pid, name == "etcd") << name;
+  EXPECT_EQ(run_json({"status"})["health"], "healthy");
+  run_json({"unblock", "100.64.0.7"});
+}
+
 TEST_F(OperationsTest, NoProcessOutlivesTheSupervisor) {
   for (const int signal : {SIGINT, SIGKILL}) {
     RunningProgram supervisor(add_directory({"up", "--foreground", "--config", write_config()}));
