@@ -74,7 +74,9 @@ std::vector<std::string> list_ignored_changes(const ChainConfig& current, const 
   }
   for (std::size_t index = 0; index < next.functions.size(); ++index) {
     const FunctionConfig& function = next.functions[index];
-    if (function.instance_count == current.functions[index].instance_count) continue;
+    if (function.instance_count == current.functions[index].instance_count ||
+        function.scaling.is_enabled())
+      continue;
     warnings.push_back(fmt::format("`reload` does not change instances; run `scale {} {}`",
                                    function.name, function.instance_count));
   }

@@ -65,6 +65,7 @@ void print_nodes(const Json& nodes, const std::string& role) {
   TextTable rows{{is_store ? "STORE NODE" : "INSTANCE", "ADDRESS", "DOMAIN", "STATE",
                   is_store ? "LEADER" : "ACTIVE", is_store ? "FOLLOWER" : "STANDBY", "PACKETS/S",
                   is_store ? "MEMORY" : "FUNCTION"}};
+  if (!is_store) rows.front().emplace_back("LOAD");
   for (const Json& node : nodes) {
     if (node["role"] != role) continue;
     std::vector<std::string>& row = rows.emplace_back();
@@ -74,6 +75,7 @@ void print_nodes(const Json& nodes, const std::string& role) {
       row.push_back(format_cell(node[field]));
     }
     row.push_back(is_store ? format_bytes(node["state_bytes"]) : format_cell(node["function"]));
+    if (!is_store) row.push_back(format_cell(node["load_percent"]) + "%");
   }
   fmt::print("\n");
   print_table(rows);

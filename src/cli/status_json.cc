@@ -41,6 +41,7 @@ Json make_node_json(const ClusterStatus& status, const NodeStatus& node) {
                  {"instance_moves", counters.instance_move_count},
                  {"leader_failovers", counters.leader_failover_count}});
   } else {
+    json["load_percent"] = node.load_percent;
     json["function"] =
         node.function_index ? Json(status.layout->functions.at(*node.function_index).name) : Json();
   }

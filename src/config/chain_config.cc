@@ -121,6 +121,22 @@ std::string read_function_name(ConfigReader& reader, const FunctionType& type,
   return name;
 }
 
+ScalingPolicy read_scaling_policy(ConfigReader& reader, std::uint32_t instance_count) {
+  ScalingPolicy policy;
+  policy.min_instance_count =
+      reader.get_integer("min_instances", instance_count, 1, instance_count);
+  policy.max_instance_count =
+      reader.get_integer("max_instances", instance_count, instance_count, kMaxProcessCount);
+  policy.scale_out_percent =
+      reader.get_integer("scale_out_percent", policy.scale_out_percent, 2, 95);
+  // Adding one instance can halve the load, which must not remove that instance again.
+  const int max_percent = policy.scale_out_percent / 2;
+  policy.scale_in_percent = reader.get_integer(
+      "scale_in_percent", std::min<int>(policy.scale_in_percent, max_percent), 1, max_percent);
+  policy.scale_in_delay = reader.get_duration("scale_in_delay", policy.scale_in_delay);
+  return policy;
+}
+
 void read_function(ConfigReader& reader, const FunctionRegistry& registry, ChainConfig& config) {
   const FunctionType& type = read_function_type(reader, registry);
   if (type.owns_public_prefixes) {
@@ -130,8 +146,10 @@ void read_function(ConfigReader& reader, const FunctionRegistry& registry, Chain
     read_public_prefixes(reader, config.plan);
   }
   FunctionConfig function{read_function_name(reader, type, config.functions), type.name};
-  function.instance_count =
-      reader.get_integer("instances", function.instance_count, 1, kMaxProcessCount);
+  const std::int64_t default_count =
+      reader.get_integer("min_instances", function.instance_count, 1, kMaxProcessCount);
+  function.instance_count = reader.get_integer("instances", default_count, 1, kMaxProcessCount);
+  function.scaling = read_scaling_policy(reader, function.instance_count);
   if (type.create_shared_state)
     function.shard_count = reader.get_integer("shards", 1, 1, kMaxShardCount);
   config.functions.push_back(std::move(function));

@@ -36,12 +36,24 @@ inline constexpr std::size_t kMaxFunctionCount = 16;
 inline constexpr std::uint32_t kMaxPartitionCount = 4096;
 inline constexpr std::uint32_t kMaxShardCount = 64;
 
+// A load is the mean busy share of the event loops of a function's instances.
+struct ScalingPolicy {
+  std::uint32_t min_instance_count = 0;  // min_instances; default instances
+  std::uint32_t max_instance_count = 0;  // max_instances; default instances
+  std::uint8_t scale_out_percent = 70;   // scale_out_percent: the load that adds instances
+  std::uint8_t scale_in_percent = 30;    // scale_in_percent: at most half of scale_out_percent
+  Duration scale_in_delay = std::chrono::seconds{60};  // scale_in_delay
+
+  bool is_enabled() const { return min_instance_count < max_instance_count; }
+};
+
 // The keys that every [[function]] table has.
 struct FunctionConfig {
   std::string name;
   std::string type;
   std::uint32_t instance_count = 2;  // instances
   std::uint32_t shard_count = 0;     // shards: 1 (default) to 64; 0 if the type has no shared state
+  ScalingPolicy scaling;
 };
 
 struct ChainConfig {

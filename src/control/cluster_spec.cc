@@ -57,6 +57,15 @@ ConfigBundle unpack_bundle(const PackedBundle& packed) {
   return decode_from_bytes<ConfigBundle>(plain);
 }
 
+void check_scaling_policies(const ConfigRevision& config, std::size_t function_count) {
+  for (const auto& [function, policy] : config.scaling_policies) {
+    if (function >= function_count || policy.min_instance_count == 0 || !policy.is_enabled() ||
+        policy.scale_out_percent == 0) {
+      throw DecodeError(fmt::format("the scaling policy of function {} is invalid", function));
+    }
+  }
+}
+
 void check_spec(const ClusterSpec& spec) {
   const auto require = [&](bool condition, std::string_view field) {
     if (condition) return;
@@ -69,6 +78,8 @@ void check_spec(const ClusterSpec& spec) {
   require(spec.bundles.contains(spec.config.version), "config");
   require(!spec.pending_config || spec.bundles.contains(spec.pending_config->version),
           "pending_config");
+  check_scaling_policies(spec.config, spec.functions.size());
+  if (spec.pending_config) check_scaling_policies(*spec.pending_config, spec.functions.size());
   for (const auto& [group, origin] : spec.origins) require(!origin.voters.empty(), "origins");
 }
 

@@ -1,5 +1,5 @@
-// The desired state of a cluster. It changes only on an operator's order. Placement is not part of
-// it: the groups themselves hold their membership and their instance assignment.
+// The desired state of a cluster. It changes on an operator's order, and by autoscaling. Placement
+// is not part of it: the groups themselves hold their membership and their instance assignment.
 #pragma once
 
 #include <cstdint>
@@ -44,6 +44,7 @@ struct FunctionSpec {
 struct ConfigRevision {
   ConfigVersion version{};
   AddressPlan plan;
+  std::map<std::uint8_t, ScalingPolicy> scaling_policies;  // The enabled ones, by function.
 };
 
 struct ClusterSpec {
@@ -68,6 +69,9 @@ struct ClusterSpec {
 
   Generation get_generation(const GroupId& group) const;
 };
+
+// Throws DecodeError.
+void check_scaling_policies(const ConfigRevision& config, std::size_t function_count);
 
 // Throws DecodeError unless the fields of `spec` are consistent.
 void check_spec(const ClusterSpec& spec);

@@ -54,6 +54,7 @@ void Controller::handle_deposition() {
   has_input_ = true;
   summary_hash_ = 0;
   quorum_times_.clear();
+  autoscaler_ = {};
   unsaved_spec_.reset();
   saving_request_.reset();
   planner_.reset();
@@ -243,6 +244,11 @@ void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
     for (const GroupId& group : started_groups) next->origins.erase(group);
   }
   if (started_groups.empty()) origin_deadline_ = now + kMaxOriginDelay;
+  for (const auto& [function, count] : autoscaler_.choose_instance_counts(
+           view, planner_->get_placement(), is_function_converged_, now)) {
+    if (!next) next = view.spec;
+    next->functions[function] = {.instance_count = count};
+  }
   if (!next) return;
   ++next->revision;
   save_spec(std::move(*next));

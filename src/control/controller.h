@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "control/autoscaler.h"
 #include "control/config_reconciler.h"
 #include "control/controller_messages.h"
 #include "control/planner.h"
@@ -96,6 +97,7 @@ class Controller final : public Node {
   std::optional<Planner> planner_;
   std::optional<ConfigReconciler> config_reconciler_;
   RoutePublisher route_publisher_;
+  Autoscaler autoscaler_;
   std::map<GroupId, MonotonicTime> quorum_times_;  // When each group last showed a quorum.
   bool is_converged_ = false;
   std::vector<bool> is_function_converged_;

@@ -7,7 +7,12 @@
 namespace chainkeeper {
 
 ConfigRevision make_config_revision(const LoadedChain& chain) {
-  return {chain.version, chain.config.plan};
+  ConfigRevision revision{chain.version, chain.config.plan};
+  for (std::size_t index = 0; index < chain.config.functions.size(); ++index) {
+    const ScalingPolicy& policy = chain.config.functions[index].scaling;
+    if (policy.is_enabled()) revision.scaling_policies[index] = policy;
+  }
+  return revision;
 }
 
 InitRequest make_init_request(const LoadedChain& chain, ClockMode clock_mode,

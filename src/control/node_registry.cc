@@ -17,7 +17,9 @@ void update_rate(KnownNode& node, MonotonicTime now) {
   if (elapsed < kRateInterval) return;
   const std::uint64_t count = node.report.counters.processed_record_count;
   // Reports can be reordered.
-  if (count < node.sampled_record_count) return;
+  if (count < node.sampled_record_count || node.report.busy_time < node.sampled_busy_time) return;
+  node.load = std::min(1.0, (node.report.busy_time - node.sampled_busy_time) / elapsed);
+  node.sampled_busy_time = node.report.busy_time;
   node.records_per_second = (count - node.sampled_record_count) / elapsed.count();
   node.sampled_record_count = count;
   node.sample_time = now;
@@ -36,6 +38,7 @@ void NodeRegistry::record_report(const NodeId& from, NodeReport report, Monotoni
     }
     node.id = from;
     node.sampled_record_count = report.counters.processed_record_count;
+    node.sampled_busy_time = report.busy_time;
     node.sample_time = now;
   }
   if (is_new || !node.is_alive) spdlog::info("{} at {} is up", report.name, to_string(from));

@@ -18,6 +18,8 @@ struct KnownNode {
 
   std::uint64_t records_per_second = 0;
   std::uint64_t sampled_record_count = 0;
+  double load = 0;  // The busy share of an instance's event loop, from 0 to 1.
+  Duration sampled_busy_time{};
   MonotonicTime sample_time;
 
   // A node that belongs to no cluster counts, because the controller makes it join.

@@ -26,6 +26,16 @@ class SpecEditor {
 
   void operator()(const ScaleRequest& request) {
     if (request.instance_count == 0) throw InputError("the instance count must be at least 1");
+    if (const auto found = next_.config.scaling_policies.find(request.function_index);
+        found != next_.config.scaling_policies.end()) {
+      const ScalingPolicy& policy = found->second;
+      if (request.instance_count < policy.min_instance_count ||
+          request.instance_count > policy.max_instance_count) {
+        throw InputError(fmt::format(
+            "the instance count is {}, expected min_instances ({}) to max_instances ({})",
+            request.instance_count, policy.min_instance_count, policy.max_instance_count));
+      }
+    }
     get_function(request.function_index) = {.instance_count = request.instance_count};
   }
 
@@ -72,6 +82,7 @@ class SpecEditor {
     }
     next_.pending_config.reset();
     if (version == next_.config.version) return;
+    check_scaling_policies(request.config, next_.functions.size());
     next_.pending_config = request.config;
     next_.bundles[version] = request.bundle;
     next_.reload_error.clear();

@@ -157,14 +157,16 @@ ClusterStatus build_status(const NodeRegistry& registry) {
   for (const auto& [id, node] : registry.get_nodes()) {
     const NodeReport& report = node.report;
     const NodeState live_state = report.cluster_id == 0 ? NodeState::kSpare : NodeState::kForeign;
-    status.nodes.push_back({.id = id,
-                            .name = report.name,
-                            .failure_domain = report.failure_domain,
-                            .role = report.role,
-                            .state = node.is_alive ? live_state : NodeState::kDead,
-                            .records_per_second = node.is_alive ? node.records_per_second : 0,
-                            .counters = report.counters,
-                            .error = report.load_error});
+    status.nodes.push_back(
+        {.id = id,
+         .name = report.name,
+         .failure_domain = report.failure_domain,
+         .role = report.role,
+         .state = node.is_alive ? live_state : NodeState::kDead,
+         .records_per_second = node.is_alive ? node.records_per_second : 0,
+         .counters = report.counters,
+         .error = report.load_error,
+         .load_percent = static_cast<std::uint8_t>(node.is_alive ? 100 * node.load : 0)});
   }
   std::ranges::stable_sort(status.nodes, [](const NodeStatus& left, const NodeStatus& right) {
     return left.role != right.role ? left.role < right.role : is_name_less(left.name, right.name);

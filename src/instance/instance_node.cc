@@ -39,6 +39,7 @@ NodeReport InstanceNode::make_report() const {
                     .routes_revision = routes_revision_,
                     .counters = context_.counters,
                     .requested_function = options_.requested_function};
+  report.busy_time = context_.transport.get_busy_time();
   context_.loader.fill_report(report);
   report.cached_partition_count =
       std::ranges::count_if(caches_, [](const auto& cache) { return cache.second.is_loaded(); });

@@ -65,7 +65,10 @@ LocalCluster::LocalCluster(const LoadedChain& chain, const LocalClusterOptions& 
     processes.push_back(make_node(ProcessKind::kStore, "store", 0));
   }
   for (std::size_t function = 0; function < config_.functions.size(); ++function) {
-    for (std::uint32_t index = 0; index < config_.functions[function].instance_count; ++index) {
+    // Those beyond `instances` are the autoscaler's spares.
+    const FunctionConfig& config = config_.functions[function];
+    const std::uint32_t count = std::max(config.instance_count, config.scaling.max_instance_count);
+    for (std::uint32_t index = 0; index < count; ++index) {
       processes.push_back(make_instance(function));
     }
   }

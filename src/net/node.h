@@ -38,6 +38,10 @@ class Transport {
   // of copying them; otherwise null.
   virtual const SharedBytes* get_input_owner() const { return nullptr; }
 
+  // Returns the time that the event loop has spent on input and on the work that follows from it.
+  // Waiting does not count, whether the loop sleeps or polls.
+  virtual Duration get_busy_time() const { return {}; }
+
   // Discards the connection to `peer` and the messages that wait for it.
   virtual void disconnect(const NodeId& peer) = 0;
 

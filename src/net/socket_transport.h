@@ -44,6 +44,7 @@ class SocketTransport final : public Transport {
     return datagrams_.get_max_payload_bytes(to);
   }
   const SharedBytes* get_input_owner() const override { return input_owner_; }
+  Duration get_busy_time() const override { return busy_time_; }
   void disconnect(const NodeId& peer) override;
 
   // Polls `node`, writes its output, waits for input until the node's deadline or at most
@@ -103,6 +104,8 @@ class SocketTransport final : public Transport {
   std::map<int, std::function<void()>> watchers_;
   std::vector<std::uint8_t> scratch_;
   InjectIsolation isolation_{.blocks_input = false, .blocks_output = false};
+  Duration busy_time_{};
+  bool has_unaccounted_input_ = false;  // The time since last_input_time_ is not in busy_time_.
   MonotonicTime isolation_end_;
   bool lends_pages_ = false;
   const SharedBytes* input_owner_ = nullptr;

@@ -107,6 +107,7 @@ struct NodeReport {
   std::vector<ConfigVersion> loaded_versions;
   std::string load_error;
   std::uint32_t cached_partition_count = 0;
+  Duration busy_time{};  // Transport::get_busy_time.
 };
 
 struct RequestReport {

@@ -62,6 +62,7 @@ struct MemoryCluster::Endpoint final : Transport {
     cluster.deliveries_.push_back({id, {0, to}, {datagram.begin(), datagram.end()}});
   }
 
+  Duration get_busy_time() const override { return busy_time; }
   void disconnect(const NodeId& /*peer*/) override {}
 
   MemoryCluster& cluster;
@@ -69,6 +70,8 @@ struct MemoryCluster::Endpoint final : Transport {
   std::unique_ptr<Node> node;  // Null once it is killed.
   std::function<void(const NodeId&)> set_controller;
   bool is_paused = false;
+  double load = 0;
+  Duration busy_time{};
   std::vector<Delivery> inbox;
   MonotonicTime deadline;
 };
@@ -96,6 +99,10 @@ void MemoryCluster::kill_node(const NodeId& id) { endpoints_[id.address.ip]->nod
 
 void MemoryCluster::set_paused(const NodeId& id, bool is_paused) {
   endpoints_[id.address.ip]->is_paused = is_paused;
+}
+
+void MemoryCluster::set_load(const NodeId& id, double load) {
+  endpoints_[id.address.ip]->load = load;
 }
 
 void MemoryCluster::replace_controller() {
@@ -176,6 +183,7 @@ void MemoryCluster::run_step() {
   for (const auto& endpoint : endpoints_) {
     if (!endpoint->node) endpoint->inbox.clear();
     if (!endpoint->node || endpoint->is_paused) continue;
+    endpoint->busy_time += std::chrono::duration_cast<Duration>(step_ * endpoint->load);
     const bool is_controller = endpoint->id == controller_id_;
     if (is_controller) controller_cpu_time -= read_thread_cpu_time();
     run_endpoint(*endpoint);

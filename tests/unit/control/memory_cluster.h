@@ -28,6 +28,8 @@ class MemoryCluster final : private ControllerStorage {
 
   void kill_node(const NodeId& id);
   void set_paused(const NodeId& id, bool is_paused);
+  // Sets the busy share that the node's transport measures.
+  void set_load(const NodeId& id, double load);
   // Kills the controller, and elects a new one that reads `stored_spec`.
   void replace_controller();
   const NodeId& get_controller_id() const { return controller_id_; }

@@ -1,0 +1,37 @@
+// Chooses the instance counts of the functions that have a ScalingPolicy, from their measured load.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "control/cluster_view.h"
+#include "control/planner.h"
+
+namespace chainkeeper {
+
+class Autoscaler {
+ public:
+  // Returns the new instance count of each function that needs one. `is_converged` is by function.
+  std::map<std::uint8_t, std::uint32_t> choose_instance_counts(
+      const ClusterView& view, const Placement& placement, const std::vector<bool>& is_converged,
+      MonotonicTime now);
+
+ private:
+  // A time during which one set of instances stayed beyond one threshold.
+  struct Excursion {
+    MonotonicTime start_time;
+    std::vector<Candidate> instances;
+    bool is_high = false;
+    double total_load = 0;  // Summed over the instances: the latest if high, or else the peak.
+  };
+
+  // Returns the function's excursion once it has lasted for its threshold's delay.
+  std::optional<Excursion> observe_load(std::uint8_t function, const ScalingPolicy& policy,
+                                        const std::vector<Candidate>& instances, double total_load,
+                                        MonotonicTime now);
+
+  std::map<std::uint8_t, Excursion> excursions_;  // By function.
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,90 @@
+#include <gmock/gmock.h>
+
+#include "memory_cluster.h"
+
+namespace chainkeeper {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr std::uint32_t kPartitionCount = 24;
+
+class AutoscalerTest : public testing::Test {
+ protected:
+  // The scan detector takes four of the instances.
+  void start_cluster(std::size_t instance_count) {
+    cluster.add_stores(3);
+    instances = cluster.add_instances(instance_count);
+    cluster.run_for(50ms);
+    cluster.send_request(make_init_request(chain, ClockMode::kLive, 1, 1));
+    cluster.wait_until_converged();
+  }
+
+  // Spreads `total_load` over the NAT's partitions, and records each new instance count.
+  void apply_load(double total_load, Duration duration) {
+    for (; duration > 0s; duration -= 250ms) {
+      const FunctionStatus nat = cluster.fetch_status().functions[0];
+      if (counts.back() != nat.instance_count) counts.push_back(nat.instance_count);
+      for (const NodeId& id : instances) {
+        const double share =
+            std::ranges::count(nat.placement.partitions, id, &InstancePair::active);
+        cluster.set_load(id, std::min(1.0, total_load * share / kPartitionCount));
+      }
+      cluster.run_for(250ms);
+    }
+  }
+
+  LoadedChain chain = load_test_chain(kPartitionCount, /*instance_count=*/4,
+                                      "max_instances = 12\nscale_in_delay = '10s'");
+  MemoryCluster cluster{10ms};
+  std::vector<NodeId> instances;
+  std::vector<std::uint32_t> counts{4};
+};
+
+TEST_F(AutoscalerTest, FollowsARampFromFourToTwelveInstancesAndBack) {
+  start_cluster(20);
+  for (const double total_load : {1.0, 3.3, 6.3, 11.0, 2.9, 0.4}) apply_load(total_load, 14s);
+  EXPECT_THAT(counts, ElementsAre(4, 7, 12, 6, 4));
+  EXPECT_EQ(cluster.wait_until_converged().functions[0].placement.instances.size(), 4);
+}
+
+TEST_F(AutoscalerTest, IgnoresBurstsAndDips) {
+  start_cluster(20);
+  cluster.send_request(ScaleRequest{0, 8});
+  for (int round = 0; round < 3; ++round) {
+    apply_load(8, 1500ms);
+    apply_load(0, 7s);
+  }
+  EXPECT_THAT(counts, ElementsAre(4, 8));
+}
+
+TEST_F(AutoscalerTest, TakesOnlyTheSparesThatExistAndSurvivesAnElection) {
+  start_cluster(10);
+  apply_load(12, 10s);
+  cluster.replace_controller();
+  apply_load(12, 6s);
+  EXPECT_THAT(counts, ElementsAre(4, 6));
+  std::ranges::copy(cluster.add_instances(2), std::back_inserter(instances));
+  apply_load(12, 2s);
+  EXPECT_THAT(counts, ElementsAre(4, 6, 8));
+}
+
+TEST_F(AutoscalerTest, KeepsTheCountWithinTheConfiguredRange) {
+  start_cluster(20);
+  EXPECT_THAT(cluster.send_request(ScaleRequest{0, 13}).reason, HasSubstr("max_instances (12)"));
+  cluster.send_request(ScaleRequest{0, 10});
+  const LoadedChain next = load_test_chain(kPartitionCount, 4, "max_instances = 5");
+  cluster.send_request(
+      ReloadRequest{chain.version, make_config_revision(next), pack_bundle(next.bundle)});
+  EXPECT_EQ(cluster.wait_until_converged().functions[0].instance_count, 5);
+
+  for (const char* key : {"max_instances = 3", "min_instances = 5", "scale_in_percent = 36"}) {
+    EXPECT_THAT([&] { load_test_chain(kPartitionCount, 4, key); },
+                ThrowsMessage<InputError>(HasSubstr(std::string(key, 13))));
+  }
+}
+
+}  // namespace
+}  // namespace chainkeeper
