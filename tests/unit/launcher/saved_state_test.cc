@@ -1,4 +1,6 @@
 #include <csignal>
+#include <set>
+#include <sstream>
 
 #include "operations_fixture.h"
 
@@ -61,6 +63,34 @@ TEST_F(SavedStateTest, RestoresStateAndAppliesACompatibleConfiguration) {
 
   run_json({"down", "--discard-state"});
   EXPECT_EQ(run_json(up)["restored"], false);
+}
+
+TEST_F(SavedStateTest, RestoresEveryRowAndContinuesVerifiably) {
+  const std::string capture = directory.get_path() / "traffic.pcap";
+  const std::string output = directory.get_path() / "output";
+  ASSERT_EQ(
+      run_program({"generate", "--packets=20000", "--output", capture, "--write-config", up[2]})
+          .exit_status,
+      0);
+  up.emplace_back("--capture-time");
+  const auto replay_and_verify = [&] {
+    run_json({"replay", "--input", capture, "--output-dir", output});
+    EXPECT_EQ(run_program({"verify", output}).exit_status, 0);
+  };
+  const auto read_rows = [&] {
+    std::multiset<std::string> rows;
+    std::istringstream lines(run_command({"state", "--json"}).standard_output);
+    for (std::string line; std::getline(lines, line);) rows.insert(line);
+    return rows;
+  };
+  run_json(up);
+  replay_and_verify();
+  const std::multiset<std::string> rows = read_rows();
+  ASSERT_GT(rows.size(), 500);
+  run_json({"down"});
+  run_json(up);
+  EXPECT_TRUE(read_rows() == rows);
+  replay_and_verify();
 }
 
 TEST_F(SavedStateTest, RefusesADamagedMixedOrOutdatedSetByName) {
