@@ -134,8 +134,12 @@ void StageRouter::select_active_link() {
   if (has_failed) active_->penalize();
   has_lost_instance_ |= has_failed;
   InstanceLink* replacement = find_replacement();
-  if (replacement != nullptr && std::exchange(has_lost_instance_, false)) {
-    note_failover(*replacement, "failed");
+  if (replacement != nullptr) {
+    // A new leader never had the instance that failed together with the former leader.
+    const bool is_preferred_dead = !context_.store.peers.is_alive(links_.front()->get_id());
+    if (std::exchange(has_lost_instance_, false) || is_preferred_dead) {
+      note_failover(*replacement, "failed");
+    }
   }
   switch_to(replacement);
 }

@@ -169,6 +169,20 @@ TEST_F(RegressionTest, GroupIsNotLostWhileTheReportOfItsNewVoterIsLate) {
   cluster.finish();
 }
 
+TEST_F(RegressionTest, CountsFailoverOfInstanceThatDiesWithTheLeader) {
+  settings.partition_count = 1;
+  Cluster& cluster = start_cluster();
+  Process& instance = get_active_instance(0);
+  Process& leader = *wait_for_leader(kFirstPartition).process;
+  cluster.get_network().kill(*cluster.get_control_plane().find_elected_controller());
+  cluster.get_network().kill(leader);
+  cluster.get_network().kill(instance);
+  wait_for_commits(0);
+  wait_for_commits(0);
+  EXPECT_EQ(sum_counter(&NodeCounters::instance_failover_count), 1);
+  cluster.finish();
+}
+
 TEST_F(RegressionTest, BurstOfInstanceFailuresCountsAsOneIncident) {
   settings.partition_count = 1;
   Cluster& cluster = start_cluster();
