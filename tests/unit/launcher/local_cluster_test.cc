@@ -109,7 +109,7 @@ TEST_F(LocalClusterTest, FinishesWithoutAController) {
     {at = 0.2, action = "scale", target = "scan", instances = 3})")
       .finish();
   EXPECT_THAT(read_pids(), Not(Contains(Key("controller"))));
-  EXPECT_EQ(injector->get_injected_count(), 2);
+  EXPECT_EQ(injector->get_injected_count(), 1);  // No controller accepted the scale.
 }
 
 TEST_F(LocalClusterTest, IsolatesAndRestartsTheCurrentLeaders) {
