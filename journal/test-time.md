@@ -25,7 +25,8 @@ CPU seconds for one file, single runs on a loaded EPYC VM.
 - **Precompiled headers:** 0.7 to 4.8 s less per file and build. Not taken: they hide missing
   includes, and need special settings for ccache and clang-tidy. This is the next step if the budget
   runs out.
-- **Unity builds:** not tried. Names in the unnamed namespaces of different files would collide.
+- **Unity builds:** at first not tried, because names in the unnamed namespaces of different files
+  would collide. Taken later for the linter and the sanitizer build; see below.
 
 ## Result
 
@@ -39,3 +40,18 @@ used:
 | `fuzz`: ten fuzzers | 99 |
 | `lint` | 2,230 |
 | Total | 6,280: 52 minutes on two cores, by division |
+
+## One translation unit per module
+
+At 348 source files the linter alone took 2,850 CPU seconds, and the projected total was about 75
+minutes and growing. The guess about collisions was too pessimistic: there were about fifteen, and
+three were real duplicates. Single runs on a loaded machine:
+
+| Step | CPU seconds, per file | Per module |
+| --- | --- | --- |
+| `scripts/lint` | 2,850 | 1,140 |
+| Building the `fuzz` preset | Not timed alone; 2,445 with its tests, at 304 files | 1,180 |
+
+The release build still compiles each file alone, so it finds missing includes. Two clang-tidy checks
+cannot work on a merged unit, and get a second pass over the files that could fail them. Seeing
+across files, clang-tidy also found a destructor that could throw.
