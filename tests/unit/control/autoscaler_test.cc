@@ -9,7 +9,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-constexpr std::uint32_t kPartitionCount = 24;
+constexpr std::uint32_t kScaledPartitionCount = 24;
 
 class AutoscalerTest : public testing::Test {
  protected:
@@ -30,13 +30,13 @@ class AutoscalerTest : public testing::Test {
       for (const NodeId& id : instances) {
         const double share =
             std::ranges::count(nat.placement.partitions, id, &InstancePair::active);
-        cluster.set_load(id, std::min(1.0, total_load * share / kPartitionCount));
+        cluster.set_load(id, std::min(1.0, total_load * share / kScaledPartitionCount));
       }
       cluster.run_for(250ms);
     }
   }
 
-  LoadedChain chain = load_test_chain(kPartitionCount, /*instance_count=*/4,
+  LoadedChain chain = load_test_chain(kScaledPartitionCount, /*instance_count=*/4,
                                       "max_instances = 12\nscale_in_delay = '10s'");
   MemoryCluster cluster{10ms};
   std::vector<NodeId> instances;
@@ -75,13 +75,13 @@ TEST_F(AutoscalerTest, KeepsTheCountWithinTheConfiguredRange) {
   start_cluster(20);
   EXPECT_THAT(cluster.send_request(ScaleRequest{0, 13}).reason, HasSubstr("max_instances (12)"));
   cluster.send_request(ScaleRequest{0, 10});
-  const LoadedChain next = load_test_chain(kPartitionCount, 4, "max_instances = 5");
+  const LoadedChain next = load_test_chain(kScaledPartitionCount, 4, "max_instances = 5");
   cluster.send_request(
       ReloadRequest{chain.version, make_config_revision(next), pack_bundle(next.bundle)});
   EXPECT_EQ(cluster.wait_until_converged().functions[0].instance_count, 5);
 
   for (const char* key : {"max_instances = 3", "min_instances = 5", "scale_in_percent = 36"}) {
-    EXPECT_THAT([&] { load_test_chain(kPartitionCount, 4, key); },
+    EXPECT_THAT([&] { load_test_chain(kScaledPartitionCount, 4, key); },
                 ThrowsMessage<InputError>(HasSubstr(std::string(key, 13))));
   }
 }
