@@ -34,10 +34,11 @@ void check_can_save(const ClusterStatus& status, const StateDirectory& directory
   if (std::ranges::count(status.groups, GroupHealth::kLost, &GroupStatus::health) > 0) {
     throw std::runtime_error("a group has lost its majority; see `status`");
   }
-  const std::optional<SavedSetId> id = directory.find_set_id();
-  if (!id || id->cluster_id == status.layout->cluster_id || directory.is_consumed(*id)) return;
+  if (!directory.has_manifest()) return;
+  const SavedSetId id = directory.read_manifest().id;
+  if (id.cluster_id == status.layout->cluster_id || directory.is_consumed(id)) return;
   throw InputError(fmt::format("{} holds set {} of another cluster, which has not been restored",
-                               directory.get_path().string(), to_string(*id)));
+                               directory.get_path().string(), to_string(id)));
 }
 
 Snapshot fetch_snapshot(ClusterSession& session, const GroupId& group, PauseEpoch epoch,

@@ -74,9 +74,9 @@ StateDirectory::StateDirectory(const std::filesystem::path& path)
   if (!path_.has_filename()) path_ = path_.parent_path();
 }
 
-bool StateDirectory::has_files() const {
-  return std::filesystem::exists(path_ / kManifestFile) || !list_snapshot_files().empty();
-}
+bool StateDirectory::has_manifest() const { return std::filesystem::exists(path_ / kManifestFile); }
+
+bool StateDirectory::has_files() const { return has_manifest() || !list_snapshot_files().empty(); }
 
 std::optional<SavedSetId> StateDirectory::find_set_id() const {
   try {

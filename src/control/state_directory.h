@@ -36,6 +36,7 @@ class StateDirectory {
 
   const std::filesystem::path& get_path() const { return path_; }
 
+  bool has_manifest() const;
   // Returns whether there is a manifest or any snapshot.
   bool has_files() const;
 

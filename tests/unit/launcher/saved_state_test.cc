@@ -142,6 +142,10 @@ TEST_F(SavedStateTest, RefusesASetAfterTheClusterRanPastIt) {
 
 TEST_F(SavedStateTest, KeepsRunningIfSavingFails) {
   start_with_block();
+  std::filesystem::create_directories(backup_path);
+  std::ofstream(backup_path / "manifest") << "a file that is not ours";
+  expect_refusal({"save", "--state-dir", backup_path}, "manifest is damaged");
+
   std::filesystem::create_directories(state_path / "manifest.partial");
   const ProgramResult result = run_command({"down"});
   EXPECT_EQ(result.exit_status, 1);

@@ -65,6 +65,17 @@ class SocketTransportTest : public testing::Test {
   RecordingNode receiver;
 };
 
+TEST_F(SocketTransportTest, CountsOnlyInputAsBusyTimeWhilePolling) {
+  receiver.transport->set_busy_poll_duration(60s);
+  sender.transport->send_message(receiver.transport->get_id(), make_payload("input"));
+  ASSERT_TRUE(run_until([&] { return !receiver.messages.empty(); }));
+  receiver.transport->run_once(receiver, 1ms);
+  const Duration busy_time = receiver.transport->get_busy_time();
+  EXPECT_GT(busy_time, 0s);
+  for (int round = 0; round < 20; ++round) receiver.transport->run_once(receiver, 1ms);
+  EXPECT_EQ(receiver.transport->get_busy_time(), busy_time);
+}
+
 TEST_F(SocketTransportTest, DeliversMessagesOfAnySizeInOrderAndRepliesOnTheSameConnection) {
   sender.transport->enable_zero_copy();
   std::mt19937 random(1);

@@ -1,0 +1,28 @@
+# Autoscaling
+
+## The measure
+
+CPU time is always 100% with `--busy-poll`, and a packet rate says nothing about the cost of a rule
+set. The load is therefore the wall time from a wake-up with input to the end of the flush that
+follows. It includes time during which the process was preempted, so an overloaded host raises it.
+
+## The policy
+
+The new count aims at the middle of the band, in one step. Steps of one instance would move
+partitions eight times on the way from 4 to 12. The lower threshold is at most half of the upper one,
+because a second instance halves the load of the first.
+
+Scaling in uses the peak of the whole delay. In the first run of `scripts/autoscale-demo` that gave
+two steps, 12 to 7 to 4, on the way down.
+
+## Measurements
+
+The demo lowers the thresholds to 10% and 4%, so that one replayer suffices. Its first run, on the
+shared 32-core machine, had 4 instances at 2,000 packets/s, 8 at 20,000 and 12 at 50,000. In the
+second run 20,000 packets/s left 4 instances: the load at one rate depends on the machine's other
+work. The test in ctest therefore sets the busy time itself, in virtual time.
+
+## What failed
+
+The status first carried the load as a `double`. The codec treats a type that it does not know as an
+aggregate, and recursed until the controller's stack overflowed. The load is now a percentage.

@@ -1,0 +1,35 @@
+# A planned stop that keeps state
+
+## Problem
+
+State is only in memory, so `down` broke every connection. Snapshots that are read one group at a
+time are no consistent set: a shard can hold the operations of a batch that its partition lacks.
+
+## Options
+
+Only the chosen design was built. The others were rejected on paper.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Who stops the stamping? | A flag in the leader: an election clears it. Messages from `down` itself: a late one could pause a cluster that has resumed | An epoch in the controller's spec, which each partition logs |
+| How is a shard known to be complete? | Operation counts from reports, which may be old | The shard logs the epoch after all partitions are flushed, and offers a snapshot only at that epoch |
+| What is the restored cluster? | The same ID in a new generation: that already means "state may be lost" | A new ID. Gateways and the collector already handle one |
+| How do replicas get the state? | As log entries: instances would warm on a partial state | Each voter pulls the snapshot and makes it the start of its log |
+| Time while down | Frozen: every later NAT event would have a false timestamp | It passes |
+| Who describes the row layouts? | The program that saves: after a package upgrade it is newer than the cluster | The program that ran `init`, through the spec |
+
+A shard's high-water marks are not saved, because they belong to partition generations that the new
+cluster lacks. The first request of each origin sets its mark, as after a recovery.
+
+## Measurements
+
+One run on the shared 32-core machine, with other builds running: 1,000,048 flows through four
+functions, 288.5 MB of state per store node. `down` took 1.6 s, and `up` 3.6 s.
+
+## What failed
+
+- The event that reports a recovery was first a function event. The simulator's verifier rejected it
+  as unexpected, rightly. It is now a kind of its own.
+- The gateway demo requires that its two gateways lose nothing in the cluster, and failed once a
+  planned stop ran on them. A gateway cannot be sure which queued packets were stamped, so it drops
+  them. The stop now runs on a third gateway, and that check is unchanged.
