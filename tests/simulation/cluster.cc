@@ -59,6 +59,7 @@ void Cluster::heal() {
 }
 
 void Cluster::require_progress() {
+  const Duration start_time = scheduler_.get_time();
   heal();
   set_sending(false);
   wait_until("the replies to all requests", [&] { return operator_->is_idle(); });
@@ -72,6 +73,10 @@ void Cluster::require_progress() {
   run_for(10ms);
   set_sending(false);
   wait_for_outcomes();
+  const Duration elapsed = scheduler_.get_time() - start_time;
+  require(elapsed <= kProgressTimeout,
+          "progress took {} s after the last fault, expected at most {} s", elapsed / 1s,
+          kProgressTimeout / 1s);
 }
 
 VerificationResult Cluster::finish() {
