@@ -33,6 +33,7 @@ A seed's run changes with the code, so each number holds only for the code of it
 | 4379 | Groups stay at two replicas with four live store nodes | The nodes were split over two incomplete sets, and sets were regrouped only if half were complete | Regroup whenever enough domains remain |
 | 16496, 31030 | A planned move does not happen within 30 s | An instance's penalty doubled on each failure, also while it was running, so a burst reached 32 s | A running penalty is not doubled |
 | 96814 | A partition stops for ever | A reload took effect before the store nodes had the spec. etcd lost its disk, the restored spec showed the version as pending, and the next reload discarded its bundle | Activate only after the spec is published |
+| 102006 | A partition stops for ever | The fix above counted the spec as published while the plan had no replica set | [Store nodes keep the bundles](configuration-durability.md) |
 | None | A partition stops for ever | A former controller's delayed reload record named a version that no instance had any more. I suspected it from reading the code; a scripted scenario confirmed it, and no random seed did | The record is conditional on the sequence that its sender has seen |
 
 Four failures were defects of the simulator: a dead edge's datagram arrived after the final snapshot
@@ -44,14 +45,22 @@ cancelled left too few nodes (164, 5796).
 | Commit | Seeds | Result |
 | --- | --- | --- |
 | 2e24fc7 | 1 to 100,000 | 99,999 passed; 96814 is in the table above. 5.5 million faults, 63 million verified records, 76 CPU minutes |
-| 07ef106 | 100,001 to 130,000 | 29,999 passed; 102006 is open |
+| 07ef106 | 100,001 to 130,000 | 29,999 passed; 102006 is in the table above |
 
-**Open: seed 102006 at 07ef106.** etcd returns with an old or empty disk repeatedly, with two
-controllers, network splits and reloads. At the end a controller starts from revision 2 and counts up
-to 11 again, without restoring the spec from a store node. Both partitions have stamped reloads whose
-bundles that spec lacks, the replacement instances never get them, and the partitions stop. My guess,
-not confirmed: the controller accepted requests before any store node's report showed the newer spec,
-and revision numbers cannot tell the two histories apart afterwards.
+## Review of the test's history
+
+A reader who wrote neither the simulator nor the controller went through `git log -p` of
+`tests/simulation`. No timeout was raised, no seed skipped and no assertion removed. The first commit
+already has the shortened controller timeouts, so the history says nothing about how they were chosen.
+These changes do make the test easier:
+
+| Commit | Change | Judgment |
+| --- | --- | --- |
+| d1964f1 | `require_progress` waits for the outcomes after convergence, and no longer before | Apparently made for the seeds with drains above. Cancelling drains first is legitimate, but each wait had its own 30 s, so the outcomes got up to 90 s, and the manual's 30 s in total was never checked. It is now |
+| d1964f1 | `heal` resets a connection whose held messages are due more than 100 ms later | Made for seed 5103. The model was wrong: a healed cut kept blocking. Messages that are held until a cut ends are still delivered |
+| d1964f1 | No store node dies before its groups exist, and etcd keeps its disk until a majority has the spec | They came with the new faults during `init`, and exclude nothing that ran before. Those two windows have no random coverage |
+| d1964f1 | Runs with twentyfold durations may lose outcomes | New runs, whose cuts outlast the edge timeout. The number of such records is still bounded |
+| 4f8b41a | 20 seeds instead of 300 under the sanitizers | For test time. The release build still runs 300 |
 
 ## Planted bugs
 

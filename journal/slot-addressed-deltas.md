@@ -19,6 +19,11 @@ These were compared by reasoning before any code existed; only the chosen one wa
 
 ## Consequences
 
+- A well-formed delta with slot 2^26 - 1 made every replica allocate all rows below it, and the wire
+  fuzzer had to skip such input. Allocating only the touched page would not help snapshots, or the
+  arrays that are indexed by slot. A bound by the delta's number of changes is wrong, because rows
+  that a batch inserts and erases again are not listed. So the first row of a page is listed even
+  then (8 bytes), and a receiver refuses a change that skips a page.
 - Slots must be deterministic, or a standby that loaded a snapshot would allocate differently from
   the instance whose deltas it follows. A free list fails: its order is lost when a batch's changes
   are merged. "Lowest free slot" depends only on which slots are used.
