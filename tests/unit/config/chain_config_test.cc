@@ -77,8 +77,8 @@ TEST_F(ChainConfigTest, AppliesDefaultsAndReportsWarnings) {
   EXPECT_EQ(chain.config.cluster.store_node_count, 5);
   EXPECT_THAT(chain.config.plan.public_prefixes, ElementsAre(*parse_prefix("198.18.0.0/28")));
   EXPECT_THAT(chain.config.functions,
-              ElementsAre(testing::FieldsAre("translator", "translator", 2, 0),
-                          testing::FieldsAre("f2", "filter", 2, 1)));
+              ElementsAre(testing::FieldsAre("translator", "translator", 2, 0, testing::_),
+                          testing::FieldsAre("f2", "filter", 2, 1, testing::_)));
   EXPECT_EQ(timeout_, 150ms);
   EXPECT_THAT(chain.warnings, ElementsAre("chain.toml:9: function[1].timeout: is short"));
 }
