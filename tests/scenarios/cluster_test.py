@@ -68,7 +68,8 @@ class LiveClusterTest(ClusterTest):
                 lambda status: all(group["leader"] not in (None, name)
                                    for group in list_groups(status)), f"{name} led no group")
             month = f"{datetime.now(UTC) + timedelta(days):%Y-%m}"
-            wait_until(lambda: f"\n{month}" in log_path.read_text(), f"a log line had {month}")
+            wait_until(lambda: f'"time":"{month}' in log_path.read_text(),
+                       f"a log line had {month}")
             self.send_signal(SIGCONT, name)
         self.wait_for_egress()
 
