@@ -17,10 +17,11 @@ two steps, 12 to 7 to 4, on the way down.
 
 ## Measurements
 
-The demo lowers the thresholds to 10% and 4%, so that one replayer suffices. Its first run, on the
-shared 32-core machine, had 4 instances at 2,000 packets/s, 8 at 20,000 and 12 at 50,000. In the
-second run 20,000 packets/s left 4 instances: the load at one rate depends on the machine's other
-work. The test in ctest therefore sets the busy time itself, in virtual time.
+The demo first lowered the thresholds to 10% and 4%, so that one replayer suffices. Its first run, on the
+shared 32-core machine, had 4 instances at 2,000 packets/s, 8 at 20,000 and 12 at 50,000. The
+second run needed 400,000 packets/s, the demo's highest step, for 12, so the thresholds are now 7%
+and 3%. The third run reached 12 at 50,000. The load at one rate varies this much on a shared
+machine, so the test in ctest sets the busy time itself, in virtual time.
 
 ## What failed
 
