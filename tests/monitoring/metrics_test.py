@@ -95,7 +95,8 @@ class MetricsTest(ClusterTest):
         self.start_cluster(Chain(("nat",), 4, instance_count=2), [])
         self.wait_for_sum("controller*", "function_instances", 2)
         self.send_signal(signal.SIGKILL, "store:0", "nat:0")
-        self.wait_for_sum("controller*", 'cluster_groups{health="degraded"}', 4)
+        # Four partitions and the NAT's shard.
+        self.wait_for_sum("controller*", 'cluster_groups{health="degraded"}', 5)
         self.wait_for_sum("controller*", "function_instances", 1)
         self.send_signal(signal.SIGKILL, "store:1")
         self.wait_for_sum("controller*", "cluster_stopped_partitions", 4)
