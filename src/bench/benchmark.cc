@@ -69,6 +69,7 @@ class Session {
                     report.measurement = measure_trial(plan, /*injector=*/nullptr);
                     return report.measurement.result.meets_limit();
                   });
+      raise_rate(report);
       const double rate = report.measurement.plan.packets_per_second;
       if (report.measurement.result.meets_limit()) report.highest_rate = rate;
       if (!options_.faults.empty()) measure_at_rate(kFaultLoad * rate, report);
