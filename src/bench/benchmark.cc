@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <ctime>
 #include <stdexcept>
 
@@ -19,6 +20,7 @@ namespace {
 // probe.
 constexpr Duration kSettlingDuration = 3500ms;
 constexpr double kInitialRatePerCore = 25'000;
+constexpr double kRateStep = 1.15;
 constexpr double kFaultLoad = 0.7;
 constexpr Duration kProgressInterval = std::chrono::seconds{5};
 
@@ -101,6 +103,18 @@ class Session {
   void check_processes() const {
     const std::vector<std::string> crashes = cluster_->get_crashes();
     if (!crashes.empty()) throw std::runtime_error(fmt::format("{}", fmt::join(crashes, "\n")));
+  }
+
+  // A stall of the machine can fail a short probe far below the limit, so full trials continue
+  // upwards.
+  void raise_rate(Report& report) {
+    while (report.measurement.result.meets_limit()) {
+      const double rate = std::round(kRateStep * report.measurement.plan.packets_per_second);
+      Measurement higher =
+          measure_trial({rate, options_.duration, /*stops_on_failure=*/true}, nullptr);
+      if (!higher.result.meets_limit()) return;
+      report.measurement = std::move(higher);
+    }
   }
 
   void measure_at_rate(double packets_per_second, Report& report) {
