@@ -46,6 +46,26 @@ cancelled left too few nodes (164, 5796).
 | --- | --- | --- |
 | 2e24fc7 | 1 to 100,000 | 99,999 passed; 96814 is in the table above. 5.5 million faults, 63 million verified records, 76 CPU minutes |
 | 07ef106 | 100,001 to 130,000 | 29,999 passed; 102006 is in the table above |
+| 39c7da5 | 100,001 to 200,000 | 99,999 passed; 197887 is open. 5.6 million faults, 62 million verified records, 78 CPU minutes |
+
+**Open: seed 197887 at 39c7da5.** After `recover` of a shard, a surviving partition halts permanently
+with "function is not deterministic". Temporary log lines in the shard showed the cause:
+
+1. Instance A had the lost shard's results for the process phase of batch 268, which was not committed.
+2. The partition switched to instance B. The recovered shard executed the same operations again, and
+   gave B other results.
+3. A and B derived different complete-phase operations, and the shard answered the second with
+   `kMismatch`. By batch 293 the shard held B's operations, so A could not pass either.
+
+A replay is deterministic only while the shards' result logs survive. By the same reasoning, though no
+seed has shown it, an instance that keeps its run-ahead cache can differ from the committed state
+without any mismatch; runs with a recovery are not verified.
+
+Accepting a mismatch on a recovered shard would pass this seed, but it would replace the halt by that
+silent difference, and it would miss the shards of later functions, whose input differs too. The fix
+that I would build is an epoch per partition. `recover` raises it before the shard restarts; the
+leader then discards uncommitted results and every instance's cache, and shards reset their marks for
+it as they do for a new generation. It is not built.
 
 ## Review of the test's history
 
