@@ -47,6 +47,7 @@ cancelled left too few nodes (164, 5796).
 | 2e24fc7 | 1 to 100,000 | 99,999 passed; 96814 is in the table above. 5.5 million faults, 63 million verified records, 76 CPU minutes |
 | 07ef106 | 100,001 to 130,000 | 29,999 passed; 102006 is in the table above |
 | 39c7da5 | 100,001 to 200,000 | 99,999 passed; 197887 is open. 5.6 million faults, 62 million verified records, 78 CPU minutes |
+| ad73d77 | 200,001 to 300,000 | All passed, with the 30 s total checked. 5.6 million faults, 63 million verified records, 79 CPU minutes. These seeds miss the open defect; nothing fixed it |
 
 **Open: seed 197887 at 39c7da5.** After `recover` of a shard, a surviving partition halts permanently
 with "function is not deterministic". Temporary log lines in the shard showed the cause:
