@@ -12,6 +12,10 @@ constexpr Duration kConnectionResetInterval = 500ms;
 // it.
 constexpr Duration kFlapInterval = 2s;
 constexpr int kMaxTimeoutFactor = 16;
+// A gap between pongs that nearly reached the timeout predicts one that exceeds it. Every timeout
+// is therefore at least this multiple of the longest recent gap below Timeouts::failure_timeout.
+constexpr int kJitterFactor = 2;
+constexpr Duration kJitterRetention = 10s;
 
 }  // namespace
 
@@ -48,6 +52,12 @@ void PeerMonitor::handle_pong(const Pong& pong, MonotonicTime now) {
     }
     peer.last_return = now;
   }
+  const Duration gap = now - peer.last_pong;
+  if (gap < timeouts_.failure_timeout &&
+      (gap >= longest_gap_ || now - longest_gap_time_ >= kJitterRetention)) {
+    longest_gap_ = gap;
+    longest_gap_time_ = now;
+  }
   peer.is_alive = true;
   peer.last_pong = now;
 }
@@ -75,7 +85,8 @@ void PeerMonitor::poll_peer(Peer& peer, Duration local_stall) {
   peer.last_pong = std::min(peer.last_pong + local_stall, now_);
   if (now_ - peer.last_return > kFlapInterval + peer.timeout)
     peer.timeout = timeouts_.failure_timeout;
-  if (peer.is_alive && now_ - peer.last_pong >= peer.timeout) {
+  const Duration timeout = std::max(peer.timeout, kJitterFactor * longest_gap_);
+  if (peer.is_alive && now_ - peer.last_pong >= timeout) {
     peer.is_alive = false;
     peer.has_timed_out = true;
   }

@@ -59,6 +59,8 @@ class PeerMonitor {
   Timeouts timeouts_;
   std::map<std::uint64_t, Peer> peers_;  // By incarnation.
   std::uint64_t heartbeat_count_ = 0;
+  Duration longest_gap_{};  // Between two pongs of any one peer.
+  MonotonicTime longest_gap_time_;
   MonotonicTime now_;
   MonotonicTime next_heartbeat_time_;
 };

@@ -76,5 +76,15 @@ TEST_F(PeerMonitorTest, RaisesTheTimeoutOnlyWhileSuspicionsProveWrong) {
   EXPECT_FALSE(run(70ms, false));
 }
 
+TEST_F(PeerMonitorTest, RaisesTheTimeoutForAWhileAfterANearMiss) {
+  run(100ms, true);
+  EXPECT_TRUE(run(30ms, false));
+  run(1s, true);
+  EXPECT_TRUE(run(65ms, false));
+  EXPECT_FALSE(run(30ms, false));
+  run(11s, true);
+  EXPECT_FALSE(run(65ms, false));
+}
+
 }  // namespace
 }  // namespace chainkeeper
