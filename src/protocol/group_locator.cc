@@ -9,6 +9,11 @@ namespace {
 
 constexpr Duration kMinQueryInterval = 4ms;
 constexpr Duration kMaxQueryInterval = 100ms;
+// Callers ask whenever a reply takes a few milliseconds, which on a slow network is always. Each
+// answer that names the known leader therefore lengthens the interval by a small share.
+constexpr int kConfirmationDivisor = 32;
+constexpr Duration kMaxConfirmedInterval = 40ms;
+constexpr Duration kConfirmationRetention = 1s;
 constexpr std::size_t kMaxSeedCount = 4096;
 
 }  // namespace
@@ -32,8 +37,16 @@ void GroupLocator::refresh(const GroupId& group_id, MonotonicTime now) {
   Group& group = groups_[group_id];
   if (now < group.next_query_time) return;
   if (now - group.next_query_time > kMaxQueryInterval) group.first_query_time = now;
+  if (now - group.next_query_time > kConfirmationRetention) group.confirmed_interval = {};
+  const bool is_confirmed = std::exchange(group.is_confirmed, false);
+  if (is_confirmed && group.confirmed_interval == kMaxConfirmedInterval) {
+    group.first_query_time = now;
+    group.next_query_time = now + kMaxConfirmedInterval;
+    if (query_next_follower(group)) return;
+  }
   group.next_query_time =
-      now + std::clamp((now - group.first_query_time) / 16, kMinQueryInterval, kMaxQueryInterval);
+      now + std::clamp(std::max((now - group.first_query_time) / 16, group.confirmed_interval),
+                       kMinQueryInterval, kMaxQueryInterval);
 
   std::set<SocketAddress> addresses;
   for (const NodeId& member : group.location.members) addresses.insert(member.address);
@@ -44,6 +57,19 @@ void GroupLocator::refresh(const GroupId& group_id, MonotonicTime now) {
   }
 }
 
+// A follower learns of a new leader as soon as anyone, and the leader may have many clients.
+// Returns false if the group has no follower.
+bool GroupLocator::query_next_follower(Group& group) {
+  const std::vector<NodeId>& members = group.location.members;
+  for (std::size_t count = 0; count < members.size(); ++count) {
+    const NodeId& member = members[group.next_member++ % members.size()];
+    if (member == group.location.leader) continue;
+    transport_.send_datagram(member.address, LocateGroup{cluster_id_, group.location.group});
+    return true;
+  }
+  return false;
+}
+
 bool GroupLocator::handle_location(const GroupLocation& location) {
   const auto found = groups_.find(location.group);
   if (location.cluster_id != cluster_id_ || found == groups_.end()) return false;
@@ -52,8 +78,18 @@ bool GroupLocator::handle_location(const GroupLocation& location) {
                      std::tie(group.location.generation, group.location.term);
   if (location.leader.is_empty() || std::is_lt(order)) {
     if (!location.members.empty()) add_routes({{location.group, location.members}});
+    // An election is under way, so the next query is urgent.
+    if (order >= 0 && std::exchange(group.confirmed_interval, {}) != Duration::zero()) {
+      group.next_query_time = {};
+    }
     return false;
   }
+  group.is_confirmed = order == 0;
+  const Duration interval = std::max(group.confirmed_interval, kMinQueryInterval);
+  group.confirmed_interval =
+      group.is_confirmed
+          ? std::min(interval + interval / kConfirmationDivisor, kMaxConfirmedInterval)
+          : Duration::zero();
   group.location = location;
   return std::is_gt(order);
 }

@@ -51,7 +51,12 @@ class GroupLocator {
     std::vector<NodeId> hinted_members;
     MonotonicTime first_query_time;  // Of the current series.
     MonotonicTime next_query_time;
+    Duration confirmed_interval{};  // Grows while the answers name the known leader.
+    bool is_confirmed = false;      // Since the last query.
+    std::size_t next_member = 0;
   };
+
+  bool query_next_follower(Group& group);
 
   Transport& transport_;
   std::uint64_t cluster_id_;

@@ -1,0 +1,70 @@
+#include <gtest/gtest.h>
+
+#include "protocol/group_locator.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr std::uint64_t kClusterId = 7;
+
+class QueryRecorder : public Transport {
+ public:
+  const NodeId& get_id() const override { return id_; }
+  void send_encoded_message(const NodeId&, const MessageBuffer&) override {}
+  void send_encoded_datagram(const SocketAddress& to, ByteView) override { queries.push_back(to); }
+  void disconnect(const NodeId&) override {}
+
+  std::vector<SocketAddress> queries;
+
+ private:
+  NodeId id_{1};
+};
+
+class GroupLocatorBackoffTest : public testing::Test {
+ protected:
+  GroupLocatorBackoffTest() { locator.add_routes({{group, members}}); }
+
+  // Refreshes every millisecond, and returns the addresses that were asked.
+  std::vector<SocketAddress> run(Duration duration, const std::optional<NodeId>& answered_leader) {
+    transport.queries.clear();
+    std::size_t answer_count = 0;
+    for (const MonotonicTime end = now + duration; now < end; now += 1ms) {
+      locator.refresh(group, now);
+      for (; answered_leader && answer_count < transport.queries.size(); ++answer_count) {
+        locator.handle_location({.cluster_id = kClusterId,
+                                 .group = group,
+                                 .term = 1,
+                                 .leader = *answered_leader,
+                                 .members = members});
+      }
+    }
+    return transport.queries;
+  }
+
+  const GroupId group = GroupId::for_partition(0);
+  const std::vector<NodeId> members{{2, {1, 2}}, {3, {1, 3}}, {4, {1, 4}}};
+  QueryRecorder transport;
+  GroupLocator locator{transport, kClusterId};
+  MonotonicTime now{100s};
+};
+
+TEST_F(GroupLocatorBackoffTest, RarelyAsksAboutASlowLeaderAndNeverAsksThatLeader) {
+  run(2s, members[0]);
+  const std::vector<SocketAddress> queries = run(1s, members[0]);
+  EXPECT_EQ(queries.size(), 25);
+  EXPECT_EQ(std::ranges::count(queries, members[0].address), 0);
+}
+
+TEST_F(GroupLocatorBackoffTest, AsksEveryMemberAfterAnUnansweredQuery) {
+  run(2s, members[0]);
+  EXPECT_GT(std::ranges::count(run(100ms, std::nullopt), members[0].address), 0);
+}
+
+TEST_F(GroupLocatorBackoffTest, AsksOftenDuringAnElection) {
+  run(2s, members[0]);
+  run(40ms, NodeId{});
+  EXPECT_GE(run(20ms, NodeId{}).size(), 4 * members.size());
+}
+
+}  // namespace
+}  // namespace chainkeeper
