@@ -1,0 +1,65 @@
+// `bench-cluster` with `bench-generator` processes, on nodes that are started by hand.
+#include <list>
+
+#include "cluster/support/run_fixture.h"
+#include "launcher/local_etcd.h"
+
+namespace chainkeeper {
+namespace {
+
+class ClusterBenchTest : public RunFixture {
+ protected:
+  void SetUp() override {
+    etcd_processes_.start_process(etcd_.make_process_spec(get_path("etcd")));
+    const std::string etcd_flag = "--etcd=" + to_string(etcd_.get_address());
+    nodes_.emplace_back(std::vector<std::string>{"controller", etcd_flag});
+    for (int index = 0; index < 3; ++index) {
+      nodes_.emplace_back(std::vector<std::string>{"store", etcd_flag});
+    }
+    for (int index = 0; index < 4; ++index) {
+      nodes_.emplace_back(std::vector<std::string>{"instance", etcd_flag});
+    }
+  }
+
+  ProgramResult run_benchmark() {
+    const std::string address = to_string(LocalEtcd().get_address());  // Any free port.
+    for (int index = 0; index < 2; ++index) {
+      generators.emplace_back(
+          std::vector<std::string>{"bench-generator", "--coordinator", address});
+    }
+    return run_program({"bench-cluster", "--etcd", to_string(etcd_.get_address()), "--listen",
+                        address, "--nodes=7", "--generators=2", "--partitions=5", "--instances=1",
+                        "--flows=5000", "--rate=2000", "--rate=8000", "--duration=1s"});
+  }
+
+  std::list<RunningProgram> generators;
+
+ private:
+  LocalEtcd etcd_;
+  ProcessGroup etcd_processes_{get_path(""), {}};
+  std::list<RunningProgram> nodes_;
+};
+
+TEST_F(ClusterBenchTest, VerifiesTheTrialsOfSeveralGenerators) {
+  const ProgramResult result = run_benchmark();
+
+  ASSERT_EQ(result.exit_status, 0) << result.standard_error;
+  Json summary = Json::parse(result.standard_output);
+  EXPECT_EQ(summary["verified"], true);
+  EXPECT_GE(summary["concurrent_flows"], 5000);
+  ASSERT_EQ(summary["trials"].size(), 2);
+  EXPECT_NEAR(summary["trials"][0]["packets"]["offered"], 2000, 10);
+  EXPECT_NEAR(summary["trials"][1]["packets"]["offered"], 8000, 10);
+  for (RunningProgram& generator : generators) EXPECT_EQ(generator.wait_for_exit().exit_status, 0);
+}
+
+TEST(ClusterBenchFlagsTest, RefusesMoreGeneratorsThanPartitions) {
+  const ProgramResult result = run_program(
+      {"bench-cluster", "--listen=127.0.0.1:1", "--nodes=19", "--generators=5", "--partitions=4"});
+
+  EXPECT_EQ(result.exit_status, 2);
+  EXPECT_NE(result.standard_error.find("--generators"), std::string::npos);
+}
+
+}  // namespace
+}  // namespace chainkeeper
