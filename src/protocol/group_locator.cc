@@ -14,6 +14,9 @@ constexpr Duration kMaxQueryInterval = 100ms;
 constexpr int kConfirmationDivisor = 32;
 constexpr Duration kMaxConfirmedInterval = 40ms;
 constexpr Duration kConfirmationRetention = 1s;
+// Seeds are asked only once the known members have named no leader for this long. Otherwise every
+// client would soon exchange datagrams with every store node.
+constexpr Duration kSeedDelay = 500ms;
 constexpr std::size_t kMaxSeedCount = 4096;
 
 }  // namespace
@@ -38,6 +41,7 @@ void GroupLocator::refresh(const GroupId& group_id, MonotonicTime now) {
   if (now < group.next_query_time) return;
   if (now - group.next_query_time > kMaxQueryInterval) group.first_query_time = now;
   if (now - group.next_query_time > kConfirmationRetention) group.confirmed_interval = {};
+  if (!group.unresolved_time) group.unresolved_time = now;
   const bool is_confirmed = std::exchange(group.is_confirmed, false);
   if (is_confirmed && group.confirmed_interval == kMaxConfirmedInterval) {
     group.first_query_time = now;
@@ -51,7 +55,9 @@ void GroupLocator::refresh(const GroupId& group_id, MonotonicTime now) {
   std::set<SocketAddress> addresses;
   for (const NodeId& member : group.location.members) addresses.insert(member.address);
   for (const NodeId& member : group.hinted_members) addresses.insert(member.address);
-  if (!seeds_.empty()) addresses.insert(seeds_[next_seed_++ % seeds_.size()]);
+  if (!seeds_.empty() && (addresses.empty() || now - *group.unresolved_time >= kSeedDelay)) {
+    addresses.insert(seeds_[next_seed_++ % seeds_.size()]);
+  }
   for (const SocketAddress& address : addresses) {
     transport_.send_datagram(address, LocateGroup{cluster_id_, group_id});
   }
@@ -84,6 +90,7 @@ bool GroupLocator::handle_location(const GroupLocation& location) {
     }
     return false;
   }
+  group.unresolved_time.reset();
   group.is_confirmed = order == 0;
   const Duration interval = std::max(group.confirmed_interval, kMinQueryInterval);
   group.confirmed_interval =

@@ -54,6 +54,7 @@ class GroupLocator {
     Duration confirmed_interval{};  // Grows while the answers name the known leader.
     bool is_confirmed = false;      // Since the last query.
     std::size_t next_member = 0;
+    std::optional<MonotonicTime> unresolved_time;  // Of the first query since a leader was named.
   };
 
   bool query_next_follower(Group& group);

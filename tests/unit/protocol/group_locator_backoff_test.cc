@@ -66,5 +66,12 @@ TEST_F(GroupLocatorBackoffTest, AsksOftenDuringAnElection) {
   EXPECT_GE(run(20ms, NodeId{}).size(), 4 * members.size());
 }
 
+TEST_F(GroupLocatorBackoffTest, AsksOtherStoreNodesOnlyWhenTheMembersNameNoLeader) {
+  const SocketAddress seed{1, 9};
+  locator.add_seeds({seed});
+  EXPECT_EQ(std::ranges::count(run(2s, members[0]), seed), 0);
+  EXPECT_GT(std::ranges::count(run(1s, std::nullopt), seed), 0);
+}
+
 }  // namespace
 }  // namespace chainkeeper
