@@ -1,10 +1,14 @@
 #include "edge/event_reader.h"
 
+#include <algorithm>
+
 namespace chainkeeper {
 namespace {
 
-constexpr Duration kReadInterval = 25ms;
-constexpr Duration kReplyTimeout = 100ms;
+constexpr Duration kMinReadInterval = 25ms;
+// Bounds the requests of one reader, whatever the size of the cluster.
+constexpr Duration kReadIntervalPerPartition = 800us;
+constexpr int kReplyTimeoutFactor = 4;
 
 }  // namespace
 
@@ -62,13 +66,16 @@ void EventReader::handle_chunk(const EventChunk& chunk, MonotonicTime now) {
 MonotonicTime EventReader::poll(MonotonicTime now) {
   if (!handle_event_) return MonotonicTime::max();
   if (now < next_poll_time_) return next_poll_time_;
-  next_poll_time_ = now + kReadInterval;
+  const Duration interval =
+      std::max(kMinReadInterval, static_cast<int>(logs_.size()) * kReadIntervalPerPartition);
+  next_poll_time_ = now + interval;
   for (std::size_t partition = 0; partition < logs_.size(); ++partition) {
     const Log& log = logs_[partition];
     const GroupId group = GroupId::for_partition(partition);
     const bool has_leader = !locator_.get_location(group).leader.is_empty();
     if (log.awaits_reply || !has_leader) locator_.refresh(group, now);
-    if (has_leader && (!log.awaits_reply || now - log.request_time >= kReplyTimeout)) {
+    if (has_leader &&
+        (!log.awaits_reply || now - log.request_time >= kReplyTimeoutFactor * interval)) {
       send_request(partition, now);
     }
   }
