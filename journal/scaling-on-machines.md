@@ -27,3 +27,22 @@ limit. The likely cause is that the busiest partition on the slowest machine set
 placement balances counts, not measured load. That was not confirmed.
 
 The longest delays follow a node's return (up to 932 ms), not its failure (280 ms). Not investigated.
+
+## A thousand machines
+
+960 one-core nodes (384 store nodes and partitions, 568 instances in use) were ready 5.1 s after the
+last had reported. Under load the cluster degraded: opening 4 M flows took 100 s, and 500,000
+packets/s gave a median latency of 5 s. The run was abandoned before verification.
+
+The controller, etcd and the coordinator shared a machine, whose tunnel used a whole core. The
+controller declared live nodes dead about 20 times a second, and kept changing the placement. It
+used 17% of a core, and etcd 39%. Scan detector instances also stalled, probably on their shards.
+Reading the code showed two sources of traffic that grow with the cluster:
+
+- An event reader asked every partition every 25 ms: up to 15,000 requests/s. The interval now grows
+  with the number of partitions, for at most 1,250 requests/s.
+- Each leader query also went to the next store node in turn, so every client soon talked to every
+  store node. Other nodes are now asked only after the members have named no leader for 500 ms.
+
+Neither change has been measured at this size. The second run never started: the new binary did not
+reach most machines, and the full set of nodes did not report in the time left.
