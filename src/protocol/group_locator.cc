@@ -85,13 +85,13 @@ bool GroupLocator::handle_location(const GroupLocation& location) {
   if (location.leader.is_empty() || std::is_lt(order)) {
     if (!location.members.empty()) add_routes({{location.group, location.members}});
     // An election is under way, so the next query is urgent.
-    if (order >= 0 && std::exchange(group.confirmed_interval, {}) != Duration::zero()) {
+    if (std::is_gteq(order) && std::exchange(group.confirmed_interval, {}) != Duration::zero()) {
       group.next_query_time = {};
     }
     return false;
   }
   group.unresolved_time.reset();
-  group.is_confirmed = order == 0;
+  group.is_confirmed = std::is_eq(order);
   const Duration interval = std::max(group.confirmed_interval, kMinQueryInterval);
   group.confirmed_interval =
       group.is_confirmed
