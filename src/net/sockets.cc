@@ -42,6 +42,9 @@ void steer_bulk_datagrams(const FileDescriptor& socket) {
 
 void configure_stream(const FileDescriptor& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // A peer whose host has died sends no FIN. Without probes, an idle connection to it stays open
+  // forever, and so does one that waits for that FIN to release its lent pages.
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   // BBR paces bursts, and its periodic RTT probe shrinks the window for 200 ms. Reno is always
   // there.
   constexpr std::string_view kCongestionControl = "reno";
