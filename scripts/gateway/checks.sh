@@ -131,7 +131,7 @@ check_download_through_faults() {
 }
 
 # Sets restarted_count.
-reload_restart_and_stop() {
+reload_and_restart() {
   local config=$work_directory/chain.toml
   cp scripts/gateway/chain.rules "$work_directory"
   sed 's|100Gbit/s|90Gbit/s|' scripts/gateway/chain.toml >"$config"
@@ -139,15 +139,24 @@ reload_restart_and_stop() {
   wait_for_download_progress "the reload"
   restarted_count=$("$chainkeeper" restart --json | jq --exit-status '.restarted | length')
   wait_for_download_progress "the rolling restart"
+}
+
+stop_and_start() {
   "$chainkeeper" down >/dev/null
-  "$chainkeeper" up --config "$config" >/dev/null
+  "$chainkeeper" up --config "$work_directory/chain.toml" >/dev/null
   wait_for_download_progress "down and up"
 }
 
 check_download_through_operations() {
   local restarted_count download_rate=10M
-  download_during reload_restart_and_stop
-  report curl "$(describe_download) a reload, a rolling restart of $restarted_count processes, down and up"
+  download_during reload_and_restart
+  report curl "$(describe_download) a reload and a rolling restart of $restarted_count processes"
+}
+
+check_download_through_planned_stop() {
+  local download_rate=10M
+  download_during stop_and_start
+  report curl "$(describe_download) down and up"
 }
 
 check_rate_limit() {
