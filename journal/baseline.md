@@ -14,3 +14,13 @@ times that rate.
 
 One difference favours later versions. Their search warms up for 3.5 s, and after a successful
 full-length trial tries 15% more. Both searches report only a rate that held for 20 s.
+
+`bench --flows 1000000 --rate 300000 --duration 5s` at the tag, with 4 instances per function, was
+verified: p50 1.7 ms, p99 4.0 ms, 302 B per flow and replica.
+
+| Alternating searches, 4 million flows | `baseline`, Mpps | Candidate, Mpps |
+| --- | --- | --- |
+| 76a3da5: polling, lending, topology | 0.31, 0.69, 0.78 | 2.17, 1.57, 2.87 |
+| cab8a00: also the IDS changes, stepwise growth and the upward search | 0.10, 0.78, 0.77 | 0.005, 2.54, 3.13 |
+
+The two collapsed runs coincided with the host withholding the vCPUs.
