@@ -46,3 +46,53 @@ a long queue. Results stay exact. Doubling that timeout up to 1.6 s gave, in alt
 | Doubling | 2.3, 3.3, 2.0 | 1.6, 2.0, 1.3 |
 
 The change is not committed: it can delay recovery after a cut, and that was not measured.
+
+## Second check
+
+The transport, the store and the tables changed after the first check, so another reviewer repeated it
+on the shared 32-core machine (load 25 to 35), two tests at a time.
+
+| Seed | Commit | Result |
+| --- | --- | --- |
+| 3 | ad0c709, with the keepalive of 334b92c, and without the call of `raise_rate`, which did not compile | 23 of 24 passed |
+| 4 | 810ea50 | 24 of 24 passed, in 199 s |
+
+An earlier start with seed 3 was discarded: the build had failed, and ctest ran an old program.
+
+The failure was `test_egress_stops_during_the_cut_and_resumes_without_loss`: nothing left after the
+followers were resumed. Neither follower reported or logged again, and the kernel logged no crash. The
+shell that had started ctest in the background exited at 13:26:40, while both were stopped, and the
+controller declared both down at 13:26:40.386. An experiment with two `sleep` processes showed that this
+exit kills a stopped process and spares a running one. The group had therefore lost all three replicas,
+and was right to stop. The followers' exit status was not recorded, so this is an inference. In the
+foreground, the fault sequence recovered 8 times of 8 within 0.1 s, and the test passed with seed 3.
+
+### Changes to existing tests, c9cc456 to 810ea50
+
+| Change | Judgement |
+| --- | --- |
+| 9c2b6a6, a third gateway for the planned stop | **Weaker.** Only `down` may drop queued packets, but the reload and the rolling restart also escaped the check that `lost_in_cluster` is 0. Restored in 810ea50; both modes pass |
+| 3d9d5c8, 30 s in total for the simulator | Stricter |
+| 95d703e, 1 injected fault instead of 2 | As strict: an exact count, after a documented change of its meaning |
+| ad73d77, 5 degraded groups instead of 4 | As strict: four partitions and one shard lose a replica |
+| e92e078, the clock step in the JSON log | As strict: the same month, in the same field |
+| eac0a0b, autoscaling thresholds of 7% and 3% | Accepted. It scales at a lower load, but no run had failed, no load was required, and every assertion is unchanged |
+| 0a5a5c7, `down --discard-state` in the fixtures | As strict: it is what `down` did before |
+
+The other changes add tests or assertions, or only rename and move code.
+
+### Review of the transport
+
+- **Fixed: a connection to a dead host never closed.** With nothing unacknowledged, TCP has no timer, so
+  the socket stayed open, and a draining link also kept its pipe and its buffers. `dead_peer_test.py`
+  failed after 120 s without `SO_KEEPALIVE`, and passes in 3 s with it. The system's keepalive times
+  apply, about 2 h 11 min by default. The test covers an idle link, not a draining one.
+- **Open: a TCP timeout frees lent pages that a peer on the same kernel can still read.** With plain
+  sockets in a network namespace, the peer read the overwritten bytes after the sender's `ETIMEDOUT`,
+  from retransmissions and from keepalive alike. It needs a peer that is both paused and cut off until
+  that timeout. Keeping the pages forever would close the gap, but leak them for each dead remote host,
+  where there is no gap. It is a documented limit.
+- **Not measured:** each lending connection asks for a 1 MiB pipe. An unprivileged user beyond
+  `fs.pipe-user-pages-soft` (64 MiB by default) gets minimal pipes, which cost more system calls.
+
+Reading found no lost wake-up, no write to a lent buffer, and no error in the UDP segmentation.
