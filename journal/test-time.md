@@ -55,3 +55,15 @@ three were real duplicates. Single runs on a loaded machine:
 The release build still compiles each file alone, so it finds missing includes. Two clang-tidy checks
 cannot work on a merged unit, and get a second pass over the files that could fail them. Seeing
 across files, clang-tidy also found a destructor that could throw.
+
+Each stage was then timed in a fresh clone, confined to two cores with `taskset`, while other jobs
+used the rest of the machine. These are three runs, and the `release` stage is from an earlier commit
+with 664 of the 704 tests.
+
+| Stage | Wall time, seconds |
+| --- | --- |
+| `release` | 1,365 |
+| `sanitize` | 916 |
+| `fuzz`, one fuzzer at a time | 136 |
+| `lint` | 580 |
+| Sum | 2,997: 50 minutes |
