@@ -38,10 +38,13 @@ searches of one binary ended between 1.3 and 2.9 Mpps; full-length trials now co
 Instance-to-instance forwarding, io_uring, omitting payload that the IDS will not inspect (the workload
 has none), combining same-key shared operations, and replies from shard followers (two hops fewer).
 
-## Open: longer delays after a store node fails
+## A suspected regression: longer delays after a store node fails
 
 At 6dcdb28 a killed store node delayed packets by 20 ms, and a cut-off one by 65 ms. At 4fb8714 the
 same runs gave 108 and 311 ms, on a busier host. The suspects are the two changes made for separate
 machines in between (8b8a83a, the timeout that follows jitter, and 85ad5d3, the backoff of leader
-queries), and the return of the cut-off node, which also delayed packets on separate machines. Each
-figure is one run; compare them alternately before changing anything.
+queries), and the return of the cut-off node, which also delayed packets on separate machines.
+
+Three alternating runs of each version cleared the two changes. Killed: 143, 33 and 26 ms before; 30,
+20 and 23 ms after. Cut off: 74, 69 and 68 ms before; 72, 74 and 65 ms after. The 143 ms coincided with
+the host withholding vCPUs. The 311 ms is unexplained.
