@@ -48,3 +48,12 @@ queries), and the return of the cut-off node, which also delayed packets on sepa
 Three alternating runs of each version cleared the two changes. Killed: 143, 33 and 26 ms before; 30,
 20 and 23 ms after. Cut off: 74, 69 and 68 ms before; 72, 74 and 65 ms after. The 143 ms coincided with
 the host withholding vCPUs. The 311 ms is unexplained.
+
+## Open: stalls on a machine that returns free memory to its host
+
+On an idle Zen 5 VM with free page reporting, two searches ended at 0.23 and about 0.09 Mpps (the
+second was stopped before its verification). Trials at every rate met stalls of 100 to 540 ms. Steal
+time was small and there was no compaction stall. One run each at 2 Mpps with a million flows gave
+p99 = 474 ms with huge pages and 12 ms with `MALLOC_CONF=thp:default`, at medians of 1.6 and 1.8 ms. So
+the suspect is the first touch of a huge page that the host must back again. Two single runs in that
+order do not prove it. Next: pre-fault each node's heap at start, and compare alternately.
