@@ -1,4 +1,4 @@
-#include "builtin.h"
+#include "chainkeeper/program.h"
 
 #include "ids/ids.h"
 #include "nat/nat.h"

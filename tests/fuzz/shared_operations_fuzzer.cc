@@ -8,7 +8,7 @@
 
 #include "base/invariant.h"
 #include "chainkeeper/common_operations.h"
-#include "functions/builtin.h"
+#include "chainkeeper/program.h"
 #include "runtime/shard_executor.h"
 
 namespace chainkeeper {

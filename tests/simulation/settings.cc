@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "functions/builtin.h"
+#include "chainkeeper/program.h"
 #include "simulation/digest_function.h"
 
 namespace chainkeeper::simulation {

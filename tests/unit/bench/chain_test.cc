@@ -5,7 +5,7 @@
 #include "bench/builtin_chain.h"
 #include "bench/capture_generator.h"
 #include "bench/in_process.h"
-#include "functions/builtin.h"
+#include "chainkeeper/program.h"
 
 namespace chainkeeper::bench {
 namespace {

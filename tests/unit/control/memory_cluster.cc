@@ -4,8 +4,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "chainkeeper/program.h"
 #include "control/controller_client.h"
-#include "functions/builtin.h"
 #include "instance/instance_node.h"
 #include "store/store_node.h"
 

@@ -13,7 +13,7 @@
 
 #include "chainkeeper/harness.h"
 #include "chainkeeper/packet_builder.h"
-#include "functions/builtin.h"
+#include "chainkeeper/program.h"
 
 namespace chainkeeper::ids_testing {
 

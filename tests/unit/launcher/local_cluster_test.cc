@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "chainkeeper/program.h"
 #include "cluster/support/program.h"
-#include "functions/builtin.h"
 #include "launcher/fault_injector.h"
 
 namespace chainkeeper {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "functions/builtin.h"
+#include "chainkeeper/program.h"
 
 namespace chainkeeper::scan_detector {
 

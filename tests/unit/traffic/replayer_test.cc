@@ -5,7 +5,7 @@
 #include <random>
 
 #include "chainkeeper/harness.h"
-#include "functions/builtin.h"
+#include "chainkeeper/program.h"
 #include "packet/parser.h"
 
 namespace chainkeeper {

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "chainkeeper/common_operations.h"
-#include "functions/builtin.h"
+#include "chainkeeper/program.h"
 #include "runtime/shard_executor.h"
 #include "verify/chain_executors.h"
 #include "verify/recorded_source.h"
