@@ -57,8 +57,25 @@ earlier function dropped a segment that nobody retransmits.
   repeat a search of 8 KiB that stays just below it. Steps beyond a small allowance now come from a
   token bucket for each subscriber.
 
-## Not solved
+## Conditions on absent bytes
 
-Negated keywords and `endswith` are decided on the bytes that have arrived, so a cut can cause an
-alert that the whole stream would not. Waiting for more bytes would instead miss every match at the
-end of a request.
+At first, negated keywords, `endswith` and `$` were decided on the bytes that had arrived, so `a.exe`
+followed by `.txt` matched `content:".exe"; endswith`, and the same bytes in one segment did not.
+About 70 of the public stream rules have such a condition.
+
+| Option | Why not |
+| --- | --- |
+| Skip these rules | Loses those rules, although most of them can be decided exactly |
+| Decide at a PSH flag | The sender chooses that flag with the cut |
+| Decide only at the end of the stream | `t3 ...|0a 0a|` with `endswith` describes a first message, and would never match in a conversation that continues |
+| **Decide at the end of the message** | Chosen: a FIN, a RST, the flow's timeout, or a reply that acknowledges everything |
+
+A window is now *open* or closed. In an open one, a condition that later bytes can refute gives the
+outcome "undecided", which already retained bytes for positive matches, and sets one bit in the
+stream. The end of the message searches the retained bytes again as a closed window, so no new kind
+of state was needed. An unbounded negation is cut off at `match_span` from its match, whatever the
+window holds, or the result would depend on the segment size again. PCRE2's hard partial matching is
+used only for patterns with an end assertion, because it would delay `/id=\d+/` too.
+
+The cost is that a `drop` rule of this kind stops the reply and not the request. In a full-duplex
+stream, data that the peer happens to send at a cut also ends the message.

@@ -39,7 +39,11 @@ struct Stream {
   std::uint16_t is_origin_disputed : 1 = 0;
   // The stream was joined midway, and delivery began at once with the first segment seen.
   std::uint16_t has_unseen_start : 1 = 0;
-  std::uint16_t reserved : 9 = 0;
+  // A rule may match if the sender's message ends with the bytes that have arrived.
+  std::uint16_t awaits_message_end : 1 = 0;
+  // Such a rule is anchored at the latest in-order segment, which is therefore retained.
+  std::uint16_t is_last_segment_undecided : 1 = 0;
+  std::uint16_t reserved : 7 = 0;
 
   // The position of the first byte that was not delivered in order.
   Position get_next_position() const {
@@ -51,11 +55,11 @@ struct Stream {
     next_position_high = static_cast<std::uint16_t>(position >> 32U);
   }
 
+  std::uint32_t get_next_sequence() const { return origin_sequence + next_position_low - kOrigin; }
+
   // Returns the nearest position with this sequence number (RFC 9293 section 3.4).
   Position get_position(std::uint32_t sequence) const {
-    const auto next_sequence =
-        static_cast<std::uint32_t>(origin_sequence + next_position_low - kOrigin);
-    return get_next_position() + static_cast<std::int32_t>(sequence - next_sequence);
+    return get_next_position() + static_cast<std::int32_t>(sequence - get_next_sequence());
   }
 };
 
@@ -102,7 +106,8 @@ struct Inspection {
   const Packet& packet;
   Context& context;
   Counters& counters;
-  Flow& flow;  // A temporary if the packet has no row.
+  Flow& flow;              // A temporary if the packet has no row.
+  bool has_packet = true;  // False when the flow expires: `packet` then only names the stream.
   bool is_over_limit = false;
 
   bool has_row() const { return flow.allocation.id != 0; }

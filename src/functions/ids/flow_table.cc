@@ -59,10 +59,11 @@ Flow make_flow(const Packet& packet) {
 }
 
 FlowTable::FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& quotas,
-                     BufferStore& buffers)
+                     BufferStore& buffers, const ExpiryHandler& handle_expiry)
     : settings_(settings), quotas_(quotas), buffers_(buffers), flows_(setup, "flows") {
-  flows_.set_expiry_handler([this](Row row, Context& /*context*/) {
+  flows_.set_expiry_handler([this, handle_expiry](Row row, Context& context) {
     const FlowKey key = row.get_key();
+    handle_expiry(key, *row, context);
     erase_buffers(key, *row);
     quotas_.charge(key, row->allocation.get_pool(), Resource::kFlows, -1);
   });

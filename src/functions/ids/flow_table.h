@@ -1,6 +1,8 @@
 // Creates and expires flows, and follows the TCP handshake and close.
 #pragma once
 
+#include <functional>
+
 #include "flow.h"
 #include "settings.h"
 
@@ -10,7 +12,11 @@ class FlowTable {
  public:
   using Row = Table<FlowKey, Flow>::Row;
 
-  FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& quotas, BufferStore& buffers);
+  using ExpiryHandler = std::function<void(const FlowKey&, Flow&, Context&)>;
+
+  // `handle_expiry` runs before the buffers of an expired flow are freed.
+  FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& quotas, BufferStore& buffers,
+            const ExpiryHandler& handle_expiry);
 
   void prefetch(const FlowKey& key) { flows_.prefetch(key); }
   const Flow* peek(const FlowKey& key) const { return flows_.peek(key); }

@@ -1,10 +1,12 @@
 #include "ids.h"
 
+#include <functional>
 #include <memory>
 #include <utility>
 
 #include "defragmenter.h"
 #include "flow_table.h"
+#include "message_end.h"
 #include "reassembler.h"
 #include "rule_actions.h"
 #include "rule_loader.h"
@@ -21,7 +23,8 @@ class IntrusionDetector : public Function {
         counters_(setup),
         quotas_(setup, settings_),
         buffers_(setup, quotas_),
-        flows_(setup, settings_, quotas_, buffers_),
+        flows_(setup, settings_, quotas_, buffers_,
+               std::bind_front(&IntrusionDetector::finish_flow, this)),
         defragmenter_(setup, settings_, quotas_, buffers_, counters_),
         matcher_(setup, rules),
         names_(rules, buffers_, matcher_),
@@ -40,6 +43,10 @@ class IntrusionDetector : public Function {
 
   void complete_packet(const Packet& /*packet*/, std::span<const OperationResult> results,
                        Context& context) override {
+    if (actions_.apply_results(results, context)) context.drop(DropReason::kDropRule);
+  }
+
+  void complete_timer(std::span<const OperationResult> results, Context& context) override {
     actions_.apply_results(results, context);
   }
 
@@ -82,6 +89,7 @@ class IntrusionDetector : public Function {
   void inspect_packet(Inspection inspection) {
     const Packet& packet = inspection.packet;
     flows_.update_state(inspection.flow, packet);
+    if (packet.protocol == kTcp) inspect_acknowledgement(inspection);
     if (actions_.enforce_block(packet, inspection.flow, inspection.context) ||
         inspection.flow.is_passed)
       return;
@@ -89,8 +97,46 @@ class IntrusionDetector : public Function {
     matcher_.match_headers(packet.protocol == kTcp ? reassembler_.inspect_segment(inspection)
                                                    : inspect_payload(inspection));
     if (!matcher_.get_matches().empty()) actions_.apply_matches(inspection, matcher_.get_matches());
+    if (inspection.get_stream().awaits_message_end && closes_stream(packet)) [[unlikely]] {
+      finish_message(inspection, packet.direction,
+                     get_payload_sequence(packet) + packet.payload.size());
+    }
     if (inspection.is_over_limit && settings_.drops_at_limit)
       inspection.context.drop(DropReason::kInspectionLimit);
+  }
+
+  // A reply ends the peer's message, whose matches therefore precede those of the reply.
+  void inspect_acknowledgement(Inspection& inspection) {
+    reassembler_.note_acknowledgement(inspection);
+    const Direction direction = reverse_direction(inspection.packet.direction);
+    const Stream& peer = inspection.flow.get_stream(direction);
+    if (!peer.awaits_message_end) [[likely]] {
+      return;
+    }
+    if (const auto sequence = find_replied_sequence(inspection.packet, peer)) {
+      finish_message(inspection, direction, *sequence);
+    }
+  }
+
+  void finish_flow(const FlowKey& key, Flow& flow, Context& context) {
+    for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
+      const Stream& stream = flow.get_stream(direction);
+      if (!stream.awaits_message_end) continue;
+      const Packet packet{.flow = key, .time = context.get_time()};
+      Inspection inspection{packet, context, counters_.get_counters(), flow, /*has_packet=*/false};
+      finish_message(inspection, direction, stream.get_next_sequence());
+    }
+  }
+
+  // Applies the matches that hold if the message in `direction` ends before `sequence`.
+  void finish_message(Inspection& cause, Direction direction, std::uint32_t sequence) {
+    if (cause.flow.is_blocked || cause.flow.is_passed) return;
+    const Packet segment = make_empty_segment(cause.packet, direction, sequence);
+    Inspection inspection{segment, cause.context, cause.counters, cause.flow, cause.has_packet};
+    matcher_.start_packet(inspection);
+    reassembler_.finish_message(inspection, sequence);
+    if (!matcher_.get_matches().empty()) actions_.apply_matches(inspection, matcher_.get_matches());
+    cause.is_over_limit |= inspection.is_over_limit;
   }
 
   // Inspects a payload that is not part of a stream. Returns whether there is one.
@@ -99,7 +145,7 @@ class IntrusionDetector : public Function {
     if (window.bytes.empty()) return false;
     inspection.counters.inspected_bytes += window.bytes.size();
     matcher_.select_rules(window);
-    matcher_.match_payload(window.bytes, 0, {0, window.get_end()});
+    matcher_.match_payload(window, {0, window.get_end()});
     names_.inspect_datagram(inspection);
     return true;
   }

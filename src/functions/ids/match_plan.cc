@@ -96,7 +96,7 @@ void measure_stage(Stage& stage) {
     } else if (const auto* regex = check.get_if<Regex>(); regex != nullptr && is_lead) {
       stage.lookbehind = regex->get_lookbehind();
     }
-    if (!check.is_negated) stage.span = std::max(stage.span, highest);
+    stage.span = std::max(stage.span, highest);
     if (check.moves_cursor()) std::tie(lowest_cursor, highest_cursor) = std::pair(lowest, highest);
     stage.lookbehind = std::max(stage.lookbehind, -lowest_cursor);
   }
@@ -179,6 +179,14 @@ Position Chain::get_start_limit() const {
   if (content == nullptr || !content->depth) return kUnbounded;
   return lead.offset.constant + content->depth->constant -
          static_cast<Position>(content->literal.bytes.size()) + 1;
+}
+
+Position MatchPlan::get_lookbehind() const {
+  Position lookbehind = 0;
+  for (const Chain& chain : chains) {
+    lookbehind = std::max(lookbehind, chain.stages.front().lookbehind);
+  }
+  return lookbehind;
 }
 
 bool MatchPlan::is_anchored() const {

@@ -43,6 +43,10 @@ struct MatchPlan {
   std::vector<Chain> chains;  // Those that fail soonest come first, and negated ones last.
 
   bool has_positive_chain() const { return !chains.empty() && !chains.front().is_negated; }
+  bool has_negated_chain() const { return !chains.empty() && chains.back().is_negated; }
+
+  // Returns the number of bytes before an occurrence that its search may read.
+  Position get_lookbehind() const;
 
   // Whether the result depends on where the buffer starts.
   bool is_anchored() const;

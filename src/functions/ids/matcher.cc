@@ -77,22 +77,55 @@ bool Matcher::prune_partial_matches(std::vector<PartialMatch>& partial_matches,
 
 void Matcher::match_isolated(const Window& window) {
   isolated_matches_.clear();
-  if (select_rules(window)) match_stream(window, isolated_matches_);
+  if (!select_rules(window)) return;
+  const auto needs_earlier_bytes = [&](std::uint32_t rule_index) {
+    return rules_.get_rule(rule_index).payload_plan.has_negated_chain();
+  };
+  if (window.is_open && std::erase_if(selection_.stream_rules, needs_earlier_bytes) > 0) {
+    inspection_->get_stream().awaits_message_end = true;
+  }
+  match_stream(window, isolated_matches_);
 }
 
-void Matcher::match_payload(std::string_view payload, Position position, Range new_bytes) {
-  const Window window{.bytes = payload, .begin = position, .origin = position};
-  select_probes(group_->get_packet_probes(), window, selection_.packet_rules);
-  filter_rules(selection_.packet_rules);
+bool Matcher::match_payload(const Window& payload, Range new_bytes) {
+  Window window{.bytes = payload.bytes, .begin = payload.begin, .origin = payload.begin};
+  select_payload_rules(window);
+  bool is_undecided = false;
   for (const std::uint32_t rule_index : selection_.packet_rules) {
     const Rule& rule = rules_.get_rule(rule_index);
     if (!matches_conditions(rule, *inspection_)) continue;
+    window.is_open = payload.is_open && rule.matches_streams();
     const auto range = find_in_buffer(rule.payload_plan, window);
+    is_undecided |= is_search_undecided_;
     if (!range ||
         (rule.matches_streams() && (!range->overlaps(new_bytes) || has_stream_match(rule_index))))
       continue;
     matches_.push_back({rule_index, MatchSource::kPacket, *range});
   }
+  return is_undecided;
+}
+
+void Matcher::match_final_payload(const Window& payload) {
+  Window window{.bytes = payload.bytes, .begin = payload.begin, .origin = payload.begin};
+  select_payload_rules(window);
+  for (const std::uint32_t rule_index : selection_.packet_rules) {
+    const Rule& rule = rules_.get_rule(rule_index);
+    if (!rule.matches_streams() || !matches_conditions(rule, *inspection_) ||
+        has_stream_match(rule_index)) {
+      continue;
+    }
+    window.is_open = true;
+    if (find_in_buffer(rule.payload_plan, window) || !is_search_undecided_) continue;
+    window.is_open = false;
+    if (const auto range = find_in_buffer(rule.payload_plan, window)) {
+      matches_.push_back({rule_index, MatchSource::kPacket, *range});
+    }
+  }
+}
+
+void Matcher::select_payload_rules(const Window& window) {
+  select_probes(group_->get_packet_probes(), window, selection_.packet_rules);
+  filter_rules(selection_.packet_rules);
 }
 
 void Matcher::match_name(Buffer buffer, std::string_view name, std::string_view message) {
@@ -145,6 +178,8 @@ PlanSearch Matcher::start_search(const MatchPlan& plan, const Window& window) co
 
 void Matcher::finish_search(const PlanSearch& search, const Window& window) {
   step_budget_.charge(inspection_->packet, window.bytes.size(), search.get_step_count());
+  is_search_undecided_ = search.awaits_message_end();
+  if (is_search_undecided_) inspection_->get_stream().awaits_message_end = true;
   if (search.has_exceeded_step_limit()) inspection_->note_limit(&Counters::step_limit_hits);
 }
 
@@ -169,14 +204,16 @@ void Matcher::filter_rules(RuleIndexes& rule_indexes) const {
   rule_indexes.erase(std::unique(rule_indexes.begin(), rule_indexes.end()), rule_indexes.end());
 }
 
-// Returns the rule of `partial_match` if its next stage has no trigger.
+// Returns the rule of `partial_match` if its next stage has no trigger, or if only a negated chain
+// may remain to be decided.
 std::optional<std::uint32_t> Matcher::find_polled_rule(const PartialMatch& partial_match) const {
   const auto rule_index = rules_.find_stream_rule(partial_match.rule_key);
   if (!rule_index || partial_match.stage_index == 0) return std::nullopt;
-  const auto& stages =
-      rules_.get_rule(*rule_index).payload_plan.chains.at(partial_match.chain_index).stages;
-  const bool is_polled = partial_match.stage_index < stages.size() &&
-                         stages[partial_match.stage_index].triggers.empty();
+  const MatchPlan& plan = rules_.get_rule(*rule_index).payload_plan;
+  const Chain& chain = plan.chains.at(partial_match.chain_index);
+  const bool is_polled = partial_match.stage_index < chain.stages.size()
+                             ? chain.stages[partial_match.stage_index].triggers.empty()
+                             : !chain.is_negated && plan.has_negated_chain();
   return is_polled ? rule_index : std::nullopt;
 }
 

@@ -55,12 +55,17 @@ class Matcher {
   bool prune_partial_matches(std::vector<PartialMatch>& partial_matches,
                              Position next_window_begin) const;
 
-  // Matches a part of a stream without the state of the bytes around it.
+  // Matches a part of a stream without the state of the bytes around it. An open window leaves out
+  // the rules that any earlier byte can refute.
   void match_isolated(const Window& window);
 
-  // Matches the selected packet rules against `payload`, which is at `position` in its stream and
-  // was part of the window of select_rules. A stream rule must match some of `new_bytes`.
-  void match_payload(std::string_view payload, Position position, Range new_bytes);
+  // Matches the selected packet rules against `payload`, which was part of the window of
+  // select_rules. A stream rule must match some of `new_bytes`. Returns whether one of those may
+  // match if the message ends with `payload`.
+  bool match_payload(const Window& payload, Range new_bytes);
+
+  // Adds the matches that match_payload left undecided, now that `payload` has ended its message.
+  void match_final_payload(const Window& payload);
 
   void match_name(Buffer buffer, std::string_view name, std::string_view message);
 
@@ -71,6 +76,7 @@ class Matcher {
   PlanSearch start_search(const MatchPlan& plan, const Window& window) const;
   void finish_search(const PlanSearch& search, const Window& window);
   std::optional<Range> find_in_buffer(const MatchPlan& plan, const Window& window);
+  void select_payload_rules(const Window& window);
   void select_probes(const ProbeIndex& probes, const Window& window,
                      RuleIndexes& rule_indexes) const;
   void filter_rules(RuleIndexes& rule_indexes) const;
@@ -86,6 +92,7 @@ class Matcher {
   __uint128_t destination_address_ = 0;
   std::uint16_t source_port_ = 0;
   std::uint16_t destination_port_ = 0;
+  bool is_search_undecided_ = false;  // PlanSearch::awaits_message_end of the latest search.
   std::vector<Match> matches_;
   RuleGroup::Selection selection_;
   RuleGroup::Selection name_selection_;

@@ -11,6 +11,7 @@ Outcome PlanSearch::advance_chain(const Chain& chain, ChainCursor& cursor) {
     if (!result.match) {
       if (!result.resume_position) return Outcome::kMismatch;
       resume_position_ = std::min(resume_position_, *result.resume_position);
+      awaits_message_end_ |= result.awaits_message_end;
       return Outcome::kIncomplete;
     }
     // An empty match counts as one byte, so that the search for the next occurrence advances.
@@ -23,31 +24,52 @@ Outcome PlanSearch::advance_chain(const Chain& chain, ChainCursor& cursor) {
 }
 
 std::optional<Range> PlanSearch::find_in_buffer() {
+  bool can_be_refuted = false;
   for (const Chain& chain : plan_.chains) {
     ChainCursor cursor{.position = window_.begin};
-    if ((advance_chain(chain, cursor) == Outcome::kMatch) == chain.is_negated) return std::nullopt;
+    const Outcome outcome = advance_chain(chain, cursor);
+    if ((outcome == Outcome::kMatch) == chain.is_negated) return std::nullopt;
+    can_be_refuted |= outcome == Outcome::kIncomplete;
   }
+  awaits_message_end_ = can_be_refuted && window_.is_open;
+  if (awaits_message_end_) return std::nullopt;
   return plan_.has_positive_chain() ? occurrence_ : Range{window_.begin, window_.get_end()};
+}
+
+// A negated chain refutes the complete occurrence only if it ends at or before this position. Until
+// then the bytes after the occurrence are retained, for the search of the next one.
+Position PlanSearch::get_decision_position() const {
+  return occurrence_.end - plan_.get_lookbehind() + window_.match_span;
 }
 
 std::optional<Range> PlanSearch::find_in_stream(std::vector<ChainCursor>& cursors) {
   resume_position_ = kUnbounded;
   occurrence_ = {kUnbounded, 0};
   bool is_complete = true;
+  bool can_be_refuted = false;
   for (std::size_t index = 0; index < cursors.size(); ++index) {
     const Chain& chain = plan_.chains[index];
     const Outcome outcome = advance_chain(chain, cursors[index]);
-    if (outcome == (chain.is_negated ? Outcome::kMatch : Outcome::kMismatch)) {
+    const bool is_refuted = outcome == Outcome::kMatch &&
+                            (!is_complete || cursors[index].position <= get_decision_position());
+    if (chain.is_negated ? is_refuted : outcome == Outcome::kMismatch) {
       // The rule cannot match again in this stream. Keep only the cursors that say why.
       for (std::size_t other = 0; other < cursors.size(); ++other) {
         if (other != index) cursors[other] = {};
       }
       resume_position_ = kUnbounded;
+      awaits_message_end_ = false;
       return std::nullopt;
     }
     is_complete &= chain.is_negated || outcome == Outcome::kMatch;
+    can_be_refuted |= outcome == Outcome::kIncomplete;
   }
   if (!is_complete) return std::nullopt;
+  if (can_be_refuted && window_.is_open && window_.get_end() < get_decision_position()) {
+    resume_position_ = std::min(resume_position_, occurrence_.end - plan_.get_lookbehind());
+    awaits_message_end_ = true;
+    return std::nullopt;
+  }
   for (std::size_t index = 0; index < cursors.size(); ++index) {
     if (!plan_.chains[index].is_negated) cursors[index] = {.position = occurrence_.end};
   }

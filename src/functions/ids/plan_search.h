@@ -32,6 +32,9 @@ class PlanSearch {
   // After find_in_stream has returned nothing: the first position that the next window needs.
   Position get_resume_position() const { return resume_position_; }
 
+  // After a search has returned nothing: whether it may succeed if no more bytes follow.
+  bool awaits_message_end() const { return awaits_message_end_; }
+
   std::int64_t get_step_count() const {
     return step_limit_ - std::max<std::int64_t>(step_budget_, 0);
   }
@@ -39,6 +42,7 @@ class PlanSearch {
 
  private:
   Outcome advance_chain(const Chain& chain, ChainCursor& cursor);
+  Position get_decision_position() const;
 
   const MatchPlan& plan_;
   const Window& window_;
@@ -46,6 +50,7 @@ class PlanSearch {
   std::int64_t step_budget_;
   Position resume_position_ = kUnbounded;
   Range occurrence_{kUnbounded, 0};
+  bool awaits_message_end_ = false;
 };
 
 }  // namespace chainkeeper::ids

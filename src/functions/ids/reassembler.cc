@@ -34,11 +34,11 @@ bool belongs_to_stream(const Packet& packet, const Stream& stream, const Window&
 bool Reassembler::inspect_segment(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   const Stream& stream = inspection.get_stream();
-  note_acknowledgement(inspection);
   if (packet.payload.empty()) return false;
   Window segment{.bytes = get_text(packet.payload),
                  .begin = stream.get_position(get_payload_sequence(packet)),
-                 .origin = kOrigin};
+                 .origin = kOrigin,
+                 .is_open = true};
   if (!inspection.has_row() || !belongs_to_stream(packet, stream, segment)) [[unlikely]] {
     inspect_alone(inspection);
     return true;
@@ -50,14 +50,25 @@ bool Reassembler::inspect_segment(Inspection& inspection) {
   bool has_new_bytes = !segment.bytes.empty();
   if (has_new_bytes && segment.begin == stream.get_next_position() &&
       !inspection.get_owner().has_blob(BlobKind::kHeldRanges)) [[likely]] {
-    streams_.deliver(inspection, segment.bytes);
-    matcher_.match_payload(segment.bytes, segment.begin, get_range(segment));
+    streams_.deliver(inspection, segment.bytes, /*is_payload=*/true);
     inspection.counters.inspected_bytes += segment.bytes.size();
   } else if (has_new_bytes) {
     has_new_bytes = inspect_unordered(inspection, segment);
   }
   if (whole_segment.get_end() > depth_end) pass_depth(inspection, whole_segment);
   return has_new_bytes;
+}
+
+void Reassembler::finish_message(Inspection& inspection, std::uint32_t end_sequence) {
+  const Stream& stream = inspection.get_stream();
+  const Position end = stream.get_position(end_sequence);
+  if (inspection.get_owner().has_blob(BlobKind::kHeldRanges)) {
+    load_state(inspection);
+    if (held_.intervals.back().end != end) return;
+    skip_acknowledged_gaps(inspection, 0);
+    store_state(inspection);
+  }
+  if (stream.get_next_position() == end) streams_.finish_message(inspection);
 }
 
 void Reassembler::note_acknowledgement(const Inspection& inspection) {
@@ -80,7 +91,7 @@ void Reassembler::inspect_alone(Inspection& inspection) {
     names_.inspect_stream(inspection, window.bytes);
   }
   matcher_.match_isolated(window);
-  matcher_.match_payload(window.bytes, window.begin, get_range(window));
+  matcher_.match_payload(window, get_range(window));
   inspection.counters.inspected_bytes += window.bytes.size();
 }
 
@@ -124,7 +135,7 @@ bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segmen
     deliver_run(inspection, segment);
   }
   matcher_.select_rules(segment);
-  matcher_.match_payload(segment.bytes, segment.begin, new_range);
+  matcher_.match_payload(segment, new_range);
   remove_reported_matches(first_match_index, !is_held);
   inspection.counters.inspected_bytes += new_bytes_.count_values();
   skip_acknowledged_gaps(inspection, kAcknowledgedGapBytes);
@@ -173,8 +184,11 @@ void Reassembler::inspect_late_bytes(const Window& segment, Position first_undel
     const Range late = range.intersect({0, first_undelivered});
     if (late.is_empty()) return;
     skipped_.remove(late);
-    matcher_.match_isolated(
-        {.bytes = segment.get_bytes(late), .begin = late.begin, .origin = kOrigin});
+    matcher_.match_isolated({.bytes = segment.get_bytes(late),
+                             .begin = late.begin,
+                             .origin = kOrigin,
+                             .is_open = true,
+                             .match_span = settings_.match_span});
   }
 }
 
@@ -187,7 +201,9 @@ void Reassembler::inspect_held(const Inspection& inspection, const Window& segme
   matcher_.match_isolated({.bytes = run_bytes_,
                            .begin = range.begin,
                            .origin = kOrigin,
-                           .is_continuation = range.begin > run.begin});
+                           .is_continuation = range.begin > run.begin,
+                           .is_open = true,
+                           .match_span = settings_.match_span});
 }
 
 // Delivers `segment`, which starts at or before the next position, and the held bytes that it
@@ -199,7 +215,7 @@ void Reassembler::deliver_run(Inspection& inspection, const Window& segment) {
   run_bytes_.resize(run.get_size());
   buffers_.copy_held(inspection.get_owner(), held_, run, run_bytes_.data());
   buffers_.release_held(inspection.get_owner(), held_, run.end);
-  if (!run.is_empty()) streams_.deliver(inspection, run_bytes_);
+  if (!run.is_empty()) streams_.deliver(inspection, run_bytes_, /*is_payload=*/false);
 }
 
 // Continues at `position`, and delivers the held bytes that start there.

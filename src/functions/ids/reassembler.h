@@ -25,8 +25,15 @@ class Reassembler {
         names_(names),
         streams_(settings, buffers, matcher, names) {}
 
+  // Records the packet's acknowledgement for the gaps of the opposite stream.
+  void note_acknowledgement(const Inspection& inspection);
+
   // Returns whether the segment has payload bytes that were not inspected before.
   bool inspect_segment(Inspection& inspection);
+
+  // Decides the conditions on absent bytes if the stream has no gap and ends before `end_sequence`.
+  // Acknowledged gaps are skipped first.
+  void finish_message(Inspection& inspection, std::uint32_t end_sequence);
 
  private:
   struct ReportedMatch {
@@ -34,7 +41,6 @@ class Reassembler {
     std::uint64_t rule_hash = 0;
   };
 
-  void note_acknowledgement(const Inspection& inspection);
   void inspect_alone(Inspection& inspection);
   void pass_depth(Inspection& inspection, const Window& segment);
   bool inspect_unordered(Inspection& inspection, const Window& segment);

@@ -1,5 +1,6 @@
 #include "regular_expression.h"
 
+#include <algorithm>
 #include <array>
 #include <new>
 #include <utility>
@@ -62,6 +63,22 @@ bool find_start_assertion(std::string_view pattern) {
   return false;
 }
 
+// Finds the constructs that can succeed because no byte follows: anchors, word boundaries, negative
+// and conditional assertions, atomic groups, possessive repeats and verbs. It may report one that
+// is a literal, which only delays a match at the end of a segment.
+bool find_end_assertion(std::string_view pattern) {
+  constexpr std::array<std::string_view, 13> kConstructs{
+      "$", "\\b", "\\B", "\\z", "\\Z", "(?!", "(?(", "(?>", "(*", "*+", "++", "?+", "}+"};
+  for (std::size_t index = 0; index < pattern.size(); ++index) {
+    const std::string_view rest = pattern.substr(index);
+    if (std::ranges::any_of(kConstructs, [&](auto text) { return rest.starts_with(text); })) {
+      return true;
+    }
+    if (pattern[index] == '\\') ++index;
+  }
+  return false;
+}
+
 struct StepCounter {
   std::int64_t& step_budget;
   std::size_t offset;  // At the previous callout.
@@ -107,6 +124,7 @@ Regex::Regex(std::string_view pattern, std::string_view flags) {
   }
   is_anchored_ = (get_pattern_info(code_.get(), PCRE2_INFO_ALLOPTIONS) & PCRE2_ANCHORED) != 0;
   has_start_assertion_ = is_anchored_ || find_start_assertion(pattern);
+  has_end_assertion_ = find_end_assertion(pattern);
   ignores_case_ = (options & PCRE2_CASELESS) != 0;
   if (is_anchored_) return;
   // A multiline "^" reads the previous byte, which PCRE2 does not count as a lookbehind.
@@ -115,15 +133,18 @@ Regex::Regex(std::string_view pattern, std::string_view flags) {
   if ((options & PCRE2_EXTENDED) == 0) prefixes_ = find_regex_prefixes(pattern);
 }
 
-Regex::Result Regex::search(std::string_view subject, std::size_t start_offset,
-                            bool is_buffer_start, std::int64_t& step_budget) const {
+Regex::Result Regex::search(const Subject& subject, std::size_t start_offset,
+                            std::int64_t& step_budget) const {
   thread_local const MatchScratch scratch;
   StepCounter counter{step_budget, start_offset};
   pcre2_set_callout(scratch.context.get(), count_step, &counter);
-  const int status =
-      pcre2_match(code_.get(), reinterpret_cast<PCRE2_SPTR>(subject.data()), subject.size(),
-                  start_offset, PCRE2_PARTIAL_SOFT | (is_buffer_start ? 0 : PCRE2_NOTBOL),
-                  scratch.data.get(), scratch.context.get());
+  // Hard partial matching would also delay a match that more bytes can only lengthen.
+  const std::uint32_t options =
+      (subject.is_open && has_end_assertion_ ? PCRE2_PARTIAL_HARD : PCRE2_PARTIAL_SOFT) |
+      (subject.is_buffer_start ? 0 : PCRE2_NOTBOL);
+  const int status = pcre2_match(code_.get(), reinterpret_cast<PCRE2_SPTR>(subject.bytes.data()),
+                                 subject.bytes.size(), start_offset, options, scratch.data.get(),
+                                 scratch.context.get());
   if (status < 0 && status != PCRE2_ERROR_PARTIAL) {
     if (status != PCRE2_ERROR_NOMATCH) step_budget = -1;
     return {};

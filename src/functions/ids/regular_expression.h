@@ -22,6 +22,12 @@ enum class Outcome : std::uint8_t {
 // Immutable, and safe to share between threads.
 class Regex {
  public:
+  struct Subject {
+    std::string_view bytes;
+    bool is_buffer_start = false;  // "^" matches at the start of `bytes`.
+    bool is_open = false;          // A match that tests the end of `bytes` is incomplete.
+  };
+
   struct Result {
     Outcome outcome = Outcome::kMismatch;
     Range range;  // Offsets in the subject of the match, or of the first partial match.
@@ -31,15 +37,15 @@ class Regex {
   Regex(std::string_view pattern, std::string_view flags);
 
   // Subtracts its work from `step_budget`, and gives up with a mismatch once that is negative.
-  // `is_buffer_start` says whether "^" matches at the start of `subject`.
-  Result search(std::string_view subject, std::size_t start_offset, bool is_buffer_start,
-                std::int64_t& step_budget) const;
+  Result search(const Subject& subject, std::size_t start_offset, std::int64_t& step_budget) const;
 
   // Whether a match can start only at the start of the subject.
   bool is_anchored() const { return is_anchored_; }
   // Whether a match at some position may depend on where the subject starts.
   bool depends_on_subject_start() const { return has_start_assertion_ || lookbehind_ > 0; }
   bool has_start_assertion() const { return has_start_assertion_; }
+  // Whether later bytes may invalidate a match that reaches the end of the subject.
+  bool has_end_assertion() const { return has_end_assertion_; }
   bool ignores_case() const { return ignores_case_; }
   // The number of bytes before a match that the pattern may read.
   Position get_lookbehind() const { return lookbehind_; }
@@ -52,6 +58,7 @@ class Regex {
   Position lookbehind_ = 0;
   bool is_anchored_ = false;
   bool has_start_assertion_ = false;
+  bool has_end_assertion_ = false;
   bool ignores_case_ = false;
 };
 

@@ -46,13 +46,13 @@ void RuleActions::apply_matches(Inspection& inspection, std::vector<Match>& matc
   }
 }
 
-void RuleActions::apply_results(std::span<const OperationResult> results, Context& context) const {
+bool RuleActions::apply_results(std::span<const OperationResult> results, Context& context) const {
+  bool must_drop = false;
   for (const OperationResult& result : results) {
-    if (result.get_result<TestFlowBlock>().value_or(0) != 0)
-      return context.drop(DropReason::kDropRule);
+    if (result.get_result<TestFlowBlock>().value_or(0) != 0) return true;
     if (result.get_result<CountMatch>().value_or(0) == 0) continue;
     const auto operation = result.get_operation<CountMatch>();
-    if (operation.block_seconds != 0) context.drop(DropReason::kDropRule);
+    must_drop |= operation.block_seconds != 0;
     if (operation.is_silent != 0) continue;
     // A reload between the two phases may have removed the rule.
     const Signature removed{
@@ -62,6 +62,7 @@ void RuleActions::apply_results(std::span<const OperationResult> results, Contex
     emit_alert(context, operation.subject, signature != nullptr ? *signature : removed,
                operation.is_drop_rule != 0);
   }
+  return must_drop;
 }
 
 // Stream matches take effect in stream order, which does not depend on how the stream was cut. Any
@@ -104,7 +105,7 @@ void RuleActions::apply_rule(Inspection& inspection, const Rule& rule) const {
       is_drop_rule && rule.threshold && rule.threshold->type == Threshold::Type::kDetectionFilter;
   if (is_drop_rule && !is_filtered_drop) {
     inspection.flow.is_blocked = true;
-    inspection.context.drop(DropReason::kDropRule);
+    if (inspection.has_packet) inspection.context.drop(DropReason::kDropRule);
   }
   if (rule.is_silent && !is_filtered_drop) return;
   const EventSubject subject = make_event_subject(inspection.packet, inspection.flow.allocation.id);

@@ -23,8 +23,8 @@ class RuleActions {
   // Process phase. Reorders `matches`.
   void apply_matches(Inspection& inspection, std::vector<Match>& matches);
 
-  // Complete phase.
-  void apply_results(std::span<const OperationResult> results, Context& context) const;
+  // Complete phase. Emits the alerts, and returns whether the packet must be dropped.
+  bool apply_results(std::span<const OperationResult> results, Context& context) const;
 
  private:
   void sort_matches(std::vector<Match>& matches) const;

@@ -68,7 +68,7 @@ Position to_distance(std::uint64_t value) {
   return static_cast<Position>(std::min<std::uint64_t>(value, kUnbounded / 4));
 }
 
-// A backtracking matcher. A negated check passes if the bytes that have arrived do not refute it.
+// A backtracking matcher.
 class StageSearch {
  public:
   StageSearch(const Stage& stage, const Window& window, std::int64_t& step_budget)
@@ -87,9 +87,11 @@ class StageSearch {
     if (step_budget_ < 0) return {.resume_position = window_.get_end()};
     if (outcome == Outcome::kMatch) return {.match = match_};
     if (outcome == Outcome::kMismatch ||
-        window_.get_end() - window_.origin >= stage_.decision_limit)
+        (!awaits_message_end_ && window_.get_end() - window_.origin >= stage_.decision_limit)) {
       return {};
-    return {.resume_position = undecided_start_ - stage_.lookbehind};
+    }
+    return {.resume_position = undecided_start_ - stage_.lookbehind,
+            .awaits_message_end = awaits_message_end_};
   }
 
  private:
@@ -122,10 +124,24 @@ class StageSearch {
                                                       : Outcome::kMismatch;
   }
 
+  // Runs the checks after the one at `index`, which holds only because bytes are absent. If
+  // `can_be_refuted`, those bytes may still arrive.
+  Outcome continue_on_absence(bool can_be_refuted, std::size_t index, Position cursor) {
+    const Outcome outcome = run_checks(index + 1, cursor);
+    if (outcome != Outcome::kMatch || !can_be_refuted || !window_.is_open) return outcome;
+    awaits_message_end_ = true;
+    return Outcome::kIncomplete;
+  }
+
+  // Returns the position at which a negated search ends.
+  Position get_negation_limit() const {
+    return match_.begin - stage_.lookbehind + window_.match_span;
+  }
+
   // Runs the checks after the search at `index`, which has found `found`.
-  Outcome continue_after(std::size_t index, Range found) {
+  Outcome continue_after(std::size_t index, Range found, bool must_end_buffer = false) {
     if (is_lead(index)) match_.begin = found.begin;
-    const Outcome outcome = run_checks(index + 1, found.end);
+    const Outcome outcome = continue_on_absence(must_end_buffer, index, found.end);
     if (outcome == Outcome::kIncomplete) note_undecided(index, found.begin);
     return outcome;
   }
@@ -157,12 +173,21 @@ class StageSearch {
     return std::nullopt;
   }
 
+  Outcome run_negated_content(const Content& content, std::size_t index, Position cursor,
+                              Range range) {
+    range.end = std::min(range.end, get_negation_limit());
+    if (!find_content(content, range)) {
+      return continue_on_absence(find_partial_literal(content.literal, range).has_value(), index,
+                                 cursor);
+    }
+    // With more bytes, the literal would no longer end the buffer.
+    return content.must_end_buffer ? Outcome::kIncomplete : Outcome::kMismatch;
+  }
+
   Outcome run_check(const Content& content, std::size_t index, Position cursor, Position start) {
     Range range{std::max(start, window_.begin),
                 content.depth ? start + get_distance(*content.depth) : kUnbounded};
-    if (stage_.checks[index].is_negated) {
-      return continue_if(find_content(content, range).has_value(), index, cursor);
-    }
+    if (stage_.checks[index].is_negated) return run_negated_content(content, index, cursor, range);
     if (is_lead(index)) {
       // In a stream that was joined midway, bytes before the origin may arrive late.
       if (!stage_.checks[0].is_relative && !content.depth && start == window_.origin) {
@@ -172,7 +197,7 @@ class StageSearch {
     }
     Outcome outcome = Outcome::kMismatch;
     while (const auto found = find_content(content, range)) {
-      outcome = std::max(outcome, continue_after(index, *found));
+      outcome = std::max(outcome, continue_after(index, *found, content.must_end_buffer));
       if (outcome == Outcome::kMatch) return outcome;
       range.begin = found->begin + 1;
     }
@@ -196,23 +221,36 @@ class StageSearch {
     return first_start_ + static_cast<Position>(offset);
   }
 
+  Outcome run_negated_regex(const Regex& regex, std::size_t index, Position cursor,
+                            Position start) {
+    const bool is_at_limit = get_negation_limit() <= window_.get_end();
+    const Position end = std::max(start, std::min(get_negation_limit(), window_.get_end()));
+    const Regex::Subject subject{window_.get_bytes({start, end}), true,
+                                 window_.is_open || is_at_limit};
+    const Outcome outcome = regex.search(subject, 0, step_budget_).outcome;
+    if (outcome == Outcome::kMatch) return Outcome::kMismatch;
+    const bool can_match_later =
+        outcome == Outcome::kIncomplete || !regex.is_anchored() || subject.bytes.empty();
+    return continue_on_absence(can_match_later && !is_at_limit, index, cursor);
+  }
+
   Outcome run_check(const Regex& regex, std::size_t index, Position cursor, Position start) {
-    const PayloadCheck& check = stage_.checks[index];
     const Position end = window_.get_end();
     const Position subject_begin = is_lead(index) ? window_.begin : start;
     if (subject_begin < window_.begin) return Outcome::kMismatch;
-    const std::string_view subject = window_.get_bytes({subject_begin, end});
-    const bool is_buffer_start = !is_lead(index) || subject_begin == window_.origin;
+    if (stage_.checks[index].is_negated) return run_negated_regex(regex, index, cursor, start);
+    const Regex::Subject subject{window_.get_bytes({subject_begin, end}),
+                                 !is_lead(index) || subject_begin == window_.origin,
+                                 window_.is_open};
     Outcome outcome =
-        regex.is_anchored() && !subject.empty() ? Outcome::kMismatch : Outcome::kIncomplete;
+        regex.is_anchored() && !subject.bytes.empty() ? Outcome::kMismatch : Outcome::kIncomplete;
     for (Position next = is_lead(index) ? find_first_trigger() : start;
          next <= end && step_budget_ >= 0;) {
-      const Regex::Result result =
-          regex.search(subject, next - subject_begin, is_buffer_start, step_budget_);
-      if (check.is_negated) return continue_if(result.outcome == Outcome::kMatch, index, cursor);
+      const Regex::Result result = regex.search(subject, next - subject_begin, step_budget_);
       if (result.outcome == Outcome::kMismatch) break;
       const Range found{subject_begin + result.range.begin, subject_begin + result.range.end};
       if (result.outcome == Outcome::kIncomplete) {
+        awaits_message_end_ |= window_.is_open && regex.has_end_assertion();
         note_undecided(index, found.begin);
         return Outcome::kIncomplete;
       }
@@ -233,8 +271,8 @@ class StageSearch {
     // As in Suricata, a relative offset counts bytes, and an absolute one is an index.
     const PayloadCheck& check = stage_.checks[index];
     const bool has_data = start + (check.is_relative ? 0 : 1) <= window_.get_end();
-    if (!has_data && !check.is_negated) return Outcome::kIncomplete;
-    return continue_if(has_data, index, cursor);
+    if (has_data) return continue_if(true, index, cursor);
+    return check.is_negated ? continue_on_absence(true, index, cursor) : Outcome::kIncomplete;
   }
 
   // Reads `field` at `start` and returns `use(value, end)`.
@@ -278,6 +316,7 @@ class StageSearch {
   Position first_start_ = 0;
   Position undecided_start_ = 0;
   Range match_;
+  bool awaits_message_end_ = false;
 };
 
 }  // namespace

@@ -16,6 +16,11 @@ struct Window {
   Position origin = 0;  // The position that `offset` and `depth` count from.
   // Earlier bytes exist and were searched, so a match needs its whole lookbehind in this window.
   bool is_continuation = false;
+  // More bytes of the same message may follow, so the end of `bytes` decides no condition.
+  bool is_open = false;
+  // A negated search reads at most this many bytes from the start of its match, since a stream
+  // retains no more.
+  Position match_span = kUnbounded;
 
   Position get_end() const { return begin + static_cast<Position>(bytes.size()); }
   std::string_view get_bytes(Range range) const {
@@ -27,6 +32,7 @@ struct StageResult {
   std::optional<Range> match;
   // Without a match: the first position that a later search needs, or nothing if none can match.
   std::optional<Position> resume_position;
+  bool awaits_message_end = false;  // There may be a match if no more bytes follow.
 };
 
 // Searches for a match that starts at or after `cursor`. Subtracts its work from `step_budget`, and

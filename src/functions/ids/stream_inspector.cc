@@ -20,20 +20,27 @@ std::uint16_t hash_segment(std::string_view bytes) {
 
 }  // namespace
 
-void StreamInspector::deliver(Inspection& inspection, std::string_view bytes) {
+void StreamInspector::deliver(Inspection& inspection, std::string_view bytes, bool is_payload) {
   Stream& stream = inspection.get_stream();
   const Position position = stream.get_next_position();
   load_context(inspection);
   const std::size_t context_size = window_bytes_.size();
   window_bytes_.insert(window_bytes_.end(), bytes.begin(), bytes.end());
-  const Position begin = position - static_cast<Position>(context_size);
-  const Window window{.bytes = {window_bytes_.data(), window_bytes_.size()},
-                      .begin = begin,
-                      .origin = kOrigin,
-                      .is_continuation = context_size >= kTailBytes && begin != kOrigin};
-  if (begin == kOrigin) inspection.flow.is_tls |= starts_with_tls_record(window.bytes);
+  const Window window = make_window(position, context_size);
+  if (window.begin == kOrigin) inspection.flow.is_tls |= starts_with_tls_record(window.bytes);
 
-  if (matcher_.select_rules(window) || stream.needs_polling) match_and_retain(inspection, window);
+  stream.awaits_message_end = false;
+  const bool has_stream_rules = matcher_.select_rules(window) || stream.needs_polling;
+  Position resume_position = has_stream_rules ? match_stream(inspection, window) : kUnbounded;
+  const bool is_payload_undecided =
+      is_payload && matcher_.match_payload({.bytes = bytes, .begin = position, .is_open = true},
+                                           {position, window.get_end()});
+  if (is_payload_undecided) {
+    if (!has_stream_rules) load_partial_matches(inspection);
+    resume_position = std::min(resume_position, position);
+  }
+  stream.is_last_segment_undecided = is_payload_undecided;
+  if (has_stream_rules || is_payload_undecided) retain_bytes(inspection, window, resume_position);
   if (!stream.has_finished_names) names_.inspect_stream(inspection, bytes);
 
   stream.tail_size = std::min(kTailBytes, window.bytes.size());
@@ -43,12 +50,30 @@ void StreamInspector::deliver(Inspection& inspection, std::string_view bytes) {
   stream.set_next_position(window.get_end());
 }
 
+void StreamInspector::finish_message(Inspection& inspection) {
+  Stream& stream = inspection.get_stream();
+  load_context(inspection);
+  Window window = make_window(stream.get_next_position(), window_bytes_.size());
+  window.is_open = false;
+  matcher_.select_rules(window);
+  const Position resume_position = match_stream(inspection, window);
+  const Range last_segment{window.get_end() - stream.last_segment_size, window.get_end()};
+  if (stream.is_last_segment_undecided && last_segment.begin >= window.begin) {
+    matcher_.match_final_payload(
+        {.bytes = window.get_bytes(last_segment), .begin = last_segment.begin});
+  }
+  retain_bytes(inspection, window, resume_position);
+  stream.awaits_message_end = false;
+  stream.is_last_segment_undecided = false;
+}
+
 void StreamInspector::skip_to(const Inspection& inspection, Position position) {
   Stream& stream = inspection.get_stream();
   buffers_.erase(inspection.get_owner(), BlobKind::kRetainedBytes);
   buffers_.erase(inspection.get_owner(), BlobKind::kPartialMatches);
   names_.finish_stream(inspection);
   stream.needs_polling = false;
+  stream.awaits_message_end = false;
   stream.tail_size = 0;
   stream.last_segment_size = 0;
   stream.set_next_position(position);
@@ -82,12 +107,32 @@ void StreamInspector::load_context(const Inspection& inspection) {
   }
 }
 
-void StreamInspector::match_and_retain(Inspection& inspection, const Window& window) {
+// Returns the window of window_bytes_, whose first `context_size` bytes end at `position`.
+Window StreamInspector::make_window(Position position, std::size_t context_size) const {
+  const Position begin = position - static_cast<Position>(context_size);
+  return {.bytes = {window_bytes_.data(), window_bytes_.size()},
+          .begin = begin,
+          .origin = kOrigin,
+          .is_continuation = context_size >= kTailBytes && begin != kOrigin,
+          .is_open = true,
+          .match_span = settings_.match_span};
+}
+
+void StreamInspector::load_partial_matches(const Inspection& inspection) {
+  buffers_.load(inspection.get_owner(), BlobKind::kPartialMatches, partial_matches_);
+}
+
+// Returns the first position that the next window needs.
+Position StreamInspector::match_stream(const Inspection& inspection, const Window& window) {
+  load_partial_matches(inspection);
+  return matcher_.match_stream(window, partial_matches_);
+}
+
+// Stores partial_matches_, and the bytes of `window` from `resume_position` on.
+void StreamInspector::retain_bytes(Inspection& inspection, const Window& window,
+                                   Position resume_position) {
   const BufferOwner owner = inspection.get_owner();
   const Position end = window.get_end();
-  buffers_.load(owner, BlobKind::kPartialMatches, partial_matches_);
-  const Position resume_position = matcher_.match_stream(window, partial_matches_);
-
   const Position tail_begin = std::max(window.begin, end - static_cast<Position>(kTailBytes));
   const Position retained_begin =
       std::min(tail_begin, std::max({resume_position, window.begin, end - settings_.match_span}));

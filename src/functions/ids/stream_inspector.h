@@ -17,8 +17,12 @@ class StreamInspector {
                   NameInspector& names)
       : settings_(settings), buffers_(buffers), matcher_(matcher), names_(names) {}
 
-  // Inspects `bytes`, which start at the next position, and advances that position.
-  void deliver(Inspection& inspection, std::string_view bytes);
+  // Inspects `bytes`, which start at the next position, and advances that position. If
+  // `is_payload`, they are the packet's payload, and the packet rules are matched too.
+  void deliver(Inspection& inspection, std::string_view bytes, bool is_payload);
+
+  // Decides the conditions on absent bytes: the sender's message ends at the next position.
+  void finish_message(Inspection& inspection);
 
   // Continues at `position`. No match joins bytes from both sides of the gap.
   void skip_to(const Inspection& inspection, Position position);
@@ -29,7 +33,10 @@ class StreamInspector {
 
  private:
   void load_context(const Inspection& inspection);
-  void match_and_retain(Inspection& inspection, const Window& window);
+  Window make_window(Position position, std::size_t context_size) const;
+  void load_partial_matches(const Inspection& inspection);
+  Position match_stream(const Inspection& inspection, const Window& window);
+  void retain_bytes(Inspection& inspection, const Window& window, Position resume_position);
 
   const Settings& settings_;
   BufferStore& buffers_;

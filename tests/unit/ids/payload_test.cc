@@ -14,12 +14,12 @@ struct PayloadCase {
   std::string_view options;
   std::vector<std::string_view> matching_payloads;
   std::vector<std::string_view> other_payloads;
-  // A condition on absent bytes holds in a prefix of some of `other_payloads`.
-  bool depends_on_segment_end = false;
+  // The rule is anchored, and matches from the start of a segment of some of `other_payloads`.
+  bool depends_on_segment_start = false;
 };
 
 void check_payload(Detector& detector, std::string_view payload, bool should_match,
-                   bool cuts_stream, Endpoint& client) {
+                   bool cuts_stream, bool has_absence_condition, Endpoint& client) {
   SCOPED_TRACE(testing::PrintToString(payload));
   const AlertCounts expected = should_match ? AlertCounts{{1, 1}} : AlertCounts{};
   detector.send_udp(payload);
@@ -27,7 +27,9 @@ void check_payload(Detector& detector, std::string_view payload, bool should_mat
   for (std::size_t segment_size = cuts_stream ? 1 : payload.size(); segment_size <= payload.size();
        ++segment_size) {
     ++client.port;
-    open_connection(detector, client).write(detector, kOut, payload, segment_size);
+    Connection connection = open_connection(detector, client);
+    connection.write(detector, kOut, payload, segment_size);
+    if (has_absence_condition) detector.send(connection.make_next_segment(kOut, "", kTcpFin));
     EXPECT_EQ(detector.take_alerts(), expected) << "segments of " << segment_size;
   }
 }
@@ -38,34 +40,19 @@ void check_cases(const std::vector<PayloadCase>& cases) {
     Detector detector(make_rule("ip", test.options));
     ASSERT_EQ(detector.get_warnings().size(), 1) << detector.get_warnings().front();
     Endpoint client = kClient;
+    // Any other rule must alert before its message ends.
+    const bool has_absence_condition =
+        test.options.find(":!") != std::string_view::npos || test.options.ends_with("endswith;");
     for (const std::string_view payload : test.matching_payloads)
-      check_payload(detector, payload, true, true, client);
+      check_payload(detector, payload, true, true, has_absence_condition, client);
     for (const std::string_view payload : test.other_payloads) {
       // Each segment is also a buffer of its own for an anchored rule.
-      const bool cuts_stream = !test.depends_on_segment_end &&
+      const bool cuts_stream = !test.depends_on_segment_start &&
                                test.options.find("depth") == std::string_view::npos &&
                                test.options.find("offset:") == std::string_view::npos;
-      check_payload(detector, payload, false, cuts_stream, client);
+      check_payload(detector, payload, false, cuts_stream, has_absence_condition, client);
     }
   }
-}
-
-TEST(IdsPayloadTest, DecidesConditionsOnAbsentBytesAtTheSegmentEnd) {
-  const auto count_alerts = [](std::string_view options, std::string_view payload,
-                               std::size_t segment_size) {
-    Detector detector(make_rule("tcp", options));
-    open_connection(detector, kClient).write(detector, kOut, payload, segment_size);
-    return detector.take_alerts().size();
-  };
-  constexpr std::string_view kSuffix = R"(content:".exe"; endswith;)";
-  EXPECT_EQ(count_alerts(kSuffix, "a.exe.txt", 9), 0);
-  EXPECT_EQ(count_alerts(kSuffix, "a.exe.txt", 5), 1);
-  constexpr std::string_view kNegation = R"(content:"GET "; content:!"ok"; within:8;)";
-  EXPECT_EQ(count_alerts(kNegation, "GET /ok", 7), 0);
-  EXPECT_EQ(count_alerts(kNegation, "GET /ok", 5), 1);
-  check_cases({{R"(content:"GET "; isdataat:8,relative; content:!"ok"; within:8;)",
-                {"GET /no/index"},
-                {"GET /ok/index", "GET /indexok"}}});
 }
 
 TEST(IdsPayloadTest, I1MatchesContent) {
@@ -104,8 +91,7 @@ TEST(IdsPayloadTest, I1MatchesContent) {
 
 TEST(IdsPayloadTest, I1MatchesNegatedContent) {
   check_cases({
-      {R"(content:"evil"; content:!"safe";)", {"evil"}, {"safe ............ evil"}},
-      {R"(content:"evil"; content:!"safe";)", {}, {"evil safe"}, true},
+      {R"(content:"evil"; content:!"safe";)", {"evil"}, {"safe ............ evil", "evil safe"}},
       {R"(content:"ab"; content:!"x"; within:3; content:"end"; distance:0;)",
        {"ab...x end"},
        {"ab..x ......... end"}},
@@ -136,9 +122,9 @@ TEST(IdsPayloadTest, I1MatchesRegularExpressions) {
 TEST(IdsPayloadTest, I2MatchesBufferEnds) {
   check_cases({
       {R"(content:"GET "; startswith;)", {"GET /"}, {" GET /"}, true},
-      {R"(content:".exe"; endswith;)", {"a.exe"}, {"a.exe."}, true},
+      {R"(content:".exe"; endswith;)", {"a.exe"}, {"a.exe."}},
       {R"(content:"ab"; isdataat:12,relative;)", {"ab123456789012"}, {"ab12345678901"}},
-      {R"(content:"ab"; isdataat:!1,relative;)", {"..ab"}, {"ab."}, true},
+      {R"(content:"ab"; isdataat:!1,relative;)", {"..ab"}, {"ab."}},
       {R"(content:"ab"; isdataat:12;)", {"ab34567890123"}, {"ab3456789012"}},
       {R"(content:"ab"; isdataat:!12;)", {"..........ab"}, {"...........ab"}},
   });
