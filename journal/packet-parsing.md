@@ -7,8 +7,10 @@ Steering must agree with the parsed flow, and an error has two candidates for it
 - **Inbound:** the quote is used only if its source is the outer destination, so both agree.
 - **Outbound IPv4:** requiring the outer source to be the quoted subscriber is simpler, but drops every
   "fragmentation needed" from a router on the inside, which breaks path MTU discovery. So steering parses
-  the quote. The cost: a subscriber who guesses another's mapping can forge errors that count against
-  the other's rate limit. The parser has no address plan, and routers often have subscriber addresses.
+  the quote. The parser has no address plan, and routers often have subscriber addresses. At first a
+  subscriber who guessed another's mapping could forge errors that counted against the other's rate
+  limit. Charging the sender's ordinary bucket is impossible, since it is in another partition, and a
+  full bucket in every partition would multiply its rate. So it gets 1/N of its plan in each of N.
 - **Outbound IPv6** needs no translation, so the quote is used only within the sender's own /64.
 
 An error whose quote is not used has no ports, and the NAT drops it.

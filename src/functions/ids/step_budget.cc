@@ -10,6 +10,12 @@ constexpr Duration kRefillTimePerStep = std::chrono::microseconds(1);
 constexpr std::int64_t kBucketStepCount = 10'000'000;
 constexpr std::uint32_t kMaxBucketCount = 100'000;
 
+// The sender of an outbound ICMP error may differ from the local end of the quoted flow.
+IpAddress get_subscriber(const Packet& packet) {
+  return get_host_key(packet.is_outbound() ? packet.get_source_address()
+                                           : packet.flow.local_address);
+}
+
 std::int64_t count_free_steps(std::size_t window_size) {
   return 2000 + static_cast<std::int64_t>(window_size);
 }
@@ -25,7 +31,7 @@ StepBudget::StepBudget(TableSetup& setup)
 
 std::int64_t StepBudget::get_step_limit(const Packet& packet, std::size_t window_size) const {
   if (refill_times_.get_row_count() == 0) return count_max_steps(window_size);
-  const std::int64_t* refill_time = refill_times_.peek(get_host_key(packet.flow.local_address));
+  const std::int64_t* refill_time = refill_times_.peek(get_subscriber(packet));
   std::int64_t available = refill_times_.is_full() ? 0 : kBucketStepCount;
   if (refill_time != nullptr)
     available =
@@ -37,8 +43,7 @@ std::int64_t StepBudget::get_step_limit(const Packet& packet, std::size_t window
 void StepBudget::charge(const Packet& packet, std::size_t window_size, std::int64_t step_count) {
   const std::int64_t charged_count = step_count - count_free_steps(window_size);
   if (charged_count <= 0) return;
-  const auto row =
-      refill_times_.find_or_insert(get_host_key(packet.flow.local_address), packet.time);
+  const auto row = refill_times_.find_or_insert(get_subscriber(packet), packet.time);
   if (!row) return;
   row.set_deadline(row.get_deadline() + charged_count * kRefillTimePerStep);
   *row = row.get_deadline().time_since_epoch().count();

@@ -5,6 +5,7 @@
 
 #include "aggregate_policer.h"
 #include "counters.h"
+#include "error_policer.h"
 #include "plan_history.h"
 
 namespace chainkeeper {
@@ -31,7 +32,8 @@ class RateLimiter final : public Function {
         plans_(setup, "plans", Phase::kProcess, settings, partition),
         history_(setup),
         aggregate_subscribers_(setup, "aggregate_subscribers", {.phase = Phase::kComplete}),
-        aggregate_plans_(setup, "aggregate_plans", Phase::kComplete, settings, partition) {
+        aggregate_plans_(setup, "aggregate_plans", Phase::kComplete, settings, partition),
+        error_policer_(setup, settings) {
     subscribers_.set_expiry_handler([this](SubscriberRow row, Context& context) {
       expire_subscriber(row, context.get_time());
     });
@@ -50,6 +52,9 @@ class RateLimiter final : public Function {
   }
 
   void process_packet(const Packet& packet, Context& context) override {
+    if (ErrorPolicer::applies_to(packet)) [[unlikely]] {
+      return process_foreign_error(packet, context);
+    }
     const Time now = context.get_time();
     const SubscriberKey key = get_subscriber_key(packet);
     const Plan& plan = settings_.get_plan(key.get_id());
@@ -102,6 +107,14 @@ class RateLimiter final : public Function {
 
  private:
   using SubscriberRow = Table<SubscriberKey, Subscriber>::Row;
+
+  void process_foreign_error(const Packet& packet, Context& context) {
+    const Time now = context.get_time();
+    const Plan& plan = settings_.get_plan(get_host_id(packet.icmp_error_source));
+    const bool has_passed = error_policer_.police_error(packet, plan, now);
+    plans_.get_value({plan.id, packet.direction}, now).counters.add_packet(packet, has_passed);
+    if (!has_passed) context.drop(DropReason::kOverSubscriberRate);
+  }
 
   // Returns the row with a refreshed deadline, or no row if `table` has no capacity for it. The
   // deadline is rounded up so that it changes only four times per idle timeout.
@@ -184,10 +197,11 @@ class RateLimiter final : public Function {
   // The verdicts of aggregate plans are known only in the complete phase, which counts them here.
   Table<SubscriberKey, Counters> aggregate_subscribers_;
   PlanTable aggregate_plans_;
+  ErrorPolicer error_policer_;
 };
 
-FunctionFactory load_limiter(ConfigReader& config, const AddressPlan& /*plan*/) {
-  return [settings = std::make_shared<const Settings>(read_settings(config))](
+FunctionFactory load_limiter(ConfigReader& config, const AddressPlan& plan) {
+  return [settings = std::make_shared<const Settings>(read_settings(config, plan))](
              TableSetup& setup, std::uint32_t partition) {
     return std::make_unique<RateLimiter>(setup, *settings, partition);
   };

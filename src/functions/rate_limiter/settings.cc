@@ -10,7 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint64_t kMtuByteCount = 1500;
 constexpr RateLimit kDefaultLimit{.bits_per_second = 50'000'000, .burst_byte_count = 1'000'000};
 
 struct PlanPrefix {
@@ -116,7 +115,7 @@ const Plan* Settings::find_plan(PlanId id) const {
   return plan == plans.end() ? nullptr : &*plan;
 }
 
-Settings read_settings(ConfigReader& config) {
+Settings read_settings(ConfigReader& config, const AddressPlan& address_plan) {
   Settings settings{
       .plans = {{"default", get_plan_id("default"), read_subscriber_limit(config, kDefaultLimit)}},
       .idle_timeout = config.get_duration("idle_timeout", 300s),
@@ -128,6 +127,7 @@ Settings read_settings(ConfigReader& config) {
   PlanPrefixes plan_prefixes;
   for (ConfigReader* plan : config.get_tables("plan")) read_plan(*plan, settings, plan_prefixes);
   settings.segments = build_segments(plan_prefixes);
+  settings.partition_count = address_plan.partition_count;
   return settings;
 }
 

@@ -15,6 +15,7 @@
 namespace chainkeeper::rate_limiter {
 
 inline constexpr std::chrono::hours kMaxIdleTimeout{1};
+inline constexpr std::uint64_t kMtuByteCount = 1500;  // The smallest burst.
 
 // The hash of a plan's name. It identifies the plan's counters and aggregate buckets across
 // reloads.
@@ -37,6 +38,7 @@ struct Settings {
   std::vector<Plan> plans;            // The default plan first.
   std::vector<PlanSegment> segments;  // Sorted. The first starts at host 0.
   Duration idle_timeout{};
+  std::uint32_t partition_count = 1;
   std::uint32_t max_bucket_count = 0;  // Per partition.
 
   // Returns the plan with the longest prefix that contains `subscriber`.
@@ -50,6 +52,6 @@ struct Settings {
 };
 
 // Throws InputError.
-Settings read_settings(ConfigReader& config);
+Settings read_settings(ConfigReader& config, const AddressPlan& address_plan);
 
 }  // namespace chainkeeper::rate_limiter

@@ -59,6 +59,30 @@ TEST(RateLimiterTest, R1FragmentsAndIcmpCountWithTheirHeaders) {
   EXPECT_EQ(chain.drain_tokens(kSubscriber), 1000U);
 }
 
+TEST(RateLimiterTest, R1AnErrorThatQuotesAnotherSubscriberIsChargedToItsSender) {
+  LimiterChain chain("rate = '32kbit/s'\nburst = 8000");
+  const PacketBytes quote = make_input(kSubscriber, 72, Direction::kInbound).bytes;
+  const PacketBytes error = build_packet({.source = make_endpoint("100.64.9.9"),
+                                          .destination = make_endpoint("203.0.113.1"),
+                                          .protocol = kIcmp,
+                                          .payload = get_text(quote),
+                                          .icmp_type = 3});
+  const auto count_passed_errors = [&] {
+    int passed_count = 0;
+    for (int index = 0; index < 100; ++index) {
+      passed_count += chain.send_packet(Direction::kOutbound, error).is_forwarded ? 1 : 0;
+    }
+    return passed_count;
+  };
+  // Errors of 100 bytes, and the share of one of the four partitions.
+  EXPECT_EQ(count_passed_errors(), 20);
+  EXPECT_EQ(chain.drain_tokens(kSubscriber), 8000U);
+  chain.advance_time(1s);
+  EXPECT_EQ(count_passed_errors(), 10);
+  chain.advance_time(2s);
+  EXPECT_EQ(chain.count_rows("rate_limiter", "error_senders"), 0U);
+}
+
 TEST(RateLimiterTest, R2OverloadReachesTheRateAndNeverExceedsIt) {
   constexpr std::int64_t kBurst = 15'000;
   for (const std::int64_t bits_per_second : {8'000L, 1'234'567L, 50'000'000L, 10'000'000'000L}) {

@@ -1,0 +1,32 @@
+// Polices the outbound ICMP errors that quote another host's packet.
+#pragma once
+
+#include <cstdint>
+
+#include "chainkeeper/packet.h"
+#include "chainkeeper/table.h"
+#include "settings.h"
+
+namespace chainkeeper::rate_limiter {
+
+// Such an error, as from a router on the inside, arrives in the partition of the quoted subscriber.
+// It must not take that subscriber's tokens, and its sender's bucket is in another partition. So
+// the sender has a bucket in each partition, with that partition's share of its plan.
+class ErrorPolicer {
+ public:
+  ErrorPolicer(TableSetup& setup, const Settings& settings);
+
+  static bool applies_to(const Packet& packet) {
+    return packet.is_icmp_error && packet.is_outbound() &&
+           get_host_id(packet.icmp_error_source) != get_host_id(packet.flow.local_address);
+  }
+
+  // `plan` is that of the sender. Returns whether `packet` passes.
+  bool police_error(const Packet& packet, const Plan& plan, Time now);
+
+ private:
+  const Settings& settings_;
+  Table<HostId, TokenBucket> buckets_;  // A row expires once it is full.
+};
+
+}  // namespace chainkeeper::rate_limiter
