@@ -55,6 +55,9 @@ A refresh writes the deadline only when it has fallen below `now + timeout`, and
 New flows account for 1.8 B in each row, so refreshes fall from 2.5 to 0.7 B. A fixed second gains
 little because a flow sends a train only every few seconds.
 
+Expiring up to 0.2% late was reviewed as a possible fault, and kept. RFC 4787 REQ-5, RFC 5382 REQ-5
+and RFC 5508 REQ-2 set only minimums, and the block log records the real release time.
+
 ## Ports and blocks
 
 - A bitmap per 512 ports finds a free port in at most nine word reads. Probing the reverse mappings

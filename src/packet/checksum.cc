@@ -5,16 +5,56 @@
 
 namespace chainkeeper {
 
+namespace {
+
+constexpr std::size_t kBlockBytes = 64;
+using Block [[gnu::vector_size(kBlockBytes)]] = std::uint64_t;
+
+// Returns the sum of the 32-bit words of `block_count` blocks.
+[[gnu::always_inline]] inline std::uint64_t sum_blocks(const std::uint8_t* bytes,
+                                                       std::size_t block_count) {
+  Block sums{};
+  for (std::size_t index = 0; index < block_count; ++index) {
+    Block block;
+    std::memcpy(&block, bytes + index * kBlockBytes, kBlockBytes);
+    sums += (block & 0xffffffffU) + (block >> 32U);
+  }
+  return __builtin_reduce_add(sums);
+}
+
+#ifdef __x86_64__
+[[gnu::target("avx2")]] std::uint64_t sum_blocks_with_avx2(const std::uint8_t* bytes,
+                                                           std::size_t block_count) {
+  return sum_blocks(bytes, block_count);
+}
+#endif
+
+std::uint64_t sum_blocks_on_this_cpu(const std::uint8_t* bytes, std::size_t block_count) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx2")) return sum_blocks_with_avx2(bytes, block_count);
+#endif
+  return sum_blocks(bytes, block_count);
+}
+
+}  // namespace
+
 std::uint64_t sum_words(ByteView bytes) {
-  std::uint64_t sum = 0;
-  const std::size_t word_count = bytes.size() / 4;
-  for (std::size_t index = 0; index < word_count; ++index) {
-    sum += load_unaligned<std::uint32_t>(bytes.data() + 4 * index);
+  std::size_t offset = bytes.size() / kBlockBytes * kBlockBytes;
+  std::uint64_t sum = offset == 0 ? 0 : sum_blocks_on_this_cpu(bytes.data(), offset / kBlockBytes);
+#pragma clang loop vectorize(disable) unroll(disable)
+  for (; offset + 8 <= bytes.size(); offset += 8) {
+    const auto words = load_unaligned<std::uint64_t>(bytes.data() + offset);
+    sum += (words & 0xffffffffU) + (words >> 32U);
   }
-  for (std::size_t offset = 4 * word_count; offset < bytes.size(); ++offset) {
-    sum += std::uint64_t{bytes[offset]} << (8 * (offset % 2));
+  if (offset == bytes.size()) return sum;
+  std::uint64_t rest = 0;
+  if (offset == 0) {
+    std::memcpy(&rest, bytes.data(), bytes.size());
+  } else {
+    rest = load_unaligned<std::uint64_t>(bytes.data() + bytes.size() - 8) >>
+           (8 * (offset + 8 - bytes.size()));
   }
-  return sum;
+  return sum + (rest & 0xffffffffU) + (rest >> 32U);
 }
 
 std::uint64_t sum_pseudo_header(const IpAddress& source, const IpAddress& destination,

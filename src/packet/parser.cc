@@ -265,6 +265,14 @@ ByteView find_transport_message(const Packet& packet) {
   return {ip_fields.payload.data(), packet.payload.data() + packet.payload.size()};
 }
 
+// Returns the offset of the IP addresses if a TCP header follows them directly, or 0.
+std::size_t find_adjacent_addresses(const Packet& packet) {
+  if (packet.protocol != kTcp || packet.bytes.empty()) return 0;
+  if (packet.is_ipv4())
+    return (packet.bytes[0] & 0xfU) * 4 == ipv4::kMinHeaderBytes ? ipv4::kSourceOffset : 0;
+  return packet.bytes[ipv6::kNextHeaderOffset] == kTcp ? ipv6::kSourceOffset : 0;
+}
+
 }  // namespace
 
 std::string_view get_name(ParseError error) {
@@ -335,6 +343,13 @@ std::optional<Packet> parse_reassembled(const Packet& first_fragment, ByteView d
 
 bool has_valid_checksum(const Packet& packet) {
   // The checksum covers the addresses as they arrived, not those of a translated `packet.flow`.
+  if (const std::size_t offset = find_adjacent_addresses(packet); offset != 0) [[likely]] {
+    const std::size_t header_byte_count =
+        packet.is_ipv4() ? ipv4::kMinHeaderBytes : ipv6::kHeaderBytes;
+    const std::uint32_t segment_byte_count = packet.bytes.size() - header_byte_count;
+    return finish_checksum(sum_words(packet.bytes.subspan(offset)) +
+                           __builtin_bswap32(kTcp << 16U | segment_byte_count)) == 0;
+  }
   Packet arrived;
   if (parse_packet(packet.bytes, packet.direction, arrived) != ParseError::kNone) return false;
   if (icmp::is_error(arrived.protocol, arrived.icmp_type)) return !arrived.has_bad_icmp_checksum;

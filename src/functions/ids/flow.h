@@ -43,7 +43,8 @@ struct Stream {
   std::uint16_t awaits_message_end : 1 = 0;
   // Such a rule is anchored at the latest in-order segment, which is therefore retained.
   std::uint16_t is_last_segment_undecided : 1 = 0;
-  std::uint16_t reserved : 7 = 0;
+  std::uint16_t has_sent_valid_checksum : 1 = 0;
+  std::uint16_t reserved : 6 = 0;
 
   // The position of the first byte that was not delivered in order.
   Position get_next_position() const {
@@ -76,6 +77,9 @@ struct Flow {
   bool may_be_blocked = false;  // A drop rule with a detection_filter has matched.
 
   Stream& get_stream(Direction direction) { return streams[static_cast<int>(direction)]; }
+  const Stream& get_stream(Direction direction) const {
+    return streams[static_cast<int>(direction)];
+  }
   bool is_answered() const { return streams[0].has_sent && streams[1].has_sent; }
   bool is_closed() const { return is_reset || (streams[0].has_fin && streams[1].has_fin); }
 };

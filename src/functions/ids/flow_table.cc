@@ -79,6 +79,12 @@ FlowTable::Row FlowTable::find_or_create(const Packet& packet, Counters& counter
   return row;
 }
 
+void FlowTable::accept_valid_checksum(Flow& flow, const Packet& packet) {
+  Stream& stream = flow.get_stream(packet.direction);
+  if (stream.has_sent && !flow.is_blocked) restart_flow(flow, packet);
+  stream.has_sent_valid_checksum = true;
+}
+
 void FlowTable::update_state(Flow& flow, const Packet& packet) {
   Stream& stream = flow.get_stream(packet.direction);
   if (packet.protocol != kTcp) {
@@ -113,12 +119,7 @@ void FlowTable::handle_syn(Flow& flow, const Packet& packet) {
       flow.is_reopening |= !has_ack;
       return;
     }
-    if (flow.is_established || !has_ack) {
-      erase_buffers(packet.flow, flow);
-      const Allocation allocation = flow.allocation;
-      flow = make_flow(packet);
-      flow.allocation = allocation;
-    }
+    if (flow.is_established || !has_ack) restart_flow(flow, packet);
     restart_stream(flow, packet.flow, packet.direction, origin_sequence);
     stream.is_origin_disputed = true;
   }
@@ -142,8 +143,18 @@ void FlowTable::restart_stream(Flow& flow, const FlowKey& key, Direction directi
                                std::uint32_t origin_sequence) {
   buffers_.erase_all({key, flow.allocation, direction});
   Stream& stream = flow.get_stream(direction);
-  stream = {.has_sent = true};
+  stream = {.has_sent = true, .has_sent_valid_checksum = stream.has_sent_valid_checksum};
   set_origin(stream, origin_sequence);
+}
+
+void FlowTable::restart_flow(Flow& flow, const Packet& packet) {
+  erase_buffers(packet.flow, flow);
+  Flow new_flow = make_flow(packet);
+  new_flow.allocation = flow.allocation;
+  for (std::size_t index = 0; index < flow.streams.size(); ++index) {
+    new_flow.streams[index].has_sent_valid_checksum = flow.streams[index].has_sent_valid_checksum;
+  }
+  flow = new_flow;
 }
 
 void FlowTable::finish_packet(const Row& row, const Packet& packet) {

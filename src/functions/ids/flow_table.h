@@ -24,6 +24,10 @@ class FlowTable {
   // Returns no row if the flow is new and a quota has no room for it.
   Row find_or_create(const Packet& packet, Counters& counters);
 
+  // Notes that the sender of `packet` computes checksums. Whatever its earlier segments did to the
+  // flow is undone, since their receiver has discarded them.
+  void accept_valid_checksum(Flow& flow, const Packet& packet);
+
   // Applies `packet` to the state of its connection, before its payload is inspected.
   void update_state(Flow& flow, const Packet& packet);
 
@@ -35,6 +39,7 @@ class FlowTable {
   void resolve_disputed_origin(Flow& flow, const Packet& packet);
   void restart_stream(Flow& flow, const FlowKey& key, Direction direction,
                       std::uint32_t origin_sequence);
+  void restart_flow(Flow& flow, const Packet& packet);
   void erase_buffers(const FlowKey& key, Flow& flow);
   Duration get_timeout(const Flow& flow, const FlowKey& key) const;
 

@@ -64,18 +64,21 @@ class IntrusionDetector : public Function {
 
   void process_datagram(const Packet& packet, Context& context, Counters& counters) {
     counters.payload_bytes += packet.payload.size();
-    if (settings_.verifies_checksums && packet.protocol == kTcp &&
-        !(packet.bytes.empty() ? defragmenter_.has_valid_checksum(packet)
-                               : has_valid_checksum(packet))) {
-      ++counters.bad_checksums;
-      if (const Flow* flow = flows_.peek(packet.flow))
-        actions_.enforce_block(packet, *flow, context);
+    const bool is_verified =
+        packet.protocol == kTcp && settings_.checksum_policy != ChecksumPolicy::kIgnore;
+    const bool is_valid =
+        is_verified && (packet.bytes.empty() ? defragmenter_.has_valid_checksum(packet)
+                                             : has_valid_checksum(packet));
+    if (is_verified && !is_valid && divert_bad_segment(packet, context, counters)) [[unlikely]] {
       return;
     }
     // The flow of an ICMP error is the quoted one, which the error does not belong to.
     const FlowTable::Row row =
         packet.is_icmp_error ? FlowTable::Row() : flows_.find_or_create(packet, counters);
     if (row) [[likely]] {
+      if (is_valid && !row->get_stream(packet.direction).has_sent_valid_checksum) {
+        flows_.accept_valid_checksum(*row, packet);
+      }
       inspect_packet({packet, context, counters, *row});
       flows_.finish_packet(row, packet);
       return;
@@ -84,6 +87,28 @@ class IntrusionDetector : public Function {
     Inspection inspection{packet, context, counters, temporary_flow};
     if (!packet.is_icmp_error) inspection.note_limit(&Counters::flow_limit_hits);
     inspect_packet(inspection);
+  }
+
+  // Handles a segment with a bad checksum, unless it returns false: the segment then joins its
+  // flow.
+  bool divert_bad_segment(const Packet& packet, Context& context, Counters& counters) {
+    ++counters.bad_checksums;
+    const Flow* flow = flows_.peek(packet.flow);
+    if (settings_.checksum_policy == ChecksumPolicy::kVerify) {
+      if (flow != nullptr) actions_.enforce_block(packet, *flow, context);
+      return true;
+    }
+    if (flow == nullptr || !flow->get_stream(packet.direction).has_sent_valid_checksum)
+      return false;
+    // The copy has no row, so that a pass rule or a flowbit has no lasting effect.
+    Flow temporary_flow = *flow;
+    temporary_flow.allocation = {};
+    temporary_flow.may_be_blocked = false;
+    for (Stream& stream : temporary_flow.streams) stream.awaits_message_end = false;
+    if (!actions_.enforce_block(packet, *flow, context)) {
+      inspect_packet({packet, context, counters, temporary_flow});
+    }
+    return true;
   }
 
   void inspect_packet(Inspection inspection) {

@@ -27,6 +27,12 @@ void read_timeout(ConfigReader& config, std::string_view key, Duration& value) {
   if (value < std::chrono::seconds(1)) config.reject(key, "expected at least 1s");
 }
 
+ChecksumPolicy read_checksum_policy(ConfigReader& config) {
+  if (!config.has_key("verify_checksums")) return ChecksumPolicy::kAdaptive;
+  return config.get_bool("verify_checksums", true) ? ChecksumPolicy::kVerify
+                                                   : ChecksumPolicy::kIgnore;
+}
+
 }  // namespace
 
 Settings read_settings(ConfigReader& config) {
@@ -45,7 +51,7 @@ Settings read_settings(ConfigReader& config) {
   read_timeout(config, "unanswered_timeout", settings.unanswered_timeout);
   read_timeout(config, "closed_timeout", settings.closed_timeout);
   read_timeout(config, "fragment_timeout", settings.fragment_timeout);
-  settings.verifies_checksums = config.get_bool("verify_checksums", false);
+  settings.checksum_policy = read_checksum_policy(config);
   settings.drops_at_limit = config.get_choice("limit_action", {"forward", "drop"}) == 1;
   settings.drops_beyond_depth = config.get_choice("depth_action", {"forward", "drop"}) == 1;
   return settings;

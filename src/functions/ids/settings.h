@@ -13,6 +13,16 @@ struct Limit {
   std::uint32_t per_host = 0;
 };
 
+// What a TCP segment with a bad checksum does.
+enum class ChecksumPolicy : std::uint8_t {
+  // It joins the stream only until its sender has sent a valid segment, and is otherwise inspected
+  // by itself. A receiver accepts no stream without a valid segment, and a capture from a host with
+  // checksum offload has none.
+  kAdaptive,
+  kVerify,  // It is not inspected.
+  kIgnore,  // It joins the stream.
+};
+
 struct Settings {
   Position stream_depth = 1 << 20;  // kUnbounded if there is no limit.
   Position match_span = 8 << 10;
@@ -24,7 +34,7 @@ struct Settings {
   Duration unanswered_timeout = std::chrono::seconds(120);
   Duration closed_timeout = std::chrono::seconds(10);
   Duration fragment_timeout = std::chrono::seconds(60);
-  bool verifies_checksums = false;
+  ChecksumPolicy checksum_policy = ChecksumPolicy::kAdaptive;
   bool drops_at_limit = false;
   bool drops_beyond_depth = false;
 };

@@ -259,24 +259,55 @@ TEST(IdsChecksumTest, I7MatchesTranslatedFragmentsInBothDirections) {
   EXPECT_EQ(alerts[1]["public_port"], outside.local.port);
 }
 
-TEST(IdsChecksumTest, I9OptionKeepsBadSegmentsOutOfTheStream) {
+PacketBytes corrupt_checksum(HarnessInput segment) {
+  constexpr std::size_t kChecksumOffset = 36;
+  segment.bytes[kChecksumOffset] ^= 1U;
+  return segment.bytes;
+}
+
+TEST(IdsChecksumTest, I9BadSegmentsHideNothingUnlessChecksumsAreIgnored) {
   for (const bool is_fragmented : {false, true}) {
-    for (const bool verifies : {false, true}) {
-      Detector detector(make_evil_rule(), {.settings = verifies ? "verify_checksums = true" : ""});
+    for (const std::string settings : {"", "verify_checksums = true", "verify_checksums = false"}) {
+      const bool verifies = !settings.ends_with("false");
+      Detector detector(
+          make_evil_rule() + R"(pass tcp any any -> any any (content:"good"; sid:2;))",
+          {.settings = settings});
       const Connection connection = open_connection(detector);
-      PacketBytes decoy = connection.make_segment(kOut, 0, "good signature.").bytes;
-      decoy.back() ^= 1U;
       for (const PacketBytes& packet :
-           {decoy, connection.make_segment(kOut, 0, "evil signature.").bytes}) {
+           {corrupt_checksum(connection.make_segment(kOut, 0, "good signature.")),
+            connection.make_segment(kOut, 0, "evil signature.").bytes}) {
         for (const PacketBytes& part :
              is_fragmented ? fragment_packet(packet, 24, 1) : std::vector<PacketBytes>{packet}) {
           EXPECT_TRUE(detector.send_packet(kOut, part).is_forwarded);
         }
       }
-      EXPECT_EQ(detector.take_alerts(), verifies ? kOneAlert : kNoAlert);
+      EXPECT_EQ(detector.take_alerts(), verifies ? kOneAlert : kNoAlert) << settings;
       EXPECT_EQ(detector.sum_counter("bad_checksums"), verifies ? 1 : 0);
     }
   }
+}
+
+TEST(IdsChecksumTest, I9TheFirstValidSegmentUndoesTheBadOnesBeforeIt) {
+  Detector detector(make_evil_rule());
+  Connection connection;
+  detector.send_packet(kOut, corrupt_checksum(connection.make_segment(kOut, -1, "", kTcpSyn)));
+  detector.send_packet(kOut, corrupt_checksum(connection.make_segment(kOut, 0, "good signature.")));
+  connection.open(detector);
+  connection.write(detector, kOut, "evil signature.", 5);
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+}
+
+TEST(IdsChecksumTest, I9InspectsBadSegmentsByDefault) {
+  Detector detector(make_evil_rule());
+  Connection offloaded{{kClient.address, 1}};
+  detector.send_packet(kOut, corrupt_checksum(offloaded.make_segment(kOut, -1, "", kTcpSyn)));
+  for (const std::string_view payload : {"evil sig", "nature"}) {
+    detector.send_packet(kOut, corrupt_checksum(offloaded.make_next_segment(kOut, payload)));
+  }
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+  detector.send_packet(
+      kOut, corrupt_checksum(open_connection(detector).make_segment(kOut, 0, "evil signature")));
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
 }
 
 }  // namespace
