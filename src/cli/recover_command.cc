@@ -23,7 +23,7 @@ std::string describe_loss(const GroupStatus& group) {
   }
   return has_survivor
              ? "restarts from its most advanced surviving replica. It loses the last shared "
-               "operations, and may count those in flight twice"
+               "operations. Operations that depend on their results may count twice"
              : "restarts empty. It loses all its shared state, such as counters and blocks";
 }
 

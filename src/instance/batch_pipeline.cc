@@ -17,22 +17,23 @@ constexpr std::size_t kMaxFreeBatchCount = 64;
 
 }  // namespace
 
-BatchPipeline::BatchPipeline(InstanceContext& context, std::uint16_t partition,
-                             Generation generation, BatchIndex batch, ConfigVersion version,
+BatchPipeline::BatchPipeline(InstanceContext& context, const LoadState& load,
                              ResultHandler handle_result)
     : context_(context),
-      partition_(partition),
-      generation_(generation),
+      partition_(load.header.partition),
+      generation_(load.header.generation),
+      recovery_epoch_(load.header.recovery_epoch),
       function_index_(*context.loader.get_function_index()),
       executor_(
           *context.function_types[function_index_],
-          {partition, function_index_, context.layout.functions[function_index_].shard_count,
+          {partition_, function_index_, context.layout.functions[function_index_].shard_count,
            context.layout.random_seed},
-          [&context](ConfigVersion needed) { return context.loader.find_factory(needed); }, version,
+          [&context](ConfigVersion needed) { return context.loader.find_factory(needed); },
+          load.config_version,
           /*tracks_changes=*/true),
       handle_result_(std::move(handle_result)),
-      finished_(batch),
-      completed_(batch),
+      finished_(load.header.checkpoint),
+      completed_(finished_),
       shard_results_(context.layout.functions[function_index_].shard_count) {}
 
 void BatchPipeline::process_batch(ProcessBatch& message) {
@@ -74,6 +75,8 @@ void BatchPipeline::follow_batch(const FollowBatch& message) {
 
 void BatchPipeline::handle_reply(ShardReply& reply) {
   if (reply.id.batch <= finished_ || reply.id.batch > get_processed_batch()) return;
+  // The requests that follow a mismatch get kGap, and a resend would only repeat that.
+  if (reply.status == ShardStatus::kMismatch) ++epoch_;
   if (reply.status == ShardStatus::kGap && reply.id.epoch == epoch_) resend_requests();
   // A stale batch is committed, so the partition's leader sends its deltas.
   if (reply.status != ShardStatus::kExecuted) return;
@@ -146,7 +149,8 @@ void BatchPipeline::send_request(const OpenBatch& batch, const OpenBatch::Reques
   const ShardOperations& operations =
       batch.output.operations[to_index(request.phase)][request.shard];
   context_.transport.send_message(
-      leader, ShardRequest{{shard, partition_, generation_, request.phase, batch.index, epoch_},
+      leader, ShardRequest{{shard, partition_, generation_, recovery_epoch_, request.phase,
+                            batch.index, epoch_},
                            operations.first_index,
                            checkpoint_,
                            is_oldest,

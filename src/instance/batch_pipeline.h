@@ -19,11 +19,13 @@ class BatchPipeline {
   // Receives each batch that this pipeline finishes, in order, as an encoded FunctionResult.
   using ResultHandler = std::function<void(BatchIndex batch, SharedBytes result)>;
 
-  // The tables are empty; the caller loads those of `batch`. Requires that `version` is loaded.
-  BatchPipeline(InstanceContext& context, std::uint16_t partition, Generation generation,
-                BatchIndex batch, ConfigVersion version, ResultHandler handle_result);
+  // The tables are empty; the caller loads those of `load`. Requires that its configuration is
+  // loaded.
+  BatchPipeline(InstanceContext& context, const LoadState& load, ResultHandler handle_result);
 
   TableSet& get_tables() { return executor_.get_tables(); }
+  const TableSet& get_tables() const { return executor_.get_tables(); }
+  Generation get_generation() const { return generation_; }
   BatchIndex get_finished_batch() const { return finished_; }
   BatchIndex get_processed_batch() const { return finished_ + open_batches_.size(); }
   void set_checkpoint(BatchIndex checkpoint) { checkpoint_ = std::max(checkpoint_, checkpoint); }
@@ -53,6 +55,7 @@ class BatchPipeline {
   InstanceContext& context_;
   std::uint16_t partition_;
   Generation generation_;
+  RecoveryEpoch recovery_epoch_;
   std::uint8_t function_index_;
   FunctionExecutor executor_;
   ResultHandler handle_result_;

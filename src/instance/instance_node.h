@@ -22,6 +22,11 @@ class InstanceNode final : public Node {
 
   void set_controller(const NodeId& controller) { reports_.set_controller(controller); }
   NodeReport make_report() const;
+  // Returns null unless the cache of `partition` is loaded.
+  const BatchPipeline* find_loaded_pipeline(std::uint16_t partition) const {
+    const auto found = caches_.find(partition);
+    return found == caches_.end() ? nullptr : found->second.find_loaded_pipeline();
+  }
 
   void handle_message(const NodeId& from, ByteView message, MonotonicTime now) override;
   void handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) override;

@@ -12,12 +12,16 @@ constexpr Duration kAbandonTimeout = 20s;
 }  // namespace
 
 bool PartitionCache::accept_header(const NodeId& from, const LeaderHeader& header) {
-  const auto order = std::tie(header.generation, header.term, header.epoch) <=>
-                     std::tie(header_.generation, header_.term, header_.epoch);
+  const auto order =
+      std::tie(header.generation, header.recovery_epoch, header.term, header.epoch) <=>
+      std::tie(header_.generation, header_.recovery_epoch, header_.term, header_.epoch);
   if (std::is_lt(order)) return false;
   if (std::is_gt(order)) {
     has_reported_gap_ = false;
-    if (header.generation != header_.generation || (fetcher_ && from != leader_)) discard();
+    if (header.generation != header_.generation ||
+        header.recovery_epoch != header_.recovery_epoch || (fetcher_ && from != leader_)) {
+      discard();
+    }
   }
   leader_ = from;
   header_ = header;
@@ -45,11 +49,11 @@ void PartitionCache::handle_load(const LoadState& load) {
                          (is_loaded() && pipeline_->get_finished_batch() >= load.header.checkpoint);
   if (is_repeat || !context_.loader.find_factory(load.config_version)) return;
   discard();
-  pipeline_.emplace(context_, partition_, header_.generation, load.header.checkpoint,
-                    load.config_version, [this](BatchIndex batch, SharedBytes result) {
-                      send_result(batch, result);
-                      results_.emplace_back(batch, std::move(result));
-                    });
+  shard_generations_ = load.shard_generations;
+  pipeline_.emplace(context_, load, [this](BatchIndex batch, SharedBytes result) {
+    send_result(batch, result);
+    results_.emplace_back(batch, std::move(result));
+  });
   if (load.snapshot.piece_count == 0) return send_position(/*has_gap=*/false);
   fetcher_.emplace(context_.transport, leader_, load.snapshot, context_.now);
 }
@@ -92,7 +96,18 @@ void PartitionCache::handle_pieces(const NodeId& from, Pieces& pieces) {
 }
 
 void PartitionCache::handle_reply(ShardReply& reply) {
-  if (!is_loaded() || reply.id.partition_generation != header_.generation) return;
+  if (!is_loaded() || reply.id.partition_generation != header_.generation ||
+      reply.id.recovery_epoch != header_.recovery_epoch) {
+    return;
+  }
+  // Another generation of the shard can have other results for the same operations. The requests
+  // stay unanswered, so their resends repeat the report until the leader starts a new epoch.
+  const Generation expected_generation = get_shard_generation(shard_generations_, reply.id.shard);
+  if (reply.shard_generation > expected_generation) {
+    context_.transport.send_message(
+        leader_, ShardRecovered{partition_, reply.id.shard, reply.shard_generation});
+  }
+  if (reply.shard_generation != expected_generation) return;
   if (reply.status == ShardStatus::kMismatch) {
     context_.transport.send_message(
         leader_,
@@ -138,8 +153,8 @@ void PartitionCache::report_gap() {
 }
 
 void PartitionCache::send_result(BatchIndex batch, const SharedBytes& result) {
-  context_.transport.send_message(leader_,
-                                  BatchResult{partition_, header_.generation, batch, result});
+  context_.transport.send_message(
+      leader_, BatchResult{partition_, header_.generation, header_.recovery_epoch, batch, result});
 }
 
 }  // namespace chainkeeper

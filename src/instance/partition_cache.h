@@ -32,6 +32,7 @@ class PartitionCache {
   MonotonicTime poll();
 
   bool is_loaded() const { return pipeline_ && !fetcher_; }
+  const BatchPipeline* find_loaded_pipeline() const { return is_loaded() ? &*pipeline_ : nullptr; }
 
  private:
   void send_position(bool has_gap);
@@ -46,6 +47,7 @@ class PartitionCache {
   bool has_reported_gap_ = false;  // In this epoch.
 
   std::optional<BatchPipeline> pipeline_;
+  ShardGenerations shard_generations_;  // Those whose results the pipeline may use.
   std::optional<SnapshotFetcher> fetcher_;
   // The results after the checkpoint, for a leader that asks again.
   std::deque<std::pair<BatchIndex, SharedBytes>> results_;

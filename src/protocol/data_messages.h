@@ -22,6 +22,7 @@ struct LeaderHeader {
   std::uint64_t term = 0;
   std::uint32_t epoch = 0;    // Counts the times that the leader went back to resend.
   BatchIndex checkpoint = 0;  // The last batch whose commit entry is on a majority.
+  RecoveryEpoch recovery_epoch = 0;
 };
 
 // Asks for an InstancePosition.
@@ -55,6 +56,7 @@ struct LoadState {
   LeaderHeader header;
   ConfigVersion config_version{};
   SnapshotHandle snapshot;
+  ShardGenerations shard_generations;  // Of the header's recovery epoch.
 };
 
 // What one function produced for one batch. Every instance produces the same bytes.
@@ -92,6 +94,7 @@ struct BatchResult {
   static constexpr MessageType kType = MessageType::kBatchResult;
   std::uint16_t partition = 0;
   Generation generation = 0;
+  RecoveryEpoch recovery_epoch = 0;
   BatchIndex batch = 0;
   SharedBytes result;  // An encoded FunctionResult.
 };
@@ -109,11 +112,20 @@ struct HaltPartition {
   std::string reason;
 };
 
+// Reports that a shard answered from a later generation than the partition uses.
+struct ShardRecovered {
+  static constexpr MessageType kType = MessageType::kShardRecovered;
+  std::uint16_t partition = 0;
+  GroupId shard;
+  Generation shard_generation = 0;
+};
+
 // Identifies the operations of one batch and phase for one shard.
 struct ShardRequestId {
   GroupId shard;
   std::uint16_t partition = 0;
   Generation partition_generation = 0;
+  RecoveryEpoch recovery_epoch = 0;
   Phase phase = Phase::kProcess;
   BatchIndex batch = 0;
   std::uint32_t epoch = 0;  // Counts the times that the instance resent; only echoed.
@@ -144,6 +156,7 @@ struct ShardReply {
   std::uint64_t first_position = 0;
   std::optional<Time> time;
   SharedBytes results;
+  Generation shard_generation = 0;
 };
 
 // Asks the leader of a partition for its event log, whose entries are numbered from 0.

@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,11 @@ using BatchIndex = std::uint64_t;
 
 // Counts the disaster recoveries of a group. State of different generations is unrelated.
 using Generation = std::uint32_t;
+
+// Counts the recoveries of shards that one generation of a partition has logged. Within an epoch
+// the partition uses one generation of each shard, so each batch has one result. No cache and no
+// uncommitted result outlives its epoch.
+using RecoveryEpoch = std::uint32_t;
 
 // Counts the times that an operator paused or resumed a cluster. While it is odd, no partition
 // stamps.
@@ -41,6 +47,14 @@ struct GroupId {
 
   friend auto operator<=>(const GroupId&, const GroupId&) = default;
 };
+
+// The generation of each shard that a partition uses. A shard that is not listed has generation 0.
+using ShardGenerations = std::map<GroupId, Generation>;
+
+inline Generation get_shard_generation(const ShardGenerations& generations, const GroupId& shard) {
+  const auto found = generations.find(shard);
+  return found == generations.end() ? 0 : found->second;
+}
 
 enum class ClockMode : std::uint8_t {
   kLive,     // Leaders assign times.
@@ -114,6 +128,7 @@ enum class MessageType : std::uint8_t {
   kHaltPartition,
   kShardRequest,
   kShardReply,
+  kShardRecovered,
 
   kRequestReport = 32,
   kNodeReport,

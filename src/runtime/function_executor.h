@@ -35,6 +35,7 @@ class FunctionExecutor : private TableSetup {
 
   void describe_rows(Time now, const RowVisitor& visit) const;
   TableSet& get_tables() { return tables_; }
+  const TableSet& get_tables() const { return tables_; }
 
  private:
   using OperationCounts = Table<std::uint64_t, std::uint64_t>;  // By shard.

@@ -105,6 +105,7 @@ class ReplicatedTables {
 
   void append_page(std::size_t table_index, SharedBytes page);
   std::vector<RowStore>& get_tables() { return tables_; }
+  const std::vector<RowStore>& get_tables() const { return tables_; }
   std::size_t count_bytes() const;
 
  private:

@@ -27,6 +27,7 @@ void Dispatcher::handle_position(const NodeId& from, const InstancePosition& pos
 }
 
 void Dispatcher::handle_result(const NodeId& from, BatchResult& result) {
+  if (result.recovery_epoch != context_.state.get_recovery_epoch()) return;
   const auto stage = std::ranges::find_if(
       stages_, [&](const StageRouter& router) { return router.has_link(from); });
   if (stage == stages_.end() || result.batch > context_.state.get_stamped().batch) return;

@@ -159,8 +159,12 @@ bool InstanceLink::is_stalled() const {
 }
 
 LeaderHeader InstanceLink::make_header() const {
-  return {context_.partition, context_.generation, context_.term, epoch_,
-          context_.state.get_checkpoint().batch};
+  return {context_.partition,
+          context_.generation,
+          context_.term,
+          epoch_,
+          context_.state.get_checkpoint().batch,
+          context_.state.get_recovery_epoch()};
 }
 
 void InstanceLink::set_state(State state) {
@@ -201,9 +205,9 @@ void InstanceLink::send_snapshot(bool is_urgent) {
   epoch_ = context_.allocate_epoch();
   finished_ = processed_ = followed_ = checkpoint.batch;
   set_state(State::kLoading);
-  store.transport.send_message(id_,
-                               LoadState{make_header(), checkpoint.config_version,
-                                         store.snapshots.offer(std::move(snapshot), store.now)});
+  store.transport.send_message(id_, LoadState{make_header(), checkpoint.config_version,
+                                              store.snapshots.offer(std::move(snapshot), store.now),
+                                              context_.state.get_shard_generations()});
 }
 
 void InstanceLink::send_deltas() {

@@ -58,7 +58,14 @@ struct RecoveryEntry {
   Generation generation = 0;
 };
 
-using PartitionEntry = std::variant<StampEntry, CommitEntry, AcknowledgeEntry,
-                                    AcknowledgeEventsEntry, AssignEntry, PauseEntry, RecoveryEntry>;
+// Starts the next recovery epoch. No commit entry after it has a result of an earlier epoch.
+struct ShardRecoveryEntry {
+  GroupId shard;
+  Generation generation = 0;
+};
+
+using PartitionEntry =
+    std::variant<StampEntry, CommitEntry, AcknowledgeEntry, AcknowledgeEventsEntry, AssignEntry,
+                 PauseEntry, RecoveryEntry, ShardRecoveryEntry>;
 
 }  // namespace chainkeeper

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include <spdlog/spdlog.h>
+
 namespace chainkeeper {
 namespace {
 
@@ -11,7 +13,7 @@ constexpr std::size_t kMaxChunkBytes = std::size_t{256} << 10U;
 }  // namespace
 
 PartitionLeader::PartitionLeader(LeaderContext context)
-    : context_(std::move(context)), edges_(context_), dispatcher_(context_) {
+    : context_(std::move(context)), edges_(context_), dispatcher_(std::in_place, context_) {
   if (context_.generation > context_.state.get_generation()) {
     context_.propose(RecoveryEntry{context_.partition, context_.generation});
   }
@@ -54,16 +56,35 @@ void PartitionLeader::handle_assignment(const InstanceAssignment& assignment) {
   if (assignment != context_.state.get_assignment()) context_.propose(AssignEntry{assignment});
 }
 
+void PartitionLeader::handle_shard_recovery(const ShardRecovered& report) {
+  if (report.shard.is_partition() || !context_.store.layout.has_group(report.shard)) return;
+  ShardGenerations generations = proposed_shard_generations_.empty()
+                                     ? context_.state.get_shard_generations()
+                                     : proposed_shard_generations_;
+  if (report.shard_generation <= get_shard_generation(generations, report.shard)) return;
+  spdlog::warn("partition {} repeats its uncommitted batches, because {} was recovered",
+               context_.partition, context_.store.layout.format_group(report.shard));
+  generations[report.shard] = report.shard_generation;
+  proposed_shard_generations_ = std::move(generations);
+  context_.propose(ShardRecoveryEntry{report.shard, report.shard_generation});
+}
+
 MonotonicTime PartitionLeader::poll() {
   const MonotonicTime edge_deadline = edges_.poll();
-  return std::min(edge_deadline, dispatcher_.poll());
+  if (!proposed_shard_generations_.empty()) {
+    // The dispatcher has results of the epoch that is ending, so it must propose no more commits.
+    if (proposed_shard_generations_ != context_.state.get_shard_generations()) return edge_deadline;
+    proposed_shard_generations_.clear();
+    dispatcher_.emplace(context_);
+  }
+  return std::min(edge_deadline, dispatcher_->poll());
 }
 
 void PartitionLeader::fill_report(PartitionReport& report) const {
   if (context_.state.get_event_log().is_full()) {
     report.alarm = "stopped: the event log is full, because no collector acknowledges it";
   }
-  dispatcher_.fill_report(report);
+  dispatcher_->fill_report(report);
 }
 
 }  // namespace chainkeeper

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "store/dispatcher.h"
 #include "store/edge_server.h"
 
@@ -13,19 +15,24 @@ class PartitionLeader {
   PartitionLeader(const PartitionLeader&) = delete;
   PartitionLeader& operator=(const PartitionLeader&) = delete;
 
+  const PartitionState& get_state() const { return context_.state; }
   EdgeServer& get_edge_server() { return edges_; }
-  Dispatcher& get_dispatcher() { return dispatcher_; }
+  Dispatcher& get_dispatcher() { return *dispatcher_; }
   std::vector<SharedBytes>& get_proposals() { return context_.proposals; }
 
   void handle_read_events(const NodeId& from, const ReadEvents& request);
   void handle_assignment(const InstanceAssignment& assignment);
+  void handle_shard_recovery(const ShardRecovered& report);
   MonotonicTime poll();
   void fill_report(PartitionReport& report) const;
 
  private:
   LeaderContext context_;
   EdgeServer edges_;
-  Dispatcher dispatcher_;
+  std::optional<Dispatcher> dispatcher_;  // Never empty; replaced in each recovery epoch.
+  // Not empty from the proposal of a ShardRecoveryEntry until the dispatcher is replaced. It then
+  // has the state's generations after all proposals.
+  ShardGenerations proposed_shard_generations_;
   std::uint64_t proposed_event_index_ = 0;
 };
 

@@ -104,6 +104,11 @@ void PartitionState::apply(const RecoveryEntry& entry) {
   core_.is_recovery_reported = false;
 }
 
+void PartitionState::apply(const ShardRecoveryEntry& entry) {
+  core_.shard_generations[entry.shard] = entry.generation;
+  ++core_.recovery_epoch;
+}
+
 // The event waits for the next stamp, because a partition that restarts empty has no time before
 // it.
 void PartitionState::report_recovery(std::uint64_t next_sequence, Time time) {

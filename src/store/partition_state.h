@@ -79,6 +79,8 @@ class PartitionState final : public StateMachine {
   const std::map<EdgeId, EdgeSession>& get_sessions() const { return core_.sessions; }
   const EventLog& get_event_log() const { return core_.event_log; }
   Generation get_generation() const { return core_.recovery.generation; }
+  RecoveryEpoch get_recovery_epoch() const { return core_.recovery_epoch; }
+  const ShardGenerations& get_shard_generations() const { return core_.shard_generations; }
   const InstanceAssignment& get_assignment() const { return core_.assignment; }
   const ReplicatedTables& get_tables(std::size_t function_index) const {
     return tables_[function_index];
@@ -105,6 +107,8 @@ class PartitionState final : public StateMachine {
     RecoveryEntry recovery;  // The latest.
     bool is_recovery_reported = true;
     std::uint64_t reload_end_sequence = 0;
+    RecoveryEpoch recovery_epoch = 0;
+    ShardGenerations shard_generations;
   };
 
   static std::vector<SharedBytes*> list_buffers(Core& core);
@@ -116,6 +120,7 @@ class PartitionState final : public StateMachine {
   void apply(AssignEntry& entry) { core_.assignment = std::move(entry.assignment); }
   void apply(const PauseEntry& entry) { core_.pause_epoch = entry.epoch; }
   void apply(const RecoveryEntry& entry);
+  void apply(const ShardRecoveryEntry& entry);
 
   void report_recovery(std::uint64_t next_sequence, Time time);
   void apply_results(const CommitEntry& entry);

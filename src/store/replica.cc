@@ -203,7 +203,8 @@ std::unique_ptr<StateMachine> Replica::make_state(ConfigVersion config_version) 
   }
   return std::make_unique<ShardState>(*store_.function_types[group_.function_index],
                                       group_.function_index,
-                                      [this](const NodeId& requester, const ShardReply& reply) {
+                                      [this](const NodeId& requester, ShardReply reply) {
+                                        reply.shard_generation = generation_;
                                         if (raft_.is_leader())
                                           store_.transport.send_message(requester, reply);
                                       });
@@ -253,8 +254,8 @@ void Replica::update_role() {
 void Replica::propose_shard_entry(const NodeId& requester,
                                   const std::optional<ShardRequest>& request,
                                   PauseEpoch pause_epoch) {
-  ShardEntry entry{std::nullopt, generation_ > 0, requester,
-                   request,      pause_epoch,     store_.layout.restored_cluster_id != 0};
+  ShardEntry entry{std::nullopt, requester, request, pause_epoch,
+                   store_.layout.restored_cluster_id != 0};
   if (store_.layout.clock_mode == ClockMode::kLive) entry.time = clock_.get_time(store_.now);
   raft_.propose(encode_to_bytes(entry, 128 + (request ? request->operations.size() : 0)));
   last_shard_entry_time_ = store_.now;

@@ -13,50 +13,75 @@ void ShardState::apply_entry(const SharedBytes& bytes) {
   if (entry.request) send_reply_(entry.requester, answer_request(entry));
 }
 
+void ShardState::Origin::start_epoch(std::pair<Generation, RecoveryEpoch> next_epoch) {
+  for (ExecutedRequest& request : requests) superseded_requests[request.batch] = std::move(request);
+  requests.clear();
+  epoch = next_epoch;
+  next_index.reset();
+  checkpoint = 0;  // That of a recovered partition can be lower.
+}
+
+// The batch is committed in the partition's own log, so no instance needs these results.
+void ShardState::Origin::trim_requests(BatchIndex committed_batch) {
+  checkpoint = std::max(checkpoint, committed_batch);
+  while (!requests.empty() && requests.front().batch <= checkpoint) requests.pop_front();
+  superseded_requests.erase(superseded_requests.begin(),
+                            superseded_requests.upper_bound(checkpoint));
+}
+
 ShardReply ShardState::answer_request(const ShardEntry& entry) {
   const ShardRequest& request = *entry.request;
   const ShardRequestId& id = request.id;
-  Origin& origin = origins_[{id.partition, id.phase}];
-  if (id.partition_generation < origin.generation) return {id, ShardStatus::kStale};
-  if (id.partition_generation > origin.generation) origin = {id.partition_generation};
-
-  // The checkpoint is committed in the partition's own log, so no instance needs these results.
-  origin.checkpoint = std::max(origin.checkpoint, request.checkpoint);
-  while (!origin.requests.empty() && origin.requests.front().batch <= origin.checkpoint) {
-    origin.requests.pop_front();
-  }
+  const auto [found, is_new] = origins_.try_emplace({id.partition, id.phase});
+  Origin& origin = found->second;
+  if (is_new && entry.is_cluster_restored) origin.next_index.reset();  // Saved state has no marks.
+  const std::pair epoch(id.partition_generation, id.recovery_epoch);
+  if (epoch < origin.epoch) return {id, ShardStatus::kStale};
+  if (epoch > origin.epoch) origin.start_epoch(epoch);
+  origin.trim_requests(request.checkpoint);
   if (id.batch <= origin.checkpoint) return {id, ShardStatus::kStale};
 
-  const std::uint64_t digest =
-      XXH3_64bits_withSeed(request.operations.data(), request.operations.size(), 0) ^
-      request.first_index;
+  const std::uint64_t digest = XXH3_64bits(request.operations.data(), request.operations.size());
   const std::size_t operation_count = count_operations(request.operations);
   auto executed = std::ranges::lower_bound(origin.requests, id.batch, {}, &ExecutedRequest::batch);
   if (executed != origin.requests.end() && executed->batch == id.batch) {
-    if (executed->digest != digest) return {id, ShardStatus::kMismatch};
+    if (executed->digest != digest || executed->first_index != request.first_index) {
+      return {id, ShardStatus::kMismatch};
+    }
     summary_.suppressed_operation_count += operation_count;
   } else {
-    // After a recovery of either group the marks are incomplete, and the instance knows better.
-    // Saved state has no marks, so there the first request of each origin sets its mark.
-    const bool was_recovered = entry.is_shard_recovered || origin.generation > 0 ||
-                               (entry.is_cluster_restored && origin.next_index == 0);
-    if (request.first_index != origin.next_index && !(was_recovered && request.is_oldest)) {
-      const bool is_gap = was_recovered || request.first_index > origin.next_index;
-      return {id, is_gap ? ShardStatus::kGap : ShardStatus::kMismatch};
+    if (!origin.next_index && request.is_oldest) origin.next_index = request.first_index;
+    if (!origin.next_index || request.first_index > *origin.next_index) {
+      return {id, ShardStatus::kGap};
     }
-    executed = origin.requests.insert(executed, execute_request(entry, digest));
-    origin.next_index = std::max(origin.next_index, request.first_index + operation_count);
-    summary_.operation_count += operation_count;
+    if (request.first_index < *origin.next_index) return {id, ShardStatus::kMismatch};
+    executed =
+        origin.requests.insert(executed, execute_request(entry, origin, digest, operation_count));
+    *origin.next_index += operation_count;
   }
   return {id, ShardStatus::kExecuted, executed->first_position, executed->time, executed->results};
 }
 
-ShardState::ExecutedRequest ShardState::execute_request(const ShardEntry& entry,
-                                                        std::uint64_t digest) {
+ShardState::ExecutedRequest ShardState::execute_request(const ShardEntry& entry, Origin& origin,
+                                                        std::uint64_t digest,
+                                                        std::size_t operation_count) {
+  const ShardRequest& request = *entry.request;
+  auto superseded = origin.superseded_requests.extract(request.id.batch);
+  if (superseded && superseded.mapped().digest == digest) {
+    summary_.suppressed_operation_count += operation_count;
+    superseded.mapped().first_index = request.first_index;
+    return std::move(superseded.mapped());
+  }
   const std::optional<Time> time = entry.time ? std::optional(executor_.get_time()) : std::nullopt;
   results_.clear();
-  executor_.execute_operations(entry.request->operations, time, results_);
-  return {entry.request->id.batch, digest, summary_.operation_count, time,
+  executor_.execute_operations(request.operations, time, results_);
+  const std::uint64_t first_position = summary_.operation_count;
+  summary_.operation_count += operation_count;
+  return {request.id.batch,
+          request.first_index,
+          digest,
+          first_position,
+          time,
           SharedBytes::copy_from(results_.get_view())};
 }
 

@@ -15,7 +15,6 @@ namespace chainkeeper {
 // An entry of a shard's log. Repeats are logged too, so deduplication has one place: apply_entry.
 struct ShardEntry {
   std::optional<Time> time;  // The leader's, with ClockMode::kLive.
-  bool is_shard_recovered = false;
   NodeId requester;
   std::optional<ShardRequest> request;  // Absent in an entry that only advances the time.
   PauseEpoch pause_epoch = 0;
@@ -25,7 +24,7 @@ struct ShardEntry {
 // The replicated state of a shard: its tables, and what makes each request execute exactly once.
 class ShardState final : public StateMachine {
  public:
-  using ReplySender = std::function<void(const NodeId& requester, const ShardReply& reply)>;
+  using ReplySender = std::function<void(const NodeId& requester, ShardReply reply)>;
 
   ShardState(const FunctionType& type, std::size_t function_index, ReplySender send_reply)
       : executor_(type), function_index_(function_index), send_reply_(std::move(send_reply)) {}
@@ -41,7 +40,8 @@ class ShardState final : public StateMachine {
  private:
   struct ExecutedRequest {
     BatchIndex batch = 0;
-    std::uint64_t digest = 0;
+    std::uint64_t first_index = 0;
+    std::uint64_t digest = 0;  // Of the operations.
     std::uint64_t first_position = 0;
     std::optional<Time> time;
     SharedBytes results;
@@ -49,14 +49,22 @@ class ShardState final : public StateMachine {
 
   // The requests of one partition and phase.
   struct Origin {
-    Generation generation = 0;
-    std::uint64_t next_index = 0;  // The high-water mark of its operations.
+    std::pair<Generation, RecoveryEpoch> epoch;
+    // The high-water mark of its operations. It is unknown after a recovery or a restore.
+    std::optional<std::uint64_t> next_index = 0;
     BatchIndex checkpoint = 0;
     std::deque<ExecutedRequest> requests;  // Those after the checkpoint, in batch order.
+    // Those of earlier epochs. The same operations get their results again, and others replace
+    // them.
+    std::map<BatchIndex, ExecutedRequest> superseded_requests;
+
+    void start_epoch(std::pair<Generation, RecoveryEpoch> next_epoch);
+    void trim_requests(BatchIndex committed_batch);
   };
 
   ShardReply answer_request(const ShardEntry& entry);
-  ExecutedRequest execute_request(const ShardEntry& entry, std::uint64_t digest);
+  ExecutedRequest execute_request(const ShardEntry& entry, Origin& origin, std::uint64_t digest,
+                                  std::size_t operation_count);
 
   ShardExecutor executor_;
   std::size_t function_index_;

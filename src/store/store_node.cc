@@ -100,6 +100,10 @@ bool StoreNode::handle_data_message(const NodeId& from, ByteView message) {
         if (Dispatcher* dispatcher = find_dispatcher(halt.partition, halt.generation))
           dispatcher->handle_halt(halt);
       },
+      [&](const ShardRecovered& report) {
+        if (PartitionLeader* leader = find_leader(report.partition))
+          leader->handle_shard_recovery(report);
+      },
       [&](const ReadEvents& request) {
         if (PartitionLeader* leader = find_leader(request.partition))
           leader->handle_read_events(from, request);

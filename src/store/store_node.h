@@ -16,6 +16,8 @@ class StoreNode final : public Node {
 
   void set_controller(const NodeId& controller) { store_.reports.set_controller(controller); }
   NodeReport make_report() const;
+  // Returns null unless this node is the ready leader of `partition`.
+  PartitionLeader* find_leader(std::uint16_t partition);
 
   void handle_message(const NodeId& from, ByteView message, MonotonicTime now) override;
   void handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) override;
@@ -37,7 +39,6 @@ class StoreNode final : public Node {
   Replica* find_replica(const GroupId& group, Generation generation);
   // Creates an empty replica if there is none, or only one of an older generation.
   Replica* find_or_add_replica(const GroupId& group, Generation generation);
-  PartitionLeader* find_leader(std::uint16_t partition);
   Dispatcher* find_dispatcher(std::uint16_t partition, Generation generation);
 
   const FunctionRegistry& registry_;

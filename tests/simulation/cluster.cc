@@ -1,6 +1,7 @@
 #include "simulation/cluster.h"
 
 #include "instance/instance_node.h"
+#include "simulation/cache_checker.h"
 #include "simulation/require.h"
 #include "simulation/state_description.h"
 #include "store/store_node.h"
@@ -11,6 +12,7 @@ namespace {
 constexpr Duration kProgressTimeout = 30s;
 constexpr Duration kReportInterval = 100ms;
 constexpr Duration kCollectorInterval = 10ms;
+constexpr Duration kCacheCheckInterval = 5ms;
 
 }  // namespace
 
@@ -77,6 +79,9 @@ void Cluster::require_progress() {
   require(elapsed <= kProgressTimeout,
           "progress took {} s after the last fault, expected at most {} s", elapsed / 1s,
           kProgressTimeout / 1s);
+  std::set<CacheId> compared;
+  wait_until("every warm cache to reach the checkpoint",
+             [&] { return compare_caches(*this, compared); });
 }
 
 VerificationResult Cluster::finish() {
@@ -124,15 +129,21 @@ void Cluster::wait_for_convergence() {
   });
 }
 
+void Cluster::order_recovery() {
+  last_status_ = *call_controller(StatusRequest{}).status;
+  RecoverRequest request;
+  for (const GroupStatus& lost : last_status_.groups) {
+    if (lost.health == GroupHealth::kLost) request.lost_generations[lost.group] = lost.generation;
+  }
+  if (!request.lost_generations.empty()) call_controller(request);
+}
+
 void Cluster::recover_lost_groups() {
-  wait_for_status("the recovery", [&](const ClusterStatus& status) {
-    RecoverRequest request;
-    for (const GroupStatus& lost : status.groups) {
-      if (lost.health == GroupHealth::kLost) request.lost_generations[lost.group] = lost.generation;
-    }
-    if (!request.lost_generations.empty()) call_controller(request);
-    return status.is_redundant() && is_fully_redundant();
-  });
+  const auto advance_recovery = [&] {
+    order_recovery();
+    return last_status_.is_redundant() && is_fully_redundant();
+  };
+  wait_until("the recovery", advance_recovery, 20ms);
 }
 
 void Cluster::withhold_commits(Duration duration) {
@@ -249,7 +260,7 @@ bool Cluster::can_lose_etcd() const {
 void Cluster::note_data_loss() {
   settings_.allows_lost_outcomes = true;
   oracle_->note_data_loss();
-  wire_monitor_->note_data_loss();
+  poll_caches();
 }
 
 void Cluster::set_sending(bool is_sending) {
@@ -281,6 +292,12 @@ void Cluster::start_collector() {
 void Cluster::poll_collector() {
   collector_->poll();
   scheduler_.schedule_after(kCollectorInterval, [this] { poll_collector(); });
+}
+
+void Cluster::poll_caches() {
+  std::set<CacheId> compared;
+  compare_caches(*this, compared);
+  scheduler_.schedule_after(kCacheCheckInterval, [this] { poll_caches(); });
 }
 
 void Cluster::wait_for_outcomes() {

@@ -32,7 +32,8 @@ class Cluster {
   void heal();
 
   // Heals the cluster, and requires that every outstanding record gets its outcome, that full
-  // redundancy returns, and that new traffic passes every partition. It stops the traffic.
+  // redundancy returns, that new traffic passes every partition, and that every warm cache equals
+  // the stored state. It stops the traffic.
   void require_progress();
 
   // Calls require_progress, reads the history, and verifies it.
@@ -47,7 +48,9 @@ class Cluster {
   // Also cancels every drain, because one can leave too few nodes for full redundancy.
   void wait_for_convergence();
 
-  // Orders the recovery of each group that the status shows as lost, until all are redundant.
+  // Orders the recovery of each group that the status shows as lost.
+  void order_recovery();
+  // Repeats order_recovery until all groups are redundant.
   void recover_lost_groups();
   void withhold_commits(Duration duration);
 
@@ -75,7 +78,8 @@ class Cluster {
   // Returns whether enough store nodes have a copy of the controller's spec.
   bool can_lose_etcd() const;
 
-  // Ends the checks that hold only while no group has lost committed state.
+  // Ends the checks that hold only while no group has lost committed state. In their place, caches
+  // are compared with the stored state from now on.
   void note_data_loss();
 
   void set_sending(bool is_sending);
@@ -104,6 +108,7 @@ class Cluster {
   bool cancel_drains(const ClusterStatus& status);  // Returns whether there was one.
   void start_collector();
   void poll_collector();
+  void poll_caches();
   void wait_for_outcomes();
 
   Settings settings_;

@@ -36,16 +36,22 @@ void FaultInjector::inject_faults(Duration duration) {
        scheduler.get_time() < end;) {
     // A short interval makes the next fault hit the recovery from this one.
     cluster_.run_for(random_.draw_between(0ms, random_.draw_chance(0.3) ? 3ms : max_interval));
-    const std::string description = faults.empty() ? "" : (this->*random_.draw_element(faults))();
-    if (description.empty()) continue;
-    ++fault_count_;
-    spdlog::info("{:8} us: {}", scheduler.get_time() / 1us, description);
+    if (!faults.empty()) apply_fault(random_.draw_element(faults));
   }
+}
+
+void FaultInjector::apply_fault(Fault fault) {
+  const std::string description = (this->*fault)();
+  if (description.empty()) return;
+  ++fault_count_;
+  spdlog::info("{:8} us: {}", cluster_.get_scheduler().get_time() / 1us, description);
 }
 
 void FaultInjector::destroy_majority() {
   cluster_.require_progress();
   cluster_.set_sending(true);
+  // The functions run ahead, so that results from before the loss are still uncommitted after it.
+  if (random_.draw_chance(0.5)) cluster_.withhold_commits(random_.draw_between(0ms, 3000ms));
   cluster_.run_for(random_.draw_between(0ms, 50ms));
   const GroupId group = random_.draw_element(cluster_.get_layout().list_groups());
   cluster_.wait_until("a leader", [&] { return cluster_.find_leader(group).has_value(); });
@@ -67,6 +73,16 @@ void FaultInjector::destroy_majority() {
     return std::ranges::find(status.groups, group, &GroupStatus::group)->health ==
            GroupHealth::kLost;
   });
+  // Each of these can delay the recovery, or change who takes part in it.
+  for (int count = random_.draw_between(0, 4); count > 0; --count) {
+    const Fault fault =
+        random_.draw_element<Fault>({&FaultInjector::kill_controller, &FaultInjector::kill_instance,
+                                     &FaultInjector::pause_process, &FaultInjector::isolate_process,
+                                     &FaultInjector::transfer_leadership});
+    cluster_.run_for(random_.draw_between(0ms, 20ms));
+    if (count == 2) cluster_.order_recovery();
+    apply_fault(fault);
+  }
   cluster_.recover_lost_groups();
 }
 

@@ -22,7 +22,8 @@ class FaultInjector {
   // destroys a majority's memory.
   void inject_faults(Duration duration);
 
-  // Kills a majority of one group, requires that its partitions stop, and orders a recovery.
+  // Kills a majority of one group, requires that its partitions stop, and recovers it under further
+  // faults.
   void destroy_majority();
 
   std::uint64_t get_fault_count() const { return fault_count_; }
@@ -30,6 +31,8 @@ class FaultInjector {
  private:
   // Returns a description of the fault, or an empty string if it is not possible now.
   using Fault = std::string (FaultInjector::*)();
+
+  void apply_fault(Fault fault);
 
   std::string kill_store();
   std::string kill_instance();

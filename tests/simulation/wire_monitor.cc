@@ -55,12 +55,12 @@ void WireMonitor::check_frame(const Envelope& envelope) const {
 }
 
 void WireMonitor::check_result(const Process& instance, const BatchResult& result) {
-  if (!is_history_intact_) return;
   const std::size_t function_index = function_indexes_.at(&instance);
-  const FirstResult& first =
-      first_results_
-          .try_emplace({result.partition, function_index, result.batch}, &instance, result.result)
-          .first->second;
+  const FirstResult& first = first_results_
+                                 .try_emplace({result.partition, result.generation,
+                                               result.recovery_epoch, function_index, result.batch},
+                                              &instance, result.result)
+                                 .first->second;
   require(std::ranges::equal(first.bytes.get_view(), result.result.get_view()),
           "{} and {} returned different results for batch {} of partition {}",
           first.instance->get_name(), instance.get_name(), result.batch, result.partition);

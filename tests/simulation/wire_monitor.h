@@ -12,13 +12,11 @@ namespace chainkeeper::simulation {
 // Checks two invariants that the verifier cannot see, and throws Violation:
 // - P1: no outcome is sent before a majority of store nodes has received the commit entry of its
 //   batch. A replay of a batch that was released too early produces the same outcomes.
-// - All instances of a function return the same bytes for a batch. The leader uses only the first.
+// - All instances of a function return the same bytes for a batch within a recovery epoch. The
+// leader uses only the first.
 class WireMonitor {
  public:
   WireMonitor(Network& network, std::uint32_t partition_count, std::size_t replica_count);
-
-  // Ends the comparison of results, which may differ after a group has lost committed state.
-  void note_data_loss() { is_history_intact_ = false; }
 
   // Returns the number of results that a second instance has reproduced.
   std::uint64_t get_reproduced_count() const { return reproduced_count_; }
@@ -42,10 +40,11 @@ class WireMonitor {
   std::size_t majority_count_;
   std::vector<Partition> partitions_;
   std::map<const Process*, std::size_t> function_indexes_;
-  // By partition, function and batch.
-  std::map<std::tuple<std::uint16_t, std::size_t, BatchIndex>, FirstResult> first_results_;
+  // By partition, its generation and recovery epoch, function and batch.
+  std::map<std::tuple<std::uint16_t, Generation, RecoveryEpoch, std::size_t, BatchIndex>,
+           FirstResult>
+      first_results_;
   std::uint64_t reproduced_count_ = 0;
-  bool is_history_intact_ = true;
 };
 
 }  // namespace chainkeeper::simulation

@@ -34,9 +34,10 @@ class ShardStateTest : public testing::Test {
   ShardStatus add(BatchIndex batch, std::uint64_t amount, BatchIndex checkpoint = 0) {
     ByteWriter operations;
     write_operation(operations, {{}, Add::kCode, true, get_bytes(amount)});
-    const ShardRequest request{.id = {.batch = batch},
+    const ShardRequest request{.id = {.recovery_epoch = recovery_epoch, .batch = batch},
                                .first_index = batch - 1,
                                .checkpoint = checkpoint,
+                               .is_oldest = is_oldest,
                                .operations = operations.get_view()};
     state->apply_entry(encode_to_bytes(ShardEntry{.request = request}));
     return reply.status;
@@ -50,6 +51,8 @@ class ShardStateTest : public testing::Test {
       .create_shared_state = [](SharedSetup& setup) { return std::make_unique<Sum>(setup); }};
   std::unique_ptr<ShardState> state = make_state();
   ShardReply reply;
+  RecoveryEpoch recovery_epoch = 0;
+  bool is_oldest = false;
 };
 
 TEST_F(ShardStateTest, AnswersARepeatWithItsFirstResult) {
@@ -78,6 +81,31 @@ TEST_F(ShardStateTest, AnswersStaleAtOrBeforeTheCheckpoint) {
 TEST_F(ShardStateTest, DetectsARepeatWithOtherOperations) {
   add(1, 5);
   EXPECT_EQ(add(1, 6), ShardStatus::kMismatch);
+}
+
+TEST_F(ShardStateTest, NewEpochStartsAtItsOldestRequestAndEndsTheEarlierEpoch) {
+  recovery_epoch = 1;
+  EXPECT_EQ(add(5, 7), ShardStatus::kGap);
+  is_oldest = true;
+  EXPECT_EQ(add(4, 7), ShardStatus::kExecuted);
+  EXPECT_EQ(add(6, 7), ShardStatus::kGap);
+  recovery_epoch = 0;
+  EXPECT_EQ(add(5, 7), ShardStatus::kStale);
+}
+
+TEST_F(ShardStateTest, NewEpochExecutesOnlyTheRequestsThatChanged) {
+  add(1, 5);
+  add(2, 7);
+  add(3, 1);
+  recovery_epoch = 1;
+  is_oldest = true;
+  add(1, 5);
+  EXPECT_EQ(get_result(), 5);
+  EXPECT_EQ(add(2, 100), ShardStatus::kExecuted);
+  EXPECT_EQ(get_result(), 113);
+  add(3, 1);
+  EXPECT_EQ(get_result(), 13);
+  EXPECT_EQ(add(2, 7), ShardStatus::kMismatch);
 }
 
 TEST_F(ShardStateTest, SnapshotHasTheMarksAndResultsOfItsOwnIndex) {
