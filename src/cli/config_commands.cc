@@ -49,7 +49,8 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
   };
   client.wait_for_status(has_stores, "the store nodes reported to the controller");
   if (restorer) {
-    restorer->initialize_cluster(request, get_etcd_endpoints(options.cluster), client);
+    restorer->initialize_cluster(request, get_etcd_endpoints(options.cluster), client,
+                                 /*is_reachable=*/true);
   } else {
     client.send_request(request);
   }

@@ -126,11 +126,11 @@ int run_resume(const SaveOptions& options) {
 
 SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory,
                       Duration timeout) {
+  const FileDescriptor lock = directory.acquire_lock();
   const MonotonicTime deadline = get_monotonic_time() + timeout;
   const ClusterStatus before =
       ControllerClient(etcd, std::min(timeout, kControllerTimeout)).fetch_status();
   check_can_save(before, directory);
-  std::filesystem::create_directories(directory.get_path());
   ControllerClient client(etcd, timeout);
   // A reload needs a stamp in every partition.
   client.wait_for_status(has_one_config,

@@ -6,9 +6,9 @@
 #include <array>
 #include <csignal>
 #include <cstdio>
-#include <thread>
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster_options.h"
@@ -20,8 +20,6 @@
 
 namespace chainkeeper {
 namespace {
-
-constexpr Duration kStopTimeout = 20s;
 
 struct UpOptions {
   ClusterOptions cluster;
@@ -121,8 +119,9 @@ int run_up(const UpOptions& options, const FunctionRegistry& registry) {
     if (options.stays_in_foreground) return;
     prctl(PR_SET_PDEATHSIG, 0);
     redirect_standard_streams(directory.get_log_directory() / "supervisor.log");
-    check_system_call(write(readiness.get(), "", 1), "`up` has ended before the cluster was ready");
+    if (write(readiness.get(), "", 1) != 1) spdlog::warn("`up` ended before the cluster was ready");
   });
+  return kExitSuccess;
 }
 
 void save_local_state(const ClusterDirectory& directory, Duration timeout) {
@@ -143,14 +142,9 @@ int run_down(const UpOptions& options) {
   const bool was_running = directory.find_supervisor().has_value();
   const bool saves_state = was_running && !options.discards_state;
   if (saves_state) save_local_state(directory, options.save_timeout);
+  stop_supervisor(directory);
   if (was_running && options.discards_state)
     StateDirectory(directory.get_state_directory()).discard_set();
-  const MonotonicTime deadline = get_monotonic_time() + kStopTimeout;
-  while (const std::optional<pid_t> supervisor = directory.find_supervisor()) {
-    check_system_call(kill(*supervisor, get_monotonic_time() < deadline ? SIGTERM : SIGKILL),
-                      fmt::format("cannot stop process {}", *supervisor));
-    std::this_thread::sleep_for(10ms);
-  }
   if (options.prints_json) {
     print_json({{"stopped", was_running}, {"saved", saves_state}});
   } else if (was_running) {
@@ -172,7 +166,8 @@ void add_up_and_down_commands(Command& program, const FunctionRegistry& registry
   up.add_option("--controllers N", options.controller_count, "Controllers to start (default: 1)");
   up.add_flag("--capture-time", options.uses_capture_time,
               "Take time from replayed captures instead of the clock");
-  up.add_flag("--foreground", options.stays_in_foreground, "Run until Ctrl-C instead of returning");
+  up.add_flag("--foreground", options.stays_in_foreground,
+              "Keep running; Ctrl-C or SIGTERM then acts as `down`");
   up.add_flag("--discard-state", options.discards_state, "Delete the saved state, and start empty");
   up.add_flag("--accept-outdated-state", options.accepts_outdated_state,
               "Load the saved state even if a cluster has run past it");

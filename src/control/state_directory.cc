@@ -1,6 +1,7 @@
 #include "control/state_directory.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -9,7 +10,6 @@
 #include <fmt/core.h>
 
 #include "net/durable_file.h"
-#include "net/file_descriptor.h"
 
 namespace chainkeeper {
 namespace {
@@ -72,6 +72,16 @@ std::string to_string(const SavedSetId& id) {
 StateDirectory::StateDirectory(const std::filesystem::path& path)
     : path_(std::filesystem::absolute(path).lexically_normal()) {
   if (!path_.has_filename()) path_ = path_.parent_path();
+}
+
+FileDescriptor StateDirectory::acquire_lock() const {
+  std::filesystem::create_directories(path_);
+  FileDescriptor directory(check_system_call(open(path_.c_str(), O_RDONLY | O_CLOEXEC),
+                                             "cannot open " + path_.string()));
+  if (flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw InputError(fmt::format("another `save` or `down` is writing to {}", path_.string()));
+  }
+  return directory;
 }
 
 bool StateDirectory::has_manifest() const { return std::filesystem::exists(path_ / kManifestFile); }

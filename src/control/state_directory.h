@@ -7,6 +7,7 @@
 #include <string>
 
 #include "control/cluster_spec.h"
+#include "net/file_descriptor.h"
 #include "protocol/snapshot.h"
 
 namespace chainkeeper {
@@ -35,6 +36,9 @@ class StateDirectory {
   explicit StateDirectory(const std::filesystem::path& path);
 
   const std::filesystem::path& get_path() const { return path_; }
+
+  // Creates the directory, and excludes other saves until the result is closed.
+  FileDescriptor acquire_lock() const;
 
   bool has_manifest() const;
   // Returns whether there is a manifest or any snapshot.

@@ -32,7 +32,7 @@ StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
 }
 
 void StateRestorer::initialize_cluster(InitRequest& request, const EtcdEndpoints& etcd,
-                                       ControllerClient& client) {
+                                       ControllerClient& client, bool is_reachable) {
   if (request.layout.clock_mode != manifest_.layout.clock_mode) {
     throw InputError(
         fmt::format("the state in {} was saved {} --capture-time", directory_.get_path().string(),
@@ -49,7 +49,7 @@ void StateRestorer::initialize_cluster(InitRequest& request, const EtcdEndpoints
   request.snapshot_source = transport.get_id();
   client.send_request(request);
   // No group can start, and so no packet can be stamped, before the snapshots are served.
-  directory_.mark_consumed(manifest_.id);
+  if (is_reachable) mark_set_consumed();
   {
     const std::jthread server(
         [&](const std::stop_token& token) { serve_snapshots(transport, token); });

@@ -18,9 +18,12 @@ class StateRestorer {
 
   // Sends `request`, which describes the chain, in a form that starts the groups from the set.
   // Returns once every group has all its replicas and the reload to the chain's configuration is
-  // ordered.
-  void initialize_cluster(InitRequest& request, const EtcdEndpoints& etcd,
-                          ControllerClient& client);
+  // ordered. If `is_reachable` is false, no edge or collector can find the cluster yet, and the
+  // caller must call mark_set_consumed before one can.
+  void initialize_cluster(InitRequest& request, const EtcdEndpoints& etcd, ControllerClient& client,
+                          bool is_reachable);
+
+  void mark_set_consumed() const { directory_.mark_consumed(manifest_.id); }
 
  private:
   void serve_snapshots(SocketTransport& transport, const std::stop_token& token) const;

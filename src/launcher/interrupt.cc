@@ -1,6 +1,7 @@
 #include "launcher/interrupt.h"
 
 #include <semaphore.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <csignal>
@@ -26,6 +27,13 @@ void handle_signal(int signal) {
   sem_post(&interrupt_semaphore);
 }
 
+void set_interrupt_handler(void (*handler)(int)) {
+  std::signal(SIGINT, handler);
+  std::signal(SIGTERM, handler);
+  // nohup ignores SIGHUP.
+  if (std::signal(SIGHUP, handler) == SIG_IGN) std::signal(SIGHUP, SIG_IGN);
+}
+
 void wait_for_interrupt(Registry& registry) {
   while (sem_wait(&interrupt_semaphore) != 0) {
   }
@@ -41,16 +49,21 @@ Registry& get_registry() {
     auto* created = new Registry;
     sem_init(&interrupt_semaphore, 0, 0);
     std::thread(wait_for_interrupt, std::ref(*created)).detach();
-    std::signal(SIGINT, handle_signal);
-    std::signal(SIGTERM, handle_signal);
-    // nohup ignores SIGHUP.
-    if (std::signal(SIGHUP, handle_signal) == SIG_IGN) std::signal(SIGHUP, SIG_IGN);
+    set_interrupt_handler(handle_signal);
     return created;
   }();
   return *registry;
 }
 
 }  // namespace
+
+void take_over_interrupts(void (*handler)(int)) {
+  {
+    const std::scoped_lock lock(get_registry().mutex);
+    set_interrupt_handler(handler);
+  }
+  while (received_signal != 0) pause();
+}
 
 InterruptCleanup::InterruptCleanup(std::function<void()> clean_up) {
   Registry& registry = get_registry();

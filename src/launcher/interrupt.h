@@ -8,6 +8,9 @@
 
 namespace chainkeeper {
 
+// From now on the three signals only call `handler`. Never returns if one has already arrived.
+void take_over_interrupts(void (*handler)(int));
+
 // While this object exists, one of the three signals runs `clean_up` in a separate thread, after
 // that of any newer object, and then ends the process with the signal's default action.
 class InterruptCleanup {

@@ -33,7 +33,8 @@ struct LocalClusterOptions {
   std::uint32_t controller_count = 1;
   // Store nodes, then instances, are each pinned to the next of these CPUs. Empty for no pinning.
   std::vector<std::uint32_t> cpus;
-  StateRestorer* restorer = nullptr;  // Used only by the constructor. Null to start empty.
+  // Null to start empty. Used only by the constructor, which does not mark the set as consumed.
+  StateRestorer* restorer = nullptr;
 };
 
 enum class ProcessKind : std::uint8_t { kEtcd, kController, kStore, kInstance, kCollector };

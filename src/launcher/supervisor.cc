@@ -1,7 +1,10 @@
 #include "launcher/supervisor.h"
 
+#include <atomic>
+#include <csignal>
 #include <fstream>
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
@@ -12,6 +15,14 @@ namespace {
 
 constexpr Duration kCheckInterval = 1s;
 constexpr Duration kRequestTimeout = 120s;
+constexpr Duration kStopTimeout = 20s;
+
+// Stops a running cluster without saving. A repeated interrupt must not do that, because `timeout`
+// and a closing terminal send theirs twice.
+constexpr int kStopSignal = SIGQUIT;
+
+std::atomic<bool> is_down_requested;
+std::atomic<bool> is_stop_requested;
 
 // The supervisor has a transport of its own, so these can reuse the controller's message types.
 struct StartInstances {
@@ -72,20 +83,37 @@ StartedProcesses start_instances(LocalCluster& cluster, const StartInstances& re
   return reply;
 }
 
-}  // namespace
+// Runs `down` as a child process, so that the supervisor keeps restarting the collector, for whose
+// acknowledgements the save waits. After a successful save the child sends kStopSignal.
+class DownProcess {
+ public:
+  DownProcess(const std::filesystem::path& executable, const ClusterDirectory& directory)
+      : spec_{.name = "down",
+              .program = executable,
+              .arguments = {"chainkeeper", "down",
+                            "--cluster-dir=" + directory.get_path().string()}},
+        group_(log_directory_.get_path(), {}) {}
 
-void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
-                    LocalClusterOptions options,
-                    const std::function<void(const SocketAddress& etcd)>& handle_ready) {
-  const InterruptCleanup cleanup([&] { directory.remove_runtime_files(); });
-  options.log_directory = directory.get_log_directory();
-  options.processes_path = directory.get_processes_path();
-  LocalCluster cluster(chain, options);
-  cluster.start_collector(directory.get_events_directory());
-  SocketTransport transport(kAnyLoopbackPort);
-  directory.write_endpoints({cluster.get_etcd_endpoints().front().address, transport.get_id()});
-  handle_ready(cluster.get_etcd_endpoints().front().address);
+  void start_unless_running() {
+    if (group_.is_running(process_.pid)) return;
+    spdlog::info("saving the state before the cluster stops; SIGQUIT (Ctrl-\\) stops it without");
+    process_ = group_.start_process(spec_);
+  }
 
+  std::vector<std::string> get_failures() const { return group_.get_crashes(); }
+
+ private:
+  ProcessSpec spec_;
+  TemporaryDirectory log_directory_;
+  ProcessGroup group_;
+  StartedProcess process_;
+};
+
+void log_new_errors(const std::vector<std::string>& errors, std::size_t& logged_count) {
+  for (; logged_count < errors.size(); ++logged_count) spdlog::error("{}", errors[logged_count]);
+}
+
+void serve_until_stopped(LocalCluster& cluster, SocketTransport& transport, DownProcess& down) {
   MessageReceiver receiver([&](const NodeId& from, ByteView message) {
     dispatch(
         message,
@@ -96,12 +124,53 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
           transport.send_message(from, restart_process(cluster, request));
         });
   });
-  for (std::size_t logged_count = 0;;) {
+  std::size_t crash_count = 0;
+  std::size_t down_failure_count = 0;
+  while (!is_stop_requested) {
+    try {
+      if (is_down_requested.exchange(false)) down.start_unless_running();
+      cluster.restart_process("collector");
+    } catch (const std::system_error& error) {
+      // A full disk or process table must not end the cluster, whose state is only in memory.
+      spdlog::error("{}", error.what());
+    }
     transport.run_once(receiver, kCheckInterval);
-    const std::vector<std::string> crashes = cluster.get_crashes();
-    for (; logged_count < crashes.size(); ++logged_count)
-      spdlog::error("{}", crashes[logged_count]);
-    cluster.restart_process("collector");
+    log_new_errors(cluster.get_crashes(), crash_count);
+    log_new_errors(down.get_failures(), down_failure_count);
+  }
+}
+
+}  // namespace
+
+void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
+                    LocalClusterOptions options,
+                    const std::function<void(const SocketAddress& etcd)>& handle_ready) {
+  const absl::Cleanup remove_files = [&] { directory.remove_runtime_files(); };
+  const InterruptCleanup cleanup([&] { directory.remove_runtime_files(); });
+  options.log_directory = directory.get_log_directory();
+  options.processes_path = directory.get_processes_path();
+  LocalCluster cluster(chain, options);
+  SocketTransport transport(kAnyLoopbackPort);
+  DownProcess down(options.executable, directory);
+  take_over_interrupts([](int) { is_down_requested = true; });
+  std::signal(kStopSignal, [](int) { is_stop_requested = true; });
+  // No edge or collector could find the cluster so far, so a failed start leaves the set valid.
+  if (options.restorer != nullptr) options.restorer->mark_set_consumed();
+  cluster.start_collector(directory.get_events_directory());
+  directory.write_endpoints({cluster.get_etcd_endpoints().front().address, transport.get_id()});
+  handle_ready(cluster.get_etcd_endpoints().front().address);
+  serve_until_stopped(cluster, transport, down);
+}
+
+void stop_supervisor(const ClusterDirectory& directory) {
+  const MonotonicTime deadline = get_monotonic_time() + kStopTimeout;
+  while (const std::optional<pid_t> supervisor = directory.find_supervisor()) {
+    const int signal = directory.find_endpoints() ? kStopSignal : SIGTERM;
+    if (kill(*supervisor, get_monotonic_time() < deadline ? signal : SIGKILL) != 0 &&
+        errno != ESRCH) {
+      check_system_call(-1, fmt::format("cannot stop process {}", *supervisor));
+    }
+    std::this_thread::sleep_for(10ms);
   }
 }
 

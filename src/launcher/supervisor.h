@@ -9,12 +9,17 @@
 
 namespace chainkeeper {
 
-// Starts a cluster and its event collector, calls `handle_ready`, and then serves until SIGINT or
-// SIGTERM ends the process. It restarts only the collector, without which the partitions would
-// stop. The caller holds the lock of `directory`.
-[[noreturn]] void run_supervisor(
-    const LoadedChain& chain, const ClusterDirectory& directory, LocalClusterOptions options,
-    const std::function<void(const SocketAddress& etcd)>& handle_ready);
+// Starts a cluster and its event collector, calls `handle_ready`, and then serves until the cluster
+// is stopped. It restarts only the collector, without which the partitions would stop. The caller
+// holds the lock of `directory`.
+//
+// SIGINT, SIGTERM and SIGHUP end the process while the cluster starts. Later they run `down`.
+void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
+                    LocalClusterOptions options,
+                    const std::function<void(const SocketAddress& etcd)>& handle_ready);
+
+// Ends the supervisor of `directory` and its cluster without saving, and waits for that.
+void stop_supervisor(const ClusterDirectory& directory);
 
 // Makes the supervisor start instances of a function until `count` run. Returns the new ones.
 std::vector<NodeId> request_instances(const NodeId& supervisor, std::uint8_t function_index,

@@ -90,8 +90,9 @@ TEST_F(OperationsTest, RollingRestartReplacesEveryProcessAndKeepsTheState) {
 }
 
 TEST_F(OperationsTest, NoProcessOutlivesTheSupervisor) {
-  for (const int signal : {SIGINT, SIGKILL}) {
-    RunningProgram supervisor(add_directory({"up", "--foreground", "--config", write_config()}));
+  for (const int signal : {SIGINT, SIGQUIT, SIGKILL}) {
+    RunningProgram supervisor(
+        add_directory({"up", "--foreground", "--discard-state", "--config", write_config()}));
     ASSERT_TRUE(wait_for_output({"status"}, "healthy"));
     const std::map<std::string, pid_t> pids = read_pids();
     const std::string command_line = read_file(fmt::format("/proc/{}/cmdline", pids.at("etcd")));
@@ -101,7 +102,7 @@ TEST_F(OperationsTest, NoProcessOutlivesTheSupervisor) {
     kill(pids.at("nat:0"), SIGSTOP);
 
     supervisor.send_signal(signal);
-    EXPECT_EQ(supervisor.wait_for_exit().exit_status, 128 + signal);
+    EXPECT_EQ(supervisor.wait_for_exit().exit_status, signal == SIGKILL ? 128 + signal : 0);
     for (const auto& entry : pids) {
       EXPECT_TRUE(wait_until([&] { return !is_process_running(entry.second); })) << entry.first;
     }

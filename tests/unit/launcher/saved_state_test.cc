@@ -1,7 +1,9 @@
 #include <csignal>
 #include <set>
 #include <sstream>
+#include <thread>
 
+#include "control/state_directory.h"
 #include "operations_fixture.h"
 
 namespace chainkeeper {
@@ -140,11 +142,67 @@ TEST_F(SavedStateTest, RefusesASetAfterTheClusterRanPastIt) {
   expect_refusal(up, "is outdated");
 }
 
+TEST_F(SavedStateTest, SavesOnARepeatedInterruptWhileTheCollectorIsDead) {
+  up.emplace_back("--foreground");
+  std::vector<std::string> addresses;
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
+    RunningProgram supervisor(add_directory(up));
+    ASSERT_TRUE(wait_for_output({"status"}, "healthy"));
+    kill(read_pids().at("collector"), SIGKILL);
+    run_json({"block", addresses.emplace_back(fmt::format("100.64.{}.1", signal))});
+    supervisor.send_signal(signal);
+    std::this_thread::sleep_for(5ms);
+    supervisor.send_signal(signal);
+    EXPECT_EQ(supervisor.wait_for_exit().exit_status, 0);
+  }
+  EXPECT_EQ(
+      std::ranges::count(run_command({"events", "--type=scan_command"}).standard_output, '\n'), 3);
+  up.pop_back();
+  EXPECT_EQ(run_json(up)["restored"], true);
+  for (const std::string& address : addresses) EXPECT_TRUE(is_blocked(address)) << address;
+}
+
+TEST_F(SavedStateTest, KeepsRunningIfSavingOnAnInterruptFails) {
+  const pid_t supervisor = run_json(up)["pid"];
+  std::filesystem::create_directories(state_path / "manifest.partial");
+  kill(supervisor, SIGTERM);
+  ASSERT_TRUE(wait_until([&] {
+    return read_file(directory.get_path() / "logs/supervisor.log").find("still up") !=
+           std::string::npos;
+  }));
+  run_json({"block", "100.64.0.7"});
+
+  std::filesystem::remove(state_path / "manifest.partial");
+  kill(supervisor, SIGTERM);
+  ASSERT_TRUE(wait_until([&] { return !is_process_running(supervisor); }));
+  run_json(up);
+  EXPECT_TRUE(is_blocked("100.64.0.7"));
+}
+
+TEST_F(SavedStateTest, SetStaysValidIfTheRestoreIsInterrupted) {
+  start_with_block();
+  run_json({"down"});
+  const std::filesystem::path log_path = directory.get_path() / "logs/controller.log";
+  std::filesystem::remove(log_path);
+  RunningProgram supervisor(add_directory({"up", "--foreground", "--config", up[2]}));
+  ASSERT_TRUE(
+      wait_until([&] { return read_file(log_path).find("is at revision") != std::string::npos; }));
+  supervisor.send_signal(SIGINT);
+  supervisor.wait_for_exit();
+  EXPECT_EQ(run_json(up)["restored"], true);
+  EXPECT_TRUE(is_blocked("100.64.0.7"));
+}
+
 TEST_F(SavedStateTest, KeepsRunningIfSavingFails) {
   start_with_block();
   std::filesystem::create_directories(backup_path);
   std::ofstream(backup_path / "manifest") << "a file that is not ours";
   expect_refusal({"save", "--state-dir", backup_path}, "manifest is damaged");
+
+  {
+    const FileDescriptor lock = StateDirectory(state_path).acquire_lock();
+    expect_refusal({"save"}, "another `save` or `down` is writing");
+  }
 
   std::filesystem::create_directories(state_path / "manifest.partial");
   const ProgramResult result = run_command({"down"});
