@@ -19,7 +19,8 @@ NodeReport StoreNode::make_report() const {
                     .routes_revision = routes_revision_,
                     .counters = store_.counters,
                     .document_revision = document_.revision,
-                    .stored_versions = store_.bundles.list_versions()};
+                    .stored_versions = store_.bundles.list_versions(),
+                    .busy_time = store_.transport.get_busy_time()};
   for (const auto& [group, replica] : replicas_) report.replicas.push_back(replica->make_report());
   return report;
 }
