@@ -32,6 +32,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.function }} lacks {{ $value }} instances. Start more."
+      - alert: ChainkeeperNodeOverloaded
+        expr: |
+          rate(chainkeeper_store_busy_seconds_total[2m]) > 0.9
+            or rate(chainkeeper_instance_busy_seconds_total[2m]) > 0.9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is busy {{ $value | humanizePercentage }} of the time."
       - alert: ChainkeeperEventsUncollected
         expr: max(chainkeeper_partition_uncollected_event_bytes) > 16 * 2^20
         for: 1m

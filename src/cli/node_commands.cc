@@ -50,6 +50,8 @@ ProcessOptions& add_process_options(Command& command) {
   command.add_option("--listen HOST:PORT", options.address,
                      "The address at which peers reach this node, by TCP and UDP; port 0 selects a "
                      "free port (default: 127.0.0.1:0)");
+  command.add_option("--name NAME", options.node.name,
+                     "The name in commands, logs and metrics (default: ROLE@HOST:PORT)");
   command.add_flag("--allow-fault-injection", options.allows_fault_injection,
                    "Obey the `isolate` and `withhold_commits` faults; only for tests");
   command.set_footer("Prints the node's ID once it listens, and runs until a signal ends it.");
@@ -58,8 +60,6 @@ ProcessOptions& add_process_options(Command& command) {
 
 ProcessOptions& add_node_options(Command& command) {
   ProcessOptions& options = add_process_options(command);
-  command.add_option("--name NAME", options.node.name,
-                     "The name in `status` and `drain` (default: ROLE@HOST:PORT)");
   command.add_option("--failure-domain NAME", options.node.failure_domain,
                      "Nodes that can fail together share it (default: the host name)");
   command.add_option("--busy-poll TIME", options.busy_poll_duration,
@@ -82,6 +82,10 @@ const SocketAddress& check_listen_address(const SocketAddress& address) {
   throw InputError("--listen: 0.0.0.0 is not an address that peers can reach; name one interface");
 }
 
+std::string choose_node_name(const NodeOptions& node, std::string_view role, const NodeId& id) {
+  return node.name.empty() ? fmt::format("{}@{}", role, to_string(id.address)) : node.name;
+}
+
 NodeOptions complete_node_options(NodeOptions node, std::string_view role, const NodeId& id) {
   const Timeouts& timeouts = node.timeouts;
   if (timeouts.heartbeat_interval == 0s ||
@@ -91,7 +95,7 @@ NodeOptions complete_node_options(NodeOptions node, std::string_view role, const
   if (timeouts.stall_timeout == 0s || timeouts.edge_timeout == 0s) {
     throw InputError("--stall-timeout and --edge-timeout must be above 0");
   }
-  if (node.name.empty()) node.name = fmt::format("{}@{}", role, to_string(id.address));
+  node.name = choose_node_name(node, role, id);
   if (node.failure_domain.empty()) {
     std::array<char, HOST_NAME_MAX + 1> host_name{};
     check_system_call(gethostname(host_name.data(), HOST_NAME_MAX), "gethostname");
@@ -179,8 +183,8 @@ int run_controller(const ProcessOptions& options, const FunctionRegistry& regist
   if (options.controller.node_timeout < 500ms)
     throw InputError("--node-timeout must be at least 500ms");
   SocketTransport transport(check_listen_address(options.address), options.allows_fault_injection);
-  const auto metrics =
-      start_monitoring(options.monitoring, "controller@" + to_string(transport.get_id().address));
+  const auto metrics = start_monitoring(
+      options.monitoring, choose_node_name(options.node, "controller", transport.get_id()));
   const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
   EtcdController controller(transport, etcd, options.controller);
   const InterruptCleanup cleanup([&] { controller.resign(); });

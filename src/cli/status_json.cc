@@ -114,6 +114,14 @@ Json make_drops_json(const ClusterStatus& status, const FunctionRegistry& regist
   return drops;
 }
 
+std::size_t compute_mean_load_percent(const ClusterStatus& status, const FunctionStatus& function) {
+  std::size_t total_percent = 0;
+  for (const Candidate& instance : function.placement.instances) {
+    if (const NodeStatus* node = status.find_node(instance.id)) total_percent += node->load_percent;
+  }
+  return total_percent / std::max<std::size_t>(function.placement.instances.size(), 1);
+}
+
 void add_groups(const ClusterStatus& status, Json& json) {
   json["partitions"] = json["shards"] = json["affected"] = Json::array();
   for (const GroupStatus& group : status.groups) {
@@ -155,7 +163,8 @@ Json make_status_json(const ClusterStatus& status, const FunctionRegistry& regis
     json["functions"].push_back({{"name", status.layout->functions[index].name},
                                  {"type", status.layout->functions[index].type},
                                  {"instances", function.placement.instances.size()},
-                                 {"requested_instances", function.instance_count}});
+                                 {"requested_instances", function.instance_count},
+                                 {"load_percent", compute_mean_load_percent(status, function)}});
   }
   add_groups(status, json);
   return json;

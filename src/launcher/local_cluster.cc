@@ -154,8 +154,10 @@ LocalProcess LocalCluster::make_process(ProcessKind kind, const std::string& nam
        .role = name.substr(0, name.rfind(':')),
        .program = options_.executable,
        .arguments = {"chainkeeper", command, "--etcd=" + to_string(etcd_.get_address())}}};
-  if (kind != ProcessKind::kCollector)
-    process.spec.arguments.emplace_back("--allow-fault-injection");
+  if (kind != ProcessKind::kCollector) {
+    process.spec.arguments.insert(process.spec.arguments.end(),
+                                  {"--name=" + name, "--allow-fault-injection"});
+  }
   return process;
 }
 
@@ -169,7 +171,7 @@ LocalProcess LocalCluster::make_node(ProcessKind kind, const std::string& role,
   const Timeouts& timeouts = options_.timeouts;
   node.spec.arguments.insert(
       node.spec.arguments.end(),
-      {"--name=" + name, fmt::format("--failure-domain=host:{}", *node.host),
+      {fmt::format("--failure-domain=host:{}", *node.host),
        format_duration_flag("busy-poll", options_.busy_poll_duration),
        format_duration_flag("heartbeat-interval", timeouts.heartbeat_interval),
        format_duration_flag("failure-timeout", timeouts.failure_timeout),

@@ -17,7 +17,7 @@ std::string escape_label_value(const std::string& value) {
 
 }  // namespace
 
-void MetricSet::add_sample(std::string_view name, std::string_view help, std::uint64_t value,
+void MetricSet::add_sample(std::string_view name, std::string_view help, double value,
                            const MetricLabels& labels) {
   const std::string full_name = fmt::format("chainkeeper_{}", name);
   std::string& lines = lines_by_name_[full_name];

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <map>
 #include <string>
 #include <string_view>
@@ -16,7 +15,7 @@ class MetricSet {
  public:
   // The metric is "chainkeeper_" + `name`. It is a counter if `name` ends with "_total", and
   // otherwise a gauge.
-  void add_sample(std::string_view name, std::string_view help, std::uint64_t value,
+  void add_sample(std::string_view name, std::string_view help, double value,
                   const MetricLabels& labels = {});
 
   std::string format_text() const;

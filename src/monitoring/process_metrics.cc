@@ -100,6 +100,9 @@ void add_node_metrics(const NodeReport& report, MetricSet& metrics) {
                      {{"name", report.name},
                       {"role", is_store ? "store" : "instance"},
                       {"failure_domain", report.failure_domain}});
+  metrics.add_sample(is_store ? "store_busy_seconds_total" : "instance_busy_seconds_total",
+                     "Time spent on input. Its rate is the load.",
+                     std::chrono::duration<double>(report.busy_time).count());
   (is_store ? add_store_metrics : add_instance_metrics)(report, metrics);
 }
 
@@ -122,6 +125,9 @@ void add_cluster_metrics(const Json& status, MetricSet& metrics) {
     metrics.add_sample("function_instances", "Instances in use.", function.at("instances"), labels);
     metrics.add_sample("function_requested_instances", "Instances requested.",
                        function.at("requested_instances"), labels);
+    metrics.add_sample("function_load_ratio",
+                       "The mean load of the instances in use, which autoscaling follows.",
+                       function.at("load_percent").get<double>() / 100, labels);
   }
   add_group_metrics(status, metrics);
 }

@@ -13,6 +13,8 @@ tests:
       - {series: 'up{job="other"}', values: 0+0x40}
       - {series: 'chainkeeper_function_requested_instances{function="nat"}', values: 4+0x40}
       - {series: 'chainkeeper_function_instances{function="nat"}', values: 4+0x10 3+0x30}
+      - {series: 'chainkeeper_store_busy_seconds_total{instance="a"}', values: 0+50x10 557+57x30}
+      - {series: 'chainkeeper_instance_busy_seconds_total{instance="b"}', values: 0+50x10 557+57x30}
       - {series: chainkeeper_partition_uncollected_event_bytes, values: 9000+0x10 20000000+0x30}
       - {series: 'chainkeeper_gateway_dropped_packets_total{reason="queue_full"}', values: 0+0x10 9+9x30}
       - {series: 'chainkeeper_gateway_dropped_packets_total{reason="malformed"}', values: 0+9x40}
@@ -28,6 +30,7 @@ tests:
           - {labels: '{alertname="ChainkeeperControlPlaneDown"}', value: 1}
           - {labels: '{alertname="ChainkeeperProcessDown"}', value: 1}
           - {labels: '{alertname="ChainkeeperInstancesMissing"}', value: 1}
+          - {labels: '{alertname="ChainkeeperNodeOverloaded"}', value: 2}
           - {labels: '{alertname="ChainkeeperEventsUncollected"}', value: 1}
           - {labels: '{alertname="ChainkeeperGatewayLosingPackets"}', value: 1}
           - {labels: '{alertname="ChainkeeperFrequentFailovers"}', value: 1}

@@ -5,32 +5,40 @@ import re
 import signal
 import socket
 import subprocess
+import urllib.parse
 import urllib.request
+from collections.abc import Callable
 
 from ..blackbox.chain import ALL_FUNCTIONS, Chain
 from ..blackbox.fixture import ROOT_DIRECTORY, SEED, ClusterTest, wait_until
 from ..blackbox.packets import UDP, Packet, encode_packet
+from ..blackbox.record import Json
 from ..blackbox.traffic import generate_mixed_traffic
 
 METRIC_NAME = r"chainkeeper_[a-z_]+"
 # RFC 7348 section 5 for VNI 2, the outside, and then an Ethernet header for IPv4.
 VXLAN_HEADERS = bytes.fromhex("08000000 00000200 020000000002 020000000001 0800")
+# The NAT drops it, because the public port has no mapping.
+UNMAPPED_DATAGRAM = VXLAN_HEADERS + encode_packet(Packet(UDP, ("192.0.2.1", 53), ("198.18.0.1", 9)))
 
 
-def sum_samples(text: str, prefix: str) -> int:
-    return sum(int(line.rsplit(" ", 1)[1]) for line in text.splitlines()
+def read_url(url: str) -> str:
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
+        return str(response.read().decode())
+
+
+def sum_samples(text: str, prefix: str) -> float:
+    return sum(float(line.rsplit(" ", 1)[1]) for line in text.splitlines()
                if line.startswith(f"chainkeeper_{prefix}"))
 
 
 class MetricsTest(ClusterTest):
     def scrape_targets(self, pattern: str = "*") -> list[str]:
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         texts = []
         for path in self.directory.glob(f"targets/{pattern}.json"):
             (address,) = json.loads(path.read_text())[0]["targets"]
             self.assertTrue(address.startswith("127.0.0.1:"))
-            with opener.open(f"http://{address}/metrics") as response:
-                texts.append(response.read().decode())
+            texts.append(read_url(f"http://{address}/metrics"))
         return texts
 
     def wait_for_sum(self, pattern: str, prefix: str, expected: int) -> None:
@@ -42,8 +50,8 @@ class MetricsTest(ClusterTest):
                                 cwd=ROOT_DIRECTORY, capture_output=True)
         self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
 
-    def send_through_gateway(self) -> None:
-        """Sends one packet to an unmapped public port, which the NAT drops."""
+    def start_gateway(self) -> Callable[[bytes], object]:
+        """Returns a function that sends a datagram to the gateway's VXLAN port."""
         router = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
         router.bind(("127.0.0.1", 0))
         with socket.socket(type=socket.SOCK_DGRAM) as reservation:
@@ -56,8 +64,26 @@ class MetricsTest(ClusterTest):
                            *peer_flags)
         wait_until(lambda: "forwarding" in (self.directory / "gateway.log").read_text(),
                    "the gateway started")
-        packet = Packet(UDP, ("192.0.2.1", 53), ("198.18.0.1", 9))
-        router.sendto(VXLAN_HEADERS + encode_packet(packet), address)
+        return lambda datagram: router.sendto(datagram, address)
+
+    def start_prometheus(self) -> str:
+        """Runs a server with the configuration of the manual, and returns the URL of its API."""
+        manual = (ROOT_DIRECTORY / "docs/monitoring.md").read_text()
+        config_path = self.directory / "prometheus.yml"
+        config_path.write_text(manual.split("```yaml")[1].split("```")[0].replace("15s", "1s")
+                               .replace("/usr/share/chainkeeper", str(ROOT_DIRECTORY))
+                               .replace("/tmp/", f"{self.directory}/"))
+        log_path = self.directory / "prometheus.log"
+        with log_path.open("wb") as log:
+            server = subprocess.Popen(["prometheus", f"--config.file={config_path}",
+                                       f"--storage.tsdb.path={self.directory / 'series'}",
+                                       "--web.listen-address=127.0.0.1:0"], stderr=log)
+        self.addCleanup(server.wait)
+        self.addCleanup(server.kill)
+        for text in ('"Listening on"', "Server is ready"):
+            wait_until(lambda: text in log_path.read_text(), f"Prometheus logged {text}")
+        (address,) = re.findall(r'"Listening on" address=(\S+)', log_path.read_text())
+        return f"http://{address}/api/v1"
 
     def test_cluster_serves_the_documented_metrics_and_logs_json(self) -> None:
         self.environment["CHAINKEEPER_METRICS_DIR"] = str(self.directory / "targets")
@@ -66,7 +92,7 @@ class MetricsTest(ClusterTest):
         self.run_command("replay", "--input", self.input_path, "--output-dir",
                          self.output_directory)
         self.wait_for_sum("controller*", "partition_packets_total", len(frames))
-        self.send_through_gateway()
+        self.start_gateway()(UNMAPPED_DATAGRAM)
         self.wait_for_sum("gateway*", 'gateway_chain_dropped_packets_total{function="nat"', 1)
         self.wait_for_sum("controller*", "partition_packets_total", len(frames) + 1)
 
@@ -104,12 +130,30 @@ class MetricsTest(ClusterTest):
         self.send_signal(signal.SIGKILL, "etcd")
         self.wait_for_sum("controller*", "cluster_status_available", 0)
 
-    def test_alert_rules_fire_and_dashboard_queries_parse(self) -> None:
+    def test_alert_rules_fire(self) -> None:
         self.run_promtool("check", "rules", "--lint-fatal", "monitoring/alerts.yml")
         self.run_promtool("test", "rules", "tests/monitoring/alert_cases.yml")
+
+    def test_every_dashboard_query_has_data_and_legend_labels_in_prometheus(self) -> None:
+        self.environment["CHAINKEEPER_METRICS_DIR"] = str(self.directory / "targets")
+        self.start_cluster(Chain(("nat",), 4, has_live_clock=True), [])
+        # Each process must get the target file of its predecessor, or that target stays down.
+        self.run_command("down")
+        self.run_command("up", "--config", self.config_path)
+        send_datagram = self.start_gateway()
+        api_url = self.start_prometheus()
+
+        def run_query(expression: str) -> list[Json]:
+            send_datagram(UNMAPPED_DATAGRAM)
+            send_datagram(b"not VXLAN")
+            query = urllib.parse.quote(expression.replace("$__rate_interval", "1m"))
+            return list(json.loads(read_url(f"{api_url}/query?query={query}"))["data"]["result"])
+
         dashboard = json.loads((ROOT_DIRECTORY / "monitoring/dashboard.json").read_text())
-        rules = [{"record": "query", "expr": target["expr"].replace("$__rate_interval", "1m")}
-                 for panel in dashboard["panels"] for target in panel["targets"]]
-        rule_path = self.directory / "dashboard.yml"
-        rule_path.write_text(json.dumps({"groups": [{"name": "dashboard", "rules": rules}]}))
-        self.run_promtool("check", "rules", "--lint=none", str(rule_path))
+        for target in (target for panel in dashboard["panels"] for target in panel["targets"]):
+            wait_until(lambda: run_query(target["expr"]), f"{target['expr']} had data")
+            legend_labels = set(re.findall(r"{{(\w+)}}", target.get("legendFormat", "")))
+            for series in run_query(target["expr"]):
+                self.assertLessEqual(legend_labels, set(series["metric"]), target["expr"])
+        target_count = len(self.scrape_targets())
+        wait_until(lambda: len(run_query("up == 1")) == target_count, "every target was up")
