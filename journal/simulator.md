@@ -46,27 +46,10 @@ cancelled left too few nodes (164, 5796).
 | --- | --- | --- |
 | 2e24fc7 | 1 to 100,000 | 99,999 passed; 96814 is in the table above. 5.5 million faults, 63 million verified records, 76 CPU minutes |
 | 07ef106 | 100,001 to 130,000 | 29,999 passed; 102006 is in the table above |
-| 39c7da5 | 100,001 to 200,000 | 99,999 passed; 197887 is open. 5.6 million faults, 62 million verified records, 78 CPU minutes |
-| ad73d77 | 200,001 to 300,000 | All passed, with the 30 s total checked. 5.6 million faults, 63 million verified records, 79 CPU minutes. These seeds miss the open defect; nothing fixed it |
+| 39c7da5 | 100,001 to 200,000 | 99,999 passed; 197887 failed. 5.6 million faults, 62 million verified records, 78 CPU minutes |
+| ad73d77 | 200,001 to 300,000 | All passed, with the 30 s total checked. 5.6 million faults, 63 million verified records, 79 CPU minutes. These seeds miss the defect of 197887, which was still present |
 
-**Open: seed 197887 at 39c7da5.** After `recover` of a shard, a surviving partition halts permanently
-with "function is not deterministic". Temporary log lines in the shard showed the cause:
-
-1. Instance A had the lost shard's results for the process phase of batch 268, which was not committed.
-2. The partition switched to instance B. The recovered shard executed the same operations again, and
-   gave B other results.
-3. A and B derived different complete-phase operations, and the shard answered the second with
-   `kMismatch`. By batch 293 the shard held B's operations, so A could not pass either.
-
-A replay is deterministic only while the shards' result logs survive. By the same reasoning, though no
-seed has shown it, an instance that keeps its run-ahead cache can differ from the committed state
-without any mismatch; runs with a recovery are not verified.
-
-Accepting a mismatch on a recovered shard would pass this seed, but it would replace the halt by that
-silent difference, and it would miss the shards of later functions, whose input differs too. The fix
-that I would build is an epoch per partition. `recover` raises it before the shard restarts; the
-leader then discards uncommitted results and every instance's cache, and shards reset their marks for
-it as they do for a new generation. It is not built.
+Seed 197887 was a halt after `recover` of a shard. [Recovery epochs](recovery-epochs.md) has the story.
 
 ## Review of the test's history
 
@@ -100,3 +83,14 @@ alone fails seeds 39, 92 and 175 of the first 300, so I counted only seeds that 
 
 Early dispatch was the hardest to find, at about one seed in 70. It needs a stamp that reaches an
 instance but no follower, and then a new leader that cuts the batch differently.
+
+## The planned stop
+
+A restored cluster continues the sequences, batch indexes and shard positions of the saved one, so I
+joined the two event logs and let the verifier treat both as one run. That needed no new oracle. The
+first 1,000 seeds, all with a planned stop, passed at once, so I planted two bugs to see it fail:
+
+| Bug | First seed | Message |
+| --- | --- | --- |
+| A leader offers its snapshot at the pause epoch although it is not flushed | 1 | Two different results for one batch |
+| A restored shard expects each partition's first operation to have index 0 | 1 | No progress |

@@ -32,17 +32,34 @@ Cluster::Cluster(Settings settings)
 }
 
 void Cluster::start() {
-  InitRequest init = make_init_request(chains_.front(), settings_.clock_mode,
-                                       mix_hash(settings_.seed, 2) | 1U, settings_.seed);
-  init.node_count = stores_.size() + instances_.size();
-  layout_ = init.layout;
-  oracle_.emplace(network_, layout_, chains_.front());
-  wire_monitor_.emplace(network_, layout_.partition_count, settings_.replica_count);
-  const ControlReply reply = call_controller(init);
-  require(reply.code == ReplyCode::kAccepted, "init was rejected: {}", reply.reason);
-  start_collector();
-  if (settings_.waits_for_convergence) wait_for_convergence();
-  for (int index = 0; index < settings_.edge_count; ++index) start_edge(index);
+  const InitRequest init = make_init_request(chains_.front(), settings_.clock_mode,
+                                             mix_hash(settings_.seed, 2) | 1U, settings_.seed);
+  oracle_.emplace(network_, init.layout, chains_.front());
+  wire_monitor_.emplace(network_, init.layout.partition_count, settings_.replica_count);
+  initialize(init, {});
+  poll_collector();
+  start_traffic();
+}
+
+void Cluster::restore(const SnapshotMap& snapshots, ConfigVersion version, const NodeId& source) {
+  InitRequest init =
+      make_init_request(*std::ranges::find(chains_, version, &LoadedChain::version),
+                        settings_.clock_mode, layout_.cluster_id + 2, settings_.seed);
+  init.layout.restored_cluster_id = layout_.cluster_id;
+  init.snapshot_source = source;
+  saved_history_ = get_history();
+  for (Process* edge : edges_) network_.kill(*edge);
+  collector_.reset();
+  network_.kill(*reader_);
+  reader_ = &network_.add_process("reader");
+  control_plane_.roll_back_etcd(0);
+  for (int index = 0; index < settings_.controller_count; ++index) {
+    control_plane_.start_controller(index);
+  }
+  for (std::size_t index = 0; index < stores_.size(); ++index) start_store(index);
+  for (std::size_t index = 0; index < instances_.size(); ++index) start_instance(index);
+  initialize(init, snapshots);
+  start_traffic();
 }
 
 void Cluster::heal() {
@@ -92,7 +109,7 @@ VerificationResult Cluster::finish() {
   std::vector<const LoadedChain*> chains;
   chains.reserve(chains_.size());
   for (const LoadedChain& chain : chains_) chains.push_back(&chain);
-  return oracle_->verify(chains, collector_->get_history());
+  return oracle_->verify(chains, get_history());
 }
 
 void Cluster::wait_until(std::string_view description, const std::function<bool()>& predicate,
@@ -284,13 +301,33 @@ ClusterAccess Cluster::make_access() const {
   return access;
 }
 
-void Cluster::start_collector() {
+void Cluster::initialize(InitRequest init, const SnapshotMap& initial_snapshots) {
+  init.node_count = stores_.size() + instances_.size();
+  layout_ = init.layout;
+  const ControlReply reply = call_controller(init);
+  require(reply.code == ReplyCode::kAccepted, "init was rejected: {}", reply.reason);
   collector_.emplace(reader_->start<ClusterClient>(*reader_, make_access()), layout_);
-  poll_collector();
+  collector_->get_history().initial_snapshots = initial_snapshots;
+}
+
+void Cluster::start_traffic() {
+  if (settings_.waits_for_convergence) wait_for_convergence();
+  for (int index = 0; index < settings_.edge_count; ++index) start_edge(index);
+}
+
+StoreHistory Cluster::get_history() {
+  StoreHistory history = collector_->get_history();
+  history.initial_snapshots.clear();
+  for (std::size_t partition = 0; partition < saved_history_.partitions.size(); ++partition) {
+    const std::vector<LoggedEvent>& saved_events = saved_history_.partitions[partition].events;
+    std::vector<LoggedEvent>& events = history.partitions[partition].events;
+    events.insert(events.begin(), saved_events.begin(), saved_events.end());
+  }
+  return history;
 }
 
 void Cluster::poll_collector() {
-  collector_->poll();
+  if (collector_) collector_->poll();
   scheduler_.schedule_after(kCollectorInterval, [this] { poll_collector(); });
 }
 

@@ -28,6 +28,10 @@ class Cluster {
   // Initializes the cluster and starts the traffic.
   void start();
 
+  // Replaces every process, and starts a new cluster from the `snapshots` that `source` serves. The
+  // verifier treats both clusters as one run.
+  void restore(const SnapshotMap& snapshots, ConfigVersion version, const NodeId& source);
+
   // Ends all faults and restarts the dead processes.
   void heal();
 
@@ -100,13 +104,15 @@ class Cluster {
   ControlPlane& get_control_plane() { return control_plane_; }
   OperatorClient& get_operator() { return *operator_; }
   WireMonitor& get_wire_monitor() { return *wire_monitor_; }
-  const StoreHistory& get_history() { return collector_->get_history(); }
+  ClusterAccess make_access() const;
+  // Includes the events from before a restore.
+  StoreHistory get_history();
 
  private:
   NodeOptions make_node_options(const Process& process, std::size_t index) const;
-  ClusterAccess make_access() const;
   bool cancel_drains(const ClusterStatus& status);  // Returns whether there was one.
-  void start_collector();
+  void initialize(InitRequest init, const SnapshotMap& initial_snapshots);
+  void start_traffic();
   void poll_collector();
   void poll_caches();
   void wait_for_outcomes();
@@ -127,6 +133,7 @@ class Cluster {
   OperatorClient* operator_ = nullptr;
   ClusterStatus last_status_;
   std::optional<HistoryCollector> collector_;
+  StoreHistory saved_history_;  // As of the last restore.
 };
 
 }  // namespace chainkeeper::simulation

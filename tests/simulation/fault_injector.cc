@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "simulation/planned_stop.h"
 #include "simulation/require.h"
 
 namespace chainkeeper::simulation {
@@ -84,6 +85,16 @@ void FaultInjector::destroy_majority() {
     apply_fault(fault);
   }
   cluster_.recover_lost_groups();
+}
+
+void FaultInjector::stop_and_restart_cluster() {
+  spdlog::info("save the cluster");
+  ++fault_count_;
+  PlannedStop stop(cluster_);
+  inject_faults(random_.draw_between(0ms, 200ms));
+  const bool restores = stop.finish_save() && random_.draw_chance(0.7);
+  spdlog::info("{} the cluster", restores ? "restore" : "resume");
+  restores ? stop.restore() : stop.resume();
 }
 
 std::string FaultInjector::kill_store() {

@@ -26,6 +26,9 @@ class FaultInjector {
   // faults.
   void destroy_majority();
 
+  // Saves the state under faults, and then resumes the cluster or restores it.
+  void stop_and_restart_cluster();
+
   std::uint64_t get_fault_count() const { return fault_count_; }
 
  private:

@@ -53,6 +53,7 @@ RunResult run_seed(std::uint64_t seed) {
   const int time_scale = random.draw_chance(0.02) ? 20 : 1;
   const Settings settings = draw_settings(seed, time_scale, random);
   const bool has_disaster = random.draw_chance(0.05);
+  const bool has_planned_stop = random.draw_chance(0.05);
   spdlog::info("seed {}: {}", seed, to_string(settings));
   RunResult result;
   Cluster cluster(settings);
@@ -60,6 +61,10 @@ RunResult run_seed(std::uint64_t seed) {
   try {
     cluster.start();
     injector.inject_faults(random.draw_between(300ms, 1500ms));
+    if (has_planned_stop) {
+      injector.stop_and_restart_cluster();
+      injector.inject_faults(300ms);
+    }
     if (has_disaster) {
       // A recovery loses committed state, so its history matches no failure-free run.
       injector.destroy_majority();

@@ -55,7 +55,8 @@ std::uint64_t Scenario::count_drops(std::string_view reason) {
 
 std::size_t Scenario::count_events(std::string_view text) {
   std::size_t count = 0;
-  for (const PartitionEvents& partition : cluster_->get_history().partitions) {
+  const StoreHistory history = cluster_->get_history();
+  for (const PartitionEvents& partition : history.partitions) {
     count += std::ranges::count_if(partition.events, [&](const LoggedEvent& logged) {
       const auto* event = std::get_if<FunctionEvent>(&logged);
       return event != nullptr && event->json.find(text) != std::string::npos;

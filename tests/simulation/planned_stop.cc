@@ -1,0 +1,83 @@
+#include "simulation/planned_stop.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+// Serves saved snapshots, as `init --state-dir` does.
+class SnapshotSource final : public Node {
+ public:
+  SnapshotSource(Transport& transport, SnapshotMap snapshots)
+      : transport_(transport), server_(transport), snapshots_(std::move(snapshots)) {}
+
+  void handle_message(const NodeId& from, ByteView message, MonotonicTime now) override {
+    dispatch(
+        message, [&](const FetchPieces& fetch) { server_.handle_fetch(from, fetch, now); },
+        [&](const RequestSnapshot& request) {
+          transport_.send_message(from,
+                                  SnapshotOffer{request.group, request.request_id,
+                                                server_.offer(snapshots_.at(request.group), now)});
+        });
+  }
+  void handle_datagram(const SocketAddress& /*from*/, ByteView /*datagram*/,
+                       MonotonicTime /*now*/) override {}
+  void handle_disconnect(const NodeId& /*peer*/, MonotonicTime /*now*/) override {}
+  MonotonicTime poll(MonotonicTime /*now*/) override { return MonotonicTime::max(); }
+
+ private:
+  Transport& transport_;
+  SnapshotServer server_;
+  SnapshotMap snapshots_;
+};
+
+ConfigVersion get_config_version(const Snapshot& partition) {
+  return read_summary<PartitionSummary>(partition).config_version;
+}
+
+}  // namespace
+
+PlannedStop::PlannedStop(Cluster& cluster) : cluster_(cluster) {
+  cluster.wait_for_status("the pause", [&](const ClusterStatus& status) {
+    pause_epoch_ = status.pause_epoch;
+    if (!is_paused(pause_epoch_)) cluster.call_controller(PauseRequest{"state"});
+    return is_paused(pause_epoch_);
+  });
+  reader_ = &cluster.get_network().add_process("save");
+  auto& client = reader_->start<ClusterClient>(*reader_, cluster.make_access());
+  for (const GroupId& group : cluster.get_layout().list_groups()) {
+    client.get_snapshot_reader().read_snapshot(
+        group, [this, group](Snapshot&& snapshot) { snapshots_[group] = std::move(snapshot); },
+        pause_epoch_);
+  }
+}
+
+bool PlannedStop::finish_save() {
+  cluster_.heal();
+  bool is_still_paused = true;
+  cluster_.wait_for_status("the snapshots", [&](const ClusterStatus& status) {
+    if (!status.layout) return false;
+    is_still_paused = status.pause_epoch == pause_epoch_;
+    return !is_still_paused || snapshots_.size() == status.groups.size();
+  });
+  cluster_.get_network().kill(*reader_);
+  return is_still_paused && std::ranges::all_of(snapshots_, [&](const auto& entry) {
+           return !entry.first.is_partition() ||
+                  get_config_version(entry.second) ==
+                      get_config_version(snapshots_.at(GroupId::for_partition(0)));
+         });
+}
+
+void PlannedStop::resume() {
+  cluster_.wait_for_status("the end of the pause", [&](const ClusterStatus& status) {
+    if (is_paused(status.pause_epoch)) cluster_.call_controller(ResumeRequest{status.pause_epoch});
+    return status.layout && !is_paused(status.pause_epoch);
+  });
+}
+
+void PlannedStop::restore() {
+  Process& source = cluster_.get_network().add_process("init");
+  source.start<SnapshotSource>(source, snapshots_);
+  cluster_.restore(snapshots_, get_config_version(snapshots_.at(GroupId::for_partition(0))),
+                   source.get_id());
+}
+
+}  // namespace chainkeeper::simulation

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "simulation/cluster.h"
+
+namespace chainkeeper::simulation {
+
+// The protocol of `save`, and then of `resume` or of a restore. The files are not simulated. The
+// caller may inject faults between the steps. The functions throw Violation.
+class PlannedStop {
+ public:
+  // Pauses the cluster, and starts reading the snapshots. Unlike `save`, it does not wait until the
+  // status shows them as flushed, so the leaders' own check must suffice.
+  explicit PlannedStop(Cluster& cluster);
+
+  // Heals the cluster and waits for all snapshots. Returns false if `save` would fail, because a
+  // reload or a loss of etcd's disk overlapped it.
+  bool finish_save();
+
+  void resume();
+
+  // Replaces every process, and starts a new cluster from the snapshots. Requires a finished save.
+  void restore();
+
+ private:
+  Cluster& cluster_;
+  PauseEpoch pause_epoch_ = 0;
+  Process* reader_ = nullptr;
+  SnapshotMap snapshots_;
+};
+
+}  // namespace chainkeeper::simulation
