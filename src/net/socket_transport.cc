@@ -17,6 +17,7 @@ constexpr std::size_t kScratchBytes = std::size_t{512} << 10U;
 constexpr std::size_t kMaxQueuedBytes = 2 * kMaxMessageBytes;
 constexpr std::size_t kMaxHeldMessageCount = 65'536;
 constexpr Duration kHandshakeTimeout = 5s;
+constexpr Duration kAcceptRetryDelay = 500ms;
 constexpr unsigned long kTimerSlackNanoseconds = 1000;
 
 const SocketAddress& check_exposure(const SocketAddress& address, bool has_key) {
@@ -76,6 +77,10 @@ void SocketTransport::disconnect(const NodeId& peer) {
 void SocketTransport::run_once(Node& node, Duration max_wait) {
   MonotonicTime now = get_monotonic_time();
   if (now >= isolation_end_) isolation_.blocks_input = isolation_.blocks_output = false;
+  if (now >= accept_retry_time_) {
+    accept_retry_time_ = MonotonicTime::max();
+    set_interest(EPOLL_CTL_MOD, sockets_.listener.get(), EPOLLIN);
+  }
   for (const NodeId& peer : std::exchange(disconnected_peers_, {}))
     node.handle_disconnect(peer, now);
   const MonotonicTime deadline = std::min(node.poll(now), now + max_wait);
@@ -153,7 +158,14 @@ void SocketTransport::accept_link(MonotonicTime now) {
       close_link(*link, false);
   }
   FileDescriptor socket = accept_connection(sockets_.listener);
-  if (socket.is_open()) add_link(std::move(socket), {});
+  if (socket.is_open()) {
+    add_link(std::move(socket), {});
+  } else if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
+    // The connection stays queued, so the listener would end every wait at once.
+    spdlog::warn("cannot accept a connection: {}", std::generic_category().message(errno));
+    set_interest(EPOLL_CTL_MOD, sockets_.listener.get(), 0);
+    accept_retry_time_ = now + kAcceptRetryDelay;
+  }
 }
 
 void SocketTransport::queue_message(Link& link, const MessageBuffer& message) {

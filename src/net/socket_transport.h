@@ -107,6 +107,7 @@ class SocketTransport final : public Transport {
   Duration busy_time_{};
   bool has_unaccounted_input_ = false;  // The time since last_input_time_ is not in busy_time_.
   MonotonicTime isolation_end_;
+  MonotonicTime accept_retry_time_ = MonotonicTime::max();  // Until then the listener is ignored.
   bool lends_pages_ = false;
   const SharedBytes* input_owner_ = nullptr;
   Duration busy_poll_duration_{};

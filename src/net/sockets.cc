@@ -15,9 +15,15 @@ constexpr int kSocketBufferBytes = 32 << 20;
 constexpr int kMinIpv4Mtu = 576;
 constexpr int kMaxBindAttempts = 100;
 
+// Returns a closed descriptor if the process or the system has too many.
+FileDescriptor try_create_socket(int type) {
+  return FileDescriptor(socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+}
+
 FileDescriptor create_socket(int type) {
-  return FileDescriptor(
-      check_system_call(socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+  FileDescriptor socket = try_create_socket(type);
+  check_system_call(socket.get(), "socket");
+  return socket;
 }
 
 void bind_socket(const FileDescriptor& socket, const SocketAddress& address) {
@@ -99,7 +105,7 @@ FileDescriptor open_shared_datagram_socket(const SocketAddress& address) {
 }
 
 std::size_t get_route_mtu(const SocketAddress& address) {
-  const FileDescriptor socket = create_socket(SOCK_DGRAM);
+  const FileDescriptor socket = try_create_socket(SOCK_DGRAM);
   const sockaddr_in native = to_sockaddr(address);
   int mtu = kMinIpv4Mtu;
   socklen_t size = sizeof(mtu);
@@ -124,12 +130,16 @@ NodeSockets open_node_sockets(const SocketAddress& address) {
 }
 
 FileDescriptor start_connection(const SocketAddress& address) {
-  FileDescriptor socket = create_socket(SOCK_STREAM);
+  FileDescriptor socket = try_create_socket(SOCK_STREAM);
+  if (!socket.is_open()) return {};
   configure_stream(socket);
   const sockaddr_in native = to_sockaddr(address);
   const int result =
       connect(socket.get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native));
-  return result == 0 || errno == EINPROGRESS ? std::move(socket) : FileDescriptor();
+  if (result != 0 && errno != EINPROGRESS) return {};
+  // If the kernel chooses the port of a dead local peer as the source port, the socket connects to
+  // itself (RFC 9293 section 3.5, simultaneous open) and receives its own messages.
+  return get_local_address(socket) == address ? FileDescriptor() : std::move(socket);
 }
 
 FileDescriptor accept_connection(const FileDescriptor& listener) {

@@ -34,7 +34,7 @@ NodeSockets open_node_sockets(const SocketAddress& address);
 // Returns a closed descriptor if the connection fails at once.
 FileDescriptor start_connection(const SocketAddress& address);
 
-// Returns a closed descriptor if no connection is waiting.
+// Returns a closed descriptor, with errno set, if no connection is waiting or none can be accepted.
 FileDescriptor accept_connection(const FileDescriptor& listener);
 
 // Asks for large kernel buffers, beyond the system's limit if the process may exceed it.

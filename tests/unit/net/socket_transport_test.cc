@@ -1,5 +1,6 @@
 #include "net/socket_transport.h"
 
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <fstream>
@@ -74,6 +75,34 @@ TEST_F(SocketTransportTest, CountsOnlyInputAsBusyTimeWhilePolling) {
   EXPECT_GT(busy_time, 0s);
   for (int round = 0; round < 20; ++round) receiver.transport->run_once(receiver, 1ms);
   EXPECT_EQ(receiver.transport->get_busy_time(), busy_time);
+}
+
+TEST_F(SocketTransportTest, NeitherThrowsNorSpinsWithoutFreeDescriptors) {
+  sender.transport->send_message(receiver.transport->get_id(), make_payload("queued"));
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit exhausted{0, limit.rlim_max};
+  const MonotonicTime start_time = get_monotonic_time();
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &exhausted), 0);
+  receiver.transport->send_message(sender.transport->get_id(), make_payload("lost"));
+  EXPECT_GT(receiver.transport->get_max_payload_bytes(sender.transport->get_id().address), 0);
+  for (int round = 0; round < 10; ++round) receiver.transport->run_once(receiver, 5ms);
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+
+  EXPECT_GE(get_monotonic_time() - start_time, 25ms);
+  EXPECT_EQ(receiver.disconnected.size(), 1);
+  EXPECT_TRUE(run_until([&] { return !receiver.messages.empty(); }));
+}
+
+TEST_F(SocketTransportTest, NeverConnectsToItselfAtThePortOfADeadPeer) {
+  // A refused attempt shows a port that the kernel uses as a source port.
+  const SocketAddress dead_address = receiver.transport->get_id().address;
+  receiver.transport.reset();
+  const SocketAddress address = get_local_address(start_connection(dead_address));
+  for (int attempt = 0; attempt < 50'000; ++attempt) {
+    const FileDescriptor socket = start_connection(address);
+    ASSERT_FALSE(socket.is_open() && get_local_address(socket) == address);
+  }
 }
 
 TEST_F(SocketTransportTest, DeliversMessagesOfAnySizeInOrderAndRepliesOnTheSameConnection) {
