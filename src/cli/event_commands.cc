@@ -134,7 +134,7 @@ int run_events(const EventOptions& options) {
   const EventFilter& filter = options.filter;
   if (!options.public_address && !options.port && !options.time) {
     visit_events(get_events_directory(options), filter,
-                 [](const std::string& line) { fmt::print("{}\n", line); });
+                 [](std::string_view line) { fmt::print("{}\n", line); });
     return kExitSuccess;
   }
   if (!options.public_address || !options.port) {

@@ -40,12 +40,7 @@ int replay_to_cluster(const ReplayCommandArguments& arguments, const FunctionReg
   const std::optional<std::string> error = run_session(session, arguments.skips_record);
   const RecordedStore store{cluster.access.layout.random_seed, chain.bundle,
                             session.take_history()};
-  output.flush_packets();
-  if (error || arguments.skips_record) {
-    remove_record(output.get_record_directory());
-  } else {
-    output.get_record_writer().write_store(store);
-  }
+  if (!error && !arguments.skips_record) output.write_record(session.get_log(), store);
 
   Json summary = make_traffic_summary(chain, session.get_totals());
   add_capture_counts(session.get_replayer(), summary);

@@ -1,9 +1,8 @@
 #include "cli/replay_support.h"
 
-#include <thread>
-
 #include <nlohmann/json.hpp>
 
+#include "base/parallel.h"
 #include "cli/output.h"
 #include "packet/parser.h"
 
@@ -85,7 +84,7 @@ void print_summary(const Json& summary, bool prints_json) {
 }
 
 VerifierOptions make_verifier_options(std::uint64_t record_count) {
-  return {std::max(1U, std::thread::hardware_concurrency()),
+  return {get_usable_cpu_count(),
           [record_count, progress = ProgressPrinter()](std::uint64_t verified_count) mutable {
             progress.report_count("verified", verified_count, record_count);
           }};

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/parallel.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/replay_support.h"
@@ -67,6 +68,7 @@ class Run {
                                     .log_directory = directory_ / "logs",
                                     .clock_mode = ClockMode::kCapture,
                                     .random_seed = kRandomSeed,
+                                    .busy_poll_duration = choose_busy_poll_duration(),
                                     .controller_count = get_controller_count(faults_)});
     const InterruptDelay interrupt;
     ReplaySession session(chain_, std::move(capture_), cluster->get_access(), get_session_options(),
@@ -76,8 +78,7 @@ class Run {
     if (!interrupt.get_flag()) cluster.reset();
     const TrafficTotals traffic = session.get_totals();
     store_.history = session.take_history();
-    output_.flush_packets();
-    if (!verification_.violation) verify_record(traffic, interrupt.get_flag());
+    if (!verification_.violation) verify_log(session.get_log(), traffic, interrupt.get_flag());
 
     Json summary = make_summary(chain_, traffic, cluster_totals_, store_.history.final_snapshots,
                                 verification_);
@@ -85,7 +86,6 @@ class Run {
     output_.write_results(session.get_replayer().take_results(), store_.history);
     output_.write_summary(summary);
     print_summary(summary, arguments_.replay.prints_json);
-    if (!keeps_record_) remove_record(output_.get_record_directory());
     return verification_.is_verified() ? kExitSuccess : kExitFailure;
   }
 
@@ -95,6 +95,18 @@ class Run {
     // A stall that the schedule asks for is no failure.
     for (const Fault& fault : faults_) options.progress_timeout += fault.duration;
     return options;
+  }
+
+  // The replay of a long capture consists of thousands of round trips through idle nodes, which
+  // polling shortens (journal/replay-speed.md). Otherwise it would only take CPU time.
+  Duration choose_busy_poll_duration() const {
+    std::size_t node_count = chain_.config.cluster.store_node_count;
+    for (const FunctionConfig& function : chain_.config.functions) {
+      node_count += function.instance_count;
+    }
+    const bool is_latency_bound = !arguments_.replay.session.replay.packets_per_second &&
+                                  choose_max_skew(capture_.packets, std::nullopt) >= 1s;
+    return is_latency_bound && node_count < get_usable_cpu_count() ? 1ms : 0ms;
   }
 
   void print_input_warnings(const Replayer& replayer) const {
@@ -150,20 +162,20 @@ class Run {
     }
   }
 
-  void verify_record(const TrafficTotals& traffic, const std::atomic<bool>& is_interrupted) {
+  void verify_log(const ReplayLog& log, const TrafficTotals& traffic,
+                  const std::atomic<bool>& is_interrupted) {
     VerifierOptions options = make_verifier_options(traffic.stamped_count);
     options.report_progress = [&, report = options.report_progress](std::uint64_t count) {
       if (is_interrupted) throw ReplayError("the verification was interrupted by a signal");
       report(count);
     };
     try {
-      verification_ =
-          chainkeeper::verify_record(output_.get_record_directory(), store_, chain_, options);
-      keeps_record_ = arguments_.keeps_record || !verification_.is_verified();
+      verification_ = verify_replay(log, store_, chain_, options);
+      if (arguments_.keeps_record || !verification_.is_verified())
+        output_.write_record(log, store_);
     } catch (const ReplayError& error) {
       verification_.violation = error.what();
     }
-    if (keeps_record_) output_.get_record_writer().write_store(store_);
   }
 
   const RunArguments& arguments_;
@@ -175,7 +187,6 @@ class Run {
   RecordedStore store_;
   ClusterTotals cluster_totals_;
   VerificationResult verification_;
-  bool keeps_record_ = false;
 };
 
 }  // namespace

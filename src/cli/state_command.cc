@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "base/parallel.h"
 #include "cli/cluster_session.h"
 #include "cli/commands.h"
 #include "cli/operator_options.h"
@@ -17,14 +18,8 @@ struct StateOptions : OperatorOptions {
   std::optional<IpAddress> address;
 };
 
-Snapshot read_snapshot(ClusterSession& session, const GroupId& group, Duration timeout) {
-  std::optional<Snapshot> result;
-  session.client.get_snapshot_reader().read_snapshot(
-      group, [&](Snapshot&& snapshot) { result = std::move(snapshot); });
-  session.run_until([&] { return result.has_value(); }, timeout,
-                    session.cluster.access.layout.format_group(group) + " sent its state");
-  return std::move(*result);
-}
+// Reading a snapshot takes a round trip for each part, so several are read at once.
+constexpr std::size_t kConcurrentReadCount = 4;
 
 // The rows of a subscriber or of a public address are in one partition. A remote address can be in
 // all of them.
@@ -40,10 +35,53 @@ bool may_have_rows(const StateOptions& options, const RunningCluster& cluster,
   return !is_local || group.index == plan.get_partition(*options.address);
 }
 
-bool is_selected(const StateOptions& options, const Json& row) {
-  return (!options.function || row["function"] == *options.function) &&
-         (!options.table || row["table"] == *options.table) &&
-         (!options.address || mentions_address(format_json_line(row), *options.address));
+TextBlocks format_rows(const StateOptions& options, const LoadedChain& chain, const GroupId& group,
+                       const Snapshot& snapshot, Time latest_time) {
+  TextBlocks rows;
+  std::string line;
+  const std::optional<AddressMatcher> address(options.address);
+  for (std::size_t function = 0; function < chain.types.size(); ++function) {
+    const std::string& name = chain.config.functions[function].name;
+    if (options.function && name != *options.function) continue;
+    StateRowFormatter formatter(name);
+    const auto add_row = [&](std::string_view table, const Json& key, const Json& value) {
+      if (options.table && table != *options.table) return;
+      line.clear();
+      if (options.prints_json) {
+        formatter.append_row(table, key, value, line);
+      } else {
+        fmt::format_to(std::back_inserter(line), "{}  {}  {}  {}\n", name, table, format_cell(key),
+                       format_cell(value));
+      }
+      if (!address || address->is_mentioned(line)) {
+        rows.get_open_block() += line;
+      }
+    };
+    visit_state_rows(chain, function, group, snapshot, latest_time, add_row);
+  }
+  return rows;
+}
+
+// Calls `visit` with the snapshot of each of `groups`, in their order.
+void read_snapshots(ClusterSession& session, std::span<const GroupId> groups, Duration timeout,
+                    const std::function<void(const GroupId&, Snapshot&&)>& visit) {
+  for (; !groups.empty(); groups = groups.subspan(std::min(groups.size(), kConcurrentReadCount))) {
+    std::vector<std::optional<Snapshot>> snapshots(std::min(groups.size(), kConcurrentReadCount));
+    for (std::size_t index = 0; index < snapshots.size(); ++index) {
+      session.client.get_snapshot_reader().read_snapshot(
+          groups[index],
+          [&, index](Snapshot&& snapshot) { snapshots[index] = std::move(snapshot); });
+    }
+    for (std::size_t index = 0; index < snapshots.size(); ++index) {
+      session.run_until(
+          [&] { return snapshots[index].has_value(); }, timeout,
+          session.cluster.access.layout.format_group(groups[index]) + " sent its state");
+    }
+    // `visit` may block on the output, and a read in progress would time out meanwhile.
+    for (std::size_t index = 0; index < snapshots.size(); ++index) {
+      visit(groups[index], std::move(*snapshots[index]));
+    }
+  }
 }
 
 int run_state(const StateOptions& options, const FunctionRegistry& registry) {
@@ -54,27 +92,29 @@ int run_state(const StateOptions& options, const FunctionRegistry& registry) {
   const LoadedChain chain =
       load_chain(fetch_config_bundle(etcd, session.cluster.config_version), registry);
 
-  std::uint64_t row_count = 0;
-  const auto print_row = [&](const Json& row) {
-    if (!is_selected(options, row)) return;
-    ++row_count;
-    if (options.prints_json) return print_json(row);
-    fmt::print("{}  {}  {}  {}\n", format_cell(row["function"]), format_cell(row["table"]),
-               format_cell(row["key"]), format_cell(row["value"]));
-  };
-  // One partition at a time bounds the memory. The shards need only the partitions' times.
-  SnapshotMap shards_and_summaries;
-  for (const GroupId& group : layout.list_groups()) {
-    if (!may_have_rows(options, session.cluster, group)) continue;
-    Snapshot snapshot = read_snapshot(session, group, options.timeout);
+  std::vector<GroupId> groups = layout.list_groups();
+  std::erase_if(groups, [&](const GroupId& group) {
+    return !may_have_rows(options, session.cluster, group);
+  });
+  // The shards need the times of the partitions.
+  std::ranges::stable_partition(groups, &GroupId::is_partition);
+
+  bool has_rows = false;
+  OrderedPipeline<TextBlocks> pipeline([&](const TextBlocks& rows) {
+    has_rows |= !rows.get_blocks().empty();
+    for (const std::string& block : rows.get_blocks()) fmt::print("{}", block);
+  });
+  Time latest_time;
+  read_snapshots(session, groups, options.timeout, [&](const GroupId& group, Snapshot&& snapshot) {
     if (group.is_partition()) {
-      visit_state_rows(chain, {{group, snapshot}}, print_row);
-      snapshot.resize(1);
+      latest_time = std::max(latest_time, read_summary<PartitionSummary>(snapshot).time);
     }
-    shards_and_summaries[group] = std::move(snapshot);
-  }
-  visit_state_rows(chain, shards_and_summaries, print_row);
-  if (row_count == 0 && !options.prints_json) fmt::print("No row matches.\n");
+    pipeline.submit_task([&, group, latest_time, snapshot = std::move(snapshot)] {
+      return format_rows(options, chain, group, snapshot, latest_time);
+    });
+  });
+  pipeline.drain_results();
+  if (!has_rows && !options.prints_json) fmt::print("No row matches.\n");
   return kExitSuccess;
 }
 

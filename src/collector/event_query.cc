@@ -1,7 +1,7 @@
 #include "collector/event_query.h"
 
 #include <cctype>
-#include <fstream>
+#include <cstring>
 #include <map>
 
 #include <absl/time/time.h>
@@ -9,31 +9,22 @@
 #include <nlohmann/json.hpp>
 
 #include "collector/event_archive.h"
+#include "collector/event_scanner.h"
 
 namespace chainkeeper {
 namespace {
 
-// `is_relevant` saves parsing most lines. The collector may be writing the last one.
-void scan_lines(const std::filesystem::path& directory,
-                const std::function<bool(const std::string&)>& is_relevant,
-                const std::function<void(const std::string&, const Json&)>& visit) {
-  if (!std::filesystem::is_directory(directory)) {
-    throw InputError(fmt::format("{}: no collector has written events here", directory.string()));
-  }
-  for (const std::filesystem::path& path : list_event_files(directory)) {
-    std::ifstream file(path);
-    check_system_call(file ? 0 : -1, "cannot read " + path.string());
-    std::string line;
-    for (std::size_t number = 1; std::getline(file, line) && !file.eof(); ++number) {
-      try {
-        if (is_relevant(line)) visit(line, Json::parse(line));
-      } catch (const std::system_error&) {
-        throw;  // From `visit`, and no fault of the line.
-      } catch (const std::exception& error) {
-        throw InputError(fmt::format("{}:{}: {}", path.string(), number, error.what()));
-      }
-    }
-  }
+// Faster than std::string_view::find for JSON, in which the first character of `part` is frequent.
+bool contains_text(std::string_view text, std::string_view part) {
+  return memmem(text.data(), text.size(), part.data(), part.size()) != nullptr;
+}
+
+// Returns the time of a line that starts as the collector's lines do, without parsing the rest.
+std::optional<Time> peek_timestamp(std::string_view line) {
+  constexpr std::string_view kPrefix = R"({"timestamp":")";
+  if (!line.starts_with(kPrefix)) return std::nullopt;
+  line.remove_prefix(kPrefix.size());
+  return parse_time(line.substr(0, line.find('"')));
 }
 
 Time get_timestamp(const Json& event) {
@@ -129,43 +120,51 @@ Time parse_time(std::string_view text) {
   return Time(Duration(absl::ToUnixNanos(time)));
 }
 
-bool mentions_address(std::string_view text, const IpAddress& address) {
-  return contains_token(text, to_string(address), address.is_ipv4()) ||
-         (!address.is_ipv4() &&
-          contains_token(text, format_host_key(get_host_key(address)), false));
+AddressMatcher::AddressMatcher(const IpAddress& address)
+    : address_text_(to_string(address)),
+      host_text_(address.is_ipv4() ? "" : format_host_key(get_host_key(address))) {}
+
+bool AddressMatcher::is_mentioned(std::string_view text) const {
+  const bool is_ipv4 = host_text_.empty();
+  return contains_token(text, address_text_, is_ipv4) ||
+         (!is_ipv4 && contains_token(text, host_text_, is_ipv4));
 }
 
 void visit_events(const std::filesystem::path& directory, const EventFilter& filter,
-                  const std::function<void(const std::string& line)>& visit) {
-  const auto is_relevant = [&](const std::string& line) {
-    return (!filter.event_type || line.find(*filter.event_type) != std::string::npos) &&
-           (!filter.address || mentions_address(line, *filter.address));
+                  const std::function<void(std::string_view line)>& visit) {
+  const std::optional<AddressMatcher> address(filter.address);
+  const auto is_in_range = [&](Time time) {
+    return time >= filter.since.value_or(time) && time < filter.until.value_or(kNever);
   };
-  scan_lines(directory, is_relevant, [&](const std::string& line, const Json& event) {
-    const Time time = get_timestamp(event);
-    if ((!filter.event_type || event.at("event_type") == *filter.event_type) &&
-        time >= filter.since.value_or(time) && time < filter.until.value_or(kNever)) {
-      visit(line);
-    }
-  });
+  // The tests on the text save parsing most lines.
+  const auto is_selected = [&](std::string_view line) {
+    if (filter.event_type && !contains_text(line, *filter.event_type)) return false;
+    if (address && !address->is_mentioned(line)) return false;
+    const std::optional<Time> time = peek_timestamp(line);
+    if (time && !is_in_range(*time)) return false;
+    const Json event = Json::parse(line);
+    return (time || is_in_range(get_timestamp(event))) &&
+           (!filter.event_type || event.at("event_type") == *filter.event_type);
+  };
+  scan_event_lines(directory, is_selected, visit);
 }
 
 // One partition owns the address, so its events are in time order.
 std::vector<PortLease> find_port_leases(const std::filesystem::path& directory,
                                         const IpAddress& public_address, std::uint16_t port) {
   const std::string field = fmt::format(R"("public_ip":"{}")", to_string(public_address));
-  const auto is_relevant = [&](const std::string& line) {
-    return line.find(field) != std::string::npos ||
-           line.find(kClusterStartEvent) != std::string::npos ||
-           line.find(kPartitionRecoveredEvent) != std::string::npos;
+  const auto is_selected = [&](std::string_view line) {
+    return contains_text(line, field) || contains_text(line, kClusterStartEvent) ||
+           contains_text(line, kPartitionRecoveredEvent);
   };
   LeaseHistory history;
-  scan_lines(directory, is_relevant, [&](const std::string& line, const Json& event) {
+  scan_event_lines(directory, is_selected, [&](std::string_view line) {
+    const Json event = Json::parse(line);
     const Json& type = event.at("event_type");
     if (type == kClusterStartEvent) history.handle_cluster_start(event);
     if (type == kPartitionRecoveredEvent) history.handle_recovery(event);
-    if (type == "nat_block" && line.find(field) != std::string::npos &&
-        event.at("first_port") <= port && event.at("last_port") >= port) {
+    if (type == "nat_block" && contains_text(line, field) && event.at("first_port") <= port &&
+        event.at("last_port") >= port) {
       history.handle_block(event);
     }
   });

@@ -16,8 +16,17 @@ namespace chainkeeper {
 // Parses RFC 3339 with a zone, or an EVE timestamp. Throws InputError.
 Time parse_time(std::string_view text);
 
-// Returns whether `text` has `address`, or the /64 of an IPv6 one, and not as part of another.
-bool mentions_address(std::string_view text, const IpAddress& address);
+class AddressMatcher {
+ public:
+  explicit AddressMatcher(const IpAddress& address);
+
+  // Returns whether `text` has the address, or the /64 of an IPv6 one, and not as part of another.
+  bool is_mentioned(std::string_view text) const;
+
+ private:
+  std::string address_text_;
+  std::string host_text_;  // Empty for IPv4.
+};
 
 // An absent field matches every event.
 struct EventFilter {
@@ -31,7 +40,7 @@ struct EventFilter {
 
 // Calls `visit` with each matching line, without its newline, in the order of collection.
 void visit_events(const std::filesystem::path& directory, const EventFilter& filter,
-                  const std::function<void(const std::string& line)>& visit);
+                  const std::function<void(std::string_view line)>& visit);
 
 // A time during which a subscriber had a block of public ports.
 struct PortLease {

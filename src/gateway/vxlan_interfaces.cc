@@ -102,7 +102,7 @@ class VxlanInterfaces final : public Interfaces {
     const MutableByteView datagram =
         socket_.append_datagram(options_[side].peer, sizeof(header) + payload.size());
     store_unaligned(datagram.data(), header);
-    std::ranges::copy(payload, datagram.begin() + sizeof(header));
+    std::copy_n(payload.data(), payload.size(), datagram.data() + sizeof(header));
   }
 
   BySide<VxlanOptions> options_;

@@ -127,6 +127,24 @@ void add_frame(const Frame& frame, Capture& capture) {
   }
 }
 
+// The position of a header is known only from the one before, so each would be a cache miss.
+void prefetch_following_frames(ByteView file, const Frame& frame) {
+  constexpr std::size_t kDistanceBytes = 8192;
+  const std::size_t start = frame.bytes.data() - file.data() + kDistanceBytes;
+  if (start + frame.bytes.size() <= file.size()) {
+    prefetch_range(file.subspan(start, frame.bytes.size()));
+  }
+}
+
+// Extrapolates from the frames before `frame`, because doubling would copy the whole array.
+void reserve_packets(ByteView file, const Frame& frame, std::vector<CapturedPacket>& packets) {
+  constexpr std::size_t kMinSampleCount = 65'536;
+  if (packets.size() < kMinSampleCount) return;
+  const double read_share =
+      static_cast<double>(frame.bytes.data() - file.data()) / static_cast<double>(file.size());
+  packets.reserve(static_cast<std::size_t>(1.5 * static_cast<double>(packets.size()) / read_share));
+}
+
 std::string_view describe_unknown_format(ByteView bytes) {
   if (bytes.empty()) return "the file is empty";
   if (get_text(bytes).starts_with("\x1f\x8b")) {
@@ -150,8 +168,13 @@ Capture parse_capture(const std::string& path, ByteView bytes) {
   }
   Capture capture;
   try {
-    (is_pcap(bytes) ? visit_pcap_frames : visit_pcapng_frames)(
-        bytes, [&](const Frame& frame) { add_frame(frame, capture); });
+    (is_pcap(bytes) ? visit_pcap_frames : visit_pcapng_frames)(bytes, [&](const Frame& frame) {
+      prefetch_following_frames(bytes, frame);
+      if (capture.packets.size() == capture.packets.capacity()) {
+        reserve_packets(bytes, frame, capture.packets);
+      }
+      add_frame(frame, capture);
+    });
   } catch (const DecodeError& error) {
     throw InputError(
         fmt::format("{}: frame {}: {}", path, count_frames(capture) + 1, error.what()));

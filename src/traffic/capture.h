@@ -13,6 +13,13 @@
 
 namespace chainkeeper {
 
+inline void prefetch_range(ByteView bytes) {
+  constexpr std::size_t kLineBytes = 64;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kLineBytes) {
+    __builtin_prefetch(bytes.data() + offset);
+  }
+}
+
 // An IP packet without its link-layer header and padding. It may be malformed.
 struct CapturedPacket {
   const std::uint8_t* data = nullptr;
@@ -24,11 +31,7 @@ struct CapturedPacket {
 
   // Starts loading the first `max_byte_count` bytes into the CPU cache.
   void prefetch_bytes(std::size_t max_byte_count) const {
-    constexpr std::size_t kCacheLineBytes = 64;
-    for (std::size_t offset = 0; offset < std::min<std::size_t>(byte_count, max_byte_count);
-         offset += kCacheLineBytes) {
-      __builtin_prefetch(data + offset);
-    }
+    prefetch_range({data, std::min<std::size_t>(byte_count, max_byte_count)});
   }
 };
 
@@ -37,6 +40,19 @@ inline void prefetch_later_header(std::span<const CapturedPacket> packets, std::
   constexpr std::size_t kDistance = 16;
   constexpr std::size_t kHeaderBytes = 128;
   if (index + kDistance < packets.size()) packets[index + kDistance].prefetch_bytes(kHeaderBytes);
+}
+
+// For a pass over the packets of one partition, which are scattered over the capture, so that each
+// is a cache miss. `get_index(distance)` returns the index of a later packet of the pass, which has
+// `remaining_count` left.
+template <typename IndexGetter>
+void prefetch_scattered_packets(std::span<const CapturedPacket> packets,
+                                std::size_t remaining_count, IndexGetter get_index,
+                                std::size_t max_byte_count = 1536) {
+  constexpr std::size_t kDistance = 6;
+  if (remaining_count <= 2 * kDistance) return;
+  __builtin_prefetch(&packets[get_index(2 * kDistance)]);
+  packets[get_index(kDistance)].prefetch_bytes(max_byte_count);
 }
 
 struct Capture {

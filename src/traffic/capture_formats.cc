@@ -11,8 +11,6 @@ namespace {
 
 constexpr std::int64_t kNanosecondsPerSecond = 1'000'000'000;
 
-constexpr std::uint32_t kMicrosecondMagic = 0xa1b2c3d4;
-constexpr std::uint32_t kNanosecondMagic = 0xa1b23c4d;
 constexpr std::size_t kPcapHeaderBytes = 24;
 constexpr std::size_t kPcapRecordHeaderBytes = 16;
 

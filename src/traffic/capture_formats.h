@@ -8,6 +8,10 @@
 
 namespace chainkeeper {
 
+// The first four bytes of a pcap file, by the resolution of its timestamps.
+inline constexpr std::uint32_t kMicrosecondMagic = 0xa1b2c3d4;
+inline constexpr std::uint32_t kNanosecondMagic = 0xa1b23c4d;
+
 struct Frame {
   ByteView bytes;
   std::uint32_t original_byte_count = 0;

@@ -1,33 +1,44 @@
 #include "traffic/capture_writer.h"
 
-#include <pcap/pcap.h>
-
 #include <ratio>
+
+#include "traffic/capture_formats.h"
 
 namespace chainkeeper {
 namespace {
 
-constexpr int kSnapLength = 65535;
+struct PcapFileHeader {
+  std::uint32_t magic = 0;
+  std::uint16_t major_version = 2;
+  std::uint16_t minor_version = 4;
+  std::array<std::uint32_t, 2> reserved{};
+  std::uint32_t snap_length = 65535;
+  std::uint32_t link_type = 101;  // Raw IP.
+};
+
+struct PcapFrameHeader {
+  std::uint32_t seconds = 0;
+  std::uint32_t fraction = 0;
+  std::uint32_t captured_byte_count = 0;
+  std::uint32_t original_byte_count = 0;
+};
 
 }  // namespace
 
 CaptureWriter::CaptureWriter(const std::filesystem::path& path, bool has_nanosecond_times)
     : file_(path), has_nanosecond_times_(has_nanosecond_times) {
-  const std::unique_ptr<pcap_t, void (*)(pcap_t*)> format(
-      pcap_open_dead_with_tstamp_precision(
-          DLT_RAW, kSnapLength,
-          has_nanosecond_times ? PCAP_TSTAMP_PRECISION_NANO : PCAP_TSTAMP_PRECISION_MICRO),
-      pcap_close);
-  dumper_ = pcap_dump_fopen(format.get(), file_.get_stream());
+  file_.write(
+      get_bytes(PcapFileHeader{has_nanosecond_times ? kNanosecondMagic : kMicrosecondMagic}));
 }
 
 void CaptureWriter::write_packet(Time time, ByteView packet) {
   const std::int64_t nanoseconds = time.time_since_epoch().count();
-  pcap_pkthdr header{};
-  header.ts.tv_sec = nanoseconds / std::nano::den;
-  header.ts.tv_usec = nanoseconds % std::nano::den / (has_nanosecond_times_ ? 1 : 1000);
-  header.caplen = header.len = packet.size();
-  pcap_dump(reinterpret_cast<u_char*>(dumper_), &header, packet.data());
+  const auto fraction = static_cast<std::uint32_t>(nanoseconds % std::nano::den);
+  const auto byte_count = static_cast<std::uint32_t>(packet.size());
+  file_.write(get_bytes(PcapFrameHeader{static_cast<std::uint32_t>(nanoseconds / std::nano::den),
+                                        has_nanosecond_times_ ? fraction : fraction / 1000,
+                                        byte_count, byte_count}));
+  file_.write(packet);
 }
 
 }  // namespace chainkeeper

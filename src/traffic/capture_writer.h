@@ -6,8 +6,6 @@
 #include "chainkeeper/time.h"
 #include "traffic/output_file.h"
 
-struct pcap_dumper;
-
 namespace chainkeeper {
 
 // Writes a pcap file of raw IP packets.
@@ -24,7 +22,6 @@ class CaptureWriter {
  private:
   OutputFile file_;
   bool has_nanosecond_times_;
-  pcap_dumper* dumper_;  // It holds nothing but the stream of `file_`.
 };
 
 }  // namespace chainkeeper

@@ -8,10 +8,24 @@
 #include <system_error>
 
 #include "base/byte_writer.h"
+#include "base/parallel.h"
 #include "chainkeeper/config.h"
 #include "net/file_descriptor.h"
 
 namespace chainkeeper {
+namespace {
+
+// Unlike MAP_POPULATE, this reads a file that is not cached on every CPU.
+void populate_mapping(std::uint8_t* address, std::size_t byte_count) {
+  constexpr std::size_t kTaskBytes = std::size_t{64} << 20U;
+  madvise(address, byte_count, MADV_HUGEPAGE);
+  run_in_parallel((byte_count + kTaskBytes - 1) / kTaskBytes, [&](std::size_t task) {
+    madvise(address + task * kTaskBytes, std::min(kTaskBytes, byte_count - task * kTaskBytes),
+            MADV_POPULATE_READ);
+  });
+}
+
+}  // namespace
 
 MappedFile::MappedFile(const std::filesystem::path& path) {
   const auto require = [&](bool succeeded) {
@@ -26,8 +40,9 @@ MappedFile::MappedFile(const std::filesystem::path& path) {
   require(fstat(descriptor, &status) == 0);
   if (S_ISREG(status.st_mode) && status.st_size > 0) {
     const std::size_t byte_count = status.st_size;
-    void* address = mmap(nullptr, byte_count, PROT_READ, MAP_PRIVATE | MAP_POPULATE, descriptor, 0);
+    void* address = mmap(nullptr, byte_count, PROT_READ, MAP_PRIVATE, descriptor, 0);
     require(address != MAP_FAILED);
+    populate_mapping(static_cast<std::uint8_t*>(address), byte_count);
     owner_ = {address, [byte_count](void* mapping) { munmap(mapping, byte_count); }};
     bytes_ = {static_cast<const std::uint8_t*>(address), byte_count};
     return;

@@ -1,7 +1,6 @@
 #include "traffic/record_directory.h"
 
-#include <deque>
-
+#include "traffic/mapped_file.h"
 #include "verify/recorded_source.h"
 
 namespace chainkeeper {
@@ -11,20 +10,15 @@ constexpr std::string_view kPacketsFileName = "packets.bin";
 constexpr std::string_view kStoreFileName = "store.bin";
 constexpr std::string_view kMagic = "chainkeeper record\n";
 // Raise it when the encoding, or a table or a result of a built-in function, changes.
-constexpr std::uint32_t kFormatVersion = 1;
-constexpr std::size_t kChunkBytes = std::size_t{64} << 10U;
+constexpr std::uint32_t kFormatVersion = 2;
 
-struct ChunkHeader {
-  std::uint32_t partition = 0;
-  std::uint32_t byte_count = 0;
-};
-
-OutputFile create_record_file(const std::filesystem::path& directory, std::string_view name) {
-  create_output_directory(directory);
-  OutputFile file(directory / name);
+void write_record_file(const std::filesystem::path& path,
+                       const std::function<void(OutputFile&)>& write_content) {
+  OutputFile file(path);
   file.write(kMagic);
-  file.write(get_text(get_bytes(kFormatVersion)));
-  return file;
+  file.write(get_bytes(kFormatVersion));
+  write_content(file);
+  file.flush();
 }
 
 // Calls `parse(ByteReader&)` for the content after the header, and returns the mapping.
@@ -48,40 +42,30 @@ MappedFile read_record_file(const std::filesystem::path& path, Parser parse) {
   return file;
 }
 
+VerificationResult verify_sources(
+    const std::function<std::unique_ptr<PartitionSource>(std::uint32_t partition)>& make_source,
+    const RecordedStore& store, const LoadedChain& chain, const VerifierOptions& options) {
+  // The verifier uses neither the clock mode nor the cluster's ID.
+  const ClusterLayout layout =
+      make_cluster_layout(chain.config, chain.version, ClockMode::kCapture, 0, store.random_seed);
+  std::vector<std::unique_ptr<PartitionSource>> owners(layout.partition_count);
+  std::vector<PartitionSource*> sources(layout.partition_count);
+  for (std::uint32_t partition = 0; partition < layout.partition_count; ++partition) {
+    owners[partition] = make_source(partition);
+    sources[partition] = owners[partition].get();
+  }
+  return verify_history(layout, std::array{&chain}, sources, store.history, options);
+}
+
 }  // namespace
 
-RecordWriter::RecordWriter(const std::filesystem::path& directory, std::uint32_t partition_count)
-    : directory_(directory),
-      packets_file_(create_record_file(directory, kPacketsFileName)),
-      open_chunks_(partition_count) {
-  std::filesystem::remove(directory / kStoreFileName);
-}
-
-void RecordWriter::add_entry(std::uint32_t partition, const Record& record,
-                             const Outcome& outcome) {
-  write_history_entry(open_chunks_[partition], record, outcome);
-  if (open_chunks_[partition].size() >= kChunkBytes) write_chunk(partition);
-}
-
-void RecordWriter::flush_packets() {
-  for (std::uint32_t partition = 0; partition < open_chunks_.size(); ++partition) {
-    if (!open_chunks_[partition].empty()) write_chunk(partition);
-  }
-  packets_file_.flush();
-}
-
-void RecordWriter::write_store(const RecordedStore& store) const {
-  OutputFile file = create_record_file(directory_, kStoreFileName);
-  file.write(get_text(encode_to_bytes(store).get_view()));
-  file.flush();
-}
-
-void RecordWriter::write_chunk(std::uint32_t partition) {
-  ByteWriter& chunk = open_chunks_[partition];
-  packets_file_.write(
-      get_text(get_bytes(ChunkHeader{partition, static_cast<std::uint32_t>(chunk.size())})));
-  packets_file_.write(get_text(chunk.get_view()));
-  chunk.clear();
+void write_record_directory(const std::filesystem::path& directory, const ReplayLog& log,
+                            const RecordedStore& store) {
+  create_output_directory(directory);
+  write_record_file(directory / kPacketsFileName,
+                    [&](OutputFile& file) { log.write_entries(file); });
+  write_record_file(directory / kStoreFileName,
+                    [&](OutputFile& file) { file.write(encode_to_bytes(store).get_view()); });
 }
 
 bool has_record(const std::filesystem::path& directory) {
@@ -105,30 +89,24 @@ RecordedStore read_recorded_store(const std::filesystem::path& directory) {
 
 VerificationResult verify_record(const std::filesystem::path& directory, const RecordedStore& store,
                                  const LoadedChain& chain, const VerifierOptions& options) {
-  // The verifier uses neither the clock mode nor the cluster's ID.
-  const ClusterLayout layout =
-      make_cluster_layout(chain.config, chain.version, ClockMode::kCapture, 0, store.random_seed);
-  std::vector<std::vector<ByteView>> chunks(layout.partition_count);
+  std::vector<ByteView> entries(chain.config.cluster.partition_count);
   const MappedFile file = read_record_file(directory / kPacketsFileName, [&](ByteReader& reader) {
-    if (store.history.partitions.size() != chunks.size()) {
+    if (store.history.partitions.size() != entries.size()) {
       throw DecodeError(fmt::format("{} has {} event logs for {} partitions", kStoreFileName,
-                                    store.history.partitions.size(), chunks.size()));
+                                    store.history.partitions.size(), entries.size()));
     }
-    while (!reader.is_at_end()) {
-      const auto header = reader.read<ChunkHeader>();
-      if (header.partition >= chunks.size()) {
-        throw DecodeError(fmt::format("a chunk names partition {}", header.partition));
-      }
-      chunks[header.partition].push_back(reader.read_bytes(header.byte_count));
-    }
+    for (ByteView& bytes : entries) bytes = reader.read_bytes(reader.read<std::uint64_t>());
+    if (!reader.is_at_end()) throw DecodeError("bytes follow the last partition");
   });
-  std::deque<RecordedSource> sources;
-  std::vector<PartitionSource*> source_pointers;
-  source_pointers.reserve(chunks.size());
-  for (std::vector<ByteView>& partition_chunks : chunks) {
-    source_pointers.push_back(&sources.emplace_back(std::move(partition_chunks)));
-  }
-  return verify_history(layout, std::array{&chain}, source_pointers, store.history, options);
+  return verify_sources(
+      [&](std::uint32_t partition) { return std::make_unique<RecordedSource>(entries[partition]); },
+      store, chain, options);
+}
+
+VerificationResult verify_replay(const ReplayLog& log, const RecordedStore& store,
+                                 const LoadedChain& chain, const VerifierOptions& options) {
+  return verify_sources([&](std::uint32_t partition) { return log.make_source(partition); }, store,
+                        chain, options);
 }
 
 }  // namespace chainkeeper

@@ -8,6 +8,8 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kIdleWait = 5ms;
+// Outcomes that arrive together are handled within a few microseconds.
+constexpr std::size_t kOutcomesPerClockRead = 8;
 
 std::chrono::duration<double> to_seconds(Duration duration) { return duration; }
 
@@ -27,17 +29,18 @@ ReplaySession::ReplaySession(const LoadedChain& chain, Capture capture, const Cl
       transport_(options.listen_address),
       client_(transport_, access),
       edge_(client_.get_edge()),
-      replayer_(
-          chain, std::move(capture), get_replay_options(options.replay, layout_), *this,
-          [&output,
-           knows_times = options.is_new_cluster && layout_.clock_mode == ClockMode::kCapture](
-              std::uint32_t partition, Record record, const Outcome& outcome, bool is_egress) {
-            if (!knows_times) record.time = outcome.time;
-            output.add_outcome(partition, record, outcome, is_egress);
-          }),
+      replayer_(chain, std::move(capture), get_replay_options(options.replay, layout_), *this,
+                [this, &output](std::uint32_t partition, const SentPacket& packet,
+                                const Outcome& outcome, bool is_egress) {
+                  log_.add_entry(partition, packet, outcome);
+                  output.add_outcome(outcome, is_egress);
+                }),
+      log_(replayer_, layout_.partition_count,
+           options.is_new_cluster && layout_.clock_mode == ClockMode::kCapture),
       collector_(std::in_place, client_, layout_, options.acknowledges_events) {
   edge_.set_outcome_handler([this](std::uint32_t partition, const Outcome& outcome) {
-    replayer_.handle_outcome(partition, outcome, get_monotonic_time());
+    if (step_outcome_count_++ % kOutcomesPerClockRead == 0) outcome_time_ = get_monotonic_time();
+    replayer_.handle_outcome(partition, outcome, outcome_time_);
   });
 }
 
@@ -104,6 +107,7 @@ StoreHistory ReplaySession::take_history() { return std::move(collector_->get_hi
 
 void ReplaySession::drive_client(Duration max_wait) {
   if (is_interrupted_) throw ReplayError("interrupted by a signal");
+  step_outcome_count_ = 0;
   transport_.run_once(client_, max_wait);
 }
 

@@ -52,6 +52,7 @@ class ReplaySession : private RecordSink {
   void read_final_state();
 
   Replayer& get_replayer() { return replayer_; }
+  const ReplayLog& get_log() const { return log_; }
   TrafficTotals get_totals();
   StoreHistory take_history();
 
@@ -78,8 +79,11 @@ class ReplaySession : private RecordSink {
   ClusterClient client_;
   EdgeClient& edge_;
   Replayer replayer_;
+  ReplayLog log_;
   std::optional<HistoryCollector> collector_;
   ProgressPrinter progress_;
+  std::size_t step_outcome_count_ = 0;  // In the current call of drive_client.
+  MonotonicTime outcome_time_;
 };
 
 }  // namespace chainkeeper

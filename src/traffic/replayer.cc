@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/parallel.h"
 #include "packet/parser.h"
 #include "packet/rewrite.h"
 #include "traffic/fragment_hoisting.h"
@@ -15,15 +16,41 @@ using Status = PacketResult::Status;
 constexpr std::size_t kMaxPollPacketCount = 2048;
 constexpr Duration kStallTimeout = 20ms;
 
-// The packets of one partition are scattered over the capture, so each is a cache miss.
-constexpr std::size_t kPrefetchDistance = 4;
-constexpr std::size_t kPrefetchBytes = 512;
+constexpr std::size_t kPrefetchDistance = 8;
+constexpr std::size_t kHeaderPrefetchBytes = 128;
+constexpr std::size_t kRoutingTaskPacketCount = 65'536;
 
-void write_body(ByteView original, const ReplyDecision& decision, MutableByteView body) {
-  std::ranges::copy(original, body.begin());
-  if (decision.action == ReplyAction::kReaddress) {
-    rewrite_local_endpoint(body, Direction::kInbound, decision.address, decision.port);
+// The partitions that a packet of the capture passes.
+struct PacketRoute {
+  std::uint16_t partition = 0;
+  std::optional<std::uint16_t> hairpin_partition;
+  Direction direction = Direction::kOutbound;
+};
+
+PacketRoute route_packet(const AddressPlan& plan, ByteView bytes) {
+  Packet packet;
+  parse_packet(bytes, Direction::kOutbound, packet);
+  const bool is_outbound = plan.is_subscriber(packet.get_source_address());
+  PacketRoute route{.direction = is_outbound ? Direction::kOutbound : Direction::kInbound};
+  route.partition = steer_packet(plan, bytes, route.direction);
+  const IpAddress& destination = packet.get_destination_address();
+  if (is_outbound && (plan.is_subscriber(destination) || plan.find_public_index(destination))) {
+    route.hairpin_partition = steer_packet(plan, bytes, Direction::kInbound);
   }
+  return route;
+}
+
+std::vector<PacketRoute> route_packets(const AddressPlan& plan,
+                                       std::span<const CapturedPacket> packets) {
+  std::vector<PacketRoute> routes(packets.size());
+  run_in_parallel(packets.size() / kRoutingTaskPacketCount + 1, [&](std::size_t task) {
+    const std::size_t end = std::min(packets.size(), (task + 1) * kRoutingTaskPacketCount);
+    for (std::size_t index = task * kRoutingTaskPacketCount; index < end; ++index) {
+      prefetch_later_header(packets, index);
+      routes[index] = route_packet(plan, packets[index].get_bytes());
+    }
+  });
+  return routes;
 }
 
 }  // namespace
@@ -34,10 +61,12 @@ Replayer::Replayer(const LoadedChain& chain, Capture capture, const ReplayOption
       options_(options),
       sink_(sink),
       observe_(std::move(observe)),
-      replies_(chain),
-      partitions_(chain.config.cluster.partition_count) {
+      partitions_(chain.config.cluster.partition_count,
+                  Partition{ReplyTable(chain.config.plan, find_mapping_timeout(chain))}) {
   hoist_first_fragments(capture_.packets);
   assign_passes(chain.config.plan);
+  run_in_parallel(partitions_.size(),
+                  [&](std::size_t index) { resolve_flows(partitions_[index]); });
   for (Partition& partition : partitions_) partition.completed_time = get_next_time(partition);
   const bool has_shards =
       std::ranges::any_of(chain.config.functions,
@@ -70,23 +99,16 @@ void Replayer::handle_outcome(std::uint32_t partition_index, const Outcome& outc
   partition.completed_time = std::max(partition.completed_time, record.time);
   partition.position.advance(outcome);
   if (record.pass.kind == RecordKind::kTick) return;
-  if (partition.pending.size() > 2 * kPrefetchDistance) {
-    const Pass& later = partition.pending[kPrefetchDistance].pass;
-    capture_.packets[later.packet_index].prefetch_bytes(kPrefetchBytes);
-    prefetch_entries(partition.pending[2 * kPrefetchDistance].pass);
+  if (partition.pending.size() > kPrefetchDistance) {
+    prefetch_pass_state(partition, partition.pending[kPrefetchDistance].pass);
   }
-
-  ByteView body = get_original_body(record.pass);
-  if (record.decision.action == ReplyAction::kReaddress) {
-    readdressed_body_.clear();
-    write_body(body, record.decision, {readdressed_body_.extend(body.size()), body.size()});
-    body = readdressed_body_.get_view();
-  }
-  observe_(partition_index, {record.pass.kind, record.time, body}, outcome,
+  observe_(partition_index, record.get_packet(), outcome,
            outcome.verdict == Verdict::kForward && !record.pass.reenters);
   visit_generated_packets(outcome, [&](Direction, ByteView) { ++totals_.generated_count; });
-  replies_.handle_outcome(record.flow_index, outcome);
-  finish_pass(record.pass, outcome, now);
+  if (record.pass.kind == RecordKind::kOutboundPacket) {
+    partition.replies.handle_outcome(record.pass.flow, outcome);
+  }
+  finish_pass(record, outcome, now);
 }
 
 bool Replayer::is_finished() const {
@@ -126,6 +148,15 @@ TrafficTotals Replayer::get_totals() const {
   return totals;
 }
 
+void Replayer::write_body(const SentPacket& packet, MutableByteView body) const {
+  // std::ranges::copy of libstdc++ 12 does not call memmove for spans.
+  std::copy_n(get_original_body(packet.packet_index, packet.kind).data(), body.size(), body.data());
+  const ReplyDecision& decision = packet.decision;
+  if (decision.action == ReplyAction::kReaddress) {
+    rewrite_local_endpoint(body, Direction::kInbound, decision.address, decision.port);
+  }
+}
+
 std::vector<PacketResult> Replayer::take_results() {
   if (!std::ranges::is_sorted(results_, {}, &PacketResult::frame_index)) {
     std::ranges::sort(results_, {}, &PacketResult::frame_index);
@@ -136,25 +167,41 @@ std::vector<PacketResult> Replayer::take_results() {
 // The second pass of a hairpinned packet gets its position now, so that the position does not
 // depend on when the first pass ends.
 void Replayer::assign_passes(const AddressPlan& plan) {
-  results_.reserve(capture_.packets.size());
-  for (std::uint32_t index = 0; index < capture_.packets.size(); ++index) {
-    prefetch_later_header(capture_.packets, index);
-    const ByteView bytes = capture_.packets[index].get_bytes();
-    Packet packet;
-    parse_packet(bytes, Direction::kOutbound, packet);
-    const bool is_outbound = plan.is_subscriber(packet.get_source_address());
-    const Direction direction = is_outbound ? Direction::kOutbound : Direction::kInbound;
-    const IpAddress& destination = packet.get_destination_address();
-    const bool reenters =
-        is_outbound && (plan.is_subscriber(destination) || plan.find_public_index(destination));
-    const std::uint32_t partition = steer_packet(plan, bytes, direction);
-    results_.push_back({.frame_index = capture_.packets[index].frame_index,
-                        .partition = static_cast<std::uint16_t>(partition)});
-    partitions_[partition].passes.push_back({index, get_record_kind(direction), reenters});
-    if (!reenters) continue;
-    partitions_[steer_packet(plan, bytes, Direction::kInbound)].passes.push_back(
-        {index, RecordKind::kHairpinPacket});
+  const std::vector<PacketRoute> routes = route_packets(plan, capture_.packets);
+  std::vector<std::size_t> pass_counts(partitions_.size());
+  for (const PacketRoute& route : routes) {
+    ++pass_counts[route.partition];
+    if (route.hairpin_partition) ++pass_counts[*route.hairpin_partition];
   }
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    partitions_[index].passes.reserve(pass_counts[index]);
+  }
+  results_.reserve(routes.size());
+  for (std::uint32_t index = 0; index < routes.size(); ++index) {
+    const auto& [partition, hairpin_partition, direction] = routes[index];
+    results_.push_back(
+        {.frame_index = capture_.packets[index].frame_index, .partition = partition});
+    partitions_[partition].passes.push_back(
+        {index, get_record_kind(direction), hairpin_partition.has_value()});
+    if (hairpin_partition) {
+      partitions_[*hairpin_partition].passes.push_back({index, RecordKind::kHairpinPacket});
+    }
+  }
+}
+
+void Replayer::resolve_flows(Partition& partition) const {
+  std::vector<Pass>& passes = partition.passes;
+  for (std::size_t index = 0; index < passes.size(); ++index) {
+    prefetch_scattered_packets(
+        capture_.packets, passes.size() - index,
+        [&](std::size_t distance) { return passes[index + distance].packet_index; },
+        kHeaderPrefetchBytes);
+    Pass& pass = passes[index];
+    if (pass.kind == RecordKind::kHairpinPacket) continue;
+    pass.flow = partition.replies.resolve_packet(capture_.packets[pass.packet_index].get_bytes(),
+                                                 get_direction(pass.kind));
+  }
+  partition.replies.finish_resolving();
 }
 
 // Returns the time at which the next packet is due.
@@ -209,10 +256,11 @@ void Replayer::send_passes(std::uint32_t partition_index, Time time_limit, Monot
       return;
     }
     has_advanced_ = true;
-    if (const std::size_t later = partition.next_pass_index + kPrefetchDistance; later < end) {
-      capture_.packets[partition.passes[later].packet_index].prefetch_bytes(kPrefetchBytes);
-      prefetch_entries(partition.passes[std::min(later + kPrefetchDistance, end - 1)]);
-    }
+    const std::span<const Pass> rest =
+        std::span(partition.passes).subspan(partition.next_pass_index);
+    prefetch_scattered_packets(capture_.packets, rest.size(),
+                               [&](std::size_t distance) { return rest[distance].packet_index; });
+    if (rest.size() > kPrefetchDistance) prefetch_pass_state(partition, rest[kPrefetchDistance]);
   }
 }
 
@@ -220,17 +268,18 @@ void Replayer::send_passes(std::uint32_t partition_index, Time time_limit, Monot
 bool Replayer::send_pass(std::uint32_t partition_index, const Pass& pass, MonotonicTime now) {
   const CapturedPacket& packet = capture_.packets[pass.packet_index];
   PacketResult& result = results_[pass.packet_index];
+  ReplyTable& replies = partitions_[partition_index].replies;
   PendingRecord record{pass, packet.time};
   if (pass.kind == RecordKind::kHairpinPacket) {
     if (!hairpin_bodies_.contains(pass.packet_index)) return result.status > Status::kInFlight;
     ++hairpinned_count_;
   } else {
     if (pass.kind == RecordKind::kOutboundPacket) {
-      record.flow_index = replies_.add_outbound_packet(
-          packet.get_bytes(),
-          options_.clock_mode == ClockMode::kCapture ? packet.time : Time{now.time_since_epoch()});
+      replies.add_outbound_packet(pass.flow, options_.clock_mode == ClockMode::kCapture
+                                                 ? packet.time
+                                                 : Time{now.time_since_epoch()});
     } else {
-      record.decision = replies_.decide_inbound_packet(packet.get_bytes());
+      record.decision = replies.decide_inbound_packet(pass.flow, packet.get_bytes());
     }
     if (record.decision.action == ReplyAction::kHold) return false;
     ++handled_count_;
@@ -266,33 +315,34 @@ void Replayer::send_ticks(const SkewLimit& limit, MonotonicTime now) {
   }
 }
 
-void Replayer::append_record(std::uint32_t partition_index, const PendingRecord& record,
+void Replayer::append_record(std::uint32_t partition_index, PendingRecord record,
                              MonotonicTime now) {
-  const ByteView original = get_original_body(record.pass);
-  write_body(original, record.decision,
-             sink_.append_record(partition_index, record.pass.kind, record.time, original.size()));
+  record.byte_count = get_original_body(record.pass.packet_index, record.pass.kind).size();
+  const SentPacket packet = record.get_packet();
+  write_body(packet,
+             sink_.append_record(partition_index, packet.kind, record.time, packet.byte_count));
   Partition& partition = partitions_[partition_index];
   if (partition.pending.empty()) partition.progress_time = now;
   partition.pending.push_back(record);
   partition.sent_time = record.time;
 }
 
-void Replayer::prefetch_entries(const Pass& pass) const {
-  __builtin_prefetch(&capture_.packets[pass.packet_index]);
+void Replayer::prefetch_pass_state(const Partition& partition, const Pass& pass) const {
+  if (pass.kind == RecordKind::kTick) return;
   __builtin_prefetch(&results_[pass.packet_index]);
+  partition.replies.prefetch_binding(pass.flow);
 }
 
-ByteView Replayer::get_original_body(const Pass& pass) const {
-  if (pass.kind == RecordKind::kTick) return {};
-  if (pass.kind == RecordKind::kHairpinPacket) return hairpin_bodies_.at(pass.packet_index);
-  return capture_.packets[pass.packet_index].get_bytes();
+ByteView Replayer::get_original_body(std::uint32_t packet_index, RecordKind kind) const {
+  if (kind == RecordKind::kTick) return {};
+  if (kind == RecordKind::kHairpinPacket) return hairpin_bodies_.at(packet_index);
+  return capture_.packets[packet_index].get_bytes();
 }
 
-void Replayer::finish_pass(const Pass& pass, const Outcome& outcome, MonotonicTime now) {
+void Replayer::finish_pass(const PendingRecord& record, const Outcome& outcome, MonotonicTime now) {
+  const Pass& pass = record.pass;
   PacketResult& result = results_[pass.packet_index];
-  if (pass.kind == RecordKind::kHairpinPacket) {
-    hairpin_bodies_.erase(pass.packet_index);
-  } else if (outcome.verdict != Verdict::kLost) {
+  if (pass.kind != RecordKind::kHairpinPacket && outcome.verdict != Verdict::kLost) {
     result.sequence = outcome.sequence;
   }
   if (pass.reenters && outcome.verdict == Verdict::kForward) {
@@ -307,7 +357,7 @@ void Replayer::finish_pass(const Pass& pass, const Outcome& outcome, MonotonicTi
   result.egress_index = totals_.forwarded_count;
   totals_.duration = now - *start_time_;
   result.latency = totals_.duration - result.latency;
-  totals_.add_outcome(outcome, capture_.packets[pass.packet_index].byte_count, result.latency);
+  totals_.add_outcome(outcome, record.byte_count, result.latency);
 }
 
 }  // namespace chainkeeper

@@ -46,13 +46,21 @@ struct PacketResult {
   std::uint8_t drop_reason = 0;
 };
 
+// One pass of a packet through the chain, as it was sent.
+struct SentPacket {
+  std::uint32_t packet_index = 0;
+  ReplyDecision decision;
+  std::uint16_t byte_count = 0;
+  RecordKind kind = RecordKind::kTick;
+};
+
 // Sends a capture through a cluster, and plays its remote hosts. It performs no I/O. Which records
 // a partition gets, in which order and with which times, does not depend on the timing of outcomes.
 class Replayer {
  public:
-  // Receives each record other than a tick, as it was sent. `is_egress` says that `outcome.packet`
+  // Receives each record other than a tick. `is_egress` says that `outcome.packet`
   // leaves the chain for good.
-  using Observer = std::function<void(std::uint32_t partition, const Record& record,
+  using Observer = std::function<void(std::uint32_t partition, const SentPacket& packet,
                                       const Outcome& outcome, bool is_egress)>;
 
   Replayer(const LoadedChain& chain, Capture capture, const ReplayOptions& options,
@@ -83,7 +91,10 @@ class Replayer {
   std::optional<Duration> get_max_skew() const { return max_skew_; }
   const Capture& get_capture() const { return capture_; }
 
-  // Returns the results in capture order. The replayer cannot continue afterwards.
+  // Fills `body` with the bytes that were sent. Safe in several threads once the replay has ended.
+  void write_body(const SentPacket& packet, MutableByteView body) const;
+
+  // Returns the results in capture order. The replay cannot continue afterwards.
   std::vector<PacketResult> take_results();
 
  private:
@@ -92,16 +103,20 @@ class Replayer {
     std::uint32_t packet_index = 0;
     RecordKind kind = RecordKind::kTick;
     bool reenters = false;  // If it is forwarded, a kHairpinPacket pass follows.
+    ReplyTable::FlowReference flow;
   };
 
   struct PendingRecord {
     Pass pass;
     Time time;
     ReplyDecision decision;
-    ReplyTable::FlowIndex flow_index = ReplyTable::kNoFlow;
+    std::uint16_t byte_count = 0;
+
+    SentPacket get_packet() const { return {pass.packet_index, decision, byte_count, pass.kind}; }
   };
 
   struct Partition {
+    ReplyTable replies;
     std::vector<Pass> passes;  // In capture order.
     std::size_t next_pass_index = 0;
     std::deque<PendingRecord> pending;
@@ -113,6 +128,7 @@ class Replayer {
   };
 
   void assign_passes(const AddressPlan& plan);
+  void resolve_flows(Partition& partition) const;
   MonotonicTime release_due_packets(MonotonicTime now);
   Duration get_due_offset(std::size_t packet_index) const;
   std::size_t count_stamped_pending(std::uint32_t partition_index) const;
@@ -121,21 +137,19 @@ class Replayer {
   void send_passes(std::uint32_t partition_index, Time time_limit, MonotonicTime now);
   bool send_pass(std::uint32_t partition_index, const Pass& pass, MonotonicTime now);
   void send_ticks(const SkewLimit& limit, MonotonicTime now);
-  void append_record(std::uint32_t partition_index, const PendingRecord& record, MonotonicTime now);
-  void prefetch_entries(const Pass& pass) const;
-  ByteView get_original_body(const Pass& pass) const;
-  void finish_pass(const Pass& pass, const Outcome& outcome, MonotonicTime now);
+  void append_record(std::uint32_t partition_index, PendingRecord record, MonotonicTime now);
+  void prefetch_pass_state(const Partition& partition, const Pass& pass) const;
+  ByteView get_original_body(std::uint32_t packet_index, RecordKind kind) const;
+  void finish_pass(const PendingRecord& record, const Outcome& outcome, MonotonicTime now);
 
   Capture capture_;
   ReplayOptions options_;
   RecordSink& sink_;
   Observer observe_;
-  ReplyTable replies_;
   std::optional<Duration> max_skew_;  // Absent if no result depends on the skew.
   std::vector<Partition> partitions_;
   std::vector<PacketResult> results_;                               // Parallel to capture_.packets.
   absl::flat_hash_map<std::uint32_t, PacketBytes> hairpin_bodies_;  // By packet index.
-  ByteWriter readdressed_body_;
 
   std::optional<MonotonicTime> start_time_;
   MonotonicTime withholding_end_;

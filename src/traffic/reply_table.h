@@ -19,25 +19,45 @@ struct ReplyDecision {
   ReplyAction action = ReplyAction::kSend;
 };
 
-// Plays the remote hosts of a capture: it knows which flows have reached them, and from which
-// public address. A decision depends on the capture and the verdicts, never on when they arrive.
+// Returns a lower bound on the time for which the NAT of `chain` keeps an idle mapping.
+Duration find_mapping_timeout(const LoadedChain& chain);
+
+// Plays the remote hosts of one partition of a capture: it knows which flows have reached them, and
+// from which public address. A decision depends on the capture and the verdicts, never on when they
+// arrive.
 class ReplyTable {
  public:
-  using FlowIndex = std::uint32_t;
-  static constexpr FlowIndex kNoFlow = UINT32_MAX;
+  // The flow of a packet, and the part of its decision that needs no verdict.
+  struct FlowReference {
+    std::uint32_t binding_index = kNoBinding;
+    ReplyAction action = ReplyAction::kSend;  // Of an inbound packet, if its binding allows it.
+    bool is_inbound_fragment = false;
+  };
 
-  explicit ReplyTable(const LoadedChain& chain);
+  ReplyTable(const AddressPlan& plan, Duration mapping_timeout)
+      : plan_(plan), mapping_timeout_(mapping_timeout) {}
 
-  // Call it when the packet is sent, and pass the result to handle_outcome, in the same order for
-  // the packets of one subscriber.
-  FlowIndex add_outbound_packet(ByteView bytes, Time time);
-  void handle_outcome(FlowIndex flow_index, const Outcome& outcome);
+  // Call it for each packet, in capture order, and then finish_resolving. It does all the parsing
+  // and hashing, so that the thread that sends the packets does none.
+  FlowReference resolve_packet(ByteView bytes, Direction direction);
+  void finish_resolving();
 
-  // Requires that every earlier outbound packet of the same subscriber has been added. After
-  // kHold, call it again once an outcome has arrived.
-  ReplyDecision decide_inbound_packet(ByteView bytes);
+  void prefetch_binding(const FlowReference& flow) const {
+    if (flow.binding_index != kNoBinding) __builtin_prefetch(&bindings_[flow.binding_index]);
+  }
+
+  // Call the first when an outbound packet is sent, and the second with its outcome, in the same
+  // order.
+  void add_outbound_packet(const FlowReference& flow, Time time);
+  void handle_outcome(const FlowReference& flow, const Outcome& outcome);
+
+  // Requires that every earlier outbound packet has been added. After kHold, call it again once an
+  // outcome has arrived.
+  ReplyDecision decide_inbound_packet(const FlowReference& flow, ByteView bytes);
 
  private:
+  static constexpr std::uint32_t kNoBinding = UINT32_MAX;
+
   // How the outside sees a flow, or a subscriber's (protocol, address, port).
   struct Binding {
     Time last_send_time;
@@ -47,8 +67,7 @@ class ReplyTable {
     std::uint16_t port = 0;
     bool has_left_chain = false;
     bool is_current = false;  // The mapping cannot have changed since `address` was learned.
-    bool is_remote_initiated = false;
-    FlowIndex endpoint_index = kNoFlow;  // Of a flow behind a NAT.
+    std::uint32_t endpoint_index = kNoBinding;  // Of a flow behind a NAT.
   };
 
   struct FlowHash {
@@ -59,14 +78,15 @@ class ReplyTable {
   using FlowMap = absl::flat_hash_map<FlowKey, Value, FlowHash>;
 
   bool is_behind_nat(const FlowKey& flow) const;
-  FlowIndex find_or_add_binding(FlowMap<FlowIndex>& indexes, const FlowKey& key);
-  ReplyDecision decide_for_flow(const FlowKey& flow);
+  std::uint32_t resolve_outbound_flow(const FlowKey& flow);
+  FlowReference resolve_inbound_flow(const FlowKey& flow);
+  ReplyDecision decide_for_flow(const FlowReference& flow) const;
 
   const AddressPlan& plan_;
   Duration mapping_timeout_;
   std::vector<Binding> bindings_;
-  FlowMap<FlowIndex> flow_indexes_;
-  FlowMap<FlowIndex> endpoint_indexes_;
+  FlowMap<std::uint32_t> flow_indexes_;  // kNoBinding for a flow that a remote host started.
+  FlowMap<std::uint32_t> endpoint_indexes_;
   FlowMap<ReplyDecision> datagram_decisions_;  // Those of first fragments, for their siblings.
 };
 

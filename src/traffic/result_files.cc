@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "base/parallel.h"
 #include "traffic/output_file.h"
 #include "verify/state_listing.h"
 
@@ -74,12 +75,19 @@ void write_packets_csv(const std::filesystem::path& path, const LoadedChain& cha
                        std::span<const PacketResult> results) {
   OutputFile file(path);
   file.write("input_index,partition,sequence,verdict,function,reason,egress_index,latency_us\n");
-  fmt::memory_buffer line;
-  for (const PacketResult& result : results) {
-    line.clear();
-    append_row(chain, result, line);
-    file.write({line.data(), line.size()});
+  constexpr std::size_t kTaskRowCount = 32'768;
+  OrderedPipeline<fmt::memory_buffer> pipeline([&](const fmt::memory_buffer& rows) {
+    file.write(std::string_view(rows.data(), rows.size()));
+  });
+  for (std::size_t first = 0; first < results.size(); first += kTaskRowCount) {
+    pipeline.submit_task(
+        [&chain, part = results.subspan(first, std::min(kTaskRowCount, results.size() - first))] {
+          fmt::memory_buffer rows;
+          for (const PacketResult& result : part) append_row(chain, result, rows);
+          return rows;
+        });
   }
+  pipeline.drain_results();
   file.flush();
 }
 
@@ -102,8 +110,28 @@ void write_events_jsonl(const std::filesystem::path& path, const StoreHistory& h
 void write_state_jsonl(const std::filesystem::path& path, const LoadedChain& chain,
                        const SnapshotMap& snapshots) {
   OutputFile file(path);
-  visit_state_rows(chain, snapshots,
-                   [&](const Json& row) { file.write(format_json_line(row) + '\n'); });
+  Time latest_time;
+  for (const auto& [group, snapshot] : snapshots) {
+    if (!group.is_partition()) continue;
+    latest_time = std::max(latest_time, read_summary<PartitionSummary>(snapshot).time);
+  }
+  OrderedPipeline<TextBlocks> pipeline([&](const TextBlocks& rows) {
+    for (const std::string& block : rows.get_blocks()) file.write(block);
+  });
+  for (std::size_t function = 0; function < chain.types.size(); ++function) {
+    for (const auto& entry : snapshots) {
+      pipeline.submit_task([&, function] {
+        TextBlocks rows;
+        StateRowFormatter formatter(chain.config.functions[function].name);
+        visit_state_rows(chain, function, entry.first, entry.second, latest_time,
+                         [&](std::string_view table, const Json& key, const Json& value) {
+                           formatter.append_row(table, key, value, rows.get_open_block());
+                         });
+        return rows;
+      });
+    }
+    pipeline.drain_results();  // The next function uses the same snapshots.
+  }
   file.flush();
 }
 

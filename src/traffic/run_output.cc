@@ -1,5 +1,6 @@
 #include "traffic/run_output.h"
 
+#include "base/parallel.h"
 #include "traffic/result_files.h"
 
 namespace chainkeeper {
@@ -28,6 +29,7 @@ std::filesystem::path prepare_directory(const std::filesystem::path& directory,
     }
   }
   for (const std::string_view name : kNames) std::filesystem::remove(directory / name, ignored);
+  remove_record(directory / RunOutput::kRecordDirectoryName);
   return directory;
 }
 
@@ -39,28 +41,28 @@ RunOutput::RunOutput(const std::filesystem::path& directory,
     : directory_(prepare_directory(directory, input_path)),
       chain_(chain),
       egress_(directory / kEgressName, has_nanosecond_times),
-      generated_(directory / kGeneratedName, has_nanosecond_times),
-      record_(get_record_directory(), chain.config.cluster.partition_count) {}
+      generated_(directory / kGeneratedName, has_nanosecond_times) {}
 
-void RunOutput::add_outcome(std::uint32_t partition, const Record& record, const Outcome& outcome,
-                            bool is_egress) {
-  record_.add_entry(partition, record, outcome);
+void RunOutput::add_outcome(const Outcome& outcome, bool is_egress) {
   if (is_egress) egress_.write_packet(outcome.time, outcome.packet);
   visit_generated_packets(
       outcome, [&](Direction, ByteView packet) { generated_.write_packet(outcome.time, packet); });
 }
 
-void RunOutput::flush_packets() {
-  egress_.flush();
-  generated_.flush();
-  record_.flush_packets();
+void RunOutput::write_results(std::span<const PacketResult> results, const StoreHistory& history) {
+  const std::array<std::function<void()>, 4> tasks{
+      [&] { write_state_jsonl(directory_ / kStateName, chain_, history.final_snapshots); },
+      [&] { write_packets_csv(directory_ / kPacketsName, chain_, results); },
+      [&] { write_events_jsonl(directory_ / kEventsName, history); },
+      [&] {
+        egress_.flush();
+        generated_.flush();
+      }};
+  run_in_parallel(tasks.size(), [&](std::size_t index) { tasks[index](); });
 }
 
-void RunOutput::write_results(std::span<const PacketResult> results,
-                              const StoreHistory& history) const {
-  write_packets_csv(directory_ / kPacketsName, chain_, results);
-  write_events_jsonl(directory_ / kEventsName, history);
-  write_state_jsonl(directory_ / kStateName, chain_, history.final_snapshots);
+void RunOutput::write_record(const ReplayLog& log, const RecordedStore& store) const {
+  write_record_directory(directory_ / kRecordDirectoryName, log, store);
 }
 
 void RunOutput::write_summary(const Json& summary) const {

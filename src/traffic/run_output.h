@@ -17,18 +17,14 @@ class RunOutput {
             const LoadedChain& chain, bool has_nanosecond_times);
 
   // As Replayer::Observer.
-  void add_outcome(std::uint32_t partition, const Record& record, const Outcome& outcome,
-                   bool is_egress);
+  void add_outcome(const Outcome& outcome, bool is_egress);
 
   // The methods below throw std::system_error.
 
-  // Completes the captures and the packets of the record.
-  void flush_packets();
-  void write_results(std::span<const PacketResult> results, const StoreHistory& history) const;
+  // Completes the captures too.
+  void write_results(std::span<const PacketResult> results, const StoreHistory& history);
+  void write_record(const ReplayLog& log, const RecordedStore& store) const;
   void write_summary(const Json& summary) const;
-
-  const RecordWriter& get_record_writer() const { return record_; }
-  std::filesystem::path get_record_directory() const { return directory_ / kRecordDirectoryName; }
 
   static constexpr std::string_view kRecordDirectoryName = "record";
 
@@ -37,7 +33,6 @@ class RunOutput {
   const LoadedChain& chain_;
   CaptureWriter egress_;
   CaptureWriter generated_;
-  RecordWriter record_;
 };
 
 }  // namespace chainkeeper

@@ -1,10 +1,6 @@
 #include "verify/outcome_digests.h"
 
-#include <xxhash.h>
-#ifdef __x86_64__
-// Redirects XXH3_64bits to the widest vector instructions of this CPU: 3 times as fast at 1,400 B.
-#include <xxh_x86dispatch.h>
-#endif
+#include "verify/outcome_summary.h"
 
 namespace chainkeeper {
 namespace {
@@ -13,7 +9,7 @@ std::uint64_t extend_digest(std::uint64_t digest, const Outcome& outcome) {
   digest = hash_value(OutcomeHeader{outcome.time, 0, 0, outcome.kind, outcome.verdict,
                                     outcome.drop_stage, outcome.drop_reason},
                       mix_hash(digest, outcome.sequence));
-  digest = mix_hash(digest, XXH3_64bits(outcome.packet.data(), outcome.packet.size()));
+  digest = mix_hash(digest, compute_packet_digest(outcome.packet));
   return outcome.generated.empty() ? digest : hash_bytes(outcome.generated, digest);
 }
 

@@ -1,9 +1,7 @@
 // A PartitionSource that keeps every record, and checks each outcome by itself.
 #pragma once
 
-#include <vector>
-
-#include "verify/history.h"
+#include "verify/outcome_summary.h"
 
 namespace chainkeeper {
 
@@ -14,25 +12,17 @@ void write_history_entry(ByteWriter& entries, const Record& record, const Outcom
 // Throws DecodeError if an entry is malformed.
 class RecordedSource final : public PartitionSource {
  public:
-  // Each chunk holds whole entries of write_history_entry, and must outlive the source.
-  explicit RecordedSource(std::vector<ByteView> chunks) : chunks_(std::move(chunks)) {}
+  // `entries` come from write_history_entry, and must outlive the source.
+  explicit RecordedSource(ByteView entries) : record_reader_(entries), outcome_reader_(entries) {}
 
   void read_records(ByteWriter& records, std::size_t max_record_count) override;
   void check_outcome(const Outcome& expected) override;
   void check_end() override {}  // Each outcome is stored with its record.
 
  private:
-  struct Cursor {
-    std::size_t next_chunk = 0;
-    ByteReader reader{ByteView{}};
-  };
-
-  bool find_entry(Cursor& cursor) const;
-
-  std::vector<ByteView> chunks_;
-  Cursor record_cursor_;
-  Cursor outcome_cursor_;
-  std::optional<std::uint64_t> next_sequence_;  // Of the record cursor.
+  ByteReader record_reader_;
+  ByteReader outcome_reader_;
+  StampChecker stamps_;
 };
 
 }  // namespace chainkeeper

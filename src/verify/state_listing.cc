@@ -7,36 +7,33 @@
 
 namespace chainkeeper {
 
-void visit_state_rows(const LoadedChain& chain, const SnapshotMap& snapshots,
-                      const std::function<void(const Json& row)>& visit) {
-  Time latest_time;
-  for (const auto& [group, snapshot] : snapshots) {
-    if (!group.is_partition()) continue;
-    latest_time = std::max(latest_time, read_summary<PartitionSummary>(snapshot).time);
+void visit_state_rows(const LoadedChain& chain, std::size_t function_index, const GroupId& group,
+                      const Snapshot& snapshot, Time latest_time, const RowVisitor& visit) {
+  if (group.is_partition()) {
+    const std::array chains{&chain};
+    const auto executor = make_function_executor(chains, chain.version, group.index, function_index,
+                                                 /*random_seed=*/0);
+    load_pages(snapshot, function_index, executor->get_tables());
+    executor->describe_rows(read_summary<PartitionSummary>(snapshot).time, visit);
+  } else if (group.function_index == function_index) {
+    ShardExecutor executor(chain.types[function_index]);
+    load_pages(snapshot, function_index, executor.get_tables());
+    executor.advance_time(std::max(latest_time, read_summary<ShardSummary>(snapshot).time));
+    executor.describe_rows(visit);
   }
-  const std::array chains{&chain};
-  for (std::size_t function = 0; function < chain.types.size(); ++function) {
-    Json row{{"function", chain.config.functions[function].name}};
-    const RowVisitor add_row = [&](std::string_view table, const Json& key, const Json& value) {
-      row["table"] = table;
-      row["key"] = key;
-      row["value"] = value;
-      visit(row);
-    };
-    for (const auto& [group, snapshot] : snapshots) {
-      if (group.is_partition()) {
-        const auto executor =
-            make_function_executor(chains, chain.version, group.index, function, /*random_seed=*/0);
-        load_pages(snapshot, function, executor->get_tables());
-        executor->describe_rows(read_summary<PartitionSummary>(snapshot).time, add_row);
-      } else if (group.function_index == function) {
-        ShardExecutor executor(chain.types[function]);
-        load_pages(snapshot, function, executor.get_tables());
-        executor.advance_time(std::max(latest_time, read_summary<ShardSummary>(snapshot).time));
-        executor.describe_rows(add_row);
-      }
-    }
+}
+
+StateRowFormatter::StateRowFormatter(std::string_view function_name)
+    : prefix_(fmt::format(R"({{"function":{},"key":)", format_json_line(function_name))) {}
+
+void StateRowFormatter::append_row(std::string_view table, const Json& key, const Json& value,
+                                   std::string& text) {
+  if (infix_.empty() || table != table_) {
+    table_ = table;
+    infix_ = fmt::format(R"(,"table":{},"value":)", format_json_line(table));
   }
+  text.append(prefix_).append(format_json_line(key));
+  text.append(infix_).append(format_json_line(value)).append("}\n");
 }
 
 std::string format_json_line(const Json& value) {

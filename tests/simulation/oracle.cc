@@ -29,7 +29,7 @@ class Oracle::Source final : public PartitionSource {
 
   void check_outcome(const Outcome& expected) override {
     const SharedBytes& entry = records_.at(expected.sequence).history_entry;
-    if (!entry.empty()) RecordedSource({entry.get_view()}).check_outcome(expected);
+    if (!entry.empty()) RecordedSource(entry.get_view()).check_outcome(expected);
   }
 
   void check_end() override {}  // Each outcome is stored with its record.

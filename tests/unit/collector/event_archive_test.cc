@@ -35,7 +35,7 @@ class EventArchiveTest : public testing::Test {
   std::string read_events(EventFilter filter = {}) const {
     filter.event_type = "nat_block";
     std::string lines;
-    visit_events(path, filter, [&](const std::string& line) { lines += line + "\n"; });
+    visit_events(path, filter, [&](std::string_view line) { lines.append(line).push_back('\n'); });
     return lines;
   }
 
@@ -138,6 +138,25 @@ TEST_F(EventArchiveTest, ContinuesTheLeasesOfRestoredState) {
   EXPECT_THAT(find_subscribers(1024, 55s), ElementsAre("100.64.0.1"));
 }
 
+TEST_F(EventArchiveTest, ListsALargeFileInOrderAndNamesADamagedLine) {
+  constexpr int kLineCount = 20'000;
+  std::string lines;
+  for (int second = 0; second < kLineCount; ++second) {
+    // One line is longer than a block of the scanner.
+    lines += make_block_event(second, "allocate", std::string(second == 9000 ? 3 << 20 : 10, 'x'));
+  }
+  std::filesystem::create_directories(path);
+  std::ofstream file(path / "events-00000001.jsonl");
+  file << lines << R"({"timestamp":"1970-01-01T00:00:00Z","event_type":"nat_block")" << std::flush;
+  EXPECT_TRUE(read_events() == lines);
+  EXPECT_EQ(read_events({.since = Time(15'000s), .until = Time(15'001s)}),
+            make_block_event(15'000, "allocate", "xxxxxxxxxx"));
+
+  file << '\n' << std::flush;
+  EXPECT_THAT([&] { read_events(); }, testing::ThrowsMessage<InputError>(testing::HasSubstr(
+                                          fmt::format(".jsonl:{}: ", kLineCount + 1))));
+}
+
 TEST(EventQueryTest, ParsesTimesOnlyWithAZone) {
   EXPECT_EQ(parse_time("1970-01-01T01:00:02.5+01:00"), Time(2500ms));
   EXPECT_EQ(parse_time(format_time(Time(1'000'001us))), Time(1'000'001us));
@@ -147,10 +166,10 @@ TEST(EventQueryTest, ParsesTimesOnlyWithAZone) {
 }
 
 TEST(EventQueryTest, MatchesWholeAddresses) {
-  EXPECT_TRUE(mentions_address("110.0.0.1 udp 10.0.0.1:53", *parse_address("10.0.0.1")));
-  EXPECT_FALSE(mentions_address("110.0.0.1 10.0.0.12", *parse_address("10.0.0.1")));
-  EXPECT_TRUE(mentions_address("2001:db8::/64 upstream", *parse_address("2001:db8::7")));
-  EXPECT_FALSE(mentions_address("2001:db8::7:1", *parse_address("2001:db8::7")));
+  EXPECT_TRUE(AddressMatcher(*parse_address("10.0.0.1")).is_mentioned("110.0.0.1 udp 10.0.0.1:53"));
+  EXPECT_FALSE(AddressMatcher(*parse_address("10.0.0.1")).is_mentioned("110.0.0.1 10.0.0.12"));
+  EXPECT_TRUE(AddressMatcher(*parse_address("2001:db8::7")).is_mentioned("2001:db8::/64 upstream"));
+  EXPECT_FALSE(AddressMatcher(*parse_address("2001:db8::7")).is_mentioned("2001:db8::7:1"));
 }
 
 }  // namespace

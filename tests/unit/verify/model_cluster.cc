@@ -306,7 +306,7 @@ VerificationResult ModelHistory::verify(std::size_t thread_count) const {
     for (const ModelEntry& entry : partition_entries) {
       write_history_entry(chunk, {entry.kind, entry.time, entry.body}, entry.get_outcome());
     }
-    source_pointers.push_back(&sources.emplace_back(std::vector{chunk.get_view()}));
+    source_pointers.push_back(&sources.emplace_back(chunk.get_view()));
   }
   std::vector<const LoadedChain*> chain_pointers;
   chain_pointers.reserve(chains.size());

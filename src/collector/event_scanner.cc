@@ -1,0 +1,100 @@
+#include "collector/event_scanner.h"
+
+#include <fstream>
+
+#include <fmt/core.h>
+
+#include "base/parallel.h"
+#include "collector/event_archive.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr std::size_t kBlockBytes = std::size_t{1} << 20U;
+
+// Whole lines of one file.
+struct LineBlock {
+  struct Line {
+    std::size_t index = 0;
+    std::string_view text;
+  };
+
+  std::vector<char> bytes;
+  std::size_t line_count = 0;
+  std::vector<Line> selected_lines;
+  std::exception_ptr error;  // Of the line after the first `line_count`.
+};
+
+LineBlock select_lines(std::vector<char> bytes,
+                       const std::function<bool(std::string_view)>& is_selected) {
+  LineBlock block{std::move(bytes)};
+  try {
+    for (std::string_view rest(block.bytes.data(), block.bytes.size()); !rest.empty();
+         ++block.line_count) {
+      const std::string_view line = rest.substr(0, rest.find('\n'));
+      if (is_selected(line)) block.selected_lines.push_back({block.line_count, line});
+      rest.remove_prefix(line.size() + 1);
+    }
+  } catch (const std::exception&) {
+    block.error = std::current_exception();
+  }
+  return block;
+}
+
+// Returns whole lines, or nothing at the end. `partial_line` carries the rest to the next call.
+std::vector<char> read_lines(std::istream& file, std::vector<char>& partial_line) {
+  std::vector<char> bytes = std::exchange(partial_line, {});
+  while (file) {
+    const std::size_t offset = bytes.size();
+    bytes.resize(offset + kBlockBytes);
+    bytes.resize(offset + file.read(&bytes[offset], kBlockBytes).gcount());
+    const auto newline = std::find(bytes.rbegin(), bytes.rend() - offset, '\n');
+    if (newline == bytes.rend() - offset) continue;
+    partial_line.assign(newline.base(), bytes.end());
+    bytes.erase(newline.base(), bytes.end());
+    return bytes;
+  }
+  return {};
+}
+
+}  // namespace
+
+void scan_event_lines(const std::filesystem::path& directory,
+                      const std::function<bool(std::string_view)>& is_selected,
+                      const std::function<void(std::string_view)>& visit) {
+  if (!std::filesystem::is_directory(directory)) {
+    throw InputError(fmt::format("{}: no collector has written events here", directory.string()));
+  }
+  for (const std::filesystem::path& path : list_event_files(directory)) {
+    std::size_t first_number = 1;
+    OrderedPipeline<LineBlock> pipeline([&](const LineBlock& block) {
+      std::size_t index = 0;
+      try {
+        for (const LineBlock::Line& line : block.selected_lines) {
+          index = line.index;
+          visit(line.text);
+        }
+        index = block.line_count;
+        if (block.error) std::rethrow_exception(block.error);
+      } catch (const std::system_error&) {
+        throw;  // From `visit`, and no fault of the line.
+      } catch (const std::exception& error) {
+        throw InputError(
+            fmt::format("{}:{}: {}", path.string(), first_number + index, error.what()));
+      }
+      first_number += block.line_count;
+    });
+    std::ifstream file(path);
+    check_system_call(file ? 0 : -1, "cannot read " + path.string());
+    std::vector<char> partial_line;
+    for (std::vector<char> bytes; !(bytes = read_lines(file, partial_line)).empty();) {
+      pipeline.submit_task([&is_selected, lines = std::exchange(bytes, {})]() mutable {
+        return select_lines(std::move(lines), is_selected);
+      });
+    }
+    check_system_call(file.bad() ? -1 : 0, "cannot read " + path.string());
+    pipeline.drain_results();
+  }
+}
+
+}  // namespace chainkeeper

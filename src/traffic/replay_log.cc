@@ -1,0 +1,62 @@
+#include "traffic/replay_log.h"
+
+namespace chainkeeper {
+
+class ReplayLog::Source final : public PartitionSource {
+ public:
+  Source(const ReplayLog& log, std::uint32_t partition)
+      : log_(log), entries_(log.entries_[partition]), next_outcome_(entries_.begin()) {}
+
+  void read_records(ByteWriter& records, std::size_t max_record_count) override {
+    const std::size_t end = std::min(entries_.size(), record_index_ + max_record_count);
+    for (; record_index_ < end; ++record_index_) {
+      stamps_.check_next_stamp(entries_[record_index_].outcome);
+      log_.write_record(entries_, record_index_, records);
+    }
+  }
+
+  void check_outcome(const Outcome& expected) override {
+    compare_outcomes((next_outcome_++)->outcome, expected);
+  }
+
+  void check_end() override {}  // Each outcome is stored with its record.
+
+ private:
+  const ReplayLog& log_;
+  const std::deque<Entry>& entries_;
+  std::size_t record_index_ = 0;
+  std::deque<Entry>::const_iterator next_outcome_;
+  StampChecker stamps_;
+};
+
+std::unique_ptr<PartitionSource> ReplayLog::make_source(std::uint32_t partition) const {
+  return std::make_unique<Source>(*this, partition);
+}
+
+void ReplayLog::write_entries(OutputFile& file) const {
+  ByteWriter record;
+  for (const std::deque<Entry>& entries : entries_) {
+    std::uint64_t byte_count = entries.size() * (sizeof(OutcomeSummary) + kRecordHeaderBytes);
+    for (const Entry& entry : entries) byte_count += entry.packet.byte_count;
+    file.write(get_bytes(byte_count));
+    for (std::size_t index = 0; index < entries.size(); ++index) {
+      record.clear();
+      write_record(entries, index, record);
+      file.write(get_bytes(entries[index].outcome));
+      file.write(record.get_view());
+    }
+  }
+}
+
+void ReplayLog::write_record(const std::deque<Entry>& entries, std::size_t index,
+                             ByteWriter& records) const {
+  const std::vector<CapturedPacket>& packets = replayer_.get_capture().packets;
+  prefetch_scattered_packets(packets, entries.size() - index, [&](std::size_t distance) {
+    return entries[index + distance].packet.packet_index;
+  });
+  const auto& [outcome, packet] = entries[index];
+  const Time time = knows_stamp_times_ ? packets[packet.packet_index].time : outcome.header.time;
+  replayer_.write_body(packet, append_record(records, packet.kind, time, packet.byte_count));
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "traffic/output_file.h"
+#include "traffic/replayer.h"
+#include "verify/outcome_summary.h"
+
+namespace chainkeeper {
+
+// The records of a replay and their outcomes, in stamp order. It holds no packet: the replayer
+// builds each record again from the capture.
+class ReplayLog {
+ public:
+  // With `knows_stamp_times`, each stamp must have the time of its packet in the capture.
+  // `replayer` must outlive the log.
+  ReplayLog(const Replayer& replayer, std::uint32_t partition_count, bool knows_stamp_times)
+      : replayer_(replayer), knows_stamp_times_(knows_stamp_times), entries_(partition_count) {}
+
+  void add_entry(std::uint32_t partition, const SentPacket& packet, const Outcome& outcome) {
+    entries_[partition].push_back({summarize_outcome(outcome), packet});
+  }
+
+  // The log must outlive the source. Sources may be used in different threads.
+  std::unique_ptr<PartitionSource> make_source(std::uint32_t partition) const;
+
+  // Writes the entries of each partition as write_history_entry does, after their size (8 bytes).
+  void write_entries(OutputFile& file) const;
+
+ private:
+  struct Entry {
+    OutcomeSummary outcome;
+    SentPacket packet;
+  };
+
+  class Source;
+
+  void write_record(const std::deque<Entry>& entries, std::size_t index, ByteWriter& records) const;
+
+  const Replayer& replayer_;
+  bool knows_stamp_times_;
+  std::vector<std::deque<Entry>> entries_;  // By partition.
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,42 @@
+#include "base/parallel.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+namespace chainkeeper {
+namespace {
+
+TEST(ParallelTest, RunsEachTaskOnce) {
+  for (const std::size_t task_count : {0, 1, 1000}) {
+    std::vector<int> call_counts(task_count);
+    run_in_parallel(task_count, [&](std::size_t index) { ++call_counts[index]; });
+    EXPECT_THAT(call_counts, testing::Each(1));
+  }
+}
+
+TEST(ParallelTest, RethrowsTheExceptionOfATask) {
+  const auto run_task = [](std::size_t index) {
+    if (index == 77) throw std::range_error("task 77");
+  };
+  EXPECT_THROW(run_in_parallel(100, run_task), std::range_error);
+}
+
+TEST(OrderedPipelineTest, ConsumesResultsInTheOrderOfSubmission) {
+  std::vector<int> results;
+  OrderedPipeline<int> pipeline([&](int result) { results.push_back(result); });
+  std::vector<int> expected(200);
+  std::iota(expected.begin(), expected.end(), 0);
+  for (const int value : expected) {
+    pipeline.submit_task([value] {
+      std::this_thread::sleep_for(std::chrono::microseconds(value % 3 * 200));
+      return value;
+    });
+    EXPECT_GE(results.size() + get_usable_cpu_count(), value + 1);
+  }
+  pipeline.drain_results();
+  EXPECT_EQ(results, expected);
+}
+
+}  // namespace
+}  // namespace chainkeeper
