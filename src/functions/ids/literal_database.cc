@@ -75,6 +75,7 @@ LiteralDatabase::LiteralDatabase(const std::vector<Literal>& literals, std::uint
 }
 
 void LiteralDatabase::scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
+  if (bytes.empty()) return;  // hs_scan refuses a null pointer, even with a length of 0.
   thread_local Scratch scratch;
   check_status(hs_scan(database_.get(), bytes.data(), bytes.size(), 0,
                        scratch.prepare(database_.get(), serial_number_), append_index, &indexes),

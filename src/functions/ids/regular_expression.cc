@@ -79,6 +79,24 @@ bool find_end_assertion(std::string_view pattern) {
   return false;
 }
 
+// Returns an upper bound of the bytes before a match that `code` reads. PCRE2 reports only the
+// longest single lookbehind, and nested ones add up (pcre2api(3), PCRE2_INFO_MAXLOOKBEHIND).
+Position compute_lookbehind(const pcre2_code* code, std::string_view pattern) {
+  Position group_count = 0;
+  for (const std::string_view opening : {"(?<=", "(?<!", "(?<*", "lb:", "lookbehind:"}) {
+    for (std::size_t index = pattern.find(opening); index != std::string_view::npos;
+         index = pattern.find(opening, index + 1)) {
+      ++group_count;
+    }
+  }
+  // These read one more byte. PCRE2 does not count that of a multiline "^" at all.
+  const bool reads_previous_byte = find_start_assertion(pattern) ||
+                                   pattern.find("\\b") != std::string_view::npos ||
+                                   pattern.find("\\B") != std::string_view::npos;
+  const Position longest = get_pattern_info(code, PCRE2_INFO_MAXLOOKBEHIND);
+  return std::max(longest, longest * group_count + (reads_previous_byte ? 1 : 0));
+}
+
 struct StepCounter {
   std::int64_t& step_budget;
   std::size_t offset;  // At the previous callout.
@@ -127,9 +145,7 @@ Regex::Regex(std::string_view pattern, std::string_view flags) {
   has_end_assertion_ = find_end_assertion(pattern);
   ignores_case_ = (options & PCRE2_CASELESS) != 0;
   if (is_anchored_) return;
-  // A multiline "^" reads the previous byte, which PCRE2 does not count as a lookbehind.
-  lookbehind_ = std::max<Position>(get_pattern_info(code_.get(), PCRE2_INFO_MAXLOOKBEHIND),
-                                   has_start_assertion_ ? 1 : 0);
+  lookbehind_ = compute_lookbehind(code_.get(), pattern);
   if ((options & PCRE2_EXTENDED) == 0) prefixes_ = find_regex_prefixes(pattern);
 }
 

@@ -175,6 +175,10 @@ TEST(IdsPayloadTest, I6MatchesLookAroundAndBackReferences) {
   check_cases({
       {R"(pcre:"/<(\w+)>x<\/\1>/";)", {"<script>x</script>"}, {"<script>x</scripts>"}},
       {R"(pcre:"/(?<=long context )evil/";)", {"a long context evil"}, {"a wrong context evil"}},
+      {R"(pcre:"/(?<=(?<=some long )context )evil/";)",
+       {"........some long context evil"},
+       {"........some more context evil"}},
+      {R"(pcre:"/(?<=\bcontext )evil/";)", {"........ context evil"}, {"........xcontext evil"}},
       {R"(pcre:"/(?<!not )evil/";)", {"evil", "......... evil"}, {"......not evil........"}},
       {R"(pcre:"/\bevil/";)", {"evil", "......... evil"}, {"......medievil........"}},
       {R"(pcre:"/evil(?=\.{10}x)/";)", {"evil..........x"}, {"evil..........y"}},
