@@ -122,11 +122,28 @@ void BatchedUdpSocket::flush() {
   for (std::size_t index = 0; index < runs_.size();) {
     const int count = sendmmsg(socket_.get(), &messages[index], runs_.size() - index, 0);
     // The call stops before a message that fails, and reports the error when that one is first.
-    if (count <= 0) send_failure_count_ += runs_[index].datagram_count;
+    if (count <= 0) handle_failed_run(runs_[index]);
     index += std::max(count, 1);
   }
   runs_.clear();
   queued_byte_count_ = 0;
+}
+
+// Linux refuses UDP_SEGMENT with EIO on an IPsec route and, before 6.11, on a device without
+// checksum offload. EINVAL means that the segments exceed the MTU, which the last one may not.
+void BatchedUdpSocket::handle_failed_run(const Run& run) {
+  if (errno != EIO && errno != EINVAL) {
+    send_failure_count_ += run.datagram_count;
+    return;
+  }
+  const sockaddr_in address = to_sockaddr(run.to);
+  for (std::size_t offset = 0; offset < run.byte_count; offset += run.segment_byte_count) {
+    if (sendto(socket_.get(), &send_buffer_[run.offset + offset],
+               std::min(run.segment_byte_count, run.byte_count - offset), 0,
+               reinterpret_cast<const sockaddr*>(&address), sizeof(address)) < 0) {
+      ++send_failure_count_;
+    }
+  }
 }
 
 Route find_route(std::uint32_t source_ip, const SocketAddress& peer) {

@@ -47,6 +47,8 @@ class BatchedUdpSocket {
     std::size_t datagram_count = 0;
   };
 
+  void handle_failed_run(const Run& run);
+
   FileDescriptor socket_;
   std::vector<std::uint8_t> receive_buffer_;
   std::vector<std::uint8_t> send_buffer_;

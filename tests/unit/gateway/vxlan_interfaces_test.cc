@@ -89,6 +89,21 @@ TEST_F(VxlanInterfacesTest, AcceptsOnlyIpFramesOfThePeerOfTheirSegment) {
   EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kBadVxlanHeader), 2);
 }
 
+TEST_F(VxlanInterfacesTest, SendsPacketsSinglyIfTheKernelRefusesSegmentation) {
+  // Linux does not segment for a socket without checksums.
+  const int enabled = 1;
+  ASSERT_EQ(setsockopt(interfaces_->get_descriptors().at(0), SOL_SOCKET, SO_NO_CHECK, &enabled,
+                       sizeof(enabled)),
+            0);
+  std::vector<PacketBytes> expected_frames;
+  for (const char* payload : {"first", "other", "end"}) {
+    const PacketBytes packet = build_packet({kServer, kSubscriber, kUdp, payload});
+    interfaces_->send_packet(Side::kInside, packet);
+    expected_frames.push_back(build_frame(1, kPeerMac, kGatewayMacAddress, kIpv4EtherType, packet));
+  }
+  EXPECT_EQ(receive_frames(expected_frames.size()), expected_frames);
+}
+
 TEST_F(VxlanInterfacesTest, KeepsBoundariesAndOrderOfBatchedPackets) {
   std::vector<PacketBytes> expected_frames;
   for (std::size_t index = 0; index < 150; ++index) {
