@@ -12,7 +12,8 @@ struct PcapFileHeader {
   std::uint16_t major_version = 2;
   std::uint16_t minor_version = 4;
   std::array<std::uint32_t, 2> reserved{};
-  std::uint32_t snap_length = 65535;
+  // Readers cut a frame to this length, and an IPv6 packet can have 65,575 bytes.
+  std::uint32_t snap_length = 262'144;
   std::uint32_t link_type = 101;  // Raw IP.
 };
 

@@ -1,6 +1,7 @@
 #include "traffic/capture.h"
 
 #include <gmock/gmock.h>
+#include <pcap/pcap.h>
 
 #include <boost/endian/conversion.hpp>
 
@@ -219,6 +220,22 @@ TEST(CaptureTest, NamesAFileThatCannotBeRead) {
                 testing::ThrowsMessage<InputError>(
                     AllOf(HasSubstr(path.string()), HasSubstr("cannot read"))));
   }
+}
+
+TEST(CaptureWriterTest, LibpcapReadsAllOfTheLargestIpv6Packet) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "out.pcap";
+  const PacketBytes packet(40 + 65'535);
+  CaptureWriter writer(path, /*has_nanosecond_times=*/false);
+  writer.write_packet({}, packet);
+  writer.flush();
+  std::array<char, PCAP_ERRBUF_SIZE> error{};
+  const std::unique_ptr<pcap_t, void (*)(pcap_t*)> reader(
+      pcap_open_offline(path.c_str(), error.data()), pcap_close);
+  ASSERT_TRUE(reader) << error.data();
+  pcap_pkthdr header{};
+  ASSERT_NE(pcap_next(reader.get(), &header), nullptr);
+  EXPECT_EQ(header.caplen, packet.size());
 }
 
 TEST(CaptureWriterTest, WritesWhatTheReaderReads) {
