@@ -1,3 +1,5 @@
+#include <sys/resource.h>
+
 #include <csignal>
 
 #include <spdlog/sinks/stdout_sinks.h>
@@ -20,6 +22,11 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
   // A write to a closed connection then fails with EPIPE.
   std::signal(SIGPIPE, SIG_IGN);
+  // A controller has a connection to every node, and the usual soft limit is 1,024 descriptors.
+  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
 
   Command program("chainkeeper", "Runs chains of stateful network functions with replicated state",
                   CHAINKEEPER_VERSION);

@@ -33,7 +33,7 @@ std::filesystem::path create_log_directory(const LocalClusterOptions& options,
 std::optional<NodeId> read_node_id(const FileDescriptor& output) {
   pollfd request{.fd = output.get(), .events = POLLIN};
   std::array<char, 64> line{};
-  if (poll(&request, 1, kProcessStartTimeout / 1ms) <= 0 ||
+  if (TEMP_FAILURE_RETRY(poll(&request, 1, kProcessStartTimeout / 1ms)) <= 0 ||
       read(output.get(), line.data(), line.size() - 1) <= 0) {
     return std::nullopt;
   }
