@@ -37,10 +37,18 @@ void check_key_fingerprint(EtcdClient& etcd) {
           : "the cluster has a different key; check --key-file and $CHAINKEEPER_KEY_FILE");
 }
 
-PackedBundle read_bundle(EtcdClient& etcd, ConfigVersion version) {
+// One request for all parts would exceed the request timeout, and the 4 MiB that the gateway of an
+// early etcd 3.4 can return.
+PackedBundle read_bundle(EtcdClient& etcd, ConfigVersion version,
+                         const std::function<void()>& handle_progress) {
   const std::string prefix = get_bundle_prefix(version);
   PackedBundle bundle;
-  for (const std::string& part : etcd.read_values(prefix)) bundle += part;
+  for (const std::string& key : etcd.list_keys(prefix)) {
+    const std::optional<std::string> part = etcd.read_key(key).value;
+    if (!part) throw EtcdError(fmt::format("{} was deleted from etcd while it was read", key));
+    bundle += *part;
+    handle_progress();
+  }
   if (bundle.empty()) throw EtcdError(fmt::format("etcd has no configuration under {}", prefix));
   return bundle;
 }

@@ -83,6 +83,17 @@ void check_spec(const ClusterSpec& spec) {
   for (const auto& [group, origin] : spec.origins) require(!origin.voters.empty(), "origins");
 }
 
+void check_spec_size(const ClusterSpec& spec) {
+  // A request to etcd has at most 1.5 MiB by default. The bundles have keys of their own.
+  constexpr std::size_t kMaxSpecBytes = 1'500'000;
+  std::size_t byte_count = encode_spec(spec).size();
+  for (const auto& [version, bundle] : spec.bundles) byte_count -= bundle.size();
+  if (byte_count <= kMaxSpecBytes) return;
+  throw InputError(fmt::format(
+      "the cluster's description would have {} bytes, and etcd takes {}; use fewer prefixes",
+      byte_count, kMaxSpecBytes));
+}
+
 std::string encode_spec(const ClusterSpec& spec) {
   ByteWriter writer;
   writer.write(kSpecFormat);

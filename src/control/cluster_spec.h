@@ -76,6 +76,9 @@ void check_scaling_policies(const ConfigRevision& config, std::size_t function_c
 // Throws DecodeError unless the fields of `spec` are consistent.
 void check_spec(const ClusterSpec& spec);
 
+// Throws InputError if etcd would refuse `spec`, which would block every later change.
+void check_spec_size(const ClusterSpec& spec);
+
 std::string encode_spec(const ClusterSpec& spec);
 // Throws DecodeError. Does not call check_spec, because etcd keeps the bundles under other keys.
 ClusterSpec decode_spec(ByteView bytes);

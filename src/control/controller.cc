@@ -313,6 +313,7 @@ std::optional<ControlReply> Controller::answer_request(const OperatorRequest& re
     apply_request(request, *view, planner_->get_placement(), next);
     if (encode_spec(next) == encode_spec(*spec_)) return ControlReply{};
   }
+  check_spec_size(next);
   if (skips_settling) settling_end_ = {};
   if (view == nullptr) is_spec_confirmed_ = true;
   ++next.revision;

@@ -41,12 +41,39 @@ Json make_prefix_range(const std::string& prefix) {
   return {{"key", absl::Base64Escape(prefix)}, {"range_end", absl::Base64Escape(end)}};
 }
 
-std::vector<std::string> get_column(const Json& range_reply, const char* field) {
-  std::vector<std::string> column;
-  for (const Json& entry : range_reply.value("kvs", Json::array())) {
-    column.push_back(get_bytes_field(entry, field));
+httplib::Request make_request(const std::string& path, const Json& body) {
+  httplib::Request request;
+  request.method = "POST";
+  request.path = path;
+  request.set_header("Content-Type", "application/json");
+  request.body = body.dump();
+  return request;
+}
+
+std::string describe_refusal(const httplib::Response& response, const Json& reply) {
+  // The error of a streaming call is nested.
+  for (const char* path : {"/message", "/error/message"}) {
+    const Json::json_pointer pointer(path);
+    if (reply.contains(pointer) && reply[pointer].is_string()) return reply[pointer];
   }
-  return column;
+  return fmt::format("HTTP {}, with no reply of the JSON gateway of etcd 3.4 or later",
+                     response.status);
+}
+
+std::string describe_failure(httplib::Error error) {
+  switch (error) {
+    case httplib::Error::Connection:
+    case httplib::Error::ConnectionTimeout:
+      return "cannot connect";
+    case httplib::Error::SSLConnection:
+      return "the TLS handshake failed";
+    case httplib::Error::SSLLoadingCerts:
+      return "--etcd-ca-file holds no PEM certificate";
+    case httplib::Error::SSLServerVerification:
+      return "its certificate is not from the authority of --etcd-ca-file, or names another host";
+    default:
+      return "no reply; it is overloaded, has no leader, or needs https:// or a client certificate";
+  }
 }
 
 std::unique_ptr<httplib::Client> make_connection(const EtcdEndpoint& endpoint) {
@@ -82,14 +109,18 @@ struct EtcdClient::State {
   }
 
   Json post(const std::string& path, const Json& body) {
-    const httplib::Result result =
-        get_connection(kRequestTimeout).Post(path, body.dump(), "application/json");
-    if (!result) fail(fmt::format("no reply ({})", httplib::to_string(result.error())));
-    Json reply = Json::parse(result->body, nullptr, /*allow_exceptions=*/false);
+    httplib::Response response;
+    httplib::Error error{};
+    httplib::Request request = make_request(path, body);
+    get_connection(kRequestTimeout).send(request, response, error);
+    // The gateway ends an error reply with an HTTP trailer, at which httplib fails after it has
+    // read the status and the body.
+    if (error != httplib::Error::Success && response.status < 400) fail(describe_failure(error));
+    Json reply = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
     // A streaming call, such as a keep-alive, wraps its reply, and reports errors with status 200.
     if (reply.is_object() && reply.contains("result")) reply = Json(reply["result"]);
-    if (result->status != 200 || !reply.is_object() || !reply.contains("header")) {
-      fail(fmt::format("{} gave HTTP {}: {}", path, result->status, result->body.substr(0, 200)));
+    if (response.status != 200 || !reply.is_object() || !reply.contains("header")) {
+      fail(describe_refusal(response, reply));
     }
     return reply;
   }
@@ -126,11 +157,11 @@ EtcdEntry EtcdClient::read_key(const std::string& key) {
 std::vector<std::string> EtcdClient::list_keys(const std::string& prefix) {
   Json request = make_prefix_range(prefix);
   request["keys_only"] = true;
-  return get_column(state_->post("/v3/kv/range", request), "key");
-}
-
-std::vector<std::string> EtcdClient::read_values(const std::string& prefix) {
-  return get_column(state_->post("/v3/kv/range", make_prefix_range(prefix)), "value");
+  std::vector<std::string> keys;
+  for (const Json& entry : state_->post("/v3/kv/range", request).value("kvs", Json::array())) {
+    keys.push_back(get_bytes_field(entry, "key"));
+  }
+  return keys;
 }
 
 // etcd ignores unknown fields, so a misspelled guard would always hold. The tests make each fail.
@@ -176,10 +207,7 @@ void EtcdClient::revoke_lease(std::int64_t lease) {
 void EtcdClient::wait_for_change(const std::string& key, std::int64_t store_revision) {
   const Json watch = {{"key", absl::Base64Escape(key)},
                       {"start_revision", std::to_string(store_revision + 1)}};
-  httplib::Request request;
-  request.method = "POST";
-  request.path = "/v3/watch";
-  request.body = Json{{"create_request", watch}}.dump();
+  httplib::Request request = make_request("/v3/watch", {{"create_request", watch}});
   // The first line confirms the watch. Anything after it is an event, or a cancellation, which
   // leaves the connection open.
   std::string received;

@@ -69,9 +69,8 @@ class EtcdClient {
   ~EtcdClient();
 
   EtcdEntry read_key(const std::string& key);
-  // Both are ordered by key.
+  // Returns them in order.
   std::vector<std::string> list_keys(const std::string& prefix);
-  std::vector<std::string> read_values(const std::string& prefix);
 
   // Returns false if a guard failed.
   bool commit_transaction(const EtcdTransaction& transaction);

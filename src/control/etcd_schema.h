@@ -31,8 +31,9 @@ std::string compute_key_fingerprint();
 // so this only replaces a timeout by its cause.
 void check_key_fingerprint(EtcdClient& etcd);
 
-// Throws EtcdError, also if the bundle does not exist.
-PackedBundle read_bundle(EtcdClient& etcd, ConfigVersion version);
+// Calls `handle_progress` after each part. Throws EtcdError, also if the bundle does not exist.
+PackedBundle read_bundle(
+    EtcdClient& etcd, ConfigVersion version, const std::function<void()>& handle_progress = [] {});
 
 template <typename T>
 std::string encode_etcd_value(const T& value) {

@@ -110,7 +110,9 @@ std::optional<ClusterSpec> EtcdStorage::load_spec() {
   const EtcdEntry entry = etcd_.read_key(kSpecKey);
   if (!entry.value) return std::nullopt;
   ClusterSpec spec = decode_spec(get_text_bytes(*entry.value));
-  for (auto& [version, bundle] : spec.bundles) bundle = read_bundle(etcd_, version);
+  for (auto& [version, bundle] : spec.bundles) {
+    bundle = read_bundle(etcd_, version, [this] { etcd_.renew_lease(lease_); });
+  }
   check_spec(spec);
   return spec;
 }

@@ -61,8 +61,8 @@ class EtcdTlsTest(ProductTest):
         self.run_command("init", "--config", self.config_path)
         self.run_command("block", "192.0.2.1")
 
-        self.expect_refusal("SSLServerVerification", "--etcd-ca-file=other-ca.pem")
-        self.expect_refusal("SSLServerVerification", f"--etcd=https://127.0.0.1:{port}")
+        self.expect_refusal("not from the authority", "--etcd-ca-file=other-ca.pem")
+        self.expect_refusal("names another host", f"--etcd=https://127.0.0.1:{port}")
         self.expect_refusal("no reply", "--etcd-cert-file=other.pem", "--etcd-key-file=other.key")
         self.expect_refusal("its private key", "--etcd-key-file=other.key")
         self.expect_refusal("missing.pem: No such file", "--etcd-ca-file=missing.pem")

@@ -1,7 +1,10 @@
 // These tests run a real etcd.
 #include <gmock/gmock.h>
+#include <httplib.h>
 
 #include <random>
+
+#include <nlohmann/json.hpp>
 
 #include "cluster/support/program.h"
 #include "control/cluster_lookup.h"
@@ -103,8 +106,11 @@ TEST_F(EtcdTest, ReportsARevokedLeaseAnOversizedValueAndADeadEndpoint) {
   EXPECT_TRUE(client.renew_lease(lease));
   client.revoke_lease(lease);
   EXPECT_FALSE(client.renew_lease(lease));
-  EXPECT_THROW(client.commit_transaction({.puts = {{"/key", std::string(1'700'000, 'x')}}}),
-               EtcdError);
+  EXPECT_THAT(
+      [&] {
+        client.commit_transaction({.puts = {{"/key", std::string(1'700'000, 'x')}}});
+      },
+      testing::ThrowsMessage<EtcdError>(testing::HasSubstr("request is too large")));
 
   const LocalEtcd never_started;
   EtcdClient rotating({never_started.get_address(), etcd.get_address()});
@@ -112,10 +118,10 @@ TEST_F(EtcdTest, ReportsARevokedLeaseAnOversizedValueAndADeadEndpoint) {
   EXPECT_EQ(rotating.read_key("/probe").value, "up");
 }
 
-TEST_F(EtcdTest, OneContenderIsElectedAndItsSuccessorReadsABundleAboveTheRequestLimit) {
+TEST_F(EtcdTest, OneContenderIsElectedAndItsSuccessorReadsABundleAboveTheReplyLimit) {
   ConfigBundle bundle{"chain.toml", "text"};
   std::mt19937 random(1);
-  std::generate_n(std::back_inserter(bundle.files["rules"]), 3'500'000, random);
+  std::generate_n(std::back_inserter(bundle.files["rules"]), 5'500'000, random);
   Contender first(endpoints);
   ASSERT_TRUE(first.wait_for_count(first.election_count, 1));
   Contender second(endpoints);
@@ -131,7 +137,42 @@ TEST_F(EtcdTest, OneContenderIsElectedAndItsSuccessorReadsABundleAboveTheRequest
   EXPECT_EQ(second.save_count, 0);
   EXPECT_TRUE(encode_spec(second.stored.value()) == encode_spec(make_spec(2, bundle)));
   EXPECT_TRUE(fetch_config_bundle(endpoints, second.stored->config.version).files == bundle.files);
-  EXPECT_EQ(client.list_keys(std::string(kBundlePrefix)).size(), 4);
+  EXPECT_EQ(client.list_keys(std::string(kBundlePrefix)).size(), 6);
+}
+
+TEST_F(EtcdTest, StoresTheLargestSpecThatTheControllerAccepts) {
+  ClusterSpec spec = make_spec(1, {});
+  spec.reload_error.resize(1'499'500);
+  EXPECT_NO_THROW(check_spec_size(spec));
+  Contender contender(endpoints);
+  ASSERT_TRUE(contender.wait_for_count(contender.election_count, 1));
+  contender.storage.save_spec(spec);
+  EXPECT_TRUE(contender.wait_for_count(contender.save_count, 1));
+  spec.config.plan.subscriber_prefixes.resize(100);
+  EXPECT_THROW(check_spec_size(spec), InputError);
+}
+
+TEST_F(EtcdTest, ElectedControllerOutlastsAFullQuotaAndThenSaves) {
+  Contender contender(endpoints);
+  ASSERT_TRUE(contender.wait_for_count(contender.election_count, 1));
+  httplib::Client connection("127.0.0.1", etcd.get_address().port);
+  const auto set_alarm = [&](const char* action) {
+    const Json request{{"action", action}, {"alarm", "NOSPACE"}, {"memberID", "1"}};
+    ASSERT_EQ(connection.Post("/v3/maintenance/alarm", request.dump(), "application/json")->status,
+              200);
+  };
+  set_alarm("ACTIVATE");
+  EXPECT_THAT(
+      [&] {
+        client.commit_transaction({.puts = {{"/key", "value"}}});
+      },
+      testing::ThrowsMessage<EtcdError>(testing::HasSubstr("database space exceeded")));
+  contender.storage.save_spec(make_spec(1, {}));
+  // Longer than the lease.
+  EXPECT_FALSE(contender.wait_for_count(contender.save_count, 1, 2500ms));
+  set_alarm("DEACTIVATE");
+  EXPECT_TRUE(contender.wait_for_count(contender.save_count, 1));
+  EXPECT_EQ(contender.election_count, 1);
 }
 
 TEST_F(EtcdTest, FencedWriteFailsOnceAnotherControllerHoldsTheKey) {
