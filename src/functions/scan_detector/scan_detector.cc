@@ -24,7 +24,9 @@ class ScanDetector final : public Function {
   void prefetch_rows(const Packet& packet) override {
     if (classify_packet(packet) == PacketKind::kOther) return;
     subscriber_attempts_.prefetch_flow(packet.flow);
-    if (packet.drop_state == DropState::kUnreachable) remote_attempts_.prefetch_flow(packet.flow);
+    // Behind a NAT, only the probes that it dropped start remote flows.
+    if (packet.drop_state == DropState::kUnreachable || !packet.is_translated)
+      remote_attempts_.prefetch_flow(packet.flow);
   }
 
   void process_packet(const Packet& packet, Context& context) override {
