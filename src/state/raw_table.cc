@@ -121,6 +121,7 @@ void RawTable::prefetch_found_rows() {
 }
 
 Time RawTable::find_next_deadline(Time now) {
+  timers_.prepare_due_entries(now);
   while (timers_.get_first_deadline() <= now && timers_.get_first_deadline() != kNever) {
     const Time deadline = get_timer_deadline(rows_.get_row(timers_.get_first_slot()));
     if (deadline == timers_.get_first_deadline()) break;

@@ -7,6 +7,23 @@ namespace chainkeeper {
 void TimerQueue::schedule(std::uint32_t slot, Time deadline) {
   if (deadline == kNever) return;
   while (slot >= positions_.size()) positions_.push_back(kAbsent);
+  __builtin_prefetch(&positions_[slot]);
+  pending_entries_.push_back({deadline, slot});
+  pending_deadline_ = std::min(pending_deadline_, deadline);
+  if (pending_entries_.size() == kMaxPendingCount) insert_pending_entries();
+}
+
+void TimerQueue::insert_pending_entries() {
+  for (const Entry& entry : pending_entries_) {
+    if (positions_[entry.slot] != kAbsent) __builtin_prefetch(&heap_[positions_[entry.slot]]);
+  }
+  for (const Entry& entry : pending_entries_) insert_entry(entry);
+  pending_entries_.clear();
+  pending_deadline_ = kNever;
+}
+
+void TimerQueue::insert_entry(Entry entry) {
+  const auto [deadline, slot] = entry;
   std::size_t position = positions_[slot];
   if (position == kAbsent) {
     position = heap_.size();
@@ -19,7 +36,7 @@ void TimerQueue::schedule(std::uint32_t slot, Time deadline) {
     store_entry(position, heap_[parent]);
     position = parent;
   }
-  store_entry(position, {deadline, slot});
+  store_entry(position, entry);
 }
 
 void TimerQueue::postpone_first(Time deadline) {

@@ -35,9 +35,26 @@ TEST(TimerQueueTest, YieldsEverySlotInDeadlineOrder) {
   for (Time previous; timers.get_first_deadline() != kNever; ++count) {
     ASSERT_GE(timers.get_first_deadline(), previous);
     previous = timers.get_first_deadline();
+    timers.prepare_due_entries(previous);
     timers.postpone_first(kNever);
   }
   EXPECT_EQ(count, kSlotCount);
+}
+
+TEST(TimerQueueTest, KeepsTheEarliestDeadlineOfASlot) {
+  TimerQueue timers;
+  timers.schedule(1, Time{Duration{20}});
+  timers.prepare_due_entries(Time{Duration{20}});
+  timers.schedule(2, Time{Duration{30}});
+  timers.schedule(2, Time{Duration{10}});
+  timers.schedule(2, Time{Duration{40}});
+  ASSERT_EQ(timers.get_first_deadline(), Time{Duration{10}});
+  timers.prepare_due_entries(Time{Duration{10}});
+  EXPECT_EQ(timers.get_first_slot(), 2);
+  timers.postpone_first(kNever);
+  EXPECT_EQ(timers.get_first_slot(), 1);
+  timers.postpone_first(kNever);
+  EXPECT_EQ(timers.get_first_deadline(), kNever);
 }
 
 }  // namespace
