@@ -58,6 +58,11 @@ chainkeeper_add_module(verify verify chainkeeper_edge)
 chainkeeper_add_module(traffic traffic chainkeeper_edge chainkeeper_verify PkgConfig::pcap)
 
 chainkeeper_add_module(launcher launcher chainkeeper_control)
+if(CHAINKEEPER_SANITIZE)
+  target_compile_definitions(chainkeeper_launcher PRIVATE CHAINKEEPER_SANITIZE)
+else()
+  target_link_libraries(chainkeeper_launcher PUBLIC PkgConfig::jemalloc)
+endif()
 
 chainkeeper_add_module(bench bench chainkeeper_traffic chainkeeper_launcher)
 
@@ -67,9 +72,6 @@ target_compile_definitions(chainkeeper_cli PRIVATE CHAINKEEPER_VERSION="${PROJEC
 
 add_library(chainkeeper_program INTERFACE)
 target_link_libraries(chainkeeper_program INTERFACE chainkeeper_cli chainkeeper_functions)
-if(NOT CHAINKEEPER_SANITIZE)
-  target_link_libraries(chainkeeper_program INTERFACE PkgConfig::jemalloc)
-endif()
 
 add_executable(chainkeeper cli/main/main.cc)
 target_link_libraries(chainkeeper PRIVATE chainkeeper_program)

@@ -8,9 +8,9 @@
 
 #include <fmt/format.h>
 
-#include "bench/cpu_plan.h"
 #include "bench/rate_search.h"
 #include "launcher/fault_injector.h"
+#include "launcher/packet_thread.h"
 #include "verify/verifier.h"
 
 namespace chainkeeper::bench {
@@ -48,6 +48,19 @@ NodeReport subtract_counters(const std::vector<NodeReport>& after,
     for (const NodeReport& node : before) sum -= std::min(sum, node.counters.*counter);
   }
   return difference;
+}
+
+// Returns, by role, the time that each node did work. Nodes are named ROLE:INDEX.
+std::map<std::string, std::vector<Duration>> subtract_busy_times(
+    const std::vector<NodeReport>& after, const std::vector<NodeReport>& before) {
+  std::map<std::string, std::vector<Duration>> busy_times;
+  for (const NodeReport& node : after) {
+    const auto earlier = std::ranges::find(before, node.name, &NodeReport::name);
+    if (earlier == before.end() || earlier->busy_time > node.busy_time) continue;
+    busy_times[node.name.substr(0, node.name.rfind(':'))].push_back(node.busy_time -
+                                                                    earlier->busy_time);
+  }
+  return busy_times;
 }
 
 // A cluster and its load.
@@ -140,6 +153,7 @@ class Session {
              std::min(sum_groups(before, count), sum_groups(after, count));
     };
     measurement.cluster = {{subtract_counters(after, before)}, std::move(cpu_seconds)};
+    measurement.busy_times = subtract_busy_times(after, before);
     measurement.shared_operation_count = count_increase(&ReplicaReport::shared_operation_count);
     measurement.suppressed_operation_count =
         count_increase(&ReplicaReport::suppressed_operation_count);

@@ -1,30 +1,6 @@
 #include "bench/cpu_plan.h"
 
-#include <sched.h>
-
-#include <system_error>
-
 namespace chainkeeper::bench {
-
-std::vector<std::uint32_t> list_usable_cpus() {
-  cpu_set_t mask{};
-  if (sched_getaffinity(0, sizeof(mask), &mask) != 0) {
-    throw std::system_error(errno, std::generic_category(), "sched_getaffinity");
-  }
-  std::vector<std::uint32_t> cpus;
-  for (std::uint32_t cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
-  }
-  return cpus;
-}
-
-void pin_thread(const std::vector<std::uint32_t>& cpus) {
-  cpu_set_t mask{};
-  for (const std::uint32_t cpu : cpus) CPU_SET(cpu, &mask);
-  if (sched_setaffinity(0, sizeof(mask), &mask) != 0) {
-    throw std::system_error(errno, std::generic_category(), "sched_setaffinity");
-  }
-}
 
 std::optional<CpuPlan> plan_dedicated_cpus(const LoadedChain& chain, std::uint32_t thread_count,
                                            std::vector<std::uint32_t> cpus) {

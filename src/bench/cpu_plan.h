@@ -14,12 +14,6 @@ struct CpuPlan {
   std::vector<std::uint32_t> service_cpus;  // For the controller, etcd and the event reader.
 };
 
-// Returns the CPUs on which this thread may run.
-std::vector<std::uint32_t> list_usable_cpus();
-
-// Restricts this thread, and the threads and processes that it starts, to `cpus`.
-void pin_thread(const std::vector<std::uint32_t>& cpus);
-
 // Gives a CPU of its own to each store node, generator thread and instance that reads payload, and
 // leaves one for the controller and etcd. The other instances share the rest, at most two to a CPU.
 // Returns nothing if `cpus` is too short for that.

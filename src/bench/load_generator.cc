@@ -8,7 +8,7 @@
 
 #include <fmt/format.h>
 
-#include "bench/cpu_plan.h"
+#include "launcher/packet_thread.h"
 
 namespace chainkeeper::bench {
 namespace {
@@ -142,6 +142,7 @@ TrialResult LoadGenerator::run_senders(SenderMethod method, TrialControl& contro
   try {
     for (std::size_t index = 0; index < senders_.size(); ++index) {
       results.push_back(std::async(std::launch::async, [&, index] {
+        use_prefaulted_heap();
         if (!options_.cpus.empty()) pin_thread({options_.cpus[index % options_.cpus.size()]});
         return (*senders_[index].*method)(control);
       }));

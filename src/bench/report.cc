@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
@@ -44,6 +45,11 @@ void add_rates(const Measurement& measurement, Json& summary) {
   for (const auto& [role, role_seconds] : measurement.cluster.cpu_seconds) {
     cpu_seconds += role_seconds;
   }
+  for (const auto& [role, busy_times] : measurement.busy_times) {
+    for (const std::chrono::duration<double> busy_time : busy_times) {
+      summary["busy_seconds"][role].push_back(busy_time.count());
+    }
+  }
   summary["offered_packets_per_second"] = measurement.plan.packets_per_second;
   summary["meets_limit"] = measurement.result.meets_limit();
   summary["packets_per_core_second"] = divide(sent.packet_count, cpu_seconds);
@@ -79,12 +85,21 @@ Json describe_cluster(const ChainConfig& config) {
 
 std::string format_cpu(const Json& summary) {
   const double packet_count = summary.at("packets").at("stamped");
+  const double duration = summary.at("duration_seconds");
   std::string text = fmt::format("cpu         {:.0f} packets per core-second\n",
                                  summary.at("packets_per_core_second").get<double>());
   for (const auto& [role, seconds] : summary.at("cpu_seconds").items()) {
-    text += fmt::format("  {:<14}{:6.2f} cores, {:6.0f} ns per packet\n", role,
-                        divide(seconds, summary.at("duration_seconds")),
-                        divide(seconds, packet_count) * 1e9);
+    text += fmt::format("  {:<14}{:6.2f} cores, {:6.0f} ns per packet", role,
+                        divide(seconds, duration), divide(seconds, packet_count) * 1e9);
+    const auto busy_seconds =
+        summary.value(Json::json_pointer("/busy_seconds") / role, std::vector<double>{});
+    if (!busy_seconds.empty()) {
+      text += fmt::format(
+          "; {:4.0f} ns without polling, busiest node {:3.0f}%",
+          divide(std::reduce(busy_seconds.begin(), busy_seconds.end()), packet_count) * 1e9,
+          divide(std::ranges::max(busy_seconds), duration) * 100);
+    }
+    text += '\n';
   }
   return text;
 }

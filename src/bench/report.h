@@ -23,6 +23,8 @@ struct Measurement {
   TrialPlan plan;
   TrialResult result;
   ClusterTotals cluster;
+  // By role and node. Unlike CPU time, it excludes polling.
+  std::map<std::string, std::vector<Duration>> busy_times;
   std::uint64_t shared_operation_count = 0;
   std::uint64_t suppressed_operation_count = 0;
 };

@@ -11,6 +11,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/workload_options.h"
+#include "launcher/packet_thread.h"
 
 namespace chainkeeper {
 namespace {
@@ -123,7 +124,7 @@ bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags,
 // Where the machine has enough CPUs, the processes are pinned and poll instead of sleeping.
 void assign_cpus(const BenchFlags& flags, const LoadedChain& chain,
                  bench::BenchmarkOptions& options) {
-  const std::vector<std::uint32_t> cpus = bench::list_usable_cpus();
+  const std::vector<std::uint32_t> cpus = list_usable_cpus();
   const auto plan = bench::plan_dedicated_cpus(chain, options.generator.thread_count, cpus);
   if (plan) {
     options.cluster.cpus = plan->node_cpus;
@@ -143,7 +144,7 @@ int run_bench(const BenchFlags& flags, const FunctionRegistry& registry) {
   const bench::Workload workload = bench::parse_workload(flags.workload.name);
   const bench::TrafficOptions traffic =
       make_traffic_options(flags.workload, bench::get_default_flow_count(workload));
-  bench::BenchmarkOptions options = make_benchmark_options(flags, bench::list_usable_cpus());
+  bench::BenchmarkOptions options = make_benchmark_options(flags, list_usable_cpus());
   const LoadedChain chain = load_bench_chain(flags, traffic, options.core_count, registry);
   assign_cpus(flags, chain, options);
   if (!flags.faults_path.empty()) {

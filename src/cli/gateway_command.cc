@@ -14,6 +14,7 @@
 #include "gateway/gateway.h"
 #include "gateway/tun_interfaces.h"
 #include "gateway/vxlan_interfaces.h"
+#include "launcher/packet_thread.h"
 #include "monitoring/process_metrics.h"
 
 namespace chainkeeper {
@@ -171,6 +172,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
   const std::unique_ptr<Interfaces> interfaces = open_interfaces(counters);
   Gateway gateway(*interfaces, counters, cluster.access, cluster.plan);
   ClusterWatcher watcher(options.cluster);
+  use_prefaulted_heap();
   for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
     std::signal(number, [](int) { is_stop_requested = true; });
   }

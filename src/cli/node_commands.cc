@@ -19,6 +19,7 @@
 #include "instance/instance_node.h"
 #include "launcher/interrupt.h"
 #include "launcher/local_etcd.h"
+#include "launcher/packet_thread.h"
 #include "monitoring/process_metrics.h"
 #include "store/store_node.h"
 #include "traffic/capture_writer.h"
@@ -38,6 +39,7 @@ struct ProcessOptions {
 
   NodeOptions node;
   Duration busy_poll_duration{};
+  std::optional<std::uint32_t> cpu;
   std::string function;
   std::filesystem::path crash_directory;
   ControllerOptions controller;
@@ -65,6 +67,9 @@ ProcessOptions& add_node_options(Command& command) {
   command.add_option("--busy-poll TIME", options.busy_poll_duration,
                      "Poll instead of sleeping until no input has arrived for this long; use it on "
                      "a dedicated CPU (default: 0s)");
+  command.add_option(
+      "--cpu N", options.cpu,
+      "Run the event loop on this CPU only; the other threads keep the CPUs of the process");
   Timeouts& timeouts = options.node.timeouts;
   command.add_option("--heartbeat-interval TIME", timeouts.heartbeat_interval,
                      "The time between heartbeats to a peer (default: 10ms)");
@@ -126,6 +131,8 @@ template <typename ReportingNode>
       get_etcd_endpoints(options.cluster), [&](const NodeId& controller) {
         tasks.post_task([&node, controller] { node.set_controller(controller); });
       });
+  use_prefaulted_heap();
+  if (options.cpu) pin_thread({*options.cpu});
   serve_forever(transport, node, metrics.get(),
                 [&] { return std::bind_front(add_node_metrics, node.make_report()); });
 }

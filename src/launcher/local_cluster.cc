@@ -177,7 +177,10 @@ LocalProcess LocalCluster::make_node(ProcessKind kind, const std::string& role,
        format_duration_flag("failure-timeout", timeouts.failure_timeout),
        format_duration_flag("stall-timeout", timeouts.stall_timeout),
        format_duration_flag("edge-timeout", timeouts.edge_timeout)});
-  if (!options_.cpus.empty()) node.spec.cpu = options_.cpus[pinned_count_++ % options_.cpus.size()];
+  if (!options_.cpus.empty()) {
+    node.spec.arguments.push_back(
+        fmt::format("--cpu={}", options_.cpus[pinned_count_++ % options_.cpus.size()]));
+  }
   return node;
 }
 

@@ -1,7 +1,6 @@
 #include "launcher/process_group.h"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -29,7 +28,6 @@ struct ExecArguments {
   int output = -1;
   int log = -1;
   pid_t parent = 0;
-  std::optional<cpu_set_t> cpus;
   volatile int error = 0;  // Set by the child, which shares this memory until it execs.
 };
 
@@ -39,8 +37,7 @@ struct ExecArguments {
   // The terminal's Ctrl-C then reaches only the parent, which ends the children in order.
   setpgid(0, 0);
   const bool is_ready = getppid() == exec.parent && dup2(exec.output, STDOUT_FILENO) >= 0 &&
-                        dup2(exec.log, STDERR_FILENO) >= 0 &&
-                        (!exec.cpus || sched_setaffinity(0, sizeof(cpu_set_t), &*exec.cpus) == 0);
+                        dup2(exec.log, STDERR_FILENO) >= 0;
   if (is_ready) execvp(exec.program, exec.argv.data());
   exec.error = errno;
   _exit(127);
@@ -185,7 +182,6 @@ StartedProcess ProcessGroup::fork_child(const ProcessSpec& spec) {
   for (const std::string& text : spec.arguments)
     exec.argv.push_back(const_cast<char*>(text.c_str()));
   exec.argv.push_back(nullptr);
-  if (spec.cpu) CPU_SET(*spec.cpu, &exec.cpus.emplace());
   started.pid = spawn_child(exec);
   children_.push_back(
       {.name = spec.name, .role = spec.role, .pid = started.pid, .is_killed = exec.error != 0});

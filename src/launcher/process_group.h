@@ -23,7 +23,6 @@ struct ProcessSpec {
   std::string role;                    // CPU time is summed by role.
   std::string program;                 // Looked up in $PATH unless it has a slash.
   std::vector<std::string> arguments;  // From argv[0].
-  std::optional<std::uint32_t> cpu;
 };
 
 struct StartedProcess {

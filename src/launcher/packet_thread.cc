@@ -1,0 +1,133 @@
+#include "launcher/packet_thread.h"
+
+#include <sched.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <system_error>
+#include <thread>
+
+#include <fmt/format.h>
+#include <jemalloc/jemalloc.h>
+
+#include "chainkeeper/config.h"
+#include "net/file_descriptor.h"
+
+namespace chainkeeper {
+namespace {
+
+#ifndef CHAINKEEPER_SANITIZE
+
+constexpr std::size_t kHugePageBytes = std::size_t{2} << 20U;
+// The touched pages exceed the used ones by a quarter, within these bounds. That covers the growth
+// of tables, and the backlog of a failover.
+constexpr std::size_t kMinReserveBytes = 2 * kHugePageBytes;
+constexpr std::size_t kMaxReserveBytes = std::size_t{256} << 20U;
+
+// An address range that jemalloc consumes from its start, and never returns.
+struct HeapRange {
+  std::uintptr_t start = 0;
+  std::uintptr_t end = 0;
+  std::atomic<std::uintptr_t> used_end = 0;
+};
+
+constinit HeapRange heap_range;
+
+std::uintptr_t align_up(std::uintptr_t address, std::size_t alignment) {
+  return (address + alignment - 1) / alignment * alignment;
+}
+
+void* allocate_extent(extent_hooks_t* /*hooks*/, void* required_address, std::size_t byte_count,
+                      std::size_t alignment, bool* is_zeroed, bool* is_committed,
+                      unsigned /*arena*/) {
+  if (required_address != nullptr) return nullptr;
+  std::uintptr_t used_end = heap_range.used_end;
+  std::uintptr_t address = 0;
+  do {
+    address = align_up(used_end, alignment);
+    if (address > heap_range.end || byte_count > heap_range.end - address) return nullptr;
+  } while (!heap_range.used_end.compare_exchange_weak(used_end, address + byte_count));
+  heap_range.used_end.notify_one();
+  *is_zeroed = *is_committed = true;
+  return reinterpret_cast<void*>(address);  // NOLINT(performance-no-int-to-ptr)
+}
+
+[[noreturn]] void prefault_pages() {
+  for (std::uintptr_t touched_end = heap_range.start;;) {
+    const std::uintptr_t used_end = heap_range.used_end;
+    const std::size_t reserve_byte_count =
+        std::clamp((used_end - heap_range.start) / 4, kMinReserveBytes, kMaxReserveBytes);
+    // Pages that the allocator has overtaken are touched by their user.
+    touched_end = std::max(touched_end, used_end / kHugePageBytes * kHugePageBytes);
+    if (touched_end >= std::min(used_end + reserve_byte_count, heap_range.end)) {
+      heap_range.used_end.wait(used_end);
+      continue;
+    }
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    madvise(reinterpret_cast<void*>(touched_end), kHugePageBytes, MADV_POPULATE_WRITE);
+    touched_end += kHugePageBytes;
+  }
+}
+
+template <typename Value>
+void control_allocator(const std::string& name, Value value, unsigned* result = nullptr) {
+  std::size_t result_byte_count = sizeof(unsigned);
+  const int error = mallctl(name.c_str(), result, result != nullptr ? &result_byte_count : nullptr,
+                            static_cast<void*>(&value), sizeof(Value));
+  if (error != 0) throw std::system_error(error, std::generic_category(), name);
+}
+
+unsigned create_prefaulted_arena() {
+  const std::size_t byte_count = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  void* range = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE,
+                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  check_system_call(range == MAP_FAILED ? -1 : 0, "mmap");
+  madvise(range, byte_count, MADV_HUGEPAGE);
+  heap_range.used_end = heap_range.start =
+      align_up(reinterpret_cast<std::uintptr_t>(range), kHugePageBytes);
+  heap_range.end = reinterpret_cast<std::uintptr_t>(range) + byte_count;
+
+  // A hook returns false for success. Without the other hooks, jemalloc keeps what is freed.
+  static extent_hooks_t hooks{.alloc = allocate_extent,
+                              .split = [](auto...) { return false; },
+                              .merge = [](auto...) { return false; }};
+  unsigned arena = 0;
+  control_allocator("arenas.create", &hooks, &arena);
+  control_allocator(fmt::format("arena.{}.dirty_decay_ms", arena), ssize_t{-1});
+  control_allocator(fmt::format("arena.{}.retain_grow_limit", arena), kHugePageBytes);
+  std::thread(prefault_pages).detach();
+  return arena;
+}
+
+#endif
+
+}  // namespace
+
+std::vector<std::uint32_t> list_usable_cpus() {
+  cpu_set_t mask{};
+  check_system_call(sched_getaffinity(0, sizeof(mask), &mask), "sched_getaffinity");
+  std::vector<std::uint32_t> cpus;
+  for (std::uint32_t cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+void pin_thread(const std::vector<std::uint32_t>& cpus) {
+  cpu_set_t mask{};
+  for (const std::uint32_t cpu : cpus) CPU_SET(cpu, &mask);
+  if (sched_setaffinity(0, sizeof(mask), &mask) != 0) {
+    throw InputError(fmt::format("this process cannot run on CPU {}", fmt::join(cpus, ", ")));
+  }
+}
+
+void use_prefaulted_heap() {
+#ifndef CHAINKEEPER_SANITIZE  // The sanitizers replace the allocator.
+  static const unsigned arena = create_prefaulted_arena();
+  control_allocator("thread.arena", arena);
+#endif
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,20 @@
+// Keeps the operating system from stalling a thread that forwards packets.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace chainkeeper {
+
+std::vector<std::uint32_t> list_usable_cpus();
+
+// Restricts the calling thread, and the threads and processes that it starts later, to `cpus`.
+// Throws InputError if none of them is usable.
+void pin_thread(const std::vector<std::uint32_t>& cpus);
+
+// Makes the calling thread allocate from a heap whose pages a background thread has already
+// touched. The first touch of a huge page takes up to 20 ms in a virtual machine. The heap never
+// shrinks. Call this before pin_thread, so that the background thread gets another CPU.
+void use_prefaulted_heap();
+
+}  // namespace chainkeeper
