@@ -121,14 +121,10 @@ class PartitionRunner {
   }
 
   void receive_outcomes(std::span<const ActionList> actions) {
-    for (OutcomeWriter writer(records_.get_view(), actions, next_sequence_); !writer.is_at_end();) {
-      outcome_bytes_.clear();
-      writer.write_next(outcome_bytes_);
-      ByteReader reader(outcome_bytes_.get_view());
-      const Outcome outcome = read_outcome(reader, next_sequence_);
+    visit_outcomes(records_, actions, next_sequence_, [&](const Outcome& outcome) {
       stream_.handle_outcome(outcome);
       result_.traffic.add_outcome(outcome, /*ip_byte_count=*/0, /*packet_latency=*/{});
-    }
+    });
   }
 
   void finish_step(std::string_view role) {
@@ -145,7 +141,6 @@ class PartitionRunner {
   ParsedBatch batch_;
   std::vector<ByteWriter> results_;  // By shard.
   std::vector<ByteView> result_views_;
-  ByteWriter outcome_bytes_;
   std::uint64_t next_sequence_ = 0;
   Time time_;
 

@@ -82,11 +82,11 @@ void EdgeClient::handle_frame(const SocketAddress& from, ByteView datagram, Mono
       stream.transmitted) {
     throw DecodeError("egress frame acknowledges records that were not sent");
   }
-  discard_stamped_frames(stream, header.stamped);
+  note_stamped_frames(stream, header.stamped);
   if (stream.window.handle_feedback(header.feedback) && header.is_window_full) {
     stream.resume_time = now + kFullWindowDelay;
   }
-  receive_outcomes(stream, header, reader);
+  receive_outcomes(stream, header, reader.get_remaining());
   send_frames(stream);
 }
 
@@ -186,49 +186,80 @@ bool EdgeClient::adopt_leader(Stream& stream, Generation generation, std::uint64
   set_max_frame_size(stream, transport_.get_max_payload_bytes(leader));
   stream.gap_epoch = 0;
   // After a recovery nobody knows which records were stamped, so none may be sent again.
-  if (was_recovered) discard_stamped_frames(stream, stream.transmitted);
+  if (was_recovered) note_stamped_frames(stream, stream.transmitted);
   stream.window.restart(stream.stamped);
-  if (was_recovered) report_lost_records(stream, stream.transmitted);
+  if (was_recovered) {
+    stream.stamps = {};
+    report_lost_records(stream, stream.transmitted);
+  }
   return true;
 }
 
-void EdgeClient::discard_stamped_frames(Stream& stream, EdgeSequence stamped) {
+void EdgeClient::note_stamped_frames(Stream& stream, EdgeSequence stamped) {
   stream.stamped = std::max(stream.stamped, stamped);
-  for (; !stream.frames.empty() && stream.frames.front().end <= stamped;
-       stream.frames.pop_front()) {
-    stream.queued_byte_count -= stream.frames.front().datagram.size() - kIngressHeaderBytes;
+  for (; stream.stamped_frame_count < stream.frames.size(); ++stream.stamped_frame_count) {
+    const Frame& frame = stream.frames[stream.stamped_frame_count];
+    if (frame.end > stream.stamped) break;
+    stream.queued_byte_count -= frame.datagram.size() - kIngressHeaderBytes;
   }
 }
 
-void EdgeClient::receive_outcomes(Stream& stream, const EgressHeader& header, ByteReader& reader) {
+// Calls `visit(Record, MutableByteView body)` for the first record without an outcome, and then
+// forgets it.
+template <typename Visitor>
+void EdgeClient::retire_record(Stream& stream, Visitor visit) {
+  const SharedBytes& datagram = stream.frames.front().datagram;
+  ByteReader reader(datagram.get_view().subspan(stream.received_offset));
+  const Record record = read_record(reader);
+  std::uint8_t* body = datagram.get_mutable_data() + stream.received_offset + kRecordHeaderBytes;
+  stream.received_offset += kRecordHeaderBytes + record.body.size();
+  ++stream.received;
+  visit(record, MutableByteView{body, record.body.size()});
+  if (stream.received < stream.frames.front().end) return;
+  note_stamped_frames(stream, stream.received);
+  stream.frames.pop_front();
+  --stream.stamped_frame_count;
+  stream.received_offset = kIngressHeaderBytes;
+}
+
+void EdgeClient::receive_outcomes(Stream& stream, const EgressHeader& header, ByteView actions) {
   report_lost_records(stream, header.position.base);
   const bool has_gap = header.position.first > stream.received;
   if (has_gap) stream.gap_epoch = header.position.epoch;
   if (has_gap || header.position.is_probe) {
     stream.feedback_deadline = now_;
-  } else if (!reader.is_at_end() && !stream.feedback_deadline) {
+  } else if (header.record_count > 0 && !stream.feedback_deadline) {
     stream.feedback_deadline = now_ + kFeedbackDelay;
   }
   if (has_gap) return;
-  std::uint64_t stamp_sequence = header.first_stamp_sequence;
-  for (EdgeSequence sequence = header.position.first;
-       !reader.is_at_end() && sequence < stream.stamped; ++sequence) {
-    const Outcome outcome = read_outcome(reader, stamp_sequence);
+  MergedActions merged_actions(actions);
+  const EdgeSequence end = std::min(header.position.first + header.record_count, stream.stamped);
+  for (EdgeSequence sequence = header.position.first; sequence < end; ++sequence) {
     if (sequence < stream.received) {
       ++counters_.repeated_outcome_count;
+      merged_actions.skip_next();
       continue;
     }
-    ++stream.received;
+    BatchStamps& stamps = stream.stamps;
+    if (stamps.batch != header.stamps.batch) stamps = header.stamps;
     stream.progress_time = now_;
-    handle_outcome_(stream.partition, outcome);
+    retire_record(stream, [&](const Record& record, MutableByteView body) {
+      stamps.min_time = std::max(stamps.min_time, std::min(record.time, stamps.max_time));
+      Outcome outcome{
+          .kind = record.kind, .time = stamps.min_time, .sequence = stamps.first_sequence};
+      stamps.first_sequence += record.kind == RecordKind::kTick ? 0 : 1;
+      merged_actions.apply_next(body, outcome, generated_packets_);
+      handle_outcome_(stream.partition, outcome);
+    });
   }
 }
 
 void EdgeClient::report_lost_records(Stream& stream, EdgeSequence end) {
   while (stream.received < end) {
-    ++stream.received;
     ++counters_.lost_record_count;
-    handle_outcome_(stream.partition, Outcome{.verdict = Verdict::kLost});
+    retire_record(stream, [&](const Record& /*record*/, MutableByteView /*body*/) {
+      handle_outcome_(stream.partition, Outcome{.verdict = Verdict::kLost});
+    });
   }
 }
 

@@ -32,7 +32,7 @@ struct EdgeCounters {
 using OutcomeHandler = std::function<void(std::uint32_t partition, const Outcome& outcome)>;
 
 // Sends records to the leaders of their partitions until they are stamped, exactly once, and
-// receives their outcomes. Use it through ClusterClient.
+// applies the released actions to them. Use it through ClusterClient.
 class EdgeClient {
  public:
   EdgeClient(Transport& transport, GroupLocator& locator, const ClusterLayout& layout,
@@ -87,8 +87,9 @@ class EdgeClient {
     std::size_t max_frame_byte_count = 0;
 
     ByteWriter open_frame;
-    std::deque<Frame> frames;  // Closed and not yet stamped.
-    std::size_t queued_byte_count = 0;
+    std::deque<Frame> frames;  // Closed, until all their records have outcomes.
+    std::size_t stamped_frame_count = 0;
+    std::size_t queued_byte_count = 0;  // Not yet stamped.
     EdgeSequence appended = 0;
     EdgeSequence closed = 0;
     EdgeSequence transmitted = 0;  // The highest that was ever sent.
@@ -97,6 +98,8 @@ class EdgeClient {
     MonotonicTime resume_time;  // After the leader's window was full.
 
     EdgeSequence received = 0;
+    std::size_t received_offset = kIngressHeaderBytes;  // In the first frame.
+    BatchStamps stamps;  // Advanced past the records of that batch that have outcomes.
     std::uint32_t gap_epoch = 0;
     std::optional<MonotonicTime> feedback_deadline;
     MonotonicTime progress_time;
@@ -110,8 +113,10 @@ class EdgeClient {
   void send_empty_frame(Stream& stream, bool is_probe);
   bool adopt_leader(Stream& stream, Generation generation, std::uint64_t term,
                     const SocketAddress& leader);
-  void discard_stamped_frames(Stream& stream, EdgeSequence stamped);
-  void receive_outcomes(Stream& stream, const EgressHeader& header, ByteReader& reader);
+  void note_stamped_frames(Stream& stream, EdgeSequence stamped);
+  void receive_outcomes(Stream& stream, const EgressHeader& header, ByteView actions);
+  template <typename Visitor>
+  void retire_record(Stream& stream, Visitor visit);
   void report_lost_records(Stream& stream, EdgeSequence end);
 
   Transport& transport_;
@@ -121,6 +126,7 @@ class EdgeClient {
   OutcomeHandler handle_outcome_ = [](std::uint32_t, const Outcome&) {};
   std::vector<Stream> streams_;  // By partition.
   ByteWriter header_;
+  ByteWriter generated_packets_;
   EdgeCounters counters_;
   MonotonicTime now_;
 };

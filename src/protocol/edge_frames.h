@@ -4,6 +4,9 @@
 // one outcome with the same number. Both streams use cumulative acknowledgements and go back to the
 // first missing record when the receiver reports a gap. A sender that times out sends an empty
 // frame, which reveals a gap if there is one, so a slow receiver causes no retransmission.
+//
+// Packets do not travel back. The edge keeps each record, and applies the actions that the leader
+// releases for it.
 #pragma once
 
 #include <cstdint>
@@ -40,7 +43,16 @@ struct IngressHeader {
   StreamFeedback feedback;
 };
 
-// Followed by outcomes.
+// With these and its own records, an edge derives each record's stamp.
+struct BatchStamps {
+  BatchIndex batch = 0;
+  std::uint64_t first_sequence = 0;
+  // A record has its own time, but at least that of the previous one, within these bounds.
+  Time min_time;
+  Time max_time;
+};
+
+// Followed by the merged actions of `record_count` records of one committed batch.
 struct EgressHeader {
   static constexpr DatagramType kType = DatagramType::kEgressFrame;
   std::uint64_t edge_incarnation = 0;
@@ -51,11 +63,12 @@ struct EgressHeader {
   StreamFeedback feedback;   // `received` counts what this leader has accepted for stamping.
   EdgeSequence stamped = 0;  // The records before this one are on a majority.
   bool is_window_full = false;
-  std::uint64_t first_stamp_sequence = 0;
+  std::uint16_t record_count = 0;
+  BatchStamps stamps;
 };
 
 // With the type byte.
 inline constexpr std::size_t kIngressHeaderBytes = 58;
-inline constexpr std::size_t kEgressHeaderBytes = 73;
+inline constexpr std::size_t kEgressHeaderBytes = 99;
 
 }  // namespace chainkeeper

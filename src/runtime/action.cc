@@ -1,8 +1,18 @@
 #include "runtime/action.h"
 
+#include <algorithm>
+
+#include <boost/iterator/counting_iterator.hpp>
+
 #include "packet/parser.h"
 
 namespace chainkeeper {
+
+std::size_t ActionList::count_before(std::size_t record_index) const {
+  return *std::partition_point(
+      boost::counting_iterator<std::size_t>(0), boost::counting_iterator<std::size_t>(size()),
+      [&](std::size_t index) { return (*this)[index].record_index < record_index; });
+}
 
 std::string_view get_stage_name(const ChainConfig& config, std::size_t stage) {
   if (stage == kParserStage) return "parser";

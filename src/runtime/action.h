@@ -23,7 +23,7 @@ struct Action {
   std::uint8_t code = 0;
   std::uint32_t address = 0;
   std::uint16_t port = 0;
-  std::uint16_t reserved = 0;
+  std::uint16_t stage = 0;  // Set only by merge_actions.
 };
 
 // Encoded actions in record order.
@@ -35,6 +35,9 @@ struct ActionList {
   Action operator[](std::size_t index) const {
     return load_unaligned<Action>(actions.data() + index * sizeof(Action));
   }
+
+  // Returns the number of actions for the records before `record_index`.
+  std::size_t count_before(std::size_t record_index) const;
 };
 
 inline ByteView get_action_bytes(std::span<const Action> actions) {

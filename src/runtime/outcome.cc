@@ -1,7 +1,9 @@
 #include "runtime/outcome.h"
 
 #include <algorithm>
+#include <array>
 
+#include "packet/headers.h"
 #include "packet/rewrite.h"
 
 namespace chainkeeper {
@@ -15,6 +17,23 @@ ByteView trim_to_ip_length(ByteView packet) {
                                     ? load_big_endian16(packet.data() + 2)
                                     : load_big_endian16(packet.data() + 4) + kIpv6HeaderBytes;
   return packet.first(std::min(packet.size(), ip_length));
+}
+
+void write_generated_packet(const Action& action, ByteView emitted_packet, RecordKind kind,
+                            ByteView original, ByteWriter& writer) {
+  const std::size_t offset = writer.size();
+  if (action.kind == ActionKind::kIcmpError && ipv4::get_header_byte_count(original) == 0) return;
+  writer.extend(kGeneratedHeaderBytes);
+  auto direction = static_cast<Direction>(action.code);
+  if (action.kind == ActionKind::kEmit) {
+    writer.write_bytes(emitted_packet);
+  } else {
+    direction = kind == RecordKind::kOutboundPacket ? Direction::kInbound : Direction::kOutbound;
+    build_icmp_error(original, action.code, action.port, action.address, writer);
+  }
+  store_unaligned(writer.data() + offset,
+                  static_cast<std::uint16_t>(writer.size() - offset - kGeneratedHeaderBytes));
+  store_unaligned(writer.data() + offset + 2, direction);
 }
 
 }  // namespace
@@ -33,114 +52,106 @@ void validate_actions(ActionList actions, std::size_t record_count) {
   }
 }
 
-OutcomeWriter::OutcomeWriter(ByteView records, std::span<const ActionList> stages,
-                             std::uint64_t first_sequence)
-    : records_(records), next_sequence_(first_sequence) {
-  std::size_t action_count = 0;
-  for (const ActionList& stage : stages) action_count += stage.size();
-  actions_.reserve(action_count);
-  emitted_bytes_.reserve(stages.size());
-  for (const ActionList& stage : stages) {
-    const std::size_t old_count = actions_.size();
-    for (std::size_t index = 0; index < stage.size(); ++index) {
-      actions_.push_back({stage[index], static_cast<std::uint8_t>(emitted_bytes_.size())});
-    }
-    emitted_bytes_.push_back(stage.emitted_bytes);
-    std::ranges::inplace_merge(
-        actions_, actions_.begin() + old_count, {},
-        [](const StagedAction& staged) { return staged.action.record_index; });
+std::size_t merge_actions(std::span<const ActionList> stages, std::size_t first_index,
+                          std::size_t record_count, ByteWriter& writer,
+                          std::size_t max_byte_count) {
+  std::array<std::size_t, kMaxFunctionCount + 1> cursors{};
+  const auto get_record_index = [&](std::size_t stage) -> std::size_t {
+    return cursors[stage] < stages[stage].size() ? stages[stage][cursors[stage]].record_index
+                                                 : record_count;
+  };
+  std::size_t record_index = record_count;
+  for (std::size_t stage = 0; stage < stages.size(); ++stage) {
+    cursors[stage] = stages[stage].count_before(first_index);
+    record_index = std::min(record_index, get_record_index(stage));
   }
+  while (record_index < record_count) {
+    const std::size_t offset = writer.size();
+    std::size_t next_index = record_count;
+    for (std::size_t stage = 0; stage < stages.size(); ++stage) {
+      for (; get_record_index(stage) == record_index; ++cursors[stage]) {
+        Action action = stages[stage][cursors[stage]];
+        action.record_index -= first_index;
+        action.stage = stage;
+        writer.write(action);
+        if (action.kind == ActionKind::kEmit) [[unlikely]] {
+          writer.write_bytes(stages[stage].emitted_bytes.subspan(action.address, action.port));
+        }
+      }
+      next_index = std::min(next_index, get_record_index(stage));
+    }
+    if (writer.size() > max_byte_count) {
+      if (record_index == first_index) return first_index + 1;
+      writer.truncate(offset);
+      return record_index;
+    }
+    record_index = next_index;
+  }
+  return record_count;
 }
 
-bool OutcomeWriter::write_next(ByteWriter& writer, std::size_t max_byte_count) {
-  ByteReader rest = records_;
-  const Record record = read_record(rest);
-  const std::size_t actions_end = find_actions_end();
-  const std::span actions(actions_.data() + action_index_, actions_end - action_index_);
-
-  OutcomeHeader header{.time = record.time, .kind = record.kind};
-  bool has_generated_packets = false;
-  for (const StagedAction& staged : actions) {
-    if (staged.action.kind == ActionKind::kDrop && header.verdict == Verdict::kForward) {
-      header.verdict = Verdict::kDrop;
-      header.drop_stage = staged.stage;
-      header.drop_reason = staged.action.code;
-    }
-    has_generated_packets |= staged.action.kind >= ActionKind::kIcmpError;
+template <typename Visitor>
+ByteView MergedActions::visit_actions(Visitor visit) const {
+  ByteView rest = bytes_;
+  while (rest.size() >= sizeof(Action)) {
+    const auto action = load_unaligned<Action>(rest.data());
+    if (action.record_index != record_index_) break;
+    rest = rest.subspan(sizeof(Action));
+    const std::size_t byte_count =
+        action.kind == ActionKind::kEmit ? std::min<std::size_t>(action.port, rest.size()) : 0;
+    visit(action, rest.first(byte_count));
+    rest = rest.subspan(byte_count);
   }
-  const bool is_forwarded = is_packet(record.kind) && header.verdict == Verdict::kForward;
-  const ByteView original = is_forwarded ? trim_to_ip_length(record.body) : ByteView{};
-  const std::size_t offset = writer.size();
-  if (offset + sizeof(header) + original.size() > max_byte_count) return false;
+  return rest;
+}
 
-  const MutableByteView packet{writer.extend(sizeof(header) + original.size()) + sizeof(header),
-                               original.size()};
-  if (is_forwarded) {
-    std::memcpy(packet.data(), original.data(), original.size());
-    for (const auto& [action, stage] : actions) {
+// An ICMP error quotes the original packet, so the rewrites come last.
+void MergedActions::apply_next(MutableByteView body, Outcome& outcome, ByteWriter& generated) {
+  generated.clear();
+  const ByteView rest = visit_actions([&](const Action& action, ByteView emitted_packet) {
+    if (action.kind == ActionKind::kDrop && outcome.verdict == Verdict::kForward) {
+      outcome.verdict = Verdict::kDrop;
+      outcome.drop_stage = action.stage;
+      outcome.drop_reason = action.code;
+    } else if (action.kind >= ActionKind::kIcmpError) [[unlikely]] {
+      write_generated_packet(action, emitted_packet, outcome.kind, body, generated);
+    }
+  });
+  outcome.generated = generated.get_view();
+  if (is_packet(outcome.kind) && outcome.verdict == Verdict::kForward) {
+    const MutableByteView packet = body.first(trim_to_ip_length(body).size());
+    visit_actions([&](const Action& action, ByteView /*emitted_packet*/) {
       if (action.kind == ActionKind::kTranslate) {
-        rewrite_local_endpoint(packet, get_direction(record.kind), action.address, action.port);
+        rewrite_local_endpoint(packet, get_direction(outcome.kind), action.address, action.port);
       } else if (action.kind == ActionKind::kSetIpId) {
         rewrite_ip_id(packet, action.port);
       }
-    }
+    });
+    outcome.packet = packet;
   }
-  header.packet_byte_count = packet.size();
-  if (has_generated_packets) [[unlikely]] {
-    const std::size_t generated_offset = writer.size();
-    for (const StagedAction& staged : actions) {
-      const std::size_t size_before = writer.size();
-      write_generated_packet(staged, record, writer);
-      // An outcome must fit one datagram, whatever the functions together emit.
-      if (writer.size() - offset - sizeof(header) > kMaxPacketBytes) writer.truncate(size_before);
-    }
-    header.generated_byte_count = writer.size() - generated_offset;
-    if (writer.size() > max_byte_count) {
-      writer.truncate(offset);
-      return false;
-    }
-  }
-  store_unaligned(writer.data() + offset, header);
-  advance(record, rest, actions_end);
-  return true;
-}
-
-void OutcomeWriter::skip_next() {
-  ByteReader rest = records_;
-  const Record record = read_record(rest);
-  advance(record, rest, find_actions_end());
-}
-
-void OutcomeWriter::write_generated_packet(const StagedAction& staged, const Record& record,
-                                           ByteWriter& writer) const {
-  const Action& action = staged.action;
-  if (action.kind != ActionKind::kIcmpError && action.kind != ActionKind::kEmit) return;
-  const std::size_t offset = writer.size();
-  writer.extend(kGeneratedHeaderBytes);
-  auto direction = static_cast<Direction>(action.code);
-  if (action.kind == ActionKind::kEmit) {
-    writer.write_bytes(emitted_bytes_[staged.stage].subspan(action.address, action.port));
-  } else {
-    direction =
-        record.kind == RecordKind::kOutboundPacket ? Direction::kInbound : Direction::kOutbound;
-    build_icmp_error(record.body, action.code, action.port, action.address, writer);
-  }
-  store_unaligned(writer.data() + offset,
-                  static_cast<std::uint16_t>(writer.size() - offset - kGeneratedHeaderBytes));
-  store_unaligned(writer.data() + offset + 2, direction);
-}
-
-std::size_t OutcomeWriter::find_actions_end() const {
-  std::size_t end = action_index_;
-  while (end < actions_.size() && actions_[end].action.record_index == record_index_) ++end;
-  return end;
-}
-
-void OutcomeWriter::advance(const Record& record, ByteReader rest, std::size_t actions_end) {
-  records_ = rest;
-  action_index_ = actions_end;
+  bytes_ = rest;
   ++record_index_;
-  next_sequence_ += record.kind == RecordKind::kTick ? 0 : 1;
+}
+
+void MergedActions::skip_next() {
+  bytes_ = visit_actions([](const Action& /*action*/, ByteView /*emitted_packet*/) {});
+  ++record_index_;
+}
+
+void visit_outcomes(ByteWriter& records, std::span<const ActionList> stages,
+                    std::uint64_t& next_sequence, absl::FunctionRef<void(const Outcome&)> visit) {
+  ByteWriter merged;
+  merge_actions(stages, 0, kMaxBatchRecordCount, merged);
+  MergedActions actions(merged.get_view());
+  ByteWriter generated;
+  for (ByteReader reader(records.get_view()); !reader.is_at_end();) {
+    const Record record = read_record(reader);
+    Outcome outcome{.kind = record.kind, .time = record.time, .sequence = next_sequence};
+    actions.apply_next({records.data() + (record.body.data() - records.data()), record.body.size()},
+                       outcome, generated);
+    next_sequence += record.kind == RecordKind::kTick ? 0 : 1;
+    visit(outcome);
+  }
 }
 
 }  // namespace chainkeeper

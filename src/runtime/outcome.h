@@ -3,7 +3,8 @@
 
 #include <cstdint>
 #include <span>
-#include <vector>
+
+#include <absl/functional/function_ref.h>
 
 #include "runtime/action.h"
 #include "runtime/record.h"
@@ -27,6 +28,7 @@ struct Outcome {
   ByteView generated;          // The packets that functions created; see visit_generated_packets.
 };
 
+// The fixed-size fields of an Outcome, without padding.
 struct OutcomeHeader {
   Time time;
   std::uint16_t packet_byte_count = 0;
@@ -39,17 +41,6 @@ struct OutcomeHeader {
 
 inline constexpr std::size_t kGeneratedHeaderBytes = 3;  // The size (2) and the direction (1).
 
-// Reads one outcome, gives it `next_sequence`, and advances that. Throws DecodeError.
-inline Outcome read_outcome(ByteReader& reader, std::uint64_t& next_sequence) {
-  const auto header = reader.read<OutcomeHeader>();
-  Outcome outcome{header.kind,        header.verdict, header.drop_stage,
-                  header.drop_reason, header.time,    next_sequence};
-  outcome.packet = reader.read_bytes(header.packet_byte_count);
-  outcome.generated = reader.read_bytes(header.generated_byte_count);
-  next_sequence += header.kind == RecordKind::kTick ? 0 : 1;
-  return outcome;
-}
-
 // Calls `visit(Direction, ByteView packet)` for each generated packet. Throws DecodeError.
 template <typename Visitor>
 void visit_generated_packets(const Outcome& outcome, Visitor visit) {
@@ -60,40 +51,39 @@ void visit_generated_packets(const Outcome& outcome, Visitor visit) {
   }
 }
 
-// Throws DecodeError unless OutcomeWriter can use `actions` for a batch of `record_count` records.
+// Throws DecodeError unless merge_actions can use `actions` for a batch of `record_count` records.
 void validate_actions(ActionList actions, std::size_t record_count);
 
-// Applies the actions of all stages to the records of a batch, one record at a time.
-class OutcomeWriter {
+// Appends the actions of the records from `first_index`, in (record, stage) order and numbered from
+// that record. `stages` has those of the parser and then of each function. It stops at
+// `record_count`, or before the record that would make `writer` larger than `max_byte_count`, but
+// always takes one record. Returns the index at which it stopped.
+std::size_t merge_actions(std::span<const ActionList> stages, std::size_t first_index,
+                          std::size_t record_count, ByteWriter& writer,
+                          std::size_t max_byte_count = SIZE_MAX);
+
+// Reads the output of merge_actions. It is safe on any bytes.
+class MergedActions {
  public:
-  // `stages` has the actions of the parser and then of each function.
-  OutcomeWriter(ByteView records, std::span<const ActionList> stages, std::uint64_t first_sequence);
+  explicit MergedActions(ByteView bytes) : bytes_(bytes) {}
 
-  bool is_at_end() const { return records_.is_at_end(); }
-  std::uint64_t get_next_sequence() const { return next_sequence_; }
-
-  // Appends the outcome of the next record and returns true. If that would make `writer` larger
-  // than `max_byte_count`, changes nothing and returns false.
-  bool write_next(ByteWriter& writer, std::size_t max_byte_count = SIZE_MAX);
+  // Applies the next record's actions to its `body` in place, and sets the verdict and the packets
+  // of `outcome`, whose kind must be set. Generated packets replace the content of `generated`.
+  void apply_next(MutableByteView body, Outcome& outcome, ByteWriter& generated);
   void skip_next();
 
  private:
-  struct StagedAction {
-    Action action;
-    std::uint8_t stage = 0;
-  };
+  // Calls `visit(Action, ByteView emitted_packet)` for the current record, and returns the rest.
+  template <typename Visitor>
+  ByteView visit_actions(Visitor visit) const;
 
-  void write_generated_packet(const StagedAction& staged, const Record& record,
-                              ByteWriter& writer) const;
-  std::size_t find_actions_end() const;
-  void advance(const Record& record, ByteReader rest, std::size_t actions_end);
-
-  ByteReader records_;
-  std::vector<ByteView> emitted_bytes_;  // By stage.
-  std::vector<StagedAction> actions_;    // In (record, stage) order.
-  std::size_t action_index_ = 0;
+  ByteView bytes_;
   std::size_t record_index_ = 0;
-  std::uint64_t next_sequence_;
 };
+
+// Applies the actions of all stages to the stamped `records` in place, and calls `visit(Outcome)`
+// for each. Advances `next_sequence`.
+void visit_outcomes(ByteWriter& records, std::span<const ActionList> stages,
+                    std::uint64_t& next_sequence, absl::FunctionRef<void(const Outcome&)> visit);
 
 }  // namespace chainkeeper

@@ -21,7 +21,7 @@ enum class RecordKind : std::uint8_t {
   kReload,         // The body is a ConfigVersion or a ConditionalReload.
 };
 
-// A packet of this size and its outcome header fit one UDP datagram.
+// A packet of this size and the frame's header fit one UDP datagram.
 inline constexpr std::size_t kMaxPacketBytes = 65'360;
 inline constexpr std::size_t kMaxBatchRecordCount = 8192;
 

@@ -162,31 +162,30 @@ void EdgeServer::release_batch(Edge& edge, const StampedBatch& batch) {
   for (const SharedBytes& result : batch.commit.results) {
     stages[stage_count++] = decode_from_bytes<FunctionResult>(result).get_action_list();
   }
-  OutcomeWriter outcomes(batch.stamp.records.get_view(), std::span(stages).first(stage_count),
-                         batch.start.next_sequence);
-  EdgeSequence sequence = batch.stamp.first_edge_sequence;
-  for (; sequence < edge.window.get_next(); ++sequence) outcomes.skip_next();
-
+  const StampEntry& stamp = batch.stamp;
+  const bool is_live = context_.store.layout.clock_mode == ClockMode::kLive;
+  const BatchStamps stamps{batch.get_index(), batch.start.next_sequence,
+                           is_live ? stamp.end_time : batch.start.time, stamp.end_time};
+  const std::size_t max_byte_count =
+      std::min(edge.max_datagram_byte_count, kMaxDatagramBytes - kDatagramTrailerBytes);
   ByteWriter& frame = context_.store.scratch_bytes;
-  while (!outcomes.is_at_end() && edge.window.is_open()) {
-    const EdgeSequence first = sequence;
-    const std::uint64_t first_stamp_sequence = outcomes.get_next_sequence();
+  std::size_t index =
+      edge.window.get_next() - std::min(edge.window.get_next(), stamp.first_edge_sequence);
+  while (index < stamp.record_count && edge.window.is_open()) {
     frame.clear();
     frame.extend(kEgressHeaderBytes);
-    const std::size_t max_byte_count =
-        std::min(edge.max_datagram_byte_count, kMaxDatagramBytes - kDatagramTrailerBytes);
-    while (!outcomes.is_at_end() &&
-           outcomes.write_next(frame, sequence == first ? SIZE_MAX : max_byte_count)) {
-      ++sequence;
-    }
-    edge.window.add_frame(sequence, frame.size());
-    send_frame(edge, first, first_stamp_sequence, /*is_probe=*/!edge.window.is_open());
+    const std::size_t end_index = merge_actions(std::span(stages).first(stage_count), index,
+                                                stamp.record_count, frame, max_byte_count);
+    edge.window.add_frame(stamp.first_edge_sequence + end_index, frame.size());
+    send_frame(edge, stamp.first_edge_sequence + index, end_index - index, stamps,
+               /*is_probe=*/!edge.window.is_open());
+    index = end_index;
   }
 }
 
 // Sends the frame in the scratch buffer, after writing its header.
-void EdgeServer::send_frame(Edge& edge, EdgeSequence first, std::uint64_t first_stamp_sequence,
-                            bool is_probe) {
+void EdgeServer::send_frame(Edge& edge, EdgeSequence first, std::uint16_t record_count,
+                            const BatchStamps& stamps, bool is_probe) {
   const EdgeSession& session = get_session(edge.id);
   header_.clear();
   header_.write(EgressHeader::kType);
@@ -198,7 +197,8 @@ void EdgeServer::send_frame(Edge& edge, EdgeSequence first, std::uint64_t first_
                                {edge.accepted, std::exchange(edge.gap_epoch, 0)},
                                session.stamped,
                                edge.is_window_full,
-                               first_stamp_sequence});
+                               record_count,
+                               stamps});
   CHECK_INVARIANT(header_.size() == kEgressHeaderBytes, "header has {} bytes", header_.size());
   ByteWriter& frame = context_.store.scratch_bytes;
   std::memcpy(frame.data(), header_.data(), header_.size());
@@ -211,7 +211,7 @@ void EdgeServer::send_frame(Edge& edge, EdgeSequence first, std::uint64_t first_
 void EdgeServer::send_empty_frame(Edge& edge, bool is_probe) {
   context_.store.scratch_bytes.clear();
   context_.store.scratch_bytes.extend(kEgressHeaderBytes);
-  send_frame(edge, edge.window.get_next(), 0, is_probe);
+  send_frame(edge, edge.window.get_next(), 0, {}, is_probe);
 }
 
 bool EdgeServer::has_expired(const Edge& edge) const {

@@ -47,8 +47,8 @@ class EdgeServer {
   MonotonicTime poll_edge(Edge& edge);
   void release_batches(Edge& edge, const EdgeSession& session);
   void release_batch(Edge& edge, const StampedBatch& batch);
-  void send_frame(Edge& edge, EdgeSequence first, std::uint64_t first_stamp_sequence,
-                  bool is_probe);
+  void send_frame(Edge& edge, EdgeSequence first, std::uint16_t record_count,
+                  const BatchStamps& stamps, bool is_probe);
   void send_empty_frame(Edge& edge, bool is_probe);
   bool has_expired(const Edge& edge) const;
 

@@ -64,8 +64,9 @@ void PartitionState::apply(StampEntry& entry) {
   if (entry.reloaded_version != ConfigVersion{}) {
     core_.reload_end_sequence = start.next_sequence + entry.sequence_count;
   }
-  core_.stamped_byte_count += entry.records.size() + kBatchOverheadBytes;
-  core_.pending_batches.push_back({start, std::move(entry)});
+  const std::uint64_t byte_count = entry.records.size() + kBatchOverheadBytes;
+  core_.stamped_byte_count += byte_count;
+  core_.pending_batches.push_back({start, byte_count, std::move(entry)});
 }
 
 void PartitionState::apply(CommitEntry& entry) {
@@ -83,6 +84,7 @@ void PartitionState::apply(CommitEntry& entry) {
     free_batch(batch);
     return;
   }
+  batch.stamp.records = {};
   batch.commit = std::move(entry);
   session->second.batches.push_back(std::move(batch));
 }
@@ -167,7 +169,7 @@ void PartitionState::evict_idle_session() {
 }
 
 void PartitionState::free_batch(const StampedBatch& batch) {
-  core_.freed_byte_count += batch.stamp.records.size() + kBatchOverheadBytes;
+  core_.freed_byte_count += batch.window_byte_count;
 }
 
 // The large buffers travel as pieces of their own, by reference.

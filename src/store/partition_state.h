@@ -18,7 +18,8 @@ inline constexpr std::size_t kBatchOverheadBytes = 1024;
 
 struct StampedBatch {
   PartitionSummary start;  // The partition's position before this batch.
-  StampEntry stamp;
+  std::uint64_t window_byte_count = 0;
+  StampEntry stamp;    // Has no records once the batch is committed.
   CommitEntry commit;  // Set once the batch is committed.
 
   BatchIndex get_index() const { return start.batch + 1; }

@@ -47,7 +47,6 @@ std::size_t Stamper::add_records(const StampEntry& header, ByteView records) {
   accepted_byte_count_ += records.size();
 
   const bool is_live = context_.store.layout.clock_mode == ClockMode::kLive;
-  if (is_live) time_ = std::max(time_, context_.clock.get_time(context_.store.now));
   std::uint8_t* copy = open_entry_.extend(records.size());
   std::memcpy(copy, records.data(), records.size());
   for (ByteReader reader(records); !reader.is_at_end();) {
@@ -88,7 +87,6 @@ void Stamper::poll() {
                        accepted_byte_count_ == context_.state.get_stamped_byte_count() &&
                        context_.state.get_stamped().batch == context_.state.get_checkpoint().batch;
   if (is_idle && context_.store.layout.clock_mode == ClockMode::kLive && has_capacity()) {
-    time_ = std::max(time_, context_.clock.get_time(now));
     open_batch({}, 0);
   }
   close_batch();
@@ -98,8 +96,12 @@ std::uint64_t Stamper::get_window_byte_count() const {
   return accepted_byte_count_ - context_.state.get_freed_byte_count();
 }
 
+// With a live clock all records of a batch have one time, as BatchStamps requires.
 void Stamper::open_batch(const StampEntry& header, std::size_t record_byte_count) {
   close_batch();
+  if (context_.store.layout.clock_mode == ClockMode::kLive) {
+    time_ = std::max(time_, context_.clock.get_time(context_.store.now));
+  }
   open_header_ = header;
   accepted_byte_count_ += kBatchOverheadBytes;
   open_entry_.reserve(

@@ -81,9 +81,9 @@ class Harness::Implementation {
   }
 
   // Passes one batch through every function, and returns the outcome of each record.
-  std::vector<HarnessResult> run_batch(std::size_t partition_index, ByteView records) {
+  std::vector<HarnessResult> run_batch(std::size_t partition_index, ByteWriter& records) {
     Partition& partition = partitions[partition_index];
-    full_batch_.parse_records(records, partition.next_sequence, time);
+    full_batch_.parse_records(records.get_view(), partition.next_sequence, time);
     ByteWriter descriptors;
     full_batch_.write_descriptors(descriptors);
     header_batch_.parse_descriptors(descriptors.get_view(), partition.next_sequence, time);
@@ -100,20 +100,15 @@ class Harness::Implementation {
     }
 
     std::vector<HarnessResult> results;
-    for (OutcomeWriter outcomes(records, actions, partition.next_sequence);
-         !outcomes.is_at_end();) {
-      ByteWriter writer;
-      outcomes.write_next(writer);
-      ByteReader reader(writer.get_view());
-      results.push_back(make_result(read_outcome(reader, partition.next_sequence)));
-    }
+    visit_outcomes(records, actions, partition.next_sequence,
+                   [&](const Outcome& outcome) { results.push_back(make_result(outcome)); });
     return results;
   }
 
   void run_control_record(std::size_t partition, RecordKind kind, ByteView body) {
     ByteWriter records;
     write_record(records, {kind, time, body});
-    run_batch(partition, records.get_view());
+    run_batch(partition, records);
   }
 
   // Calls `visit(function_index, TableSet&)` for every partition and shard.
@@ -215,7 +210,7 @@ std::vector<HarnessResult> Harness::send_batch(const std::vector<HarnessInput>& 
         write_record(records, {kind, get_time(), input.bytes});
       }
       auto index = batch.begin();
-      for (HarnessResult& result : implementation_->run_batch(partition, records.get_view())) {
+      for (HarnessResult& result : implementation_->run_batch(partition, records)) {
         results[*index++] = std::move(result);
       }
     }

@@ -217,16 +217,12 @@ void PartitionReexecutor::compare_state(std::size_t function_index, Phase phase)
   }
 }
 
-void PartitionReexecutor::check_outcomes(const Batch& batch) {
+void PartitionReexecutor::check_outcomes(Batch& batch) {
   std::vector<ActionList> stages{{batch.parser_actions.get_view(), {}}};
   for (const FunctionOutput& output : batch.outputs) stages.push_back(output.get_action_list());
   std::uint64_t sequence = batch.first_sequence;
-  for (OutcomeWriter writer(batch.records.get_view(), stages, sequence); !writer.is_at_end();) {
-    outcome_.clear();
-    writer.write_next(outcome_);
-    ByteReader reader(outcome_.get_view());
-    source_.check_outcome(read_outcome(reader, sequence));
-  }
+  visit_outcomes(batch.records, stages, sequence,
+                 [&](const Outcome& outcome) { source_.check_outcome(outcome); });
   context_.record_count += sequence - batch.first_sequence;
   for (const FunctionOutput& output : batch.outputs) {
     if (output.events.empty()) continue;

@@ -53,7 +53,7 @@ class PartitionReexecutor {
   void run_step(Batch& batch);
   void submit_operations(Batch& batch, std::size_t function_index, Phase phase);
   void compare_state(std::size_t function_index, Phase phase);
-  void check_outcomes(const Batch& batch);
+  void check_outcomes(Batch& batch);
   std::size_t get_step_count() const { return kPhaseCount * executors_.size(); }
 
   ReexecutionContext& context_;
@@ -73,7 +73,6 @@ class PartitionReexecutor {
   std::deque<std::unique_ptr<Batch>> batches_;
   std::size_t record_byte_count_ = 0;  // Of `batches_`.
   std::vector<std::unique_ptr<Batch>> free_batches_;
-  ByteWriter outcome_;
   std::optional<std::string> state_violation_;
 };
 

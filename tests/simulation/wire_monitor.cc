@@ -1,6 +1,5 @@
 #include "simulation/wire_monitor.h"
 
-#include "runtime/outcome.h"
 #include "simulation/require.h"
 #include "store/replica.h"
 
@@ -11,7 +10,6 @@ WireMonitor::WireMonitor(Network& network, std::uint32_t partition_count, std::s
   network.add_delivery_observer([this](const Envelope& envelope) { observe_delivery(envelope); });
   network.add_observer([this](const Envelope& envelope) {
     envelope.visit<ProcessBatch>([&](const ProcessBatch& message) {
-      partitions_[message.header.partition].first_sequences[message.batch] = message.first_sequence;
       function_indexes_[envelope.to] = message.earlier_actions.size();
     });
     envelope.visit<BatchResult>(
@@ -43,15 +41,9 @@ void WireMonitor::check_frame(const Envelope& envelope) const {
   // A recovered partition starts with one voter.
   if (header.generation > 0 || majority_count_ == 1) return;
   const Partition& partition = partitions_[header.partition];
-  const auto unreplicated = partition.first_sequences.upper_bound(partition.replicated_batch);
-  if (unreplicated == partition.first_sequences.end()) return;
-  for (std::uint64_t next_sequence = header.first_stamp_sequence; !reader.is_at_end();) {
-    read_outcome(reader, next_sequence);
-    require(next_sequence <= unreplicated->second,
-            "P1: {} released sequence {} of partition {} before a majority had the commit entry "
-            "of batch {}",
-            envelope.from->get_name(), next_sequence - 1, header.partition, unreplicated->first);
-  }
+  require(header.record_count == 0 || header.stamps.batch <= partition.replicated_batch,
+          "P1: {} released batch {} of partition {} before a majority had its commit entry",
+          envelope.from->get_name(), header.stamps.batch, header.partition);
 }
 
 void WireMonitor::check_result(const Process& instance, const BatchResult& result) {

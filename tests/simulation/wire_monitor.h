@@ -23,7 +23,6 @@ class WireMonitor {
 
  private:
   struct Partition {
-    std::map<BatchIndex, std::uint64_t> first_sequences;  // Of the dispatched batches.
     std::map<BatchIndex, std::set<const Process*>> commit_holders;
     BatchIndex replicated_batch = 0;
   };

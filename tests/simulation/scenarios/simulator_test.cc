@@ -21,6 +21,7 @@ TEST_F(SimulatorTest, SeedReproducesEveryDeliveredByte) {
   EXPECT_EQ(digests.size(), 20);
 }
 
+// The functions then see another packet than the one that the edge forwards.
 TEST_F(SimulatorTest, DetectsAlteredPacket) {
   Cluster& cluster = start_cluster();
   bool is_altered = false;
@@ -28,7 +29,25 @@ TEST_F(SimulatorTest, DetectsAlteredPacket) {
     envelope.visit<IngressHeader>([&](const IngressHeader&) {
       if (envelope.bytes.size() < kIngressHeaderBytes + 50 || std::exchange(is_altered, true))
         return;
-      envelope.bytes.get_mutable_data()[envelope.bytes.size() - 1] ^= 1U;
+      constexpr std::size_t kAddressOffset = 15;  // In the source, for both IP versions.
+      envelope.bytes
+          .get_mutable_data()[kIngressHeaderBytes + kRecordHeaderBytes + kAddressOffset] ^= 1U;
+    });
+  });
+  cluster.run_for(100ms);
+  ASSERT_TRUE(is_altered);
+  EXPECT_THROW(cluster.finish(), Violation);
+}
+
+TEST_F(SimulatorTest, DetectsAlteredTranslation) {
+  Cluster& cluster = start_cluster();
+  bool is_altered = false;
+  cluster.get_network().add_observer([&](const Envelope& envelope) {
+    envelope.visit<EgressHeader>([&](const EgressHeader&) {
+      if (is_altered || envelope.bytes.size() != kEgressHeaderBytes + sizeof(Action)) return;
+      std::uint8_t* action = envelope.bytes.get_mutable_data() + kEgressHeaderBytes;
+      is_altered = load_unaligned<Action>(action).kind == ActionKind::kTranslate;
+      if (is_altered) action[offsetof(Action, port)] ^= 1U;
     });
   });
   cluster.run_for(100ms);

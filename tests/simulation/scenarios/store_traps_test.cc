@@ -160,8 +160,8 @@ TEST_F(StoreTrapTest, DeadEdgeDoesNotBlockTheWindow) {
   Cluster& cluster = start_cluster();
   // The edge keeps sending but never receives an outcome, and then dies.
   Process& dead_edge = *cluster.get_edges()[1];
-  drop_if<EgressHeader>([&](const Envelope& envelope, const EgressHeader&) {
-    return envelope.to == &dead_edge && envelope.bytes.size() > kEgressHeaderBytes;
+  drop_if<EgressHeader>([&](const Envelope& envelope, const EgressHeader& header) {
+    return envelope.to == &dead_edge && header.record_count > 0;
   });
   cluster.wait_until("a full window",
                      [&] { return sum_counter(&NodeCounters::refused_record_count) > 0; });

@@ -269,11 +269,9 @@ class ModelCluster {
       }
       std::uint64_t sequence = batch.first_sequence;
       ByteReader records(batch.records.get_view());
-      for (OutcomeWriter writer(batch.records.get_view(), stages, sequence); !writer.is_at_end();) {
-        ByteWriter bytes;
-        writer.write_next(bytes);
-        ByteReader reader(bytes.get_view());
-        const Outcome outcome = read_outcome(reader, sequence);
+      ByteWriter rewritten_records;
+      rewritten_records.write_bytes(batch.records.get_view());
+      visit_outcomes(rewritten_records, stages, sequence, [&](const Outcome& outcome) {
         const Record record = read_record(records);
         history_.entries[index].push_back({record.kind,
                                            record.time,
@@ -281,7 +279,7 @@ class ModelCluster {
                                            outcome,
                                            {outcome.packet.begin(), outcome.packet.end()},
                                            {outcome.generated.begin(), outcome.generated.end()}});
-      }
+      });
     }
   }
 
