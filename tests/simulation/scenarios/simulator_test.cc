@@ -40,6 +40,7 @@ TEST_F(SimulatorTest, DetectsAlteredPacket) {
 }
 
 TEST_F(SimulatorTest, DetectsAlteredTranslation) {
+  settings.function_types = {"nat"};
   Cluster& cluster = start_cluster();
   bool is_altered = false;
   cluster.get_network().add_observer([&](const Envelope& envelope) {
