@@ -16,9 +16,9 @@
 namespace chainkeeper::bench {
 namespace {
 
-// The flows are opened in a burst, and their first timers come due in a burst that would fail a
-// probe.
-constexpr Duration kSettlingDuration = 3500ms;
+// The flows are opened in a burst. Their first timers come due in a burst too, and the nodes need
+// some seconds to prefault their heaps after that growth.
+constexpr Duration kSettlingDuration = 8s;
 constexpr double kInitialRatePerCore = 25'000;
 constexpr double kRateStep = 1.15;
 constexpr double kFaultLoad = 0.7;
@@ -74,20 +74,23 @@ class Session {
 
   void measure(Report& report) {
     generator_.open_flows();
-    if (options_.packets_per_second) {
-      measure_at_rate(*options_.packets_per_second, report);
-    } else {
-      generator_.run_trial({kInitialRatePerCore * options_.core_count,
-                            std::min(kSettlingDuration, options_.duration)});
-      search_rate(kInitialRatePerCore * options_.core_count, options_.duration,
-                  [&](const TrialPlan& plan) {
-                    report.measurement = measure_trial(plan, /*injector=*/nullptr);
-                    return report.measurement.result.meets_limit();
-                  });
+    const double initial_rate = kInitialRatePerCore * options_.core_count;
+    generator_.run_trial(
+        {options_.rates.empty() ? initial_rate : std::min(initial_rate, options_.rates.front()),
+         std::min(kSettlingDuration, options_.duration)});
+    for (const double& rate : options_.rates) {
+      measure_at_rate(rate, &rate == &options_.rates.back() ? options_.faults : FaultSchedule{},
+                      report);
+    }
+    if (options_.rates.empty()) {
+      search_rate(initial_rate, options_.duration, [&](const TrialPlan& plan) {
+        report.measurement = measure_trial(plan, /*injector=*/nullptr);
+        return report.measurement.result.meets_limit();
+      });
       raise_rate(report);
       const double rate = report.measurement.plan.packets_per_second;
       if (report.measurement.result.meets_limit()) report.highest_rate = rate;
-      if (!options_.faults.empty()) measure_at_rate(kFaultLoad * rate, report);
+      if (!options_.faults.empty()) measure_at_rate(kFaultLoad * rate, options_.faults, report);
     }
     report.totals = generator_.get_totals();
     report.flow_count = generator_.count_established_flows();
@@ -130,9 +133,9 @@ class Session {
     }
   }
 
-  void measure_at_rate(double packets_per_second, Report& report) {
+  void measure_at_rate(double packets_per_second, const FaultSchedule& faults, Report& report) {
     generator_.run_trial({packets_per_second, kWarmUpDuration});
-    FaultInjector injector(*cluster_, options_.faults);
+    FaultInjector injector(*cluster_, faults);
     report.measurement = measure_trial({packets_per_second, options_.duration}, &injector);
     report.measurement.cluster.injected_fault_count = injector.get_injected_count();
   }

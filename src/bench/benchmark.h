@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <vector>
 
 #include "bench/load_generator.h"
 #include "bench/report.h"
@@ -10,7 +10,7 @@
 namespace chainkeeper::bench {
 
 struct BenchmarkOptions {
-  std::optional<double> packets_per_second;  // Absent: search for the highest rate.
+  std::vector<double> rates;  // One trial each, in packets per second. Empty: search.
   Duration duration{};
   FaultSchedule faults;
   std::uint32_t core_count = 1;
@@ -20,8 +20,9 @@ struct BenchmarkOptions {
 };
 
 // Starts a local cluster, opens the flows, runs the timed part, stops the cluster and verifies
-// everything that was sent. After a search, faults are injected into one more trial, at 70% of the
-// rate. Prints its progress to standard error. Throws std::runtime_error if the run cannot finish.
+// everything that was sent. Faults are injected into the last trial; after a search that is one
+// more, at 70% of the rate. Prints its progress to standard error. Throws std::runtime_error if the
+// run cannot finish.
 Report run_benchmark(const LoadedChain& chain, const TrafficModel& model,
                      const BenchmarkOptions& options);
 

@@ -29,7 +29,7 @@ struct BenchFlags {
   std::filesystem::path rules_path;
   std::filesystem::path faults_path;
   std::filesystem::path log_directory;
-  std::optional<double> rate;
+  std::vector<double> rates;
   std::string duration = "20s";
   bool prints_json = false;
   bool runs_in_process = false;
@@ -99,7 +99,7 @@ LoadedChain load_bench_chain(const BenchFlags& flags, const bench::TrafficOption
 
 bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags,
                                                const std::vector<std::uint32_t>& cpus) {
-  if (flags.rate) check_range("--rate", *flags.rate, 1, 1e9);
+  for (const double rate : flags.rates) check_range("--rate", rate, 1, 1e9);
   check_range("--max-datagram", flags.sender.max_datagram_byte_count, 1, kMaxDatagramBytes);
   if (flags.sender.flush_interval < 1us || flags.sender.flush_interval > 100ms) {
     throw InputError("--flush-interval: expected 1us to 100ms");
@@ -111,7 +111,7 @@ bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags,
                                                                     : std::max(core_count / 8, 1U)),
                   1, 1024);
   bench::BenchmarkOptions options{
-      .packets_per_second = flags.rate,
+      .rates = flags.rates,
       .duration = parse_trial_duration(flags.duration),
       .core_count = core_count,
       .generator = {.thread_count = thread_count, .sender = flags.sender},
@@ -155,9 +155,10 @@ int run_bench(const BenchFlags& flags, const FunctionRegistry& registry) {
   const bench::TrafficModel model(traffic, chain.config.plan);
   const bench::Report report =
       flags.runs_in_process
-          ? bench::run_in_process(chain, model,
-                                  {flags.rate.value_or(kInProcessRate), options.duration},
-                                  options.generator.thread_count)
+          ? bench::run_in_process(
+                chain, model,
+                {flags.rates.empty() ? kInProcessRate : flags.rates.back(), options.duration},
+                options.generator.thread_count)
           : bench::run_benchmark(chain, model, options);
   std::vector<std::string> errors;
   if (flags.config_path.empty()) errors = bench::check_expected_counts(chain, report);
@@ -206,8 +207,9 @@ void add_bench_command(Command& program, const FunctionRegistry& registry) {
   command.add_option("--config FILE", flags.config_path,
                      "Chain configuration; default: the built-in chain of the workload");
   command.add_option("--rules FILE", flags.rules_path, "IDS rules; default: 5000 generated rules");
-  command.add_option("--rate PPS", flags.rate,
-                     "Offered packets per second; default: search for the highest rate with no "
+  command.add_option("--rate PPS", flags.rates,
+                     "Offered packets per second; repeat it for several trials. Default: search "
+                     "for the highest rate with no "
                      "loss and a p99 latency of at most 5 ms");
   command.add_option("--duration TIME", flags.duration, "Length of the timed part; default 20s");
   command.add_option("--faults FILE", flags.faults_path,
