@@ -74,12 +74,19 @@ void BatchPipeline::follow_batch(const FollowBatch& message) {
 }
 
 void BatchPipeline::handle_reply(ShardReply& reply) {
-  if (reply.id.batch <= finished_ || reply.id.batch > get_processed_batch()) return;
-  // The requests that follow a mismatch get kGap, and a resend would only repeat that.
-  if (reply.status == ShardStatus::kMismatch) ++epoch_;
-  if (reply.status == ShardStatus::kGap && reply.id.epoch == epoch_) resend_requests();
+  const ShardRequestId id = reply.id;
+  const ShardStatus status = reply.status;
   // A stale batch is committed, so the partition's leader sends its deltas.
-  if (reply.status != ShardStatus::kExecuted) return;
+  if (id.batch > finished_ && id.batch <= get_processed_batch()) {
+    if (status == ShardStatus::kExecuted) accept_reply(reply);
+    // The requests that follow a mismatch get kGap, and a resend would only repeat that.
+    if (status == ShardStatus::kMismatch) ++epoch_;
+    if (status == ShardStatus::kGap && id.epoch == epoch_) resend_requests();
+  }
+  if (id.is_probe && id.epoch == epoch_ && has_lost_request(id.shard.index)) resend_requests();
+}
+
+void BatchPipeline::accept_reply(ShardReply& reply) {
   OpenBatch& batch = *open_batches_[reply.id.batch - finished_ - 1];
   for (OpenBatch::Request& request : batch.requests) {
     if (request.phase != reply.id.phase || request.shard != reply.id.shard.index || request.reply)
@@ -97,11 +104,35 @@ void BatchPipeline::resend_requests() {
   resend_time_ = context_.now;
   std::set<std::pair<Phase, std::uint16_t>> started_streams;
   for (const auto& batch : open_batches_) {
-    for (const OpenBatch::Request& request : batch->requests) {
+    for (OpenBatch::Request& request : batch->requests) {
       if (request.reply) continue;
       send_request(*batch, request, started_streams.emplace(request.phase, request.shard).second);
     }
   }
+}
+
+// A shard that is only slow must not get its whole backlog again, so a timeout repeats just the
+// oldest request for each shard.
+void BatchPipeline::send_probes() {
+  ++epoch_;
+  resend_time_ = context_.now;
+  std::set<std::uint16_t> probed_shards;
+  for (const auto& batch : open_batches_) {
+    for (OpenBatch::Request& request : batch->requests) {
+      if (request.reply || !probed_shards.insert(request.shard).second) continue;
+      send_request(*batch, request, /*is_oldest=*/true, /*is_probe=*/true);
+    }
+  }
+}
+
+// Requires that `shard` has answered its probe. It answers in order, so no reply to an earlier
+// request is still to come.
+bool BatchPipeline::has_lost_request(std::uint16_t shard) const {
+  return std::ranges::any_of(open_batches_, [&](const auto& batch) {
+    return std::ranges::any_of(batch->requests, [&](const OpenBatch::Request& request) {
+      return request.shard == shard && !request.reply && request.epoch != epoch_;
+    });
+  });
 }
 
 MonotonicTime BatchPipeline::poll() {
@@ -111,10 +142,10 @@ MonotonicTime BatchPipeline::poll() {
     if (!request.reply)
       context_.locator->refresh(GroupId::for_shard(function_index_, request.shard), context_.now);
   }
-  // The interval doubles without progress, so that an overloaded shard gets no extra load.
+  // The interval doubles without progress.
   const Duration interval =
       std::clamp(resend_time_ - progress_time_, kResendTimeout, kMaxResendInterval);
-  if (context_.now - std::max(progress_time_, resend_time_) >= interval) resend_requests();
+  if (context_.now - std::max(progress_time_, resend_time_) >= interval) send_probes();
   return context_.now + kLocateDelay / 2;
 }
 
@@ -141,8 +172,9 @@ void BatchPipeline::add_requests(OpenBatch& batch, Phase phase) {
   }
 }
 
-void BatchPipeline::send_request(const OpenBatch& batch, const OpenBatch::Request& request,
-                                 bool is_oldest) {
+void BatchPipeline::send_request(const OpenBatch& batch, OpenBatch::Request& request,
+                                 bool is_oldest, bool is_probe) {
+  request.epoch = epoch_;
   const GroupId shard = GroupId::for_shard(function_index_, request.shard);
   const NodeId& leader = context_.locator->get_location(shard).leader;
   if (leader.is_empty()) return context_.locator->refresh(shard, context_.now);
@@ -150,7 +182,7 @@ void BatchPipeline::send_request(const OpenBatch& batch, const OpenBatch::Reques
       batch.output.operations[to_index(request.phase)][request.shard];
   context_.transport.send_message(
       leader, ShardRequest{{shard, partition_, generation_, recovery_epoch_, request.phase,
-                            batch.index, epoch_},
+                            batch.index, epoch_, is_probe},
                            operations.first_index,
                            checkpoint_,
                            is_oldest,

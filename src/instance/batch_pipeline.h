@@ -46,7 +46,11 @@ class BatchPipeline {
  private:
   bool has_configs(const ProcessBatch& message, const ParsedBatch& parsed) const;
   void add_requests(OpenBatch& batch, Phase phase);
-  void send_request(const OpenBatch& batch, const OpenBatch::Request& request, bool is_oldest);
+  void send_request(const OpenBatch& batch, OpenBatch::Request& request, bool is_oldest,
+                    bool is_probe = false);
+  void send_probes();
+  bool has_lost_request(std::uint16_t shard) const;
+  void accept_reply(ShardReply& reply);
   void advance();
   void complete_batch(OpenBatch& batch);
   SharedBytes encode_result(OpenBatch& batch) const;

@@ -129,6 +129,7 @@ struct ShardRequestId {
   Phase phase = Phase::kProcess;
   BatchIndex batch = 0;
   std::uint32_t epoch = 0;  // Counts the times that the instance resent; only echoed.
+  bool is_probe = false;    // Sent again after a timeout; only echoed.
 };
 
 struct ShardRequest {

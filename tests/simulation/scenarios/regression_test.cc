@@ -201,5 +201,36 @@ TEST_F(RegressionTest, BurstOfInstanceFailuresCountsAsOneIncident) {
   cluster.finish();
 }
 
+TEST_F(RegressionTest, SlowShardGetsOneRepeatedRequestPerTimeout) {
+  settings.partition_count = 1;
+  Cluster& cluster = start_cluster();
+  const Process& instance = get_active_instance(0);
+  std::set<std::pair<Phase, BatchIndex>> requests;
+  std::size_t repeat_count = 0;
+  observe<ShardRequest>([&](const Envelope&, const ShardRequest& request) {
+    if (!requests.emplace(request.id.phase, request.id.batch).second) ++repeat_count;
+  });
+  cluster.get_network().cut(instance, *wait_for_leader(kFirstShard).process, 1s,
+                            /*holds_messages=*/true);
+  cluster.run_for(900ms);
+  ASSERT_GT(get_partition_report(0).stages[0].pending_record_count, 500);
+  cluster.run_for(300ms);
+  EXPECT_EQ(repeat_count, 3);  // After 200, 400 and 800 ms.
+  cluster.finish();
+}
+
+TEST_F(RegressionTest, LostShardRepliesAreAllRecoveredAfterOneTimeout) {
+  settings.partition_count = 1;
+  Cluster& cluster = start_cluster();
+  drop_if<ShardReply>([](const Envelope&, const ShardReply&) { return true; });
+  cluster.run_for(100ms);
+  cluster.set_sending(false);
+  cluster.get_network().heal();
+  ASSERT_GT(get_partition_report(0).stages[0].pending_record_count, 50);
+  cluster.run_for(150ms);
+  EXPECT_EQ(get_partition_report(0).stages[0].pending_record_count, 0);
+  cluster.finish();
+}
+
 }  // namespace
 }  // namespace chainkeeper::simulation
