@@ -39,7 +39,7 @@ void Observations::add_counters(const FunctionType& type, const FunctionExecutor
 void Observations::add_history(const LoadedChain& chain, const StoreHistory& history) {
   const std::array chains{&chain};
   for (std::uint32_t partition = 0; partition < history.partitions.size(); ++partition) {
-    for (const LoggedEvent& event : history.partitions[partition].events) add_event(event);
+    for (const FunctionEvent& event : history.partitions[partition].events) add_event(event);
     for (std::uint32_t function = 0; function < chain.types.size(); ++function) {
       if (!is_ids(chain.types[function])) continue;
       const auto executor =

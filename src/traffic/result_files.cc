@@ -94,9 +94,7 @@ void write_packets_csv(const std::filesystem::path& path, const LoadedChain& cha
 void write_events_jsonl(const std::filesystem::path& path, const StoreHistory& history) {
   std::vector<std::string_view> lines;
   for (const PartitionEvents& log : history.partitions) {
-    for (const LoggedEvent& logged : log.events) {
-      if (const auto* event = std::get_if<FunctionEvent>(&logged)) lines.emplace_back(event->json);
-    }
+    for (const FunctionEvent& event : log.events) lines.emplace_back(event.json);
   }
   std::ranges::stable_sort(lines, {}, get_timestamp_field);
   OutputFile file(path);

@@ -3,23 +3,14 @@
 namespace chainkeeper {
 
 EventChecker::EventChecker(const ClusterLayout& layout,
-                           const std::vector<LoggedEvent>& logged_events)
+                           const std::vector<FunctionEvent>& logged_events)
     : streams_(layout.functions.size()) {
-  for (const LoggedEvent& logged : logged_events) {
-    std::visit(
-        [&]<typename Event>(const Event& event) {
-          if constexpr (std::is_same_v<Event, StoreEvent>) {
-            throw Violation(fmt::format("the history has the store's event {}", event.json));
-          } else if (event.function_index >= streams_.size() ||
-                     to_index(event.phase) >= kPhaseCount) {
-            throw Violation(fmt::format("an event names function {} and phase {}",
-                                        event.function_index, to_index(event.phase)));
-          }
-        },
-        logged);
-    if (const auto* event = std::get_if<FunctionEvent>(&logged)) {
-      streams_[event->function_index][to_index(event->phase)].events.push_back(event);
+  for (const FunctionEvent& event : logged_events) {
+    if (event.function_index >= streams_.size() || to_index(event.phase) >= kPhaseCount) {
+      throw Violation(fmt::format("an event names function {} and phase {}", event.function_index,
+                                  to_index(event.phase)));
     }
+    streams_[event.function_index][to_index(event.phase)].events.push_back(&event);
   }
 }
 

@@ -13,7 +13,7 @@ namespace chainkeeper {
 class EventChecker {
  public:
   // `logged_events` must outlive the checker. Throws Violation.
-  EventChecker(const ClusterLayout& layout, const std::vector<LoggedEvent>& logged_events);
+  EventChecker(const ClusterLayout& layout, const std::vector<FunctionEvent>& logged_events);
 
   // Returns the number of events in `expected_events`, which has encoded FunctionEvent values.
   // Throws Violation unless they are the next ones of their streams.

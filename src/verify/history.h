@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "protocol/snapshot.h"
-#include "runtime/event.h"
 #include "runtime/outcome.h"
+#include "verify/order_stream.h"
 
 namespace chainkeeper {
 
@@ -57,10 +57,14 @@ struct StampPosition {
 };
 
 struct PartitionEvents {
-  std::vector<LoggedEvent> events;  // In log order.
+  std::vector<FunctionEvent> events;  // In log order.
+  std::vector<OrderStream> order_streams;
   // With a live clock, timers keep firing after the final snapshot. If this is later than that
   // snapshot, it is the time of the checkpoint at which `events` ends.
   Time end_time;
+
+  // Ignores a StoreEvent, which is no result of the functions.
+  void add_event(LoggedEvent event);
 };
 
 // What was read from the store.

@@ -60,7 +60,7 @@ void HistoryCollector::handle_event(std::uint32_t partition, LoggedEvent&& event
     coverage.end_position =
         std::max(coverage.end_position, order->first_position + order->operation_count);
   }
-  history_.partitions[partition].events.push_back(std::move(event));
+  history_.partitions[partition].add_event(std::move(event));
 }
 
 void HistoryCollector::read_snapshot(const GroupId& group,

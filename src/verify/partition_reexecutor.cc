@@ -33,10 +33,11 @@ PartitionReexecutor::PartitionReexecutor(ReexecutionContext& context, std::uint3
   }
 
   const PartitionEvents& log = context.history.partitions[partition];
-  for (const LoggedEvent& event : log.events) {
-    const auto* order = std::get_if<SharedOrder>(&event);
-    if (order != nullptr && order->phase == Phase::kComplete) {
-      boundaries_.push_back({order->batch_next_sequence, order->batch_end_time});
+  for (const OrderStream& stream : log.order_streams) {
+    if (stream.last_entry.phase != Phase::kComplete) continue;
+    for (OrderReader reader(stream); reader.read_next();) {
+      const SharedOrder& order = reader.get_entry();
+      boundaries_.push_back({order.batch_next_sequence, order.batch_end_time});
     }
   }
   boundaries_.push_back({final_summary_.next_sequence, final_summary_.time});

@@ -22,12 +22,12 @@ ByteView take_operations(OperationRequest& request, std::uint32_t operation_coun
 }  // namespace
 
 ShardReexecutor::ShardReexecutor(ReexecutionContext& context, const GroupId& group,
-                                 std::vector<OrderEntry> entries)
+                                 ShardOrder order)
     : context_(context),
       group_(group),
-      entries_(std::move(entries)),
       final_snapshot_(context.get_final_snapshot(group)),
       final_summary_(read_summary<ShardSummary>(final_snapshot_)),
+      order_(std::move(order)),
       executor_(context.get_type(group.function_index)),
       queues_(context.layout.partition_count) {
   if (const Snapshot* initial = context.find_initial_snapshot(group)) {
@@ -36,8 +36,6 @@ ShardReexecutor::ShardReexecutor(ReexecutionContext& context, const GroupId& gro
     executor_.advance_time(summary.time);
     position_ = summary.operation_count;
   }
-  std::ranges::stable_sort(entries_, {},
-                           [](const OrderEntry& entry) { return entry.order->first_position; });
   check_order();
   compare_state_if_due();
 }
@@ -51,12 +49,12 @@ void ShardReexecutor::submit_request(std::uint32_t partition, Phase phase,
 }
 
 void ShardReexecutor::check_end() const {
-  if (const OrderEntry* entry = find_awaited_entry()) {
+  if (const ShardOrder::Cursor* entry = find_awaited_entry()) {
     throw Violation(fmt::format(
         "position {}: the order has an operation from the {} phase of partition {} (in a batch "
         "before sequence {}) that re-execution does not issue at this point",
-        position_, get_phase_name(entry->order->phase), entry->partition,
-        entry->order->batch_next_sequence));
+        position_, get_phase_name(entry->get_entry().phase), entry->partition,
+        entry->get_entry().batch_next_sequence));
   }
   for (std::size_t partition = 0; partition < queues_.size(); ++partition) {
     for (const Phase phase : kPhases) {
@@ -73,15 +71,16 @@ void ShardReexecutor::check_end() const {
 void ShardReexecutor::check_order() const {
   std::uint64_t position = position_;
   bool has_snapshot_position = position == final_summary_.operation_count;
-  for (const auto& [partition, order] : entries_) {
-    if (order->first_position != position || order->operation_count == 0) {
+  for (ShardOrder rest = order_; const auto* entry = rest.find_first(); rest.remove_first()) {
+    const SharedOrder& order = entry->get_entry();
+    if (order.first_position != position || order.operation_count == 0) {
       throw Violation(fmt::format(
           "the order has {} at position {}: the next entry, from partition {}, has {} operations "
           "from position {}",
-          order->first_position > position ? "a gap" : "an overlap", position, partition,
-          order->operation_count, order->first_position));
+          order.first_position > position ? "a gap" : "an overlap", position, entry->partition,
+          order.operation_count, order.first_position));
     }
-    position = get_end_position(*order);
+    position = get_end_position(order);
     has_snapshot_position |= position == final_summary_.operation_count;
   }
   if (!has_snapshot_position) {
@@ -91,8 +90,8 @@ void ShardReexecutor::check_order() const {
 }
 
 void ShardReexecutor::execute_available_operations() {
-  while (const OrderEntry* entry = find_awaited_entry()) {
-    RequestQueue& queue = queues_[entry->partition][to_index(entry->order->phase)];
+  while (const ShardOrder::Cursor* entry = find_awaited_entry()) {
+    RequestQueue& queue = queues_[entry->partition][to_index(entry->get_entry().phase)];
     if (queue.empty()) return;
     execute_part(*entry, queue.front());
     if (queue.front().operation_count == 0) {
@@ -100,22 +99,22 @@ void ShardReexecutor::execute_available_operations() {
       queue.pop_front();
       --queued_request_count_;
     }
-    if (position_ == get_end_position(*entry->order)) {
-      ++entry_index_;
+    if (position_ == get_end_position(entry->get_entry())) {
+      order_.remove_first();
       compare_state_if_due();
     }
   }
 }
 
-void ShardReexecutor::execute_part(const OrderEntry& entry, OperationRequest& request) {
+void ShardReexecutor::execute_part(const ShardOrder::Cursor& entry, OperationRequest& request) {
   if (request.precedes_snapshot && position_ >= final_summary_.operation_count) {
     throw Violation(fmt::format(
         "the store executed {} operations, but partition {} committed the one at position {}",
         final_summary_.operation_count, entry.partition, position_));
   }
-  const std::uint32_t operation_count =
-      std::min<std::uint64_t>(request.operation_count, get_end_position(*entry.order) - position_);
-  executor_.execute_operations(take_operations(request, operation_count), entry.order->time,
+  const std::uint32_t operation_count = std::min<std::uint64_t>(
+      request.operation_count, get_end_position(entry.get_entry()) - position_);
+  executor_.execute_operations(take_operations(request, operation_count), entry.get_entry().time,
                                request.results != nullptr ? *request.results : unused_results_);
   position_ += operation_count;
   context_.operation_count += operation_count;

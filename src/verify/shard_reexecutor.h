@@ -25,14 +25,8 @@ struct OperationRequest {
 // Executes the operations that re-execution issues to one shard, in the recorded order.
 class ShardReexecutor {
  public:
-  struct OrderEntry {
-    std::uint32_t partition = 0;
-    const SharedOrder* order = nullptr;
-  };
-
-  // Throws Violation unless `entries`, in any order, form one order with no gap or overlap.
-  ShardReexecutor(ReexecutionContext& context, const GroupId& group,
-                  std::vector<OrderEntry> entries);
+  // Throws Violation if `order` has a gap or an overlap.
+  ShardReexecutor(ReexecutionContext& context, const GroupId& group, ShardOrder order);
 
   // Queues `request` and executes all that the order allows. Safe in any thread.
   void submit_request(std::uint32_t partition, Phase phase, const OperationRequest& request);
@@ -43,9 +37,7 @@ class ShardReexecutor {
   bool has_queued_requests() const { return queued_request_count_ > 0; }
 
   // Returns the entry whose operations the shard waits for, or null at the end of the order.
-  const OrderEntry* find_awaited_entry() const {
-    return entry_index_ < entries_.size() ? &entries_[entry_index_] : nullptr;
-  }
+  const ShardOrder::Cursor* find_awaited_entry() const { return order_.find_first(); }
 
   // Throws Violation if an entry or a request is left.
   void check_end() const;
@@ -55,21 +47,20 @@ class ShardReexecutor {
 
   void check_order() const;
   void execute_available_operations();
-  void execute_part(const OrderEntry& entry, OperationRequest& request);
+  void execute_part(const ShardOrder::Cursor& entry, OperationRequest& request);
   void compare_state_if_due();
 
   ReexecutionContext& context_;
   GroupId group_;
-  std::vector<OrderEntry> entries_;
   const Snapshot& final_snapshot_;
   ShardSummary final_summary_;
 
   std::mutex mutex_;  // Guards the rest.
+  ShardOrder order_;  // The entries that are not yet executed.
   ShardExecutor executor_;
   ByteWriter unused_results_;
   std::vector<std::array<RequestQueue, kPhaseCount>> queues_;  // By partition.
   std::size_t queued_request_count_ = 0;
-  std::size_t entry_index_ = 0;
   std::uint64_t position_ = 0;
 };
 

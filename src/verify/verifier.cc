@@ -56,19 +56,18 @@ class Verifier {
 
   void create_shards() {
     const ClusterLayout& layout = context_.layout;
-    std::map<GroupId, std::vector<ShardReexecutor::OrderEntry>> orders;
+    std::map<GroupId, ShardOrder> orders;
     for (std::uint32_t partition = 0; partition < layout.partition_count; ++partition) {
-      for (const LoggedEvent& event : context_.history.partitions[partition].events) {
-        const auto* order = std::get_if<SharedOrder>(&event);
-        if (order == nullptr) continue;
-        const GroupId group = GroupId::for_shard(order->function_index, order->shard);
+      for (const OrderStream& stream : context_.history.partitions[partition].order_streams) {
+        const SharedOrder& order = stream.last_entry;
+        const GroupId group = GroupId::for_shard(order.function_index, order.shard);
         if (group.is_partition() || !layout.has_group(group) ||
-            to_index(order->phase) >= kPhaseCount) {
+            to_index(order.phase) >= kPhaseCount) {
           throw LocatedViolation(fmt::format(
               "partition {}: the log names the unknown shard {} of function {} in phase {}",
-              partition, order->shard, order->function_index, to_index(order->phase)));
+              partition, order.shard, order.function_index, to_index(order.phase)));
         }
-        orders[group].push_back({partition, order});
+        run_in_group(layout, group, [&] { orders[group].add_stream(partition, stream); });
       }
     }
     shards_.resize(layout.functions.size());
@@ -155,10 +154,10 @@ class Verifier {
   }
 
   void extend_awaited_partition(const ShardReexecutor& shard) {
-    const ShardReexecutor::OrderEntry* entry = shard.find_awaited_entry();
+    const ShardOrder::Cursor* entry = shard.find_awaited_entry();
     if (entry == nullptr) return;
     PartitionReexecutor& partition = *tasks_[entry->partition].reexecutor;
-    const bool awaits_other_shard = entry->order->phase == Phase::kComplete &&
+    const bool awaits_other_shard = entry->get_entry().phase == Phase::kComplete &&
                                     partition.awaits_results(shard.get_group().function_index);
     if (!awaits_other_shard && partition.extend_pipeline()) schedule_partition(entry->partition);
   }

@@ -319,9 +319,12 @@ StoreHistory Cluster::get_history() {
   StoreHistory history = collector_->get_history();
   history.initial_snapshots.clear();
   for (std::size_t partition = 0; partition < saved_history_.partitions.size(); ++partition) {
-    const std::vector<LoggedEvent>& saved_events = saved_history_.partitions[partition].events;
-    std::vector<LoggedEvent>& events = history.partitions[partition].events;
-    events.insert(events.begin(), saved_events.begin(), saved_events.end());
+    PartitionEvents& log = history.partitions[partition];
+    const PartitionEvents& saved = saved_history_.partitions[partition];
+    log.events.insert(log.events.begin(), saved.events.begin(), saved.events.end());
+    // The verifier merges streams by position.
+    log.order_streams.insert(log.order_streams.end(), saved.order_streams.begin(),
+                             saved.order_streams.end());
   }
   return history;
 }

@@ -57,9 +57,8 @@ std::size_t Scenario::count_events(std::string_view text) {
   std::size_t count = 0;
   const StoreHistory history = cluster_->get_history();
   for (const PartitionEvents& partition : history.partitions) {
-    count += std::ranges::count_if(partition.events, [&](const LoggedEvent& logged) {
-      const auto* event = std::get_if<FunctionEvent>(&logged);
-      return event != nullptr && event->json.find(text) != std::string::npos;
+    count += std::ranges::count_if(partition.events, [&](const FunctionEvent& event) {
+      return event.json.find(text) != std::string::npos;
     });
   }
   return count;

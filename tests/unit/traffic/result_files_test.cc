@@ -41,9 +41,8 @@ TEST_F(ResultFilesTest, KeepsNamesAsTextInPacketRows) {
 
 TEST_F(ResultFilesTest, OrdersEventsByTimeAndThenByLogPosition) {
   StoreHistory history;
-  history.partitions = {
-      {{FunctionEvent{.json = "2,z"}, SharedOrder{}, FunctionEvent{.json = "2,a"}}},
-      {{FunctionEvent{.json = "1,m"}}}};
+  history.partitions = {{{FunctionEvent{.json = "2,z"}, FunctionEvent{.json = "2,a"}}},
+                        {{FunctionEvent{.json = "1,m"}}}};
   write_events_jsonl(path_, history);
   EXPECT_EQ(read_output(), "1,m\n2,z\n2,a\n");
 }

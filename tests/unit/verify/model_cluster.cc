@@ -86,6 +86,7 @@ class ModelCluster {
     const LoadedChain& chain = history_.chains[0];
     history_.layout = make_cluster_layout(chain.config, chain.version, ClockMode::kCapture, 1, 7);
     history_.entries.resize(history_.layout.partition_count);
+    history_.logs.resize(history_.layout.partition_count);
     history_.store.partitions.resize(history_.layout.partition_count);
     partitions_.resize(history_.layout.partition_count);
     for (const GroupId& group : history_.layout.list_groups()) {
@@ -232,7 +233,7 @@ class ModelCluster {
     Shard& shard = shards_.at(GroupId::for_shard(function, index));
     shard.executor->execute_operations(operations[index].bytes.get_view(), std::nullopt,
                                        batch.results[function][index]);
-    history_.store.partitions[partition].events.emplace_back(
+    history_.logs[partition].emplace_back(
         SharedOrder{static_cast<std::uint8_t>(function), phase, static_cast<std::uint16_t>(index),
                     operations[index].count, shard.position, std::nullopt,
                     batch.parsed.get_next_sequence(), batch.parsed.get_end_time()});
@@ -258,14 +259,14 @@ class ModelCluster {
   }
 
   void write_outputs(std::size_t index) {
-    PartitionEvents& log = history_.store.partitions[index];
-    log.end_time = time_;
+    history_.store.partitions[index].end_time = time_;
     for (const Batch& batch : partitions_[index].batches) {
       std::vector<ActionList> stages(1);
       for (const FunctionOutput& output : batch.outputs) {
         stages.push_back(output.get_action_list());
-        visit_logged_events(output.events.get_view(),
-                            [&](LoggedEvent&& event) { log.events.push_back(std::move(event)); });
+        visit_logged_events(output.events.get_view(), [&](LoggedEvent&& event) {
+          history_.logs[index].push_back(std::move(event));
+        });
       }
       std::uint64_t sequence = batch.first_sequence;
       ByteReader records(batch.records.get_view());
@@ -309,7 +310,11 @@ VerificationResult ModelHistory::verify(std::size_t thread_count) const {
   std::vector<const LoadedChain*> chain_pointers;
   chain_pointers.reserve(chains.size());
   for (const LoadedChain& chain : chains) chain_pointers.push_back(&chain);
-  return verify_history(layout, chain_pointers, source_pointers, store, {thread_count});
+  StoreHistory history = store;
+  for (std::size_t partition = 0; partition < logs.size(); ++partition) {
+    for (const LoggedEvent& event : logs[partition]) history.partitions[partition].add_event(event);
+  }
+  return verify_history(layout, chain_pointers, source_pointers, history, {thread_count});
 }
 
 ModelHistory run_model_cluster(const ModelOptions& options) { return ModelCluster(options).run(); }

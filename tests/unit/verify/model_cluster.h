@@ -40,7 +40,8 @@ struct ModelHistory {
   std::vector<LoadedChain> chains;  // The second is activated by a reload.
   ClusterLayout layout;
   std::vector<std::vector<ModelEntry>> entries;  // By partition.
-  StoreHistory store;
+  std::vector<std::vector<LoggedEvent>> logs;    // By partition.
+  StoreHistory store;                            // Without the entries of `logs`.
 
   VerificationResult verify(std::size_t thread_count = 1) const;
 };

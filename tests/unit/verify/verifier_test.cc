@@ -53,7 +53,7 @@ TEST(VerifierTest, PassesOnAnExceptionFromTheProgressCallback) {
 class AlteredHistoryTest : public testing::Test {
  protected:
   std::vector<ModelEntry>& get_entries() { return history_.entries[1]; }
-  std::vector<LoggedEvent>& get_log() { return history_.store.partitions[1].events; }
+  std::vector<LoggedEvent>& get_log() { return history_.logs[1]; }
 
   ModelEntry& find_entry(Verdict verdict) {
     return *std::ranges::find_if(get_entries().begin() + 10, get_entries().end(),
@@ -195,13 +195,14 @@ TEST_F(AlteredHistoryTest, RejectsAGapInTheSharedOrder) {
 }
 
 TEST_F(AlteredHistoryTest, RejectsAnOverlapInTheSharedOrder) {
-  get_log().push_back(LoggedEvent(*find_event<SharedOrder>()));
+  const auto event = find_event<SharedOrder>();
+  get_log().insert(event, LoggedEvent(*event));
   expect_violation("first shard", "an overlap");
 }
 
 TEST_F(AlteredHistoryTest, RejectsOperationsCreditedToAnotherPartition) {
   const auto event = find_event<SharedOrder>();
-  history_.store.partitions[2].events.push_back(*event);
+  history_.logs[2].insert(history_.logs[2].begin(), *event);
   get_log().erase(event);
   EXPECT_NE(get_violation(history_), "");
 }
@@ -214,7 +215,9 @@ TEST_F(AlteredHistoryTest, RejectsAnOperationThatNoPacketIssued) {
 }
 
 TEST_F(AlteredHistoryTest, RejectsAnotherSharedOrder) {
-  history_.store = run_model_cluster({.delays_last_function = true}).store;
+  const ModelHistory other = run_model_cluster({.delays_last_function = true});
+  history_.logs = other.logs;
+  history_.store = other.store;
   EXPECT_NE(get_violation(history_), "");
 }
 
