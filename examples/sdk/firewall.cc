@@ -19,7 +19,10 @@ class Firewall : public Function {
   Firewall(TableSetup& setup, const Settings& settings)
       : settings_(settings), flows_(setup, "flows", {.max_row_count = settings.max_flow_count}) {}
 
-  void prefetch_rows(const Packet& packet) override { flows_.prefetch(packet.flow); }
+  bool prefetch_rows(const Packet& packet, int /*round*/) override {
+    flows_.prefetch(packet.flow);
+    return false;
+  }
 
   void process_packet(const Packet& packet, Context& context) override {
     const auto is_local = [&](const Prefix& prefix) {

@@ -44,11 +44,15 @@ class Function {
   // the existing tables.
   virtual void process_reload(Context& /*context*/) {}
 
-  // Run shortly before process_packet, in this order, for groups of packets. They may call
-  // Table::prefetch and Table::peek, and affect only speed. The second is for rows whose keys are
-  // stored in the rows of the first.
-  virtual void prefetch_rows(const Packet& /*packet*/) {}
-  virtual void prefetch_dependent_rows(const Packet& /*packet*/) {}
+  // The last two may call Table::prefetch and Table::peek, and affect only speed.
+
+  // Runs shortly before process_packet, for a group of packets, with `round` 0. If it returns true,
+  // it runs again in the next round, when the rows that it asked for are loading, so that it can
+  // prefetch the rows whose keys they store. There are at most three rounds.
+  virtual bool prefetch_rows(const Packet& /*packet*/, int /*round*/) { return false; }
+
+  // Runs shortly before complete_packet, for a packet that called an operation.
+  virtual void prefetch_completion_rows(const Packet& /*packet*/) {}
 };
 
 // Creates the Function of a partition. It is called from several threads, and outlives the

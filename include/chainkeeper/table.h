@@ -7,6 +7,7 @@
 #include <functional>
 #include <limits>
 #include <new>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -36,11 +37,13 @@ struct TableOptions {
 class TableSetup {
  public:
   using ExpiryHandler = std::function<void(detail::RawRow, Context&)>;
+  using ExpiryPrefetcher = std::function<void(const std::uint8_t* row)>;
   using RowDescriber = std::function<void(const std::uint8_t* row, Time, Json& key, Json& value)>;
 
   struct Declaration {
     RawTable* table = nullptr;
     ExpiryHandler expiry_handler;
+    ExpiryPrefetcher expiry_prefetcher;
     RowDescriber row_describer;
   };
 
@@ -59,7 +62,8 @@ template <PlainData Key, PlainData Value>
 class Table {
   static constexpr std::size_t kKeyBytes = detail::round_up_to_words(sizeof(Key));
   static constexpr std::size_t kValueOffset = detail::kWordBytes + kKeyBytes;
-  static_assert(kValueOffset + sizeof(Value) <= detail::kMaxRowBytes, "use BlobTable");
+  static constexpr std::size_t kRowBytes = kValueOffset + detail::round_up_to_words(sizeof(Value));
+  static_assert(kRowBytes <= detail::kMaxRowBytes, "use BlobTable");
   static_assert(alignof(Key) <= detail::kWordBytes && alignof(Value) <= detail::kWordBytes);
 
  public:
@@ -94,42 +98,47 @@ class Table {
   Table(TableSetup& setup, std::string_view name, TableOptions options = {})
       : declaration_(setup.declare_table(name, sizeof(Key), sizeof(Value), options.phase)),
         table_(*declaration_.table),
+        lookup_(detail::get_table_lookup(table_)),
         max_row_count_(options.max_row_count) {}
 
-  Row find(const Key& key) {
-    const PaddedKey padded = pad_key(key);
-    return Row(detail::find_row(table_, padded.data(), hash_bytes(padded, seed_)));
+  [[gnu::always_inline]] Row find(const Key& key) {
+    detail::RawRow row = locate_row(pad_key(key));
+    if (row.data != nullptr &&
+        (load_unaligned<std::uint64_t>(row.data) & detail::kOpenedFlag) == 0) {
+      row.data = detail::open_row(table_, row.slot);
+    }
+    return Row(row);
   }
 
   // Returns the value for reading, or null. Cheaper than find(). The pointer is valid until the
   // next call of find() or insert().
-  const Value* peek(const Key& key) const {
-    const PaddedKey padded = pad_key(key);
-    const std::uint8_t* row = detail::peek_row(table_, padded.data(), hash_bytes(padded, seed_));
+  [[gnu::always_inline]] const Value* peek(const Key& key) const {
+    const std::uint8_t* row = locate_row(pad_key(key)).data;
     return row == nullptr ? nullptr : reinterpret_cast<const Value*>(row + kValueOffset);
   }
 
   // Adds a row with the value `Value{}`. Returns no row if the table is full. Throws
   // std::logic_error if `key` is present.
   Row insert(const Key& key, Time deadline = kNever) {
-    if (is_full()) return Row();
-    const PaddedKey padded = pad_key(key);
-    const Row row(detail::insert_row(table_, padded.data(), hash_bytes(padded, seed_),
-                                     std::clamp(deadline, Time{}, kNever)));
-    *row = Value{};
-    return row;
+    if (peek(key) != nullptr)
+      throw std::logic_error("Table::insert received a key that is present");
+    return insert_absent(key, deadline);
   }
 
   // `deadline` applies only to a new row. Returns no row if `key` is absent and the table is full.
-  Row find_or_insert(const Key& key, Time deadline = kNever) {
+  [[gnu::always_inline]] Row find_or_insert(const Key& key, Time deadline = kNever) {
     const Row row = find(key);
-    return row ? row : insert(key, deadline);
+    return row ? row : insert_absent(key, deadline);
   }
 
-  // Starts loading the row into the CPU cache. Call it from Function::prefetch_rows.
-  void prefetch(const Key& key) { detail::prefetch_row(table_, hash_bytes(pad_key(key), seed_)); }
+  // Starts loading the row into the CPU cache. Call it from a prefetch callback.
+  [[gnu::always_inline]] void prefetch(const Key& key) {
+    const std::uint32_t hash = hash_key(pad_key(key));
+    lookup_.index.prefetch(hash);
+    lookup_.prefetch_list.add_hash(hash);
+  }
 
-  std::size_t get_row_count() const { return detail::get_row_count(table_); }
+  std::size_t get_row_count() const { return lookup_.index.size(); }
   bool is_full() const { return get_row_count() >= max_row_count_; }
 
   // Sets the timer callback `void(Row, Context&)`. It runs when time reaches a row's deadline, in
@@ -139,6 +148,16 @@ class Table {
   void set_expiry_handler(Handler handler) {
     declaration_.expiry_handler = [handler](detail::RawRow raw, Context& context) {
       handler(Row(raw), context);
+    };
+  }
+
+  // Sets `void(const Key&, const Value&)`, which runs shortly before a row's deadline and may call
+  // prefetch() for the rows that the expiry handler will use. It affects only speed.
+  template <typename Prefetcher>
+  void set_expiry_prefetcher(Prefetcher prefetcher) {
+    declaration_.expiry_prefetcher = [prefetcher](const std::uint8_t* row) {
+      prefetcher(load_unaligned<Key>(row + detail::kWordBytes),
+                 load_unaligned<Value>(row + kValueOffset));
     };
   }
 
@@ -155,18 +174,46 @@ class Table {
   }
 
  private:
-  using PaddedKey = std::array<std::uint8_t, kKeyBytes>;
+  using PaddedKey = std::array<std::uint64_t, kKeyBytes / detail::kWordBytes>;
 
   static PaddedKey pad_key(const Key& key) {
     PaddedKey padded{};
-    store_unaligned(padded.data(), key);
+    std::memcpy(padded.data(), &key, sizeof(Key));
     return padded;
+  }
+
+  std::uint32_t hash_key(const PaddedKey& key) const {
+    return detail::hash_key(get_bytes(key), lookup_.hash_seed);
+  }
+
+  // The row must be opened before it is written.
+  [[gnu::always_inline]] detail::RawRow locate_row(const PaddedKey& key) const {
+    std::uint8_t* row = nullptr;
+    const std::uint32_t slot = lookup_.index.find(hash_key(key), [&](std::uint32_t candidate) {
+      row = lookup_.pages.locate_row(candidate, kRowBytes);
+      std::uint64_t difference = 0;
+      for (std::size_t index = 0; index < key.size(); ++index) {
+        difference |=
+            key[index] ^ load_unaligned<std::uint64_t>(row + (index + 1) * detail::kWordBytes);
+      }
+      return difference == 0;
+    });
+    return {&table_, slot == detail::SlotIndex::kNoSlot ? nullptr : row, slot};
+  }
+
+  [[gnu::noinline]] Row insert_absent(const Key& key, Time deadline) {
+    if (is_full()) return Row();
+    const PaddedKey padded = pad_key(key);
+    const Row row(detail::insert_row(table_, get_bytes(padded).data(), hash_key(padded),
+                                     std::clamp(deadline, Time{}, kNever)));
+    *row = Value{};
+    return row;
   }
 
   TableSetup::Declaration& declaration_;
   RawTable& table_;
+  detail::TableLookup lookup_;
   std::uint32_t max_row_count_;
-  std::uint64_t seed_ = detail::get_table_hash_seed();
 };
 
 }  // namespace chainkeeper

@@ -9,8 +9,9 @@
 namespace chainkeeper {
 namespace {
 
-// Enough lookups to keep the memory system busy, and few enough that their rows stay in L1.
-constexpr std::size_t kPrefetchGroupSize = 48;
+// A random cache miss costs 27 ns among 16 that overlap, and 9 ns among 256.
+constexpr std::size_t kPrefetchGroupSize = 256;
+constexpr int kMaxPrefetchRoundCount = 3;
 
 template <typename Callback>
 void run_guarded(CallbackContext& context, Callback callback) {
@@ -125,12 +126,29 @@ void FunctionExecutor::reset_output(FunctionOutput& output) const {
 
 void FunctionExecutor::prefetch_rows(std::span<const ParsedRecord> records) {
   Function& function = *current_->function;
+  std::array<const Packet*, kPrefetchGroupSize> packets;
+  std::size_t packet_count = 0;
   for (const ParsedRecord& record : records) {
-    if (is_visible(record)) function.prefetch_rows(record.packet);
+    packets[packet_count] = &record.packet;
+    packet_count += is_visible(record) ? 1 : 0;
   }
-  tables_.prefetch_found_rows();
-  for (const ParsedRecord& record : records) {
-    if (is_visible(record)) function.prefetch_dependent_rows(record.packet);
+  for (int round = 0; round < kMaxPrefetchRoundCount && packet_count > 0; ++round) {
+    for (const Packet* packet : std::span(packets).first(std::exchange(packet_count, 0))) {
+      packets[packet_count] = packet;
+      packet_count += function.prefetch_rows(*packet, round) ? 1 : 0;
+    }
+    tables_.prefetch_found_rows();
+  }
+}
+
+void FunctionExecutor::prefetch_completion_rows(const ParsedBatch& batch,
+                                                const FunctionOutput& output) {
+  if (output.calls.empty()) return;
+  for (const FunctionOutput::Completion& completion : output.completions) {
+    if (completion.call_count == 0 || completion.is_timer) continue;
+    const ParsedRecord& record = batch.get_records()[completion.record_index];
+    if (is_packet(record.kind))
+      output.functions[0]->function->prefetch_completion_rows(record.packet);
   }
   tables_.prefetch_found_rows();
 }
@@ -138,14 +156,17 @@ void FunctionExecutor::prefetch_rows(std::span<const ParsedRecord> records) {
 void FunctionExecutor::run_timers(Phase phase, const BoundFunction& bound, std::size_t record_index,
                                   std::uint64_t sequence, Time now, CallbackContext& context) {
   if (!tables_.has_due_rows(phase, now)) return;
-  tables_.expire_rows(phase, now, [&](std::size_t table_index, detail::RawRow row) {
-    const ExpiryHandler& handler = bound.declarations[table_index].expiry_handler;
-    if (!handler) return;
-    context.begin_callback(record_index, sequence, detail::get_row_deadline(row.data), nullptr,
-                           hash_bytes(row.table->get_key(row.data), table_index));
-    run_guarded(context, [&] { handler(row, context); });
-    if (phase == Phase::kProcess) context.end_callback(/*is_timer=*/true);
-  });
+  tables_.expire_rows(
+      phase, now,
+      [&](std::size_t table_index, detail::RawRow row) {
+        const ExpiryHandler& handler = bound.declarations[table_index].expiry_handler;
+        if (!handler) return;
+        context.begin_callback(record_index, sequence, detail::get_row_deadline(row.data), nullptr,
+                               hash_bytes(row.table->get_key(row.data), table_index));
+        run_guarded(context, [&] { handler(row, context); });
+        if (phase == Phase::kProcess) context.end_callback(/*is_timer=*/true);
+      },
+      &bound.declarations);
 }
 
 void FunctionExecutor::process_control_record(const ParsedRecord& record, CallbackContext& context,
@@ -164,6 +185,7 @@ void FunctionExecutor::process_control_record(const ParsedRecord& record, Callba
 
 void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const ByteView> results,
                                        FunctionOutput& output) {
+  prefetch_completion_rows(batch, output);
   result_readers_.clear();
   for (const ByteView shard_results : results) result_readers_.emplace_back(shard_results);
   CallbackContext context(position_, Phase::kComplete, output);

@@ -46,6 +46,7 @@ class FunctionExecutor : private TableSetup {
   bool is_visible(const ParsedRecord& record) const;
   void reset_output(FunctionOutput& output) const;
   void prefetch_rows(std::span<const ParsedRecord> records);
+  void prefetch_completion_rows(const ParsedBatch& batch, const FunctionOutput& output);
   void run_timers(Phase phase, const BoundFunction& bound, std::size_t record_index,
                   std::uint64_t sequence, Time now, CallbackContext& context);
   void process_control_record(const ParsedRecord& record, CallbackContext& context,

@@ -10,7 +10,6 @@ template <typename T>
 class ChunkedVector {
  public:
   std::size_t size() const { return size_; }
-  bool empty() const { return size_ == 0; }
 
   T& operator[](std::size_t index) { return chunks_[index / kChunkSize][index % kChunkSize]; }
   const T& operator[](std::size_t index) const {
@@ -22,10 +21,8 @@ class ChunkedVector {
     chunks_[size_++ / kChunkSize].push_back(value);
   }
 
-  void pop_back() { chunks_[--size_ / kChunkSize].pop_back(); }
-
  private:
-  static constexpr std::size_t kChunkSize = 8192;
+  static constexpr std::size_t kChunkSize = 1024;
 
   std::vector<std::vector<T>> chunks_;
   std::size_t size_ = 0;

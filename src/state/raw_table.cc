@@ -9,15 +9,15 @@
 namespace chainkeeper {
 namespace {
 
+using detail::kOpenedFlag;
+using detail::kUsedFlag;
 using detail::kWordBytes;
 using detail::RawRow;
 
-// Flags in a row's header word, above the deadline.
-constexpr std::uint64_t kUsedFlag = std::uint64_t{1} << 62U;
-constexpr std::uint64_t kOpenedFlag = std::uint64_t{1} << 63U;  // Only until write_delta.
-
-constexpr std::size_t kCacheLineBytes = 64;
-constexpr std::size_t kMaxPrefetchCount = 1024;
+std::uint64_t get_hash_seed() {
+  static const std::uint64_t seed = generate_random_id();
+  return seed;
+}
 
 std::uint64_t load_word(const std::uint8_t* row, std::size_t offset = 0) {
   return load_unaligned<std::uint64_t>(row + offset);
@@ -38,21 +38,10 @@ RawTable::RawTable(std::size_t key_byte_count, std::size_t value_byte_count, boo
     : key_byte_count_(detail::round_up_to_words(key_byte_count)),
       tracks_changes_(tracks_changes),
       earliest_deadline_(earliest_deadline),
+      hash_seed_(get_hash_seed()),
       rows_(kWordBytes + key_byte_count_ + detail::round_up_to_words(value_byte_count)) {}
 
-inline std::uint32_t RawTable::find_slot(const std::uint8_t* key, std::uint64_t hash) const {
-  return index_.find(hash, [&](std::uint32_t slot) {
-    const std::uint8_t* row_key = rows_.get_row(slot) + kWordBytes;
-    std::uint64_t difference = 0;
-#pragma clang loop vectorize(disable) unroll(disable)
-    for (std::size_t offset = 0; offset < key_byte_count_; offset += kWordBytes) {
-      difference |= load_word(row_key, offset) ^ load_word(key, offset);
-    }
-    return difference == 0;
-  });
-}
-
-inline RawRow RawTable::open_row(std::uint32_t slot) {
+RawRow RawTable::open_row(std::uint32_t slot) {
   std::uint8_t* row = rows_.get_mutable_row(slot);
   if (tracks_changes_ && (load_word(row) & kOpenedFlag) == 0) {
     opened_slots_.push_back(slot);
@@ -62,20 +51,7 @@ inline RawRow RawTable::open_row(std::uint32_t slot) {
   return {this, row, slot};
 }
 
-RawRow RawTable::find_row(const std::uint8_t* key, std::uint64_t hash) {
-  const std::uint32_t slot = find_slot(key, hash);
-  return slot == SlotIndex::kNoSlot ? RawRow{} : open_row(slot);
-}
-
-const std::uint8_t* RawTable::peek_row(const std::uint8_t* key, std::uint64_t hash) const {
-  const std::uint32_t slot = find_slot(key, hash);
-  return slot == SlotIndex::kNoSlot ? nullptr : rows_.get_row(slot);
-}
-
-RawRow RawTable::insert_row(const std::uint8_t* key, std::uint64_t hash, Time deadline) {
-  if (find_slot(key, hash) != SlotIndex::kNoSlot) {
-    throw std::logic_error("Table::insert received a key that is present");
-  }
+RawRow RawTable::insert_row(const std::uint8_t* key, std::uint32_t hash, Time deadline) {
   const std::uint32_t slot = slots_.find_free_slot();
   if (slot >= RowStore::kMaxSlotCount) {
     throw std::length_error(fmt::format("a table holds at most {} rows", RowStore::kMaxSlotCount));
@@ -84,13 +60,17 @@ RawRow RawTable::insert_row(const std::uint8_t* key, std::uint64_t hash, Time de
   store_unaligned(row.data, load_word(row.data) | kUsedFlag |
                                 static_cast<std::uint64_t>(deadline.time_since_epoch().count()));
   std::memcpy(row.data + kWordBytes, key, key_byte_count_);
-  index_row(slot, row.data, hash);
+  index_.insert(hash, slot);
+  slots_.mark_used(slot);
+  schedule_row(slot, deadline);
+  rows_.prefetch_row(slots_.find_free_slot());
   return row;
 }
 
 void RawTable::erase_row(RawRow row) {
   if (!is_used(row.data)) throw std::logic_error("Row::erase was called on an erased row");
-  unindex_row(row.slot, row.data);
+  index_.erase(hash_row(row.data), row.slot);
+  slots_.mark_free(row.slot);
   const std::uint64_t opened_flag = load_word(row.data) & kOpenedFlag;
   std::memset(row.data, 0, get_row_byte_count());
   store_unaligned(row.data, opened_flag);
@@ -101,45 +81,62 @@ void RawTable::schedule_row(std::uint32_t slot, Time deadline) {
   earliest_deadline_ = std::min(earliest_deadline_, deadline);
 }
 
-void RawTable::prefetch_bucket(std::uint64_t hash) {
-  index_.prefetch(hash);
-  if (prefetched_hashes_.size() < kMaxPrefetchCount) prefetched_hashes_.push_back(hash);
-}
-
 void RawTable::prefetch_found_rows() {
-  const std::size_t last_offset = get_row_byte_count() - 1;
-  for (const std::uint32_t hash : prefetched_hashes_) {
-    const std::uint32_t slot = index_.find(hash, [](std::uint32_t) { return true; });
-    if (slot == SlotIndex::kNoSlot) continue;
-    const std::uint8_t* row = rows_.get_row(slot);
-    for (std::size_t offset = 0; offset < last_offset; offset += kCacheLineBytes) {
-      __builtin_prefetch(row + offset);
-    }
-    __builtin_prefetch(row + last_offset);
+  for (const std::uint32_t hash : prefetch_list_.take_hashes()) {
+    rows_.prefetch_row(index_.find(hash, [](std::uint32_t) { return true; }));
   }
-  prefetched_hashes_.clear();
 }
 
-Time RawTable::find_next_deadline(Time now) {
-  timers_.prepare_due_entries(now);
-  while (timers_.get_first_deadline() <= now && timers_.get_first_deadline() != kNever) {
-    const Time deadline = get_timer_deadline(rows_.get_row(timers_.get_first_slot()));
-    if (deadline == timers_.get_first_deadline()) break;
-    timers_.postpone_first(deadline);
+Time RawTable::find_next_deadline(Time now, ExpiryPrefetcher prefetcher) {
+  while (true) {
+    const Time bound = timers_.get_lower_bound();
+    if (bound > now || bound == kNever) return bound;
+    if (!timers_.has_imminent_timers()) {
+      load_next_timers(prefetcher);
+      continue;
+    }
+    const std::uint32_t slot = timers_.get_first_slot();
+    const Time deadline = get_timer_deadline(rows_.get_row(slot));
+    if (deadline == bound) return bound;
+    timers_.remove_first();
+    timers_.schedule(slot, deadline);
   }
-  return timers_.get_first_deadline();
+}
+
+// Most of these timers are outdated, since their rows were extended or erased.
+void RawTable::load_next_timers(ExpiryPrefetcher prefetcher) {
+  const std::span<const std::uint32_t> slots = timers_.take_next_slots();
+  for (const std::uint32_t slot : slots) __builtin_prefetch(rows_.get_row(slot));
+  due_slots_.clear();
+  for (const std::uint32_t slot : slots) {
+    const Time deadline = get_timer_deadline(rows_.get_row(slot));
+    timers_.schedule(slot, deadline);
+    if (!timers_.is_imminent(deadline)) continue;
+    rows_.prefetch_row(slot);
+    due_slots_.push_back(slot);
+  }
+  for (const std::uint32_t slot : due_slots_) {
+    index_.prefetch(hash_row(rows_.get_row(slot)));
+    prefetcher(rows_.get_row(slot));
+  }
 }
 
 void RawTable::expire_rows(Time deadline, const std::function<void(RawRow)>& handler) {
   due_slots_.clear();
-  while (find_next_deadline(deadline) == deadline) {
-    due_slots_.push_back(timers_.get_first_slot());
-    timers_.postpone_first(kNever);
+  // The first deadline is imminent, and so is every equal one.
+  while (timers_.has_imminent_timers() && timers_.get_lower_bound() == deadline) {
+    const std::uint32_t slot = timers_.get_first_slot();
+    timers_.remove_first();
+    const Time row_deadline = get_timer_deadline(rows_.get_row(slot));
+    row_deadline == deadline ? due_slots_.push_back(slot) : timers_.schedule(slot, row_deadline);
   }
-  std::ranges::sort(due_slots_, [&](std::uint32_t left, std::uint32_t right) {
-    return std::memcmp(rows_.get_row(left) + kWordBytes, rows_.get_row(right) + kWordBytes,
-                       key_byte_count_) < 0;
-  });
+  if (due_slots_.size() > 1) {
+    std::ranges::sort(due_slots_, [&](std::uint32_t left, std::uint32_t right) {
+      return std::memcmp(rows_.get_row(left) + kWordBytes, rows_.get_row(right) + kWordBytes,
+                         key_byte_count_) < 0;
+    });
+    due_slots_.erase(std::unique(due_slots_.begin(), due_slots_.end()), due_slots_.end());
+  }
   std::array<std::uint8_t, detail::kMaxRowBytes> key{};
   for (const std::uint32_t slot : due_slots_) {
     const RawRow row = open_row(slot);
@@ -191,33 +188,42 @@ void RawTable::write_delta(std::size_t table_index, ByteWriter& writer) {
   original_rows_.clear();
 }
 
+void RawTable::prefetch_changes(const DeltaSection& section, ByteView changes) const {
+  if (section.row_byte_count == get_row_byte_count()) prefetch_row_changes(rows_, changes);
+}
+
 void RawTable::apply_changes(const DeltaSection& section, ByteView changes) {
   const std::size_t row_byte_count = get_row_byte_count();
   if (section.row_byte_count != row_byte_count) {
     throw DecodeError(fmt::format("delta has rows of {} bytes for table {}, expected {}",
                                   section.row_byte_count, section.table_index, row_byte_count));
   }
-  prefetch_row_changes(rows_, changes);
+  try {
+    visit_row_changes(changes, row_byte_count,
+                      [&](const RowChange& change) { apply_change(change); });
+  } catch (const DecodeError&) {
+    apply_index_changes();
+    throw;
+  }
+  apply_index_changes();
+}
+
+inline void RawTable::apply_change(const RowChange& change) {
+  extend_slot_count(rows_.get_slot_count(), change.slot);
+  std::uint8_t* row = rows_.get_mutable_row(change.slot);
   const std::uint32_t key_mask = ((1U << (key_byte_count_ / kWordBytes)) - 1) << 1U;
-  visit_row_changes(changes, row_byte_count, [&](const RowChange& change) {
-    extend_slot_count(rows_.get_slot_count(), change.slot);
-    std::uint8_t* row = rows_.get_mutable_row(change.slot);
-    if (change.word_mask != 0 && (change.word_mask & (key_mask | 1U)) == 0) {
-      change.apply_to(row, row_byte_count);
-      return;
-    }
-    const bool is_same_key = is_used(row) && change.word_mask != 0 &&
-                             (change.word_mask & key_mask) == 0 &&
-                             (load_word(change.words) & kUsedFlag) != 0;
-    const Time old_deadline = get_timer_deadline(row);
-    if (is_used(row) && !is_same_key) unindex_row(change.slot, row);
-    change.apply_to(row, row_byte_count);
-    if (is_used(row) && !is_same_key) {
-      index_row(change.slot, row, hash_row(row));
-    } else if (get_timer_deadline(row) < old_deadline) {
-      schedule_row(change.slot, get_timer_deadline(row));
-    }
-  });
+  if (change.word_mask != 0 && (change.word_mask & (key_mask | 1U)) == 0) {
+    change.apply_to(row, get_row_byte_count());
+    return;
+  }
+  const bool is_same_key = is_used(row) && change.word_mask != 0 &&
+                           (change.word_mask & key_mask) == 0 &&
+                           (load_word(change.words) & kUsedFlag) != 0;
+  const Time old_deadline = is_same_key ? get_timer_deadline(row) : kNever;
+  if (is_used(row) && !is_same_key) queue_index_change(change.slot, row, /*is_insertion=*/false);
+  change.apply_to(row, get_row_byte_count());
+  if (is_used(row) && !is_same_key) queue_index_change(change.slot, row, /*is_insertion=*/true);
+  if (get_timer_deadline(row) < old_deadline) schedule_row(change.slot, get_timer_deadline(row));
 }
 
 void RawTable::append_page(SharedBytes page) {
@@ -225,8 +231,11 @@ void RawTable::append_page(SharedBytes page) {
   rows_.append_page(std::move(page));
   for (std::uint32_t slot = first_slot; slot < rows_.get_slot_count(); ++slot) {
     const std::uint8_t* row = rows_.get_row(slot);
-    if (is_used(row)) index_row(slot, row, hash_row(row));
+    if (!is_used(row)) continue;
+    queue_index_change(slot, row, /*is_insertion=*/true);
+    schedule_row(slot, detail::get_row_deadline(row));
   }
+  apply_index_changes();
 }
 
 void RawTable::visit_rows(const std::function<void(std::uint32_t, ByteView)>& visit) const {
@@ -236,48 +245,42 @@ void RawTable::visit_rows(const std::function<void(std::uint32_t, ByteView)>& vi
 }
 
 std::uint32_t RawTable::hash_row(const std::uint8_t* row) const {
-  return hash_bytes(get_key(row), detail::get_table_hash_seed());
+  return detail::hash_key(get_key(row), hash_seed_);
 }
 
-void RawTable::index_row(std::uint32_t slot, const std::uint8_t* row, std::uint32_t hash) {
-  index_.insert(hash, slot);
-  slots_.mark_used(slot);
-  schedule_row(slot, detail::get_row_deadline(row));
+void RawTable::queue_index_change(std::uint32_t slot, const std::uint8_t* row, bool is_insertion) {
+  index_changes_.push_back({hash_row(row), slot, is_insertion});
+  index_.prefetch(index_changes_.back().hash);
 }
 
-void RawTable::unindex_row(std::uint32_t slot, const std::uint8_t* row) {
-  index_.erase(hash_row(row), slot);
-  slots_.mark_free(slot);
+void RawTable::apply_index_changes() {
+  for (const auto [hash, slot, is_insertion] : index_changes_) {
+    if (is_insertion) {
+      index_.insert(hash, slot);
+      slots_.mark_used(slot);
+    } else {
+      index_.erase(hash, slot);
+      slots_.mark_free(slot);
+    }
+  }
+  index_changes_.clear();
 }
 
 namespace detail {
 
-std::uint64_t get_table_hash_seed() {
-  static const std::uint64_t seed = generate_random_id();
-  return seed;
-}
+TableLookup get_table_lookup(RawTable& table) { return table.get_lookup(); }
 
-RawRow find_row(RawTable& table, const std::uint8_t* key, std::uint64_t hash) {
-  return table.find_row(key, hash);
-}
+std::uint8_t* open_row(RawTable& table, std::uint32_t slot) { return table.open_row(slot).data; }
 
-const std::uint8_t* peek_row(const RawTable& table, const std::uint8_t* key, std::uint64_t hash) {
-  return table.peek_row(key, hash);
-}
-
-RawRow insert_row(RawTable& table, const std::uint8_t* key, std::uint64_t hash, Time deadline) {
+RawRow insert_row(RawTable& table, const std::uint8_t* key, std::uint32_t hash, Time deadline) {
   return table.insert_row(key, hash, deadline);
 }
 
 void erase_row(RawRow row) { row.table->erase_row(row); }
 
-void prefetch_row(RawTable& table, std::uint64_t hash) { table.prefetch_bucket(hash); }
-
 void reschedule_row(RawRow row, Time earlier_deadline) {
   row.table->schedule_row(row.slot, earlier_deadline);
 }
-
-std::size_t get_row_count(const RawTable& table) { return table.get_row_count(); }
 
 }  // namespace detail
 }  // namespace chainkeeper

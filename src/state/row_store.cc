@@ -21,13 +21,25 @@ void RowStore::append_page(SharedBytes page) {
   pages_.push_back(std::move(page));
 }
 
+// The page starts at a cache line, so that a row of 32 or 64 bytes is within one.
+SharedBytes RowStore::allocate_page() const {
+  const std::size_t byte_count = row_byte_count_ * kPageRowCount;
+  const SharedBytes block = SharedBytes::allocate(byte_count + kCacheLineBytes);
+  const std::size_t offset = -reinterpret_cast<std::uintptr_t>(block.data()) % kCacheLineBytes;
+  return block.slice(block.get_view().subspan(offset, byte_count));
+}
+
 void RowStore::make_page_writable(std::uint32_t page) {
   while (pages_.size() <= page) {
-    SharedBytes zeros = SharedBytes::allocate(row_byte_count_ * kPageRowCount);
+    SharedBytes zeros = allocate_page();
     std::memset(zeros.get_mutable_data(), 0, zeros.size());
     append_page(std::move(zeros));
   }
-  if (!pages_[page].is_unique()) pages_[page] = SharedBytes::copy_from(pages_[page].get_view());
+  if (!pages_[page].is_unique()) {
+    SharedBytes copy = allocate_page();
+    std::memcpy(copy.get_mutable_data(), pages_[page].data(), copy.size());
+    pages_[page] = std::move(copy);
+  }
   addresses_[page] = reinterpret_cast<std::uintptr_t>(pages_[page].data());
 }
 

@@ -4,24 +4,33 @@
 #include <vector>
 
 #include "base/shared_bytes.h"
+#include "chainkeeper/detail/raw_table.h"
 
 namespace chainkeeper {
 
 // An array of fixed-size rows, indexed by slot, in copy-on-write pages. A free row is all zeros.
-class RowStore {
+class RowStore : public detail::PageDirectory {
  public:
-  static constexpr std::uint32_t kPageRowCount = 256;
   static constexpr std::uint32_t kMaxSlotCount = 1U << 26U;
 
   explicit RowStore(std::size_t row_byte_count = 0) : row_byte_count_(row_byte_count) {}
 
   std::size_t get_row_byte_count() const { return row_byte_count_; }
-  std::uint32_t get_slot_count() const { return pages_.size() * kPageRowCount; }
+  std::uint32_t get_slot_count() const { return addresses_.size() * kPageRowCount; }
 
   // Requires `slot` < get_slot_count().
   const std::uint8_t* get_row(std::uint32_t slot) const {
-    return reinterpret_cast<const std::uint8_t*>(addresses_[slot / kPageRowCount] & ~kSharedFlag) +
-           (slot % kPageRowCount) * row_byte_count_;
+    return locate_row(slot, row_byte_count_);
+  }
+
+  // Starts loading the row in `slot`, if there is one.
+  void prefetch_row(std::uint32_t slot) const {
+    if (slot >= get_slot_count()) return;
+    const std::uint8_t* row = get_row(slot);
+    for (std::size_t offset = 0; offset < row_byte_count_; offset += kCacheLineBytes) {
+      __builtin_prefetch(row + offset);
+    }
+    __builtin_prefetch(row + row_byte_count_ - 1);
   }
 
   // Grows the array if necessary. The result is valid until share_pages().
@@ -30,8 +39,7 @@ class RowStore {
     if (page >= addresses_.size() || (addresses_[page] & kSharedFlag) != 0) [[unlikely]] {
       make_page_writable(page);
     }
-    return reinterpret_cast<std::uint8_t*>(addresses_[page]) +
-           (slot % kPageRowCount) * row_byte_count_;
+    return locate_row(slot, row_byte_count_);
   }
 
   // Returns the pages as they are now. Later writes go to copies while the caller holds them.
@@ -41,15 +49,13 @@ class RowStore {
   void append_page(SharedBytes page);
 
  private:
-  static constexpr std::uintptr_t kSharedFlag = 1;
+  static constexpr std::size_t kCacheLineBytes = 64;
 
+  SharedBytes allocate_page() const;
   void make_page_writable(std::uint32_t page);
 
   std::size_t row_byte_count_;
   std::vector<SharedBytes> pages_;
-  // The address of each page, with kSharedFlag if a snapshot may refer to it. This keeps the
-  // reference count, which is in another cache line, off the write path.
-  std::vector<std::uintptr_t> addresses_;
 };
 
 }  // namespace chainkeeper

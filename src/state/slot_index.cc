@@ -1,62 +1,80 @@
-#include "state/slot_index.h"
+#include "chainkeeper/detail/slot_index.h"
 
 #include <utility>
 
 #include "base/invariant.h"
 
-namespace chainkeeper {
+namespace chainkeeper::detail {
 namespace {
 
 constexpr std::size_t kMaxUnsegmentedSize = 8192;
-constexpr unsigned kSegmentBits = 6;
+constexpr std::size_t kSegmentCount = 64;
+
+// At this mean, 2% of the entries are outside their own bucket.
+constexpr std::size_t kMaxEntriesPerBucket = 4;
 
 }  // namespace
 
-void SlotIndex::insert(std::uint32_t hash, std::uint32_t slot) {
-  if (++size_ > kMaxUnsegmentedSize && segment_bits_ == 0) {
-    segment_bits_ = kSegmentBits;
-    const auto old_segments = std::exchange(segments_, std::vector<Segment>(1U << kSegmentBits));
-    for (const Bucket bucket : old_segments.front().buckets) {
-      if (bucket.slot != kNoSlot) segments_[get_segment_index(bucket.hash)].insert(bucket);
+template <typename Visitor>
+void SlotIndex::visit_entries(const std::vector<Bucket>& buckets, Visitor visit) {
+  for (const Bucket& bucket : buckets) {
+    for (unsigned mask = bucket.used_mask; mask != 0; mask &= mask - 1) {
+      visit(bucket.hashes[std::countr_zero(mask)], bucket.slots[std::countr_zero(mask)]);
     }
   }
-  segments_[get_segment_index(hash)].insert({hash, slot});
+}
+
+void SlotIndex::insert(std::uint32_t hash, std::uint32_t slot) {
+  const auto insert_entry = [this](std::uint32_t entry_hash, std::uint32_t entry_slot) {
+    segments_[get_segment_index(entry_hash)].insert(entry_hash, entry_slot);
+  };
+  if (++size_ > kMaxUnsegmentedSize && segment_count_ == 1) {
+    segment_count_ = kSegmentCount;
+    const auto old_segments = std::exchange(segments_, std::vector<Segment>(kSegmentCount));
+    visit_entries(old_segments.front().buckets, insert_entry);
+  }
+  insert_entry(hash, slot);
 }
 
 void SlotIndex::erase(std::uint32_t hash, std::uint32_t slot) {
-  auto& [buckets, mask, segment_size] = segments_[get_segment_index(hash)];
-  std::size_t hole = hash & mask;
-  for (; buckets[hole].slot != slot; hole = (hole + 1) & mask) {
-    CHECK_INVARIANT(buckets[hole].slot != kNoSlot, "slot {} is not in the index", slot);
-  }
-  // Backward-shift deletion: move up each later bucket whose probe sequence passes the hole.
-  for (std::size_t next = (hole + 1) & mask; buckets[next].slot != kNoSlot;
-       next = (next + 1) & mask) {
-    if (((next - buckets[next].hash) & mask) >= ((next - hole) & mask)) {
-      buckets[hole] = buckets[next];
-      hole = next;
-    }
-  }
-  buckets[hole] = {};
-  --segment_size;
+  Segment& segment = segments_[get_segment_index(hash)];
+  --segment.size;
   --size_;
+  for (std::uint32_t position = hash;; ++position) {
+    Bucket& bucket = segment.buckets[position & segment.mask];
+    for (unsigned matches = bucket.match_hash(hash); matches != 0; matches &= matches - 1) {
+      if (bucket.slots[std::countr_zero(matches)] != slot) continue;
+      bucket.used_mask &= ~(1U << std::countr_zero(matches));
+      return;
+    }
+    CHECK_INVARIANT(bucket.overflow_count != 0, "slot {} is not in the index", slot);
+    --bucket.overflow_count;
+  }
 }
 
-void SlotIndex::Segment::insert(Bucket bucket) {
-  if (++size * 2 > buckets.size()) {
+void SlotIndex::Segment::insert(std::uint32_t hash, std::uint32_t slot) {
+  if (++size > (mask + 1) * kMaxEntriesPerBucket) [[unlikely]] {
     const auto old_buckets = std::exchange(buckets, std::vector<Bucket>(buckets.size() * 2));
     mask = buckets.size() - 1;
-    for (const Bucket old_bucket : old_buckets) {
-      if (old_bucket.slot != kNoSlot) store_bucket(old_bucket);
-    }
+    visit_entries(old_buckets, [this](std::uint32_t old_hash, std::uint32_t old_slot) {
+      store_entry(old_hash, old_slot);
+    });
   }
-  store_bucket(bucket);
+  store_entry(hash, slot);
 }
 
-void SlotIndex::Segment::store_bucket(Bucket bucket) {
-  std::size_t position = bucket.hash & mask;
-  while (buckets[position].slot != kNoSlot) position = (position + 1) & mask;
-  buckets[position] = bucket;
+void SlotIndex::Segment::store_entry(std::uint32_t hash, std::uint32_t slot) {
+  for (std::uint32_t position = hash;; ++position) {
+    Bucket& bucket = buckets[position & mask];
+    const unsigned index = std::countr_one(bucket.used_mask);
+    if (index < Bucket::kCapacity) [[likely]] {
+      bucket.hashes[index] = hash;
+      bucket.slots[index] = slot;
+      bucket.used_mask |= 1U << index;
+      return;
+    }
+    ++bucket.overflow_count;
+  }
 }
 
-}  // namespace chainkeeper
+}  // namespace chainkeeper::detail

@@ -27,15 +27,32 @@ TableSetup::Declaration& TableSet::declare_table(TableDeclarations& declarations
   return declarations.emplace_back(TableSetup::Declaration{.table = entries_[index].table.get()});
 }
 
+inline Time TableSet::find_next_deadline(std::size_t table_index, Time now,
+                                         const TableDeclarations* declarations) {
+  RawTable& table = *entries_[table_index].table;
+  if (const Time bound = table.get_deadline_bound(); bound > now) return bound;
+  const auto* prefetcher =
+      declarations == nullptr ? nullptr : &(*declarations)[table_index].expiry_prefetcher;
+  bool has_prefetched = false;
+  const Time deadline = table.find_next_deadline(now, [&](const std::uint8_t* row) {
+    if (prefetcher == nullptr || !*prefetcher) return;
+    (*prefetcher)(row);
+    has_prefetched = true;
+  });
+  if (has_prefetched) prefetch_found_rows();
+  return deadline;
+}
+
 void TableSet::expire_rows(Phase phase, Time now,
-                           const std::function<void(std::size_t, detail::RawRow)>& handler) {
+                           const std::function<void(std::size_t, detail::RawRow)>& handler,
+                           const TableDeclarations* declarations) {
   Time& earliest = earliest_deadlines_[to_index(phase)];
   while (true) {
     earliest = kNever;
     std::size_t earliest_index = 0;
     for (std::size_t index = 0; index < entries_.size(); ++index) {
       if (entries_[index].phase != phase) continue;
-      const Time deadline = entries_[index].table->find_next_deadline(now);
+      const Time deadline = find_next_deadline(index, now, declarations);
       if (deadline < earliest) {
         earliest = deadline;
         earliest_index = index;
@@ -59,10 +76,12 @@ void TableSet::write_delta(Phase phase, ByteWriter& writer) {
 
 void TableSet::apply_delta(ByteView delta, Time time) {
   visit_delta_sections(delta, [&](const DeltaSection& section, ByteView changes) {
-    RawTable& table = get_table(section.table_index);
-    table.apply_changes(section, changes);
+    get_table(section.table_index).prefetch_changes(section, changes);
+  });
+  visit_delta_sections(delta, [&](const DeltaSection& section, ByteView changes) {
+    get_table(section.table_index).apply_changes(section, changes);
     // A standby discards outdated timer entries now, so that a takeover finds no backlog.
-    table.find_next_deadline(time);
+    find_next_deadline(section.table_index, time, nullptr);
   });
 }
 

@@ -47,9 +47,10 @@ class TableSet {
   }
 
   // Expires the rows of `phase` that are due at `now`, in (deadline, table, key) order, and calls
-  // `handler(table_index, row)` for each.
+  // `handler(table_index, row)` for each. `declarations` has the expiry prefetchers, if any.
   void expire_rows(Phase phase, Time now,
-                   const std::function<void(std::size_t, detail::RawRow)>& handler);
+                   const std::function<void(std::size_t, detail::RawRow)>& handler,
+                   const TableDeclarations* declarations = nullptr);
 
   void prefetch_found_rows();
   void write_delta(Phase phase, ByteWriter& writer);
@@ -69,6 +70,7 @@ class TableSet {
   const std::vector<Entry>& get_entries() const { return entries_; }
 
  private:
+  Time find_next_deadline(std::size_t table_index, Time now, const TableDeclarations* declarations);
   RawTable& get_table(std::size_t table_index);
 
   bool tracks_changes_;

@@ -1,69 +1,84 @@
 #include "state/timer_queue.h"
 
 #include <algorithm>
+#include <bit>
+#include <chrono>
 
 namespace chainkeeper {
+namespace {
+
+constexpr Duration kImminentInterval = std::chrono::milliseconds(1);
+constexpr std::size_t kMaxPendingCount = 32;
+
+}  // namespace
 
 void TimerQueue::schedule(std::uint32_t slot, Time deadline) {
   if (deadline == kNever) return;
-  while (slot >= positions_.size()) positions_.push_back(kAbsent);
-  __builtin_prefetch(&positions_[slot]);
-  pending_entries_.push_back({deadline, slot});
-  pending_deadline_ = std::min(pending_deadline_, deadline);
-  if (pending_entries_.size() == kMaxPendingCount) insert_pending_entries();
+  if (is_imminent(deadline)) return imminent_.push({deadline, slot});
+  if (pending_.size() == kMaxPendingCount) flush_pending();
+  if (levels_.empty() || slot / kArity >= levels_[0].size()) grow_tree(slot);
+  __builtin_prefetch(&levels_[0][slot / kArity], /*rw=*/1);
+  if (levels_.size() > 1) __builtin_prefetch(&levels_[1][slot / kArity / kArity]);
+  pending_.push_back({deadline, slot});
+  distant_bound_ = std::min(distant_bound_, deadline);
 }
 
-void TimerQueue::insert_pending_entries() {
-  for (const Entry& entry : pending_entries_) {
-    if (positions_[entry.slot] != kAbsent) __builtin_prefetch(&heap_[positions_[entry.slot]]);
-  }
-  for (const Entry& entry : pending_entries_) insert_entry(entry);
-  pending_entries_.clear();
-  pending_deadline_ = kNever;
-}
-
-void TimerQueue::insert_entry(Entry entry) {
-  const auto [deadline, slot] = entry;
-  std::size_t position = positions_[slot];
-  if (position == kAbsent) {
-    position = heap_.size();
-    heap_.push_back({});
-  } else if (heap_[position].deadline <= deadline) {
-    return;
-  }
-  while (position > 0 && heap_[(position - 1) / kArity].deadline > deadline) {
-    const std::size_t parent = (position - 1) / kArity;
-    store_entry(position, heap_[parent]);
-    position = parent;
-  }
-  store_entry(position, entry);
-}
-
-void TimerQueue::postpone_first(Time deadline) {
-  Entry entry{deadline, heap_[0].slot};
-  if (deadline == kNever) {
-    positions_[entry.slot] = kAbsent;
-    entry = heap_[heap_.size() - 1];
-    heap_.pop_back();
-    if (heap_.empty()) return;
-  }
-  std::size_t position = 0;
-  while (position * kArity + 1 < heap_.size()) {
-    std::size_t earliest = position * kArity + 1;
-    const std::size_t end = std::min(earliest + kArity, heap_.size());
-    for (std::size_t child = earliest + 1; child < end; ++child) {
-      if (heap_[child].deadline < heap_[earliest].deadline) earliest = child;
+std::span<const std::uint32_t> TimerQueue::take_next_slots() {
+  flush_pending();
+  horizon_ = std::min(distant_bound_ + kImminentInterval, kNever - Duration{1});
+  visited_nodes_.resize(levels_.size());
+  visited_nodes_.back().assign(1, 0);
+  // Breadth first, so that the nodes of one level are loaded together.
+  for (std::size_t level = levels_.size(); level-- > 0;) {
+    std::vector<std::uint32_t>& children = level == 0 ? taken_slots_ : visited_nodes_[level - 1];
+    children.clear();
+    for (const std::uint32_t node_index : visited_nodes_[level]) {
+      Node& node = levels_[level][node_index];
+      unsigned due_mask = 0;
+      for (std::uint32_t index = 0; index < kArity; ++index) {
+        due_mask |= static_cast<unsigned>(node.bounds[index] <= horizon_) << index;
+      }
+      for (; due_mask != 0; due_mask &= due_mask - 1) {
+        node.bounds[std::countr_zero(due_mask)] = kNever;
+        children.push_back(node_index * kArity + std::countr_zero(due_mask));
+        if (level > 0) __builtin_prefetch(&levels_[level - 1][children.back()], /*rw=*/1);
+      }
     }
-    if (heap_[earliest].deadline >= entry.deadline) break;
-    store_entry(position, heap_[earliest]);
-    position = earliest;
   }
-  store_entry(position, entry);
+  for (std::size_t level = 0; level + 1 < levels_.size(); ++level) {
+    for (const std::uint32_t node_index : visited_nodes_[level]) {
+      levels_[level + 1][node_index / kArity].bounds[node_index % kArity] =
+          std::ranges::min(levels_[level][node_index].bounds);
+    }
+  }
+  distant_bound_ = std::ranges::min(levels_.back()[0].bounds);
+  return taken_slots_;
 }
 
-void TimerQueue::store_entry(std::size_t position, Entry entry) {
-  heap_[position] = entry;
-  positions_[entry.slot] = position;
+void TimerQueue::grow_tree(std::uint32_t slot) {
+  std::size_t node_index = slot / kArity;
+  for (std::size_t level = 0;; ++level, node_index /= kArity) {
+    if (level == levels_.size()) {
+      Node root;
+      if (level > 0) root.bounds[0] = std::ranges::min(levels_.back()[0].bounds);
+      levels_.emplace_back().push_back(root);
+    }
+    while (levels_[level].size() <= node_index) levels_[level].push_back({});
+    if (levels_[level].size() == 1) return;
+  }
+}
+
+void TimerQueue::flush_pending() {
+  for (const auto [deadline, slot] : pending_) {
+    levels_[0][slot / kArity].bounds[slot % kArity] = deadline;
+    std::uint32_t index = slot / kArity;
+    for (std::size_t level = 1; level < levels_.size(); ++level, index /= kArity) {
+      Time& bound = levels_[level][index / kArity].bounds[index % kArity];
+      if (bound <= deadline) break;
+      bound = deadline;
+    }
+  }
+  pending_.clear();
 }
 
 }  // namespace chainkeeper

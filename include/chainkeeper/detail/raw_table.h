@@ -1,10 +1,17 @@
 // The untyped table operations behind Table. Not part of the API.
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <span>
+#include <utility>
+#include <vector>
 
 #include "chainkeeper/bytes.h"
+#include "chainkeeper/detail/slot_index.h"
 #include "chainkeeper/time.h"
 
 namespace chainkeeper {
@@ -17,6 +24,10 @@ namespace detail {
 inline constexpr std::size_t kWordBytes = 8;
 inline constexpr std::size_t kMaxRowBytes = 256;
 inline constexpr std::uint64_t kDeadlineMask = (std::uint64_t{1} << 62U) - 1;
+// The flags in the header word, above the deadline. A row is opened from the time that it is handed
+// out for writing until the next delta.
+inline constexpr std::uint64_t kUsedFlag = std::uint64_t{1} << 62U;
+inline constexpr std::uint64_t kOpenedFlag = std::uint64_t{1} << 63U;
 
 constexpr std::size_t round_up_to_words(std::size_t byte_count) {
   return (byte_count + kWordBytes - 1) / kWordBytes * kWordBytes;
@@ -32,17 +43,81 @@ inline Time get_row_deadline(const std::uint8_t* row) {
   return Time{Duration{load_unaligned<std::uint64_t>(row) & kDeadlineMask}};
 }
 
-// Random per process, so that remote hosts cannot choose colliding keys. No result depends on it.
-std::uint64_t get_table_hash_seed();
+// The addresses of the pages of a table's rows.
+class PageDirectory {
+ public:
+  static constexpr std::uint32_t kPageRowCount = 256;
 
-// Each `key` is padded to whole words, and `hash` is hash_bytes(key, get_table_hash_seed()).
-RawRow find_row(RawTable& table, const std::uint8_t* key, std::uint64_t hash);
-const std::uint8_t* peek_row(const RawTable& table, const std::uint8_t* key, std::uint64_t hash);
-RawRow insert_row(RawTable& table, const std::uint8_t* key, std::uint64_t hash, Time deadline);
+  std::uint8_t* locate_row(std::uint32_t slot, std::size_t row_byte_count) const {
+    return reinterpret_cast<std::uint8_t*>(addresses_[slot / kPageRowCount] & ~kSharedFlag) +
+           (slot % kPageRowCount) * row_byte_count;
+  }
+
+ protected:
+  // Set in the address of a page that a snapshot may refer to. This keeps the reference count,
+  // which is in another cache line, off the write path.
+  static constexpr std::uintptr_t kSharedFlag = 1;
+
+  std::vector<std::uintptr_t> addresses_;
+};
+
+// The hashes whose index buckets are being loaded, and whose rows are to be loaded next.
+class PrefetchList {
+ public:
+  // The packets of a train repeat the hashes of their two directions. Those are left out without
+  // a branch, which would be unpredictable.
+  void add_hash(std::uint32_t hash) {
+    hashes_[end_] = hash;
+    const std::uint32_t difference = std::min(hash ^ hashes_[end_ - 1], hash ^ hashes_[end_ - 2]);
+    end_ = std::min(end_ + (difference != 0 ? 1 : 0), hashes_.size() - 1);
+  }
+
+  // The result is valid until the next add_hash.
+  std::span<const std::uint32_t> take_hashes() {
+    return std::span(hashes_).first(std::exchange(end_, kBegin)).subspan(kBegin);
+  }
+
+ private:
+  static constexpr std::size_t kBegin = 2;
+
+  std::size_t end_ = kBegin;
+  std::array<std::uint32_t, 260> hashes_{};
+};
+
+// The parts of a RawTable that lookups use.
+struct TableLookup {
+  const SlotIndex& index;
+  const PageDirectory& pages;
+  PrefetchList& prefetch_list;
+  std::uint64_t hash_seed;
+};
+
+// `key` is padded to whole words. `seed` is random per process, so that remote hosts cannot choose
+// colliding keys. No result depends on it.
+[[gnu::always_inline]] inline std::uint32_t hash_key(ByteView key, std::uint64_t seed) {
+  const auto load_word = [&](std::size_t offset) {
+    return load_unaligned<std::uint64_t>(key.data() + offset);
+  };
+  std::uint64_t state = ~std::rotl(seed, 29);
+  std::size_t offset = 0;
+  for (; offset + 2 * kWordBytes <= key.size(); offset += 2 * kWordBytes) {
+    const __uint128_t product = static_cast<__uint128_t>(load_word(offset) ^ seed) *
+                                (load_word(offset + kWordBytes) ^ state);
+    state = static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64U);
+  }
+  if (offset < key.size()) state = mix_hash(state, load_word(offset));
+  return mix_hash(state, 0);
+}
+
+TableLookup get_table_lookup(RawTable& table);
+
+// Returns the row in `slot` for writing.
+std::uint8_t* open_row(RawTable& table, std::uint32_t slot);
+
+// `key` is absent and padded to whole words, and `hash` is its hash_key.
+RawRow insert_row(RawTable& table, const std::uint8_t* key, std::uint32_t hash, Time deadline);
 void erase_row(RawRow row);
-void prefetch_row(RawTable& table, std::uint64_t hash);
 void reschedule_row(RawRow row, Time earlier_deadline);
-std::size_t get_row_count(const RawTable& table);
 
 }  // namespace detail
 }  // namespace chainkeeper

@@ -67,12 +67,25 @@ FlowTable::FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& qu
     erase_buffers(key, *row);
     quotas_.charge(key, row->allocation.get_pool(), Resource::kFlows, -1);
   });
+  flows_.set_expiry_prefetcher([this](const FlowKey& key, const Flow& flow) {
+    quotas_.prefetch_accounts(key, flow.allocation.get_pool());
+  });
+}
+
+// A new flow also needs its quotas. Only a SYN or a datagram is likely to start one.
+bool FlowTable::prefetch_rows(const Packet& packet, int round) {
+  if (round == 0) {
+    flows_.prefetch(packet.flow);
+    return packet.protocol != kTcp || packet.tcp_flags == kTcpSyn;
+  }
+  if (flows_.peek(packet.flow) == nullptr) quotas_.prefetch_accounts(packet.flow, packet.direction);
+  return false;
 }
 
 FlowTable::Row FlowTable::find_or_create(const Packet& packet, Counters& counters) {
   if (const Row row = flows_.find(packet.flow)) return row;
   if (!quotas_.charge(packet.flow, packet.direction, Resource::kFlows, 1)) return {};
-  const Row row = flows_.insert(packet.flow, packet.time + settings_.closed_timeout);
+  const Row row = flows_.insert(packet.flow, packet.time + settings_.unanswered_timeout);
   *row = make_flow(packet);
   row->allocation = {.id = ++counters.flows + counters.datagrams,
                      .is_inbound_pool = !packet.is_outbound()};

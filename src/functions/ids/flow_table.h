@@ -18,7 +18,7 @@ class FlowTable {
   FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& quotas, BufferStore& buffers,
             const ExpiryHandler& handle_expiry);
 
-  void prefetch(const FlowKey& key) { flows_.prefetch(key); }
+  bool prefetch_rows(const Packet& packet, int round);
   const Flow* peek(const FlowKey& key) const { return flows_.peek(key); }
 
   // Returns no row if the flow is new and a quota has no room for it.

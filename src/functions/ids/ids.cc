@@ -31,7 +31,9 @@ class IntrusionDetector : public Function {
         reassembler_(settings_, buffers_, matcher_, names_),
         actions_(settings_, rules, buffers_) {}
 
-  void prefetch_rows(const Packet& packet) override { flows_.prefetch(packet.flow); }
+  bool prefetch_rows(const Packet& packet, int round) override {
+    return flows_.prefetch_rows(packet, round);
+  }
 
   void process_packet(const Packet& packet, Context& context) override {
     Counters& counters = counters_.get_counters();

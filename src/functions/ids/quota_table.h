@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 
+#include "chainkeeper/host_id.h"
 #include "chainkeeper/packet.h"
 #include "chainkeeper/table.h"
 #include "settings.h"
@@ -22,17 +23,21 @@ class QuotaTable {
   // false, and changes nothing, if that would exceed a limit.
   bool charge(const FlowKey& key, Direction pool, Resource resource, std::int64_t amount);
 
+  // Prefetches the accounts for Resource::kFlows.
+  void prefetch_accounts(const FlowKey& key, Direction pool);
+
  private:
-  enum class Scope : std::uint8_t { kPartition, kSubscriber, kRemote };
+  enum class Scope : std::uint32_t { kPartition, kSubscriber, kRemote };
 
   struct AccountKey {
-    IpAddress host;
+    HostId host{};
     Scope scope = Scope::kPartition;
-    Direction pool = Direction::kOutbound;
+    std::uint32_t pool = 0;  // A Direction.
   };
 
   using Usage = std::array<std::uint32_t, 2>;  // By Resource. A row with no usage is erased.
 
+  static std::array<AccountKey, 3> make_keys(const FlowKey& key, Direction pool);
   std::uint32_t get_limit(const AccountKey& account, Resource resource) const;
 
   const Settings& settings_;

@@ -50,6 +50,8 @@ FlowTable::FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable
       peers_(setup, "peers") {
   flows_.set_expiry_handler(
       [this](const FlowRow& flow, Context& context) { expire_flow(flow, context); });
+  flows_.set_expiry_prefetcher(
+      [this](const PublicFlowKey& key, const Flow& flow) { prefetch_for_expiry(key, flow); });
   set_describers();
 }
 
@@ -200,11 +202,6 @@ void FlowTable::refresh_flow(const FlowRow& flow, const Packet& packet) const {
 void FlowTable::expire_flow(const FlowRow& flow, Context& context) {
   const PublicFlowKey key = flow.get_key();
   const TransportAddress inside{flow->inside_address, flow->inside_port, key.public_end.protocol};
-  // These rows are independent, so their cache misses can overlap.
-  reverse_mappings_.prefetch(key.public_end);
-  mappings_.prefetch(inside);
-  flows_.prefetch(key);
-  subscribers_.prefetch_port(key.public_end);
   subscribers_.change_flow_count(inside.address, -1);
   if (flow->is_counted_in_peer) {
     const auto peer = peers_.find(key.get_peer_key());
@@ -222,24 +219,32 @@ void FlowTable::expire_flow(const FlowRow& flow, Context& context) {
   subscribers_.release_port(key.public_end, context);
 }
 
-void FlowTable::prefetch_rows(const Packet& packet) {
-  if (!packet.is_outbound()) {
-    flows_.prefetch(make_inbound_key(packet));
-    return;
-  }
-  const TransportAddress inside = get_local_end(packet);
-  mappings_.prefetch(inside);
-  if (has_tcp_flag(packet, kTcpSyn)) subscribers_.prefetch_subscriber(inside.address);
+void FlowTable::prefetch_for_expiry(const PublicFlowKey& key, const Flow& flow) {
+  reverse_mappings_.prefetch(key.public_end);
+  mappings_.prefetch({flow.inside_address, flow.inside_port, key.public_end.protocol});
+  subscribers_.prefetch_subscriber(flow.inside_address);
+  subscribers_.prefetch_port(key.public_end);
 }
 
-void FlowTable::prefetch_dependent_rows(const Packet& packet) {
-  if (!packet.is_outbound()) return;
-  const TransportAddress inside = get_local_end(packet);
-  if (const Mapping* mapping = mappings_.peek(inside)) {
-    flows_.prefetch(make_outbound_key(packet, *mapping));
-  } else {
-    subscribers_.prefetch_first_block(inside);
+// An outbound packet needs its mapping, and then its flow, or else its subscriber and that one's
+// newest block.
+bool FlowTable::prefetch_rows(const Packet& packet, int round) {
+  if (!packet.is_outbound()) {
+    flows_.prefetch(make_inbound_key(packet));
+    return false;
   }
+  const TransportAddress inside = get_local_end(packet);
+  if (round == 0) {
+    mappings_.prefetch(inside);
+  } else if (round == 2) {
+    subscribers_.prefetch_first_block(inside);
+  } else if (const Mapping* mapping = mappings_.peek(inside)) {
+    flows_.prefetch(make_outbound_key(packet, *mapping));
+    return false;
+  } else {
+    subscribers_.prefetch_subscriber(inside.address);
+  }
+  return true;
 }
 
 }  // namespace chainkeeper::nat

@@ -21,8 +21,7 @@ class FlowTable {
   Translation translate_outbound(const Packet& packet, Context& context);
   Translation translate_inbound(const Packet& packet);
 
-  void prefetch_rows(const Packet& packet);
-  void prefetch_dependent_rows(const Packet& packet);
+  bool prefetch_rows(const Packet& packet, int round);
 
  private:
   // Keyed by the inside end.
@@ -67,6 +66,7 @@ class FlowTable {
   void insert_flow(const PublicFlowKey& key, ReverseMapping& reverse_mapping, const Packet& packet,
                    bool is_dns_only);
   void refresh_flow(const FlowRow& flow, const Packet& packet) const;
+  void prefetch_for_expiry(const PublicFlowKey& key, const Flow& flow);
   void expire_flow(const FlowRow& flow, Context& context);
   void set_describers();
 

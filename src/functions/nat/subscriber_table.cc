@@ -127,7 +127,6 @@ Translation SubscriberTable::allocate_from_block(const BlockRow& row, std::uint8
 
 void SubscriberTable::release_port(const TransportAddress& public_end, Context& context) {
   const PortBlock block = pool_.get_block(public_end.address, public_end.port);
-  blocks_.prefetch(block);
   ports_.release_index({public_end.address, public_end.protocol}, public_end.port);
   const BlockRow row = blocks_.find(block);
   if (--row->mapping_count != 0) return;
@@ -163,10 +162,11 @@ void SubscriberTable::prefetch_first_block(const TransportAddress& inside) {
   if (subscriber == nullptr) return;
   const PortBlock block = subscriber->first_block;
   blocks_.prefetch(block);
-  prefetch_port({block.address, block.first_port, inside.protocol});
+  ports_.prefetch_index({block.address, inside.protocol}, block.first_port);
 }
 
 void SubscriberTable::prefetch_port(const TransportAddress& public_end) {
+  blocks_.prefetch(pool_.get_block(public_end.address, public_end.port));
   ports_.prefetch_index({public_end.address, public_end.protocol}, public_end.port);
 }
 

@@ -79,12 +79,8 @@ void Translator::complete_timer(std::span<const OperationResult> results, Contex
 
 void Translator::process_reload(Context& context) { pool_.recount_usage(context); }
 
-void Translator::prefetch_rows(const Packet& packet) {
-  if (packet.is_ipv4()) flows_.prefetch_rows(packet);
-}
-
-void Translator::prefetch_dependent_rows(const Packet& packet) {
-  if (packet.is_ipv4()) flows_.prefetch_dependent_rows(packet);
+bool Translator::prefetch_rows(const Packet& packet, int round) {
+  return packet.is_ipv4() && flows_.prefetch_rows(packet, round);
 }
 
 }  // namespace chainkeeper::nat

@@ -24,8 +24,7 @@ class Translator final : public Function {
                        Context& context) override;
   void complete_timer(std::span<const OperationResult> results, Context& context) override;
   void process_reload(Context& context) override;
-  void prefetch_rows(const Packet& packet) override;
-  void prefetch_dependent_rows(const Packet& packet) override;
+  bool prefetch_rows(const Packet& packet, int round) override;
 
  private:
   bool has_spoofed_source(const Packet& packet) const;

@@ -47,8 +47,13 @@ class RateLimiter final : public Function {
         });
   }
 
-  void prefetch_rows(const Packet& packet) override {
+  bool prefetch_rows(const Packet& packet, int /*round*/) override {
     subscribers_.prefetch(get_subscriber_key(packet));
+    return false;
+  }
+
+  void prefetch_completion_rows(const Packet& packet) override {
+    aggregate_subscribers_.prefetch(get_subscriber_key(packet));
   }
 
   void process_packet(const Packet& packet, Context& context) override {

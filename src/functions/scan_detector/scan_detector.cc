@@ -21,12 +21,13 @@ class ScanDetector final : public Function {
         remote_attempts_(setup, settings, partition, Direction::kInbound),
         block_filter_(setup, settings) {}
 
-  void prefetch_rows(const Packet& packet) override {
-    if (classify_packet(packet) == PacketKind::kOther) return;
+  bool prefetch_rows(const Packet& packet, int /*round*/) override {
+    if (classify_packet(packet) == PacketKind::kOther) return false;
     subscriber_attempts_.prefetch_flow(packet.flow);
     // Behind a NAT, only the probes that it dropped start remote flows.
     if (packet.drop_state == DropState::kUnreachable || !packet.is_translated)
       remote_attempts_.prefetch_flow(packet.flow);
+    return false;
   }
 
   void process_packet(const Packet& packet, Context& context) override {

@@ -1,6 +1,7 @@
-#include "state/slot_index.h"
+#include "chainkeeper/detail/slot_index.h"
 
 #include <random>
+#include <set>
 
 #include <gtest/gtest.h>
 
@@ -9,6 +10,8 @@
 namespace chainkeeper {
 namespace {
 
+using detail::SlotIndex;
+
 constexpr std::uint32_t kSlotCount = 40'000;
 
 TEST(SlotIndexTest, FindsExactlyTheInsertedSlotsThroughGrowthAndErasure) {
@@ -16,7 +19,7 @@ TEST(SlotIndexTest, FindsExactlyTheInsertedSlotsThroughGrowthAndErasure) {
   SlotIndex index;
   std::vector<std::uint32_t> hashes;
   for (std::uint32_t slot = 0; slot < kSlotCount; ++slot) {
-    hashes.push_back(slot % 10 == 9 ? hashes.back() : random());
+    hashes.push_back(slot % 100 > 80 ? hashes.back() : random());
     index.insert(hashes[slot], slot);
     if (slot % 3 == 2) index.erase(hashes[slot - 2], slot - 2);
   }
@@ -26,35 +29,29 @@ TEST(SlotIndexTest, FindsExactlyTheInsertedSlotsThroughGrowthAndErasure) {
   }
 }
 
-TEST(TimerQueueTest, YieldsEverySlotInDeadlineOrder) {
+TEST(TimerQueueTest, YieldsEverySlotInDeadlineOrderWhileTheTreeGrows) {
   std::mt19937 random(1);
   TimerQueue timers;
-  for (std::uint32_t slot = kSlotCount; slot-- > 0;)
-    timers.schedule(slot, Time{Duration{random()}});
-  std::uint32_t count = 0;
-  for (Time previous; timers.get_first_deadline() != kNever; ++count) {
-    ASSERT_GE(timers.get_first_deadline(), previous);
-    previous = timers.get_first_deadline();
-    timers.prepare_due_entries(previous);
-    timers.postpone_first(kNever);
+  std::vector<Time> deadlines;
+  std::multiset<Time> expected;
+  for (Time now; deadlines.size() < kSlotCount || !expected.empty();) {
+    for (int count = 0; count < 2 && deadlines.size() < kSlotCount; ++count) {
+      deadlines.push_back(now + Duration{random() >> (random() % 20)});
+      expected.insert(deadlines.back());
+      timers.schedule(deadlines.size() - 1, deadlines.back());
+    }
+    while (!timers.has_imminent_timers()) {
+      ASSERT_LE(timers.get_lower_bound(), *expected.begin());
+      for (const std::uint32_t slot : timers.take_next_slots())
+        timers.schedule(slot, deadlines[slot]);
+    }
+    now = timers.get_lower_bound();
+    ASSERT_EQ(now, *expected.begin());
+    ASSERT_EQ(now, deadlines[timers.get_first_slot()]);
+    expected.erase(expected.begin());
+    timers.remove_first();
   }
-  EXPECT_EQ(count, kSlotCount);
-}
-
-TEST(TimerQueueTest, KeepsTheEarliestDeadlineOfASlot) {
-  TimerQueue timers;
-  timers.schedule(1, Time{Duration{20}});
-  timers.prepare_due_entries(Time{Duration{20}});
-  timers.schedule(2, Time{Duration{30}});
-  timers.schedule(2, Time{Duration{10}});
-  timers.schedule(2, Time{Duration{40}});
-  ASSERT_EQ(timers.get_first_deadline(), Time{Duration{10}});
-  timers.prepare_due_entries(Time{Duration{10}});
-  EXPECT_EQ(timers.get_first_slot(), 2);
-  timers.postpone_first(kNever);
-  EXPECT_EQ(timers.get_first_slot(), 1);
-  timers.postpone_first(kNever);
-  EXPECT_EQ(timers.get_first_deadline(), kNever);
+  EXPECT_EQ(timers.get_lower_bound(), kNever);
 }
 
 }  // namespace
