@@ -116,12 +116,16 @@ bool GramFilter::may_contain(std::uint32_t key) const {
   return (words_[(key * kIndexMultiplier) >> index_shift_] & get_bit_pattern(key)) == 0;
 }
 
+bool GramFilter::may_start_literal(std::string_view bytes, std::size_t offset) const {
+  return may_contain(hash_prefix(bytes, offset));
+}
+
 // Tests the first 8 bytes of each literal that could include the gram at `gram_offset`.
 [[gnu::noinline]] bool GramFilter::may_have_prefix(std::string_view bytes,
                                                    std::size_t gram_offset) const {
   for (std::size_t start = gram_offset - std::min(gram_offset, kStride - 1);
        start <= gram_offset && start + kMinLiteralBytes <= bytes.size(); ++start) {
-    if (may_contain(hash_prefix(bytes, start))) return true;
+    if (may_start_literal(bytes, start)) return true;
   }
   return false;
 }

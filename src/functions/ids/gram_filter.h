@@ -25,6 +25,9 @@ class GramFilter {
   // a literal that occurs there, or npos.
   std::size_t find_candidate(std::string_view bytes, std::size_t offset) const;
 
+  // Whether the kMinLiteralBytes at `offset` may be the start of a literal.
+  bool may_start_literal(std::string_view bytes, std::size_t offset) const;
+
  private:
   bool may_contain(std::uint32_t key) const;
   bool may_have_prefix(std::string_view bytes, std::size_t gram_offset) const;

@@ -1,7 +1,6 @@
 #include "literal_database.h"
 
 #include <atomic>
-#include <numeric>
 #include <stdexcept>
 
 #include <fmt/format.h>
@@ -49,24 +48,24 @@ int append_index(unsigned index, unsigned long long /*begin*/, unsigned long lon
 
 }  // namespace
 
-LiteralDatabase::LiteralDatabase(const std::vector<Literal>& literals, std::uint32_t first_index)
+LiteralDatabase::LiteralDatabase(const std::vector<Literal>& literals,
+                                 const std::vector<std::uint32_t>& indexes)
     : serial_number_(database_count++) {
   // hs_compile_lit_multi of Vectorscan 5.4.9 refuses a literal that starts with a zero byte.
-  std::vector<std::string> expressions(literals.size());
+  std::vector<std::string> expressions(indexes.size());
   std::vector<const char*> patterns;
   std::vector<unsigned> flags;
-  for (const Literal& literal : literals) {
+  for (const std::uint32_t index : indexes) {
+    const Literal& literal = literals[index];
     std::string& expression = expressions[patterns.size()];
     for (const unsigned char byte : literal.bytes) expression += fmt::format("\\x{:02x}", byte);
     patterns.push_back(expression.c_str());
     flags.push_back(literal.ignores_case ? HS_FLAG_CASELESS : 0);
   }
-  std::vector<unsigned> indexes(literals.size());
-  std::iota(indexes.begin(), indexes.end(), first_index);
   hs_database_t* database = nullptr;
   hs_compile_error_t* error = nullptr;
-  if (hs_compile_multi(patterns.data(), flags.data(), indexes.data(), literals.size(),
-                       HS_MODE_BLOCK, nullptr, &database, &error) != HS_SUCCESS) {
+  if (hs_compile_multi(patterns.data(), flags.data(), indexes.data(), indexes.size(), HS_MODE_BLOCK,
+                       nullptr, &database, &error) != HS_SUCCESS) {
     const std::string message = fmt::format("hs_compile_multi failed: {}", error->message);
     hs_free_compile_error(error);
     throw std::runtime_error(message);

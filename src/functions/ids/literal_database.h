@@ -16,8 +16,8 @@ namespace chainkeeper::ids {
 // not depend on the instruction set that Vectorscan selects.
 class LiteralDatabase {
  public:
-  // `literals` is not empty. They are numbered from `first_index`.
-  LiteralDatabase(const std::vector<Literal>& literals, std::uint32_t first_index);
+  // Finds `literals[index]` for each of `indexes`, which is not empty.
+  LiteralDatabase(const std::vector<Literal>& literals, const std::vector<std::uint32_t>& indexes);
 
   // Appends the indexes of the literals that occur in `bytes`, in any order and with repeats.
   void scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;

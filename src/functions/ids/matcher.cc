@@ -26,12 +26,13 @@ void Matcher::start_packet(Inspection& inspection) {
   destination_port_ = has_ports ? packet.get_destination_port() : 0;
   group_ = &rules_.get_payload_group(get_rule_protocol(packet), inspection.is_to_server(),
                                      source_address_, destination_address_);
+  ports_ = group_->select_ports(source_port_, destination_port_);
   matches_.clear();
 }
 
 void Matcher::match_headers(bool has_new_payload) {
   header_rules_.clear();
-  select_probes(group_->get_header_probes(), {}, header_rules_);
+  ports_.select_rules(&PortRules::header_probes, {}, header_rules_);
   filter_rules(header_rules_);
   const bool is_repeat = !has_new_payload && !inspection_->packet.payload.empty();
   for (const std::uint32_t rule_index : header_rules_) {
@@ -44,8 +45,8 @@ void Matcher::match_headers(bool has_new_payload) {
 bool Matcher::select_rules(const Window& window) {
   selection_.stream_rules.clear();
   selection_.packet_rules.clear();
-  group_->scan(window.bytes, literal_indexes_, selection_);
-  select_probes(group_->get_stream_probes(), window, selection_.stream_rules);
+  group_->scan(window.bytes, ports_, literal_indexes_, selection_);
+  ports_.select_rules(&PortRules::stream_probes, window, selection_.stream_rules);
   filter_rules(selection_.stream_rules);
   return !selection_.stream_rules.empty();
 }
@@ -124,7 +125,7 @@ void Matcher::match_final_payload(const Window& payload) {
 }
 
 void Matcher::select_payload_rules(const Window& window) {
-  select_probes(group_->get_packet_probes(), window, selection_.packet_rules);
+  ports_.select_rules(&PortRules::packet_probes, window, selection_.packet_rules);
   filter_rules(selection_.packet_rules);
 }
 
@@ -133,8 +134,9 @@ void Matcher::match_name(Buffer buffer, std::string_view name, std::string_view 
   dotted_name_.assign(1, '.').append(name);
   RuleIndexes& rule_indexes = name_selection_.packet_rules;
   rule_indexes.clear();
-  group.scan(dotted_name_, literal_indexes_, name_selection_);
-  select_probes(group.get_packet_probes(), {}, rule_indexes);
+  const PortSelection ports = group.select_ports(source_port_, destination_port_);
+  group.scan(dotted_name_, ports, literal_indexes_, name_selection_);
+  ports.select_rules(&PortRules::packet_probes, {}, rule_indexes);
   filter_rules(rule_indexes);
   for (const std::uint32_t rule_index : rule_indexes) {
     const Rule& rule = rules_.get_rule(rule_index);
@@ -188,11 +190,6 @@ std::optional<Range> Matcher::find_in_buffer(const MatchPlan& plan, const Window
   const auto range = search.find_in_buffer();
   finish_search(search, window);
   return range;
-}
-
-void Matcher::select_probes(const ProbeIndex& probes, const Window& window,
-                            RuleIndexes& rule_indexes) const {
-  probes.select(window, source_port_, destination_port_, rule_indexes);
 }
 
 // Sorts the indexes, and removes repeats and the rules for other endpoints.

@@ -77,8 +77,6 @@ class Matcher {
   void finish_search(const PlanSearch& search, const Window& window);
   std::optional<Range> find_in_buffer(const MatchPlan& plan, const Window& window);
   void select_payload_rules(const Window& window);
-  void select_probes(const ProbeIndex& probes, const Window& window,
-                     RuleIndexes& rule_indexes) const;
   void filter_rules(RuleIndexes& rule_indexes) const;
   std::optional<std::uint32_t> find_polled_rule(const PartialMatch& partial_match) const;
   Position advance_rule(std::uint32_t rule_index, const Window& window,
@@ -88,6 +86,7 @@ class Matcher {
   StepBudget step_budget_;
   Inspection* inspection_ = nullptr;
   const RuleGroup* group_ = nullptr;
+  PortSelection ports_;  // Of group_.
   __uint128_t source_address_ = 0;
   __uint128_t destination_address_ = 0;
   std::uint16_t source_port_ = 0;

@@ -1,19 +1,17 @@
 #include "rule_group.h"
 
 #include <algorithm>
-#include <span>
+#include <iterator>
 #include <utility>
 
 namespace chainkeeper::ids {
 namespace {
 
 // A rule for at most this many ports is indexed by each of them.
-constexpr std::uint32_t kMaxListedPortCount = 128;
+constexpr std::uint32_t kMaxListedPortCount = 256;
 
 // Longer literals make the database larger and select hardly better.
 constexpr std::size_t kMaxScannedBytes = 24;
-
-constexpr std::uint8_t kCaseMask = 0xdf;
 
 bool is_narrow(const EndpointSet& endpoint) {
   return endpoint.ports->count_values() <= kMaxListedPortCount;
@@ -28,28 +26,6 @@ bool is_selective(const Literal& literal) { return literal.bytes.size() >= kMinS
 Literal truncate_literal(Literal literal) {
   literal.bytes.resize(std::min(literal.bytes.size(), kMaxScannedBytes));
   return literal;
-}
-
-std::uint8_t fold_case(std::uint8_t byte) { return byte & kCaseMask; }
-std::uint8_t get_folded_guard(const Probe& probe) { return fold_case(probe.guard_byte); }
-
-// Takes the guard from a content whose position is fixed.
-Probe make_probe(const MatchPlan& plan, std::uint32_t rule_index) {
-  Probe probe{.rule_index = rule_index};
-  for (const Chain& chain : plan.chains) {
-    const PayloadCheck& lead = chain.stages.front().checks.front();
-    const auto* content = lead.get_if<Content>();
-    if (chain.is_negated || lead.is_negated || content == nullptr || !content->depth ||
-        std::cmp_not_equal(content->depth->constant, content->literal.bytes.size()) ||
-        !std::in_range<std::uint16_t>(lead.offset.constant)) {
-      continue;
-    }
-    probe.guard_offset = lead.offset.constant;
-    probe.guard_mask = content->literal.ignores_case ? kCaseMask : 0xff;
-    probe.guard_byte = content->literal.bytes[0] & probe.guard_mask;
-    break;
-  }
-  return probe;
 }
 
 // A short literal slows the scan of every packet, so a probe replaces it where the position or the
@@ -73,59 +49,32 @@ bool needs_packet_probe(const Rule& rule, const Probe& probe, const Content* con
 
 }  // namespace
 
-void ProbeIndex::ProbeList::add(const Probe& probe) {
-  start_limit = std::max(start_limit, probe.start_limit);
-  // A probe that also applies after the first byte cannot be found by that byte.
-  if (!probe.tests_first_byte() || probe.start_limit > 1) return other_probes.push_back(probe);
-  const auto next = std::ranges::upper_bound(first_byte_probes, fold_case(probe.guard_byte), {},
-                                             get_folded_guard);
-  first_byte_probes.insert(next, probe);
-  first_bytes.set(fold_case(probe.guard_byte));
-}
-
-void ProbeIndex::ProbeList::select(const Window& window, RuleIndexes& rule_indexes) const {
-  const Position window_offset = window.begin - window.origin;
-  if (window_offset >= start_limit) return;
-  const auto select_from = [&](std::span<const Probe> probes) {
-    for (const Probe& probe : probes) {
-      const auto index = static_cast<std::size_t>(probe.guard_offset - window_offset);
-      if (index < window.bytes.size() &&
-          (window.bytes[index] & probe.guard_mask) != probe.guard_byte)
-        continue;
-      if (window_offset < probe.start_limit) rule_indexes.push_back(probe.rule_index);
-    }
-  };
-  select_from(other_probes);
-  if (window_offset > 0 || window.get_end() <= window.origin) return;
-  const std::uint8_t first_byte = fold_case(window.bytes[-window_offset]);
-  if (!first_bytes[first_byte]) return;
-  select_from(std::ranges::equal_range(first_byte_probes, first_byte, {}, get_folded_guard));
-}
-
-void ProbeIndex::add(const Rule& rule, const Probe& probe) {
-  if (!has_narrow_ports(rule)) return any_port_.add(probe);
+std::vector<PortRules*> RuleGroup::get_port_rules(const Rule& rule) {
+  if (!has_narrow_ports(rule)) return {&most_ports_};
   const bool is_by_source = !is_narrow(rule.destination);
   is_port_listed_.resize(kPortLimit);
+  std::vector<PortRules*> port_rules;
   for (const auto& ports : (is_by_source ? rule.source : rule.destination).ports->intervals) {
     for (auto port = static_cast<std::uint32_t>(ports.begin); port < ports.end; ++port) {
       is_port_listed_[port] = true;
-      if (is_by_source || rule.is_bidirectional) by_source_port_[port].add(probe);
-      if (!is_by_source || rule.is_bidirectional) by_destination_port_[port].add(probe);
+      if (is_by_source || rule.is_bidirectional) port_rules.push_back(&by_source_port_[port]);
+      if (!is_by_source || rule.is_bidirectional) port_rules.push_back(&by_destination_port_[port]);
     }
   }
+  return port_rules;
 }
 
-void ProbeIndex::select(const Window& window, std::uint16_t source_port,
-                        std::uint16_t destination_port, RuleIndexes& rule_indexes) const {
-  any_port_.select(window, rule_indexes);
-  if (is_port_listed_.empty()) return;
-  const auto select_by_port = [&](const auto& lists, std::uint16_t port) {
-    if (!is_port_listed_[port]) return;
-    if (const auto list = lists.find(port); list != lists.end())
-      list->second.select(window, rule_indexes);
-  };
-  select_by_port(by_source_port_, source_port);
-  select_by_port(by_destination_port_, destination_port);
+void RuleGroup::add_probe(const Rule& rule, ProbeList PortRules::*list, const Probe& probe) {
+  for (PortRules* rules : get_port_rules(rule)) (rules->*list).add_probe(probe);
+}
+
+RuleGroup::Selection& RuleGroup::add_literal(const Rule& rule, const Literal& literal) {
+  PendingLiteral& pending = pending_literals_[truncate_literal(literal)];
+  // The long ASCII literals are scanned on every port.
+  if (!TextFilter::accepts_literal(literal)) {
+    for (PortRules* rules : get_port_rules(rule)) pending.users.insert(rules);
+  }
+  return pending.selection;
 }
 
 void RuleGroup::add_stream_rule(const Rule& rule, std::uint32_t rule_index) {
@@ -139,51 +88,92 @@ void RuleGroup::add_stream_rule(const Rule& rule, std::uint32_t rule_index) {
         continue;
       }
       for (const Literal& trigger : stage.triggers) {
-        pending_selections_[trigger].stream_rules.push_back(rule_index);
+        add_literal(rule, trigger).stream_rules.push_back(rule_index);
       }
     }
   }
-  if (probe.start_limit > 0) stream_probes_.add(rule, probe);
+  if (probe.start_limit > 0) add_probe(rule, &PortRules::stream_probes, probe);
 }
 
 void RuleGroup::add_packet_rule(const Rule& rule, std::uint32_t rule_index) {
   is_empty_ = false;
   const Probe probe = make_probe(rule.payload_plan, rule_index);
-  if (rule.payload_plan.chains.empty()) return header_probes_.add(rule, probe);
+  if (rule.payload_plan.chains.empty()) return add_probe(rule, &PortRules::header_probes, probe);
   const Content* content = rule.payload_plan.find_best_content();
-  if (needs_packet_probe(rule, probe, content)) return packet_probes_.add(rule, probe);
-  pending_selections_[truncate_literal(content->literal)].packet_rules.push_back(rule_index);
+  if (needs_packet_probe(rule, probe, content))
+    return add_probe(rule, &PortRules::packet_probes, probe);
+  add_literal(rule, content->literal).packet_rules.push_back(rule_index);
 }
 
 void RuleGroup::add_name_rule(const Rule& rule, std::uint32_t rule_index) {
   is_empty_ = false;
   for (const NameSection& section : rule.name_sections) {
     if (const Content* content = section.plan.find_best_content()) {
-      pending_selections_[truncate_literal(content->literal)].packet_rules.push_back(rule_index);
+      add_literal(rule, content->literal).packet_rules.push_back(rule_index);
       return;
     }
   }
-  packet_probes_.add(rule, {.rule_index = rule_index});
+  add_probe(rule, &PortRules::packet_probes, {.rule_index = rule_index});
 }
 
 void RuleGroup::compile(ScannerCache& cache) {
-  if (pending_selections_.empty()) return;
+  if (pending_literals_.empty()) return;
   std::vector<Literal> literals;
-  literals.reserve(pending_selections_.size());
-  for (const auto& [literal, selection] : pending_selections_) literals.push_back(literal);
-  std::ranges::stable_partition(literals, LiteralScanner::is_long);
-  for (const Literal& literal : literals)
-    selections_.push_back(std::move(pending_selections_[literal]));
-  pending_selections_.clear();
+  literals.reserve(pending_literals_.size());
+  for (const auto& [literal, pending] : pending_literals_) literals.push_back(literal);
   auto& scanner = cache[literals];
   if (!scanner) scanner = std::make_shared<LiteralScanner>(literals);
   scanner_ = scanner;
+
+  std::map<PortRules*, std::vector<std::uint32_t>> literal_indexes{{&most_ports_, {}}};
+  for (auto& [literal, pending] : pending_literals_) {
+    if (scanner_->is_other_literal(selections_.size())) {
+      for (PortRules* user : pending.users) literal_indexes[user].push_back(selections_.size());
+    }
+    selections_.push_back(std::move(pending.selection));
+  }
+  pending_literals_.clear();
+  assign_matchers(literal_indexes);
 }
 
-void RuleGroup::scan(std::string_view bytes, std::vector<std::uint32_t>& scratch,
-                     Selection& selection) const {
+void RuleGroup::assign_matchers(
+    const std::map<PortRules*, std::vector<std::uint32_t>>& literal_indexes) {
+  for (const auto& [rules, own_indexes] : literal_indexes) {
+    std::vector<std::uint32_t> indexes;
+    std::ranges::set_union(own_indexes, literal_indexes.at(&most_ports_),
+                           std::back_inserter(indexes));
+    if (indexes.empty()) continue;
+    if (!matchers_.contains(indexes)) matchers_.emplace(indexes, scanner_->make_matcher(indexes));
+    rules->matcher = &matchers_.at(indexes);
+  }
+}
+
+PortSelection RuleGroup::select_ports(std::uint16_t source_port,
+                                      std::uint16_t destination_port) const {
+  PortSelection selection;
+  selection.add_rules(most_ports_);
+  if (is_port_listed_.empty()) return selection;
+  const auto add_port = [&](const auto& rules_by_port, std::uint16_t port) {
+    if (!is_port_listed_[port]) return;
+    const auto found = rules_by_port.find(port);
+    if (found != rules_by_port.end()) selection.add_rules(found->second);
+  };
+  add_port(by_source_port_, source_port);
+  add_port(by_destination_port_, destination_port);
+  return selection;
+}
+
+void RuleGroup::scan(std::string_view bytes, const PortSelection& ports,
+                     std::vector<std::uint32_t>& scratch, Selection& selection) const {
   if (!scanner_) return;
-  scanner_->scan(bytes, scratch);
+  std::array<const NibbleMatcher*, 2> matchers{};
+  std::size_t matcher_count = 0;
+  for (const PortRules* rules : ports.get_rules().subspan(1)) {
+    if (rules->matcher != nullptr) matchers[matcher_count++] = rules->matcher;
+  }
+  if (matcher_count == 0 && most_ports_.matcher != nullptr)
+    matchers[matcher_count++] = most_ports_.matcher;
+  scanner_->scan(bytes, {matchers.data(), matcher_count}, scratch);
   for (const std::uint32_t literal_index : scratch) {
     const Selection& found = selections_[literal_index];
     selection.stream_rules.insert(selection.stream_rules.end(), found.stream_rules.begin(),

@@ -1,60 +1,48 @@
 // Selects the few rules that a packet may match.
 #pragma once
 
-#include <bitset>
+#include <array>
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
+#include <span>
 #include <unordered_map>
 #include <vector>
 
 #include "literal_scanner.h"
+#include "probe_list.h"
 #include "rule.h"
-#include "stage_search.h"
 
 namespace chainkeeper::ids {
-
-using RuleIndexes = std::vector<std::uint32_t>;
 
 // Lets groups with equal literals share one database.
 using ScannerCache = std::map<std::vector<Literal>, std::shared_ptr<const LiteralScanner>>;
 
-// Selects a rule that has no selective literal.
-struct Probe {
-  std::uint32_t rule_index = 0;
-  // Every match has `guard_byte` at `guard_offset`, comparing only the bits of `guard_mask`.
-  std::uint16_t guard_offset = 0;
-  std::uint8_t guard_byte = 0;
-  std::uint8_t guard_mask = 0;
-  // The probe applies only to a window that begins at a smaller offset.
-  Position start_limit = 1;
-
-  bool tests_first_byte() const { return guard_mask != 0 && guard_offset == 0; }
+// The rules of a group that are for one port, or for most ports.
+struct PortRules {
+  ProbeList stream_probes;
+  ProbeList packet_probes;
+  ProbeList header_probes;  // The rules that can match a packet without payload.
+  // For the literals of these rules, and of those for most ports.
+  const NibbleMatcher* matcher = nullptr;
 };
 
-class ProbeIndex {
+// The parts of a group that apply to one packet.
+class PortSelection {
  public:
-  void add(const Rule& rule, const Probe& probe);
+  void add_rules(const PortRules& rules) { rules_[count_++] = &rules; }
+  std::span<const PortRules* const> get_rules() const { return {rules_.data(), count_}; }
 
-  // Appends the rules of the probes that apply to `window` and the ports.
-  void select(const Window& window, std::uint16_t source_port, std::uint16_t destination_port,
-              RuleIndexes& rule_indexes) const;
+  // Appends the rules of the probes in `list` that apply to `window`.
+  void select_rules(ProbeList PortRules::*list, const Window& window,
+                    RuleIndexes& rule_indexes) const {
+    for (const PortRules* rules : get_rules()) (rules->*list).select_rules(window, rule_indexes);
+  }
 
  private:
-  struct ProbeList {
-    std::vector<Probe> first_byte_probes;  // Sorted by their guard, without its case bit.
-    std::bitset<256> first_bytes;          // Those guards.
-    std::vector<Probe> other_probes;
-    Position start_limit = 0;  // The maximum of all probes.
-
-    void add(const Probe& probe);
-    void select(const Window& window, RuleIndexes& rule_indexes) const;
-  };
-
-  ProbeList any_port_;
-  std::unordered_map<std::uint16_t, ProbeList> by_source_port_;
-  std::unordered_map<std::uint16_t, ProbeList> by_destination_port_;
-  std::vector<bool> is_port_listed_;  // Empty if both maps are. Saves their lookups.
+  std::array<const PortRules*, 3> rules_{};  // Those for most ports come first.
+  std::size_t count_ = 0;
 };
 
 // The rules for one buffer, or for one protocol, role and pair of networks.
@@ -73,23 +61,34 @@ class RuleGroup {
   // Call once, after the last rule was added.
   void compile(ScannerCache& cache);
 
-  // Appends the rules whose literals occur in `bytes`. `scratch` is overwritten.
-  void scan(std::string_view bytes, std::vector<std::uint32_t>& scratch,
+  PortSelection select_ports(std::uint16_t source_port, std::uint16_t destination_port) const;
+
+  // Appends at least the rules for `ports` whose literals occur in `bytes`. `scratch` is
+  // overwritten.
+  void scan(std::string_view bytes, const PortSelection& ports, std::vector<std::uint32_t>& scratch,
             Selection& selection) const;
 
   bool is_empty() const { return is_empty_; }
-  const ProbeIndex& get_stream_probes() const { return stream_probes_; }
-  const ProbeIndex& get_packet_probes() const { return packet_probes_; }
-  // The rules that can match a packet without payload.
-  const ProbeIndex& get_header_probes() const { return header_probes_; }
 
  private:
-  std::map<Literal, Selection> pending_selections_;  // Empty after compile().
+  struct PendingLiteral {
+    Selection selection;
+    std::set<PortRules*> users;
+  };
+
+  std::vector<PortRules*> get_port_rules(const Rule& rule);
+  void add_probe(const Rule& rule, ProbeList PortRules::*list, const Probe& probe);
+  Selection& add_literal(const Rule& rule, const Literal& literal);
+  void assign_matchers(const std::map<PortRules*, std::vector<std::uint32_t>>& literal_indexes);
+
   std::shared_ptr<const LiteralScanner> scanner_;
-  std::vector<Selection> selections_;  // By literal index.
-  ProbeIndex stream_probes_;
-  ProbeIndex packet_probes_;
-  ProbeIndex header_probes_;
+  std::vector<bool> is_port_listed_;  // Empty if both maps are. Saves their lookups.
+  PortRules most_ports_;
+  std::unordered_map<std::uint16_t, PortRules> by_source_port_;
+  std::unordered_map<std::uint16_t, PortRules> by_destination_port_;
+  std::map<std::vector<std::uint32_t>, NibbleMatcher> matchers_;  // By their literal indexes.
+  std::vector<Selection> selections_;                             // By literal index.
+  std::map<Literal, PendingLiteral> pending_literals_;            // Empty after compile().
   bool is_empty_ = true;
 };
 

@@ -6,11 +6,11 @@ namespace chainkeeper::ids {
 namespace {
 
 TEST(LiteralDatabaseTest, ScansAnEmptyBufferWithoutAnAddress) {
-  const LiteralDatabase database({{"ab"}}, /*first_index=*/7);
+  const LiteralDatabase database({{"ca"}, {"ab"}}, /*indexes=*/{1});
   std::vector<std::uint32_t> indexes;
   database.scan({}, indexes);
   database.scan("cab", indexes);
-  EXPECT_THAT(indexes, testing::ElementsAre(7));
+  EXPECT_THAT(indexes, testing::ElementsAre(1));
 }
 
 }  // namespace

@@ -207,6 +207,22 @@ TEST(IdsPayloadTest, FindsEachOfManyLiteralsAtEveryAlignment) {
   }
 }
 
+TEST(IdsPayloadTest, FindsTheShortLiteralsOfBothPortsAndOfAllPorts) {
+  Detector detector(
+      "alert udp any any -> any 80 (content:\"ab\"; sid:1;)\n"
+      "alert udp any 40000 -> any any (content:\"cd\"; sid:2;)\n"
+      "alert udp any any <> any 81 (content:\"ef\"; sid:3;)\n" +
+      make_rule("udp", R"(content:"gh";)", 4));
+  const auto collect_alerts = [&](std::uint16_t source_port, std::uint16_t destination_port) {
+    detector.send_udp("abcdefgh", {kClient.address, source_port},
+                      {kServer.address, destination_port});
+    return detector.take_alerts();
+  };
+  EXPECT_EQ(collect_alerts(40000, 80), (AlertCounts{{1, 1}, {2, 1}, {4, 1}}));
+  EXPECT_EQ(collect_alerts(81, 80), (AlertCounts{{1, 1}, {3, 1}, {4, 1}}));
+  EXPECT_EQ(collect_alerts(80, 40000), (AlertCounts{{4, 1}}));
+}
+
 TEST(IdsPayloadTest, I6BoundsTheWorkOfBacktracking) {
   Detector detector(
       make_rule("udp", R"(pcre:"/(a+)+[bc]/";)") +

@@ -1,0 +1,129 @@
+#include "nibble_matcher.h"
+
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
+
+#include <algorithm>
+#include <bit>
+
+#include "block_search.h"
+#include "rule_syntax.h"
+
+namespace chainkeeper::ids {
+
+NibbleMatcher::NibbleMatcher(const std::vector<Literal>& literals,
+                             std::vector<std::uint32_t> indexes) {
+  // The shortest literals make a bucket least selective, so they get the empty ones.
+  std::ranges::stable_sort(indexes, {}, [&](std::uint32_t index) {
+    return std::min(literals[index].bytes.size(), kPrefixBytes);
+  });
+  for (const std::uint32_t index : indexes) {
+    const std::size_t bucket = choose_bucket(literals[index]);
+    add_prefix(tables_, literals[index], bucket);
+    buckets_[bucket].push_back({literals[index], index});
+  }
+}
+
+void NibbleMatcher::add_prefix(Tables& tables, const Literal& literal, std::size_t bucket) {
+  for (std::size_t offset = 0; offset < kPrefixBytes; ++offset) {
+    const auto add_byte = [&](std::uint8_t byte) {
+      tables[offset][0][byte % 16] |= 1U << bucket;
+      tables[offset][1][byte / 16] |= 1U << bucket;
+    };
+    if (offset >= literal.bytes.size()) {
+      for (std::uint8_t nibble = 0; nibble < 16; ++nibble) add_byte(nibble * 0x11);
+      continue;
+    }
+    add_byte(literal.bytes[offset]);
+    if (literal.ignores_case) add_byte(to_upper(literal.bytes[offset]));
+  }
+}
+
+// Returns the probability that random bytes are a candidate for `bucket`.
+double NibbleMatcher::estimate_hit_rate(const Tables& tables, std::size_t bucket) {
+  double rate = 1;
+  for (const auto& byte_tables : tables) {
+    for (const NibbleTable& table : byte_tables) {
+      const auto nibble_count =
+          std::ranges::count_if(table, [&](unsigned bits) { return (bits >> bucket & 1U) != 0; });
+      rate *= static_cast<double>(nibble_count) / 16;
+    }
+  }
+  return rate;
+}
+
+std::size_t NibbleMatcher::choose_bucket(const Literal& literal) const {
+  std::array<double, kBucketCount> increases{};
+  for (std::size_t bucket = 0; bucket < kBucketCount; ++bucket) {
+    Tables tables = tables_;
+    add_prefix(tables, literal, bucket);
+    increases[bucket] = estimate_hit_rate(tables, bucket) - estimate_hit_rate(tables_, bucket);
+  }
+  return std::ranges::min_element(increases) - increases.begin();
+}
+
+std::size_t NibbleMatcher::scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
+#ifdef __x86_64__
+  if (can_search_blocks()) return scan_blocks(bytes, indexes);
+#endif
+  return 0;
+}
+
+void NibbleMatcher::confirm_candidate(std::string_view rest,
+                                      std::vector<std::uint32_t>& indexes) const {
+  unsigned buckets = ~0U;
+  for (std::size_t offset = 0; offset < std::min(kPrefixBytes, rest.size()); ++offset) {
+    const auto byte = static_cast<std::uint8_t>(rest[offset]);
+    buckets &= tables_[offset][0][byte % 16] & tables_[offset][1][byte / 16];
+  }
+  for (; buckets != 0; buckets &= buckets - 1) {
+    for (const auto& [literal, index] : buckets_[std::countr_zero(buckets)]) {
+      const auto is_equal = [&, &expected = literal](char left, char right) {
+        return (expected.ignores_case ? to_lower(left) : left) == right;
+      };
+      if (std::ranges::equal(rest.substr(0, literal.bytes.size()), literal.bytes, is_equal)) {
+        indexes.push_back(index);
+      }
+    }
+  }
+}
+
+#ifdef __x86_64__
+struct NibbleMatcher::BlockTest {
+  static constexpr std::size_t kStride = 32;
+  static constexpr std::size_t kBlockBytes = kStride + kPrefixBytes - 1;
+
+  [[gnu::target("avx2")]] static __m256i look_up(const NibbleTable& table, __m256i nibbles) {
+    return _mm256_shuffle_epi8(
+        _mm256_broadcastsi128_si256(_mm_loadu_si128(reinterpret_cast<const __m128i*>(&table))),
+        nibbles & _mm256_set1_epi8(0xf));
+  }
+
+  [[gnu::target("avx2")]] std::uint64_t test_block(const char* block) const {
+    __m256i buckets = _mm256_set1_epi8(-1);
+    for (std::size_t offset = 0; offset < kPrefixBytes; ++offset) {
+      const __m256i input = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(block + offset));
+      buckets &= look_up(tables[offset][0], input) &
+                 look_up(tables[offset][1], _mm256_srli_epi16(input, 4));
+    }
+    return ~static_cast<std::uint32_t>(
+        _mm256_movemask_epi8(_mm256_cmpeq_epi8(buckets, _mm256_setzero_si256())));
+  }
+
+  Tables tables;  // A copy, which the compiler can keep in registers.
+};
+
+[[gnu::target("avx2")]] std::size_t NibbleMatcher::scan_blocks(
+    std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
+  constexpr int kMaxCandidateCount = 16;
+  int candidate_count = 0;
+  return search_blocks(bytes, BlockTest{tables_}, [&](std::size_t offset) {
+    if (++candidate_count > kMaxCandidateCount) return false;
+    confirm_candidate(bytes.substr(offset), indexes);
+    return true;
+  });
+}
+#endif
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,49 @@
+// Finds a few dozen literals of any length and alphabet.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "payload_check.h"
+
+namespace chainkeeper::ids {
+
+// The Teddy algorithm (Qiu et al., 2021). The literals are divided among 8 buckets. Byte shuffles
+// look up the nibbles of 32 offsets at once, and give the buckets whose first 4 bytes may be there.
+class NibbleMatcher {
+ public:
+  // Finds `literals[index]` for each of `indexes`.
+  NibbleMatcher(const std::vector<Literal>& literals, std::vector<std::uint32_t> indexes);
+
+  // Appends the indexes of the literals that start before the returned offset, which is npos unless
+  // the bytes or the literals give so many candidates that another algorithm is faster.
+  std::size_t scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
+
+ private:
+  static constexpr std::size_t kBucketCount = 8;
+  static constexpr std::size_t kPrefixBytes = 4;
+
+  using NibbleTable = std::array<std::uint8_t, 16>;                     // One bit for each bucket.
+  using Tables = std::array<std::array<NibbleTable, 2>, kPrefixBytes>;  // Low nibble, then high.
+
+  struct Entry {
+    Literal literal;
+    std::uint32_t index = 0;
+  };
+
+  struct BlockTest;
+
+  static void add_prefix(Tables& tables, const Literal& literal, std::size_t bucket);
+  static double estimate_hit_rate(const Tables& tables, std::size_t bucket);
+  std::size_t choose_bucket(const Literal& literal) const;
+  std::size_t scan_blocks(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
+  void confirm_candidate(std::string_view rest, std::vector<std::uint32_t>& indexes) const;
+
+  Tables tables_{};
+  std::array<std::vector<Entry>, kBucketCount> buckets_;
+};
+
+}  // namespace chainkeeper::ids
