@@ -16,6 +16,7 @@
 #include "gateway/vxlan_interfaces.h"
 #include "launcher/packet_thread.h"
 #include "monitoring/process_metrics.h"
+#include "net/sockets.h"
 
 namespace chainkeeper {
 namespace {
@@ -168,6 +169,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
     throw InputError("the cluster takes its time from a capture, so it cannot carry live traffic");
   }
   const auto metrics = start_monitoring(options.monitoring, fmt::format("gateway:{}", getpid()));
+  warn_about_small_socket_buffers();
   GatewayCounters counters;
   const std::unique_ptr<Interfaces> interfaces = open_interfaces(counters);
   Gateway gateway(*interfaces, counters, cluster.access, cluster.plan);

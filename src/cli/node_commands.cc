@@ -126,6 +126,7 @@ template <typename ReportingNode>
                              const ProcessOptions& options) {
   transport.set_busy_poll_duration(options.busy_poll_duration);
   const auto metrics = start_monitoring(options.monitoring, node.make_report().name);
+  if constexpr (std::is_same_v<ReportingNode, StoreNode>) warn_about_small_socket_buffers();
   TaskQueue tasks(transport);
   const ControllerWatcher watcher(
       get_etcd_endpoints(options.cluster), [&](const NodeId& controller) {

@@ -6,6 +6,8 @@
 
 #include <array>
 
+#include <spdlog/spdlog.h>
+
 #include "net/node.h"
 
 namespace chainkeeper {
@@ -150,6 +152,20 @@ void enlarge_socket_buffers(const FileDescriptor& socket) {
   // The first two are capped by net.core.rmem_max and wmem_max; the others need CAP_NET_ADMIN.
   for (const int name : {SO_RCVBUF, SO_SNDBUF, SO_RCVBUFFORCE, SO_SNDBUFFORCE}) {
     set_option(socket, SOL_SOCKET, name, kSocketBufferBytes);
+  }
+}
+
+void warn_about_small_socket_buffers() {
+  const FileDescriptor socket = create_socket(SOCK_DGRAM);
+  enlarge_socket_buffers(socket);
+  for (const auto& [name, setting] :
+       {std::pair(SO_RCVBUF, "rmem_max"), std::pair(SO_SNDBUF, "wmem_max")}) {
+    int byte_count = 0;  // Linux doubles the value that was set.
+    socklen_t size = sizeof(byte_count);
+    getsockopt(socket.get(), SOL_SOCKET, name, &byte_count, &size);
+    if (byte_count / 2 >= kSocketBufferBytes) continue;
+    spdlog::warn("net.core.{} is {}, so bursts overflow the socket buffers; raise it to {}",
+                 setting, byte_count / 2, kSocketBufferBytes);
   }
 }
 

@@ -40,4 +40,7 @@ FileDescriptor accept_connection(const FileDescriptor& listener);
 // Asks for large kernel buffers, beyond the system's limit if the process may exceed it.
 void enlarge_socket_buffers(const FileDescriptor& socket);
 
+// Logs a warning if this process gets smaller buffers than it asks for, which Linux does silently.
+void warn_about_small_socket_buffers();
+
 }  // namespace chainkeeper
