@@ -30,6 +30,9 @@ int run_check(const ConfigOptions& options, const FunctionRegistry& registry) {
 }
 
 int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
+  if (options.accepts_outdated_state && options.state_directory.empty()) {
+    throw InputError("--accept-outdated-state needs --state-dir");
+  }
   const LoadedChain chain = load_chain_and_warn(options.config_path, registry);
   std::optional<StateRestorer> restorer;
   if (!options.state_directory.empty()) {
@@ -47,9 +50,11 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
     const std::size_t count = std::ranges::count(status.nodes, NodeRole::kStore, &NodeStatus::role);
     return count >= request.replica_count || get_monotonic_time() >= deadline;
   };
-  client.wait_for_status(has_stores, "the store nodes reported to the controller");
+  const std::vector<NodeStatus> nodes =
+      client.wait_for_status(has_stores, "the store nodes reported to the controller").nodes;
   if (restorer) {
-    restorer->initialize_cluster(request, get_etcd_endpoints(options.cluster), client,
+    if (nodes.empty()) throw InputError("no store node is running; start them before `init`");
+    restorer->initialize_cluster(request, nodes.front().id.address, client,
                                  /*is_reachable=*/true);
   } else {
     client.send_request(request);

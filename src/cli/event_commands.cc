@@ -130,13 +130,23 @@ int print_port_leases(const EventOptions& options) {
   return kExitFailure;
 }
 
+int print_events(const EventOptions& options) {
+  const EventFilter& filter = options.filter;
+  if (filter.since && filter.until && *filter.since >= *filter.until) {
+    throw InputError("--since must be earlier than --until");
+  }
+  bool has_match = false;
+  visit_events(get_events_directory(options), filter, [&](std::string_view line) {
+    has_match = true;
+    fmt::print("{}\n", line);
+  });
+  if (!has_match) fmt::print(stderr, "No event matches.\n");
+  return kExitSuccess;
+}
+
 int run_events(const EventOptions& options) {
   const EventFilter& filter = options.filter;
-  if (!options.public_address && !options.port && !options.time) {
-    visit_events(get_events_directory(options), filter,
-                 [](std::string_view line) { fmt::print("{}\n", line); });
-    return kExitSuccess;
-  }
+  if (!options.public_address && !options.port && !options.time) return print_events(options);
   if (!options.public_address || !options.port) {
     throw InputError("a look-up needs both --public-ip and --port");
   }

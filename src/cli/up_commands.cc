@@ -153,6 +153,9 @@ int run_down(const UpOptions& options) {
                directory.get_path().string());
   } else {
     fmt::print("No local cluster is running in {}.\n", directory.get_path().string());
+    if (options.discards_state && StateDirectory(directory.get_state_directory()).has_files()) {
+      fmt::print("Its saved state remains; `up --discard-state` deletes it.\n");
+    }
   }
   return kExitSuccess;
 }

@@ -304,7 +304,8 @@ std::optional<ControlReply> Controller::answer_request(const OperatorRequest& re
   if (is_status) return ControlReply{.status = describe_cluster(view)};
   if (unsaved_spec_) return make_unavailable_reply("the controller is waiting for etcd");
   if (view == nullptr && init == nullptr) throw InputError("there is no cluster; run `init` first");
-  if (view != nullptr && !is_spec_confirmed_ && !std::holds_alternative<RecoverRequest>(request)) {
+  if (view != nullptr && !is_spec_confirmed_ && init == nullptr &&
+      !std::holds_alternative<RecoverRequest>(request)) {
     return make_unavailable_reply("the controller is waiting for a quorum of each group to report");
   }
 

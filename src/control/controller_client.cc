@@ -5,6 +5,8 @@
 #include <charconv>
 #include <thread>
 
+#include <spdlog/spdlog.h>
+
 #include "control/etcd_schema.h"
 #include "raft/membership.h"
 
@@ -12,6 +14,7 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kReplyTimeout = 2s;
+constexpr Duration kWarningDelay = 8s;
 
 // Short waits finish quickly, and long ones put little load on the controller.
 void sleep_before_retry(MonotonicTime start_time) {
@@ -67,13 +70,16 @@ ClusterStatus ControllerClient::wait_for_status(
 ControlReply ControllerClient::call_controller(const OperatorRequest& request) {
   const ControlRequest message{++last_request_id_, request};
   const MonotonicTime start_time = get_monotonic_time();
-  while (true) {
+  for (bool has_warned = false;;) {
     check_progress_();
     ControlReply reply = attempt_call(message);
     if (reply.code == ReplyCode::kAccepted) return reply;
     if (reply.code == ReplyCode::kRejected) throw InputError(reply.reason);
     controller_ = {};
     if (get_monotonic_time() >= deadline_) throw std::runtime_error(reply.reason);
+    if (get_monotonic_time() - start_time > kWarningDelay && !std::exchange(has_warned, true)) {
+      spdlog::warn("still trying: {}", reply.reason);
+    }
     sleep_before_retry(start_time);
   }
 }

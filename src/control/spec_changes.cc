@@ -19,8 +19,9 @@ class SpecEditor {
   void operator()(const InitRequest& request) {
     if (request.layout.cluster_id == view_.get_cluster_id()) return;
     throw InputError(fmt::format(
-        "cluster {:016x} is already initialized; `reload` changes its configuration, and "
-        "`recover` restarts groups that have lost their state",
+        "cluster {:016x} is already initialized; `reload` changes its configuration, "
+        "`recover` restarts groups that have lost their state, and a new cluster needs new nodes "
+        "and `etcdctl del --prefix /chainkeeper/`",
         view_.get_cluster_id()));
   }
 

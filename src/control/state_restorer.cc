@@ -23,15 +23,20 @@ StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
     check_reload(saved.config, chain.config);
     check_table_layouts(manifest_.table_layouts, describe_table_layouts(saved));
     saved_config_ = make_config_revision(saved);
+  } catch (const DecodeError& error) {
+    throw InputError(fmt::format("the manifest of {} is damaged: {}", name, error.what()));
   } catch (const InputError& error) {
     throw InputError(fmt::format("{} does not fit {}: {}", name, chain.bundle.path, error.what()));
   }
+  // The configuration, unlike the saved layout, has been validated.
+  manifest_.layout.partition_count = chain.config.cluster.partition_count;
+  manifest_.layout.functions = chain.config.functions;
   for (const GroupId& group : manifest_.layout.list_groups()) {
     snapshots_[group] = directory_.read_snapshot(manifest_, group);
   }
 }
 
-void StateRestorer::initialize_cluster(InitRequest& request, const EtcdEndpoints& etcd,
+void StateRestorer::initialize_cluster(InitRequest& request, const SocketAddress& store_address,
                                        ControllerClient& client, bool is_reachable) {
   if (request.layout.clock_mode != manifest_.layout.clock_mode) {
     throw InputError(
@@ -45,7 +50,7 @@ void StateRestorer::initialize_cluster(InitRequest& request, const EtcdEndpoints
   request.layout.initial_config_version = saved_config_.version;
   request.layout.random_seed = manifest_.layout.random_seed;
   request.layout.restored_cluster_id = manifest_.id.cluster_id;
-  SocketTransport transport(find_source_address(etcd.front().address));
+  SocketTransport transport(find_source_address(store_address));
   request.snapshot_source = transport.get_id();
   client.send_request(request);
   // No group can start, and so no packet can be stamped, before the snapshots are served.

@@ -18,10 +18,11 @@ class StateRestorer {
 
   // Sends `request`, which describes the chain, in a form that starts the groups from the set.
   // Returns once every group has all its replicas and the reload to the chain's configuration is
-  // ordered. If `is_reachable` is false, no edge or collector can find the cluster yet, and the
-  // caller must call mark_set_consumed before one can.
-  void initialize_cluster(InitRequest& request, const EtcdEndpoints& etcd, ControllerClient& client,
-                          bool is_reachable);
+  // ordered. The snapshots are served on the interface that leads to `store_address`. If
+  // `is_reachable` is false, no edge or collector can find the cluster yet, and the caller must
+  // call mark_set_consumed before one can.
+  void initialize_cluster(InitRequest& request, const SocketAddress& store_address,
+                          ControllerClient& client, bool is_reachable);
 
   void mark_set_consumed() const { directory_.mark_consumed(manifest_.id); }
 

@@ -10,6 +10,10 @@ TEST_F(OperationsTest, ScalesMovesDrainsReloadsAndStops) {
   run_json({"up", "--config", write_config()});
   expect_refusal({"up", "--config", write_config()}, "already running");
   expect_refusal({"init", "--config", write_config()}, "already initialized");
+  expect_refusal({"init", "--config", write_config(), "--accept-outdated-state"},
+                 "needs --state-dir");
+  expect_refusal({"events", "--since=2027-01-02T00:00:00Z", "--until=2027-01-01T00:00:00Z"},
+                 "earlier than --until");
   EXPECT_EQ(run_json({"status"})["health"], "healthy");
 
   EXPECT_EQ(run_json({"scale", "nat", "4"})["moved_partitions"].size(), 2);
@@ -34,6 +38,8 @@ TEST_F(OperationsTest, ScalesMovesDrainsReloadsAndStops) {
   EXPECT_EQ(run_json({"down"})["stopped"], true);
   for (const auto& [name, pid] : pids) EXPECT_FALSE(is_process_running(pid)) << name;
   EXPECT_EQ(run_json({"down"})["stopped"], false);
+  EXPECT_THAT(run_command({"down", "--discard-state"}).standard_output,
+              testing::HasSubstr("saved state remains"));
 }
 
 TEST_F(OperationsTest, CollectsEachBlockOnceAcrossCollectorCrashes) {

@@ -118,6 +118,12 @@ TEST_F(SavedStateTest, RefusesADamagedMixedOrOutdatedSetByName) {
   std::filesystem::remove(path);
   expect_refusal(up, path.string() + " is missing");
 
+  const StateDirectory state(state_path);
+  Manifest manifest = state.read_manifest();
+  manifest.bundle.back() ^= 1;
+  state.write_manifest(manifest);
+  expect_refusal(up, "the manifest of set");
+
   std::filesystem::remove_all(state_path);
   std::filesystem::rename(backup_path, state_path);
   expect_refusal(up, "is outdated");
