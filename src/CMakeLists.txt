@@ -37,7 +37,7 @@ chainkeeper_add_module(net net chainkeeper_base PkgConfig::sodium)
 
 chainkeeper_add_module(raft raft chainkeeper_base)
 
-chainkeeper_add_module(protocol protocol chainkeeper_net chainkeeper_runtime)
+chainkeeper_add_module(protocol protocol chainkeeper_net chainkeeper_runtime ZLIB::ZLIB)
 
 chainkeeper_add_module(store store chainkeeper_protocol chainkeeper_raft)
 

@@ -10,16 +10,10 @@
 #include <vector>
 
 #include "control/table_layouts.h"
+#include "protocol/packed_bundle.h"
 #include "protocol/types.h"
 
 namespace chainkeeper {
-
-// A compressed ConfigBundle.
-using PackedBundle = std::string;
-
-PackedBundle pack_bundle(const ConfigBundle& bundle);
-// Throws DecodeError.
-ConfigBundle unpack_bundle(const PackedBundle& packed);
 
 // How a generation of a group starts. It is stored before any node hears of it, so a generation
 // never starts in two ways, and it names incarnations, so it never applies to a restarted node.

@@ -108,8 +108,7 @@ const SharedBytes& ConfigReconciler::get_load_message(std::uint64_t cluster_id,
                                                       std::uint8_t function_index) {
   SharedBytes& message = load_messages_[{version, function_index}];
   if (message.empty()) {
-    message = CommandSender::encode_message(
-        LoadFunction{cluster_id, function_index, unpack_bundle(bundle)});
+    message = CommandSender::encode_message(LoadFunction{cluster_id, function_index, bundle});
   }
   return message;
 }

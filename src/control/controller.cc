@@ -6,6 +6,7 @@
 #include "control/replica_reconciler.h"
 #include "control/spec_changes.h"
 #include "control/status_builder.h"
+#include "protocol/report_schedule.h"
 
 namespace chainkeeper {
 namespace {
@@ -14,6 +15,10 @@ namespace {
 constexpr Duration kMinRoundInterval = 2ms;
 constexpr Duration kRoundIntervalPerPartition = 150us;
 constexpr Duration kIdleRoundInterval = 100ms;
+// Each full step of nodes adds this to the report interval: at most 1,000 reports/s up to 1,000
+// nodes.
+constexpr std::size_t kNodesPerReportStep = 200;
+constexpr Duration kReportIntervalStep = 200ms;
 constexpr Duration kMaxPollGap = 1s;
 constexpr Duration kMaxOriginDelay = 1s;
 constexpr std::size_t kMaxPendingRequestCount = 1024;
@@ -119,6 +124,7 @@ void Controller::run_round(MonotonicTime now) {
   has_input_ = false;
   registry_.expire_nodes(now);
   sender_.start_round(now);
+  if (is_elected_) limit_reports();
   const bool is_ready = is_elected_ && !request_newer_documents() && now >= settling_end_;
   if (!is_ready || !spec_) return answer_requests(nullptr, is_ready);
   ClusterView view(*spec_, registry_);
@@ -127,6 +133,18 @@ void Controller::run_round(MonotonicTime now) {
   reconcile(view, now);
   if (is_spec_confirmed_) advance_spec(view, now);
   answer_requests(&view, is_ready);
+}
+
+void Controller::limit_reports() {
+  const auto step_count = static_cast<int>(registry_.get_nodes().size() / kNodesPerReportStep);
+  const Duration interval =
+      step_count == 0 ? 0ms : std::min((step_count + 1) * kReportIntervalStep, kMaxReportInterval);
+  for (const auto& [id, node] : registry_.get_nodes()) {
+    // The interval never shrinks, because a new controller learns of the nodes one by one.
+    if (node.is_alive && node.report.min_report_interval < interval) {
+      sender_.send_command(id, LimitReports{interval});
+    }
+  }
 }
 
 void Controller::mark_recent_quorums(ClusterView& view, MonotonicTime now) {

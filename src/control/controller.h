@@ -63,6 +63,7 @@ class Controller final : public Node {
 
   void detect_stall(MonotonicTime now);
   void run_round(MonotonicTime now);
+  void limit_reports();
   void mark_recent_quorums(ClusterView& view, MonotonicTime now);
   void confirm_spec(const ClusterView& view, MonotonicTime now);
   bool request_newer_documents();

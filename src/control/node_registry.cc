@@ -5,6 +5,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/report_schedule.h"
+
 namespace chainkeeper {
 namespace {
 
@@ -43,7 +45,7 @@ void NodeRegistry::record_report(const NodeId& from, NodeReport report, Monotoni
   }
   if (is_new || !node.is_alive) spdlog::info("{} at {} is up", report.name, to_string(from));
   node.report = std::move(report);
-  node.expiry_time = now + node_timeout_;
+  node.expiry_time = now + get_timeout(node);
   node.is_alive = true;
   node.is_disconnected = false;
   update_rate(node, now);
@@ -58,7 +60,7 @@ bool NodeRegistry::record_disconnect(const NodeId& peer, MonotonicTime now) {
 
 void NodeRegistry::extend_timeouts(MonotonicTime now) {
   for (auto& [id, node] : nodes_) {
-    if (node.is_alive) node.expiry_time = now + node_timeout_;
+    if (node.is_alive) node.expiry_time = now + get_timeout(node);
   }
 }
 
@@ -98,6 +100,12 @@ std::vector<const KnownNode*> NodeRegistry::list_members(std::uint64_t cluster_i
     return is_name_less(left->report.name, right->report.name);
   });
   return members;
+}
+
+// A node that reports rarely may miss two reports more.
+Duration NodeRegistry::get_timeout(const KnownNode& node) const {
+  return node_timeout_ +
+         2 * std::clamp(node.report.min_report_interval, Duration::zero(), kMaxReportInterval);
 }
 
 bool is_name_less(const std::string& left, const std::string& right) {

@@ -18,7 +18,7 @@ struct KnownNode {
 
   std::uint64_t records_per_second = 0;
   std::uint64_t sampled_record_count = 0;
-  double load = 0;  // The busy share of an instance's event loop, from 0 to 1.
+  double load = 0;  // The busy share of its event loop, from 0 to 1.
   Duration sampled_busy_time{};
   MonotonicTime sample_time;
 
@@ -58,6 +58,8 @@ class NodeRegistry {
   std::vector<const KnownNode*> list_members(std::uint64_t cluster_id, NodeRole role) const;
 
  private:
+  Duration get_timeout(const KnownNode& node) const;
+
   Duration node_timeout_;
   std::map<NodeId, KnownNode> nodes_;
 };

@@ -13,8 +13,17 @@ bool RoutePublisher::publish_routes(const ClusterView& view, CommandSender& send
   std::vector<GroupRoute> routes = observe_routes(view);
   bool is_published = routes == routes_;
   if (!is_published && now >= next_change_time_) {
+    const std::uint64_t base_revision = store_message_.revision;
+    std::vector<GroupRoute> changes;
+    for (std::size_t position = 0; position < routes_.size(); ++position) {
+      if (routes[position] != routes_[position]) changes.push_back(routes[position]);
+    }
     routes_ = std::move(routes);
     encode_routes(view);
+    change_message_ = {store_message_.revision, CommandSender::encode_message(UpdateRoutes{
+                                                    view.get_cluster_id(), store_message_.revision,
+                                                    std::move(changes), base_revision})};
+    base_revision_ = base_revision;
     next_change_time_ = now + view.stores.size() * kChangeIntervalPerStore;
   }
   const auto publish = [&](const KnownNode& node, const RouteMessage& message) {
@@ -22,7 +31,10 @@ bool RoutePublisher::publish_routes(const ClusterView& view, CommandSender& send
     sender.send_encoded_command(node.id, message.revision, message.bytes);
     is_published = false;
   };
-  for (const KnownNode* store : view.stores) publish(*store, store_message_);
+  for (const KnownNode* store : view.stores) {
+    const bool has_base = base_revision_ != 0 && store->report.routes_revision == base_revision_;
+    publish(*store, has_base ? change_message_ : store_message_);
+  }
   for (const KnownNode* instance : view.instances) {
     const std::size_t function = instance->report.function_index.value_or(GroupId::kNoFunction);
     if (function < instance_messages_.size()) publish(*instance, instance_messages_[function]);

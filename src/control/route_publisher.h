@@ -25,6 +25,8 @@ class RoutePublisher {
 
   std::vector<GroupRoute> routes_;  // Parallel to ClusterView::groups.
   RouteMessage store_message_;
+  RouteMessage change_message_;  // For the store nodes that are at `base_revision_`.
+  std::uint64_t base_revision_ = 0;
   std::vector<RouteMessage> instance_messages_;  // By function.
   MonotonicTime next_change_time_;
 };

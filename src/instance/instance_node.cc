@@ -38,6 +38,7 @@ NodeReport InstanceNode::make_report() const {
                     .cluster_id = context_.layout.cluster_id,
                     .routes_revision = routes_revision_,
                     .counters = context_.counters,
+                    .min_report_interval = reports_.get_min_interval(),
                     .requested_function = options_.requested_function};
   report.busy_time = context_.transport.get_busy_time();
   context_.loader.fill_report(report);
@@ -135,17 +136,18 @@ void InstanceNode::handle_control_message(const NodeId& from, ByteView message) 
   dispatch(
       message, [&](const RequestReport&) { context_.transport.send_message(from, make_report()); },
       [&](const JoinCluster& command) { join_cluster(command.layout); },
+      [&](const LimitReports& command) { reports_.set_min_interval(command.min_interval); },
       [&](const UpdateRoutes& command) {
         if (!is_own_cluster(command.cluster_id)) return;
         routes_revision_ = command.revision;
         context_.locator->add_routes(command.routes);
         reports_.note_change();
       },
-      [&](LoadFunction command) {
+      [&](const LoadFunction& command) {
         if (!is_own_cluster(command.cluster_id) ||
             command.function_index >= context_.layout.functions.size())
           return;
-        context_.loader.start_load(command.function_index, std::move(command.bundle));
+        context_.loader.start_load(command.function_index, unpack_bundle(command.bundle));
         reports_.note_change();
       });
 }

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/shared_bytes.h"
+#include "protocol/packed_bundle.h"
 #include "protocol/types.h"
 
 namespace chainkeeper {
@@ -94,6 +95,8 @@ struct NodeReport {
   std::uint64_t cluster_id = 0;  // 0 until the node has joined a cluster.
   std::uint64_t routes_revision = 0;
   NodeCounters counters;
+  Duration min_report_interval{};  // From the last LimitReports.
+  Duration busy_time{};            // Transport::get_busy_time.
 
   // Only from a store node.
   std::uint64_t document_revision = 0;
@@ -107,11 +110,17 @@ struct NodeReport {
   std::vector<ConfigVersion> loaded_versions;
   std::string load_error;
   std::uint32_t cached_partition_count = 0;
-  Duration busy_time{};  // Transport::get_busy_time.
 };
 
 struct RequestReport {
   static constexpr MessageType kType = MessageType::kRequestReport;
+};
+
+// Bounds the reports per second that the controller of a large cluster receives. A node obeys it
+// before it has joined a cluster too.
+struct LimitReports {
+  static constexpr MessageType kType = MessageType::kLimitReports;
+  Duration min_interval{};
 };
 
 // A node joins one cluster, once. It ignores every other command until then.
@@ -126,6 +135,8 @@ struct UpdateRoutes {
   std::uint64_t cluster_id = 0;
   std::uint64_t revision = 0;  // Only reported back, so it may be a hash of `routes`.
   std::vector<GroupRoute> routes;
+  // If not 0, `routes` has only the changes since this revision, and a node at another ignores it.
+  std::uint64_t base_revision = 0;
 };
 
 // Creates a group. For one cluster, group and generation the sender must never use two
@@ -202,7 +213,7 @@ struct LoadFunction {
   static constexpr MessageType kType = MessageType::kLoadFunction;
   std::uint64_t cluster_id = 0;
   std::uint8_t function_index = 0;
-  ConfigBundle bundle;
+  PackedBundle bundle;
 };
 
 // The controller's description of the cluster, opaque to nodes. A store node keeps the highest

@@ -10,10 +10,11 @@ namespace {
 constexpr Duration kMinQueryInterval = 4ms;
 constexpr Duration kMaxQueryInterval = 100ms;
 // Callers ask whenever a reply takes a few milliseconds, which on a slow network is always. Each
-// answer that names the known leader therefore lengthens the interval by a small share.
+// answer that confirms the known leader therefore lengthens the interval by a small share, and the
+// same share of the time in which no reply is overdue shortens it.
 constexpr int kConfirmationDivisor = 32;
 constexpr Duration kMaxConfirmedInterval = 40ms;
-constexpr Duration kConfirmationRetention = 1s;
+constexpr Duration kMinFollowerInterval = kMaxConfirmedInterval / 2;
 // Seeds are asked only once the known members have named no leader for this long. Otherwise every
 // client would soon exchange datagrams with every store node.
 constexpr Duration kSeedDelay = 500ms;
@@ -40,12 +41,13 @@ void GroupLocator::refresh(const GroupId& group_id, MonotonicTime now) {
   Group& group = groups_[group_id];
   if (now < group.next_query_time) return;
   if (now - group.next_query_time > kMaxQueryInterval) group.first_query_time = now;
-  if (now - group.next_query_time > kConfirmationRetention) group.confirmed_interval = {};
+  group.confirmed_interval -=
+      std::min(group.confirmed_interval, (now - group.next_query_time) / kConfirmationDivisor);
   if (!group.unresolved_time) group.unresolved_time = now;
   const bool is_confirmed = std::exchange(group.is_confirmed, false);
-  if (is_confirmed && group.confirmed_interval == kMaxConfirmedInterval) {
+  if (is_confirmed && group.confirmed_interval >= kMinFollowerInterval) {
     group.first_query_time = now;
-    group.next_query_time = now + kMaxConfirmedInterval;
+    group.next_query_time = now + group.confirmed_interval;
     if (query_next_follower(group)) return;
   }
   group.next_query_time =
@@ -82,23 +84,32 @@ bool GroupLocator::handle_location(const GroupLocation& location) {
   Group& group = found->second;
   const auto order = std::tie(location.generation, location.term) <=>
                      std::tie(group.location.generation, group.location.term);
+  if (std::is_eq(order) && (location.is_following || !location.leader.is_empty())) {
+    confirm_leader(group);
+    if (!location.members.empty()) group.location.members = location.members;
+    return false;
+  }
   if (location.leader.is_empty() || std::is_lt(order)) {
     if (!location.members.empty()) add_routes({{location.group, location.members}});
-    // An election is under way, so the next query is urgent.
+    // An election is under way or has just ended, so the next query is urgent.
     if (std::is_gteq(order) && std::exchange(group.confirmed_interval, {}) != Duration::zero()) {
       group.next_query_time = {};
     }
     return false;
   }
   group.unresolved_time.reset();
-  group.is_confirmed = std::is_eq(order);
+  group.is_confirmed = false;
+  group.confirmed_interval = {};
+  group.location = location;
+  return true;
+}
+
+void GroupLocator::confirm_leader(Group& group) {
+  group.unresolved_time.reset();
+  group.is_confirmed = true;
   const Duration interval = std::max(group.confirmed_interval, kMinQueryInterval);
   group.confirmed_interval =
-      group.is_confirmed
-          ? std::min(interval + interval / kConfirmationDivisor, kMaxConfirmedInterval)
-          : Duration::zero();
-  group.location = location;
-  return std::is_gt(order);
+      std::min(interval + interval / kConfirmationDivisor, kMaxConfirmedInterval);
 }
 
 }  // namespace chainkeeper

@@ -24,6 +24,7 @@ struct GroupLocation {
   std::uint64_t term = 0;  // 0 if the sender is not a member, and `members` is only a hint.
   NodeId leader;           // Set only by the leader itself, once it is ready.
   std::vector<NodeId> members;
+  bool is_following = false;  // The sender is a follower, and has a live leader in `term`.
 };
 
 // Finds the leaders of groups by asking store nodes, so it works while the controller is down.
@@ -51,12 +52,13 @@ class GroupLocator {
     std::vector<NodeId> hinted_members;
     MonotonicTime first_query_time;  // Of the current series.
     MonotonicTime next_query_time;
-    Duration confirmed_interval{};  // Grows while the answers name the known leader.
+    Duration confirmed_interval{};  // Grows while the answers confirm the known leader.
     bool is_confirmed = false;      // Since the last query.
     std::size_t next_member = 0;
     std::optional<MonotonicTime> unresolved_time;  // Of the first query since a leader was named.
   };
 
+  static void confirm_leader(Group& group);
   bool query_next_follower(Group& group);
 
   Transport& transport_;

@@ -72,7 +72,11 @@ MonotonicTime PeerMonitor::poll(MonotonicTime now) {
   if (now < next_heartbeat_time_) return next_heartbeat_time_;
   // Time in which this node sent no heartbeat says nothing about its peers.
   const Duration local_stall = now - next_heartbeat_time_;
-  next_heartbeat_time_ = now + timeouts_.heartbeat_interval;
+  // A timeout that jitter has raised needs no more heartbeats than the configured one.
+  const double stretch =
+      std::max(1.0, 1.0 * kJitterFactor * longest_gap_ / timeouts_.failure_timeout);
+  next_heartbeat_time_ =
+      now + std::chrono::duration_cast<Duration>(stretch * timeouts_.heartbeat_interval);
   ++heartbeat_count_;
   std::erase_if(peers_, [&](const auto& entry) {
     return now - local_stall - entry.second.last_use > kUnusedPeerTimeout;

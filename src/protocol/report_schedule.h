@@ -6,6 +6,8 @@
 
 namespace chainkeeper {
 
+inline constexpr Duration kMaxReportInterval = 1s;
+
 // Decides when a node reports to its controller: regularly, and soon after a change.
 class ReportSchedule {
  public:
@@ -16,11 +18,19 @@ class ReportSchedule {
   }
   const NodeId& get_controller() const { return controller_; }
 
+  void set_min_interval(Duration min_interval) {
+    min_interval_ = std::clamp(min_interval, Duration::zero(), kMaxReportInterval);
+    note_change();
+  }
+  Duration get_min_interval() const { return min_interval_; }
+
   void note_change() { has_changed_ = true; }
 
   // Returns true if the caller must send a report now.
   bool take_turn(MonotonicTime now) {
-    const Duration delay = has_changed_ ? std::min(kChangeDelay, interval_) : interval_;
+    const Duration delay =
+        has_changed_ ? std::max(std::min(kChangeDelay, interval_), min_interval_ / kChangeDivisor)
+                     : std::max(interval_, min_interval_);
     if (controller_.is_empty() || now - last_time_ < delay) return false;
     has_changed_ = false;
     last_time_ = now;
@@ -29,8 +39,10 @@ class ReportSchedule {
 
  private:
   static constexpr Duration kChangeDelay = 20ms;
+  static constexpr int kChangeDivisor = 4;
 
   Duration interval_;
+  Duration min_interval_{};
   NodeId controller_;
   bool has_changed_ = false;
   MonotonicTime last_time_;

@@ -147,6 +147,7 @@ enum class MessageType : std::uint8_t {
   kRequestBundle,
   kStoredBundle,
   kSetPauseEpoch,
+  kLimitReports,
 
   kFirstControllerMessage = 64,  // The controller's own requests and replies start here.
 };

@@ -147,7 +147,8 @@ GroupLocation Replica::get_location() const {
           generation_,
           raft_.get_term(),
           is_leading() ? store_.transport.get_id() : NodeId{},
-          raft_.get_membership().voters};
+          raft_.get_membership().voters,
+          /*is_following=*/!raft_.is_leader() && !raft_.get_leader().is_empty()};
 }
 
 ReplicaReport Replica::make_report() const {

@@ -18,9 +18,10 @@ NodeReport StoreNode::make_report() const {
                     .cluster_id = store_.layout.cluster_id,
                     .routes_revision = routes_revision_,
                     .counters = store_.counters,
+                    .min_report_interval = store_.reports.get_min_interval(),
+                    .busy_time = store_.transport.get_busy_time(),
                     .document_revision = document_.revision,
-                    .stored_versions = store_.bundles.list_versions(),
-                    .busy_time = store_.transport.get_busy_time()};
+                    .stored_versions = store_.bundles.list_versions()};
   for (const auto& [group, replica] : replicas_) report.replicas.push_back(replica->make_report());
   return report;
 }
@@ -144,8 +145,10 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
   };
   const bool is_command = dispatch(
       message, [&](const JoinCluster& command) { join_cluster(command.layout); },
+      [&](const LimitReports& command) { store_.reports.set_min_interval(command.min_interval); },
       [&](const UpdateRoutes& command) {
         if (!is_own_cluster(command.cluster_id)) return;
+        if (command.base_revision != 0 && command.base_revision != routes_revision_) return;
         routes_revision_ = command.revision;
         for (const GroupRoute& route : command.routes) routes_[route.group] = route.members;
       },

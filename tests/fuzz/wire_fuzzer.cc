@@ -192,8 +192,8 @@ class CorruptedCluster {
     }
     for (std::size_t index = 0; index < assignment.size(); ++index) {
       for (const NodeId& instance : assignment[index]) {
-        controller.send_message(instance,
-                                LoadFunction{kClusterId, static_cast<std::uint8_t>(index), bundle});
+        controller.send_message(instance, LoadFunction{kClusterId, static_cast<std::uint8_t>(index),
+                                                       pack_bundle(bundle)});
       }
     }
   }

@@ -106,7 +106,7 @@ TEST_F(InstanceTrapTest, StreamStateWaitsForItsPatternDatabase) {
   // The replacements get the old rules only, and the batches to replay span the reload.
   int withheld_count = 0;
   drop_if<LoadFunction>([&](const Envelope&, const LoadFunction& load) {
-    const bool is_new = compute_config_version(load.bundle) != old_version;
+    const bool is_new = compute_config_version(unpack_bundle(load.bundle)) != old_version;
     withheld_count += is_new ? 1 : 0;
     return is_new;
   });

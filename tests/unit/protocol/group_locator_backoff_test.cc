@@ -24,18 +24,21 @@ class GroupLocatorBackoffTest : public testing::Test {
  protected:
   GroupLocatorBackoffTest() { locator.add_routes({{group, members}}); }
 
-  // Refreshes every millisecond, and returns the addresses that were asked.
+  // Refreshes every millisecond, and returns the addresses that were asked. As in a store node,
+  // only the leader names itself.
   std::vector<SocketAddress> run(Duration duration, const std::optional<NodeId>& answered_leader) {
     transport.queries.clear();
     std::size_t answer_count = 0;
     for (const MonotonicTime end = now + duration; now < end; now += 1ms) {
       locator.refresh(group, now);
       for (; answered_leader && answer_count < transport.queries.size(); ++answer_count) {
+        const bool is_leader = transport.queries[answer_count] == answered_leader->address;
         locator.handle_location({.cluster_id = kClusterId,
                                  .group = group,
                                  .term = 1,
-                                 .leader = *answered_leader,
-                                 .members = members});
+                                 .leader = is_leader ? *answered_leader : NodeId{},
+                                 .members = members,
+                                 .is_following = !is_leader && !answered_leader->is_empty()});
       }
     }
     return transport.queries;
@@ -53,6 +56,14 @@ TEST_F(GroupLocatorBackoffTest, RarelyAsksAboutASlowLeaderAndNeverAsksThatLeader
   const std::vector<SocketAddress> queries = run(1s, members[0]);
   EXPECT_EQ(queries.size(), 25);
   EXPECT_EQ(std::ranges::count(queries, members[0].address), 0);
+}
+
+TEST_F(GroupLocatorBackoffTest, AsksOftenIfRepliesAreRarelyOverdue) {
+  for (int count = 0; count < 100; ++count) {
+    run(10ms, members[0]);
+    now += 200ms;
+  }
+  EXPECT_GE(run(20ms, std::nullopt).size(), 4 * members.size());
 }
 
 TEST_F(GroupLocatorBackoffTest, AsksEveryMemberAfterAnUnansweredQuery) {

@@ -86,5 +86,19 @@ TEST_F(PeerMonitorTest, RaisesTheTimeoutForAWhileAfterANearMiss) {
   EXPECT_FALSE(run(65ms, false));
 }
 
+TEST_F(PeerMonitorTest, SendsFewerHeartbeatsWhileJitterRaisesTheTimeout) {
+  const auto count_heartbeats_per_second = [&] {
+    const std::uint64_t first_nonce = transport.last_nonce;
+    run(1s, true);
+    return transport.last_nonce - first_nonce;
+  };
+  run(100ms, true);
+  EXPECT_EQ(count_heartbeats_per_second(), 100);
+  run(35ms, false);
+  EXPECT_NEAR(count_heartbeats_per_second(), 55, 2);
+  run(11s, true);
+  EXPECT_EQ(count_heartbeats_per_second(), 100);
+}
+
 }  // namespace
 }  // namespace chainkeeper
