@@ -180,13 +180,15 @@ void BatchPipeline::send_request(const OpenBatch& batch, OpenBatch::Request& req
   if (leader.is_empty()) return context_.locator->refresh(shard, context_.now);
   const ShardOperations& operations =
       batch.output.operations[to_index(request.phase)][request.shard];
-  context_.transport.send_message(
-      leader, ShardRequest{{shard, partition_, generation_, recovery_epoch_, request.phase,
-                            batch.index, epoch_, is_probe},
-                           operations.first_index,
-                           checkpoint_,
-                           is_oldest,
-                           operations.bytes.get_view()});
+  context_.shard_requests.send_request(
+      leader,
+      ShardRequest{{shard, partition_, generation_, recovery_epoch_, request.phase, batch.index,
+                    epoch_, is_probe},
+                   operations.first_index,
+                   checkpoint_,
+                   is_oldest,
+                   operations.bytes.get_view()},
+      context_.now);
 }
 
 void BatchPipeline::advance() {

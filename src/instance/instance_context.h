@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "instance/function_loader.h"
+#include "instance/shard_request_sender.h"
 #include "protocol/data_messages.h"
 #include "protocol/group_locator.h"
 #include "runtime/batch.h"
@@ -37,6 +38,7 @@ struct InstanceContext {
   ClusterLayout layout;
   std::vector<const FunctionType*> function_types;  // Parallel to layout.functions.
   std::optional<GroupLocator> locator;              // Set when the instance joins a cluster.
+  ShardRequestSender shard_requests{transport};
   NodeCounters counters;
   MonotonicTime now;
   std::vector<std::unique_ptr<OpenBatch>> free_batches;  // Reused for their buffers.

@@ -49,6 +49,8 @@ NodeReport InstanceNode::make_report() const {
 
 void InstanceNode::handle_message(const NodeId& from, ByteView message, MonotonicTime now) {
   context_.now = now;
+  context_.shard_requests.handle_message(
+      from, ByteReader(message).read<MessageType>() == ShardReply::kType);
   if (!handle_data_message(from, message)) handle_control_message(from, message);
 }
 
@@ -83,6 +85,7 @@ MonotonicTime InstanceNode::poll(MonotonicTime now) {
   if (context_.loader.poll()) reports_.note_change();
   MonotonicTime deadline = now + kPollInterval;
   for (auto& [partition, cache] : caches_) deadline = std::min(deadline, cache.poll());
+  deadline = std::min(deadline, context_.shard_requests.poll(now));
   if (reports_.take_turn(now))
     context_.transport.send_message(reports_.get_controller(), make_report());
   return deadline;

@@ -1,0 +1,67 @@
+#include "instance/shard_request_sender.h"
+
+#include <algorithm>
+
+namespace chainkeeper {
+namespace {
+
+// A leader that replies within this time delays no request.
+constexpr Duration kHoldThreshold = 1ms;
+// A node that no longer leads the shard sends no reply.
+constexpr Duration kMaxHoldTime = 50ms;
+// TCP retransmits ever more slowly during a cut, so a new connection recovers sooner.
+constexpr Duration kConnectionResetTimeout = 1s;
+
+}  // namespace
+
+void ShardRequestSender::send_request(const NodeId& leader_id, const ShardRequest& request,
+                                      MonotonicTime now) {
+  Leader& leader = leaders_[leader_id];
+  if (leader.held_requests.empty() && now < leader.unanswered_time.value_or(now) + kHoldThreshold) {
+    note_write(leader, now);
+    return transport_.send_message(leader_id, request);
+  }
+  MessageBuffer& message = leader.held_requests.emplace_back();
+  message.write(ShardRequest::kType);
+  encode(message, request);
+}
+
+void ShardRequestSender::handle_message(const NodeId& from, bool is_shard_reply) {
+  const auto found = leaders_.find(from);
+  if (found == leaders_.end()) return;
+  found->second.silent_time.reset();
+  if (is_shard_reply) found->second.unanswered_time.reset();
+}
+
+MonotonicTime ShardRequestSender::poll(MonotonicTime now) {
+  MonotonicTime deadline = MonotonicTime::max();
+  for (auto& [id, leader] : leaders_) deadline = std::min(deadline, poll_leader(id, leader, now));
+  std::erase_if(leaders_, [&](const auto& entry) {
+    const Leader& leader = entry.second;
+    if (now < leader.silent_time.value_or(now) + kConnectionResetTimeout) return false;
+    transport_.disconnect(entry.first);
+    return true;
+  });
+  return deadline;
+}
+
+void ShardRequestSender::note_write(Leader& leader, MonotonicTime now) {
+  leader.unanswered_time = leader.unanswered_time.value_or(now);
+  leader.silent_time = leader.silent_time.value_or(now);
+}
+
+MonotonicTime ShardRequestSender::poll_leader(const NodeId& id, Leader& leader, MonotonicTime now) {
+  if (leader.held_requests.empty()) return MonotonicTime::max();
+  if (leader.unanswered_time && now < *leader.unanswered_time + kMaxHoldTime) {
+    return *leader.unanswered_time + kMaxHoldTime;
+  }
+  for (const MessageBuffer& message : leader.held_requests) {
+    transport_.send_encoded_message(id, message);
+  }
+  leader.held_requests.clear();
+  leader.unanswered_time.reset();
+  note_write(leader, now);
+  return MonotonicTime::max();
+}
+
+}  // namespace chainkeeper
