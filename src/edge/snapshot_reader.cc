@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kOfferTimeout = 200ms;
+// Bounds the bytes in flight to this reader, so that replies do not time out in its own queue.
+constexpr std::size_t kMaxConcurrentReadCount = 16;
 
 }  // namespace
 
@@ -18,7 +20,7 @@ void SnapshotReader::handle_offer(const NodeId& from, const SnapshotOffer& offer
   const auto found = reads_.find(offer.request_id);
   if (found == reads_.end() || found->second.fetcher || offer.snapshot.piece_count == 0) return;
   found->second.snapshot.clear();
-  found->second.fetcher.emplace(transport_, from, offer.snapshot, now);
+  found->second.fetcher.emplace(transport_, from, offer.snapshot, FetchPriority::kUrgent, now);
 }
 
 void SnapshotReader::handle_pieces(const NodeId& from, Pieces& pieces, MonotonicTime now) {
@@ -37,7 +39,9 @@ void SnapshotReader::handle_pieces(const NodeId& from, Pieces& pieces, Monotonic
 }
 
 MonotonicTime SnapshotReader::poll(MonotonicTime now) {
+  std::size_t read_count = 0;
   for (auto& [request_id, read] : reads_) {
+    if (++read_count > kMaxConcurrentReadCount) break;
     if (read.fetcher && read.fetcher->has_failed(now)) read.fetcher.reset();
     if (read.fetcher) {
       read.fetcher->poll(now);

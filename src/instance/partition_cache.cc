@@ -55,7 +55,7 @@ void PartitionCache::handle_load(const LoadState& load) {
     results_.emplace_back(batch, std::move(result));
   });
   if (load.snapshot.piece_count == 0) return send_position(/*has_gap=*/false);
-  fetcher_.emplace(context_.transport, leader_, load.snapshot, context_.now);
+  fetcher_.emplace(context_.transport, leader_, load.snapshot, load.priority, context_.now);
 }
 
 void PartitionCache::handle_follow(const FollowBatch& message) {
@@ -132,8 +132,7 @@ MonotonicTime PartitionCache::poll() {
     discard();
     return MonotonicTime::max();
   }
-  if (fetcher_) fetcher_->poll(context_.now);
-  return pipeline_->poll();
+  return fetcher_ ? fetcher_->poll(context_.now) : pipeline_->poll();
 }
 
 void PartitionCache::send_position(bool has_gap) {

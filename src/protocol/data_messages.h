@@ -57,6 +57,7 @@ struct LoadState {
   ConfigVersion config_version{};
   SnapshotHandle snapshot;
   ShardGenerations shard_generations;  // Of the header's recovery epoch.
+  FetchPriority priority = FetchPriority::kUrgent;
 };
 
 // What one function produced for one batch. Every instance produces the same bytes.

@@ -1,5 +1,7 @@
 #include "protocol/snapshot.h"
 
+#include <algorithm>
+
 namespace chainkeeper {
 namespace {
 
@@ -7,6 +9,12 @@ namespace {
 constexpr std::size_t kMaxReplyBytes = std::size_t{256} << 10U;
 constexpr Duration kRequestTimeout = 100ms;
 constexpr Duration kAbandonTimeout = 2s;
+// A reply that takes longer than this shows a slow or a busy link. A background fetch then pauses
+// for a multiple of the excess.
+constexpr Duration kFastTransferTime = 4ms;
+constexpr int kPauseFactor = 3;
+// The snapshot must arrive before the log that follows it is trimmed.
+constexpr Duration kMaxPause = 50ms;
 
 }  // namespace
 
@@ -57,8 +65,13 @@ void SnapshotServer::expire_offers(MonotonicTime now) {
 }
 
 SnapshotFetcher::SnapshotFetcher(Transport& transport, const NodeId& source,
-                                 const SnapshotHandle& handle, MonotonicTime now)
-    : transport_(&transport), source_(source), handle_(handle), progress_time_(now) {
+                                 const SnapshotHandle& handle, FetchPriority priority,
+                                 MonotonicTime now)
+    : transport_(&transport),
+      source_(source),
+      handle_(handle),
+      priority_(priority),
+      progress_time_(now) {
   if (!is_complete()) send_request(now);
 }
 
@@ -75,11 +88,18 @@ void SnapshotFetcher::handle_pieces(const NodeId& from, Pieces& pieces, Monotoni
   is_withdrawn_ = false;
   next_piece_ += pieces.pieces.size();
   progress_time_ = now;
-  send_request(now);
+  const Duration excess =
+      now - std::exchange(first_request_time_, std::nullopt).value_or(now) - kFastTransferTime;
+  if (priority_ == FetchPriority::kUrgent || excess <= Duration::zero() || is_complete()) {
+    return send_request(now);
+  }
+  next_request_time_ = now + std::min(kPauseFactor * excess, kMaxPause);
 }
 
-void SnapshotFetcher::poll(MonotonicTime now) {
-  if (!is_complete() && now - request_time_ >= kRequestTimeout) send_request(now);
+MonotonicTime SnapshotFetcher::poll(MonotonicTime now) {
+  if (is_complete()) return MonotonicTime::max();
+  if (now >= next_request_time_) send_request(now);
+  return next_request_time_;
 }
 
 bool SnapshotFetcher::has_failed(MonotonicTime now) const {
@@ -87,7 +107,9 @@ bool SnapshotFetcher::has_failed(MonotonicTime now) const {
 }
 
 void SnapshotFetcher::send_request(MonotonicTime now) {
-  request_time_ = now;
+  first_request_time_ = first_request_time_.value_or(now);
+  // Each repeat brings another copy of the reply, so the timeout doubles.
+  next_request_time_ = now + (now - *first_request_time_) + kRequestTimeout;
   transport_->send_message(source_, FetchPieces{handle_.id, next_piece_});
 }
 

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "net/node.h"
@@ -109,11 +110,16 @@ class SnapshotServer {
   std::uint64_t last_id_ = 0;
 };
 
+enum class FetchPriority : std::uint8_t {
+  kUrgent,
+  kBackground,  // No packet waits for the snapshot, so it leaves most of a slow link to traffic.
+};
+
 // Pulls one snapshot, with one request in flight.
 class SnapshotFetcher {
  public:
   SnapshotFetcher(Transport& transport, const NodeId& source, const SnapshotHandle& handle,
-                  MonotonicTime now);
+                  FetchPriority priority, MonotonicTime now);
 
   bool is_fetching(const NodeId& source, const SnapshotHandle& handle) const {
     return source == source_ && handle == handle_;
@@ -123,8 +129,8 @@ class SnapshotFetcher {
   void handle_pieces(const NodeId& from, Pieces& pieces, MonotonicTime now,
                      const std::function<void(SnapshotPiece&&)>& consume);
 
-  // Repeats a request that got no answer.
-  void poll(MonotonicTime now);
+  // Sends a request that is due, or repeats one that got no answer. Returns the next deadline.
+  MonotonicTime poll(MonotonicTime now);
 
   bool is_complete() const { return next_piece_ == handle_.piece_count; }
   bool has_failed(MonotonicTime now) const;
@@ -135,8 +141,10 @@ class SnapshotFetcher {
   Transport* transport_;
   NodeId source_;
   SnapshotHandle handle_;
+  FetchPriority priority_;
   std::uint32_t next_piece_ = 0;
-  MonotonicTime request_time_;
+  std::optional<MonotonicTime> first_request_time_;  // For `next_piece_`.
+  MonotonicTime next_request_time_;
   MonotonicTime progress_time_;
   bool is_withdrawn_ = false;
 };

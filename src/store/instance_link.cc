@@ -205,9 +205,11 @@ void InstanceLink::send_snapshot(bool is_urgent) {
   epoch_ = context_.allocate_epoch();
   finished_ = processed_ = followed_ = checkpoint.batch;
   set_state(State::kLoading);
-  store.transport.send_message(id_, LoadState{make_header(), checkpoint.config_version,
-                                              store.snapshots.offer(std::move(snapshot), store.now),
-                                              context_.state.get_shard_generations()});
+  store.transport.send_message(
+      id_, LoadState{make_header(), checkpoint.config_version,
+                     store.snapshots.offer(std::move(snapshot), store.now),
+                     context_.state.get_shard_generations(),
+                     is_urgent ? FetchPriority::kUrgent : FetchPriority::kBackground});
 }
 
 void InstanceLink::send_deltas() {

@@ -55,10 +55,11 @@ void Replica::set_pause_epoch(PauseEpoch epoch) {
 
 void Replica::handle_saved_state_offer(const NodeId& from, const SnapshotHandle& snapshot) {
   if (from != bootstrap_.snapshot_source || raft_.get_term() != 0 || download_) return;
-  download_ = {{},
-               SnapshotFetcher(store_.transport, from, snapshot, store_.now),
-               make_state({}),
-               /*is_saved_state=*/true};
+  download_ = {
+      {},
+      SnapshotFetcher(store_.transport, from, snapshot, FetchPriority::kUrgent, store_.now),
+      make_state({}),
+      /*is_saved_state=*/true};
 }
 
 void Replica::handle_snapshot_offer(const NodeId& from, const RaftSnapshotOffer& offer) {
@@ -67,7 +68,9 @@ void Replica::handle_snapshot_offer(const NodeId& from, const RaftSnapshotOffer&
       (download_ && download_->fetcher.is_fetching(from, offer.snapshot))) {
     return;
   }
-  download_ = {offer.metadata, SnapshotFetcher(store_.transport, from, offer.snapshot, store_.now),
+  download_ = {offer.metadata,
+               SnapshotFetcher(store_.transport, from, offer.snapshot, FetchPriority::kBackground,
+                               store_.now),
                make_state({})};
 }
 
@@ -136,7 +139,7 @@ MonotonicTime Replica::poll() {
     if (raft_.get_applied_index() != applied_index) deadline = store_.now;
   }
   if (download_ && download_->fetcher.has_failed(store_.now)) download_.reset();
-  if (download_) download_->fetcher.poll(store_.now);
+  if (download_) deadline = std::min(deadline, download_->fetcher.poll(store_.now));
   note_changes();
   return deadline;
 }
