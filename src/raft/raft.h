@@ -23,6 +23,9 @@ struct RaftOptions {
   // One entry may exceed each of these two limits.
   std::uint64_t max_in_flight_byte_count = 4 << 20;  // Per follower.
   std::uint64_t max_message_byte_count = 1 << 20;
+  // A follower that lacks committed entries, and that the quorum does not need, gets twice what the
+  // log grows by, or this much per round trip if that is more. The rest of the link is for traffic.
+  std::uint64_t catch_up_byte_count = 64 << 10;
 
   // These two detect only the failures that RaftHost::is_peer_alive misses.
   Duration heartbeat_interval = 100ms;
@@ -136,6 +139,8 @@ class Raft {
     LogIndex sent_commit_index = 0;
     LogIndex retained_index = 0;  // The entries after it are kept, within max_log_byte_count.
     std::uint64_t acknowledged_offset = 0;  // The log offset at which the bytes in flight begin.
+    std::optional<std::uint64_t> paced_offset;  // While it is paced: how far it may be sent.
+    std::uint64_t observed_end_offset = 0;      // Of the log, when `paced_offset` was updated.
     MonotonicTime last_send_time;
     std::optional<MonotonicTime> last_offer_time;
     int silent_interval_count = 0;  // Heartbeat intervals since the last response.
@@ -208,6 +213,7 @@ class Raft {
   void advance_commit_index();
   MonotonicTime poll_leader(MonotonicTime now);
   MonotonicTime replicate(Follower& follower, MonotonicTime now);
+  void pace_catch_up(Follower& follower);
   bool can_send_entry(const Follower& follower) const;
   MonotonicTime get_probe_time(const Follower& follower) const;
   void send_append(Follower& follower, MonotonicTime now);

@@ -171,6 +171,7 @@ MonotonicTime Raft::replicate(Follower& follower, MonotonicTime now) {
     require_snapshot(follower);
     follower.sent_index = log_.get_compacted_index();
   }
+  pace_catch_up(follower);
   while (can_send_entry(follower) || follower.is_probe_due || now >= get_probe_time(follower)) {
     send_append(follower, now);
   }
@@ -179,10 +180,34 @@ MonotonicTime Raft::replicate(Follower& follower, MonotonicTime now) {
   return get_probe_time(follower);
 }
 
+void Raft::pace_catch_up(Follower& follower) {
+  const auto is_current = [&](const NodeId& id) {
+    const Follower* other = find_follower(id);
+    return id == self_ ||
+           (other->is_alive && !other->needs_snapshot && other->sent_index >= commit_index_);
+  };
+  if (follower.sent_index >= commit_index_ || !follower.is_alive || follower.needs_snapshot ||
+      !get_membership().has_quorum(is_current)) {
+    return follower.paced_offset.reset();
+  }
+  const std::uint64_t end_offset = log_.get_end_offset(get_last_index());
+  const std::uint64_t sent_offset = log_.get_end_offset(follower.sent_index);
+  const std::uint64_t growth = end_offset - std::exchange(follower.observed_end_offset, end_offset);
+  follower.paced_offset = follower.paced_offset
+                              ? std::min(std::max(*follower.paced_offset, sent_offset) + 2 * growth,
+                                         sent_offset + options_.max_in_flight_byte_count)
+                              : sent_offset;
+}
+
 bool Raft::can_send_entry(const Follower& follower) const {
-  return follower.sent_index < get_last_index() && follower.is_alive && !follower.needs_snapshot &&
-         log_.get_end_offset(follower.sent_index) - follower.acknowledged_offset <
-             options_.max_in_flight_byte_count;
+  if (follower.sent_index >= get_last_index() || !follower.is_alive || follower.needs_snapshot) {
+    return false;
+  }
+  const std::uint64_t sent_offset = log_.get_end_offset(follower.sent_index);
+  const std::uint64_t in_flight_byte_count = sent_offset - follower.acknowledged_offset;
+  return in_flight_byte_count < options_.max_in_flight_byte_count &&
+         (!follower.paced_offset || sent_offset < *follower.paced_offset ||
+          in_flight_byte_count < options_.catch_up_byte_count);
 }
 
 MonotonicTime Raft::get_probe_time(const Follower& follower) const {

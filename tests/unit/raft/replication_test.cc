@@ -115,5 +115,44 @@ TEST_F(RaftReplicationTest, DiscardsUncommittedEntriesOfOldLeader) {
   EXPECT_EQ(cluster.get_replica(0).values, std::vector<std::uint64_t>{6});
 }
 
+// Replica 2 returns 200 values behind, on a link that carries 2 values per 10 ms when it is paced.
+class RaftCatchUpTest : public testing::Test {
+ protected:
+  RaftCatchUpTest() {
+    cluster.wait_for_leader();
+    cluster.latency = 5ms;
+    cluster.get_replica(2).is_running = false;
+    cluster.propose_values(0, 200, 1000);
+    cluster.run_for(50ms);
+    cluster.get_replica(2).is_running = true;
+  }
+
+  std::size_t count_missing_entries() {
+    return cluster.get_raft(0).get_last_index() - cluster.get_raft(2).get_last_index();
+  }
+
+  RaftCluster cluster{3, 3, RaftOptions{.catch_up_byte_count = 2000}};
+};
+
+TEST_F(RaftCatchUpTest, PacesAFollowerThatTheQuorumDoesNotNeed) {
+  cluster.run_for(100ms);
+  EXPECT_NEAR(count_missing_entries(), 180, 5);
+}
+
+TEST_F(RaftCatchUpTest, SendsTwiceWhatTheLogGrowsBy) {
+  for (int count = 0; count < 100; ++count) {
+    cluster.propose_values(0, 1, 1000);
+    cluster.run_for(1ms);
+  }
+  EXPECT_NEAR(count_missing_entries(), 105, 15);
+}
+
+TEST_F(RaftCatchUpTest, StopsPacingWhenTheQuorumNeedsTheFollower) {
+  cluster.run_for(20ms);
+  cluster.get_replica(1).is_running = false;
+  cluster.run_for(10ms);
+  EXPECT_EQ(count_missing_entries(), 0);
+}
+
 }  // namespace
 }  // namespace chainkeeper
