@@ -36,7 +36,7 @@ struct NodeStatus {
   std::uint64_t records_per_second = 0;
   NodeCounters counters;
   std::string error;
-  std::uint8_t load_percent = 0;  // Only of an instance.
+  std::uint8_t load_percent = 0;  // The busy share of its event loop.
 };
 
 enum class GroupHealth : std::uint8_t {

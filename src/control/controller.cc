@@ -204,6 +204,7 @@ void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
   }
   if (!planner_) planner_.emplace(view, options_.restart_timeout, now);
   planner_->update_placement(view, now);
+  planner_->balance_load(view, is_converged_ && !is_paused(view.spec.pause_epoch), now);
   const Placement& placement = planner_->get_placement();
 
   is_converged_ = is_joined && planner_->is_current();

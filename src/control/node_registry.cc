@@ -45,6 +45,7 @@ void NodeRegistry::record_report(const NodeId& from, NodeReport report, Monotoni
   }
   if (is_new || !node.is_alive) spdlog::info("{} at {} is up", report.name, to_string(from));
   node.report = std::move(report);
+  node.report_time = now;
   node.expiry_time = now + get_timeout(node);
   node.is_alive = true;
   node.is_disconnected = false;

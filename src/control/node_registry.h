@@ -12,6 +12,7 @@ namespace chainkeeper {
 struct KnownNode {
   NodeId id;
   NodeReport report;  // The latest.
+  MonotonicTime report_time;
   MonotonicTime expiry_time;
   bool is_alive = true;
   bool is_disconnected = false;  // Since the latest report.

@@ -83,6 +83,20 @@ void Planner::update_placement(const ClusterView& view, MonotonicTime now) {
   }
 }
 
+void Planner::balance_load(const ClusterView& view, bool is_converged, MonotonicTime now) {
+  balancer_.measure_load(view, now);
+  if (!is_converged || !is_current() || !balancer_.take_turn()) return;
+  // A new leader and a new instance in one step would delay the same packets twice.
+  if (balancer_.balance_leaders(view, placement_.replicas)) return;
+  for (std::size_t index = 0; index < placement_.functions.size(); ++index) {
+    FunctionPlacement& function = placement_.functions[index];
+    if (get_valid_pins(view.spec.functions[index].pins, function).empty() &&
+        balancer_.balance_instances(view, function)) {
+      place_partitions(function, placement_.replicas.leader_slots, /*pins=*/{});
+    }
+  }
+}
+
 Planner::Inputs Planner::collect_inputs(const ClusterView& view) {
   Inputs inputs{
       view.spec.revision,

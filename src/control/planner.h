@@ -5,6 +5,7 @@
 
 #include "control/cluster_view.h"
 #include "control/instance_placement.h"
+#include "control/load_balancer.h"
 #include "control/replica_placement.h"
 
 namespace chainkeeper {
@@ -21,6 +22,9 @@ class Planner {
   Planner(const ClusterView& view, Duration restart_timeout, MonotonicTime now);
 
   void update_placement(const ClusterView& view, MonotonicTime now);
+
+  // Call it in every round. `is_converged` says whether the cluster has reached the placement.
+  void balance_load(const ClusterView& view, bool is_converged, MonotonicTime now);
 
   const Placement& get_placement() const { return placement_; }
 
@@ -41,6 +45,7 @@ class Planner {
 
   Duration restart_timeout_;
   Placement placement_;
+  LoadBalancer balancer_;
   Inputs inputs_;  // The latest.
   MonotonicTime store_change_time_;
   MonotonicTime last_change_time_;

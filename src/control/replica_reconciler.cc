@@ -1,6 +1,7 @@
 #include "control/replica_reconciler.h"
 
 #include <map>
+#include <set>
 #include <tuple>
 
 #include "control/bundle_replicator.h"
@@ -16,6 +17,11 @@ constexpr int kMaxTransfersPerNode = 4;
 struct MembershipChange {
   const GroupView* group = nullptr;
   std::vector<NodeId> voters;
+};
+
+struct LeadershipChange {
+  const GroupView* group = nullptr;
+  NodeId target;
 };
 
 void start_group(const ClusterView& view, const GroupView& group, const GroupOrigin& origin,
@@ -87,14 +93,14 @@ bool remove_excluded_replicas(const ClusterView& view, const GroupView& group,
   return excluded.empty();
 }
 
-bool transfer_leadership(const ClusterView& view, const GroupView& group, const NodeId& target,
-                         CommandSender& sender) {
-  if (group.leader.node == target) return true;
-  if (contains_node(group.leader.report->caught_up_voters, target)) {
-    sender.send_command(group.leader.node,
-                        TransferLeadership{view.get_cluster_id(), group.group, target});
+// A node that still receives the state or the log of one group would be a slow leader of another.
+void transfer_leaderships(const ClusterView& view, const std::vector<LeadershipChange>& changes,
+                          const std::set<NodeId>& lagging_nodes, CommandSender& sender) {
+  for (const auto& [group, target] : changes) {
+    if (lagging_nodes.contains(target)) continue;
+    sender.send_command(group->leader.node,
+                        TransferLeadership{view.get_cluster_id(), group->group, target});
   }
-  return false;
 }
 
 }  // namespace
@@ -118,6 +124,8 @@ bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placeme
                         CommandSender& sender) {
   bool is_converged = true;
   std::vector<MembershipChange> changes;
+  std::vector<LeadershipChange> transfers;
+  std::set<NodeId> lagging_nodes;
   for (std::size_t position = 0; position < view.groups.size(); ++position) {
     const GroupView& group = view.groups[position];
     // While its origin is stored, a group keeps its first voters. Otherwise a repeated bootstrap
@@ -129,6 +137,10 @@ bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placeme
       is_converged = false;
       continue;
     }
+    for (const NodeId& member : planned) {
+      if (!contains_node(group.leader.report->caught_up_voters, member))
+        lagging_nodes.insert(member);
+    }
     std::vector<NodeId> voters = get_target_voters(view, group, planned);
     if (!group.leader.report->is_membership_stable ||
         !std::ranges::is_permutation(voters, group.leader.report->voters)) {
@@ -136,9 +148,10 @@ bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placeme
       continue;
     }
     is_converged &= remove_excluded_replicas(view, group, sender);
-    is_converged &= transfer_leadership(view, group, planned.front(), sender);
+    if (group.leader.node != planned.front()) transfers.push_back({&group, planned.front()});
   }
-  is_converged &= changes.empty();
+  is_converged &= changes.empty() && transfers.empty();
+  transfer_leaderships(view, transfers, lagging_nodes, sender);
   change_memberships(view, std::move(changes), sender);
   return is_converged;
 }

@@ -290,6 +290,18 @@ TEST_F(ControllerTest, ReloadThatAnInstanceCannotLoadChangesNothing) {
 }
 
 // CHAINKEEPER_TEST_NODES=1000 prints the figures in docs/deployment.md.
+TEST(LargeClusterTest, BoundsTheReportsPerSecondAndStillNoticesADeath) {
+  MemoryCluster cluster(20ms);
+  const std::vector<NodeId> instances = cluster.add_instances(700);
+  cluster.run_for(1s);
+  cluster.report_count = 0;
+  cluster.kill_node(instances[0]);
+  cluster.run_for(4s);
+  EXPECT_LE(cluster.report_count, 4000);
+  EXPECT_EQ(std::ranges::count(cluster.fetch_status().nodes, NodeState::kDead, &NodeStatus::state),
+            1);
+}
+
 TEST(LargeClusterTest, ConvergesAndRepairsWithLinearMessages) {
   const char* setting = std::getenv("CHAINKEEPER_TEST_NODES");
   const std::size_t node_count = setting == nullptr ? 60 : std::stoul(setting);
@@ -303,8 +315,10 @@ TEST(LargeClusterTest, ConvergesAndRepairsWithLinearMessages) {
 
   const auto measure_load = [&](const char* phase) {
     cluster.controller_cpu_time = {};
-    cluster.run_for(4s);
-    fmt::print("{}: the controller used {:.3f} cores\n", phase, cluster.controller_cpu_time / 4.0s);
+    cluster.report_count = 0;
+    cluster.run_for(6s);
+    fmt::print("{}: the controller used {:.3f} cores, and got {} reports/s\n", phase,
+               cluster.controller_cpu_time / 6.0s, cluster.report_count / 6);
   };
   measure_load("idle");
   cluster.kill_node(stores[0]);

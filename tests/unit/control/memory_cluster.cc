@@ -6,6 +6,7 @@
 
 #include "chainkeeper/program.h"
 #include "control/controller_client.h"
+#include "edge/cluster_client.h"
 #include "instance/instance_node.h"
 #include "store/store_node.h"
 
@@ -53,6 +54,7 @@ struct MemoryCluster::Endpoint final : Transport {
     std::vector<std::uint8_t>& bytes = cluster.deliveries_.emplace_back(Delivery{id, to}).bytes;
     message.visit_parts(
         [&](ByteView part) { bytes.insert(bytes.end(), part.begin(), part.end()); });
+    if (static_cast<MessageType>(bytes[0]) == NodeReport::kType) ++cluster.report_count;
     if (id != cluster.controller_id_ || to == cluster.client_->id) return;
     ++cluster.command_counts[static_cast<MessageType>(bytes[0])];
     cluster.max_command_byte_count = std::max(cluster.max_command_byte_count, bytes.size());
@@ -103,6 +105,26 @@ void MemoryCluster::set_paused(const NodeId& id, bool is_paused) {
 
 void MemoryCluster::set_load(const NodeId& id, double load) {
   endpoints_[id.address.ip]->load = load;
+}
+
+// The packets are malformed, and count as load like any others.
+void MemoryCluster::start_traffic(const ClusterStatus& status, std::vector<int> packet_counts) {
+  ClusterAccess access{*status.layout};
+  for (const GroupStatus& group : status.groups)
+    access.routes.push_back({group.group, group.voters});
+  Endpoint& endpoint = add_endpoint();
+  auto client = std::make_unique<ClusterClient>(endpoint, access);
+  EdgeClient& edge = client->get_edge();
+  edge.set_outcome_handler([](std::uint32_t, const Outcome&) {});
+  endpoint.node = std::move(client);
+  send_packets_ = [&edge, packet_counts = std::move(packet_counts)] {
+    for (std::uint32_t partition = 0; partition < packet_counts.size(); ++partition) {
+      for (int count = 0; count < packet_counts[partition]; ++count) {
+        edge.submit_record(partition, {RecordKind::kOutboundPacket, {}, get_text_bytes("packet")});
+      }
+    }
+    edge.flush();
+  };
 }
 
 void MemoryCluster::replace_controller() {
@@ -173,6 +195,7 @@ std::vector<NodeId> MemoryCluster::add_nodes(const std::string& role, std::size_
 
 void MemoryCluster::run_step() {
   now_ += step_;
+  if (send_packets_) send_packets_();
   if (unsaved_spec_ && is_storage_available) {
     stored_spec = std::exchange(unsaved_spec_, std::nullopt);
     controller_->handle_saved_spec();

@@ -30,6 +30,8 @@ class MemoryCluster final : private ControllerStorage {
   void set_paused(const NodeId& id, bool is_paused);
   // Sets the busy share that the node's transport measures.
   void set_load(const NodeId& id, double load);
+  // Starts an edge that sends `packet_counts[partition]` packets in each step.
+  void start_traffic(const ClusterStatus& status, std::vector<int> packet_counts);
   // Kills the controller, and elects a new one that reads `stored_spec`.
   void replace_controller();
   const NodeId& get_controller_id() const { return controller_id_; }
@@ -48,6 +50,7 @@ class MemoryCluster final : private ControllerStorage {
   // Of the controller's messages.
   std::map<MessageType, int> command_counts;
   std::size_t max_command_byte_count = 0;
+  int report_count = 0;
   Duration controller_cpu_time{};
 
  private:
@@ -73,6 +76,7 @@ class MemoryCluster final : private ControllerStorage {
   std::vector<Delivery> deliveries_;
   std::map<std::string, std::size_t> name_counts_;
   Endpoint* client_ = nullptr;
+  std::function<void()> send_packets_;
   std::optional<ControlReply> reply_;
   NodeId controller_id_;
   Controller* controller_ = nullptr;
