@@ -2,12 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
+#include <future>
 #include <thread>
 
 #include <spdlog/spdlog.h>
 
 #include "bench/coordinator.h"
-#include "bench/rate_search.h"
 #include "control/cluster_lookup.h"
 #include "control/controller_client.h"
 #include "traffic/progress_printer.h"
@@ -15,7 +16,12 @@
 namespace chainkeeper::bench {
 namespace {
 
-constexpr double kInitialRatePerNode = 2'000;
+// The search takes small steps once the p99 latency is above this share of the limit.
+constexpr double kNearLimitShare = 0.6;
+constexpr double kLargeStepFactor = 1.2;
+constexpr double kSmallStepFactor = 1.06;
+// One stall of a machine can fail a trial far below the highest rate.
+constexpr int kMaxConsecutiveFailureCount = 2;
 constexpr Duration kStatusTimeout = 60s;
 
 double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
@@ -36,12 +42,13 @@ std::uint64_t sum_increases(const ClusterStatus& before, const ClusterStatus& af
   return sum;
 }
 
-std::vector<std::uint64_t> count_operations_by_group(const ClusterStatus& before,
-                                                     const ClusterStatus& after) {
+std::vector<std::uint64_t> list_group_increases(const ClusterStatus& before,
+                                                const ClusterStatus& after,
+                                                std::uint64_t GroupStatus::*counter) {
   std::vector<std::uint64_t> counts;
   for (std::size_t index = 0; index < after.groups.size(); ++index) {
-    const std::uint64_t count = after.groups[index].shared_operation_count;
-    counts.push_back(count - std::min(count, before.groups.at(index).shared_operation_count));
+    const std::uint64_t count = after.groups[index].*counter;
+    counts.push_back(count - std::min(count, before.groups.at(index).*counter));
   }
   return counts;
 }
@@ -49,11 +56,19 @@ std::vector<std::uint64_t> count_operations_by_group(const ClusterStatus& before
 Json describe_late_seconds(const TrialResult& result) {
   Json seconds = Json::array();
   for (std::size_t index = 0; index < result.late_seconds.size(); ++index) {
-    const LateSecond& late = result.late_seconds[index];
-    if (late.packet_count == 0) continue;
+    LatePackets total;
+    Json partitions = Json::array();
+    for (const auto& [partition, late] : result.late_seconds[index]) {
+      total.merge(late);
+      partitions.push_back({{"partition", partition},
+                            {"packets", late.packet_count},
+                            {"max_latency_us", late.max_latency / 1us}});
+    }
+    if (total.packet_count == 0) continue;
     seconds.push_back({{"second", index},
-                       {"packets", late.packet_count},
-                       {"max_latency_us", late.max_latency / 1us}});
+                       {"packets", total.packet_count},
+                       {"max_latency_us", total.max_latency / 1us},
+                       {"partitions", std::move(partitions)}});
   }
   return seconds;
 }
@@ -103,36 +118,63 @@ class CoordinatedSession {
 
   void measure() {
     Report& report = result_.report;
-    if (options_.rates.empty()) {
-      search_rate(kInitialRatePerNode * options_.node_count, options_.duration,
-                  std::bind_front(&CoordinatedSession::measure_trial, this));
-      if (report.measurement.result.meets_limit()) {
-        report.highest_rate = report.measurement.plan.packets_per_second;
-      }
-    }
-    for (const double rate : options_.rates) {
+    for (const double& rate : options_.rates) {
       coordinator_.run_trial({rate, kWarmUpDuration});
-      measure_trial({rate, options_.duration});
+      const Scenario scenario =
+          &rate == &options_.rates.back() ? options_.scenario : Scenario::kNone;
+      report.measurement = measure_trial({rate, options_.duration}, scenario);
     }
+    if (options_.search_start_rate > 0) search_highest_rate();
     report.totals = coordinator_.get_totals();
     report.flow_count = coordinator_.get_established_flow_count();
   }
 
-  // Returns whether the trial met the limit.
-  bool measure_trial(const TrialPlan& plan) {
+  // It only climbs, because an overloaded cluster takes a while to recover.
+  void search_highest_rate() {
+    Report& report = result_.report;
+    double rate = options_.search_start_rate;
+    coordinator_.run_trial({rate, kWarmUpDuration});
+    for (int failure_count = 0; failure_count < kMaxConsecutiveFailureCount;) {
+      const Measurement measurement =
+          measure_trial({rate, options_.search_duration}, Scenario::kNone);
+      const TrialResult& result = measurement.result;
+      failure_count = result.meets_limit() ? 0 : failure_count + 1;
+      if (result.meets_limit() || !report.highest_rate) report.measurement = measurement;
+      if (result.meets_limit()) report.highest_rate = rate;
+      const bool is_near_limit =
+          result.traffic.latency.get_quantile(0.99) > kNearLimitShare * options_.latency_limit;
+      rate = std::ceil(rate * (is_near_limit ? kSmallStepFactor : kLargeStepFactor));
+    }
+  }
+
+  Measurement measure_trial(const TrialPlan& plan, Scenario scenario) {
     const ClusterStatus before = fetch_status();
     const Time start_time(std::chrono::system_clock::now());
     spdlog::info("starting a trial at {:.0f} packets/s", plan.packets_per_second);
-    Measurement& measurement = result_.report.measurement = {plan, coordinator_.run_trial(plan)};
+    std::future<void> scenario_task;
+    if (scenario != Scenario::kNone) {
+      scenario_task = std::async(std::launch::async, run_scenario, scenario,
+                                 options_.scenario_packet_count, options_.etcd, plan.duration);
+    }
+    Measurement measurement{plan, coordinator_.run_trial(plan)};
+    if (scenario_task.valid()) scenario_task.get();
     const TrialResult& result = measurement.result;
     print_trial(plan, result);
+
     const ClusterStatus after = fetch_status();
     NodeCounters& counters = measurement.cluster.reports.emplace_back().counters;
     for (const auto counter : kSummedCounters) {
       counters.*counter = sum_increases(before, after, counter);
     }
-    const std::vector<std::uint64_t> operation_counts = count_operations_by_group(before, after);
+    const auto operation_counts =
+        list_group_increases(before, after, &GroupStatus::shared_operation_count);
     for (const std::uint64_t count : operation_counts) measurement.shared_operation_count += count;
+    for (const std::uint64_t count :
+         list_group_increases(before, after, &GroupStatus::suppressed_operation_count)) {
+      measurement.suppressed_operation_count += count;
+    }
+    result_.scenario_error += check_scenario(scenario, options_.scenario_packet_count, counters,
+                                             measurement.suppressed_operation_count);
 
     Json& trial = result_.trials.emplace_back(make_traffic_summary(chain_, result.traffic));
     trial.update({{"start_time", format_time(start_time)},
@@ -140,10 +182,11 @@ class CoordinatedSession {
                   {"meets_limit", result.meets_limit()},
                   {"instance_failovers", counters.instance_failover_count},
                   {"leader_failovers", counters.leader_failover_count},
+                  {"instance_moves", counters.instance_move_count},
                   {"busiest_shard_operations_per_second",
                    std::ranges::max(operation_counts) / to_seconds(result.traffic.duration)},
                   {"late_seconds", describe_late_seconds(result)}});
-    return result.meets_limit();
+    return measurement;
   }
 
   void verify() {

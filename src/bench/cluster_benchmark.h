@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "bench/cluster_scenario.h"
 #include "bench/report.h"
 #include "bench/traffic_model.h"
 #include "control/etcd_client.h"
@@ -16,8 +17,12 @@ struct ClusterBenchmarkOptions {
   SocketAddress address;  // Generators and store nodes reach the coordinator there.
   std::uint32_t node_count = 0;
   std::uint32_t generator_count = 0;
-  std::vector<double> rates;  // One trial each. Empty: search for the highest rate.
+  std::vector<double> rates;  // One trial each.
   Duration duration{};
+  Scenario scenario = Scenario::kNone;  // In the last of those trials.
+  std::uint64_t scenario_packet_count = 0;
+  double search_start_rate = 0;  // If not 0, a search for the highest rate follows those trials.
+  Duration search_duration{};    // Of each trial of the search.
   Duration latency_limit{};
   Duration flush_interval{};
   Duration start_timeout{};  // For the nodes and for the generators.
@@ -27,6 +32,7 @@ struct ClusterReport {
   Report report;
   Duration start_duration{};  // From the last node's first report until the cluster was ready.
   Json trials = Json::array();
+  std::string scenario_error;  // Empty if its condition arose.
 };
 
 // Creates a cluster from running nodes that belong to none, loads it from remote generators, and

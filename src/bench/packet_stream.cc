@@ -277,7 +277,10 @@ void PacketStream::plan_data_train() {
     train_.add_data(flow, model_.shapes[(bits >> 32U) % model_.shapes.size()],
                     PayloadPool::choose_offset(bits));
   }
-  if (train_bits >> 48U < flow.end_probability) plan_new_flow(flow_index);
+  if (train_bits >> 48U < flow.end_probability &&
+      !(model_.options.keeps_translated_flows && needs_translation(flow))) {
+    plan_new_flow(flow_index);
+  }
 }
 
 // Plans two segments that each carry half of a signature, if the IDS will inspect them.

@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 // A sender that is behind receives outcomes after this many packets of each partition.
 constexpr std::uint32_t kMaxBurstPacketCount = 512;
 constexpr std::uint64_t kClosedLoopPendingCount = 2048;
+// All partitions share the shards, whose queues must stay short in a large cluster too.
+constexpr std::uint64_t kClosedLoopClusterPendingCount = 131'072;
 // The packets that are not queued this long after the end of a trial count as lost.
 constexpr Duration kGracePeriod = 2s;
 constexpr Duration kOutcomeTimeout = 60s;
@@ -38,8 +40,10 @@ Sender::Sender(const ClusterAccess& access, const SenderOptions& options,
 
 TrialResult Sender::run_closed_loop(TrialControl& control) {
   begin_trial(control);
+  const std::uint64_t max_pending_count = std::min(
+      kClosedLoopPendingCount, kClosedLoopClusterPendingCount / partitions_by_index_.size());
   while (!has_sent_all() && !control.is_aborted) {
-    const bool has_more = send_packets(control.end, kClosedLoopPendingCount);
+    const bool has_more = send_packets(control.end, max_pending_count);
     receive_outcomes(has_more ? 0ms : 1ms);
   }
   return finish_trial();
@@ -102,7 +106,7 @@ void Sender::handle_outcome(std::uint32_t partition, const Outcome& outcome) {
       (datagram_time_ - control_->wall_start) - (outcome.time - control_->start);
   result_.traffic.add_outcome(outcome, /*ip_byte_count=*/0, latency);  // The streams count bytes.
   if (latency > latency_limit_) {
-    result_.add_late_packet(outcome.time - control_->start, latency);
+    result_.add_late_packet(partition, outcome.time - control_->start, latency);
     ++unreported_late_count_;
   }
 }

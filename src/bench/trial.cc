@@ -11,18 +11,17 @@ double to_milliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
 }
 
-void add_late_second(std::vector<LateSecond>& seconds, std::size_t index, const LateSecond& late) {
+LateSecond& get_or_add_second(std::vector<LateSecond>& seconds, std::size_t index) {
   if (index >= seconds.size()) seconds.resize(index + 1);
-  seconds[index].packet_count += late.packet_count;
-  seconds[index].max_latency = std::max(seconds[index].max_latency, late.max_latency);
+  return seconds[index];
 }
 
 }  // namespace
 
-void TrialResult::add_late_packet(Duration offset, Duration latency) {
+void TrialResult::add_late_packet(std::uint32_t partition, Duration offset, Duration latency) {
   ++late_count;
-  add_late_second(late_seconds, std::max(offset, Duration::zero()) / std::chrono::seconds{1},
-                  {1, latency});
+  const std::size_t index = std::max(offset, Duration::zero()) / std::chrono::seconds{1};
+  get_or_add_second(late_seconds, index)[partition].merge({1, latency});
 }
 
 void TrialResult::set_sent(const StreamCounters& counters, std::uint64_t unsent_count) {
@@ -37,7 +36,9 @@ void TrialResult::merge(const TrialResult& other) {
   traffic.merge(other.traffic);
   late_count += other.late_count;
   for (std::size_t index = 0; index < other.late_seconds.size(); ++index) {
-    add_late_second(late_seconds, index, other.late_seconds[index]);
+    for (const auto& [partition, late] : other.late_seconds[index]) {
+      get_or_add_second(late_seconds, index)[partition].merge(late);
+    }
   }
 }
 

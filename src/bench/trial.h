@@ -1,8 +1,10 @@
 // A trial: traffic at one rate, until every packet has its outcome.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "bench/packet_stream.h"
@@ -23,11 +25,18 @@ struct TrialPlan {
   bool stops_on_failure = false;  // Ends the trial once it can no longer meet the limit.
 };
 
-// The late packets that were due in one second of a trial.
-struct LateSecond {
+struct LatePackets {
   std::uint64_t packet_count = 0;
   Duration max_latency{};
+
+  void merge(const LatePackets& other) {
+    packet_count += other.packet_count;
+    max_latency = std::max(max_latency, other.max_latency);
+  }
 };
+
+// The late packets that were due in one second of a trial, by partition.
+using LateSecond = std::map<std::uint32_t, LatePackets>;
 
 struct TrialResult {
   StreamCounters sent;
@@ -38,7 +47,7 @@ struct TrialResult {
   std::vector<LateSecond> late_seconds;  // Up to the last second that has a late packet.
 
   // `offset` is the time from the start of the trial at which the packet was due.
-  void add_late_packet(Duration offset, Duration latency);
+  void add_late_packet(std::uint32_t partition, Duration offset, Duration latency);
 
   // Sets `sent`, and the totals that follow from it, once every packet has its outcome.
   void set_sent(const StreamCounters& counters, std::uint64_t unsent_count);

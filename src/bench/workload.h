@@ -43,6 +43,9 @@ struct TrafficOptions {
   Workload workload = Workload::kOperator;
   std::uint64_t flow_count = 0;
   std::uint64_t seed = 1;
+  // Only flows that need no translation end. No packet then waits for the outcome of another, so a
+  // backlog can grow while commits are withheld.
+  bool keeps_translated_flows = false;
 };
 
 }  // namespace chainkeeper::bench

@@ -15,14 +15,22 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr double kSearchStartRatePerNode = 2'000;
+constexpr std::uint64_t kScaleOutPacketCount = 50'000;
+constexpr std::uint64_t kLongReplayPacketCount = 1'000'000;
+
 struct CoordinatorFlags {
   ClusterOptions cluster;
   WorkloadFlags workload;
   std::uint32_t partition_count = 0;
   std::uint32_t shard_count = 1;
   std::vector<std::string> instance_counts;
-  bench::ClusterBenchmarkOptions benchmark{
-      .duration = 20s, .latency_limit = 50ms, .flush_interval = 2ms, .start_timeout = 300s};
+  std::string scenario;
+  bench::ClusterBenchmarkOptions benchmark{.duration = 20s,
+                                           .search_duration = 20s,
+                                           .latency_limit = 50ms,
+                                           .flush_interval = 2ms,
+                                           .start_timeout = 300s};
 };
 
 void check_flags(const CoordinatorFlags& flags) {
@@ -31,14 +39,31 @@ void check_flags(const CoordinatorFlags& flags) {
   check_range("--shards", flags.shard_count, 1, 64);
   check_range("--generators", options.generator_count, 1, flags.partition_count);
   for (const double rate : options.rates) check_range("--rate", rate, 1, 1e9);
-  if (options.duration < 10ms || options.duration > 24h) {
-    throw InputError("--duration: expected 10ms to 24h");
+  check_range("--search-from", options.search_start_rate, 0, 1e9);
+  for (const auto& [name, duration] : {std::pair{"--duration", options.duration},
+                                       {"--search-duration", options.search_duration}}) {
+    if (duration < 10ms || duration > 24h)
+      throw InputError(fmt::format("{}: expected 10ms to 24h", name));
   }
+  if (!flags.scenario.empty() && options.rates.empty()) throw InputError("--scenario needs --rate");
   if (options.flush_interval < 1us || options.flush_interval > 100ms) {
     throw InputError("--flush-interval: expected 1us to 100ms");
   }
   if (options.address.ip == 0 || options.address.port == 0) {
     throw InputError("--listen: expected an address and a port that the generators can reach");
+  }
+}
+
+void apply_defaults(CoordinatorFlags& flags) {
+  bench::ClusterBenchmarkOptions& options = flags.benchmark;
+  if (options.rates.empty() && options.search_start_rate == 0) {
+    options.search_start_rate = kSearchStartRatePerNode * options.node_count;
+  }
+  options.scenario = bench::parse_scenario(flags.scenario);
+  if (options.scenario_packet_count == 0) {
+    options.scenario_packet_count = options.scenario == bench::Scenario::kScaleOut
+                                        ? kScaleOutPacketCount
+                                        : kLongReplayPacketCount;
   }
 }
 
@@ -62,22 +87,24 @@ LoadedChain load_builtin_chain(const CoordinatorFlags& flags, const bench::Traff
 
 int run_coordinator(CoordinatorFlags& flags, const FunctionRegistry& registry) {
   check_flags(flags);
-  const bench::TrafficOptions traffic = make_traffic_options(
+  apply_defaults(flags);
+  bench::TrafficOptions traffic = make_traffic_options(
       flags.workload, bench::get_default_flow_count(bench::parse_workload(flags.workload.name)));
+  traffic.keeps_translated_flows = flags.benchmark.scenario != bench::Scenario::kNone;
   const LoadedChain chain = load_builtin_chain(flags, traffic, registry);
   flags.benchmark.etcd = get_etcd_endpoints(flags.cluster);
   const bench::TrafficModel model(traffic, chain.config.plan);
   const bench::ClusterReport result = bench::run_cluster_benchmark(chain, model, flags.benchmark);
 
   std::vector<std::string> errors = bench::check_expected_counts(chain, result.report);
+  if (!result.scenario_error.empty()) errors.push_back(result.scenario_error);
   if (const auto violation = result.report.verification.value_or(VerificationResult{}).violation) {
     errors.insert(errors.begin(), *violation);
   }
   for (const std::string& error : errors) fmt::print(stderr, "error: {}\n", error);
   Json summary = bench::make_report_summary(chain, traffic, result.report);
   // The coordinator cannot see the processes of other machines.
-  for (const char* key :
-       {"cpu_seconds", "packets_per_core_second", "duplicate_operations_suppressed"}) {
+  for (const char* key : {"cpu_seconds", "packets_per_core_second"}) {
     summary.erase(key);
   }
   summary["ready_seconds"] = std::chrono::duration<double>(result.start_duration).count();
@@ -107,9 +134,18 @@ void add_coordinator_command(Command& program, const FunctionRegistry& registry)
                      "Shards of the scan detector and of the rate limiter; default 1");
   add_workload_options(command, flags.workload, "4000000, or 1000000 for `shared`");
   command.add_option("--rate PPS", options.rates,
-                     "Packets per second of one trial; may be repeated; default: search for the "
-                     "highest rate with no loss and a p99 latency within --latency-limit");
-  command.add_option("--duration TIME", options.duration, "Length of a trial; default 20s");
+                     "Packets per second of one trial; may be repeated");
+  command.add_option("--duration TIME", options.duration, "Length of such a trial; default 20s");
+  command.add_option("--scenario NAME", flags.scenario,
+                     "Run `scale-out` or `long-replay` in the last --rate trial; the nodes need "
+                     "--allow-fault-injection");
+  command.add_option("--scenario-packets N", options.scenario_packet_count,
+                     "Packets that must be in flight; default 50000, or 1000000 for `long-replay`");
+  command.add_option("--search-from PPS", options.search_start_rate,
+                     "After those trials, climb from this rate to the highest with no loss and a "
+                     "p99 latency within --latency-limit; default without --rate: 2000 per node");
+  command.add_option("--search-duration TIME", options.search_duration,
+                     "Length of a trial of the search; default 20s");
   command.add_option("--latency-limit TIME", options.latency_limit,
                      "A packet with a longer latency is late; default 50ms");
   command.add_option("--flush-interval TIME", options.flush_interval,

@@ -56,6 +56,7 @@ struct GroupStatus {
   bool shares_failure_domain = false;
   std::uint64_t state_byte_count = 0;
   std::uint64_t shared_operation_count = 0;
+  std::uint64_t suppressed_operation_count = 0;
   std::optional<PartitionReport> partition;
   bool is_flushed = false;  // Its leader is at the cluster's pause epoch, with nothing in flight.
 };

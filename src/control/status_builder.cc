@@ -34,6 +34,7 @@ GroupStatus describe_group(const ClusterView& view, const GroupView& group) {
     status.shares_failure_domain = shares_failure_domain(view, report->voters);
     status.state_byte_count = report->state_byte_count;
     status.shared_operation_count = report->shared_operation_count;
+    status.suppressed_operation_count = report->suppressed_operation_count;
     status.partition = report->partition;
     status.is_flushed = group.is_flushed_at(view.spec.pause_epoch);
   }

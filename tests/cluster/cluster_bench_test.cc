@@ -14,22 +14,25 @@ class ClusterBenchTest : public RunFixture {
     const std::string etcd_flag = "--etcd=" + to_string(etcd_.get_address());
     nodes_.emplace_back(std::vector<std::string>{"controller", etcd_flag});
     for (int index = 0; index < 3; ++index) {
-      nodes_.emplace_back(std::vector<std::string>{"store", etcd_flag});
+      nodes_.emplace_back(std::vector<std::string>{"store", etcd_flag, "--allow-fault-injection"});
     }
-    for (int index = 0; index < 4; ++index) {
-      nodes_.emplace_back(std::vector<std::string>{"instance", etcd_flag});
+    for (int index = 0; index < 6; ++index) {
+      nodes_.emplace_back(
+          std::vector<std::string>{"instance", etcd_flag, "--allow-fault-injection"});
     }
   }
 
-  ProgramResult run_benchmark() {
+  ProgramResult run_benchmark(std::vector<std::string> flags) {
     const std::string address = to_string(LocalEtcd().get_address());  // Any free port.
     for (int index = 0; index < 2; ++index) {
       generators.emplace_back(
           std::vector<std::string>{"bench-generator", "--coordinator", address});
     }
-    return run_program({"bench-cluster", "--etcd", to_string(etcd_.get_address()), "--listen",
-                        address, "--nodes=7", "--generators=2", "--partitions=5", "--instances=1",
-                        "--flows=5000", "--rate=2000", "--rate=8000", "--duration=1s"});
+    flags.insert(flags.begin(),
+                 {"bench-cluster", "--etcd", to_string(etcd_.get_address()), "--listen", address,
+                  "--nodes=9", "--generators=2", "--partitions=5", "--instances=1",
+                  "--instances=scan_detector=2", "--flows=5000"});
+    return run_program(flags);
   }
 
   std::list<RunningProgram> generators;
@@ -41,7 +44,7 @@ class ClusterBenchTest : public RunFixture {
 };
 
 TEST_F(ClusterBenchTest, VerifiesTheTrialsOfSeveralGenerators) {
-  const ProgramResult result = run_benchmark();
+  const ProgramResult result = run_benchmark({"--rate=2000", "--rate=8000", "--duration=1s"});
 
   ASSERT_EQ(result.exit_status, 0) << result.standard_error;
   Json summary = Json::parse(result.standard_output);
@@ -51,6 +54,32 @@ TEST_F(ClusterBenchTest, VerifiesTheTrialsOfSeveralGenerators) {
   EXPECT_NEAR(summary["trials"][0]["packets"]["offered"], 2000, 10);
   EXPECT_NEAR(summary["trials"][1]["packets"]["offered"], 8000, 10);
   for (RunningProgram& generator : generators) EXPECT_EQ(generator.wait_for_exit().exit_status, 0);
+}
+
+TEST_F(ClusterBenchTest, ScalesOutWithPacketsInFlight) {
+  const ProgramResult result = run_benchmark(
+      {"--rate=4000", "--duration=8s", "--scenario=scale-out", "--scenario-packets=1000"});
+
+  ASSERT_EQ(result.exit_status, 0) << result.standard_error;
+  EXPECT_GE(Json::parse(result.standard_output)["moved_packets_in_flight"], 1000);
+}
+
+TEST_F(ClusterBenchTest, ReplaysThePacketsOfASilentInstance) {
+  const ProgramResult result = run_benchmark(
+      {"--rate=4000", "--duration=6s", "--scenario=long-replay", "--scenario-packets=2000"});
+
+  ASSERT_EQ(result.exit_status, 0) << result.standard_error;
+  const Json summary = Json::parse(result.standard_output);
+  EXPECT_GE(summary["replayed_packets"], 2000);
+  EXPECT_GT(summary["duplicate_operations_suppressed"], 0);
+}
+
+TEST_F(ClusterBenchTest, FailsIfTheScenarioLacksItsPackets) {
+  const ProgramResult result =
+      run_benchmark({"--rate=1000", "--duration=1s", "--scenario=long-replay"});
+
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_NE(result.standard_error.find("1000000 packets were in flight"), std::string::npos);
 }
 
 TEST(ClusterBenchFlagsTest, RefusesMoreGeneratorsThanPartitions) {

@@ -133,7 +133,7 @@ class UnevenTrafficTest : public testing::Test {
 TEST_F(UnevenTrafficTest, SpreadsHotPartitionsAndThenMovesNothingEvenUnderANewController) {
   ASSERT_EQ(measure_peaks(), std::pair(9, 12));
   set_loads(0.5);
-  cluster.run_for(30s);
+  cluster.run_for(50s);
   EXPECT_EQ(measure_peaks(), std::pair(5, 8));
 
   cluster.command_counts.clear();

@@ -1,0 +1,138 @@
+#include "bench/cluster_scenario.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "control/controller_client.h"
+
+namespace chainkeeper::bench {
+namespace {
+
+// Covers the TCP and key handshakes on a slow network.
+constexpr Duration kDeliveryTime = 500ms;
+constexpr Duration kIsolationDuration = std::chrono::hours{24};
+
+std::uint8_t find_function_index(const ClusterStatus& status, std::string_view name) {
+  const std::vector<FunctionConfig>& functions = status.layout->functions;
+  const auto found = std::ranges::find(functions, name, &FunctionConfig::name);
+  if (found == functions.end()) throw InputError(fmt::format("the workload has no {}", name));
+  return found - functions.begin();
+}
+
+// Returns the uncommitted packets that `instance` has received, or all instances if it is empty.
+std::uint64_t count_pending_packets(const ClusterStatus& status, std::size_t function,
+                                    const NodeId& instance = {}) {
+  std::uint64_t count = 0;
+  for (const GroupStatus& group : status.groups) {
+    if (!group.partition || function >= group.partition->stages.size()) continue;
+    const StageReport& stage = group.partition->stages[function];
+    if (instance.is_empty() || stage.active_instance == instance) {
+      count += stage.pending_record_count;
+    }
+  }
+  return count;
+}
+
+class ScenarioRunner {
+ public:
+  ScenarioRunner(const EtcdEndpoints& etcd, Duration timeout)
+      : client_(etcd, timeout),
+        transport_(find_source_address(etcd.front().address)),
+        status_(client_.fetch_status()) {
+    withhold_commits(timeout);
+  }
+
+  void scale_out(std::uint64_t packet_count) {
+    const std::uint8_t function = find_function_index(status_, "ids");
+    const std::uint32_t old_count = status_.functions[function].instance_count;
+    const std::uint32_t added_count = (old_count + 3) / 4;
+    // The partitions that move can be lighter than the mean, so it waits for a quarter more.
+    const std::uint64_t total_count =
+        packet_count * (old_count + added_count) / added_count * 5 / 4;
+    client_.wait_for_status(
+        [&](const ClusterStatus& status) {
+          return count_pending_packets(status, function) >= total_count;
+        },
+        fmt::format("{} packets were in flight", total_count));
+    spdlog::info("scaling the IDS from {} to {} instances", old_count, old_count + added_count);
+    client_.send_request(ScaleRequest{function, old_count + added_count});
+    client_.wait_for_status(
+        [&](const ClusterStatus& status) {
+          const FunctionStatus& ids = status.functions[function];
+          return ids.is_converged && ids.placement.instances.size() == old_count + added_count;
+        },
+        fmt::format("{} spare instances had taken their partitions", added_count));
+  }
+
+  void silence_instance(std::uint64_t packet_count) {
+    const std::uint8_t function = find_function_index(status_, "scan_detector");
+    const NodeId instance = status_.functions[function].placement.partitions.front().active;
+    client_.wait_for_status(
+        [&](const ClusterStatus& status) {
+          return count_pending_packets(status, function, instance) >= packet_count;
+        },
+        fmt::format("{} packets were in flight at one instance", packet_count));
+    spdlog::info("cutting off the scan detector at {}", to_string(instance.address));
+    transport_.send_message(instance, InjectIsolation{kIsolationDuration});
+    deliver_messages();
+    client_.wait_for_status(
+        [&](const ClusterStatus& status) {
+          return count_pending_packets(status, function, instance) == 0;
+        },
+        "the standbys had taken over");
+  }
+
+  void withhold_commits(Duration duration) {
+    for (const NodeStatus& node : status_.nodes) {
+      if (node.role == NodeRole::kStore)
+        transport_.send_message(node.id, WithholdCommits{duration});
+    }
+    deliver_messages();
+  }
+
+ private:
+  void deliver_messages() {
+    MessageReceiver receiver([](const NodeId&, ByteView) {});
+    const MonotonicTime end_time = get_monotonic_time() + kDeliveryTime;
+    while (get_monotonic_time() < end_time) transport_.run_once(receiver, 10ms);
+  }
+
+  ControllerClient client_;
+  SocketTransport transport_;
+  ClusterStatus status_;  // From before the scenario.
+};
+
+}  // namespace
+
+Scenario parse_scenario(std::string_view name) {
+  if (name.empty()) return Scenario::kNone;
+  if (name == "scale-out") return Scenario::kScaleOut;
+  if (name == "long-replay") return Scenario::kLongReplay;
+  throw InputError(fmt::format("--scenario: expected scale-out or long-replay, got \"{}\"", name));
+}
+
+void run_scenario(Scenario scenario, std::uint64_t packet_count, const EtcdEndpoints& etcd,
+                  Duration timeout) {
+  ScenarioRunner runner(etcd, timeout);
+  if (scenario == Scenario::kScaleOut) runner.scale_out(packet_count);
+  if (scenario == Scenario::kLongReplay) runner.silence_instance(packet_count);
+  runner.withhold_commits(0s);
+}
+
+std::string check_scenario(Scenario scenario, std::uint64_t packet_count,
+                           const NodeCounters& counters, std::uint64_t suppressed_operation_count) {
+  if (scenario == Scenario::kScaleOut && counters.moved_record_count < packet_count) {
+    return fmt::format("{} packets were in flight during the move, expected at least {}",
+                       counters.moved_record_count, packet_count);
+  }
+  if (scenario == Scenario::kLongReplay &&
+      (counters.replayed_record_count < packet_count || suppressed_operation_count == 0)) {
+    return fmt::format(
+        "{} packets were replayed and {} operations suppressed, expected at least {} and 1",
+        counters.replayed_record_count, suppressed_operation_count, packet_count);
+  }
+  return {};
+}
+
+}  // namespace chainkeeper::bench

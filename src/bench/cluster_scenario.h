@@ -1,0 +1,32 @@
+// The operator's scenarios, on a cluster of separate machines that carries traffic.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "control/cluster_status.h"
+#include "control/etcd_client.h"
+
+namespace chainkeeper::bench {
+
+enum class Scenario : std::uint8_t {
+  kNone,
+  kScaleOut,    // A quarter more IDS instances take a fifth of the partitions.
+  kLongReplay,  // A scan detector instance goes silent for good.
+};
+
+// Throws InputError.
+Scenario parse_scenario(std::string_view name);
+
+// Withholds commits until `packet_count` packets are in flight at the instances that lose their
+// partitions, and then causes the event. The nodes must allow fault injection. Throws
+// std::runtime_error if that takes longer than `timeout`.
+void run_scenario(Scenario scenario, std::uint64_t packet_count, const EtcdEndpoints& etcd,
+                  Duration timeout);
+
+// Returns why the increases of the counters do not show the scenario, or nothing if they do.
+std::string check_scenario(Scenario scenario, std::uint64_t packet_count,
+                           const NodeCounters& counters, std::uint64_t suppressed_operation_count);
+
+}  // namespace chainkeeper::bench
