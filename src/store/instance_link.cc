@@ -6,6 +6,9 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kProbeInterval = 20ms;
+// A standby has one probe in flight, or an answer would be compared with a later probe's
+// checkpoint.
+constexpr Duration kStandbyProbeTimeout = 100ms;
 constexpr Duration kIdleProbeInterval = 500ms;
 // A new leader waits this long for a preferred instance before it uses one that answered sooner.
 constexpr Duration kFirstPositionTimeout = 10ms;
@@ -234,7 +237,9 @@ MonotonicTime InstanceLink::send_probe_if_due(BatchIndex accepted_batch) {
     const bool is_idle = is_warm() && !awaits_position_ && (is_active_ || is_caught_up_) &&
                          finished_ >= std::max(checkpoint.batch, dispatched_) &&
                          (!is_active_ || accepted_batch >= dispatched_);
-    const MonotonicTime due_time = last_time + (is_idle ? kIdleProbeInterval : kProbeInterval);
+    const bool awaits_standby = is_warm() && !is_active_ && awaits_position_;
+    const Duration busy_interval = awaits_standby ? kStandbyProbeTimeout : kProbeInterval;
+    const MonotonicTime due_time = last_time + (is_idle ? kIdleProbeInterval : busy_interval);
     if (now < due_time) return due_time;
   }
   if (is_warm()) send_deltas();
