@@ -16,9 +16,7 @@
 namespace chainkeeper::bench {
 namespace {
 
-// The search takes small steps once the p99 latency is above this share of the limit.
-constexpr double kNearLimitShare = 0.6;
-constexpr double kLargeStepFactor = 1.2;
+constexpr double kLargeStepFactor = 1.25;
 constexpr double kSmallStepFactor = 1.06;
 // One stall of a machine can fail a trial far below the highest rate.
 constexpr int kMaxConsecutiveFailureCount = 2;
@@ -83,8 +81,8 @@ class CoordinatedSession {
     create_cluster();
     coordinator_.wait_for_generators(options_.generator_count, options_.start_timeout);
     spdlog::info("opening {} flows", model_.options.flow_count);
-    coordinator_.open_flows({access_, chain_.config.plan, model_.options, /*partitions=*/{},
-                             options_.flush_interval, options_.latency_limit});
+    coordinator_.open_flows(
+        {access_, chain_.config.plan, model_.options, /*partitions=*/{}, options_.flush_interval});
     measure();
     verify();
     return std::move(result_);
@@ -119,35 +117,31 @@ class CoordinatedSession {
   void measure() {
     Report& report = result_.report;
     for (const double& rate : options_.rates) {
-      coordinator_.run_trial({rate, kWarmUpDuration});
+      coordinator_.run_trial({rate, kWarmUpDuration}, options_.latency_limit);
       const Scenario scenario =
           &rate == &options_.rates.back() ? options_.scenario : Scenario::kNone;
-      report.measurement = measure_trial({rate, options_.duration}, scenario);
+      report.measurement =
+          measure_trial({rate, options_.duration}, options_.latency_limit, scenario);
     }
     if (options_.search_start_rate > 0) search_highest_rate();
     report.totals = coordinator_.get_totals();
     report.flow_count = coordinator_.get_established_flow_count();
   }
 
-  // It only climbs, because an overloaded cluster takes a while to recover.
   void search_highest_rate() {
     Report& report = result_.report;
-    double rate = options_.search_start_rate;
-    coordinator_.run_trial({rate, kWarmUpDuration});
-    for (int failure_count = 0; failure_count < kMaxConsecutiveFailureCount;) {
-      const Measurement measurement =
-          measure_trial({rate, options_.search_duration}, Scenario::kNone);
-      const TrialResult& result = measurement.result;
-      failure_count = result.meets_limit() ? 0 : failure_count + 1;
-      if (result.meets_limit() || !report.highest_rate) report.measurement = measurement;
-      if (result.meets_limit()) report.highest_rate = rate;
-      const bool is_near_limit =
-          result.traffic.latency.get_quantile(0.99) > kNearLimitShare * options_.latency_limit;
-      rate = std::ceil(rate * (is_near_limit ? kSmallStepFactor : kLargeStepFactor));
-    }
+    coordinator_.run_trial({options_.search_start_rate, kWarmUpDuration}, options_.latency_limit);
+    climb_rate(options_.search_start_rate, [&](double rate) {
+      const Measurement measurement = measure_trial({rate, options_.search_duration},
+                                                    options_.search_latency_limit, Scenario::kNone);
+      const bool holds = measurement.result.meets_limit();
+      if (holds || !report.highest_rate) report.measurement = measurement;
+      if (holds) report.highest_rate = rate;
+      return holds;
+    });
   }
 
-  Measurement measure_trial(const TrialPlan& plan, Scenario scenario) {
+  Measurement measure_trial(const TrialPlan& plan, Duration latency_limit, Scenario scenario) {
     const ClusterStatus before = fetch_status();
     const Time start_time(std::chrono::system_clock::now());
     spdlog::info("starting a trial at {:.0f} packets/s", plan.packets_per_second);
@@ -156,7 +150,7 @@ class CoordinatedSession {
       scenario_task = std::async(std::launch::async, run_scenario, scenario,
                                  options_.scenario_packet_count, options_.etcd, plan.duration);
     }
-    Measurement measurement{plan, coordinator_.run_trial(plan)};
+    Measurement measurement{plan, coordinator_.run_trial(plan, latency_limit)};
     if (scenario_task.valid()) scenario_task.get();
     const TrialResult& result = measurement.result;
     print_trial(plan, result);
@@ -179,6 +173,7 @@ class CoordinatedSession {
     Json& trial = result_.trials.emplace_back(make_traffic_summary(chain_, result.traffic));
     trial.update({{"start_time", format_time(start_time)},
                   {"offered_packets_per_second", plan.packets_per_second},
+                  {"latency_limit_us", latency_limit / 1us},
                   {"meets_limit", result.meets_limit()},
                   {"instance_failovers", counters.instance_failover_count},
                   {"leader_failovers", counters.leader_failover_count},
@@ -215,6 +210,16 @@ class CoordinatedSession {
 };
 
 }  // namespace
+
+void climb_rate(double start_rate, const std::function<bool(double)>& holds) {
+  double rate = start_rate;
+  double failed_rate = start_rate;
+  for (; holds(failed_rate); failed_rate = std::ceil(rate * kLargeStepFactor)) rate = failed_rate;
+  for (int failure_count = 0; failure_count < kMaxConsecutiveFailureCount;) {
+    rate = std::ceil(rate * kSmallStepFactor);
+    failure_count = holds(rate) ? 0 : failure_count + 1;
+  }
+}
 
 ClusterReport run_cluster_benchmark(const LoadedChain& chain, const TrafficModel& model,
                                     const ClusterBenchmarkOptions& options) {

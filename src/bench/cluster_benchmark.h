@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <functional>
 #include <vector>
 
 #include <nlohmann/json.hpp>
@@ -23,7 +23,8 @@ struct ClusterBenchmarkOptions {
   std::uint64_t scenario_packet_count = 0;
   double search_start_rate = 0;  // If not 0, a search for the highest rate follows those trials.
   Duration search_duration{};    // Of each trial of the search.
-  Duration latency_limit{};
+  Duration search_latency_limit{};
+  Duration latency_limit{};  // Of the trials at `rates`.
   Duration flush_interval{};
   Duration start_timeout{};  // For the nodes and for the generators.
 };
@@ -34,6 +35,10 @@ struct ClusterReport {
   Json trials = Json::array();
   std::string scenario_error;  // Empty if its condition arose.
 };
+
+// Raises the rate in large steps until a trial fails, and then from the last that held in small
+// steps until two in a row fail. The last trial that holds has the highest rate.
+void climb_rate(double start_rate, const std::function<bool(double)>& holds);
 
 // Creates a cluster from running nodes that belong to none, loads it from remote generators, and
 // verifies everything that was sent. Prints its progress to standard error. Throws

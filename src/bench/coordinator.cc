@@ -43,9 +43,10 @@ void Coordinator::open_flows(GeneratorAssignment assignment) {
   time_ = std::max(time_, kOpeningEndTime);
 }
 
-TrialResult Coordinator::run_trial(const TrialPlan& plan) {
-  TrialResult result = run_step({StepKind::kOpenLoop, time_, time_ + plan.duration,
-                                 static_cast<std::uint64_t>(std::ceil(plan.packets_per_second))});
+TrialResult Coordinator::run_trial(const TrialPlan& plan, Duration latency_limit) {
+  TrialResult result =
+      run_step({StepKind::kOpenLoop, time_, time_ + plan.duration,
+                static_cast<std::uint64_t>(std::ceil(plan.packets_per_second)), latency_limit});
   result.traffic.duration = std::max(result.traffic.duration, plan.duration);
   return result;
 }

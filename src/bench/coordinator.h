@@ -27,7 +27,7 @@ class Coordinator final : private Node {
 
   // Ignores `plan.stops_on_failure`: generators that stop at different times would leave gaps in
   // which handshakes time out.
-  TrialResult run_trial(const TrialPlan& plan);
+  TrialResult run_trial(const TrialPlan& plan, Duration latency_limit);
 
   // Ends the traffic, takes the records, and reads the final state.
   const StoreHistory& read_history(const TrafficModel& model);

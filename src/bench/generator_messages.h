@@ -33,7 +33,6 @@ struct GeneratorAssignment {
   TrafficOptions traffic;
   std::vector<std::uint32_t> partitions;
   Duration flush_interval{};
-  Duration latency_limit{};
 };
 
 enum class StepKind : std::uint8_t { kClosedLoop, kOpenLoop, kTicks };
@@ -45,6 +44,7 @@ struct StepRequest {
   Time start;
   Time end;
   std::uint64_t packets_per_second = 0;  // Of all generators together; only for kOpenLoop.
+  Duration latency_limit = Duration::max();
 };
 
 struct StepReply {

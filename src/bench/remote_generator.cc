@@ -19,9 +19,7 @@ class AssignedTraffic {
   AssignedTraffic(const GeneratorAssignment& assignment, std::uint32_t ip)
       : model_(assignment.traffic, assignment.plan),
         sender_(assignment.access,
-                {.flush_interval = assignment.flush_interval,
-                 .address = {.ip = ip},
-                 .latency_limit = assignment.latency_limit},
+                {.flush_interval = assignment.flush_interval, .address = {.ip = ip}},
                 create_partitions(assignment.partitions)) {}
 
   StepReply run_step(const StepRequest& request) {
@@ -52,6 +50,7 @@ class AssignedTraffic {
 
   TrialResult run_sender(const StepRequest& request) {
     TrialControl control{request.start, request.end, get_monotonic_time()};
+    sender_.set_latency_limit(request.latency_limit);
     if (request.kind == StepKind::kClosedLoop) return sender_.run_closed_loop(control);
     if (request.kind == StepKind::kTicks) return sender_.send_ticks(control);
     for (const auto& traffic : partitions_) {

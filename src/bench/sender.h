@@ -41,6 +41,8 @@ class Sender final : private Node {
   Sender(const ClusterAccess& access, const SenderOptions& options,
          std::vector<PartitionTraffic*> partitions);
 
+  void set_latency_limit(Duration limit) { latency_limit_ = limit; }
+
   // Sends the packets before `control.end` as fast as the cluster answers.
   TrialResult run_closed_loop(TrialControl& control);
 

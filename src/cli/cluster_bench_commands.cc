@@ -28,6 +28,7 @@ struct CoordinatorFlags {
   std::string scenario;
   bench::ClusterBenchmarkOptions benchmark{.duration = 20s,
                                            .search_duration = 20s,
+                                           .search_latency_limit = 1s,
                                            .latency_limit = 50ms,
                                            .flush_interval = 2ms,
                                            .start_timeout = 300s};
@@ -108,7 +109,6 @@ int run_coordinator(CoordinatorFlags& flags, const FunctionRegistry& registry) {
     summary.erase(key);
   }
   summary["ready_seconds"] = std::chrono::duration<double>(result.start_duration).count();
-  summary["latency_limit_us"] = flags.benchmark.latency_limit / 1us;
   summary["trials"] = result.trials;
   if (!errors.empty()) summary.update({{"verified", false}, {"error", errors.front()}});
   print_json(summary);
@@ -143,11 +143,13 @@ void add_coordinator_command(Command& program, const FunctionRegistry& registry)
                      "Packets that must be in flight; default 50000, or 1000000 for `long-replay`");
   command.add_option("--search-from PPS", options.search_start_rate,
                      "After those trials, climb from this rate to the highest with no loss and a "
-                     "p99 latency within --latency-limit; default without --rate: 2000 per node");
+                     "p99 latency within --search-limit; default without --rate: 2000 per node");
   command.add_option("--search-duration TIME", options.search_duration,
                      "Length of a trial of the search; default 20s");
+  command.add_option("--search-limit TIME", options.search_latency_limit,
+                     "The highest p99 latency that the search accepts; default 1s");
   command.add_option("--latency-limit TIME", options.latency_limit,
-                     "A packet with a longer latency is late; default 50ms");
+                     "In a --rate trial, a packet with a longer latency is late; default 50ms");
   command.add_option("--flush-interval TIME", options.flush_interval,
                      "How often a generator sends the packets that are due; default 2ms");
   command.add_option("--timeout TIME", options.start_timeout,
