@@ -1,5 +1,6 @@
 #include "runtime/callback_context.h"
 
+#include <sodium/core.h>
 #include <sodium/crypto_shorthash.h>
 
 #include <stdexcept>
@@ -18,6 +19,8 @@ void CallbackContext::handle_exception(const std::exception& exception) {
 }
 
 std::uint64_t CallbackContext::generate_random() {
+  static const int sodium_status = sodium_init();
+  CHECK_INVARIANT(sodium_status >= 0, "libsodium cannot initialize");
   const std::array<std::uint64_t, 2> key{position_.random_seed,
                                          (std::uint64_t{position_.partition} << 32U) |
                                              (position_.function_index << 1U) | to_index(phase_)};
