@@ -135,6 +135,9 @@ class TableReader final : public ConfigReader {
       if (!prefix) {
         reject(key, fmt::format("\"{}\" is not an IP prefix such as \"100.64.0.0/10\"", text));
       }
+      if (parse_address(text.substr(0, text.find('/'))) != prefix->address) {
+        warn(key, fmt::format("\"{}\" has host bits, and means {}", text, to_string(*prefix)));
+      }
       prefixes.push_back(*prefix);
     }
     return prefixes;

@@ -83,6 +83,13 @@ TEST_F(ChainConfigTest, AppliesDefaultsAndReportsWarnings) {
   EXPECT_THAT(chain.warnings, ElementsAre("chain.toml:9: function[1].timeout: is short"));
 }
 
+TEST_F(ChainConfigTest, WarnsAboutAPrefixWithHostBits) {
+  const std::string text = R"(network.subscriber_prefixes = ["100.64.0.0/1", "192.0.2.1", "::/0"]
+      function = [{type = "filter"}])";
+  EXPECT_THAT(load_chain({"chain.toml", text}, registry_).warnings,
+              testing::Contains(testing::HasSubstr("has host bits")).Times(1));
+}
+
 TEST_F(ChainConfigTest, NamesFileLineKeyAndCauseOfEachError) {
   std::string deep_key;
   for (int index = 0; index < 100000; ++index) deep_key += "a.";
