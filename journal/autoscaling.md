@@ -23,6 +23,11 @@ second run needed 400,000 packets/s, the demo's highest step, for 12, so the thr
 and 3%. The third run reached 12 at 50,000. The load at one rate varies this much on a shared
 machine, so the test in ctest sets the busy time itself, in virtual time.
 
+The demo now uses the default 70% and 30%. With those, 12 instances need a total load above 5.6, so
+the demo makes each packet expensive instead of sending more: 20 regular expressions without a
+literal. On 16 shared CPUs it had 4 instances at 10,000 packets/s, 8 at 20,000 (total load 3.72) and
+12 at 30,000 (7.01), and returned to 4 in one step. That run took 187 s.
+
 ## What failed
 
 The status first carried the load as a `double`. The codec treats a type that it does not know as an

@@ -26,6 +26,17 @@ cluster lacks. The first request of each origin sets its mark, as after a recove
 One run on the shared 32-core machine, with other builds running: 1,000,048 flows through four
 functions, 288.5 MB of state per store node. `down` took 1.6 s, and `up` 3.6 s.
 
+## A signal to the supervisor
+
+Ctrl-C on `up --foreground` ended the cluster without saving. These were chosen on paper:
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Who saves? | The supervisor's own thread: the save waits for the collector, which that thread restarts | A `down` child process, so a signal and the command share all their code |
+| How to stop without saving? | A second Ctrl-C: `timeout` and a closing terminal send two signals by themselves | SIGQUIT |
+| The save fails | Stop anyway, which loses the state silently | Log the cause and keep running, as `down` does |
+| A signal during the restore | Wait until the cluster is ready, and save: that can take minutes | Stop at once. `up` marks the set as consumed only when it publishes its endpoints, because no edge can find the cluster earlier |
+
 ## What failed
 
 - The event that reports a recovery was first a function event. The simulator's verifier rejected it

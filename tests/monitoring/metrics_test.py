@@ -102,7 +102,9 @@ class MetricsTest(ClusterTest):
             self.run_promtool("check", "metrics", text=text)
         output = "".join(texts)
         self.assertGreaterEqual(sum_samples(output, "store_packets_total"), len(frames))
-        self.assertGreater(sum_samples(output, "collector_events_total"), 0)
+        for name in ("collector_events_total", "store_busy_seconds_total",
+                     "instance_busy_seconds_total"):
+            self.assertGreater(sum_samples(output, name), 0, name)
         names = set(re.findall(f"^{METRIC_NAME}", output, re.MULTILINE))
         for file_name in ("alerts.yml", "dashboard.json"):
             content = (ROOT_DIRECTORY / "monitoring" / file_name).read_text()
