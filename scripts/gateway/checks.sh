@@ -69,6 +69,18 @@ check_hairpinning() {
   report hairpinning "$result"
 }
 
+is_echoing() { [[ -n $(run_in server ss -Hlun "sport = 7") ]]; }
+
+check_udp_bursts() {
+  local address
+  run_in server python3 scripts/gateway/udp_bursts.py echo 2>"$work_directory/echo.log" &
+  wait_until "the echo server listens" is_echoing
+  for address in "$server_address" "$server_address_v6"; do
+    run_in handsets python3 scripts/gateway/udp_bursts.py send "$address"
+  done
+  report UDP "bursts of 1 to 30 datagrams return unchanged, over IPv4 and IPv6"
+}
+
 count_download_bytes() { stat --format=%s "$work_directory/download"; }
 has_downloaded() { (($(count_download_bytes) >= $1)); }
 

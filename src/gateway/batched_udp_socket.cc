@@ -41,8 +41,7 @@ std::size_t get_segment_byte_count(const msghdr& header) {
 
 BatchedUdpSocket::BatchedUdpSocket(const SocketAddress& address)
     : socket_(open_shared_datagram_socket(address)),
-      receive_buffer_(kReceiveSlotCount * kReceiveSlotBytes),
-      send_buffer_(kSendBufferBytes) {
+      receive_buffer_(kReceiveSlotCount * kReceiveSlotBytes) {
   check_system_call(set_option(socket_, SOL_UDP, UDP_GRO, 1), "UDP_GRO");
   check_system_call(set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO),
                     "IP_MTU_DISCOVER");
@@ -84,31 +83,36 @@ std::uint64_t BatchedUdpSocket::take_receive_drop_count() {
   return values[SK_MEMINFO_DROPS] - std::exchange(receive_drop_total_, values[SK_MEMINFO_DROPS]);
 }
 
-bool BatchedUdpSocket::Run::can_append(const SocketAddress& address,
-                                       std::size_t datagram_byte_count) const {
-  return address == to && datagram_byte_count <= segment_byte_count &&
+bool BatchedUdpSocket::Run::can_append(std::size_t datagram_byte_count) const {
+  return datagram_byte_count <= segment_byte_count &&
          byte_count == datagram_count * segment_byte_count && datagram_count < kMaxRunDatagrams &&
          byte_count + datagram_byte_count <= kMaxDatagramBytes;
 }
 
 MutableByteView BatchedUdpSocket::append_datagram(const SocketAddress& to, std::size_t byte_count) {
-  if (queued_byte_count_ + byte_count > send_buffer_.size()) flush();
-  if (runs_.empty() || !runs_.back().can_append(to, byte_count)) {
-    if (runs_.size() == kMaxRunCount) flush();
-    runs_.push_back({to, queued_byte_count_, byte_count});
+  auto queue = std::ranges::find(send_queues_, to, &SendQueue::to);
+  if (queue == send_queues_.end()) queue = send_queues_.insert(queue, {to});
+  std::vector<Run>& runs = queue->runs;
+  if (runs.empty() || !runs.back().can_append(byte_count)) {
+    if (runs.size() == kMaxRunCount || queue->bytes.size() >= kSendBufferBytes) flush_queue(*queue);
+    runs.push_back({queue->bytes.size(), byte_count});
   }
-  runs_.back().byte_count += byte_count;
-  ++runs_.back().datagram_count;
-  queued_byte_count_ += byte_count;
-  return {&send_buffer_[queued_byte_count_ - byte_count], byte_count};
+  runs.back().byte_count += byte_count;
+  ++runs.back().datagram_count;
+  return {queue->bytes.extend(byte_count), byte_count};
 }
 
 void BatchedUdpSocket::flush() {
+  for (SendQueue& queue : send_queues_) flush_queue(queue);
+}
+
+void BatchedUdpSocket::flush_queue(SendQueue& queue) {
+  std::vector<Run>& runs = queue.runs;
   std::array<MessageParts, kMaxRunCount> parts;
   std::array<mmsghdr, kMaxRunCount> messages;
-  for (std::size_t index = 0; index < runs_.size(); ++index) {
-    const Run& run = runs_[index];
-    parts[index] = {to_sockaddr(run.to), {&send_buffer_[run.offset], run.byte_count}};
+  for (std::size_t index = 0; index < runs.size(); ++index) {
+    const Run& run = runs[index];
+    parts[index] = {to_sockaddr(queue.to), {queue.bytes.data() + run.offset, run.byte_count}};
     msghdr& header = messages[index].msg_hdr;
     header =
         parts[index].get_header(run.datagram_count > 1 ? CMSG_SPACE(sizeof(std::uint16_t)) : 0);
@@ -119,26 +123,26 @@ void BatchedUdpSocket::flush() {
       store_unaligned<std::uint16_t>(CMSG_DATA(control), run.segment_byte_count);
     }
   }
-  for (std::size_t index = 0; index < runs_.size();) {
-    const int count = sendmmsg(socket_.get(), &messages[index], runs_.size() - index, 0);
+  for (std::size_t index = 0; index < runs.size();) {
+    const int count = sendmmsg(socket_.get(), &messages[index], runs.size() - index, 0);
     // The call stops before a message that fails, and reports the error when that one is first.
-    if (count <= 0) handle_failed_run(runs_[index]);
+    if (count <= 0) handle_failed_run(queue, runs[index]);
     index += std::max(count, 1);
   }
-  runs_.clear();
-  queued_byte_count_ = 0;
+  runs.clear();
+  queue.bytes.clear();
 }
 
 // Linux refuses UDP_SEGMENT with EIO on an IPsec route and, before 6.11, on a device without
 // checksum offload. EINVAL means that the segments exceed the MTU, which the last one may not.
-void BatchedUdpSocket::handle_failed_run(const Run& run) {
+void BatchedUdpSocket::handle_failed_run(const SendQueue& queue, const Run& run) {
   if (errno != EIO && errno != EINVAL) {
     send_failure_count_ += run.datagram_count;
     return;
   }
-  const sockaddr_in address = to_sockaddr(run.to);
+  const sockaddr_in address = to_sockaddr(queue.to);
   for (std::size_t offset = 0; offset < run.byte_count; offset += run.segment_byte_count) {
-    if (sendto(socket_.get(), &send_buffer_[run.offset + offset],
+    if (sendto(socket_.get(), &queue.bytes.get_view()[run.offset + offset],
                std::min(run.segment_byte_count, run.byte_count - offset), 0,
                reinterpret_cast<const sockaddr*>(&address), sizeof(address)) < 0) {
       ++send_failure_count_;

@@ -7,6 +7,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/byte_writer.h"
 #include "base/node_id.h"
 #include "chainkeeper/bytes.h"
 #include "net/file_descriptor.h"
@@ -26,7 +27,8 @@ class BatchedUdpSocket {
   // Reads until no datagram waits, or until it has read at least `max_count`. Returns the count.
   std::size_t receive_datagrams(std::size_t max_count, const DatagramHandler& handle_datagram);
 
-  // Queues a datagram and returns its bytes, which the caller fills at once.
+  // Queues a datagram and returns its bytes, which the caller fills at once. The socket keeps a
+  // buffer for each destination, so these must be few.
   MutableByteView append_datagram(const SocketAddress& to, std::size_t byte_count);
   void flush();
 
@@ -35,25 +37,30 @@ class BatchedUdpSocket {
   std::uint64_t take_send_failure_count() { return std::exchange(send_failure_count_, 0); }
 
  private:
-  // Consecutive datagrams for one address, which the kernel splits (UDP_SEGMENT): all but the last
-  // have `segment_byte_count` bytes.
+  // Consecutive datagrams, which the kernel splits (UDP_SEGMENT): all but the last have
+  // `segment_byte_count` bytes.
   struct Run {
-    bool can_append(const SocketAddress& address, std::size_t datagram_byte_count) const;
+    bool can_append(std::size_t datagram_byte_count) const;
 
-    SocketAddress to;
-    std::size_t offset = 0;  // In send_buffer_.
+    std::size_t offset = 0;  // In SendQueue::bytes.
     std::size_t segment_byte_count = 0;
     std::size_t byte_count = 0;
     std::size_t datagram_count = 0;
   };
 
-  void handle_failed_run(const Run& run);
+  // Each destination has its own, so that the datagrams for another do not end a run.
+  struct SendQueue {
+    SocketAddress to;
+    ByteWriter bytes;
+    std::vector<Run> runs;
+  };
+
+  void flush_queue(SendQueue& queue);
+  void handle_failed_run(const SendQueue& queue, const Run& run);
 
   FileDescriptor socket_;
   std::vector<std::uint8_t> receive_buffer_;
-  std::vector<std::uint8_t> send_buffer_;
-  std::size_t queued_byte_count_ = 0;
-  std::vector<Run> runs_;
+  std::vector<SendQueue> send_queues_;
   std::uint32_t receive_drop_total_ = 0;
   std::uint64_t send_failure_count_ = 0;
 };

@@ -30,7 +30,7 @@ class Interfaces {
   // Reads a bounded batch from one of get_descriptors(), without blocking.
   virtual void receive_packets(int descriptor, const PacketHandler& handle_packet) = 0;
 
-  // May hold a copy of `packet` until flush. The packets of one side keep their order.
+  // May hold a copy of `packet` until flush. The packets of one flow keep their order.
   virtual void send_packet(Side side, ByteView packet) = 0;
   virtual void flush() = 0;
 };

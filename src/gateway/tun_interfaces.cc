@@ -13,7 +13,7 @@
 #include <linux/if_tun.h>
 
 #include "chainkeeper/config.h"
-#include "gateway/tcp_offload.h"
+#include "gateway/offload.h"
 #include "net/file_descriptor.h"
 #include "packet/headers.h"
 
@@ -24,9 +24,14 @@ namespace {
 // CPU.
 constexpr int kDeviceQueueLength = 4096;
 
+constexpr unsigned kTcpOffloads = TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6;
+// TUN_F_USO4 and TUN_F_USO6, which Linux has from version 6.2.
+constexpr unsigned kUdpOffloads = 0x20 | 0x40;
+
 struct TunDevice {
   FileDescriptor queue;
   std::size_t mtu = 0;
+  bool has_udp_offload = false;
 };
 
 FileDescriptor open_file(const std::string& path, int flags) {
@@ -53,8 +58,9 @@ TunDevice open_device(const TunOptions& options) {
                     fmt::format("cannot attach to {}, which needs CAP_NET_ADMIN and, if the device "
                                 "exists, \"mode tun multi_queue\"",
                                 options.device));
-  check_system_call(ioctl(queue.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6),
+  check_system_call(ioctl(queue.get(), TUNSETOFFLOAD, kTcpOffloads),
                     "cannot enable offloads on " + options.device);
+  const bool has_udp_offload = ioctl(queue.get(), TUNSETOFFLOAD, kTcpOffloads | kUdpOffloads) == 0;
 
   const FileDescriptor control(
       check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
@@ -70,24 +76,29 @@ TunDevice open_device(const TunOptions& options) {
   request.ifr_flags |= IFF_UP;
   configure(SIOCSIFFLAGS, "set the flags");
   configure(SIOCGIFMTU, "read the MTU");
-  return {std::move(queue), static_cast<std::size_t>(request.ifr_mtu)};
+  return {std::move(queue), static_cast<std::size_t>(request.ifr_mtu), has_udp_offload};
+}
+
+BySide<TunDevice> open_devices(const BySide<TunOptions>& options) {
+  if (options.inside.device == options.outside.device &&
+      options.inside.network_namespace == options.outside.network_namespace) {
+    throw InputError(
+        fmt::format("the inside and the outside device are both {}", options.inside.device));
+  }
+  BySide<TunDevice> devices;
+  for (const Side side : kSides) {
+    // A thread of its own, because setns changes the calling thread permanently.
+    devices[side] = std::async(std::launch::async, open_device, options[side]).get();
+  }
+  return devices;
 }
 
 class TunInterfaces final : public Interfaces {
  public:
   TunInterfaces(const BySide<TunOptions>& options, GatewayCounters& counters)
       : counters_(counters),
-        coalescers_{make_coalescer(Side::kInside), make_coalescer(Side::kOutside)} {
-    if (options.inside.device == options.outside.device &&
-        options.inside.network_namespace == options.outside.network_namespace) {
-      throw InputError(
-          fmt::format("the inside and the outside device are both {}", options.inside.device));
-    }
-    for (const Side side : kSides) {
-      // A thread of its own, because setns changes the calling thread permanently.
-      devices_[side] = std::async(std::launch::async, open_device, options[side]).get();
-    }
-  }
+        devices_(open_devices(options)),
+        coalescers_{make_coalescer(Side::kInside), make_coalescer(Side::kOutside)} {}
 
   std::size_t get_mtu(Side side) const override { return devices_[side].mtu; }
 
@@ -126,19 +137,22 @@ class TunInterfaces final : public Interfaces {
   }
 
  private:
-  TcpCoalescer make_coalescer(Side side) {
-    return TcpCoalescer([this, side](OffloadHeader header, ByteView packet, std::size_t count) {
-      const std::array<iovec, 2> parts{
-          {{&header, sizeof(header)}, {const_cast<std::uint8_t*>(packet.data()), packet.size()}}};
-      if (writev(devices_[side].queue.get(), parts.data(), parts.size()) < 0) {
-        counters_.add_drops(GatewayDrop::kSendFailed, count);
-      }
-    });
+  SegmentCoalescer make_coalescer(Side side) {
+    return SegmentCoalescer(
+        [this, side](OffloadHeader header, ByteView packet, std::size_t count) {
+          const std::array<iovec, 2> parts{
+              {{&header, sizeof(header)},
+               {const_cast<std::uint8_t*>(packet.data()), packet.size()}}};
+          if (writev(devices_[side].queue.get(), parts.data(), parts.size()) < 0) {
+            counters_.add_drops(GatewayDrop::kSendFailed, count);
+          }
+        },
+        devices_[side].has_udp_offload);
   }
 
   GatewayCounters& counters_;
   BySide<TunDevice> devices_;
-  BySide<TcpCoalescer> coalescers_;
+  BySide<SegmentCoalescer> coalescers_;
   std::array<std::uint8_t, sizeof(OffloadHeader) + kMaxIpPacketBytes + 1> buffer_{};
 };
 

@@ -1,8 +1,8 @@
 // Input: length-prefixed chunks. Each is a TUN read (an offload header and a packet), whose packets
-// go through a Forwarder with an empty chain, a TcpCoalescer and the neighbor responder.
+// go through a Forwarder with an empty chain, a SegmentCoalescer and the neighbor responder.
 #include "gateway/ethernet.h"
 #include "gateway/forwarder.h"
-#include "gateway/tcp_offload.h"
+#include "gateway/offload.h"
 
 namespace chainkeeper {
 namespace {
@@ -19,12 +19,14 @@ class CoalescingInterfaces final : public Interfaces {
   void flush() override { coalescer_.flush(); }
 
  private:
-  TcpCoalescer coalescer_{[](const OffloadHeader& header, ByteView packet, std::size_t count) {
-    PacketBytes bytes(packet.begin(), packet.end());
-    std::size_t split_count = 0;
-    finish_offloads(header, bytes, [&](ByteView) { ++split_count; });
-    CHECK_INVARIANT(split_count == count, "{} segments became {}", count, split_count);
-  }};
+  SegmentCoalescer coalescer_{[](const OffloadHeader& header, ByteView packet, std::size_t count) {
+                                PacketBytes bytes(packet.begin(), packet.end());
+                                std::size_t split_count = 0;
+                                finish_offloads(header, bytes, [&](ByteView) { ++split_count; });
+                                CHECK_INVARIANT(split_count == count, "{} segments became {}",
+                                                count, split_count);
+                              },
+                              /*joins_udp=*/true};
 };
 
 void forward_chunks(ByteReader reader) {

@@ -1,17 +1,35 @@
-#include "gateway/tcp_offload.h"
+#include "gateway/offload.h"
 
+#include <map>
 #include <random>
 
 #include <gmock/gmock.h>
 
+#include "packet/parser.h"
 #include "unit/packet/test_packets.h"
 
 namespace chainkeeper {
 namespace {
 
 using testing::ElementsAre;
+using testing::UnorderedElementsAre;
 
-class TcpOffloadTest : public testing::Test {
+// Groups packets by their flow, and by the number of packets without one that precede them.
+auto group_by_flow(const std::vector<PacketBytes>& packets) {
+  std::map<std::pair<std::size_t, std::uint64_t>, std::vector<PacketBytes>> groups;
+  std::size_t barrier_count = 0;
+  for (const PacketBytes& bytes : packets) {
+    Packet packet;
+    const bool has_flow = parse_packet(bytes, Direction::kOutbound, packet) == ParseError::kNone &&
+                          !packet.is_fragment() &&
+                          (packet.protocol == kTcp || packet.protocol == kUdp);
+    barrier_count += has_flow ? 0 : 1;
+    groups[{barrier_count, has_flow ? hash_value(packet.flow) : 0}].push_back(bytes);
+  }
+  return groups;
+}
+
+class OffloadTest : public testing::Test {
  protected:
   // Appends the next segment of `spec` to the input.
   void append_segment(PacketSpec& spec, std::size_t payload_byte_count) {
@@ -25,19 +43,21 @@ class TcpOffloadTest : public testing::Test {
   }
 
   // Coalesces the input and splits it again. Returns the number of segments in each write.
-  std::vector<std::size_t> run_round_trip() {
+  std::vector<std::size_t> run_round_trip(bool joins_udp = true) {
     std::vector<std::size_t> segment_counts;
     std::vector<PacketBytes> output;
-    TcpCoalescer coalescer([&](const OffloadHeader& header, ByteView packet, std::size_t count) {
-      segment_counts.push_back(count);
-      PacketBytes bytes(packet.begin(), packet.end());
-      EXPECT_TRUE(finish_offloads(header, bytes, [&](ByteView segment) {
-        output.emplace_back(segment.begin(), segment.end());
-      }));
-    });
+    SegmentCoalescer coalescer(
+        [&](const OffloadHeader& header, ByteView packet, std::size_t count) {
+          segment_counts.push_back(count);
+          PacketBytes bytes(packet.begin(), packet.end());
+          EXPECT_TRUE(finish_offloads(header, bytes, [&](ByteView segment) {
+            output.emplace_back(segment.begin(), segment.end());
+          }));
+        },
+        joins_udp);
     for (const PacketBytes& bytes : input_) coalescer.add_packet(bytes);
     coalescer.flush();
-    EXPECT_TRUE(output == input_);
+    EXPECT_TRUE(group_by_flow(output) == group_by_flow(input_));
     return segment_counts;
   }
 
@@ -51,23 +71,47 @@ class TcpOffloadTest : public testing::Test {
                                     {kServerV6, kSubscriberV6, kTcp}}};
 };
 
-TEST_F(TcpOffloadTest, JoinsBulkSegmentsUpToTheMaximumPacketSize) {
+TEST_F(OffloadTest, JoinsBulkSegmentsUpToTheMaximumPacketSize) {
   for (PacketSpec& flow : flows_) {
     for (int index = 0; index < 50; ++index) append_segment(flow, 1400);
     append_segment(flow, 333);
     append_segment(flow, 1400);
   }
-  EXPECT_THAT(run_round_trip(), ElementsAre(46, 5, 1, 46, 5, 1));
+  EXPECT_THAT(run_round_trip(), UnorderedElementsAre(46, 5, 1, 46, 5, 1));
 }
 
-TEST_F(TcpOffloadTest, ReproducesAnySequenceOfPacketsExactly) {
+TEST_F(OffloadTest, JoinsTheSegmentsOfInterleavedFlows) {
+  for (int index = 0; index < 20; ++index) append_segment(flows_[index % 2], 1400);
+  EXPECT_THAT(run_round_trip(), ElementsAre(10, 10));
+}
+
+TEST_F(OffloadTest, JoinsUdpDatagramsOnlyIfTheKernelCanSplitThem) {
+  for (PacketSpec& flow : flows_) {
+    flow.protocol = kUdp;
+    for (int index = 0; index < 70; ++index) append_segment(flow, 36);
+    append_segment(flow, 35);
+  }
+  EXPECT_THAT(run_round_trip(), ElementsAre(64, 7, 64, 7));
+  EXPECT_THAT(run_round_trip(/*joins_udp=*/false), testing::Each(1));
+}
+
+TEST_F(OffloadTest, DoesNotJoinUdpDatagramsWithoutAChecksum) {
+  flows_[0].protocol = kUdp;
+  for (int index = 0; index < 3; ++index) {
+    append_segment(flows_[0], 100);
+    store_unaligned(&input_.back()[26], std::uint16_t{0});
+  }
+  EXPECT_THAT(run_round_trip(), ElementsAre(1, 1, 1));
+}
+
+TEST_F(OffloadTest, ReproducesAnySequenceOfPacketsExactly) {
   PacketSpec* flow = flows_.data();
   for (int index = 0; index < 30000; ++index) {
     if (random_() % 30 == 0) flow = &flows_[random_() % 2];
     if (random_() % 30 == 0) flow->tcp_sequence += 1;
     if (random_() % 30 == 0) flow->tcp_acknowledgement += 1;
     if (random_() % 30 == 0) flow->ip_id += 1;
-    flow->protocol = random_() % 30 == 0 ? kUdp : kTcp;
+    if (random_() % 30 == 0) flow->protocol = flow->protocol == kTcp ? kUdp : kTcp;
     flow->tcp_flags = random_() % 10 == 0 ? kTcpAck | (1U << (random_() % 8)) : kTcpAck;
     append_segment(*flow, random_() % 10 == 0 ? random_() % 200 : 101);
     if (random_() % 20 == 0)
@@ -92,7 +136,8 @@ TEST(FinishOffloadsTest, RejectsHeadersThatDoNotFitThePacket) {
   for (const OffloadHeader& header : std::vector<OffloadHeader>{{1, 0, 0, 0, 20, 22},
                                                                 {1, 1, 40, 0, 20, 16},
                                                                 {1, 1, 40, 1, 24, 16},
-                                                                {1, 1, 40, 1, 0, 16}}) {
+                                                                {1, 1, 40, 1, 0, 16},
+                                                                {1, 5, 28, 1, 35, 6}}) {
     EXPECT_FALSE(finish_offloads(header, bytes, [](ByteView) { ADD_FAILURE(); }));
   }
 }
