@@ -49,8 +49,9 @@ MutableByteView EdgeClient::append_record(std::uint32_t partition, RecordKind ki
 
 bool EdgeClient::submit_record(std::uint32_t partition, const Record& record) {
   if (!has_capacity(partition)) return false;
-  std::ranges::copy(record.body,
-                    append_record(partition, record.kind, record.time, record.body.size()).begin());
+  // std::ranges::copy of libstdc++ 12 does not call memmove for spans.
+  std::copy_n(record.body.data(), record.body.size(),
+              append_record(partition, record.kind, record.time, record.body.size()).data());
   return true;
 }
 
