@@ -51,6 +51,7 @@ class ByteWriter {
 
   std::uint8_t* data() { return buffer_.get_mutable_data(); }
   std::size_t size() const { return size_; }
+  std::size_t capacity() const { return buffer_.size(); }
   bool empty() const { return size_ == 0; }
   ByteView get_view() const { return {buffer_.data(), size_}; }
 

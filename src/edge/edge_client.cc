@@ -33,10 +33,8 @@ MutableByteView EdgeClient::append_record(std::uint32_t partition, RecordKind ki
   CHECK_INVARIANT(body_byte_count <= kMaxPacketBytes, "record has {} bytes", body_byte_count);
   Stream& stream = streams_[partition];
   const std::size_t byte_count = kRecordHeaderBytes + body_byte_count;
-  if (stream.open_frame.size() + byte_count > stream.max_frame_byte_count) {
-    close_frame(stream);
-    send_frames(stream);
-  }
+  const bool is_frame_full = stream.open_frame.size() + byte_count > stream.max_frame_byte_count;
+  if (is_frame_full) close_frame(stream);
   if (stream.open_frame.empty()) {
     stream.open_frame.reserve(stream.max_frame_byte_count);
     stream.open_frame.extend(kIngressHeaderBytes);
@@ -44,6 +42,7 @@ MutableByteView EdgeClient::append_record(std::uint32_t partition, RecordKind ki
   }
   ++stream.appended;
   stream.queued_byte_count += byte_count;
+  if (is_frame_full) send_frames(stream);
   return chainkeeper::append_record(stream.open_frame, kind, time, body_byte_count);
 }
 
@@ -149,12 +148,13 @@ void EdgeClient::send_frames(Stream& stream) {
     stream.transmitted = std::max(stream.transmitted, frame->end);
     stream.window.add_frame(frame->end, frame->datagram.size());
     send_frame(stream, frame->first, {frame->datagram.get_mutable_data(), frame->datagram.size()},
-               /*is_probe=*/!stream.window.is_open());
+               /*is_probe=*/!stream.window.is_open(),
+               /*has_more=*/stream.window.is_open() && frame->end < stream.appended);
   }
 }
 
 void EdgeClient::send_frame(Stream& stream, EdgeSequence first, MutableByteView datagram,
-                            bool is_probe) {
+                            bool is_probe, bool has_more) {
   header_.clear();
   header_.write(IngressHeader::kType);
   encode(header_, IngressHeader{cluster_id_,
@@ -163,7 +163,8 @@ void EdgeClient::send_frame(Stream& stream, EdgeSequence first, MutableByteView 
                                 stream.generation,
                                 static_cast<std::uint16_t>(stream.max_frame_byte_count),
                                 {stream.stamped, first, stream.window.get_epoch(), is_probe},
-                                {stream.received, std::exchange(stream.gap_epoch, 0)}});
+                                {stream.received, std::exchange(stream.gap_epoch, 0)},
+                                has_more});
   CHECK_INVARIANT(header_.size() == kIngressHeaderBytes, "header has {} bytes", header_.size());
   std::ranges::copy(header_.get_view(), datagram.begin());
   stream.feedback_deadline.reset();
@@ -172,7 +173,8 @@ void EdgeClient::send_frame(Stream& stream, EdgeSequence first, MutableByteView 
 
 void EdgeClient::send_empty_frame(Stream& stream, bool is_probe) {
   std::array<std::uint8_t, kIngressHeaderBytes> datagram{};
-  send_frame(stream, std::max(stream.window.get_next(), stream.stamped), datagram, is_probe);
+  send_frame(stream, std::max(stream.window.get_next(), stream.stamped), datagram, is_probe,
+             /*has_more=*/false);
 }
 
 // Returns false if a newer leader is known.

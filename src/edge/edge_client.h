@@ -109,7 +109,8 @@ class EdgeClient {
   void set_max_frame_size(Stream& stream, std::size_t path_payload_byte_count) const;
   void close_frame(Stream& stream);
   void send_frames(Stream& stream);
-  void send_frame(Stream& stream, EdgeSequence first, MutableByteView datagram, bool is_probe);
+  void send_frame(Stream& stream, EdgeSequence first, MutableByteView datagram, bool is_probe,
+                  bool has_more);
   void send_empty_frame(Stream& stream, bool is_probe);
   bool adopt_leader(Stream& stream, Generation generation, std::uint64_t term,
                     const SocketAddress& leader);

@@ -41,6 +41,7 @@ struct IngressHeader {
   std::uint16_t max_datagram_byte_count = 0;  // For egress frames.
   StreamPosition position;
   StreamFeedback feedback;
+  bool has_more = false;  // Another frame follows at once, and should join the same batch.
 };
 
 // With these and its own records, an edge derives each record's stamp.
@@ -68,7 +69,7 @@ struct EgressHeader {
 };
 
 // With the type byte.
-inline constexpr std::size_t kIngressHeaderBytes = 58;
+inline constexpr std::size_t kIngressHeaderBytes = 59;
 inline constexpr std::size_t kEgressHeaderBytes = 99;
 
 }  // namespace chainkeeper

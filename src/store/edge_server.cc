@@ -55,8 +55,7 @@ void EdgeServer::handle_frame(const SocketAddress& from, const IngressHeader& he
 }
 
 MonotonicTime EdgeServer::poll() {
-  stamper_.poll();
-  MonotonicTime deadline = MonotonicTime::max();
+  MonotonicTime deadline = stamper_.poll();
   for (auto entry = edges_.begin(); entry != edges_.end();) {
     Edge& edge = entry->second;
     if (has_expired(edge)) {
@@ -104,8 +103,8 @@ void EdgeServer::accept_records(Edge& edge, const IngressHeader& header, ByteVie
     edge.feedback_deadline = context_.store.now;
     if (is_refused) context_.store.counters.refused_record_count += count_records(records);
   } else if (is_next) {
-    edge.accepted +=
-        stamper_.add_records({edge.id, edge.address, edge.accepted, edge.acknowledged}, records);
+    edge.accepted += stamper_.add_records({edge.id, edge.address, edge.accepted, edge.acknowledged},
+                                          records, header.has_more);
     edge.last_stamp_byte_count = stamper_.get_accepted_byte_count();
     edge.proposed_acknowledged = edge.acknowledged;
     edge.acknowledge_deadline.reset();

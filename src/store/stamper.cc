@@ -5,7 +5,9 @@
 namespace chainkeeper {
 namespace {
 
-constexpr std::size_t kMaxBatchBytes = std::size_t{256} << 10U;
+constexpr std::size_t kMaxBatchBytes = std::size_t{448} << 10U;
+// Each batch costs about 25 messages, so the frames of one burst should share one.
+constexpr Duration kMaxBurstDuration = 300us;
 constexpr Duration kTickInterval = 100ms;
 
 // The encoded size of a StampEntry before its records, which is the same for all.
@@ -34,14 +36,19 @@ bool Stamper::is_window_half_full() const {
   return get_window_byte_count() >= context_.store.layout.window_byte_count / 2;
 }
 
-std::size_t Stamper::add_records(const StampEntry& header, ByteView records) {
+std::size_t Stamper::add_records(const StampEntry& header, ByteView records, bool has_more) {
   const std::size_t record_count = count_records(records);
   const bool continues_batch =
       !open_entry_.empty() && header.edge == open_header_.edge &&
       header.first_edge_sequence == open_header_.first_edge_sequence + open_header_.record_count &&
       open_entry_.size() + records.size() <= kMaxBatchBytes &&
       open_header_.record_count + record_count <= kMaxBatchRecordCount;
-  if (!continues_batch) open_batch(header, records.size());
+  if (!continues_batch) {
+    const std::size_t burst_byte_count =
+        std::min(previous_entry_byte_count_ * 5 / 4, kMaxBatchBytes);
+    open_batch(header, std::max(records.size(), has_more ? burst_byte_count : 0));
+  }
+  awaits_more_ = has_more;
   open_header_.acknowledged = header.acknowledged;
   open_header_.record_count += record_count;
   accepted_byte_count_ += records.size();
@@ -81,8 +88,11 @@ void Stamper::set_pause_epoch(PauseEpoch epoch) {
   context_.propose(PauseEntry{epoch});
 }
 
-void Stamper::poll() {
+MonotonicTime Stamper::poll() {
   const MonotonicTime now = context_.store.now;
+  if (!open_entry_.empty() && awaits_more_ && now < open_time_ + kMaxBurstDuration) {
+    return open_time_ + kMaxBurstDuration;
+  }
   const bool is_idle = open_entry_.empty() && now - last_batch_time_ >= kTickInterval &&
                        accepted_byte_count_ == context_.state.get_stamped_byte_count() &&
                        context_.state.get_stamped().batch == context_.state.get_checkpoint().batch;
@@ -90,6 +100,7 @@ void Stamper::poll() {
     open_batch({}, 0);
   }
   close_batch();
+  return MonotonicTime::max();
 }
 
 std::uint64_t Stamper::get_window_byte_count() const {
@@ -97,15 +108,15 @@ std::uint64_t Stamper::get_window_byte_count() const {
 }
 
 // With a live clock all records of a batch have one time, as BatchStamps requires.
-void Stamper::open_batch(const StampEntry& header, std::size_t record_byte_count) {
+void Stamper::open_batch(const StampEntry& header, std::size_t expected_byte_count) {
   close_batch();
   if (context_.store.layout.clock_mode == ClockMode::kLive) {
     time_ = std::max(time_, context_.clock.get_time(context_.store.now));
   }
   open_header_ = header;
   accepted_byte_count_ += kBatchOverheadBytes;
-  open_entry_.reserve(
-      std::max(get_header_byte_count() + record_byte_count, previous_entry_byte_count_));
+  open_time_ = context_.store.now;
+  open_entry_.reserve(get_header_byte_count() + expected_byte_count);
   open_entry_.extend(get_header_byte_count());
 }
 
@@ -124,7 +135,7 @@ void Stamper::close_batch() {
   context_.store.counters.processed_record_count += open_header_.sequence_count;
   last_batch_time_ = context_.store.now;
   // An entry must not hold much more memory than it counts for in the window.
-  const bool is_sparse = open_entry_.size() * 4 < previous_entry_byte_count_;
+  const bool is_sparse = open_entry_.size() * 4 < open_entry_.capacity();
   previous_entry_byte_count_ = open_entry_.size();
   SharedBytes entry = open_entry_.release();
   context_.proposals.push_back(is_sparse ? SharedBytes::copy_from(entry.get_view())

@@ -13,9 +13,10 @@ class Stamper {
   bool has_capacity() const;
   bool is_window_half_full() const;
 
-  // Adds `records`, which `header` describes up to its record count. Returns their number. Throws
-  // DecodeError and then adds nothing.
-  std::size_t add_records(const StampEntry& header, ByteView records);
+  // Adds `records`, which `header` describes up to its record count. Returns their number. With
+  // `has_more` the batch waits briefly for further records. Throws DecodeError and then adds
+  // nothing.
+  std::size_t add_records(const StampEntry& header, ByteView records, bool has_more);
 
   // PartitionState::get_stamped_byte_count reaches this once all records added so far are stamped.
   std::uint64_t get_accepted_byte_count() const { return accepted_byte_count_; }
@@ -23,12 +24,12 @@ class Stamper {
   // Proposes `epoch` if it is new. No stamp follows the entry of a pause.
   void set_pause_epoch(PauseEpoch epoch);
 
-  // Proposes the open batch, or a tick if the partition is idle.
-  void poll();
+  // Proposes the open batch, or a tick if the partition is idle. Returns the next deadline.
+  MonotonicTime poll();
 
  private:
   std::uint64_t get_window_byte_count() const;
-  void open_batch(const StampEntry& header, std::size_t record_byte_count);
+  void open_batch(const StampEntry& header, std::size_t expected_byte_count);
   void close_batch();
   void stamp_reload(MutableByteView body);
 
@@ -36,6 +37,8 @@ class Stamper {
   StampEntry open_header_;
   ByteWriter open_entry_;  // Starts with room for the encoded header.
   std::size_t previous_entry_byte_count_ = 0;
+  MonotonicTime open_time_;
+  bool awaits_more_ = false;
   Time time_;
   std::uint64_t accepted_byte_count_;
   MonotonicTime last_batch_time_;

@@ -1,6 +1,7 @@
 """Faults whose steps wait for `status`, on a cluster from `up`."""
 
 import json
+import subprocess
 import sysconfig
 import time
 from datetime import UTC, datetime, timedelta
@@ -45,7 +46,8 @@ class LiveClusterTest(ClusterTest):
         original_environment = dict(self.environment)
         # The initializers of jemalloc and libfaketime call each other and deadlock, so a library
         # without malloc takes jemalloc's name.
-        (self.directory / "libjemalloc.so.2").symlink_to(f"{LIBRARY_DIRECTORY}/libm.so.6")
+        subprocess.run(["clang-16", "-shared", "-xc", "-", "-o", self.directory / "libjemalloc.so.2"],
+                       input=b"int mallctl() { return 0; }", check=True)
         self.environment.update(LD_PRELOAD=f"{LIBRARY_DIRECTORY}/faketime/libfaketimeMT.so.1",
                                 LD_LIBRARY_PATH=str(self.directory), FAKETIME_NO_CACHE="1",
                                 FAKETIME_TIMESTAMP_FILE=str(offset_path),
