@@ -6,7 +6,7 @@ namespace chainkeeper {
 namespace {
 
 constexpr std::size_t kMaxBatchBytes = std::size_t{448} << 10U;
-// Each batch costs about 25 messages, so the frames of one burst should share one.
+// A batch waits this long for the remaining frames of a burst.
 constexpr Duration kMaxBurstDuration = 300us;
 constexpr Duration kTickInterval = 100ms;
 
@@ -44,9 +44,9 @@ std::size_t Stamper::add_records(const StampEntry& header, ByteView records, boo
       open_entry_.size() + records.size() <= kMaxBatchBytes &&
       open_header_.record_count + record_count <= kMaxBatchRecordCount;
   if (!continues_batch) {
-    const std::size_t burst_byte_count =
+    const std::size_t expected_byte_count =
         std::min(previous_entry_byte_count_ * 5 / 4, kMaxBatchBytes);
-    open_batch(header, std::max(records.size(), has_more ? burst_byte_count : 0));
+    open_batch(header, std::max(records.size(), expected_byte_count));
   }
   awaits_more_ = has_more;
   open_header_.acknowledged = header.acknowledged;
@@ -90,8 +90,11 @@ void Stamper::set_pause_epoch(PauseEpoch epoch) {
 
 MonotonicTime Stamper::poll() {
   const MonotonicTime now = context_.store.now;
-  if (!open_entry_.empty() && awaits_more_ && now < open_time_ + kMaxBurstDuration) {
-    return open_time_ + kMaxBurstDuration;
+  pacer_.note_checkpoint(context_.state.get_checkpoint().next_sequence, now);
+  if (!open_entry_.empty()) {
+    const MonotonicTime close_time = std::max(pacer_.get_next_batch_time(), open_time_) +
+                                     (awaits_more_ ? kMaxBurstDuration : 0s);
+    if (now < close_time) return close_time;
   }
   const bool is_idle = open_entry_.empty() && now - last_batch_time_ >= kTickInterval &&
                        accepted_byte_count_ == context_.state.get_stamped_byte_count() &&
@@ -134,6 +137,7 @@ void Stamper::close_batch() {
 
   context_.store.counters.processed_record_count += open_header_.sequence_count;
   last_batch_time_ = context_.store.now;
+  if (open_header_.sequence_count > 0) pacer_.note_batch(next_sequence_, last_batch_time_);
   // An entry must not hold much more memory than it counts for in the window.
   const bool is_sparse = open_entry_.size() * 4 < open_entry_.capacity();
   previous_entry_byte_count_ = open_entry_.size();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/batch_pacer.h"
 #include "store/leader_context.h"
 
 namespace chainkeeper {
@@ -34,6 +35,7 @@ class Stamper {
   void stamp_reload(MutableByteView body);
 
   LeaderContext& context_;
+  BatchPacer pacer_;
   StampEntry open_header_;
   ByteWriter open_entry_;  // Starts with room for the encoded header.
   std::size_t previous_entry_byte_count_ = 0;
