@@ -1,0 +1,91 @@
+# The throughput of shared operations
+
+## The problem
+
+The target is 10 million exactly-once operations/s on 32 cores. `bench --workload shared` held 1.86
+million at p99 ≤ 5 ms, and `scripts/scenario hot-keys` printed 471,000. A shard was believed to cost
+140 to 190 ns per operation and replica. That would limit one shard to about 6 million, so my first
+guess was that the hot shard is the bottleneck, and that the fix is to combine operations on one key.
+The guess was wrong.
+
+All figures here are from 16 vCPUs (Zen 5) that builds kept saturated. The same binary varied by up to
+70% between runs, and a cluster of 26 processes once got 2.3 cores in total. So I compared CPU time, and
+have no figure for the highest rate at the latency limit.
+
+## Where an operation's time goes
+
+In this workload every operation is also a packet, which is stamped, replicated, dispatched, committed
+and released, and which inserts or changes a flow row on five nodes.
+
+A temporary program applied prepared log entries to a `ShardState`, with the workload's operations and
+100,000 sources. The table has the tenth percentile of 300 rounds.
+
+| Keys | Operations per request | ns per operation |
+| --- | --- | --- |
+| Zipf, the hottest near 30% | 250; 50; 10 | 51; 52; 72 |
+| Uniform | 250 | 83 |
+| Almost all on one key | 250 | 65 |
+
+So one shard executes about 19 million operations/s, and a hot key is no problem, because its row stays
+in the cache. In a small cluster with batches of 250 packets, the shard's functions had about 15% of
+the store nodes' samples, and the kernel had 53%. The largest single items were in the instances:
+`find_row` and `TimerQueue::schedule` together had 16% of all samples of a full-size run.
+
+## Roofline
+
+The target allows 3,200 ns per operation on 32 cores.
+
+| Part | ns per operation | Source |
+| --- | --- | --- |
+| The shard, on three replicas | 150 | Measured above |
+| The function, without the shard | 250 | `--in-process` after the changes, less 50 |
+| Sending the operation's 31 B over three TCP hops | 70 | At 0.74 core-s/GB |
+| Everything, in the small cluster | 2,700 | Generator 340, instances 1,020, store nodes 1,320. One run, before the packet path was reworked |
+
+The operations themselves thus need under 5 cores at the target. The rest is the packet path, and most
+of that is per message, not per operation. Each batch costs one request and one reply for each shard,
+so more shards add messages and do not relieve a bottleneck.
+
+## Changes
+
+The scan detector's time per operation with `--in-process --workload shared --threads 1 --partitions
+20`, in two series of three alternating runs. Each row includes the one above.
+
+| Change | ns per operation | Median |
+| --- | --- | --- |
+| Before | 695, 474, 494; 808, 779, 559 | 627 |
+| Prefetch the table of remote flows | 415, 346, 473; 412, 452, 468 | 434 |
+| Insert timer deadlines in prefetched groups | 374, 271, 314; 415, 317, 359 | 338 |
+
+The scan detector prefetched remote flows only for packets that a NAT had dropped, which is right for
+IPv4 behind a NAT, and left two serial cache misses per packet everywhere else. A timer for a reused
+slot had two more: one for its position, and one for the heap entry. The heap has since been replaced,
+and that version measured 374, 308 and 294 in the second series.
+
+**Resends.** An overloaded run executed 7.5 million operations and suppressed 24 million repeats. It
+also had 127 failovers, but a run of the hot-keys capture with none still repeated 100,000 of 600,000.
+After 200 ms without a reply an instance sent all its unanswered requests again, and the shard
+replicates a repeat like any other request, so a slow shard got more work. Now a timeout repeats only
+the oldest request. The shard answers in order, so that reply shows whether the others were lost. With
+the link to the shard blocked for 1 s in the simulator, the repeats fell from 252 requests to 3. On
+real processes the noise hid any difference.
+
+## Not kept
+
+| Attempt | Result |
+| --- | --- |
+| Skip the prefetch if the key equals the previous one | At best 49 to 46 ns in the shard, and slower in two of three noisy runs |
+| Inline the handler lookup and the time check | At best 49 to 47 ns |
+| No prefetch in the shard, as a control | 90 to 110 ns with Zipf keys, and 300 to 440 ns with uniform ones. The existing prefetch stays |
+| 1, 2 or 4 shards in the small cluster, at 400,000/s | The store nodes' medians were 2,195, 2,337 and 2,295 ns, within the noise. The default stays |
+| Combine the operations of one key | Not built. Even a free shard would save only 150 of 2,700 ns, and the function API would need a merge rule for each operation |
+| A 4-byte time in the operation's header | Not built. It would save about 9 ns |
+
+## The hot-keys scenario
+
+Its figure measured something else. The capture is 600,000 packets, sent as one burst into a cluster
+that has just started, by one thread, and with three store nodes. Clearing new pages was the largest
+item in the store nodes (19%) and in the replayer (10%), and the second largest in the instances. A
+longer capture would take minutes in the Python checker. The scenario therefore keeps that part for its
+independent check of the counts, and then takes its rate from the benchmark's generator, on the same
+number of partitions, instances and shards.
