@@ -45,7 +45,6 @@ TextBlocks format_rows(const StateOptions& options, const LoadedChain& chain, co
     if (options.function && name != *options.function) continue;
     StateRowFormatter formatter(name);
     const auto add_row = [&](std::string_view table, const Json& key, const Json& value) {
-      if (options.table && table != *options.table) return;
       line.clear();
       if (options.prints_json) {
         formatter.append_row(table, key, value, line);
@@ -57,7 +56,8 @@ TextBlocks format_rows(const StateOptions& options, const LoadedChain& chain, co
         rows.get_open_block() += line;
       }
     };
-    visit_state_rows(chain, function, group, snapshot, latest_time, add_row);
+    visit_state_rows(chain, function, group, snapshot, latest_time, add_row,
+                     options.table.value_or(""));
   }
   return rows;
 }

@@ -103,8 +103,9 @@ void FunctionExecutor::complete_batch(const ParsedBatch& batch, std::span<const 
   output.functions.clear();
 }
 
-void FunctionExecutor::describe_rows(Time now, const RowVisitor& visit) const {
-  tables_.describe_rows(current_->declarations, now, visit);
+void FunctionExecutor::describe_rows(Time now, const RowVisitor& visit,
+                                     std::string_view table_name) const {
+  tables_.describe_rows(current_->declarations, now, visit, table_name);
 }
 
 void FunctionExecutor::reset_output(FunctionOutput& output) const {

@@ -33,7 +33,7 @@ class FunctionExecutor : private TableSetup {
   void complete_batch(const ParsedBatch& batch, std::span<const ByteView> results,
                       FunctionOutput& output);
 
-  void describe_rows(Time now, const RowVisitor& visit) const;
+  void describe_rows(Time now, const RowVisitor& visit, std::string_view table_name = {}) const;
   TableSet& get_tables() { return tables_; }
   const TableSet& get_tables() const { return tables_; }
 

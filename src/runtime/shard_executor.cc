@@ -69,8 +69,8 @@ void ShardExecutor::advance_time(Time time) {
   time_ = time;
 }
 
-void ShardExecutor::describe_rows(const RowVisitor& visit) const {
-  tables_.describe_rows(declarations_, time_, visit);
+void ShardExecutor::describe_rows(const RowVisitor& visit, std::string_view table_name) const {
+  tables_.describe_rows(declarations_, time_, visit, table_name);
 }
 
 void ShardExecutor::execute_operation(const EncodedOperation& operation, ByteWriter& results) {

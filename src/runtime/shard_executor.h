@@ -26,7 +26,7 @@ class ShardExecutor : private SharedSetup {
   void advance_time(Time time);
   Time get_time() const { return time_; }
 
-  void describe_rows(const RowVisitor& visit) const;
+  void describe_rows(const RowVisitor& visit, std::string_view table_name = {}) const;
   TableSet& get_tables() { return tables_; }
   const TableSet& get_tables() const { return tables_; }
 

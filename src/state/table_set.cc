@@ -101,10 +101,10 @@ std::uint64_t TableSet::compute_digest() const {
 }
 
 void TableSet::describe_rows(const TableDeclarations& declarations, Time now,
-                             const RowVisitor& visit) const {
+                             const RowVisitor& visit, std::string_view table_name) const {
   for (std::size_t index = 0; index < declarations.size(); ++index) {
     const TableSetup::RowDescriber& describer = declarations[index].row_describer;
-    if (!describer) continue;
+    if (!describer || (!table_name.empty() && entries_[index].name != table_name)) continue;
     entries_[index].table->visit_rows([&](std::uint32_t, ByteView row) {
       Json key;
       Json value;

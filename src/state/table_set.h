@@ -64,8 +64,9 @@ class TableSet {
   // Returns a hash of all rows and their slots. Equal histories give equal digests.
   std::uint64_t compute_digest() const;
 
-  void describe_rows(const TableDeclarations& declarations, Time now,
-                     const RowVisitor& visit) const;
+  // An empty `table_name` selects every table.
+  void describe_rows(const TableDeclarations& declarations, Time now, const RowVisitor& visit,
+                     std::string_view table_name = {}) const;
 
   const std::vector<Entry>& get_entries() const { return entries_; }
 

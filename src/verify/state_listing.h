@@ -28,9 +28,11 @@ class TextBlocks {
 
 // Calls `visit` for each listed row that one function has in the snapshot of `group`. A shard is
 // shown as of `latest_time`, the latest time of any partition, because its own time stands still
-// between operations. One thread at a time may use a snapshot. Throws DecodeError.
+// between operations. An empty `table_name` selects every table. One thread at a time may use a
+// snapshot. Throws DecodeError.
 void visit_state_rows(const LoadedChain& chain, std::size_t function_index, const GroupId& group,
-                      const Snapshot& snapshot, Time latest_time, const RowVisitor& visit);
+                      const Snapshot& snapshot, Time latest_time, const RowVisitor& visit,
+                      std::string_view table_name = {});
 
 // Appends rows as JSON objects with `function`, `key`, `table` and `value`, one to a line.
 class StateRowFormatter {

@@ -21,6 +21,16 @@ TEST(StateListingTest, ListsTheRowsOfEveryPartition) {
   EXPECT_EQ(subscribers.size(), 40);
 }
 
+TEST(StateListingTest, DescribesOnlyTheSelectedTable) {
+  const ModelHistory history = run_model_cluster();
+  const auto& [group, snapshot] = *history.store.final_snapshots.find(GroupId::for_partition(0));
+  std::set<std::string> tables;
+  visit_state_rows(
+      history.chains[0], /*function_index=*/0, group, snapshot, Time(),
+      [&](std::string_view table, const Json&, const Json&) { tables.emplace(table); }, "mappings");
+  EXPECT_THAT(tables, testing::ElementsAre("mappings"));
+}
+
 TEST(StateListingTest, FormatsRowsAsJsonObjects) {
   StateRowFormatter formatter("a\"b");
   std::string text;
