@@ -20,9 +20,9 @@ void Connection::allow_large_messages() { max_message_byte_count_ = kMaxMessageB
 
 void Connection::queue_message(const MessageBuffer& message) {
   reported_byte_count_ = read_byte_count_;
-  writer_.queue(
-      get_bytes(FrameHeader{static_cast<std::uint32_t>(message.size()), read_byte_count_}),
-      message);
+  writer_.queue(get_bytes(FrameHeader{static_cast<std::uint32_t>(message.size()),
+                                      writer_.lends_pages(), read_byte_count_}),
+                message);
 }
 
 bool Connection::owes_receipt() const {
@@ -73,6 +73,7 @@ bool Connection::handle_buffered_input(const MessageHandler& handle) {
   while (input.size() >= sizeof(FrameHeader)) {
     const auto header = load_unaligned<FrameHeader>(input.data());
     if (header.message_byte_count > max_message_byte_count_) return false;
+    reads_lent_pages_ |= header.lends_pages;
     writer_.release_read_bytes(header.read_byte_count);
     input = input.subspan(sizeof(FrameHeader));
     if (header.message_byte_count > input.size()) {

@@ -20,6 +20,9 @@ class Connection {
   int get_descriptor() const { return socket_.get(); }
   std::size_t get_queued_byte_count() const { return writer_.get_queued_byte_count(); }
 
+  // Returns true if the input may lie in memory of the peer.
+  bool reads_lent_pages() const { return reads_lent_pages_; }
+
   // Until this is called, only a few bytes are buffered for a peer that is not yet trusted.
   void allow_large_messages();
 
@@ -39,10 +42,14 @@ class Connection {
   // read lent pages, and the caller keeps it until discard_input() returns false.
   bool shut_down();
   bool discard_input();
+  void take_lent_pages(std::vector<MessageBuffer>& destination) {
+    writer_.take_lent_pages(destination);
+  }
 
  private:
   struct FrameHeader {
-    std::uint32_t message_byte_count = 0;
+    std::uint32_t message_byte_count : 31 = 0;
+    std::uint32_t lends_pages : 1 = 0;
     std::uint32_t read_byte_count = 0;  // Modulo 2^32.
   };
 
@@ -51,6 +58,7 @@ class Connection {
   FileDescriptor socket_;
   StreamWriter writer_;
   std::size_t max_message_byte_count_ = 256;
+  bool reads_lent_pages_ = false;
   std::uint32_t read_byte_count_ = 0;
   std::uint32_t reported_byte_count_ = 0;
 

@@ -76,6 +76,8 @@ void SocketTransport::disconnect(const NodeId& peer) {
 
 void SocketTransport::run_once(Node& node, Duration max_wait) {
   MonotonicTime now = get_monotonic_time();
+  close_links_after_pause(now);
+  while (!quarantine_.empty() && now >= quarantine_.front().release_time) quarantine_.pop_front();
   if (now >= isolation_end_) isolation_.blocks_input = isolation_.blocks_output = false;
   if (now >= accept_retry_time_) {
     accept_retry_time_ = MonotonicTime::max();
@@ -100,7 +102,9 @@ void SocketTransport::run_once(Node& node, Duration max_wait) {
       if ((event.events & ~EPOLLOUT) != 0) receive_messages(*found->second, node, now);
     } else if (const auto draining = draining_links_.find(descriptor);
                draining != draining_links_.end()) {
-      if (!draining->second->connection.discard_input()) draining_links_.erase(draining);
+      if (draining->second->connection.discard_input()) continue;
+      quarantine_pages(draining->second->connection, now);
+      draining_links_.erase(draining);
     } else if (descriptor == sockets_.listener.get()) {
       accept_link(now);
     } else if (const auto watcher = watchers_.find(descriptor); watcher != watchers_.end()) {
@@ -205,6 +209,18 @@ void SocketTransport::destroy_closed_links() {
   closed_descriptors_.clear();
 }
 
+void SocketTransport::quarantine_pages(Connection& connection, MonotonicTime now) {
+  connection.take_lent_pages(
+      quarantine_.emplace_back(QuarantinedPages{now + 2 * max_pause_}).buffers);
+}
+
+void SocketTransport::close_links_after_pause(MonotonicTime now) {
+  if (now - std::exchange(last_active_time_, now) <= max_pause_) return;
+  for (const auto& [descriptor, link] : links_) {
+    if (link->connection.reads_lent_pages()) close_link(*link, true);
+  }
+}
+
 int SocketTransport::wait_for_events(std::span<epoll_event> events, MonotonicTime deadline) {
   while (true) {
     const MonotonicTime now = get_monotonic_time();
@@ -226,6 +242,7 @@ void SocketTransport::set_interest(int operation, int descriptor, std::uint32_t 
 
 void SocketTransport::receive_messages(Link& link, Node& node, MonotonicTime now) {
   const bool is_open = link.connection.receive([&](ByteView message, const SharedBytes* owner) {
+    close_links_after_pause(get_monotonic_time());  // After the read, which may have been late.
     if (link.is_closed) return;
     input_owner_ = owner;
     try {

@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -59,6 +60,11 @@ class SocketTransport final : public Transport {
   // and must not destroy this object while a peer may still read.
   void enable_zero_copy() { lends_pages_ = true; }
 
+  // A failed connection does not prove that its peer has stopped reading. So lent pages are kept
+  // for twice this time afterwards, and a loop that was paused for longer closes its connections to
+  // lenders. All processes on one kernel need the same value.
+  void set_max_pause(Duration duration) { max_pause_ = duration; }
+
   // Calls `on_readable` from run_once whenever `descriptor` is readable.
   void watch_descriptor(int descriptor, std::function<void()> on_readable);
 
@@ -76,12 +82,19 @@ class SocketTransport final : public Transport {
     bool is_closed = false;
   };
 
+  struct QuarantinedPages {
+    MonotonicTime release_time;
+    std::vector<MessageBuffer> buffers;
+  };
+
   Link& add_link(FileDescriptor socket, const NodeId& peer);
   Link* connect_to(const NodeId& peer);
   void accept_link(MonotonicTime now);
   void queue_message(Link& link, const MessageBuffer& message);
   void continue_handshake(Link& link, ByteView message);
   void destroy_closed_links();
+  void quarantine_pages(Connection& connection, MonotonicTime now);
+  void close_links_after_pause(MonotonicTime now);
   void close_link(Link& link, bool notifies_node);
   int wait_for_events(std::span<epoll_event> events, MonotonicTime deadline);
   void set_interest(int operation, int descriptor, std::uint32_t events);
@@ -98,6 +111,9 @@ class SocketTransport final : public Transport {
   absl::flat_hash_map<int, std::unique_ptr<Link>> links_;  // By descriptor.
   absl::flat_hash_map<NodeId, Link*> links_by_peer_;       // The link that is used for sending.
   absl::flat_hash_map<int, std::unique_ptr<Link>> draining_links_;  // Closed, with lent pages.
+  std::deque<QuarantinedPages> quarantine_;
+  Duration max_pause_ = 60s;
+  MonotonicTime last_active_time_ = std::chrono::steady_clock::now();
   std::vector<int> unflushed_descriptors_;
   std::vector<int> closed_descriptors_;
   std::vector<NodeId> disconnected_peers_;

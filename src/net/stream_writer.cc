@@ -38,12 +38,20 @@ bool StreamWriter::flush() {
 }
 
 void StreamWriter::release_read_bytes(std::uint32_t read_byte_count) {
+  has_peer_read_ |= read_byte_count > 0;
   const std::uint32_t unread_byte_count =
       static_cast<std::uint32_t>(taken_offset_) - read_byte_count;
   while (!lent_parts_.empty() &&
          lent_parts_.front().offset + lent_parts_.front().bytes.size() + unread_byte_count <=
              taken_offset_) {
     lent_parts_.pop_front();
+  }
+}
+
+void StreamWriter::take_lent_pages(std::vector<MessageBuffer>& destination) {
+  for (Part& part : lent_parts_) destination.push_back(std::move(part.bytes));
+  if (!parts_.empty() && parts_.front().is_lent) {
+    destination.push_back(std::move(parts_.front().bytes));
   }
 }
 
@@ -59,7 +67,8 @@ bool StreamWriter::write_first_part() {
     vectors[header.msg_iovlen++] = {const_cast<std::uint8_t*>(bytes.data()) + skip,
                                     bytes.size() - skip};
   });
-  part.is_lent |= lends_pages_ && part.bytes.size() >= kMinLentBytes && open_pipe();
+  part.is_lent |=
+      lends_pages_ && has_peer_read_ && part.bytes.size() >= kMinLentBytes && open_pipe();
   const ssize_t byte_count = part.is_lent ? vmsplice(pipe_input_.get(), vectors.data(),
                                                      header.msg_iovlen, SPLICE_F_NONBLOCK)
                                           : sendmsg(socket_, &header, MSG_NOSIGNAL);

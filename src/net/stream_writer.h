@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <vector>
 
 #include "net/file_descriptor.h"
 #include "net/message_buffer.h"
@@ -18,6 +19,8 @@ class StreamWriter {
  public:
   StreamWriter(int socket, bool lends_pages) : socket_(socket), lends_pages_(lends_pages) {}
 
+  bool lends_pages() const { return lends_pages_; }
+
   void queue(ByteView header, const MessageBuffer& message);
   std::size_t get_queued_byte_count() const {
     return queued_offset_ - taken_offset_ + piped_byte_count_;
@@ -31,6 +34,8 @@ class StreamWriter {
   bool has_lent_pages() const {
     return !lent_parts_.empty() || (!parts_.empty() && parts_.front().is_lent);
   }
+  // Moves the lent pages to `destination`. The writer must not be used afterwards.
+  void take_lent_pages(std::vector<MessageBuffer>& destination);
 
  private:
   struct Part {
@@ -46,6 +51,7 @@ class StreamWriter {
 
   int socket_;
   bool lends_pages_;
+  bool has_peer_read_ = false;   // Only then does it know that pages may be lent.
   std::deque<Part> parts_;       // Not yet completely given to the kernel.
   std::deque<Part> lent_parts_;  // Completely given to the kernel, and possibly unread.
   std::uint64_t queued_offset_ = 0;

@@ -5,6 +5,7 @@
 
 #include <fstream>
 #include <random>
+#include <thread>
 
 #include <gtest/gtest.h>
 
@@ -60,6 +61,16 @@ class SocketTransportTest : public testing::Test {
       }
     }
     return false;
+  }
+
+  // A sender lends pages once its peer has answered.
+  void start_lending() {
+    sender.transport->enable_zero_copy();
+    sender.transport->send_message(receiver.transport->get_id(), make_payload("request"));
+    ASSERT_TRUE(run_until([&] { return !receiver.messages.empty(); }));
+    receiver.transport->send_message(receiver.last_sender, make_payload("reply"));
+    ASSERT_TRUE(run_until([&] { return !sender.messages.empty(); }));
+    receiver.messages.clear();
   }
 
   RecordingNode sender;
@@ -123,7 +134,7 @@ TEST_F(SocketTransportTest, DeliversMessagesOfAnySizeInOrderAndRepliesOnTheSameC
 }
 
 TEST_F(SocketTransportTest, KeepsLentPagesUntilThePeerHasReadThem) {
-  sender.transport->enable_zero_copy();
+  start_lending();
   const Payload payload = make_payload(std::string(2'000'000, 'a'));
   sender.transport->send_message(receiver.transport->get_id(), payload);
   for (int count = 0; count < 20; ++count) sender.transport->run_once(sender, 1ms);
@@ -137,7 +148,8 @@ TEST_F(SocketTransportTest, KeepsLentPagesUntilThePeerHasReadThem) {
 }
 
 TEST_F(SocketTransportTest, KeepsLentPagesAfterADisconnectUntilThePeerCloses) {
-  sender.transport->enable_zero_copy();
+  sender.transport->set_max_pause(1s);
+  start_lending();
   const Payload payload = make_payload(std::string(30'000, 'a'));
   sender.transport->send_message(receiver.transport->get_id(), payload);
   for (int count = 0; count < 20; ++count) sender.transport->run_once(sender, 1ms);
@@ -146,6 +158,28 @@ TEST_F(SocketTransportTest, KeepsLentPagesAfterADisconnectUntilThePeerCloses) {
   EXPECT_FALSE(payload.bytes.is_unique());
   ASSERT_TRUE(run_until([&] { return payload.bytes.is_unique(); }));
   EXPECT_TRUE(receiver.messages == std::vector{std::string(30'000, 'a')});
+}
+
+TEST_F(SocketTransportTest, KeepsLentPagesForTwiceTheMaximumPauseAfterAFailure) {
+  start_lending();
+  sender.transport->set_max_pause(500ms);
+  const Payload payload = make_payload(std::string(30'000, 'a'));
+  sender.transport->send_message(receiver.transport->get_id(), payload);
+  for (int count = 0; count < 20; ++count) sender.transport->run_once(sender, 1ms);
+  const MonotonicTime failure_time = get_monotonic_time();
+  receiver.transport.reset();
+  ASSERT_TRUE(run_until([&] { return payload.bytes.is_unique(); }));
+  EXPECT_GE(get_monotonic_time() - failure_time, 1s);
+}
+
+TEST_F(SocketTransportTest, DiscardsInputThatALenderSentDuringALongPause) {
+  start_lending();
+  sender.transport->send_message(receiver.transport->get_id(), make_payload("stale"));
+  sender.transport->flush();
+  receiver.transport->set_max_pause(10ms);
+  std::this_thread::sleep_for(20ms);
+  ASSERT_TRUE(run_until([&] { return !sender.disconnected.empty(); }));
+  EXPECT_TRUE(receiver.messages.empty());
 }
 
 TEST_F(SocketTransportTest, RefusesAMessageForAnotherIncarnation) {
