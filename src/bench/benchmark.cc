@@ -157,6 +157,7 @@ class Session {
     };
     measurement.cluster = {{subtract_counters(after, before)}, std::move(cpu_seconds)};
     measurement.busy_times = subtract_busy_times(after, before);
+    measurement.busy_times["generator"] = generator_.list_busy_times();
     measurement.shared_operation_count = count_increase(&ReplicaReport::shared_operation_count);
     measurement.suppressed_operation_count =
         count_increase(&ReplicaReport::suppressed_operation_count);

@@ -135,6 +135,13 @@ std::uint64_t LoadGenerator::count_established_flows() const {
   return count;
 }
 
+std::vector<Duration> LoadGenerator::list_busy_times() const {
+  std::vector<Duration> busy_times;
+  busy_times.reserve(senders_.size());
+  for (const auto& sender : senders_) busy_times.push_back(sender->get_busy_time());
+  return busy_times;
+}
+
 TrialResult LoadGenerator::run_senders(SenderMethod method, TrialControl& control,
                                        const ProgressHandler& report_progress) {
   control.wall_start = get_monotonic_time() + kThreadStartDelay;

@@ -53,6 +53,8 @@ class LoadGenerator {
   // The counts of all trials and of the opening of the flows.
   const TrialResult& get_totals() const { return totals_; }
   std::uint64_t count_established_flows() const;
+  // Returns the time that each thread worked in the last trial.
+  std::vector<Duration> list_busy_times() const;
 
  private:
   using SenderMethod = TrialResult (Sender::*)(TrialControl&);

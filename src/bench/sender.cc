@@ -53,6 +53,7 @@ TrialResult Sender::run_open_loop(TrialControl& control) {
   begin_trial(control);
   const MonotonicTime deadline = control.wall_start + (control.end - control.start) + kGracePeriod;
   MonotonicTime flush_time = control.wall_start;
+  const MonotonicTime busy_start = get_monotonic_time() - transport_.get_wait_time();
   for (MonotonicTime now = get_monotonic_time(); now < deadline; now = get_monotonic_time()) {
     if (now >= flush_time) {
       control.late_count += std::exchange(unreported_late_count_, 0);
@@ -66,6 +67,7 @@ TrialResult Sender::run_open_loop(TrialControl& control) {
     }
     receive_outcomes(flush_time - now);
   }
+  busy_time_ = get_monotonic_time() - transport_.get_wait_time() - busy_start;
   std::uint64_t unsent_count = 0;
   for (PartitionTraffic* traffic : partitions_) {
     unsent_count += traffic->get_stream().count_due_packets(control.end);

@@ -53,6 +53,9 @@ class Sender final : private Node {
   // Advances every partition to `control.end`.
   TrialResult send_ticks(TrialControl& control);
 
+  // Returns the time of the last open-loop trial in which this sender was not waiting.
+  Duration get_busy_time() const { return busy_time_; }
+
  private:
   void handle_message(const NodeId& from, ByteView message, MonotonicTime now) override;
   void handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) override;
@@ -79,6 +82,7 @@ class Sender final : private Node {
   StreamCounters initial_counters_;
   std::uint64_t initial_resent_count_ = 0;
   std::uint64_t unreported_late_count_ = 0;
+  Duration busy_time_{};
   MonotonicTime datagram_time_;
   MonotonicTime idle_time_;     // When no record was pending last.
   MonotonicTime outcome_time_;  // Of the latest outcome.

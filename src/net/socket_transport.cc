@@ -88,11 +88,13 @@ void SocketTransport::run_once(Node& node, Duration max_wait) {
   const MonotonicTime deadline = std::min(node.poll(now), now + max_wait);
   flush();
   destroy_closed_links();
-  if (has_unaccounted_input_) busy_time_ += get_monotonic_time() - last_input_time_;
+  const MonotonicTime wait_start = get_monotonic_time();
+  if (has_unaccounted_input_) busy_time_ += wait_start - last_input_time_;
 
   std::array<epoll_event, 128> events;
   const int event_count = wait_for_events(events, deadline);
   now = get_monotonic_time();
+  wait_time_ += now - wait_start;
   has_unaccounted_input_ = event_count > 0;
   if (event_count > 0) last_input_time_ = now;
   for (const epoll_event& event : std::span(events).first(event_count)) {

@@ -46,6 +46,8 @@ class SocketTransport final : public Transport {
   }
   const SharedBytes* get_input_owner() const override { return input_owner_; }
   Duration get_busy_time() const override { return busy_time_; }
+  // Returns the time that run_once has spent asleep or polling.
+  Duration get_wait_time() const { return wait_time_; }
   void disconnect(const NodeId& peer) override;
 
   // Polls `node`, writes its output, waits for input until the node's deadline or at most
@@ -121,6 +123,7 @@ class SocketTransport final : public Transport {
   std::vector<std::uint8_t> scratch_;
   InjectIsolation isolation_{.blocks_input = false, .blocks_output = false};
   Duration busy_time_{};
+  Duration wait_time_{};
   bool has_unaccounted_input_ = false;  // The time since last_input_time_ is not in busy_time_.
   MonotonicTime isolation_end_;
   MonotonicTime accept_retry_time_ = MonotonicTime::max();  // Until then the listener is ignored.
