@@ -94,7 +94,8 @@ void BatchPipeline::accept_reply(ShardReply& reply) {
     request.reply = std::move(reply);
     --batch.unanswered_count;
     --unanswered_count_;
-    progress_time_ = context_.now;
+    // A reply for a later batch must not postpone the probe for a lost one.
+    if (&batch == open_batches_.front().get()) progress_time_ = context_.now;
     return advance();
   }
 }

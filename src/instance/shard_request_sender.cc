@@ -9,8 +9,9 @@ namespace {
 constexpr Duration kHoldThreshold = 1ms;
 // A node that no longer leads the shard sends no reply.
 constexpr Duration kMaxHoldTime = 50ms;
-// TCP retransmits ever more slowly during a cut, so a new connection recovers sooner.
-constexpr Duration kConnectionResetTimeout = 1s;
+// TCP retransmits ever more slowly during a cut, so a new connection recovers sooner. This falls
+// between its retransmissions at about 1.4 s and 3 s.
+constexpr Duration kConnectionResetTimeout = 1500ms;
 
 }  // namespace
 
