@@ -17,6 +17,8 @@ constexpr std::size_t kScratchBytes = std::size_t{512} << 10U;
 constexpr std::size_t kMaxQueuedBytes = 2 * kMaxMessageBytes;
 constexpr std::size_t kMaxHeldMessageCount = 65'536;
 constexpr Duration kHandshakeTimeout = 5s;
+// Two peers that connect to each other within this time keep both connections.
+constexpr Duration kSimultaneousOpenInterval = 500ms;
 constexpr Duration kAcceptRetryDelay = 500ms;
 constexpr unsigned long kTimerSlackNanoseconds = 1000;
 
@@ -188,6 +190,12 @@ void SocketTransport::continue_handshake(Link& link, ByteView message) {
   if (!link.handshake.is_complete()) return;
   link.peer = link.handshake.get_peer();
   link.connection.allow_large_messages();
+  // The peer has abandoned the older connection, whose close a cut may hide for many seconds.
+  if (const auto old = links_by_peer_.find(link.peer);
+      old != links_by_peer_.end() &&
+      link.creation_time - old->second->creation_time > kSimultaneousOpenInterval) {
+    close_link(*old->second, false);
+  }
   links_by_peer_.try_emplace(link.peer, &link);
   for (const MessageBuffer& held : std::exchange(link.held_messages, {})) queue_message(link, held);
 }

@@ -116,6 +116,21 @@ TEST_F(SocketTransportTest, NeverConnectsToItselfAtThePortOfADeadPeer) {
   }
 }
 
+TEST_F(SocketTransportTest, RepliesOnANewConnectionWhileAnAbandonedOneStaysOpen) {
+  const NodeId receiver_id = receiver.transport->get_id();
+  Connection abandoned(start_connection(receiver_id.address), /*lends_pages=*/false);
+  abandoned.queue_message(Handshake(sender.transport->get_id(), receiver_id, nullptr).start());
+  const MonotonicTime end_time = get_monotonic_time() + 700ms;
+  ASSERT_TRUE(run_until([&] { return abandoned.flush() && get_monotonic_time() > end_time; }));
+
+  sender.transport->send_message(receiver_id, make_payload("request"));
+  ASSERT_TRUE(run_until([&] { return !receiver.messages.empty(); }));
+  receiver.transport->send_message(receiver.last_sender, make_payload("reply"));
+
+  EXPECT_TRUE(run_until([&] { return !sender.messages.empty(); }));
+  EXPECT_TRUE(receiver.disconnected.empty());
+}
+
 TEST_F(SocketTransportTest, DeliversMessagesOfAnySizeInOrderAndRepliesOnTheSameConnection) {
   sender.transport->enable_zero_copy();
   std::mt19937 random(1);
