@@ -9,10 +9,11 @@
 namespace chainkeeper {
 namespace {
 
-// Both are shares of the mean load of a bin. Every change lowers the sum of the squared loads, so
+// These are shares of the mean load of a bin. Every change lowers the sum of the squared loads, so
 // steady traffic ends the changes.
 constexpr double kMaxExcess = 0.15;
 constexpr double kMinGain = 0.03;
+constexpr double kMinGainWithCopy = 0.05;
 constexpr std::size_t kBinsPerChange = 8;
 
 struct Exchange {
@@ -59,7 +60,9 @@ class ExchangeFinder {
     const auto consider = [&](const Exchange& exchange) {
       const double gain = compute_gain(exchange);
       if (gain < kMinGain) return;
-      const std::tuple score(-count_copies(exchange), gain);
+      const int copy_count = count_copies(exchange);
+      if (copy_count > 0 && gain < kMinGainWithCopy) return;
+      const std::tuple score(-copy_count, gain);
       if (best && score <= best_score) return;
       best = exchange;
       best_score = score;

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kLoadWindow = 5s;
 // A move delays packets, so a node whose event loop is less busy than this keeps its load.
 constexpr double kMinBusyShare = 0.25;
+// An estimate: an operation has no payload to replicate, and passes through no chain.
+constexpr std::uint64_t kOperationsPerPacket = 4;
 
 // Returns whether each of `nodes` is busy, or nothing if one cannot take load.
 std::optional<std::vector<bool>> find_busy_nodes(const ClusterView& view,
@@ -39,8 +41,9 @@ void LoadBalancer::measure_load(const ClusterView& view, MonotonicTime now) {
     const ReplicaView& leader = view.groups[position].leader;
     std::optional<Sample> sample;
     if (leader.report != nullptr) {
-      sample = {leader.report->partition ? leader.report->partition->stamped_record_count
-                                         : leader.report->shared_operation_count,
+      sample = {leader.report->partition
+                    ? leader.report->partition->stamped_record_count
+                    : leader.report->shared_operation_count / kOperationsPerPacket,
                 view.registry.find_live_node(leader.node)->report_time};
     }
     const std::optional<Sample> previous = std::exchange(samples_[position], sample);

@@ -26,7 +26,7 @@ class LoadBalancer {
 
  private:
   struct Sample {
-    std::uint64_t count = 0;  // Of a partition's records, or of a shard's operations.
+    std::uint64_t count = 0;  // Of a partition's records, or the equivalent for a shard.
     MonotonicTime time;
   };
 
