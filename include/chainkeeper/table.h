@@ -176,6 +176,8 @@ class Table {
  private:
   using PaddedKey = std::array<std::uint64_t, kKeyBytes / detail::kWordBytes>;
 
+  static constexpr std::uint32_t kNoSlot = detail::SlotIndex::kNoSlot;
+
   static PaddedKey pad_key(const Key& key) {
     PaddedKey padded{};
     std::memcpy(padded.data(), &key, sizeof(Key));
@@ -189,16 +191,21 @@ class Table {
   // The row must be opened before it is written.
   [[gnu::always_inline]] detail::RawRow locate_row(const PaddedKey& key) const {
     std::uint8_t* row = nullptr;
-    const std::uint32_t slot = lookup_.index.find(hash_key(key), [&](std::uint32_t candidate) {
-      row = lookup_.pages.locate_row(candidate, kRowBytes);
-      std::uint64_t difference = 0;
+    const auto has_key = [&](std::uint32_t slot) {
+      row = lookup_.pages.locate_row(slot, kRowBytes);
+      std::uint64_t difference = ~load_unaligned<std::uint64_t>(row) & detail::kUsedFlag;
       for (std::size_t index = 0; index < key.size(); ++index) {
         difference |=
             key[index] ^ load_unaligned<std::uint64_t>(row + (index + 1) * detail::kWordBytes);
       }
       return difference == 0;
-    });
-    return {&table_, slot == detail::SlotIndex::kNoSlot ? nullptr : row, slot};
+    };
+    std::uint32_t& recent_slot = recent_slots_[key.back() % recent_slots_.size()];
+    if (recent_slot != kNoSlot && has_key(recent_slot)) return {&table_, row, recent_slot};
+    const std::uint32_t slot = lookup_.index.find(hash_key(key), has_key);
+    if (slot == kNoSlot) return {};
+    recent_slot = slot;
+    return {&table_, row, slot};
   }
 
   [[gnu::noinline]] Row insert_absent(const Key& key, Time deadline) {
@@ -214,6 +221,9 @@ class Table {
   RawTable& table_;
   detail::TableLookup lookup_;
   std::uint32_t max_row_count_;
+  // The packets of a train use the same rows, which are found here without the index. There are two
+  // for keys that end with a direction.
+  mutable std::array<std::uint32_t, 2> recent_slots_{kNoSlot, kNoSlot};
 };
 
 }  // namespace chainkeeper

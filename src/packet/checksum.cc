@@ -23,8 +23,8 @@ using Block [[gnu::vector_size(kBlockBytes)]] = std::uint64_t;
 }
 
 #ifdef __x86_64__
-[[gnu::target("avx2")]] std::uint64_t sum_blocks_with_avx2(const std::uint8_t* bytes,
-                                                           std::size_t block_count) {
+[[gnu::target("avx2,tune=haswell")]] std::uint64_t sum_blocks_with_avx2(const std::uint8_t* bytes,
+                                                                        std::size_t block_count) {
   return sum_blocks(bytes, block_count);
 }
 #endif

@@ -90,7 +90,7 @@ void CallbackContext::issue_operation(std::uint8_t code, std::uint64_t shard_key
   const std::uint32_t shard = position_.shard_count == 1 ? 0 : shard_key % position_.shard_count;
   ShardOperations& operations = output_.operations[to_index(phase_)][shard];
   if (needs_result)
-    output_.calls.push_back({shard, static_cast<std::uint32_t>(operations.bytes.size())});
+    append_fields(output_.calls, shard, static_cast<std::uint32_t>(operations.bytes.size()));
   write_operation(operations.bytes, {get_time(), code, needs_result, operation});
   ++operations.count;
 }
@@ -115,7 +115,8 @@ void CallbackContext::require_ipv4_packet(const char* method) const {
 
 void CallbackContext::add_action(ActionKind kind, std::uint8_t code, std::uint32_t address,
                                  std::uint16_t port) {
-  output_.actions.push_back({static_cast<std::uint16_t>(record_index_), kind, code, address, port});
+  append_fields(output_.actions, static_cast<std::uint16_t>(record_index_), kind, code, address,
+                port);
 }
 
 }  // namespace chainkeeper

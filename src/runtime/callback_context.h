@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/append.h"
 #include "chainkeeper/context.h"
 #include "runtime/function_output.h"
 
@@ -39,9 +40,9 @@ class CallbackContext final : public Context {
   // Ends a callback of the process phase, and notes whether it needs the complete phase.
   void end_callback(bool is_timer) {
     if (output_.calls.size() == first_call_ && !is_deferred_) return;
-    output_.completions.push_back({static_cast<std::uint32_t>(record_index_),
-                                   static_cast<std::uint32_t>(output_.calls.size() - first_call_),
-                                   get_time(), is_timer, is_dropped_});
+    append_fields(output_.completions, static_cast<std::uint32_t>(record_index_),
+                  static_cast<std::uint32_t>(output_.calls.size() - first_call_), get_time(),
+                  is_timer, is_dropped_);
   }
 
   void mark_dropped() { is_dropped_ = true; }

@@ -2,14 +2,8 @@
 
 namespace chainkeeper {
 
-void prefetch_row_changes(const RowStore& rows, ByteView changes) {
-  visit_row_changes(changes, rows.get_row_byte_count(), [&](const RowChange& change) {
-    if (change.slot >= rows.get_slot_count()) return;
-    const std::uint8_t* row = rows.get_row(change.slot);
-    const std::uint32_t mask = change.word_mask == 0 ? 1 : change.word_mask;
-    __builtin_prefetch(row + std::countr_zero(mask) * detail::kWordBytes, 1);
-    __builtin_prefetch(row + (std::bit_width(mask) - 1) * detail::kWordBytes, 1);
-  });
+void throw_bad_word_mask(std::uint32_t slot, std::uint64_t word_mask) {
+  throw DecodeError(fmt::format("delta has slot {} with mask {:#x}", slot, word_mask));
 }
 
 void ReplicatedTables::validate_delta(ByteView delta) const {
@@ -36,7 +30,9 @@ void ReplicatedTables::validate_delta(ByteView delta) const {
 void ReplicatedTables::prefetch_delta(ByteView delta) const {
   visit_delta_sections(delta, [&](const DeltaSection& section, ByteView changes) {
     if (section.table_index < tables_.size() && tables_[section.table_index].get_slot_count() > 0) {
-      prefetch_row_changes(tables_[section.table_index], changes);
+      const RowStore& rows = tables_[section.table_index];
+      visit_row_changes(changes, rows.get_row_byte_count(),
+                        [&](const RowChange& change) { prefetch_row_change(rows, change); });
     }
   });
 }

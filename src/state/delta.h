@@ -1,8 +1,8 @@
 // A delta lists the words that a batch changed, by table and slot. Replicas apply it without
 // knowing keys or schemas.
 //
-// For each changed table: a DeltaSection, then for each row a RowChangeHeader and the new value of
-// every word in its mask. A change with an empty mask erases the row.
+// For each changed table: a DeltaSection, then for each row a header with its slot and a word mask,
+// and the new value of every word in that mask. A change with an empty mask erases the row.
 //
 // A change extends a table by at most one page, so a delta cannot make its receiver allocate much
 // more than it writes. Slots are allocated lowest first, and the first row of a page is listed even
@@ -29,10 +29,26 @@ struct DeltaSection {
   std::uint32_t byte_count = 0;  // Of the row changes that follow.
 };
 
-struct RowChangeHeader {
-  std::uint32_t slot = 0;
-  std::uint32_t word_mask = 0;
-};
+// The header of a row change is a little-endian number of 4 to 8 bytes: the slot, and above it one
+// bit for each word of the row.
+inline constexpr unsigned kSlotBitCount = std::countr_zero(RowStore::kMaxSlotCount);
+
+constexpr std::size_t count_change_header_bytes(std::size_t row_byte_count) {
+  return (kSlotBitCount + row_byte_count / detail::kWordBytes + 7) / 8;
+}
+
+// Two overlapping halves cover a header of any size, and no byte after it.
+inline void store_change_header(std::uint8_t* output, std::size_t byte_count, std::uint32_t slot,
+                                std::uint32_t word_mask) {
+  const std::uint64_t header = std::uint64_t{word_mask} << kSlotBitCount | slot;
+  store_unaligned<std::uint32_t>(output, header);
+  store_unaligned<std::uint32_t>(output + byte_count - 4, header >> (8 * (byte_count - 4)));
+}
+
+inline std::uint64_t load_change_header(ByteView bytes) {
+  const std::uint64_t high = load_unaligned<std::uint32_t>(&bytes[bytes.size() - 4]);
+  return load_unaligned<std::uint32_t>(bytes.data()) | high << (8 * (bytes.size() - 4));
+}
 
 struct RowChange {
   std::uint32_t slot = 0;
@@ -64,18 +80,21 @@ void visit_delta_sections(ByteView delta, Visitor visit) {
   }
 }
 
+[[noreturn]] void throw_bad_word_mask(std::uint32_t slot, std::uint64_t word_mask);
+
 // Calls `visit(const RowChange&)` for each change of one section. Throws DecodeError.
 template <typename Visitor>
 void visit_row_changes(ByteView changes, std::size_t row_byte_count, Visitor visit) {
+  const std::size_t header_byte_count = count_change_header_bytes(row_byte_count);
   for (ByteReader reader(changes); !reader.is_at_end();) {
-    const auto header = reader.read<RowChangeHeader>();
-    if (header.slot >= RowStore::kMaxSlotCount ||
-        std::bit_width(header.word_mask) * detail::kWordBytes > row_byte_count) [[unlikely]] {
-      throw DecodeError(
-          fmt::format("delta has slot {} with mask {:#x}", header.slot, header.word_mask));
+    const std::uint64_t header = load_change_header(reader.read_bytes(header_byte_count));
+    const auto slot = static_cast<std::uint32_t>(header % RowStore::kMaxSlotCount);
+    const std::uint64_t word_mask = header >> kSlotBitCount;
+    if (word_mask >> (row_byte_count / detail::kWordBytes) != 0) [[unlikely]] {
+      throw_bad_word_mask(slot, word_mask);
     }
-    const ByteView words = reader.read_bytes(std::popcount(header.word_mask) * detail::kWordBytes);
-    visit(RowChange{header.slot, header.word_mask, words.data()});
+    const ByteView words = reader.read_bytes(std::popcount(word_mask) * detail::kWordBytes);
+    visit(RowChange{slot, static_cast<std::uint32_t>(word_mask), words.data()});
   }
 }
 
@@ -92,8 +111,16 @@ inline std::uint32_t extend_slot_count(std::uint32_t slot_count, std::uint32_t s
   return (slot / RowStore::kPageRowCount + 1) * RowStore::kPageRowCount;
 }
 
-// Starts loading the rows that `changes` will write.
-void prefetch_row_changes(const RowStore& rows, ByteView changes);
+// Starts loading the words that `change` will write.
+inline void prefetch_row_change(const RowStore& rows, const RowChange& change) {
+  if (change.word_mask == 0) return rows.prefetch_row(change.slot);
+  if (change.slot >= rows.get_slot_count()) return;
+  const std::size_t first = std::countr_zero(change.word_mask);
+  const std::size_t last = std::bit_width(change.word_mask) - 1;
+  for (const std::size_t word : {first, (first + last) / 2, last}) {
+    __builtin_prefetch(rows.get_row(change.slot) + word * detail::kWordBytes, /*rw=*/1);
+  }
+}
 
 // The tables of one function, as a store replica holds them: rows only.
 class ReplicatedTables {

@@ -4,6 +4,7 @@
 #include <array>
 #include <stdexcept>
 
+#include "base/append.h"
 #include "base/node_id.h"
 
 namespace chainkeeper {
@@ -154,15 +155,16 @@ void RawTable::expire_rows(Time deadline, const std::function<void(RawRow)>& han
 void RawTable::write_delta(std::size_t table_index, ByteWriter& writer) {
   if (opened_slots_.empty()) return;
   const std::size_t row_byte_count = get_row_byte_count();
+  const std::size_t header_byte_count = count_change_header_bytes(row_byte_count);
   const std::size_t section_offset = writer.size();
-  std::uint8_t* const section = writer.extend(
-      sizeof(DeltaSection) + opened_slots_.size() * (sizeof(RowChangeHeader) + row_byte_count));
+  std::uint8_t* const section =
+      writer.extend(sizeof(DeltaSection) + opened_slots_.size() * (kWordBytes + row_byte_count));
   std::uint8_t* output = section + sizeof(DeltaSection);
   const std::uint8_t* original = original_rows_.data();
   for (const std::uint32_t slot : opened_slots_) {
     std::uint8_t* row = rows_.get_mutable_row(slot);
     store_unaligned(row, load_word(row) & ~kOpenedFlag);
-    std::uint8_t* words = output + sizeof(RowChangeHeader);
+    std::uint8_t* words = output + header_byte_count;
     std::uint32_t mask = 0;
     if (is_used(row)) {
       for (std::size_t offset = 0; offset < row_byte_count; offset += kWordBytes) {
@@ -174,7 +176,7 @@ void RawTable::write_delta(std::size_t table_index, ByteWriter& writer) {
       }
     }
     if (mask != 0 || is_used(original) != is_used(row) || (!is_used(row) && is_page_start(slot))) {
-      store_unaligned(output, RowChangeHeader{slot, mask});
+      store_change_header(output, header_byte_count, slot, mask);
       output = words;
     }
     original += row_byte_count;
@@ -189,7 +191,13 @@ void RawTable::write_delta(std::size_t table_index, ByteWriter& writer) {
 }
 
 void RawTable::prefetch_changes(const DeltaSection& section, ByteView changes) const {
-  if (section.row_byte_count == get_row_byte_count()) prefetch_row_changes(rows_, changes);
+  if (section.row_byte_count != get_row_byte_count()) return;
+  visit_row_changes(changes, section.row_byte_count, [&](const RowChange& change) {
+    // A change of the header word, or an erasure, may also read the key.
+    if (change.word_mask == 0 || (change.word_mask & 1U) != 0)
+      return rows_.prefetch_row(change.slot);
+    prefetch_row_change(rows_, change);
+  });
 }
 
 void RawTable::apply_changes(const DeltaSection& section, ByteView changes) {
@@ -249,8 +257,9 @@ std::uint32_t RawTable::hash_row(const std::uint8_t* row) const {
 }
 
 void RawTable::queue_index_change(std::uint32_t slot, const std::uint8_t* row, bool is_insertion) {
-  index_changes_.push_back({hash_row(row), slot, is_insertion});
-  index_.prefetch(index_changes_.back().hash);
+  const std::uint32_t hash = hash_row(row);
+  index_.prefetch(hash);
+  append_fields(index_changes_, hash, slot, is_insertion);
 }
 
 void RawTable::apply_index_changes() {

@@ -4,6 +4,8 @@
 #include <bit>
 #include <chrono>
 
+#include "base/append.h"
+
 namespace chainkeeper {
 namespace {
 
@@ -19,7 +21,7 @@ void TimerQueue::schedule(std::uint32_t slot, Time deadline) {
   if (levels_.empty() || slot / kArity >= levels_[0].size()) grow_tree(slot);
   __builtin_prefetch(&levels_[0][slot / kArity], /*rw=*/1);
   if (levels_.size() > 1) __builtin_prefetch(&levels_[1][slot / kArity / kArity]);
-  pending_.push_back({deadline, slot});
+  append_fields(pending_, deadline, slot);
   distant_bound_ = std::min(distant_bound_, deadline);
 }
 

@@ -20,13 +20,14 @@ inline bool can_search_blocks() {
 }
 
 #ifdef __x86_64__
+// The tuning keeps the compiler from splitting unaligned loads.
+//
 // `test.test_block(block)` reads Test::kBlockBytes, and returns a mask of the candidates among the
 // first Test::kStride offsets. Calls `visit(offset)` for each candidate in order. Returns the
 // offset for which that returned false, or npos.
 template <typename Test, typename Visitor>
-[[gnu::target("avx2"), gnu::always_inline]] inline std::size_t search_blocks(std::string_view bytes,
-                                                                             const Test& test,
-                                                                             Visitor visit) {
+[[gnu::target("avx2,tune=haswell"), gnu::always_inline]] inline std::size_t search_blocks(
+    std::string_view bytes, const Test& test, Visitor visit) {
   std::array<char, 2 * Test::kBlockBytes> padded_tail{};
   const char* block = bytes.data();
   std::size_t readable_end = bytes.size();

@@ -42,8 +42,9 @@ std::uint32_t get_bit_pattern(std::uint32_t key) {
 
 #ifdef __x86_64__
 // Returns GramFilter::may_contain of each of the 8 grams in the kBlockBytes at `block`, as a mask.
-[[gnu::target("avx2")]] unsigned test_block(const char* block, const std::uint32_t* words,
-                                            int index_shift) {
+[[gnu::target("avx2,tune=haswell")]] unsigned test_block(const char* block,
+                                                         const std::uint32_t* words,
+                                                         int index_shift) {
   // A shuffle cannot cross a 16-byte lane, so the grams come from two overlapping loads.
   const __m256i front = _mm256_shuffle_epi8(
       _mm256_loadu_si256(reinterpret_cast<const __m256i*>(block)),
@@ -95,8 +96,8 @@ std::size_t GramFilter::find_candidate(std::string_view bytes, std::size_t offse
 
 #ifdef __x86_64__
 // Requires kBlockBytes at `offset`. The last block overlaps its predecessor.
-[[gnu::target("avx2")]] std::size_t GramFilter::find_candidate_with_avx2(std::string_view bytes,
-                                                                         std::size_t offset) const {
+[[gnu::target("avx2,tune=haswell")]] std::size_t GramFilter::find_candidate_with_avx2(
+    std::string_view bytes, std::size_t offset) const {
   const std::uint32_t* const words = words_.data();
   const int index_shift = index_shift_;
   const std::size_t last_offset =

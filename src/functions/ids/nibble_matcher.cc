@@ -94,13 +94,14 @@ struct NibbleMatcher::BlockTest {
   static constexpr std::size_t kStride = 32;
   static constexpr std::size_t kBlockBytes = kStride + kPrefixBytes - 1;
 
-  [[gnu::target("avx2")]] static __m256i look_up(const NibbleTable& table, __m256i nibbles) {
+  [[gnu::target("avx2,tune=haswell")]] static __m256i look_up(const NibbleTable& table,
+                                                              __m256i nibbles) {
     return _mm256_shuffle_epi8(
         _mm256_broadcastsi128_si256(_mm_loadu_si128(reinterpret_cast<const __m128i*>(&table))),
         nibbles & _mm256_set1_epi8(0xf));
   }
 
-  [[gnu::target("avx2")]] std::uint64_t test_block(const char* block) const {
+  [[gnu::target("avx2,tune=haswell")]] std::uint64_t test_block(const char* block) const {
     __m256i buckets = _mm256_set1_epi8(-1);
     for (std::size_t offset = 0; offset < kPrefixBytes; ++offset) {
       const __m256i input = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(block + offset));
@@ -114,7 +115,7 @@ struct NibbleMatcher::BlockTest {
   Tables tables;  // A copy, which the compiler can keep in registers.
 };
 
-[[gnu::target("avx2")]] std::size_t NibbleMatcher::scan_blocks(
+[[gnu::target("avx2,tune=haswell")]] std::size_t NibbleMatcher::scan_blocks(
     std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
   constexpr int kMaxCandidateCount = 16;
   int candidate_count = 0;

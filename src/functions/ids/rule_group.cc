@@ -56,6 +56,7 @@ std::vector<PortRules*> RuleGroup::get_port_rules(const Rule& rule) {
   std::vector<PortRules*> port_rules;
   for (const auto& ports : (is_by_source ? rule.source : rule.destination).ports->intervals) {
     for (auto port = static_cast<std::uint32_t>(ports.begin); port < ports.end; ++port) {
+      has_listed_ports_.set(port >> 8U);
       is_port_listed_[port] = true;
       if (is_by_source || rule.is_bidirectional) port_rules.push_back(&by_source_port_[port]);
       if (!is_by_source || rule.is_bidirectional) port_rules.push_back(&by_destination_port_[port]);
@@ -152,9 +153,8 @@ PortSelection RuleGroup::select_ports(std::uint16_t source_port,
                                       std::uint16_t destination_port) const {
   PortSelection selection;
   selection.add_rules(most_ports_);
-  if (is_port_listed_.empty()) return selection;
   const auto add_port = [&](const auto& rules_by_port, std::uint16_t port) {
-    if (!is_port_listed_[port]) return;
+    if (!has_listed_ports_[port >> 8U] || !is_port_listed_[port]) return;
     const auto found = rules_by_port.find(port);
     if (found != rules_by_port.end()) selection.add_rules(found->second);
   };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -82,7 +83,9 @@ class RuleGroup {
   void assign_matchers(const std::map<PortRules*, std::vector<std::uint32_t>>& literal_indexes);
 
   std::shared_ptr<const LiteralScanner> scanner_;
-  std::vector<bool> is_port_listed_;  // Empty if both maps are. Saves their lookups.
+  // These save the lookups in the two maps. The first, by high byte, saves a miss in the second.
+  std::bitset<256> has_listed_ports_;
+  std::vector<bool> is_port_listed_;
   PortRules most_ports_;
   std::unordered_map<std::uint16_t, PortRules> by_source_port_;
   std::unordered_map<std::uint16_t, PortRules> by_destination_port_;

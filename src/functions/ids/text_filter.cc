@@ -23,7 +23,7 @@ struct RunTest {
   static constexpr std::size_t kStride = kBlockBytes - kRunBytes + 1;
 
   // Returns the mask of the 32 bytes at `bytes` that are outside the alphabet.
-  [[gnu::target("avx2")]] std::uint64_t find_other_bytes(const char* bytes) const {
+  [[gnu::target("avx2,tune=haswell")]] std::uint64_t find_other_bytes(const char* bytes) const {
     const __m256i input = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(bytes));
     const __m256i high_nibble_bits =
         _mm256_shuffle_epi8(_mm256_set1_epi64x(static_cast<std::int64_t>(0x8040201008040201U)),
@@ -34,7 +34,7 @@ struct RunTest {
         _mm256_movemask_epi8(_mm256_cmpeq_epi8(members, _mm256_setzero_si256())));
   }
 
-  [[gnu::target("avx2")]] std::uint64_t test_block(const char* block) const {
+  [[gnu::target("avx2,tune=haswell")]] std::uint64_t test_block(const char* block) const {
     std::uint64_t runs = ~(find_other_bytes(block) | find_other_bytes(block + 32) << 32U);
     for (std::size_t length = 1; length < kRunBytes; length *= 2) runs &= runs >> length;
     return runs;
@@ -70,8 +70,8 @@ std::size_t TextFilter::skip_bytes(std::string_view bytes, const GramFilter& gra
 }
 
 #ifdef __x86_64__
-[[gnu::target("avx2")]] std::size_t TextFilter::skip_blocks(std::string_view bytes,
-                                                            const GramFilter& grams) const {
+[[gnu::target("avx2,tune=haswell")]] std::size_t TextFilter::skip_blocks(
+    std::string_view bytes, const GramFilter& grams) const {
   const RunTest test{_mm256_broadcastsi128_si256(
       _mm_loadu_si128(reinterpret_cast<const __m128i*>(alphabet_.data())))};
   int run_count = 0;

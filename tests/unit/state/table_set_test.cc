@@ -132,7 +132,7 @@ TEST(TableSetTest, DeltaHasOnlyTheWordsThatChanged) {
   tables.table.insert({2}).erase();
   EXPECT_TRUE(tables.take_delta().empty());
   for (int count = 0; count < 5; ++count) ++(*tables.table.find({1}))[1];
-  EXPECT_EQ(tables.take_delta().size(), sizeof(DeltaSection) + sizeof(RowChangeHeader) + 8);
+  EXPECT_EQ(tables.take_delta().size(), sizeof(DeltaSection) + 4 + 8);
 }
 
 TEST(TableSetTest, FullTableRefusesNewRowsAndKeepsOldOnes) {
@@ -155,11 +155,34 @@ TEST(ReplicatedTablesTest, RejectsTwoRowSizesForATableThatDoesNotExistYet) {
   EXPECT_THROW(replica.validate_delta(get_bytes(DeltaSection{.row_byte_count = 24})), DecodeError);
 }
 
+TEST(DeltaTest, AChangeHeaderHoldsTheLastSlotAndWordOfEveryRowSize) {
+  for (std::size_t word_count = 1; word_count <= 32; ++word_count) {
+    const std::size_t row_byte_count = word_count * detail::kWordBytes;
+    const std::size_t header_byte_count = count_change_header_bytes(row_byte_count);
+    const std::uint32_t word_mask = 1U << (word_count - 1);
+    std::vector<std::uint8_t> bytes(header_byte_count + detail::kWordBytes);
+    store_change_header(bytes.data(), header_byte_count, RowStore::kMaxSlotCount - 1, word_mask);
+    std::vector<std::pair<std::uint32_t, std::uint32_t>> changes;
+    visit_row_changes(bytes, row_byte_count, [&](const RowChange& change) {
+      changes.emplace_back(change.slot, change.word_mask);
+    });
+    EXPECT_THAT(changes, testing::ElementsAre(std::pair(RowStore::kMaxSlotCount - 1, word_mask)));
+  }
+}
+
+TEST(ReplicatedTablesTest, RejectsAWordBeyondTheRow) {
+  ByteWriter delta;
+  delta.write(DeltaSection{.row_byte_count = 16, .byte_count = 12});
+  store_change_header(delta.extend(4), 4, /*slot=*/0, /*word_mask=*/4);
+  delta.write(std::uint64_t{1});
+  EXPECT_THROW(ReplicatedTables().validate_delta(delta.get_view()), DecodeError);
+}
+
 TEST(ReplicatedTablesTest, RejectsASlotThatSkipsAPage) {
   Tables tables;
   ByteWriter delta;
-  delta.write(DeltaSection{.row_byte_count = 40, .byte_count = sizeof(RowChangeHeader)});
-  delta.write(RowChangeHeader{.slot = 2 * RowStore::kPageRowCount});
+  delta.write(DeltaSection{.row_byte_count = 40, .byte_count = 4});
+  store_change_header(delta.extend(4), 4, /*slot=*/2 * RowStore::kPageRowCount, /*word_mask=*/0);
   const auto is_slot_error = testing::ThrowsMessage<DecodeError>(testing::HasSubstr("slot 512"));
   EXPECT_THAT([&] { ReplicatedTables().validate_delta(delta.get_view()); }, is_slot_error);
   EXPECT_THAT([&] { tables.set.apply_delta(delta.get_view(), {}); }, is_slot_error);
