@@ -131,12 +131,13 @@ class Table {
     return row ? row : insert_absent(key, deadline);
   }
 
-  // Starts loading the row into the CPU cache. Call it from a prefetch callback.
+  // Has the row loaded into the CPU cache. Call it from a prefetch callback.
   [[gnu::always_inline]] void prefetch(const Key& key) {
-    const std::uint32_t hash = hash_key(pad_key(key));
-    lookup_.index.prefetch(hash);
-    lookup_.prefetch_list.add_hash(hash);
+    lookup_.prefetch_list.add_hash(hash_key(pad_key(key)));
   }
+
+  // Starts loading at once what insert() will read, so that the misses of two inserts overlap.
+  void prepare_insert(const Key& key) const { lookup_.index.prefetch(hash_key(pad_key(key))); }
 
   std::size_t get_row_count() const { return lookup_.index.size(); }
   bool is_full() const { return get_row_count() >= max_row_count_; }

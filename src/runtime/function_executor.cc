@@ -140,6 +140,7 @@ void FunctionExecutor::prefetch_rows(std::span<const ParsedRecord> records) {
     }
     tables_.prefetch_found_rows();
   }
+  tables_.prefetch_free_rows();
 }
 
 void FunctionExecutor::prefetch_completion_rows(const ParsedBatch& batch,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <stdexcept>
+#include <utility>
 
 #include "base/append.h"
 #include "base/node_id.h"
@@ -64,7 +65,7 @@ RawRow RawTable::insert_row(const std::uint8_t* key, std::uint32_t hash, Time de
   index_.insert(hash, slot);
   slots_.mark_used(slot);
   schedule_row(slot, deadline);
-  rows_.prefetch_row(slots_.find_free_slot());
+  ++insertion_count_;
   return row;
 }
 
@@ -82,10 +83,22 @@ void RawTable::schedule_row(std::uint32_t slot, Time deadline) {
   earliest_deadline_ = std::min(earliest_deadline_, deadline);
 }
 
-void RawTable::prefetch_found_rows() {
-  for (const std::uint32_t hash : prefetch_list_.take_hashes()) {
-    rows_.prefetch_row(index_.find(hash, [](std::uint32_t) { return true; }));
+void RawTable::prefetch_buckets() const {
+  for (const std::uint32_t hash : prefetch_list_.get_hashes()) index_.prefetch(hash);
+}
+
+void RawTable::prefetch_found_rows(PrefetchQueue& queue) {
+  for (const std::uint32_t hash : prefetch_list_.get_hashes()) {
+    rows_.prefetch_row(index_.find(hash, [](std::uint32_t) { return true; }), queue);
   }
+  prefetch_list_.clear();
+}
+
+void RawTable::prefetch_free_rows(PrefetchQueue& queue) {
+  constexpr std::size_t kMaxRowCount = 256;
+  if (insertion_count_ == 0) return;
+  slots_.visit_free_slots(std::min(std::exchange(insertion_count_, 0) + 1, kMaxRowCount),
+                          [&](std::uint32_t slot) { rows_.prefetch_row(slot, queue); });
 }
 
 Time RawTable::find_next_deadline(Time now, ExpiryPrefetcher prefetcher) {
@@ -107,18 +120,14 @@ Time RawTable::find_next_deadline(Time now, ExpiryPrefetcher prefetcher) {
 // Most of these timers are outdated, since their rows were extended or erased.
 void RawTable::load_next_timers(ExpiryPrefetcher prefetcher) {
   const std::span<const std::uint32_t> slots = timers_.take_next_slots();
-  for (const std::uint32_t slot : slots) __builtin_prefetch(rows_.get_row(slot));
-  due_slots_.clear();
+  for (PrefetchQueue queue; const std::uint32_t slot : slots) {
+    queue.add_address(rows_.get_row(slot));
+    queue.add_address(rows_.get_row(slot) + key_byte_count_);
+  }
   for (const std::uint32_t slot : slots) {
     const Time deadline = get_timer_deadline(rows_.get_row(slot));
     timers_.schedule(slot, deadline);
-    if (!timers_.is_imminent(deadline)) continue;
-    rows_.prefetch_row(slot);
-    due_slots_.push_back(slot);
-  }
-  for (const std::uint32_t slot : due_slots_) {
-    index_.prefetch(hash_row(rows_.get_row(slot)));
-    prefetcher(rows_.get_row(slot));
+    if (timers_.is_imminent(deadline)) prefetcher(rows_.get_row(slot));
   }
 }
 
@@ -190,13 +199,14 @@ void RawTable::write_delta(std::size_t table_index, ByteWriter& writer) {
   original_rows_.clear();
 }
 
-void RawTable::prefetch_changes(const DeltaSection& section, ByteView changes) const {
+void RawTable::prefetch_changes(const DeltaSection& section, ByteView changes,
+                                PrefetchQueue& queue) const {
   if (section.row_byte_count != get_row_byte_count()) return;
   visit_row_changes(changes, section.row_byte_count, [&](const RowChange& change) {
     // A change of the header word, or an erasure, may also read the key.
     if (change.word_mask == 0 || (change.word_mask & 1U) != 0)
-      return rows_.prefetch_row(change.slot);
-    prefetch_row_change(rows_, change);
+      return rows_.prefetch_row(change.slot, queue);
+    prefetch_row_change(rows_, change, queue);
   });
 }
 
@@ -257,12 +267,11 @@ std::uint32_t RawTable::hash_row(const std::uint8_t* row) const {
 }
 
 void RawTable::queue_index_change(std::uint32_t slot, const std::uint8_t* row, bool is_insertion) {
-  const std::uint32_t hash = hash_row(row);
-  index_.prefetch(hash);
-  append_fields(index_changes_, hash, slot, is_insertion);
+  append_fields(index_changes_, hash_row(row), slot, is_insertion);
 }
 
 void RawTable::apply_index_changes() {
+  for (const IndexChange& change : index_changes_) index_.prefetch(change.hash);
   for (const auto [hash, slot, is_insertion] : index_changes_) {
     if (is_insertion) {
       index_.insert(hash, slot);

@@ -31,15 +31,22 @@ class RawTable {
   void erase_row(detail::RawRow row);
   void schedule_row(std::uint32_t slot, Time deadline);
 
-  // A lookup misses the cache twice. Table::prefetch loads the index bucket; this, once that has
-  // had time to arrive, loads the rows of all hashes since the previous call.
-  void prefetch_found_rows();
+  // A lookup misses the cache twice. The first call loads the index buckets of the keys passed to
+  // Table::prefetch. The second, once those have had time to arrive, loads their rows.
+  void prefetch_buckets() const;
+  void prefetch_found_rows(PrefetchQueue& queue);
+
+  // Prefetches the rows of as many insertions as there were since the previous call.
+  void prefetch_free_rows(PrefetchQueue& queue);
 
   Time get_deadline_bound() const { return timers_.get_lower_bound(); }
 
   // Returns the earliest row deadline if it is at or before `now`; otherwise a lower bound of it
   // that is after `now`. Calls `prefetcher` for rows that will expire soon.
   Time find_next_deadline(Time now, ExpiryPrefetcher prefetcher);
+
+  // Has the index bucket of `row` loaded, as Table::prefetch does.
+  void prefetch_for_erasure(const std::uint8_t* row) { prefetch_list_.add_hash(hash_row(row)); }
 
   // Calls `handler` for each row whose deadline is `deadline`, in key order, and erases the rows
   // that it does not extend. Requires that find_next_deadline has returned it.
@@ -49,7 +56,7 @@ class RawTable {
   void write_delta(std::size_t table_index, ByteWriter& writer);
 
   // Both throw DecodeError.
-  void prefetch_changes(const DeltaSection& section, ByteView changes) const;
+  void prefetch_changes(const DeltaSection& section, ByteView changes, PrefetchQueue& queue) const;
   void apply_changes(const DeltaSection& section, ByteView changes);
 
   void append_page(SharedBytes page);
@@ -86,7 +93,8 @@ class RawTable {
   detail::SlotIndex index_;
   SlotAllocator slots_;
   TimerQueue timers_;
-  std::vector<IndexChange> index_changes_;  // Those whose buckets are being loaded.
+  std::vector<IndexChange> index_changes_;  // Applied together, so that their misses overlap.
+  std::size_t insertion_count_ = 0;         // Since prefetch_free_rows.
   std::vector<std::uint32_t> due_slots_;
   // The rows handed out since the last delta, and their content at that time.
   std::vector<std::uint32_t> opened_slots_;

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <vector>
 
 #include "base/shared_bytes.h"
 #include "chainkeeper/detail/raw_table.h"
+#include "state/prefetch_queue.h"
 
 namespace chainkeeper {
 
@@ -23,14 +25,14 @@ class RowStore : public detail::PageDirectory {
     return locate_row(slot, row_byte_count_);
   }
 
-  // Starts loading the row in `slot`, if there is one.
-  void prefetch_row(std::uint32_t slot) const {
+  // Does nothing if there is no row in `slot`.
+  void prefetch_row(std::uint32_t slot, PrefetchQueue& queue) const {
     if (slot >= get_slot_count()) return;
     const std::uint8_t* row = get_row(slot);
     for (std::size_t offset = 0; offset < row_byte_count_; offset += kCacheLineBytes) {
-      __builtin_prefetch(row + offset);
+      queue.add_address(row + offset);
     }
-    __builtin_prefetch(row + row_byte_count_ - 1);
+    if (!std::has_single_bit(row_byte_count_)) queue.add_address(row + row_byte_count_ - 1);
   }
 
   // Grows the array if necessary. The result is valid until share_pages().

@@ -21,6 +21,21 @@ class SlotAllocator {
     return word * 64 + (word < used_.size() ? std::countr_one(used_[word]) : 0);
   }
 
+  // Calls `visit(slot)` for the `count` lowest free slots, but for none beyond the highest word.
+  template <typename Visitor>
+  void visit_free_slots(std::size_t count, Visitor visit) const {
+    for (std::size_t group = first_open_group_; group < full_words_.size(); ++group) {
+      for (std::uint64_t open = ~full_words_[group]; open != 0; open &= open - 1) {
+        const std::size_t word = group * 64 + std::countr_zero(open);
+        if (word >= used_.size()) return;
+        for (std::uint64_t free = ~used_[word]; free != 0; free &= free - 1) {
+          if (count-- == 0) return;
+          visit(word * 64 + std::countr_zero(free));
+        }
+      }
+    }
+  }
+
   void mark_used(std::uint32_t slot) {
     const std::size_t word = slot / 64;
     if (word >= used_.size()) {

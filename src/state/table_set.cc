@@ -31,13 +31,12 @@ inline Time TableSet::find_next_deadline(std::size_t table_index, Time now,
                                          const TableDeclarations* declarations) {
   RawTable& table = *entries_[table_index].table;
   if (const Time bound = table.get_deadline_bound(); bound > now) return bound;
-  const auto* prefetcher =
-      declarations == nullptr ? nullptr : &(*declarations)[table_index].expiry_prefetcher;
   bool has_prefetched = false;
   const Time deadline = table.find_next_deadline(now, [&](const std::uint8_t* row) {
-    if (prefetcher == nullptr || !*prefetcher) return;
-    (*prefetcher)(row);
     has_prefetched = true;
+    table.prefetch_for_erasure(row);
+    if (declarations == nullptr) return;
+    if (const auto& prefetcher = (*declarations)[table_index].expiry_prefetcher) prefetcher(row);
   });
   if (has_prefetched) prefetch_found_rows();
   return deadline;
@@ -65,7 +64,14 @@ void TableSet::expire_rows(Phase phase, Time now,
 }
 
 void TableSet::prefetch_found_rows() {
-  for (Entry& entry : entries_) entry.table->prefetch_found_rows();
+  for (const Entry& entry : entries_) entry.table->prefetch_buckets();
+  PrefetchQueue queue;
+  for (Entry& entry : entries_) entry.table->prefetch_found_rows(queue);
+}
+
+void TableSet::prefetch_free_rows() {
+  PrefetchQueue queue;
+  for (Entry& entry : entries_) entry.table->prefetch_free_rows(queue);
 }
 
 void TableSet::write_delta(Phase phase, ByteWriter& writer) {
@@ -74,14 +80,20 @@ void TableSet::write_delta(Phase phase, ByteWriter& writer) {
   }
 }
 
-void TableSet::apply_delta(ByteView delta, Time time) {
+void TableSet::prefetch_delta(ByteView delta) {
+  PrefetchQueue queue;
   visit_delta_sections(delta, [&](const DeltaSection& section, ByteView changes) {
-    get_table(section.table_index).prefetch_changes(section, changes);
+    get_table(section.table_index).prefetch_changes(section, changes, queue);
   });
+}
+
+void TableSet::apply_delta(ByteView delta, Time time) {
+  prefetch_delta(delta);
   visit_delta_sections(delta, [&](const DeltaSection& section, ByteView changes) {
-    get_table(section.table_index).apply_changes(section, changes);
+    RawTable& table = get_table(section.table_index);
+    table.apply_changes(section, changes);
     // A standby discards outdated timer entries now, so that a takeover finds no backlog.
-    find_next_deadline(section.table_index, time, nullptr);
+    table.find_next_deadline(time, [](const std::uint8_t*) {});
   });
 }
 

@@ -52,7 +52,11 @@ class TableSet {
                    const std::function<void(std::size_t, detail::RawRow)>& handler,
                    const TableDeclarations* declarations = nullptr);
 
+  // Loads the rows of the keys passed to Table::prefetch.
   void prefetch_found_rows();
+  // Loads the rows that the next insertions will take.
+  void prefetch_free_rows();
+
   void write_delta(Phase phase, ByteWriter& writer);
 
   // `time` is the end time of the delta's batch. Throws DecodeError.
@@ -72,6 +76,7 @@ class TableSet {
 
  private:
   Time find_next_deadline(std::size_t table_index, Time now, const TableDeclarations* declarations);
+  void prefetch_delta(ByteView delta);
   RawTable& get_table(std::size_t table_index);
 
   bool tracks_changes_;

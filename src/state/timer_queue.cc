@@ -5,12 +5,13 @@
 #include <chrono>
 
 #include "base/append.h"
+#include "state/prefetch_queue.h"
 
 namespace chainkeeper {
 namespace {
 
 constexpr Duration kImminentInterval = std::chrono::milliseconds(1);
-constexpr std::size_t kMaxPendingCount = 32;
+constexpr std::size_t kMaxPendingCount = 128;
 
 }  // namespace
 
@@ -19,8 +20,6 @@ void TimerQueue::schedule(std::uint32_t slot, Time deadline) {
   if (is_imminent(deadline)) return imminent_.push({deadline, slot});
   if (pending_.size() == kMaxPendingCount) flush_pending();
   if (levels_.empty() || slot / kArity >= levels_[0].size()) grow_tree(slot);
-  __builtin_prefetch(&levels_[0][slot / kArity], /*rw=*/1);
-  if (levels_.size() > 1) __builtin_prefetch(&levels_[1][slot / kArity / kArity]);
   append_fields(pending_, deadline, slot);
   distant_bound_ = std::min(distant_bound_, deadline);
 }
@@ -34,6 +33,7 @@ std::span<const std::uint32_t> TimerQueue::take_next_slots() {
   for (std::size_t level = levels_.size(); level-- > 0;) {
     std::vector<std::uint32_t>& children = level == 0 ? taken_slots_ : visited_nodes_[level - 1];
     children.clear();
+    PrefetchQueue queue;
     for (const std::uint32_t node_index : visited_nodes_[level]) {
       Node& node = levels_[level][node_index];
       unsigned due_mask = 0;
@@ -43,7 +43,7 @@ std::span<const std::uint32_t> TimerQueue::take_next_slots() {
       for (; due_mask != 0; due_mask &= due_mask - 1) {
         node.bounds[std::countr_zero(due_mask)] = kNever;
         children.push_back(node_index * kArity + std::countr_zero(due_mask));
-        if (level > 0) __builtin_prefetch(&levels_[level - 1][children.back()], /*rw=*/1);
+        if (level > 0) queue.add_address(&levels_[level - 1][children.back()]);
       }
     }
   }
@@ -71,6 +71,10 @@ void TimerQueue::grow_tree(std::uint32_t slot) {
 }
 
 void TimerQueue::flush_pending() {
+  for (PrefetchQueue queue; const Timer& timer : pending_) {
+    queue.add_address(&levels_[0][timer.slot / kArity]);
+    if (levels_.size() > 1) queue.add_address(&levels_[1][timer.slot / kArity / kArity]);
+  }
   for (const auto [deadline, slot] : pending_) {
     levels_[0][slot / kArity].bounds[slot % kArity] = deadline;
     std::uint32_t index = slot / kArity;

@@ -62,7 +62,7 @@ class TimerQueue {
   // Level 0 has the bound of each slot, and each other level a lower bound of each node below it.
   // The last level is one node.
   std::vector<ChunkedVector<Node>> levels_;
-  std::vector<Timer> pending_;  // Distant timers that wait for their nodes to be loaded.
+  std::vector<Timer> pending_;  // Distant timers, which enter the tree together.
   std::vector<std::vector<std::uint32_t>> visited_nodes_;  // By level.
   std::vector<std::uint32_t> taken_slots_;
 };

@@ -7,7 +7,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <utility>
 #include <vector>
 
 #include "chainkeeper/bytes.h"
@@ -61,7 +60,7 @@ class PageDirectory {
   std::vector<std::uintptr_t> addresses_;
 };
 
-// The hashes whose index buckets are being loaded, and whose rows are to be loaded next.
+// The hashes whose rows are to be loaded.
 class PrefetchList {
  public:
   // The packets of a train repeat the hashes of their two directions. Those are left out without
@@ -72,10 +71,8 @@ class PrefetchList {
     end_ = std::min(end_ + (difference != 0 ? 1 : 0), hashes_.size() - 1);
   }
 
-  // The result is valid until the next add_hash.
-  std::span<const std::uint32_t> take_hashes() {
-    return std::span(hashes_).first(std::exchange(end_, kBegin)).subspan(kBegin);
-  }
+  std::span<const std::uint32_t> get_hashes() const { return {&hashes_[kBegin], end_ - kBegin}; }
+  void clear() { end_ = kBegin; }
 
  private:
   static constexpr std::size_t kBegin = 2;

@@ -138,8 +138,8 @@ Translation FlowTable::create_mapping(const Packet& packet, Context& context) {
                         inside.protocol == kUdp && packet.flow.remote_port == kDnsPort};
   const PublicFlowKey key = make_outbound_key(packet, mapping);
   // The port was unknown until now. Overlap the cache misses of the two rows that it selects.
-  flows_.prefetch(key);
-  reverse_mappings_.prefetch(key.public_end);
+  flows_.prepare_insert(key);
+  reverse_mappings_.prepare_insert(key.public_end);
   *mappings_.find_or_insert(inside) = mapping;
   ReverseMapping& reverse_mapping = *reverse_mappings_.insert(key.public_end);
   reverse_mapping = {inside.address, inside.port};

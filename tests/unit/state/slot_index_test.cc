@@ -5,6 +5,7 @@
 
 #include <gtest/gtest.h>
 
+#include "state/slot_allocator.h"
 #include "state/timer_queue.h"
 
 namespace chainkeeper {
@@ -27,6 +28,15 @@ TEST(SlotIndexTest, FindsExactlyTheInsertedSlotsThroughGrowthAndErasure) {
     ASSERT_EQ(index.find(hashes[slot], [&](std::uint32_t found) { return found == slot; }),
               slot % 3 == 0 ? SlotIndex::kNoSlot : slot);
   }
+}
+
+TEST(SlotAllocatorTest, VisitsTheSlotsThatItWillAllocateNext) {
+  SlotAllocator slots;
+  for (std::uint32_t slot = 0; slot < 10'000; ++slot) slots.mark_used(slot);
+  for (const std::uint32_t slot : {9000, 3, 4100, 64}) slots.mark_free(slot);
+  std::vector<std::uint32_t> visited;
+  slots.visit_free_slots(5, [&](std::uint32_t slot) { visited.push_back(slot); });
+  EXPECT_EQ(visited, (std::vector<std::uint32_t>{3, 64, 4100, 9000, 10'000}));
 }
 
 TEST(TimerQueueTest, YieldsEverySlotInDeadlineOrderWhileTheTreeGrows) {
