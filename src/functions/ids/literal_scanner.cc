@@ -18,8 +18,9 @@ bool is_long_binary(const Literal& literal) {
 
 }  // namespace
 
-LiteralScanner::LiteralScanner(std::vector<Literal> literals)
+LiteralScanner::LiteralScanner(std::vector<Literal> literals, VectorLevel level)
     : literals_(std::move(literals)),
+      level_(level),
       has_many_binary_literals_(std::ranges::count_if(literals_, is_long_binary) >
                                 kMaxOtherBinaryLiteralCount) {
   std::vector<Literal> long_literals;
@@ -34,7 +35,7 @@ LiteralScanner::LiteralScanner(std::vector<Literal> literals)
   if (long_indexes.empty()) return;
   long_literals_.emplace(literals_, long_indexes);
   gram_filter_.emplace(long_literals);
-  if (!has_many_binary_literals_) text_filter_.emplace(long_literals);
+  if (!has_many_binary_literals_) text_filter_.emplace(long_literals, level);
 }
 
 bool LiteralScanner::is_long(const Literal& literal) const {
@@ -43,7 +44,7 @@ bool LiteralScanner::is_long(const Literal& literal) const {
 }
 
 NibbleMatcher LiteralScanner::make_matcher(std::vector<std::uint32_t> indexes) const {
-  return {literals_, std::move(indexes)};
+  return {literals_, std::move(indexes), level_};
 }
 
 void LiteralScanner::scan(std::string_view bytes, std::span<const NibbleMatcher* const> matchers,

@@ -21,7 +21,7 @@ namespace chainkeeper::ids {
 // ports.
 class LiteralScanner {
  public:
-  explicit LiteralScanner(std::vector<Literal> literals);
+  explicit LiteralScanner(std::vector<Literal> literals, VectorLevel level = detect_vector_level());
 
   bool is_other_literal(std::uint32_t index) const { return !is_long(literals_[index]); }
 
@@ -38,6 +38,7 @@ class LiteralScanner {
   void scan_long_literals(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
 
   std::vector<Literal> literals_;
+  VectorLevel level_;
   bool has_many_binary_literals_;  // Too many for a NibbleMatcher, so they count as long.
   std::optional<TextFilter> text_filter_;
   std::optional<GramFilter> gram_filter_;

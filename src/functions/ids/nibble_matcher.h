@@ -8,15 +8,18 @@
 #include <vector>
 
 #include "payload_check.h"
+#include "vector_level.h"
 
 namespace chainkeeper::ids {
 
-// The Teddy algorithm (Qiu et al., 2021). The literals are divided among 8 buckets. Byte shuffles
-// look up the nibbles of 32 offsets at once, and give the buckets whose first 4 bytes may be there.
+// The Teddy algorithm of Hyperscan. The literals are divided among 8 buckets. Byte shuffles
+// look up the nibbles of 32 or 64 offsets at once, and give the buckets whose first 4 bytes may be
+// there.
 class NibbleMatcher {
  public:
   // Finds `literals[index]` for each of `indexes`.
-  NibbleMatcher(const std::vector<Literal>& literals, std::vector<std::uint32_t> indexes);
+  NibbleMatcher(const std::vector<Literal>& literals, std::vector<std::uint32_t> indexes,
+                VectorLevel level);
 
   // Appends the indexes of the literals that start before the returned offset, which is npos unless
   // the bytes or the literals give so many candidates that another algorithm is faster.
@@ -35,14 +38,18 @@ class NibbleMatcher {
   };
 
   struct BlockTest;
+  struct WideBlockTest;
+  struct CandidateVisitor;
 
   static void add_prefix(Tables& tables, const Literal& literal, std::size_t bucket);
   static double estimate_hit_rate(const Tables& tables, std::size_t bucket);
   std::size_t choose_bucket(const Literal& literal) const;
   std::size_t scan_blocks(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
+  std::size_t scan_wide_blocks(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
   void confirm_candidate(std::string_view rest, std::vector<std::uint32_t>& indexes) const;
 
   Tables tables_{};
+  VectorLevel level_;
   std::array<std::vector<Entry>, kBucketCount> buckets_;
 };
 

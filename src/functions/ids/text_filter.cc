@@ -1,9 +1,5 @@
 #include "text_filter.h"
 
-#ifdef __x86_64__
-#include <immintrin.h>
-#endif
-
 #include <algorithm>
 
 #include "block_search.h"
@@ -15,8 +11,23 @@ namespace {
 constexpr std::size_t kRunBytes = GramFilter::kMinLiteralBytes;
 
 #ifdef __x86_64__
-// More runs than this indicate text, for which the GramFilter's own search is faster.
-constexpr int kMaxRunCount = 12;
+constexpr auto kNibbleBits = static_cast<std::int64_t>(0x8040201008040201U);
+
+// Returns the mask of the offsets at which kRunBytes bits of `members` are set.
+std::uint64_t find_runs(std::uint64_t members) {
+  for (std::size_t length = 1; length < kRunBytes; length *= 2) members &= members >> length;
+  return members;
+}
+
+// Returns a visitor that stops at a run that may be a literal.
+auto make_run_visitor(std::string_view bytes, const GramFilter& grams) {
+  // More runs than this indicate text, for which the GramFilter's own search is faster.
+  constexpr int kMaxRunCount = 12;
+  return [bytes, &grams, run_count = 0](std::size_t offset) mutable {
+    return offset + kRunBytes > bytes.size() ||
+           (++run_count <= kMaxRunCount && !grams.may_start_literal(bytes, offset));
+  };
+}
 
 struct RunTest {
   static constexpr std::size_t kBlockBytes = 64;
@@ -25,9 +36,8 @@ struct RunTest {
   // Returns the mask of the 32 bytes at `bytes` that are outside the alphabet.
   [[gnu::target("avx2,tune=haswell")]] std::uint64_t find_other_bytes(const char* bytes) const {
     const __m256i input = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(bytes));
-    const __m256i high_nibble_bits =
-        _mm256_shuffle_epi8(_mm256_set1_epi64x(static_cast<std::int64_t>(0x8040201008040201U)),
-                            _mm256_srli_epi16(input, 4) & _mm256_set1_epi8(7));
+    const __m256i high_nibble_bits = _mm256_shuffle_epi8(
+        _mm256_set1_epi64x(kNibbleBits), _mm256_srli_epi16(input, 4) & _mm256_set1_epi8(7));
     // The shuffle returns 0 for a byte that is not ASCII.
     const __m256i members = _mm256_shuffle_epi8(alphabet, input) & high_nibble_bits;
     return static_cast<std::uint32_t>(
@@ -35,12 +45,24 @@ struct RunTest {
   }
 
   [[gnu::target("avx2,tune=haswell")]] std::uint64_t test_block(const char* block) const {
-    std::uint64_t runs = ~(find_other_bytes(block) | find_other_bytes(block + 32) << 32U);
-    for (std::size_t length = 1; length < kRunBytes; length *= 2) runs &= runs >> length;
-    return runs;
+    return find_runs(~(find_other_bytes(block) | find_other_bytes(block + 32) << 32U));
   }
 
   __m256i alphabet;
+};
+
+struct WideRunTest {
+  static constexpr std::size_t kStride = RunTest::kStride;
+
+  [[gnu::target("avx512vbmi")]] std::uint64_t test_block(std::string_view bytes,
+                                                         std::size_t offset) const {
+    const __m512i input = load_wide_block(bytes, offset);
+    return find_runs(_mm512_test_epi8_mask(
+        _mm512_shuffle_epi8(alphabet, input),
+        _mm512_permutexvar_epi8(_mm512_srli_epi16(input, 4), _mm512_set1_epi64(kNibbleBits))));
+  }
+
+  __m512i alphabet;
 };
 #endif
 
@@ -52,7 +74,7 @@ bool TextFilter::accepts_literal(const Literal& literal) {
                      [](std::uint8_t byte) { return byte < 0x80; });
 }
 
-TextFilter::TextFilter(const std::vector<Literal>& literals) {
+TextFilter::TextFilter(const std::vector<Literal>& literals, VectorLevel level) : level_(level) {
   const auto add_byte = [&](std::uint8_t byte) { alphabet_[byte % 16] |= 1U << (byte / 16U); };
   for (const Literal& literal : literals) {
     for (const char byte : literal.bytes.substr(0, kRunBytes)) {
@@ -64,7 +86,8 @@ TextFilter::TextFilter(const std::vector<Literal>& literals) {
 
 std::size_t TextFilter::skip_bytes(std::string_view bytes, const GramFilter& grams) const {
 #ifdef __x86_64__
-  if (can_search_blocks()) return skip_blocks(bytes, grams);
+  if (level_ == VectorLevel::kAvx512) return skip_wide_blocks(bytes, grams);
+  if (level_ == VectorLevel::kAvx2) return skip_blocks(bytes, grams);
 #endif
   return 0;
 }
@@ -74,11 +97,14 @@ std::size_t TextFilter::skip_bytes(std::string_view bytes, const GramFilter& gra
     std::string_view bytes, const GramFilter& grams) const {
   const RunTest test{_mm256_broadcastsi128_si256(
       _mm_loadu_si128(reinterpret_cast<const __m128i*>(alphabet_.data())))};
-  int run_count = 0;
-  return search_blocks(bytes, test, [&](std::size_t offset) {
-    return offset + kRunBytes > bytes.size() ||
-           (++run_count <= kMaxRunCount && !grams.may_start_literal(bytes, offset));
-  });
+  return search_blocks(bytes, test, make_run_visitor(bytes, grams));
+}
+
+[[gnu::target("avx512vbmi")]] std::size_t TextFilter::skip_wide_blocks(
+    std::string_view bytes, const GramFilter& grams) const {
+  const WideRunTest test{
+      _mm512_broadcast_i32x4(_mm_loadu_si128(reinterpret_cast<const __m128i*>(alphabet_.data())))};
+  return search_wide_blocks(bytes, test, make_run_visitor(bytes, grams));
 }
 #endif
 

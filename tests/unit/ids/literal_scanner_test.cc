@@ -21,10 +21,11 @@ std::string change_case(std::string text, char (*change)(char)) {
   return text;
 }
 
-// The seeds cover each filter, and the sets and bytes for which it leaves the rest to the next.
+// The seeds cover each vector level and filter, and the sets and bytes for which it leaves the rest
+// to the next.
 TEST(LiteralScannerTest, FindsTheSameLiteralsAsADirectSearch) {
   std::size_t found_count = 0;
-  for (std::uint32_t seed = 0; seed < 24; ++seed) {
+  for (std::uint32_t seed = 0; seed < 36; ++seed) {
     std::mt19937 random(seed);
     std::vector<Literal> literals(seed % 4 == 0 ? 200 : 1 + random() % 40);
     for (Literal& literal : literals) {
@@ -32,7 +33,8 @@ TEST(LiteralScannerTest, FindsTheSameLiteralsAsADirectSearch) {
                  random() % 2 == 0};
       if (literal.ignores_case) literal.bytes = change_case(literal.bytes, to_lower);
     }
-    const LiteralScanner scanner(literals);
+    const auto level = std::min(static_cast<VectorLevel>(seed / 12), detect_vector_level());
+    const LiteralScanner scanner(literals, level);
     std::vector<std::uint32_t> indexes;
     for (std::uint32_t index = 0; index < literals.size(); ++index) {
       if (scanner.is_other_literal(index)) indexes.push_back(index);
