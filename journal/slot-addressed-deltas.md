@@ -40,4 +40,5 @@ These were compared by reasoning before any code existed; only the chosen one wa
 Refreshing a deadline must cost nothing, so a heap entry is only a lower bound and is corrected when
 it reaches the top. A plain lazy heap grows without bound when slots are reused with long and then
 short deadlines, so the heap is indexed by slot. A standby corrects entries as it follows; otherwise
-a takeover would start by correcting one entry per flow.
+a takeover would start by correcting one entry per flow. A tree of minimums later replaced that heap
+([table-memory-access.md](table-memory-access.md)).

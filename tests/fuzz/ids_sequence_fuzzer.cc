@@ -21,6 +21,9 @@ alert dns any any -> any any (dns.query; content:"a"; sid:7;)
 alert tls any any -> any any (tls.sni; content:"a"; sid:8;)
 drop ip any any -> any any (content:"DR"; detection_filter:track by_src, count 1, seconds 9; sid:9;)
 pass tcp any any -> any any (content:"PA"; sid:10;)
+drop tcp any any -> any any (content:"E"; startswith; content:"F"; endswith; sid:11;)
+alert tcp any any -> any any (content:"N"; pcre:!"/^a+b/R"; pcre:"/c\b/R"; sid:12;)
+alert tcp any any -> any any (content:"I"; content:!"a"; within:9; isdataat:!20,relative; sid:13;)
 )";
 
 Detector make_detector(std::string_view limit_action) {
@@ -59,6 +62,7 @@ std::vector<HarnessInput> draw_packets(FuzzedDataProvider& input, Connection& co
     default:
       packet = connection.make_next_segment(direction, payload);
   }
+  if (input.ConsumeIntegral<std::uint8_t>() >= 224) packet.bytes.back() ^= 1U;  // A bad checksum.
   if (!input.ConsumeBool()) return {packet};
   std::vector<HarnessInput> fragments;
   const std::size_t fragment_bytes = input.ConsumeIntegralInRange(3, 40) * 8;
