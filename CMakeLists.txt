@@ -13,7 +13,7 @@ option(CHAINKEEPER_FUZZ "Instrument every module for libFuzzer, and link the fuz
 
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
-  add_compile_options(-march=x86-64-v2)  # Vectorscan needs this level too.
+  add_compile_options(-march=x86-64-v2)  # For popcnt. Wider instructions are chosen at run time.
 endif()
 if(CHAINKEEPER_SANITIZE)
   add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer)

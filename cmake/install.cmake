@@ -46,6 +46,6 @@ set(CPACK_DEBIAN_SDK_PACKAGE_SECTION libdevel)
 set(CPACK_DEBIAN_SDK_DESCRIPTION "The headers and static libraries for writing functions.")
 string(JOIN ", " CPACK_DEBIAN_SDK_PACKAGE_DEPENDS "chainkeeper (= ${PROJECT_VERSION})" pkg-config
   libabsl-dev libboost1.81-dev libcli11-dev libcpp-httplib-dev libfmt-dev libjemalloc-dev
-  libpcap-dev libpcre2-dev libsodium-dev libspdlog-dev libtomlplusplus-dev libvectorscan-dev
+  libpcap-dev libpcre2-dev libsodium-dev libspdlog-dev libtomlplusplus-dev
   libxxhash-dev nlohmann-json3-dev zlib1g-dev)
 include(CPack)

@@ -12,8 +12,7 @@ chainkeeper_add_module(scan_detector functions/scan_detector chainkeeper_api)
 
 chainkeeper_add_module(rate_limiter functions/rate_limiter chainkeeper_api)
 
-chainkeeper_add_module(ids functions/ids chainkeeper_api PkgConfig::vectorscan PkgConfig::pcre2
-  PkgConfig::xxhash)
+chainkeeper_add_module(ids functions/ids chainkeeper_api PkgConfig::pcre2 PkgConfig::xxhash)
 
 chainkeeper_add_module(functions functions chainkeeper_nat chainkeeper_scan_detector
   chainkeeper_rate_limiter chainkeeper_ids)

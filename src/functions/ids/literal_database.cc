@@ -1,84 +1,91 @@
 #include "literal_database.h"
 
-#include <atomic>
-#include <stdexcept>
+#include <algorithm>
+#include <bit>
+#include <cstring>
 
-#include <fmt/format.h>
-#include <hs.h>
+#include "chainkeeper/bytes.h"
+#include "rule_syntax.h"
 
 namespace chainkeeper::ids {
 namespace {
 
-std::atomic<std::size_t> database_count;
+constexpr std::size_t kMaxKeyBytes = sizeof(std::uint64_t);
 
-void check_status(hs_error_t status, std::string_view function_name) {
-  if (status != HS_SUCCESS) {
-    throw std::runtime_error(fmt::format("{} failed with status {}", function_name, status));
+// Returns the first 8 bytes, with zeros for those that are missing.
+std::uint64_t load_first_bytes(std::string_view bytes) {
+  if (bytes.size() >= kMaxKeyBytes) [[likely]] {
+    return load_unaligned<std::uint64_t>(get_text_bytes(bytes).data());
   }
+  std::uint64_t word = 0;
+  std::memcpy(&word, bytes.data(), bytes.size());
+  return word;
 }
 
-// One thread's scratch space, which grows to fit each database that the thread uses.
-class Scratch {
- public:
-  Scratch() = default;
-  Scratch(const Scratch&) = delete;
-  Scratch& operator=(const Scratch&) = delete;
-  ~Scratch() { hs_free_scratch(scratch_); }
+// The hash of a key selects a bucket and one of its bits.
+struct KeyHash {
+  explicit KeyHash(std::uint64_t key) : value(mix_hash(0, key)) {}
 
-  hs_scratch_t* prepare(const hs_database_t* database, std::size_t serial_number) {
-    if (serial_number >= is_prepared_.size()) is_prepared_.resize(serial_number + 1);
-    if (!is_prepared_[serial_number]) {
-      check_status(hs_alloc_scratch(database, &scratch_), "hs_alloc_scratch");
-      is_prepared_[serial_number] = true;
-    }
-    return scratch_;
+  std::size_t get_bucket_index(std::size_t bucket_count) const {
+    return value / 64 & (bucket_count - 1);
   }
+  std::uint64_t get_bit() const { return std::uint64_t{1} << (value % 64); }
 
- private:
-  hs_scratch_t* scratch_ = nullptr;
-  std::vector<bool> is_prepared_;
+  std::uint64_t value;
 };
-
-int append_index(unsigned index, unsigned long long /*begin*/, unsigned long long /*end*/,
-                 unsigned /*flags*/, void* context) {
-  auto& indexes = *static_cast<std::vector<std::uint32_t>*>(context);
-  if (indexes.empty() || indexes.back() != index) indexes.push_back(index);
-  return 0;
-}
 
 }  // namespace
 
+bool starts_with_literal(std::string_view bytes, const Literal& literal) {
+  if (!literal.ignores_case) return bytes.starts_with(literal.bytes);
+  return std::ranges::equal(bytes.substr(0, literal.bytes.size()), literal.bytes, {}, to_lower);
+}
+
 LiteralDatabase::LiteralDatabase(const std::vector<Literal>& literals,
-                                 const std::vector<std::uint32_t>& indexes)
-    : serial_number_(database_count++) {
-  // hs_compile_lit_multi of Vectorscan 5.4.9 refuses a literal that starts with a zero byte.
-  std::vector<std::string> expressions(indexes.size());
-  std::vector<const char*> patterns;
-  std::vector<unsigned> flags;
-  for (const std::uint32_t index : indexes) {
-    const Literal& literal = literals[index];
-    std::string& expression = expressions[patterns.size()];
-    for (const unsigned char byte : literal.bytes) expression += fmt::format("\\x{:02x}", byte);
-    patterns.push_back(expression.c_str());
-    flags.push_back(literal.ignores_case ? HS_FLAG_CASELESS : 0);
+                                 const std::vector<std::uint32_t>& indexes) {
+  constexpr std::size_t kMinBucketCount = 32;
+  for (std::size_t key_byte_count = 1; key_byte_count <= kMaxKeyBytes; key_byte_count *= 2) {
+    std::vector<std::uint32_t> members = indexes;
+    std::erase_if(members, [&](std::uint32_t index) {
+      return std::bit_floor(std::min(literals[index].bytes.size(), kMaxKeyBytes)) != key_byte_count;
+    });
+    if (members.empty()) continue;
+    Tier& tier = tiers_.emplace_back();
+    tier.key_byte_count = key_byte_count;
+    tier.buckets.resize(std::bit_ceil(std::max(members.size(), kMinBucketCount)));
+    for (const std::uint32_t index : members) {
+      const std::uint64_t key = tier.make_key(load_first_bytes(literals[index].bytes));
+      Bucket& bucket = tier.buckets[KeyHash(key).get_bucket_index(tier.buckets.size())];
+      bucket.bits |= KeyHash(key).get_bit();
+      bucket.entries.push_back({key, index, literals[index]});
+    }
   }
-  hs_database_t* database = nullptr;
-  hs_compile_error_t* error = nullptr;
-  if (hs_compile_multi(patterns.data(), flags.data(), indexes.data(), indexes.size(), HS_MODE_BLOCK,
-                       nullptr, &database, &error) != HS_SUCCESS) {
-    const std::string message = fmt::format("hs_compile_multi failed: {}", error->message);
-    hs_free_compile_error(error);
-    throw std::runtime_error(message);
-  }
-  database_.reset(database, hs_free_database);
 }
 
 void LiteralDatabase::scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
-  if (bytes.empty()) return;  // hs_scan refuses a null pointer, even with a length of 0.
-  thread_local Scratch scratch;
-  check_status(hs_scan(database_.get(), bytes.data(), bytes.size(), 0,
-                       scratch.prepare(database_.get(), serial_number_), append_index, &indexes),
-               "hs_scan");
+  for (const Tier& tier : tiers_) tier.scan(bytes, indexes);
+}
+
+std::uint64_t LiteralDatabase::Tier::make_key(std::uint64_t first_bytes) const {
+  constexpr std::uint64_t kWithoutCaseBits = 0xdfdfdfdfdfdfdfdf;
+  return first_bytes & (kWithoutCaseBits >> (8 * (kMaxKeyBytes - key_byte_count)));
+}
+
+void LiteralDatabase::Tier::scan(std::string_view bytes,
+                                 std::vector<std::uint32_t>& indexes) const {
+  for (; bytes.size() >= key_byte_count; bytes.remove_prefix(1)) {
+    const std::uint64_t key = make_key(load_first_bytes(bytes));
+    const KeyHash hash(key);
+    const Bucket& bucket = buckets[hash.get_bucket_index(buckets.size())];
+    if ((bucket.bits & hash.get_bit()) == 0) [[likely]]
+      continue;
+    for (const Entry& entry : bucket.entries) {
+      const bool is_repeat = !indexes.empty() && indexes.back() == entry.index;
+      if (entry.key == key && !is_repeat && starts_with_literal(bytes, entry.literal)) {
+        indexes.push_back(entry.index);
+      }
+    }
+  }
 }
 
 }  // namespace chainkeeper::ids

@@ -1,30 +1,49 @@
-// Finds many literals in one pass, with Vectorscan in block mode.
+// Finds many literals in one pass, by a hash of their first bytes.
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <string_view>
 #include <vector>
 
 #include "payload_check.h"
 
-struct hs_database;
-
 namespace chainkeeper::ids {
 
-// Immutable, and safe to share between threads. It keeps nothing between scans, so its results do
-// not depend on the instruction set that Vectorscan selects.
+bool starts_with_literal(std::string_view bytes, const Literal& literal);
+
+// Immutable, and safe to share between threads. It tests every offset, so it is for the bytes that
+// the filters of a LiteralScanner leave.
 class LiteralDatabase {
  public:
-  // Finds `literals[index]` for each of `indexes`, which is not empty.
+  // Finds `literals[index]` for each of `indexes`.
   LiteralDatabase(const std::vector<Literal>& literals, const std::vector<std::uint32_t>& indexes);
 
   // Appends the indexes of the literals that occur in `bytes`, in any order and with repeats.
   void scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
 
  private:
-  std::shared_ptr<hs_database> database_;
-  std::size_t serial_number_;
+  struct Entry {
+    std::uint64_t key = 0;
+    std::uint32_t index = 0;
+    Literal literal;
+  };
+
+  // A Bloom filter of 64 bits, and the entries that are in it.
+  struct Bucket {
+    std::uint64_t bits = 0;
+    std::vector<Entry> entries;
+  };
+
+  // The literals whose key is their first `key_byte_count` bytes, without the case bits.
+  struct Tier {
+    std::size_t key_byte_count = 0;
+    std::vector<Bucket> buckets;  // The size is a power of two.
+
+    std::uint64_t make_key(std::uint64_t first_bytes) const;
+    void scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
+  };
+
+  std::vector<Tier> tiers_;
 };
 
 }  // namespace chainkeeper::ids

@@ -7,7 +7,7 @@ namespace {
 
 // After this many candidates, as in text that resembles the literals, one scan of the rest is
 // cheaper than a scan for each further candidate.
-constexpr std::size_t kMaxCandidateCount = 6;
+constexpr std::size_t kMaxCandidateCount = 24;
 
 constexpr std::ptrdiff_t kMaxOtherBinaryLiteralCount = 48;
 

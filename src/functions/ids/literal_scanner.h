@@ -14,9 +14,9 @@
 
 namespace chainkeeper::ids {
 
-// Immutable, and safe to share between threads. Vectorscan finds every literal, but runs only on
-// the bytes that cheaper filters leave (journal/ids-prefilter.md). The *long* literals have a
-// TextFilter and a GramFilter. The *other* ones, which are short or not ASCII, have a
+// Immutable, and safe to share between threads. A LiteralDatabase finds every literal, but runs
+// only on the bytes that cheaper filters leave (journal/ids-prefilter.md). The *long* literals have
+// a TextFilter and a GramFilter. The *other* ones, which are short or not ASCII, have a
 // NibbleMatcher, which is selective only for a few of them, so the caller keeps one for each set of
 // ports.
 class LiteralScanner {

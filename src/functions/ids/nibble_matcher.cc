@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "block_search.h"
+#include "literal_database.h"
 #include "rule_syntax.h"
 
 namespace chainkeeper::ids {
@@ -77,12 +78,7 @@ void NibbleMatcher::confirm_candidate(std::string_view rest,
   }
   for (; buckets != 0; buckets &= buckets - 1) {
     for (const auto& [literal, index] : buckets_[std::countr_zero(buckets)]) {
-      const auto is_equal = [&, &expected = literal](char left, char right) {
-        return (expected.ignores_case ? to_lower(left) : left) == right;
-      };
-      if (std::ranges::equal(rest.substr(0, literal.bytes.size()), literal.bytes, is_equal)) {
-        indexes.push_back(index);
-      }
+      if (starts_with_literal(rest, literal)) indexes.push_back(index);
     }
   }
 }
