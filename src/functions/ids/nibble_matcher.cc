@@ -63,7 +63,6 @@ std::size_t NibbleMatcher::choose_bucket(const Literal& literal) const {
 
 std::size_t NibbleMatcher::scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
 #ifdef __x86_64__
-  if (level_ == VectorLevel::kAvx512) return scan_wide_blocks(bytes, indexes);
   if (level_ == VectorLevel::kAvx2) return scan_blocks(bytes, indexes);
 #endif
   return 0;
@@ -109,30 +108,6 @@ struct NibbleMatcher::BlockTest {
   Tables tables;  // A copy, which the compiler can keep in registers.
 };
 
-struct NibbleMatcher::WideBlockTest {
-  static constexpr std::size_t kStride = 64;
-
-  // The table is repeated, so the upper bits of an index need no mask.
-  [[gnu::target("avx512vbmi")]] static __m512i look_up(const NibbleTable& table, __m512i nibbles) {
-    return _mm512_permutexvar_epi8(
-        nibbles, _mm512_broadcast_i32x4(_mm_loadu_si128(reinterpret_cast<const __m128i*>(&table))));
-  }
-
-  [[gnu::target("avx512vbmi")]] std::uint64_t test_block(std::string_view bytes,
-                                                         std::size_t start) const {
-    __m512i buckets = _mm512_set1_epi8(-1);
-#pragma unroll
-    for (std::size_t offset = 0; offset < kPrefixBytes; ++offset) {
-      const __m512i input = load_wide_block(bytes, start + offset);
-      buckets &= look_up(tables[offset][0], input) &
-                 look_up(tables[offset][1], _mm512_srli_epi16(input, 4));
-    }
-    return _mm512_test_epi8_mask(buckets, buckets);
-  }
-
-  Tables tables;
-};
-
 struct NibbleMatcher::CandidateVisitor {
   static constexpr int kMaxCandidateCount = 16;
 
@@ -151,11 +126,6 @@ struct NibbleMatcher::CandidateVisitor {
 [[gnu::target("avx2,tune=haswell")]] std::size_t NibbleMatcher::scan_blocks(
     std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
   return search_blocks(bytes, BlockTest{tables_}, CandidateVisitor{*this, bytes, indexes});
-}
-
-[[gnu::target("avx512vbmi")]] std::size_t NibbleMatcher::scan_wide_blocks(
-    std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
-  return search_wide_blocks(bytes, WideBlockTest{tables_}, CandidateVisitor{*this, bytes, indexes});
 }
 #endif
 

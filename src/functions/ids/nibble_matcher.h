@@ -13,7 +13,7 @@
 namespace chainkeeper::ids {
 
 // The Teddy algorithm of Hyperscan. The literals are divided among 8 buckets. Byte shuffles
-// look up the nibbles of 32 or 64 offsets at once, and give the buckets whose first 4 bytes may be
+// look up the nibbles of 32 offsets at once, and give the buckets whose first 4 bytes may be
 // there.
 class NibbleMatcher {
  public:
@@ -38,14 +38,12 @@ class NibbleMatcher {
   };
 
   struct BlockTest;
-  struct WideBlockTest;
   struct CandidateVisitor;
 
   static void add_prefix(Tables& tables, const Literal& literal, std::size_t bucket);
   static double estimate_hit_rate(const Tables& tables, std::size_t bucket);
   std::size_t choose_bucket(const Literal& literal) const;
   std::size_t scan_blocks(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
-  std::size_t scan_wide_blocks(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
   void confirm_candidate(std::string_view rest, std::vector<std::uint32_t>& indexes) const;
 
   Tables tables_{};

@@ -50,20 +50,6 @@ struct RunTest {
 
   __m256i alphabet;
 };
-
-struct WideRunTest {
-  static constexpr std::size_t kStride = RunTest::kStride;
-
-  [[gnu::target("avx512vbmi")]] std::uint64_t test_block(std::string_view bytes,
-                                                         std::size_t offset) const {
-    const __m512i input = load_wide_block(bytes, offset);
-    return find_runs(_mm512_test_epi8_mask(
-        _mm512_shuffle_epi8(alphabet, input),
-        _mm512_permutexvar_epi8(_mm512_srli_epi16(input, 4), _mm512_set1_epi64(kNibbleBits))));
-  }
-
-  __m512i alphabet;
-};
 #endif
 
 }  // namespace
@@ -86,7 +72,6 @@ TextFilter::TextFilter(const std::vector<Literal>& literals, VectorLevel level) 
 
 std::size_t TextFilter::skip_bytes(std::string_view bytes, const GramFilter& grams) const {
 #ifdef __x86_64__
-  if (level_ == VectorLevel::kAvx512) return skip_wide_blocks(bytes, grams);
   if (level_ == VectorLevel::kAvx2) return skip_blocks(bytes, grams);
 #endif
   return 0;
@@ -98,13 +83,6 @@ std::size_t TextFilter::skip_bytes(std::string_view bytes, const GramFilter& gra
   const RunTest test{_mm256_broadcastsi128_si256(
       _mm_loadu_si128(reinterpret_cast<const __m128i*>(alphabet_.data())))};
   return search_blocks(bytes, test, make_run_visitor(bytes, grams));
-}
-
-[[gnu::target("avx512vbmi")]] std::size_t TextFilter::skip_wide_blocks(
-    std::string_view bytes, const GramFilter& grams) const {
-  const WideRunTest test{
-      _mm512_broadcast_i32x4(_mm_loadu_si128(reinterpret_cast<const __m128i*>(alphabet_.data())))};
-  return search_wide_blocks(bytes, test, make_run_visitor(bytes, grams));
 }
 #endif
 

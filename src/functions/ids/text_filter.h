@@ -27,7 +27,6 @@ class TextFilter {
 
  private:
   std::size_t skip_blocks(std::string_view bytes, const GramFilter& grams) const;
-  std::size_t skip_wide_blocks(std::string_view bytes, const GramFilter& grams) const;
 
   VectorLevel level_;
   std::array<std::uint8_t, 16> alphabet_{};  // By low nibble: one bit for each high nibble.
