@@ -26,7 +26,8 @@ machine, so the test in ctest sets the busy time itself, in virtual time.
 The demo now uses the default 70% and 30%. With those, 12 instances need a total load above 5.6, so
 the demo makes each packet expensive instead of sending more: 20 regular expressions without a
 literal. On 16 shared CPUs it had 4 instances at 10,000 packets/s, 8 at 20,000 (total load 3.72) and
-12 at 30,000 (7.01), and returned to 4 in one step. That run took 187 s.
+12 at 30,000 (7.01), and returned to 4 in one step. That run took 187 s. A second run returned by way of 6.
+Its overloaded steps caused enough failovers to raise the FrequentFailovers alert.
 
 ## What failed
 

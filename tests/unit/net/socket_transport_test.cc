@@ -89,6 +89,9 @@ TEST_F(SocketTransportTest, CountsOnlyInputAsBusyTimeWhilePolling) {
 }
 
 TEST_F(SocketTransportTest, NeitherThrowsNorSpinsWithoutFreeDescriptors) {
+#if __has_feature(undefined_behavior_sanitizer)
+  GTEST_SKIP() << "UBSan opens a pipe to check a virtual call, and reports an error if it cannot";
+#endif
   sender.transport->send_message(receiver.transport->get_id(), make_payload("queued"));
   rlimit limit{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
