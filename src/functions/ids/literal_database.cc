@@ -5,7 +5,7 @@
 #include <cstring>
 
 #include "chainkeeper/bytes.h"
-#include "rule_syntax.h"
+#include "literal_search.h"
 
 namespace chainkeeper::ids {
 namespace {
@@ -22,28 +22,11 @@ std::uint64_t load_first_bytes(std::string_view bytes) {
   return word;
 }
 
-// The hash of a key selects a bucket and one of its bits.
-struct KeyHash {
-  explicit KeyHash(std::uint64_t key) : value(mix_hash(0, key)) {}
-
-  std::size_t get_bucket_index(std::size_t bucket_count) const {
-    return value / 64 & (bucket_count - 1);
-  }
-  std::uint64_t get_bit() const { return std::uint64_t{1} << (value % 64); }
-
-  std::uint64_t value;
-};
-
 }  // namespace
-
-bool starts_with_literal(std::string_view bytes, const Literal& literal) {
-  if (!literal.ignores_case) return bytes.starts_with(literal.bytes);
-  return std::ranges::equal(bytes.substr(0, literal.bytes.size()), literal.bytes, {}, to_lower);
-}
 
 LiteralDatabase::LiteralDatabase(const std::vector<Literal>& literals,
                                  const std::vector<std::uint32_t>& indexes) {
-  constexpr std::size_t kMinBucketCount = 32;
+  constexpr std::size_t kMinBucketCount = 128;
   for (std::size_t key_byte_count = 1; key_byte_count <= kMaxKeyBytes; key_byte_count *= 2) {
     std::vector<std::uint32_t> members = indexes;
     std::erase_if(members, [&](std::uint32_t index) {
@@ -52,12 +35,13 @@ LiteralDatabase::LiteralDatabase(const std::vector<Literal>& literals,
     if (members.empty()) continue;
     Tier& tier = tiers_.emplace_back();
     tier.key_byte_count = key_byte_count;
-    tier.buckets.resize(std::bit_ceil(std::max(members.size(), kMinBucketCount)));
+    tier.filter.resize(std::bit_ceil(std::max(members.size(), kMinBucketCount)));
+    tier.buckets.resize(tier.filter.size());
     for (const std::uint32_t index : members) {
       const std::uint64_t key = tier.make_key(load_first_bytes(literals[index].bytes));
-      Bucket& bucket = tier.buckets[KeyHash(key).get_bucket_index(tier.buckets.size())];
-      bucket.bits |= KeyHash(key).get_bit();
-      bucket.entries.push_back({key, index, literals[index]});
+      const std::size_t hash = tier.hash_key(key);
+      tier.filter[hash / 64] |= std::uint64_t{1} << (hash % 64);
+      tier.buckets[hash / 64].push_back({key, index, literals[index]});
     }
   }
 }
@@ -71,20 +55,32 @@ std::uint64_t LiteralDatabase::Tier::make_key(std::uint64_t first_bytes) const {
   return first_bytes & (kWithoutCaseBits >> (8 * (kMaxKeyBytes - key_byte_count)));
 }
 
+std::size_t LiteralDatabase::Tier::hash_key(std::uint64_t key) const {
+  return (key * 0x9e3779b97f4a7c15U) >> (64 - std::countr_zero(filter.size() * 64));
+}
+
 void LiteralDatabase::Tier::scan(std::string_view bytes,
                                  std::vector<std::uint32_t>& indexes) const {
-  for (; bytes.size() >= key_byte_count; bytes.remove_prefix(1)) {
-    const std::uint64_t key = make_key(load_first_bytes(bytes));
-    const KeyHash hash(key);
-    const Bucket& bucket = buckets[hash.get_bucket_index(buckets.size())];
-    if ((bucket.bits & hash.get_bit()) == 0) [[likely]]
-      continue;
-    for (const Entry& entry : bucket.entries) {
-      const bool is_repeat = !indexes.empty() && indexes.back() == entry.index;
-      if (entry.key == key && !is_repeat && starts_with_literal(bytes, entry.literal)) {
-        indexes.push_back(entry.index);
-      }
+  const auto find_candidate = [&](std::size_t offset) {
+    const std::uint8_t* const data = get_text_bytes(bytes).data();
+    for (; offset + kMaxKeyBytes <= bytes.size(); ++offset) {
+      const std::size_t hash = hash_key(make_key(load_unaligned<std::uint64_t>(data + offset)));
+      if ((filter[hash / 64] >> (hash % 64) & 1U) != 0) break;
     }
+    return offset;  // The last offsets, whose keys need padding, are all candidates.
+  };
+  for (std::size_t offset = find_candidate(0); offset + key_byte_count <= bytes.size();
+       offset = find_candidate(offset + 1)) {
+    match_start(bytes.substr(offset), indexes);
+  }
+}
+
+void LiteralDatabase::Tier::match_start(std::string_view bytes,
+                                        std::vector<std::uint32_t>& indexes) const {
+  const std::uint64_t key = make_key(load_first_bytes(bytes));
+  for (const Entry& entry : buckets[hash_key(key) / 64]) {
+    if (entry.key != key || (!indexes.empty() && indexes.back() == entry.index)) continue;
+    if (starts_with_literal(bytes, entry.literal)) indexes.push_back(entry.index);
   }
 }
 

@@ -9,8 +9,6 @@
 
 namespace chainkeeper::ids {
 
-bool starts_with_literal(std::string_view bytes, const Literal& literal);
-
 // Immutable, and safe to share between threads. It tests every offset, so it is for the bytes that
 // the filters of a LiteralScanner leave.
 class LiteralDatabase {
@@ -28,19 +26,16 @@ class LiteralDatabase {
     Literal literal;
   };
 
-  // A Bloom filter of 64 bits, and the entries that are in it.
-  struct Bucket {
-    std::uint64_t bits = 0;
-    std::vector<Entry> entries;
-  };
-
   // The literals whose key is their first `key_byte_count` bytes, without the case bits.
   struct Tier {
     std::size_t key_byte_count = 0;
-    std::vector<Bucket> buckets;  // The size is a power of two.
+    std::vector<std::uint64_t> filter;        // One bit for each hash. The size is a power of two.
+    std::vector<std::vector<Entry>> buckets;  // One for each word of `filter`.
 
     std::uint64_t make_key(std::uint64_t first_bytes) const;
+    std::size_t hash_key(std::uint64_t key) const;
     void scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
+    void match_start(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
   };
 
   std::vector<Tier> tiers_;

@@ -4,7 +4,7 @@
 #include <bit>
 
 #include "block_search.h"
-#include "literal_database.h"
+#include "literal_search.h"
 #include "rule_syntax.h"
 
 namespace chainkeeper::ids {
@@ -109,7 +109,7 @@ struct NibbleMatcher::BlockTest {
 };
 
 struct NibbleMatcher::CandidateVisitor {
-  static constexpr int kMaxCandidateCount = 16;
+  static constexpr int kMaxCandidateCount = 64;
 
   bool operator()(std::size_t offset) {
     if (++candidate_count > kMaxCandidateCount) return false;

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 
+#include "literal_search.h"
 #include "rule_syntax.h"
 
 namespace chainkeeper::ids {
@@ -13,29 +14,6 @@ constexpr std::size_t kNotFound = std::string_view::npos;
 
 // The bytes that a literal search covers for the cost of one step.
 constexpr Position kBytesPerStep = 32;
-
-// Whether `text` is a prefix of `literal`, or all of it.
-bool is_prefix_of(std::string_view text, const Literal& literal) {
-  if (!literal.ignores_case) return literal.bytes.starts_with(text);
-  return std::equal(text.begin(), text.end(), literal.bytes.begin(),
-                    [](char left, char right) { return to_lower(left) == right; });
-}
-
-std::size_t find_literal(std::string_view text, const Literal& literal) {
-  if (!literal.ignores_case) return text.find(literal.bytes);
-  const std::size_t size = literal.bytes.size();
-  if (text.size() < size) return kNotFound;
-  const std::string_view starts = text.substr(0, text.size() - size + 1);
-  const char lower = literal.bytes[0];
-  const char upper = to_upper(lower);
-  std::size_t next_lower = starts.find(lower);
-  std::size_t next_upper = upper == lower ? kNotFound : starts.find(upper);
-  while (true) {
-    std::size_t& next = next_lower < next_upper ? next_lower : next_upper;
-    if (next == kNotFound || is_prefix_of(text.substr(next, size), literal)) return next;
-    next = starts.find(text[next], next + 1);
-  }
-}
 
 std::optional<std::uint64_t> read_text_number(std::string_view text, int base) {
   text = trim_spaces(text);

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <random>
 
-#include "functions/ids/rule_syntax.h"
+#include "functions/ids/literal_search.h"
 
 namespace chainkeeper::ids {
 namespace {
@@ -51,7 +51,9 @@ TEST(LiteralScannerTest, FindsTheSameLiteralsAsADirectSearch) {
       std::vector<std::uint32_t> expected;
       for (std::uint32_t index = 0; index < literals.size(); ++index) {
         const std::string& text = literals[index].ignores_case ? folded : bytes;
-        if (text.find(literals[index].bytes) != std::string::npos) expected.push_back(index);
+        const std::size_t offset = text.find(literals[index].bytes);
+        ASSERT_EQ(find_literal(bytes, literals[index]), offset);
+        if (offset != std::string::npos) expected.push_back(index);
       }
       scanner.scan(bytes, matchers, indexes);
       ASSERT_EQ(indexes, expected) << "seed " << seed << ", size " << size;
