@@ -30,6 +30,9 @@ No outcome arrives during `withhold_commits`, so the bound then follows stamp ac
 commits withheld for 6 s and two of three NAT instances killed, the capture of 1.5 M packets had
 910,994 packets replayed.
 
+The 3 M packet times above were first blamed on the round trips below. They came from file output;
+see [replay-speed.md](replay-speed.md).
+
 ## What still costs a round trip
 
 The first reply of a flow, and the second pass of a hairpinned packet, wait for a verdict and block
