@@ -24,8 +24,34 @@ through VXLAN, where the peer's kernel still handles each frame singly.
 Segments are joined only if splitting gives the same bytes again, which a seeded test checks. That
 includes verifying each checksum first; otherwise joining would repair a corrupt segment.
 
-The largest remaining gap is UDP through TUN. The same offload exists for UDP (`TUN_F_USO4`), but only
-from Linux 6.2, and Debian 12 has 6.1. It was not tried.
+## Joining UDP and interleaved flows
+
+With the chain in place, 40 to 80% of a gateway's samples were below its writes, mostly in the routers'
+and hosts' stacks and in waking iperf3. `gateway-bench` now steers that work to other CPUs (RPS) and
+turns on GRO where a real interface has it. By itself, in one pair of runs, that raised the figure from
+86,000 to 183,000 packets per core-second for a VXLAN download, and from 168,000 to 195,000 for TUN.
+It is a change of the measurement, and not of the gateway.
+
+Then three changes: the coalescer keeps 64 flows open instead of one; it joins UDP where the kernel has
+`TUN_F_USO4` (Linux 6.2; Debian 12 has 6.1, and goes without); each VXLAN peer has its own send queue,
+so that acknowledgements for one do not end the runs for the other. Each affects other rows. Thousands
+of packets per gateway core-second, three alternating runs, 16 vCPUs at load averages of 42 to 79:
+
+| Traffic | Change | Before | After |
+| --- | --- | --- | --- |
+| TUN, TCP download | 64 flows | 187, 125, 242 | 285, 250, 187 |
+| TUN, TCP upload | 64 flows | 229, 210, 186 | 153, 308, 387 |
+| TUN, UDP 1,400 B | UDP, with 64 flows | 133, 144, 79 | 255, 239, 194 |
+| TUN, UDP 64 B | UDP, with 64 flows | 119, 166, 231 | 504, 410, 597 |
+| VXLAN, TCP download | Queue per peer | 287, 128, 248 | 323, 262, 559 |
+| VXLAN, TCP upload | Queue per peer | 298, 292, 283 | 387, 259, 232 |
+| VXLAN, UDP 1,400 B | None | 186, 297, 369 | 333, 330, 300 |
+| VXLAN, UDP 64 B | None | 674, 691, 372 | 535, 716, 696 |
+
+Only the UDP gains through TUN exceed the noise. No gateway was saturated, since the clients and the
+cluster lacked CPU time. Afterwards 71 to 75% of the samples are in the kernel: copies, interrupts to
+other CPUs, and one `read` for each packet that the sender did not segment. io_uring was not tried,
+because entering the kernel was a small part of those calls.
 
 ## The MTU is enforced before the chain
 

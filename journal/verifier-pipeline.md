@@ -40,3 +40,28 @@ partitions, three alternating runs each, including about a second to compile rul
 Timers keep issuing operations while the snapshots are read, so the snapshots do not form one cut.
 The collector reads partitions, then shards, then events until no shard's order has a gap. The
 verifier compares each group at its own snapshot and continues to the end of the events.
+
+## Long runs
+
+The history kept each `SharedOrder` entry as a 56-byte variant, and the verifier added 16 bytes to
+sort it. Each batch logs one for each function that issues operations. At an estimated 120,000 a
+second, half an hour is 216 million entries and over 15 GB, in vectors that grow by copying while the
+run is timed. The entries of one partition, phase and shard now form a stream of varint differences,
+about 4 bytes each, and a heap merges the streams of a shard.
+
+`bench --flows 400000 --rate 500000` with a killed NAT instance, afterwards, on 16 vCPUs at a load
+average of about 35:
+
+| Packets | Rows | Peak memory | Verification |
+| --- | --- | --- | --- |
+| 12.0 million | 2.2 million | 1,507 MiB | 4.5 s |
+| 49.5 million | 2.7 million | 1,598 MiB | 28.4 s |
+
+No longer run was made. By the sizes of the digests, translations, events and entries, the history
+grows by about 0.25 bytes for each packet, or 2 GB in half an hour at 4 million packets/s.
+
+The time is that of executing the functions again: about 2 µs of CPU for each packet on that loaded
+machine, with a flat profile. The 12 partitions took 1.7 to 2.2 s each in a run of 10 million packets,
+and the pipeline stalled five times, so it should scale up to the number of partitions. With 24 on
+their own CPUs, that is a third of a run at 4 million packets/s. Verifying during the run would hide
+it, but would take those CPUs from what is being measured.
