@@ -57,12 +57,8 @@ gather on Zen 3 or on Intel CPUs, where the Downfall microcode slows it.
 Skipping bytes outside the literals' alphabet was not built. It would speed up only the generated
 rules, which are alphanumeric, and not a rule set with binary literals.
 
-## Open
+## Later work
 
-- With the public rule set the detector took 1,473 ns per packet against 593 ns (one run each).
-  Vectorscan had 15% of the chain's samples, the probe indexes 5%, `run_checks` 3% and
-  `matches_endpoints` 2%.
-- In `FlowTable::find_or_create`, 57% of the samples are on the copy of the `RawRow` that `find_row`
-  has just stored. Returning it in registers needs a change to the public header.
-- Each in-order segment is copied behind its stream's last 7 bytes before the scan.
-- Timers, shard operations, `SlotIndex` growth and expiry waves are unchanged.
+[ids-prefilter.md](ids-prefilter.md) has the filters that now run before the gram filter, and
+[table-memory-access.md](table-memory-access.md) has the lookups and the timers. Each in-order segment
+is still copied behind its stream's last 7 bytes before the scan.

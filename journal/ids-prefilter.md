@@ -45,3 +45,51 @@ Literals shorter than 8 bytes have a second database, which scans every packet.
   repeated search for each prefix; passing the positions of the triggers to the search is the next step.
 - `hs_compile_lit_multi` refuses a literal that starts with a zero byte as empty, so the literals are
   compiled as escaped expressions.
+
+## Filters in registers
+
+The gram filter still had 14% of the chain's samples, about 150 ns per packet, or 1 ns for each of
+its table lookups. With the public rules the detector took twice as long as with generated ones. A
+packet has 745 B of payload, so the roofline is 24 AVX2 blocks: at 8 instructions for a byte class
+and 28 for four pairs of nibble lookups, and four vector instructions per cycle, about 50 and 170
+cycles.
+
+A census of the public rules showed what a filter can use. The group for TCP from servers has 322
+distinct triggers. 233 are 8 ASCII bytes. Of the other 89, only 37 apply to port 443.
+
+- **ASCII literals of 8 bytes** need a run of 8 bytes from their alphabet, which encrypted payload
+  almost never has. This had been rejected as helping only the generated rules, which was wrong:
+  94% of that group's 8-byte triggers are ASCII. In text, the gram filter takes over after 12 runs.
+- **The other literals** go through nibble shuffles (Teddy). With all 89 in 8 buckets the estimate
+  was four false candidates per packet, so each listed port has its own tables.
+- **Probes** compared one byte, and selected 0.24 rules per packet. They now compare up to 8.
+
+Nanoseconds per packet in the detector, measured as in
+[table-memory-access.md](table-memory-access.md):
+
+| Change | Generated rules | Public rules |
+| --- | --- | --- |
+| These filters and the table changes together | 488, 527, 452 to 300, 275, 274 | 1,104, 1,290, 977 to 619, 775, 603 |
+| AVX-512 versions of both filters (07fe211, removed again) | 393, 357, 410 to 383, 340, 400 | 620, 784, 761 to 617, 773, 747 |
+
+The filters were not timed alone on a shared CPU. Relative to the other three functions of the same
+run, they took the detector from 1.06 to 0.84 with generated rules.
+
+With the public rules the four functions still take 1.6 times as long, so in one process the target
+of 20% is missed. In the profile, the nibble filter is about 40% of the difference. The rest is
+spread over the probes, and over three rules that search the first segment of every client.
+
+## Vectorscan misses matches
+
+The property test of the new scanner failed only with the filters switched off. Vectorscan 5.4.9 by
+itself, on random sets of literals, missed 2,404 and, with a smaller alphabet, 9,730 of 4.5 million
+planted occurrences, most often with fewer than ten literals, and near the end of the buffer in each
+case that was printed. Compiling for a generic CPU or for AVX2 changed nothing. The guess was its
+search for a byte pair that all literals share. Two extra literals with no byte in common did remove
+nearly all misses, but 6 in 22.5 million remained, in buffers below 30 bytes.
+
+So a hash table of each literal's first 1, 2, 4 or 8 bytes replaced the library. The filters leave it
+almost no encrypted payload. On HTML with the public rules, a segment of 1,400 B first went from 10 to
+17 µs. A tighter hash loop gained little, because the time was in the rules' own searches by first
+byte. Testing three bytes at 16 offsets at once brought it to 9.8, 12.4 and 9.9 µs, against 16.1, 10.8
+and 10.0 µs for the old detector (each with about 1 µs of the test harness).

@@ -79,3 +79,12 @@ used only for patterns with an end assertion, because it would delay `/id=\d+/` 
 
 The cost is that a `drop` rule of this kind stops the reply and not the request. In a full-duplex
 stream, data that the peer happens to send at a cut also ends the message.
+
+## Bad checksums
+
+A segment with a bad checksum could hide the real one unless `verify_checksums` was set. Verifying by
+default would skip one direction of each capture that was taken on a host with checksum offload.
+Accepting only checksums that look unfinished is no defence, since a sender can write that value.
+What it cannot do is open a connection without one valid segment. So bad segments join the stream
+only until their sender's first valid one, which undoes their effects. The sum costs about 1.5% of
+the chain's samples.

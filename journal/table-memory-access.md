@@ -37,7 +37,11 @@ Nanoseconds per packet for the four functions together, before and after each st
 | 3. Prefetches in bursts, and of the next free rows | `operator` | 710, 952, 718 to 635, 864, 645 | 110, 133, 113 to 99, 121, 96 |
 | | `connections` | 1,573, 1,230, 1,449 to 1,442, 1,133, 1,201 | 534, 443, 515 to 417, 342, 377 |
 
-The parts of a step were not measured apart, because a change of `table.h` took four minutes to
+All steps together, with the filters of [ids-prefilter.md](ids-prefilter.md), took `operator` from 979,
+1,065 and 927 ns to 658, 599 and 593 ns, and `connections` from 1,864, 1,988 and 2,127 ns to 908, 1,047
+and 1,227 ns. Standbys went from 142 to 160 ns to 87 to 95 ns, and from 757 to 842 ns to 313 to 420 ns.
+
+The parts of a step were not measured apart, because a change of `table.h` took about four minutes to
 build. A store replica gained nothing from any step: it stays at 50 to 70 ns per `operator` packet.
 It already prefetched, and the expectation that bursts would help it too was wrong.
 

@@ -12,7 +12,7 @@
 
 namespace chainkeeper::ids {
 
-// The Teddy algorithm of Hyperscan. The literals are divided among 8 buckets. Byte shuffles
+// The Teddy algorithm. The literals are divided among 8 buckets. Byte shuffles
 // look up the nibbles of 32 offsets at once, and give the buckets whose first 4 bytes may be
 // there.
 class NibbleMatcher {
