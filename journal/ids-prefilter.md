@@ -73,7 +73,7 @@ Nanoseconds per packet in the detector, measured as in
 | AVX-512 versions of both filters (07fe211, removed again) | 393, 357, 410 to 383, 340, 400 | 620, 784, 761 to 617, 773, 747 |
 
 The filters were not timed alone on a shared CPU. Relative to the other three functions of the same
-run, they took the detector from 1.06 to 0.84 with generated rules.
+run, they took the detector from about 1.07 to about 0.82 with generated rules.
 
 With the public rules the four functions still take 1.6 times as long, so in one process the target
 of 20% is missed. In the profile, the nibble filter is about 40% of the difference. The rest is
@@ -83,8 +83,8 @@ spread over the probes, and over three rules that search the first segment of ev
 
 The property test of the new scanner failed only with the filters switched off. Vectorscan 5.4.9 by
 itself, on random sets of literals, missed 2,404 and, with a smaller alphabet, 9,730 of 4.5 million
-planted occurrences, most often with fewer than ten literals, and near the end of the buffer in each
-case that was printed. Compiling for a generic CPU or for AVX2 changed nothing. The guess was its
+planted occurrences, in the first test always with fewer than ten literals. The printed cases were all
+near the end of the buffer. Compiling for a generic CPU or for AVX2 changed nothing. The guess was its
 search for a byte pair that all literals share. Two extra literals with no byte in common did remove
 nearly all misses, but 6 in 22.5 million remained, in buffers below 30 bytes.
 
@@ -92,4 +92,5 @@ So a hash table of each literal's first 1, 2, 4 or 8 bytes replaced the library.
 almost no encrypted payload. On HTML with the public rules, a segment of 1,400 B first went from 10 to
 17 µs. A tighter hash loop gained little, because the time was in the rules' own searches by first
 byte. Testing three bytes at 16 offsets at once brought it to 9.8, 12.4 and 9.9 µs, against 16.1, 10.8
-and 10.0 µs for the old detector (each with about 1 µs of the test harness).
+and 10.0 µs for the old detector (each with about 1 µs of the test harness). Loading the public rules
+went from 1.2 to 0.3 s of CPU time (one run each).
