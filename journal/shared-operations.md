@@ -6,7 +6,7 @@ The target is 10 million exactly-once operations/s on 32 cores. `bench --workloa
 million at p99 ≤ 5 ms, and `scripts/scenario hot-keys` printed 471,000. A shard was believed to cost
 140 to 190 ns per operation and replica. That would limit one shard to about 6 million, so my first
 guess was that the hot shard is the bottleneck, and that the fix is to combine operations on one key.
-The guess was wrong.
+That was half right: the shard is a small part of the CPU time, but its node saturates first.
 
 All figures here are from 16 vCPUs (Zen 5) that builds kept saturated. The same binary varied by up to
 70% between runs, and a cluster of 26 processes once got 2.3 cores in total. So I compared CPU time, and
@@ -26,8 +26,8 @@ A temporary program applied prepared log entries to a `ShardState`, with the wor
 | Uniform | 250 | 83 |
 | Almost all on one key | 250 | 65 |
 
-So one shard executes about 19 million operations/s, and a hot key is no problem, because its row stays
-in the cache. In a small cluster with batches of 250 packets, the shard's functions had about 15% of
+With warm caches one shard thus executes about 19 million operations/s, and a hot key costs little
+extra. In a small cluster with batches of 250 packets, the shard's functions had about 15% of
 the store nodes' samples, and the kernel had 53%. The largest single items were in the instances:
 `find_row` and `TimerQueue::schedule` together had 16% of all samples of a full-size run.
 
@@ -44,7 +44,7 @@ The target allows 3,200 ns per operation on 32 cores.
 
 The operations themselves thus need under 5 cores at the target. The rest is the packet path, and most
 of that is per message, not per operation. Each batch costs one request and one reply for each shard,
-so more shards add messages and do not relieve a bottleneck.
+so more shards add messages.
 
 ## Changes
 
@@ -79,8 +79,29 @@ silence, which really loses the requests, so the scenario now blocks the link fo
 | Inline the handler lookup and the time check | At best 49 to 47 ns |
 | No prefetch in the shard, as a control | 90 to 110 ns with Zipf keys, and 300 to 440 ns with uniform ones. The existing prefetch stays |
 | 1, 2 or 4 shards in the small cluster, at 400,000/s | The store nodes' medians were 2,195, 2,337 and 2,295 ns, within the noise. The default stays |
-| Combine the operations of one key | Not built. Even a free shard would save only 150 of 2,700 ns, and the function API would need a merge rule for each operation |
+| Combine the operations of one key | Not built. Even a free shard would save only 150 of 2,700 ns, and the function API would need a merge rule for each operation. But see the next section |
 | A 4-byte time in the operation's header | Not built. It would save about 9 ns |
+
+## The bottleneck is the hot shard's node
+
+From the figures above I concluded that the shard is not the limit, and first wrote that here. Then
+about 12 of the vCPUs became idle, and overloading a cluster showed otherwise. These are single runs at
+commit c0befbc, with `--rate 8000000 --threads 4 --flush-interval 2ms --store-nodes 9`, and no latency limit.
+
+| Shards | Operations/s | Busiest store node | Busiest instance |
+| --- | --- | --- | --- |
+| 1 | 3.0 million | 95% | 18% |
+| 2 | 3.0 million, with 7 failovers | 91% | 35% |
+| 4 | 4.7 million | 99% | 26% |
+
+The store nodes averaged 35 to 57%. In a profile at 3.5 million/s with one shard, the shard's followers
+had 1.7 times the samples of the other store nodes, and its leader 2.1 times. That is about 105 ns per
+operation for a node's partitions, and 70 or 110 ns more for the shard. Placement gives the nodes of a
+shard as many partitions as any others, so they reach 100% while the rest are half idle.
+
+Alone on its nodes, one shard would by that estimate take about 9 million operations/s, and the hottest
+of four, with about half of the operations, would be enough for the target. The next step is therefore
+placement that weighs a shard by its load. It is not built. Combining would relieve the same nodes.
 
 ## The hot-keys scenario
 
@@ -89,4 +110,6 @@ that has just started, by one thread, and with three store nodes. Clearing new p
 item in the store nodes (19%) and in the replayer (10%), and the second largest in the instances. A
 longer capture would take minutes in the Python checker. The scenario therefore keeps that part for its
 independent check of the counts, and then takes its rate from the benchmark's generator, on the same
-number of partitions, instances and shards.
+number of partitions, instances and shards. With about 11 idle vCPUs, three runs of that part achieved
+2.99, 2.98 and 2.99 of the 3 million operations/s that it offers, on 7.3 to 7.9 cores, with no loss and
+no failover, and were verified. Their p99 latencies were 53, 68 and 179 ms.

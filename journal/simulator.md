@@ -48,6 +48,8 @@ cancelled left too few nodes (164, 5796).
 | 07ef106 | 100,001 to 130,000 | 29,999 passed; 102006 is in the table above |
 | 39c7da5 | 100,001 to 200,000 | 99,999 passed; 197887 failed. 5.6 million faults, 62 million verified records, 78 CPU minutes |
 | ad73d77 | 200,001 to 300,000 | All passed, with the 30 s total checked. 5.6 million faults, 63 million verified records, 79 CPU minutes. These seeds miss the defect of 197887, which was still present |
+| a8837f2 | 100,001 to 200,000 | All passed, with recovery epochs and the comparison of caches. 5.6 million faults, 62 million verified records |
+| 9b3abd5 | 300,001 to 330,000 | All passed, with planned stops. 1.7 million faults, 20 million verified records |
 
 Seed 197887 was a halt after `recover` of a shard. [Recovery epochs](recovery-epochs.md) has the story.
 
