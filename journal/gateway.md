@@ -53,6 +53,10 @@ cluster lacked CPU time. Afterwards 71 to 75% of the samples are in the kernel: 
 other CPUs, and one `read` for each packet that the sender did not segment. io_uring was not tried,
 because entering the kernel was a small part of those calls.
 
+A later run at a load average of 10 saturated the gateway, and gave the figures in docs/gateway.md.
+Its UDP rows for TUN, 135 and 295, are below those above. The cause was not examined, and the old
+program was not run at that load.
+
 ## The MTU is enforced before the chain
 
 After the NAT, an ICMP error would quote translated addresses and have to go back through the chain,

@@ -54,8 +54,8 @@ record takes 5.3 s instead of 1.9, after a `replay` of 11.2 s instead of 18.8.
 A packet of 800 bytes is copied four times in the replay thread, and once to the disk at 2.9 GB/s,
 which allows 3.6 million packets/s. The thread takes about 1.3 µs for each packet, and each of the
 three store nodes of the default configuration about as much. Several replay threads would help only
-with more store nodes, and were not built. With 20 million packets and 4 million flows, the only
-measurement is from a load average of 80: 162,000 packets/s, and 225 s in all.
+with more store nodes, and were not built. With 20 million packets and 4 million flows, single
+runs gave 162,000 packets/s at a load average of 80, and 884,000 at about 8.
 
 ## Sparse captures
 
@@ -72,10 +72,15 @@ per second, `--max-skew 32s`, 11 nodes, alternating, in seconds:
 same capture took 1.3 and 1.5 s against 2.5 to 7.2 s, so the limit is most of the cost. A larger
 default would change results, and was not chosen.
 
-## Other attempts
+## A capture that is not cached
 
-Touching each page of the mapped capture in parallel, in case the parser paid host faults for pages
-that the disk had filled: 2.4, 2.5 and 2.1 s to load against 0.9, 2.8 and 2.6 s. Removed.
+`run` on 20 million packets took 89 s, of which the traffic was 23 s. In a profile of a smaller run,
+the capture's parser took 11 s in user mode: the first access to each page that the disk had filled
+faults on the host. `MappedFile` now touches every page on all CPUs first. Loading 2 million packets
+fell from 6.5, 6.5 and 6.4 s to 2.4, 2.6 and 2.5 s, alternating. An earlier test had shown no gain,
+probably because it deleted each capture just before the next, which then got the same pages.
+
+## Small captures
 
 A small run takes 0.4 to 1.2 s, of which the replay and the verification take under 50 ms. The rest
 is starting the cluster. 5,000 rules add about a second, because `run` compiles them before the

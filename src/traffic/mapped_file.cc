@@ -18,10 +18,17 @@ namespace {
 // Unlike MAP_POPULATE, this reads a file that is not cached on every CPU.
 void populate_mapping(std::uint8_t* address, std::size_t byte_count) {
   constexpr std::size_t kTaskBytes = std::size_t{64} << 20U;
+  constexpr std::size_t kPageBytes = 4096;
   madvise(address, byte_count, MADV_HUGEPAGE);
   run_in_parallel((byte_count + kTaskBytes - 1) / kTaskBytes, [&](std::size_t task) {
-    madvise(address + task * kTaskBytes, std::min(kTaskBytes, byte_count - task * kTaskBytes),
-            MADV_POPULATE_READ);
+    std::uint8_t* start = address + task * kTaskBytes;
+    const std::size_t task_byte_count = std::min(kTaskBytes, byte_count - task * kTaskBytes);
+    if (madvise(start, task_byte_count, MADV_POPULATE_READ) != 0) return;
+    // In a virtual machine, the first access to a page that the disk filled can fault on the host.
+    for (std::size_t offset = 0; offset < task_byte_count; offset += kPageBytes) {
+      const volatile std::uint8_t* page = start + offset;
+      [[maybe_unused]] const std::uint8_t first_byte = *page;
+    }
   });
 }
 
