@@ -68,8 +68,7 @@ After 200 ms without a reply an instance sent all its unanswered requests again,
 replicates a repeat like any other request, so a slow shard got more work. Now a timeout repeats only
 the oldest request. The shard answers in order, so that reply shows whether the others were lost. With
 the link to the shard blocked for 1 s in the simulator, the repeats fell from 252 requests to 3. On
-real processes the noise hid any difference. A later change resets the connection after 1 s of
-silence, which really loses the requests, so the scenario now blocks the link for 900 ms.
+real processes the noise hid any difference.
 
 ## Not kept
 

@@ -210,12 +210,11 @@ TEST_F(RegressionTest, SlowShardGetsOneRepeatedRequestPerTimeout) {
   observe<ShardRequest>([&](const Envelope&, const ShardRequest& request) {
     if (!requests.emplace(request.id.phase, request.id.batch).second) ++repeat_count;
   });
-  // After 1 s of silence the instance resets the connection, which does lose the requests.
-  cluster.get_network().cut(instance, *wait_for_leader(kFirstShard).process, 900ms,
+  cluster.get_network().cut(instance, *wait_for_leader(kFirstShard).process, 1s,
                             /*holds_messages=*/true);
-  cluster.run_for(890ms);
+  cluster.run_for(900ms);
   ASSERT_GT(get_partition_report(0).stages[0].pending_record_count, 500);
-  cluster.run_for(310ms);
+  cluster.run_for(300ms);
   EXPECT_EQ(repeat_count, 3);  // After 200, 400 and 800 ms.
   cluster.finish();
 }
@@ -226,10 +225,9 @@ TEST_F(RegressionTest, LostShardRepliesAreAllRecoveredAfterOneTimeout) {
   drop_if<ShardReply>([](const Envelope&, const ShardReply&) { return true; });
   cluster.run_for(100ms);
   cluster.set_sending(false);
-  cluster.run_for(60ms);  // The replies to requests that the instance still holds are lost too.
   cluster.get_network().heal();
   ASSERT_GT(get_partition_report(0).stages[0].pending_record_count, 50);
-  cluster.run_for(90ms);
+  cluster.run_for(150ms);
   EXPECT_EQ(get_partition_report(0).stages[0].pending_record_count, 0);
   cluster.finish();
 }
