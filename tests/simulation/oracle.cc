@@ -14,6 +14,15 @@ SharedBytes encode_record(const Record& record) {
   return writer.release();
 }
 
+// A descriptor has no packet body, so `has_packet_body` is false for a record made from one.
+bool is_same_record(ByteView encoded, const Record& record, bool has_packet_body) {
+  ByteReader reader(encoded);
+  const Record expected = read_record(reader);
+  if (record.kind != expected.kind || record.time != expected.time) return false;
+  return (is_packet(record.kind) && !has_packet_body) ||
+         std::ranges::equal(record.body, expected.body);
+}
+
 }  // namespace
 
 class Oracle::Source final : public PartitionSource {
@@ -48,7 +57,7 @@ Oracle::Oracle(Network& network, const ClusterLayout& layout, const LoadedChain&
   network.add_observer([this](const Envelope& envelope) {
     envelope.visit<ProcessBatch>([&](const ProcessBatch& message) {
       if (message.earlier_actions.size() != observed_function_index_) return;
-      partitions_[message.header.partition].dispatched_messages[message.batch] = envelope.bytes;
+      partitions_[message.header.partition].dispatched_messages.push_back(envelope.bytes);
     });
   });
 }
@@ -92,7 +101,8 @@ VerificationResult Oracle::verify(std::span<const LoadedChain* const> chains,
   return result;
 }
 
-// Adds the dispatched records before `end_sequence` that no edge has an outcome for.
+// Adds the dispatched records before `end_sequence` that no edge has an outcome for, and
+// compares the others: an edge forwards its own copy, so no outcome shows what a function saw.
 Oracle::RecordMap Oracle::complete_records(std::uint32_t partition,
                                            std::uint64_t end_sequence) const {
   RecordMap records = partitions_[partition].records;
@@ -109,12 +119,17 @@ Oracle::RecordMap Oracle::complete_records(std::uint32_t partition,
                                 : Record{parsed.kind, parsed.packet.time, parsed.packet.bytes};
       const std::uint64_t sequence = parsed.packet.sequence;
       if (record.kind == RecordKind::kTick || sequence >= end_sequence) continue;
-      if (records.contains(sequence)) continue;
+      if (const auto found = records.find(sequence); found != records.end()) {
+        require(is_same_record(found->second.record.get_view(), record, has_payload_function_),
+                "partition {}: the dispatched record of sequence {} differs from the submitted one",
+                partition, sequence);
+        continue;
+      }
       records[sequence] = {encode_record(record)};
       if (is_packet(record.kind)) ++added_count;
     }
   };
-  for (const auto& [index, bytes] : partitions_[partition].dispatched_messages) {
+  for (const SharedBytes& bytes : partitions_[partition].dispatched_messages) {
     dispatch(bytes.get_view(), add_batch);
   }
   require(added_count <= partitions_[partition].unanswered_count,

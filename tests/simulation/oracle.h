@@ -42,7 +42,7 @@ class Oracle {
 
   struct Partition {
     RecordMap records;
-    std::map<BatchIndex, SharedBytes> dispatched_messages;
+    std::vector<SharedBytes> dispatched_messages;  // With repeats.
     std::uint64_t unanswered_count = 0;
     StampPosition position;
   };

@@ -10,6 +10,10 @@ WireMonitor::WireMonitor(Network& network, std::uint32_t partition_count, std::s
   network.add_delivery_observer([this](const Envelope& envelope) { observe_delivery(envelope); });
   network.add_observer([this](const Envelope& envelope) {
     envelope.visit<ProcessBatch>([&](const ProcessBatch& message) {
+      if (message.header.generation == 0) {
+        partitions_[message.header.partition].first_sequences[message.batch] =
+            message.first_sequence;
+      }
       function_indexes_[envelope.to] = message.earlier_actions.size();
     });
     envelope.visit<BatchResult>(
@@ -39,11 +43,19 @@ void WireMonitor::check_frame(const Envelope& envelope) const {
   ByteReader reader(envelope.bytes.get_view().subspan(1));
   const auto header = decode<EgressHeader>(reader);
   // A recovered partition starts with one voter.
-  if (header.generation > 0 || majority_count_ == 1) return;
+  if (header.generation > 0 || majority_count_ == 1 || header.record_count == 0) return;
   const Partition& partition = partitions_[header.partition];
-  require(header.record_count == 0 || header.stamps.batch <= partition.replicated_batch,
+  require(header.stamps.batch <= partition.replicated_batch,
           "P1: {} released batch {} of partition {} before a majority had its commit entry",
           envelope.from->get_name(), header.stamps.batch, header.partition);
+  // The batch index is the sender's claim; the edge derives its sequences from `first_sequence`.
+  const auto dispatched = partition.first_sequences.find(header.stamps.batch);
+  require(dispatched != partition.first_sequences.end() &&
+              dispatched->second == header.stamps.first_sequence,
+          "P1: {} released batch {} of partition {} with first sequence {}, which no leader "
+          "dispatched",
+          envelope.from->get_name(), header.stamps.batch, header.partition,
+          header.stamps.first_sequence);
 }
 
 void WireMonitor::check_result(const Process& instance, const BatchResult& result) {

@@ -13,7 +13,7 @@ namespace chainkeeper::simulation {
 // - P1: no outcome is sent before a majority of store nodes has received the commit entry of its
 //   batch. A replay of a batch that was released too early produces the same outcomes.
 // - All instances of a function return the same bytes for a batch within a recovery epoch. The
-// leader uses only the first.
+//   leader uses only the first.
 class WireMonitor {
  public:
   WireMonitor(Network& network, std::uint32_t partition_count, std::size_t replica_count);
@@ -23,6 +23,7 @@ class WireMonitor {
 
  private:
   struct Partition {
+    std::map<BatchIndex, std::uint64_t> first_sequences;  // Of the dispatched batches.
     std::map<BatchIndex, std::set<const Process*>> commit_holders;
     BatchIndex replicated_batch = 0;
   };

@@ -21,22 +21,39 @@ TEST_F(SimulatorTest, SeedReproducesEveryDeliveredByte) {
   EXPECT_EQ(digests.size(), 20);
 }
 
-// The functions then see another packet than the one that the edge forwards.
-TEST_F(SimulatorTest, DetectsAlteredPacket) {
-  Cluster& cluster = start_cluster();
-  bool is_altered = false;
-  cluster.get_network().add_observer([&](const Envelope& envelope) {
-    envelope.visit<IngressHeader>([&](const IngressHeader&) {
-      if (envelope.bytes.size() < kIngressHeaderBytes + 50 || std::exchange(is_altered, true))
-        return;
-      constexpr std::size_t kAddressOffset = 15;  // In the source, for both IP versions.
-      envelope.bytes
-          .get_mutable_data()[kIngressHeaderBytes + kRecordHeaderBytes + kAddressOffset] ^= 1U;
+// The functions see another packet than the one that the edge forwards.
+class AlteredPacketTest : public Scenario {
+ protected:
+  // Flips a bit of one ingress frame, at the offset that `get_offset` returns for the frame's size.
+  Cluster& run_with_altered_frame(std::size_t (*get_offset)(std::size_t byte_count)) {
+    Cluster& cluster = start_cluster();
+    cluster.get_network().add_observer([this, get_offset](const Envelope& envelope) {
+      envelope.visit<IngressHeader>([&](const IngressHeader&) {
+        if (envelope.bytes.size() < kIngressHeaderBytes + 50 || std::exchange(is_altered_, true))
+          return;
+        envelope.bytes.get_mutable_data()[get_offset(envelope.bytes.size())] ^= 1U;
+      });
     });
-  });
-  cluster.run_for(100ms);
-  ASSERT_TRUE(is_altered);
+    cluster.run_for(100ms);
+    EXPECT_TRUE(is_altered_);
+    return cluster;
+  }
+
+ private:
+  bool is_altered_ = false;
+};
+
+TEST_F(AlteredPacketTest, DetectsAlteredAddress) {
+  constexpr std::size_t kAddressOffset = 15;  // In the source, for both IP versions.
+  Cluster& cluster = run_with_altered_frame(
+      [](std::size_t) { return kIngressHeaderBytes + kRecordHeaderBytes + kAddressOffset; });
   EXPECT_THROW(cluster.finish(), Violation);
+}
+
+TEST_F(AlteredPacketTest, DetectsAlteredLastByte) {
+  Cluster& cluster = run_with_altered_frame([](std::size_t byte_count) { return byte_count - 1; });
+  EXPECT_THAT([&] { cluster.finish(); },
+              ThrowsMessage<Violation>(HasSubstr("differs from the submitted one")));
 }
 
 TEST_F(SimulatorTest, DetectsAlteredTranslation) {
