@@ -70,3 +70,33 @@ above 40 on 32 cores, so the difference between the rows is approximate.
 
 A third as many rounds saved only a third of the idle load, which suggests that decoding 5,000
 reports per second is most of the rest. It was not profiled.
+
+With reports limited to 1,000 per second, the same test gave 0.101 cores idle and 0.110 in a repair.
+
+## Balance by measured load
+
+Placement is inferred from reports and re-derived by count quotas, so a balancer that left the counts
+uneven would be undone by the next placement, or by the next controller. Storing weights in the spec
+would write etcd with the traffic. The balancer therefore only exchanges a heavy item for a light one,
+or gives one to a bin with fewer. The count rules accept every result unchanged, and a test counts
+zero commands from a new controller. The cost: a very heavy partition still shares its node with the
+lightest others, and a slow machine cannot hold fewer partitions.
+
+The weight is the packet rate. The busy share only gates a move, because batching makes it far from
+proportional to the rate: a store node used 11% of a core at 20,000 packets/s and 12% at 300,000 (60
+machines). With one leader's three partitions at three times the rate, the test's busiest leader
+falls from 9 units to 5, and the busiest NAT from 12 to 8.
+
+What the first uses found:
+
+- The test never converged. With a 40 ms round trip a standby had two probes in flight, each answer
+  was compared with the later probe's checkpoint, and no planned move finished under steady traffic.
+- With an operation weighed as a packet, the balancer put two partitions on one leader to relieve a
+  shard's leader, and then copied one to another set for a small gain. An operation now weighs a
+  quarter, which is an estimate, and a copy needs a gain of 5%. 8% was tried first, and left two of
+  the property test's 100 cases above 1.25 times the mean.
+- While the benchmark opens its flows, the scan detector's shard is really the heaviest group. On 60
+  machines the balancer answered with three exchanges in 25 s within one replica set, of which the
+  first was soon obsolete. Two windows of 5 s are short against such a phase.
+
+No run on machines compares throughput with and without the balancer.

@@ -26,9 +26,61 @@ Sixty machines reach 81% of linear. A store node then sends about 0.7 Gbit/s, ne
 limit. The likely cause is that the busiest partition on the slowest machine sets the p99;
 placement balances counts, not measured load. That was not confirmed.
 
-The longest delays follow a node's return (up to 932 ms), not its failure (280 ms). Not investigated.
+The longest delays followed a node's return (up to 932 ms), not its failure (280 ms).
+
+### Counting packets
+
+On 60 one-core machines at 20,000 packets/s, a store node sent 1,700 datagrams/s, and still 1,100
+with a quarter of the heartbeats and 40% of the batches. The back-off of leader queries in the table
+above had never worked: only a leader names itself, so each follower's answer looked like an election
+and reset it. Its test had let followers name the leader. Followers now say that they follow.
+
+That fix, heartbeats that slow down with a raised timeout, and one write per instance and round trip
+to a slow shard went in together, and were not measured apart. At about 200,000 packets/s a generator
+then received 270 datagrams/s per partition instead of 820, with a flush every 20 instead of 25 ms.
+
+### The slowest machine
+
+Listing late packets by partition ended the guessing. In all four runs that were examined the worst
+sat in one to three partitions. In two, the machine with the most steal time led or generated them;
+the others were not traced.
+
+| Run | 15 machines | 30 | 60 |
+| --- | --- | --- | --- |
+| First build, p99 ≤ 250 ms | 205,000 | 375,000 | 659,000 (81%) |
+| After the changes above, same limit | 100,000 | 240,000 | 647,000 (162%) |
+| Final build, p99 ≤ 1 s | 293,000 | 526,000 | 629,000 missed the limit by 7 ms (54%) |
+
+The target of 85% is therefore not shown, and the spread exceeds any effect of the changes. Balancing
+by packet rate cannot help: the partitions differ by a few percent, and the machines by tens. What
+would is a leader that sheds partitions when its backlog stays above that of its set, with several
+partitions per node and uneven counts. It was not built. The pool matters too: 60 one-core machines
+carried 497,000 packets/s as part of a pool of 204 busy ones, and with a slightly later build
+938,000 in an idle pool of 992.
+
+### The delay after a return
+
+The guess was unpaced snapshots and catch-up, and leadership for nodes that were still behind. All
+three were fixed, and the next run had 939 ms at the same point. The logs showed that the delay began
+4 s after the heal, when the returned nodes reached the controller and got their leaderships back:
+about 13 s after the cut, where TCP's doubling retransmission timer next fires. The leader had
+abandoned its connections during the cut and opened new ones, but each instance kept answering on the
+old one until its own retransmission met a reset. A new connection now replaces a peer's older one.
+
+| Run | After a domain's return | After a paused store's return | In a repair |
+| --- | --- | --- | --- |
+| First build | 932 ms | 567 ms | 388 ms |
+| Pacing, and leadership only when caught up | 939 ms | 139 ms | 177 and 185 ms |
+| Also the new connection | 188 ms | Under 100 ms | 347 and 140 ms |
+
+The 347 ms is one partition, 5 s after its leader's power loss. It is unexplained. Both later runs
+also stalled every partition for 0.6 s at second 59, with no fault; the first time this was blamed on
+a move by the balancer. It is 60 s after 4 M flows opened in one second of packet time, and the scan
+detector's shard loses its leader then, so expiry in the shard is the suspect. It was not profiled.
 
 ## A thousand machines
+
+### First attempt
 
 960 one-core nodes (384 store nodes and partitions, 568 instances in use) were ready 5.1 s after the
 last had reported. Under load the cluster degraded: opening 4 M flows took 100 s, and 500,000
@@ -46,3 +98,27 @@ Reading the code showed two sources of traffic that grow with the cluster:
 
 Neither change has been measured at this size. The second run never started: the new binary did not
 reach most machines, and the full set of nodes did not report in the time left.
+
+### Steps before the second
+
+The controller now limits reports to 1,000 per second and sends only changed routes. A reader fetches
+16 snapshots at a time, and the closed loop that opens the flows has a bound for the whole cluster.
+250 processes on 16 overloaded CPUs verified, with timeouts raised to 1 s. 288 machines survived seven
+destroyed ones with at most 353 ms, and carried 2.57 M packets/s. That run's verification was cut off
+at 70% by a wait that was too short, which also lost its summary. The lesson was not drawn.
+
+### Second attempt
+
+All 953 nodes started at once, with etcd on one core, and the cluster was not ready four minutes
+later. etcd's machine was saturated, and the controller was elected at least six times. Each election ends
+every node's watch, and 953 reconnections delay the next renewal of the 2 s lease. At 288 nodes etcd
+had used 6% of a core, which hid this. It is not fixed in the product: nodes should learn of a new
+controller from their peers, or at least back off with jitter. The kills had been scheduled already,
+and destroyed eight machines of a cluster that did not exist.
+
+With etcd on 4 cores and the starts spread over 16 s, 943 nodes were ready 2.9 s after the last start,
+and opened 4 M flows in 4 s. docs/scaling.md has the figures. The search climbed further than planned,
+to 1,133 M packets, and one machine verified them at 2 M/s while all the others were paid for. At 85%
+the budget ended. The summary is printed only after verification, so the late packets per failure and
+the shard's operation rate were lost with it; the figures come from logs. `bench-cluster` should write
+its trials and records to disk first, so that another machine can verify them later.
