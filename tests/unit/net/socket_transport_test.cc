@@ -166,8 +166,8 @@ TEST_F(SocketTransportTest, KeepsLentPagesUntilThePeerHasReadThem) {
 }
 
 TEST_F(SocketTransportTest, KeepsLentPagesAfterADisconnectUntilThePeerCloses) {
-  sender.transport->set_max_pause(1s);
   start_lending();
+  sender.transport->set_max_pause(1ms);  // So that the quarantine alone cannot keep the pages.
   const Payload payload = make_payload(std::string(30'000, 'a'));
   sender.transport->send_message(receiver.transport->get_id(), payload);
   for (int count = 0; count < 20; ++count) sender.transport->run_once(sender, 1ms);

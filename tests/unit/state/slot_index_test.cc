@@ -12,6 +12,7 @@ namespace chainkeeper {
 namespace {
 
 using detail::SlotIndex;
+using namespace std::chrono_literals;
 
 constexpr std::uint32_t kSlotCount = 40'000;
 
@@ -61,6 +62,87 @@ TEST(TimerQueueTest, YieldsEverySlotInDeadlineOrderWhileTheTreeGrows) {
     expected.erase(expected.begin());
     timers.remove_first();
   }
+  EXPECT_EQ(timers.get_lower_bound(), kNever);
+}
+
+// Owns the queue as a table does: it has each slot's current deadline.
+class TimerReschedulingTest : public testing::Test {
+ protected:
+  using Slots = std::vector<std::uint32_t>;
+
+  void set_deadline(std::uint32_t slot, Duration deadline) {
+    timers.schedule(slot, deadlines_[slot] = Time{deadline});
+  }
+
+  // Returns the slots whose deadlines are at or before `end`, in the order in which they expire.
+  Slots expire_slots(Duration end) {
+    Slots slots;
+    while (timers.get_lower_bound() <= Time{end}) {
+      if (!timers.has_imminent_timers()) {
+        for (const std::uint32_t slot : timers.take_next_slots())
+          timers.schedule(slot, deadlines_[slot]);
+        continue;
+      }
+      const std::uint32_t slot = timers.get_first_slot();
+      if (deadlines_[slot] == timers.get_lower_bound()) {
+        slots.push_back(slot);
+        deadlines_[slot] = kNever;
+      }
+      timers.remove_first();
+      timers.schedule(slot, deadlines_[slot]);
+    }
+    return slots;
+  }
+
+  TimerQueue timers;
+
+ private:
+  std::vector<Time> deadlines_ = std::vector(kSlotCount, kNever);
+};
+
+TEST_F(TimerReschedulingTest, AdvancesAPendingTimer) {
+  set_deadline(1, 20s);
+  set_deadline(2, 30s);
+  set_deadline(2, 10s);
+  EXPECT_EQ(timers.get_lower_bound(), Time{10s});
+  EXPECT_EQ(expire_slots(10s), Slots{2});
+  EXPECT_EQ(expire_slots(1h), Slots{1});
+  EXPECT_EQ(timers.get_lower_bound(), kNever);
+}
+
+TEST_F(TimerReschedulingTest, AdvancesATimerThroughEveryLevelOfTheTree) {
+  set_deadline(0, 1s);
+  set_deadline(1, 20s);
+  set_deadline(kSlotCount - 1, 30s);
+  ASSERT_EQ(expire_slots(1s), Slots{0});  // The pending timers enter the tree.
+  set_deadline(2, 5s);
+  set_deadline(kSlotCount - 1, 10s);
+  EXPECT_EQ(expire_slots(10s), (Slots{2, kSlotCount - 1}));
+  EXPECT_EQ(expire_slots(1h), Slots{1});
+  EXPECT_EQ(timers.get_lower_bound(), kNever);
+}
+
+TEST_F(TimerReschedulingTest, AdvancesDistantAndImminentTimersBeforeTheFirstImminentOne) {
+  set_deadline(0, 1s);
+  set_deadline(1, 1s + 500us);
+  set_deadline(2, 1s + 600us);
+  set_deadline(3, 30s);
+  ASSERT_EQ(expire_slots(1s), Slots{0});
+  ASSERT_TRUE(timers.has_imminent_timers());
+  set_deadline(2, 1s + 200us);
+  set_deadline(3, 1s + 100us);
+  EXPECT_EQ(expire_slots(1s + 200us), (Slots{3, 2}));
+  EXPECT_EQ(expire_slots(1h), Slots{1});
+  EXPECT_EQ(timers.get_lower_bound(), kNever);
+}
+
+TEST_F(TimerReschedulingTest, ExpiresAnAdvancedAndThenPostponedTimerOnceAtItsLastDeadline) {
+  set_deadline(1, 20s);
+  set_deadline(2, 30s);
+  set_deadline(2, 10s);
+  set_deadline(2, 40s);
+  EXPECT_EQ(expire_slots(39s), Slots{1});
+  EXPECT_EQ(expire_slots(40s), Slots{2});
   EXPECT_EQ(timers.get_lower_bound(), kNever);
 }
 

@@ -200,6 +200,18 @@ TEST_F(AlteredHistoryTest, RejectsAnOverlapInTheSharedOrder) {
   expect_violation("first shard", "an overlap");
 }
 
+TEST_F(AlteredHistoryTest, RejectsAnOverlapAtTheEndOfTheLog) {
+  get_log().push_back(LoggedEvent(*find_event<SharedOrder>()));
+  expect_violation("first shard", "an overlap");
+}
+
+TEST_F(AlteredHistoryTest, RejectsOperationsCreditedToTheEndOfAnotherLog) {
+  const auto event = find_event<SharedOrder>();
+  history_.logs[2].push_back(*event);
+  get_log().erase(event);
+  EXPECT_NE(get_violation(history_), "");
+}
+
 TEST_F(AlteredHistoryTest, RejectsOperationsCreditedToAnotherPartition) {
   const auto event = find_event<SharedOrder>();
   history_.logs[2].insert(history_.logs[2].begin(), *event);
