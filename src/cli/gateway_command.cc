@@ -168,7 +168,8 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
   if (cluster.access.layout.clock_mode != ClockMode::kLive) {
     throw InputError("the cluster takes its time from a capture, so it cannot carry live traffic");
   }
-  const auto metrics = start_monitoring(options.monitoring, fmt::format("gateway:{}", getpid()));
+  const ReservedName reserved = reserve_node_name(options.monitoring, "gateway");
+  const auto metrics = start_monitoring(options.monitoring, reserved.name);
   warn_about_small_socket_buffers();
   GatewayCounters counters;
   const std::unique_ptr<Interfaces> interfaces = open_interfaces(counters);

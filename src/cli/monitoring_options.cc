@@ -1,5 +1,8 @@
 #include "cli/monitoring_options.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <cstdlib>
 #include <fstream>
 
@@ -22,6 +25,12 @@ SocketAddress parse_metrics_address(const std::string& text) {
     return *address;
   throw InputError(
       fmt::format("--metrics-listen: \"{}\" is not [HOST:]PORT with an IPv4 host", text));
+}
+
+std::filesystem::path get_target_directory(const MonitoringOptions& options) {
+  const char* variable = std::getenv(kDirectoryVariable);
+  if (options.target_directory.empty() && variable != nullptr) return variable;
+  return options.target_directory;
 }
 
 // Writes a file for Prometheus's file-based service discovery, which must never read half of one.
@@ -48,12 +57,26 @@ void add_monitoring_options(Command& command, MonitoringOptions& options) {
                                  kDirectoryVariable));
 }
 
+ReservedName reserve_node_name(const MonitoringOptions& options, std::string_view role) {
+  const std::filesystem::path directory = get_target_directory(options);
+  if (directory.empty()) return {fmt::format("{}:{}", role, getpid())};
+  std::filesystem::create_directories(directory);
+  for (std::size_t index = 0;; ++index) {
+    std::string name = fmt::format("{}:{}", role, index);
+    const std::string path = directory / (name + ".lock");
+    FileDescriptor lock(check_system_call(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0644),
+                                          "cannot open " + path));
+    const int result = flock(lock.get(), LOCK_EX | LOCK_NB);
+    if (result != 0 && errno == EWOULDBLOCK) continue;
+    check_system_call(result, "cannot lock " + path);
+    return {std::move(name), std::move(lock)};
+  }
+}
+
 std::unique_ptr<MetricsServer> start_monitoring(const MonitoringOptions& options,
                                                 const std::string& node_name) {
   spdlog::set_formatter(make_json_log_formatter(node_name));
-  std::filesystem::path directory = options.target_directory;
-  const char* variable = std::getenv(kDirectoryVariable);
-  if (directory.empty() && variable != nullptr) directory = variable;
+  const std::filesystem::path directory = get_target_directory(options);
   if (!options.listen_address && directory.empty()) return nullptr;
 
   auto server =

@@ -60,8 +60,8 @@ class MetricsTest(ClusterTest):
         peer_flags = [flag for side in ("inside", "outside")
                       for flag in (f"--{side}-peer=127.0.0.1:{router.getsockname()[1]}",
                                    f"--{side}-peer-mac=02:00:00:00:00:01")]
-        self.start_command("gateway", "gateway", "--mode=vxlan", f"--listen=127.0.0.1:{address[1]}",
-                           *peer_flags)
+        self.gateway = self.start_command("gateway", "gateway", "--mode=vxlan",
+                                          f"--listen=127.0.0.1:{address[1]}", *peer_flags)
         wait_until(lambda: "forwarding" in (self.directory / "gateway.log").read_text(),
                    "the gateway started")
         return lambda datagram: router.sendto(datagram, address)
@@ -131,6 +131,17 @@ class MetricsTest(ClusterTest):
         self.wait_for_sum("controller*", "cluster_status_available", 1)
         self.send_signal(signal.SIGKILL, "etcd")
         self.wait_for_sum("controller*", "cluster_status_available", 0)
+
+    def test_restarted_gateway_replaces_the_target_file_of_its_predecessor(self) -> None:
+        self.environment["CHAINKEEPER_METRICS_DIR"] = str(self.directory / "targets")
+        self.start_cluster(Chain(("nat",), 4, has_live_clock=True), [])
+        self.start_gateway()
+        first_gateway = self.gateway
+        self.start_gateway()
+        first_gateway.kill()
+        first_gateway.wait()
+        self.start_gateway()
+        self.assertEqual(len(self.scrape_targets("gateway*")), 2)
 
     def test_alert_rules_fire(self) -> None:
         self.run_promtool("check", "rules", "--lint-fatal", "monitoring/alerts.yml")
