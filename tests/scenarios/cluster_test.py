@@ -46,7 +46,8 @@ class LiveClusterTest(ClusterTest):
         original_environment = dict(self.environment)
         # The initializers of jemalloc and libfaketime call each other and deadlock, so a library
         # without malloc takes jemalloc's name.
-        subprocess.run(["clang-16", "-shared", "-xc", "-", "-o", self.directory / "libjemalloc.so.2"],
+        library_path = self.directory / "libjemalloc.so.2"
+        subprocess.run(["clang-16", "-shared", "-xc", "-", "-o", library_path],
                        input=b"int mallctl() { return 0; }", check=True)
         self.environment.update(LD_PRELOAD=f"{LIBRARY_DIRECTORY}/faketime/libfaketimeMT.so.1",
                                 LD_LIBRARY_PATH=str(self.directory), FAKETIME_NO_CACHE="1",
