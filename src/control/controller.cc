@@ -29,6 +29,14 @@ ControlReply make_unavailable_reply(std::string reason) {
   return {.code = ReplyCode::kUnavailable, .reason = std::move(reason)};
 }
 
+PauseEpoch get_latest_pause_epoch(const ClusterView& view) {
+  PauseEpoch epoch = 0;
+  for (const GroupView& group : view.groups) {
+    if (group.leader.report != nullptr) epoch = std::max(epoch, group.leader.report->pause_epoch);
+  }
+  return epoch;
+}
+
 }  // namespace
 
 Controller::Controller(Transport& transport, ControllerStorage& storage,
@@ -209,9 +217,9 @@ void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
 
   is_converged_ = is_joined && planner_->is_current();
   is_converged_ &= reconcile_replicas(view, placement.replicas, sender_);
-  is_converged_ &= reconcile_pause(view, sender_);
   const bool is_published = publish_spec(view);
-  is_converged_ &= is_published;
+  // A pause that only etcd knows of could be lost with its disk, and would then never end.
+  is_converged_ &= is_published && reconcile_pause(view, sender_);
   is_converged_ &=
       config_reconciler_->reconcile_config(view, placement, is_published, sender_, now);
   is_converged_ &= route_publisher_.publish_routes(view, sender_, now);
@@ -267,6 +275,12 @@ void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
            view, planner_->get_placement(), is_function_converged_, now)) {
     if (!next) next = view.spec;
     next->functions[function] = {.instance_count = count};
+  }
+  if (const PauseEpoch epoch = get_latest_pause_epoch(view); epoch > view.spec.pause_epoch) {
+    spdlog::warn("etcd lacks pause epoch {}, which a group has logged; adopting it", epoch);
+    if (!next) next = view.spec;
+    next->pause_epoch = epoch;
+    next->state_directories.clear();  // They belong to the earlier epoch.
   }
   if (!next) return;
   ++next->revision;
