@@ -10,6 +10,7 @@ namespace {
 // Feedback waits this long for an ingress frame that can carry it.
 constexpr Duration kFeedbackDelay = 1ms;
 constexpr std::size_t kInitialPayloadBytes = 1472;  // Until the route to the leader is known.
+constexpr std::size_t kBlockBytes = std::size_t{255} << 10U;
 constexpr Duration kProbeInterval = 8ms;
 constexpr Duration kFullWindowDelay = 2ms;
 
@@ -33,17 +34,24 @@ MutableByteView EdgeClient::append_record(std::uint32_t partition, RecordKind ki
   CHECK_INVARIANT(body_byte_count <= kMaxPacketBytes, "record has {} bytes", body_byte_count);
   Stream& stream = streams_[partition];
   const std::size_t byte_count = kRecordHeaderBytes + body_byte_count;
-  const bool is_frame_full = stream.open_frame.size() + byte_count > stream.max_frame_byte_count;
+  const bool is_block_full =
+      stream.block_offset + kIngressHeaderBytes + byte_count > stream.block.size();
+  const bool is_frame_full =
+      is_block_full ||
+      stream.block_offset - stream.open_frame_offset + byte_count > stream.max_frame_byte_count;
   if (is_frame_full) close_frame(stream);
-  if (stream.open_frame.empty()) {
-    stream.open_frame.reserve(stream.max_frame_byte_count);
-    stream.open_frame.extend(kIngressHeaderBytes);
-    if (stream.appended == stream.received) stream.progress_time = now_;
+  if (is_block_full) {
+    stream.block = SharedBytes::allocate(kBlockBytes);
+    stream.open_frame_offset = stream.block_offset = 0;
   }
+  if (stream.closed == stream.appended) stream.block_offset += kIngressHeaderBytes;
+  if (stream.appended == stream.received) stream.progress_time = now_;
   ++stream.appended;
   stream.queued_byte_count += byte_count;
   if (is_frame_full) send_frames(stream);
-  return chainkeeper::append_record(stream.open_frame, kind, time, body_byte_count);
+  std::uint8_t* record = stream.block.get_mutable_data() + stream.block_offset;
+  stream.block_offset += byte_count;
+  return write_record_header(record, kind, time, body_byte_count);
 }
 
 bool EdgeClient::submit_record(std::uint32_t partition, const Record& record) {
@@ -56,7 +64,7 @@ bool EdgeClient::submit_record(std::uint32_t partition, const Record& record) {
 
 void EdgeClient::flush() {
   for (Stream& stream : streams_) {
-    if (stream.open_frame.empty()) continue;
+    if (stream.closed == stream.appended) continue;
     close_frame(stream);
     send_frames(stream);
   }
@@ -128,21 +136,20 @@ void EdgeClient::set_max_frame_size(Stream& stream, std::size_t path_payload_byt
 }
 
 void EdgeClient::close_frame(Stream& stream) {
-  if (stream.open_frame.empty()) return;
-  // A queued frame must not hold much more memory than it counts for.
-  const bool is_small = stream.open_frame.size() < stream.max_frame_byte_count / 8;
-  stream.frames.push_back({stream.closed, stream.appended,
-                           is_small ? SharedBytes::copy_from(stream.open_frame.get_view())
-                                    : stream.open_frame.release()});
-  stream.open_frame.clear();
+  if (stream.closed == stream.appended) return;
+  const ByteView datagram =
+      stream.block.get_view().first(stream.block_offset).subspan(stream.open_frame_offset);
+  stream.frames.push_back({stream.closed, stream.appended, stream.block.slice(datagram)});
+  stream.open_frame_offset = stream.block_offset;
   stream.closed = stream.appended;
 }
 
 void EdgeClient::send_frames(Stream& stream) {
   const EdgeSequence next = std::max(stream.window.get_next(), stream.stamped);
   if (!stream.leader || next >= stream.closed || now_ < stream.resume_time) return;
-  for (auto frame = std::ranges::upper_bound(stream.frames, next, {}, &Frame::end);
-       frame != stream.frames.end() && stream.window.is_open(); ++frame) {
+  auto frame = std::prev(stream.frames.end());
+  if (frame->first > next) frame = std::ranges::upper_bound(stream.frames, next, {}, &Frame::end);
+  for (; frame != stream.frames.end() && stream.window.is_open(); ++frame) {
     if (frame->end <= stream.transmitted)
       counters_.resent_record_count += frame->end - frame->first;
     stream.transmitted = std::max(stream.transmitted, frame->end);
@@ -223,6 +230,7 @@ void EdgeClient::retire_record(Stream& stream, Visitor visit) {
   stream.frames.pop_front();
   --stream.stamped_frame_count;
   stream.received_offset = kIngressHeaderBytes;
+  if (stream.received == stream.appended) stream.block = {};  // An idle stream holds no memory.
 }
 
 void EdgeClient::receive_outcomes(Stream& stream, const EgressHeader& header, ByteView actions) {

@@ -86,8 +86,11 @@ class EdgeClient {
     std::optional<SocketAddress> leader;
     std::size_t max_frame_byte_count = 0;
 
-    ByteWriter open_frame;
-    std::deque<Frame> frames;  // Closed, until all their records have outcomes.
+    // Consecutive frames share a block, so that small ones are written and read sequentially.
+    SharedBytes block;
+    std::size_t open_frame_offset = 0;
+    std::size_t block_offset = 0;  // The end of the open frame.
+    std::deque<Frame> frames;      // Closed, until all their records have outcomes.
     std::size_t stamped_frame_count = 0;
     std::size_t queued_byte_count = 0;  // Not yet stamped.
     EdgeSequence appended = 0;
@@ -107,7 +110,7 @@ class EdgeClient {
   };
 
   void set_max_frame_size(Stream& stream, std::size_t path_payload_byte_count) const;
-  void close_frame(Stream& stream);
+  static void close_frame(Stream& stream);
   void send_frames(Stream& stream);
   void send_frame(Stream& stream, EdgeSequence first, MutableByteView datagram, bool is_probe,
                   bool has_more);

@@ -47,14 +47,20 @@ inline constexpr std::size_t kRecordHeaderBytes = 11;
 
 inline void set_record_time(std::uint8_t* record, Time time) { store_unaligned(record, time); }
 
-// Appends a record and returns its uninitialized body.
-inline MutableByteView append_record(ByteWriter& writer, RecordKind kind, Time time,
-                                     std::size_t body_byte_count) {
-  std::uint8_t* output = writer.extend(kRecordHeaderBytes + body_byte_count);
+// Returns the uninitialized body that follows the header.
+inline MutableByteView write_record_header(std::uint8_t* output, RecordKind kind, Time time,
+                                           std::size_t body_byte_count) {
   set_record_time(output, time);
   store_unaligned(output + 8, static_cast<std::uint16_t>(body_byte_count));
   store_unaligned(output + 10, kind);
   return {output + kRecordHeaderBytes, body_byte_count};
+}
+
+// Appends a record and returns its uninitialized body.
+inline MutableByteView append_record(ByteWriter& writer, RecordKind kind, Time time,
+                                     std::size_t body_byte_count) {
+  return write_record_header(writer.extend(kRecordHeaderBytes + body_byte_count), kind, time,
+                             body_byte_count);
 }
 
 inline void write_record(ByteWriter& writer, const Record& record) {
