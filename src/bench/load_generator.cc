@@ -1,6 +1,7 @@
 #include "bench/load_generator.h"
 
 #include <algorithm>
+#include <barrier>
 #include <future>
 #include <numeric>
 #include <stdexcept>
@@ -15,7 +16,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kThreadStartDelay = 10ms;
 constexpr Duration kHealthCheckInterval = 500ms;
 constexpr Duration kHistoryTimeout = 60s;
 
@@ -60,6 +60,8 @@ LoadGenerator::LoadGenerator(const TrafficModel& model, const ClusterAccess& acc
       transport_(kLoopbackAddress),
       client_(transport_, access),
       collector_(client_, access.layout) {
+  use_prefaulted_heap();
+  prefault_heap(options.prefault_byte_count);
   for (std::uint32_t partition = 0; partition < model.partition_count; ++partition) {
     partitions_.push_back(std::make_unique<PartitionTraffic>(model, partition));
   }
@@ -144,16 +146,20 @@ std::vector<Duration> LoadGenerator::list_busy_times() const {
 
 TrialResult LoadGenerator::run_senders(SenderMethod method, TrialControl& control,
                                        const ProgressHandler& report_progress) {
-  control.wall_start = get_monotonic_time() + kThreadStartDelay;
+  // The time starts once every thread is on its CPU.
+  std::barrier start(senders_.size() + 1,
+                     [&]() noexcept { control.wall_start = get_monotonic_time(); });
   std::vector<std::future<TrialResult>> results;
   try {
     for (std::size_t index = 0; index < senders_.size(); ++index) {
       results.push_back(std::async(std::launch::async, [&, index] {
         use_prefaulted_heap();
         if (!options_.cpus.empty()) pin_thread({options_.cpus[index % options_.cpus.size()]});
+        start.arrive_and_wait();
         return (*senders_[index].*method)(control);
       }));
     }
+    start.arrive_and_wait();
     TrialResult total;
     for (std::future<TrialResult>& result : results) {
       wait_until([&] {

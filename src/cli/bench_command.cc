@@ -121,6 +121,18 @@ bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags,
   return options;
 }
 
+// Each process touches the memory for its share of the flows, and for a backlog, before the start.
+void plan_heaps(const ClusterConfig& cluster, std::uint64_t flow_count,
+                bench::BenchmarkOptions& options) {
+  const std::uint64_t flow_mebibytes = flow_count >> 20U;  // At one byte per flow.
+  options.cluster.store_prefault_mebibytes =
+      cluster.replica_count *
+      ((cluster.window_byte_count >> 20U) + 700 * flow_mebibytes / cluster.store_node_count);
+  options.cluster.instance_prefault_mebibytes = 64 + 80 * flow_mebibytes;
+  options.generator.prefault_byte_count =
+      100 * flow_count + cluster.partition_count * cluster.window_byte_count;
+}
+
 // Where the machine has enough CPUs, the processes are pinned and poll instead of sleeping.
 void assign_cpus(const BenchFlags& flags, const LoadedChain& chain,
                  bench::BenchmarkOptions& options) {
@@ -147,6 +159,7 @@ int run_bench(const BenchFlags& flags, const FunctionRegistry& registry) {
   bench::BenchmarkOptions options = make_benchmark_options(flags, list_usable_cpus());
   const LoadedChain chain = load_bench_chain(flags, traffic, options.core_count, registry);
   assign_cpus(flags, chain, options);
+  if (!options.service_cpus.empty()) plan_heaps(chain.config.cluster, traffic.flow_count, options);
   if (!flags.faults_path.empty()) {
     if (flags.runs_in_process) throw InputError("--faults needs a cluster; omit --in-process");
     options.faults = load_fault_schedule(flags.faults_path, chain.config);

@@ -40,6 +40,7 @@ struct ProcessOptions {
   NodeOptions node;
   Duration busy_poll_duration{};
   std::optional<std::uint32_t> cpu;
+  std::uint32_t prefault_mebibytes = 0;
   std::string function;
   std::filesystem::path crash_directory;
   ControllerOptions controller;
@@ -70,6 +71,9 @@ ProcessOptions& add_node_options(Command& command) {
   command.add_option(
       "--cpu N", options.cpu,
       "Run the event loop on this CPU only; the other threads keep the CPUs of the process");
+  command.add_option("--prefault MIB", options.prefault_mebibytes,
+                     "Touch this much heap before serving, so that growth up to it causes no page "
+                     "fault (default: 0)");
   Timeouts& timeouts = options.node.timeouts;
   command.add_option("--heartbeat-interval TIME", timeouts.heartbeat_interval,
                      "The time between heartbeats to a peer (default: 10ms)");
@@ -134,6 +138,7 @@ template <typename ReportingNode>
       });
   use_prefaulted_heap();
   if (options.cpu) pin_thread({*options.cpu});
+  prefault_heap(std::size_t{options.prefault_mebibytes} << 20U);
   serve_forever(transport, node, metrics.get(),
                 [&] { return std::bind_front(add_node_metrics, node.make_report()); });
 }

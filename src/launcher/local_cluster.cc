@@ -9,6 +9,7 @@
 #include <fmt/core.h>
 
 #include "control/controller_client.h"
+#include "launcher/packet_thread.h"
 #include "raft/membership.h"
 
 namespace chainkeeper {
@@ -105,6 +106,15 @@ void LocalCluster::kill_processes(const std::vector<LocalProcess>& processes) {
   for (const LocalProcess& process : processes) group_.kill_process(process.pid);
 }
 
+void LocalCluster::repin_node(const NodeId& id, std::uint32_t cpu) {
+  const std::scoped_lock lock(mutex_);
+  LocalProcess& node = *std::ranges::find(processes_, id, &LocalProcess::id);
+  pin_thread({cpu}, node.pid);
+  std::ranges::replace_if(
+      node.spec.arguments, [](const std::string& text) { return text.starts_with("--cpu="); },
+      fmt::format("--cpu={}", cpu));
+}
+
 void LocalCluster::restart_process(const std::string& name) {
   const std::scoped_lock lock(start_mutex_);
   for (LocalProcess& process : list_processes()) {
@@ -172,6 +182,9 @@ LocalProcess LocalCluster::make_node(ProcessKind kind, const std::string& role,
   node.spec.arguments.insert(
       node.spec.arguments.end(),
       {fmt::format("--failure-domain=host:{}", *node.host),
+       fmt::format("--prefault={}", kind == ProcessKind::kStore
+                                        ? options_.store_prefault_mebibytes
+                                        : options_.instance_prefault_mebibytes),
        format_duration_flag("busy-poll", options_.busy_poll_duration),
        format_duration_flag("heartbeat-interval", timeouts.heartbeat_interval),
        format_duration_flag("failure-timeout", timeouts.failure_timeout),

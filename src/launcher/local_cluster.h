@@ -33,6 +33,8 @@ struct LocalClusterOptions {
   std::uint32_t controller_count = 1;
   // Store nodes, then instances, are each pinned to the next of these CPUs. Empty for no pinning.
   std::vector<std::uint32_t> cpus;
+  std::uint32_t store_prefault_mebibytes = 0;
+  std::uint32_t instance_prefault_mebibytes = 0;
   // Null to start empty. Used only by the constructor, which does not mark the set as consumed.
   StateRestorer* restorer = nullptr;
 };
@@ -79,6 +81,9 @@ class LocalCluster {
   void kill_processes(const std::vector<LocalProcess>& processes);
   void pause_process(const LocalProcess& process) { group_.pause_process(process.pid); }
   void resume_process(const LocalProcess& process) { group_.resume_process(process.pid); }
+
+  // Moves the event loop of a pinned node to `cpu`, also after a restart.
+  void repin_node(const NodeId& id, std::uint32_t cpu);
 
   // Starts the process of this name again, empty, unless it is running.
   void restart_process(const std::string& name);

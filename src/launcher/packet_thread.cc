@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -20,11 +21,12 @@ namespace {
 
 #ifndef CHAINKEEPER_SANITIZE
 
+constexpr std::size_t kPageBytes = 4096;
 constexpr std::size_t kHugePageBytes = std::size_t{2} << 20U;
 // The touched pages exceed the used ones by a quarter, within these bounds. That covers the growth
 // of tables, and the backlog of a failover.
 constexpr std::size_t kMinReserveBytes = 2 * kHugePageBytes;
-constexpr std::size_t kMaxReserveBytes = std::size_t{256} << 20U;
+constexpr std::size_t kMaxReserveBytes = std::size_t{128} << 20U;
 
 // An address range that jemalloc consumes from its start, and never returns.
 struct HeapRange {
@@ -54,7 +56,19 @@ void* allocate_extent(extent_hooks_t* /*hooks*/, void* required_address, std::si
   return reinterpret_cast<void*>(address);  // NOLINT(performance-no-int-to-ptr)
 }
 
+// Unlike MADV_POPULATE_WRITE, a fault does not hold the lock of the whole address space. A page may
+// be in use by now, so the write must change nothing. Compilers turn an addition of 0 into a read.
+void touch_pages(std::uintptr_t start, std::uintptr_t end) {
+  for (std::uintptr_t address = start; address < end; address += kPageBytes) {
+    int zero = 0;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    std::atomic_ref(*reinterpret_cast<int*>(address)).compare_exchange_strong(zero, 0);
+  }
+}
+
 [[noreturn]] void prefault_pages() {
+  // The threads of many nodes may share a CPU with the controller. Linux applies this per thread.
+  setpriority(PRIO_PROCESS, 0, PRIO_MAX - 1);
   for (std::uintptr_t touched_end = heap_range.start;;) {
     const std::uintptr_t used_end = heap_range.used_end;
     const std::size_t reserve_byte_count =
@@ -65,8 +79,7 @@ void* allocate_extent(extent_hooks_t* /*hooks*/, void* required_address, std::si
       heap_range.used_end.wait(used_end);
       continue;
     }
-    // NOLINTNEXTLINE(performance-no-int-to-ptr)
-    madvise(reinterpret_cast<void*>(touched_end), kHugePageBytes, MADV_POPULATE_WRITE);
+    touch_pages(touched_end, touched_end + kHugePageBytes);
     touched_end += kHugePageBytes;
   }
 }
@@ -83,11 +96,12 @@ unsigned create_prefaulted_arena() {
   const std::size_t byte_count = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   void* range = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE,
                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  check_system_call(range == MAP_FAILED ? -1 : 0, "mmap");
+  check_system_call(range == MAP_FAILED ? -1 : 0, "cannot reserve address space for the heap");
   madvise(range, byte_count, MADV_HUGEPAGE);
   heap_range.used_end = heap_range.start =
       align_up(reinterpret_cast<std::uintptr_t>(range), kHugePageBytes);
-  heap_range.end = reinterpret_cast<std::uintptr_t>(range) + byte_count;
+  heap_range.end =
+      (reinterpret_cast<std::uintptr_t>(range) + byte_count) / kHugePageBytes * kHugePageBytes;
 
   // A hook returns false for success. Without the other hooks, jemalloc keeps what is freed.
   static extent_hooks_t hooks{.alloc = allocate_extent,
@@ -115,10 +129,10 @@ std::vector<std::uint32_t> list_usable_cpus() {
   return cpus;
 }
 
-void pin_thread(const std::vector<std::uint32_t>& cpus) {
+void pin_thread(const std::vector<std::uint32_t>& cpus, pid_t thread_id) {
   cpu_set_t mask{};
   for (const std::uint32_t cpu : cpus) CPU_SET(cpu, &mask);
-  if (sched_setaffinity(0, sizeof(mask), &mask) != 0) {
+  if (sched_setaffinity(thread_id, sizeof(mask), &mask) != 0) {
     throw InputError(fmt::format("this process cannot run on CPU {}", fmt::join(cpus, ", ")));
   }
 }
@@ -127,6 +141,17 @@ void use_prefaulted_heap() {
 #ifndef CHAINKEEPER_SANITIZE  // The sanitizers replace the allocator.
   static const unsigned arena = create_prefaulted_arena();
   control_allocator("thread.arena", arena);
+#endif
+}
+
+void prefault_heap([[maybe_unused]] std::size_t byte_count) {
+#ifndef CHAINKEEPER_SANITIZE
+  const std::uintptr_t start = heap_range.used_end;
+  if (byte_count > heap_range.end - start) {
+    throw InputError(
+        fmt::format("cannot prefault {} bytes: the machine has less memory", byte_count));
+  }
+  touch_pages(start, start + byte_count);
 #endif
 }
 

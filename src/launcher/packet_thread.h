@@ -1,6 +1,8 @@
 // Keeps the operating system from stalling a thread that forwards packets.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
 #include <vector>
 
@@ -8,13 +10,17 @@ namespace chainkeeper {
 
 std::vector<std::uint32_t> list_usable_cpus();
 
-// Restricts the calling thread, and the threads and processes that it starts later, to `cpus`.
-// Throws InputError if none of them is usable.
-void pin_thread(const std::vector<std::uint32_t>& cpus);
+// Restricts a thread, by default the calling one, and the threads and processes that it starts
+// later, to `cpus`. Throws InputError if none of them is usable.
+void pin_thread(const std::vector<std::uint32_t>& cpus, pid_t thread_id = 0);
 
 // Makes the calling thread allocate from a heap whose pages a background thread has already
 // touched. The first touch of a huge page takes up to 20 ms in a virtual machine. The heap never
 // shrinks. Call this before pin_thread, so that the background thread gets another CPU.
 void use_prefaulted_heap();
+
+// Touches the next `byte_count` bytes of that heap at once, in the calling thread. On some hosts a
+// first touch stalls the other virtual CPUs too, so this is better done before traffic starts.
+void prefault_heap(std::size_t byte_count);
 
 }  // namespace chainkeeper
