@@ -8,7 +8,6 @@
 
 #include <fmt/format.h>
 
-#include "bench/cpu_plan.h"
 #include "bench/rate_search.h"
 #include "launcher/fault_injector.h"
 #include "launcher/packet_thread.h"
@@ -71,9 +70,7 @@ class Session {
       : options_(options),
         cluster_(std::in_place, chain, options.cluster),
         access_(cluster_->get_access()),
-        generator_(model, access_, options.generator, [this] { check_processes(); }) {
-    if (!options.service_cpus.empty()) repin_store_nodes(*cluster_, options.cluster.cpus);
-  }
+        generator_(model, access_, options.generator, [this] { check_processes(); }) {}
 
   void measure(Report& report) {
     generator_.open_flows();

@@ -156,7 +156,7 @@ ChainOptions get_default_chain_options(Workload workload, std::uint32_t core_cou
       // holds only the shards, whose leaders have the most peers.
       options.partition_count = store_node_count;
       options.store_node_count += 3;
-      if (workload == Workload::kOperator) options.instance_counts["ids"] = store_node_count / 2;
+      options.instance_counts["ids"] = store_node_count / 2;
     }
   }
   return options;

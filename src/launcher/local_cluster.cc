@@ -9,7 +9,6 @@
 #include <fmt/core.h>
 
 #include "control/controller_client.h"
-#include "launcher/packet_thread.h"
 #include "raft/membership.h"
 
 namespace chainkeeper {
@@ -104,15 +103,6 @@ std::vector<LocalProcess> LocalCluster::list_processes() const {
 void LocalCluster::kill_processes(const std::vector<LocalProcess>& processes) {
   refresh_reports(processes, kLastReportTimeout);
   for (const LocalProcess& process : processes) group_.kill_process(process.pid);
-}
-
-void LocalCluster::repin_node(const NodeId& id, std::uint32_t cpu) {
-  const std::scoped_lock lock(mutex_);
-  LocalProcess& node = *std::ranges::find(processes_, id, &LocalProcess::id);
-  pin_thread({cpu}, node.pid);
-  std::ranges::replace_if(
-      node.spec.arguments, [](const std::string& text) { return text.starts_with("--cpu="); },
-      fmt::format("--cpu={}", cpu));
 }
 
 void LocalCluster::restart_process(const std::string& name) {

@@ -82,9 +82,6 @@ class LocalCluster {
   void pause_process(const LocalProcess& process) { group_.pause_process(process.pid); }
   void resume_process(const LocalProcess& process) { group_.resume_process(process.pid); }
 
-  // Moves the event loop of a pinned node to `cpu`, also after a restart.
-  void repin_node(const NodeId& id, std::uint32_t cpu);
-
   // Starts the process of this name again, empty, unless it is running.
   void restart_process(const std::string& name);
 

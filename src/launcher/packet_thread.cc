@@ -129,10 +129,10 @@ std::vector<std::uint32_t> list_usable_cpus() {
   return cpus;
 }
 
-void pin_thread(const std::vector<std::uint32_t>& cpus, pid_t thread_id) {
+void pin_thread(const std::vector<std::uint32_t>& cpus) {
   cpu_set_t mask{};
   for (const std::uint32_t cpu : cpus) CPU_SET(cpu, &mask);
-  if (sched_setaffinity(thread_id, sizeof(mask), &mask) != 0) {
+  if (sched_setaffinity(0, sizeof(mask), &mask) != 0) {
     throw InputError(fmt::format("this process cannot run on CPU {}", fmt::join(cpus, ", ")));
   }
 }

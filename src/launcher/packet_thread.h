@@ -1,8 +1,7 @@
 // Keeps the operating system from stalling a thread that forwards packets.
 #pragma once
 
-#include <sys/types.h>
-
+#include <cstddef>
 #include <cstdint>
 #include <vector>
 
@@ -10,9 +9,9 @@ namespace chainkeeper {
 
 std::vector<std::uint32_t> list_usable_cpus();
 
-// Restricts a thread, by default the calling one, and the threads and processes that it starts
-// later, to `cpus`. Throws InputError if none of them is usable.
-void pin_thread(const std::vector<std::uint32_t>& cpus, pid_t thread_id = 0);
+// Restricts the calling thread, and the threads and processes that it starts later, to `cpus`.
+// Throws InputError if none of them is usable.
+void pin_thread(const std::vector<std::uint32_t>& cpus);
 
 // Makes the calling thread allocate from a heap whose pages a background thread has already
 // touched. The first touch of a huge page takes up to 20 ms in a virtual machine. The heap never
