@@ -29,6 +29,26 @@ ControlReply make_unavailable_reply(std::string reason) {
   return {.code = ReplyCode::kUnavailable, .reason = std::move(reason)};
 }
 
+// Returns the live store nodes that keep a copy of the spec.
+std::vector<const KnownNode*> list_spec_holders(const ClusterView& view,
+                                                const ReplicaPlacement& placement) {
+  std::vector<const KnownNode*> holders;
+  const auto add_live_nodes = [&](const std::vector<NodeId>& ids) {
+    for (const NodeId& id : ids) {
+      if (const KnownNode* store = view.registry.find_live_node(id)) holders.push_back(store);
+    }
+  };
+  const auto& sets = placement.replica_sets;
+  for (const auto& set : std::span(sets).first(std::min(sets.size(), kDocumentSetCount))) {
+    add_live_nodes(set);
+  }
+  // The plan has no live member while it lags behind store nodes that have just reported, or while
+  // too few undrained ones remain.
+  const ReplicaReport* report = view.groups.front().find_newest_report();
+  if (holders.empty() && report != nullptr) add_live_nodes(report->voters);
+  return holders;
+}
+
 PauseEpoch get_latest_pause_epoch(const ClusterView& view) {
   PauseEpoch epoch = 0;
   for (const GroupView& group : view.groups) {
@@ -238,20 +258,15 @@ bool Controller::publish_spec(const ClusterView& view) {
     storage_.publish_summary(summary);
   }
 
-  // The plan has no live member while it lags behind store nodes that have just reported.
-  bool has_holder = false;
-  bool is_published = true;
-  const auto& sets = planner_->get_placement().replicas.replica_sets;
-  for (const auto& set : std::span(sets).first(std::min(sets.size(), kDocumentSetCount))) {
-    for (const NodeId& member : set) {
-      const KnownNode* store = registry_.find_live_node(member);
-      has_holder |= store != nullptr;
-      if (store == nullptr || store->report.document_revision >= view.spec.revision) continue;
-      sender_.send_encoded_command(member, view.spec.revision, document_message_);
-      is_published = false;
-    }
+  const std::vector<const KnownNode*> holders =
+      list_spec_holders(view, planner_->get_placement().replicas);
+  bool is_published = !holders.empty();
+  for (const KnownNode* store : holders) {
+    if (store->report.document_revision >= view.spec.revision) continue;
+    sender_.send_encoded_command(store->id, view.spec.revision, document_message_);
+    is_published = false;
   }
-  return has_holder && is_published;
+  return is_published;
 }
 
 // Makes the changes of the spec that follow from progress, and not from a request.
