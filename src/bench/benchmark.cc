@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 #include <ctime>
 #include <stdexcept>
 
@@ -20,7 +19,6 @@ namespace {
 // some seconds to prefault their heaps after that growth.
 constexpr Duration kSettlingDuration = 8s;
 constexpr double kInitialRatePerCore = 25'000;
-constexpr double kRateStep = 1.15;
 constexpr double kFaultLoad = 0.7;
 constexpr Duration kProgressInterval = std::chrono::seconds{5};
 
@@ -83,13 +81,10 @@ class Session {
                       report);
     }
     if (options_.rates.empty()) {
-      search_rate(initial_rate, options_.duration, [&](const TrialPlan& plan) {
-        report.measurement = measure_trial(plan, /*injector=*/nullptr);
-        return report.measurement.result.meets_limit();
-      });
-      raise_rate(report);
+      report.highest_rate =
+          search_rate(initial_rate, options_.duration,
+                      [&](const TrialPlan& plan) { return run_search_trial(plan, report); });
       const double rate = report.measurement.plan.packets_per_second;
-      if (report.measurement.result.meets_limit()) report.highest_rate = rate;
       if (!options_.faults.empty()) measure_at_rate(kFaultLoad * rate, options_.faults, report);
     }
     report.totals = generator_.get_totals();
@@ -121,16 +116,16 @@ class Session {
     if (!crashes.empty()) throw std::runtime_error(fmt::format("{}", fmt::join(crashes, "\n")));
   }
 
-  // A stall of the machine can fail a short probe far below the limit, so full trials continue
-  // upwards.
-  void raise_rate(Report& report) {
-    while (report.measurement.result.meets_limit()) {
-      const double rate = std::round(kRateStep * report.measurement.plan.packets_per_second);
-      Measurement higher =
-          measure_trial({rate, options_.duration, /*stops_on_failure=*/true}, nullptr);
-      if (!higher.result.meets_limit()) return;
-      report.measurement = std::move(higher);
-    }
+  bool run_search_trial(const TrialPlan& plan, Report& report) {
+    Measurement measurement = measure_trial(plan, /*injector=*/nullptr);
+    const bool holds = measurement.result.meets_limit();
+    if (holds || !plan.stops_on_failure) report.measurement = std::move(measurement);
+    // A failed trial can end within milliseconds. Without a recovery, one stall would fail the next
+    // ones too.
+    if (!holds)
+      generator_.run_trial(
+          {plan.packets_per_second / 2, std::min(kWarmUpDuration, options_.duration)});
+    return holds;
   }
 
   void measure_at_rate(double packets_per_second, const FaultSchedule& faults, Report& report) {

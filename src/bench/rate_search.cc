@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kProbeDuration = std::chrono::seconds{1};
 constexpr double kMaxRate = 1e9;
 constexpr double kResolution = 1.04;
+constexpr double kFinalResolution = 1.05;
+constexpr double kStepGrowth = 1.6;
 
 // Returns the highest rate that `holds`, or kMinSearchRate.
 double bisect_rate(double initial_rate, const std::function<bool(double)>& holds) {
@@ -31,8 +33,8 @@ double bisect_rate(double initial_rate, const std::function<bool(double)>& holds
 
 }  // namespace
 
-void search_rate(double initial_rate, Duration duration,
-                 const std::function<bool(const TrialPlan&)>& run_trial) {
+std::optional<double> search_rate(double initial_rate, Duration duration,
+                                  const std::function<bool(const TrialPlan&)>& run_trial) {
   // One stall of 15 ms fails a probe although a full trial would pass, so a probe has two tries.
   double rate = bisect_rate(initial_rate, [&](double candidate) {
     const TrialPlan probe{candidate, std::min(kProbeDuration, duration), /*stops_on_failure=*/true};
@@ -41,12 +43,27 @@ void search_rate(double initial_rate, Duration duration,
     }
     return false;
   });
+  const auto holds = [&](double candidate) {
+    return run_trial({candidate, duration, /*stops_on_failure=*/candidate > kMinSearchRate});
+  };
   // The steps grow, so that the number of trials stays small however wrong the probes were.
-  for (double factor = 1 / kResolution; rate > kMinSearchRate; factor = std::pow(factor, 1.6)) {
-    if (run_trial({rate, duration, /*stops_on_failure=*/true})) return;
-    rate = std::max(std::round(rate * factor), kMinSearchRate);
+  std::optional<double> failed_rate;
+  for (double step = kResolution; !holds(rate); step = std::pow(step, kStepGrowth)) {
+    if (rate <= kMinSearchRate) return std::nullopt;
+    failed_rate = rate;
+    rate = std::max(std::round(rate / step), kMinSearchRate);
   }
-  run_trial({kMinSearchRate, duration});
+  for (double step = kResolution;
+       rate < kMaxRate && (!failed_rate || *failed_rate / rate > kFinalResolution);
+       step = std::pow(step, kStepGrowth)) {
+    const double candidate = std::round(failed_rate ? std::sqrt(rate * *failed_rate) : rate * step);
+    if (holds(candidate)) {
+      rate = candidate;
+    } else {
+      failed_rate = candidate;
+    }
+  }
+  return rate;
 }
 
 }  // namespace chainkeeper::bench

@@ -7,42 +7,59 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Returns the trials of a search on a system with these capacities for probes and for full trials.
-std::vector<TrialPlan> list_trials(double probe_capacity, double sustained_capacity) {
+struct Search {
+  std::optional<double> rate;
   std::vector<TrialPlan> trials;
-  search_rate(800'000, 20s, [&](const TrialPlan& plan) {
-    trials.push_back(plan);
-    return plan.packets_per_second <= (plan.duration == 20s ? sustained_capacity : probe_capacity);
+
+  auto count_full_trials() const { return std::ranges::count(trials, 20s, &TrialPlan::duration); }
+};
+
+// Searches on a system with these capacities for probes and for full trials.
+Search run_search(double probe_capacity, double sustained_capacity) {
+  Search search;
+  std::optional<TrialPlan> last_held;
+  search.rate = search_rate(800'000, 20s, [&](const TrialPlan& plan) {
+    search.trials.push_back(plan);
+    const bool holds =
+        plan.packets_per_second <= (plan.duration == 20s ? sustained_capacity : probe_capacity);
+    if (holds) last_held = plan;
+    return holds;
   });
-  return trials;
+  if (search.rate) {
+    EXPECT_EQ(last_held.value().packets_per_second, search.rate);
+    EXPECT_EQ(last_held.value().duration, 20s);
+  }
+  return search;
 }
 
-TEST(RateSearchTest, FindsTheCapacityWithOneFullTrial) {
+TEST(RateSearchTest, FindsTheCapacityWithTwoFullTrials) {
   for (const double capacity : {1'500.0, 47'000.0, 800'000.0, 6'250'000.0, 40'000'000.0}) {
-    const std::vector<TrialPlan> trials = list_trials(capacity, capacity);
+    const Search search = run_search(capacity, capacity);
 
-    EXPECT_EQ(std::ranges::count(trials, 20s, &TrialPlan::duration), 1);
-    EXPECT_EQ(trials.back().duration, 20s);
-    EXPECT_LE(trials.back().packets_per_second, capacity);
-    EXPECT_GT(trials.back().packets_per_second, capacity / 1.05);
+    EXPECT_EQ(search.count_full_trials(), 2);
+    EXPECT_LE(search.rate.value(), capacity);
+    EXPECT_GT(search.rate.value(), capacity / 1.05);
   }
 }
 
-TEST(RateSearchTest, LowersARateThatOnlyProbesHold) {
-  const std::vector<TrialPlan> trials = list_trials(5'000'000, 4'500'000);
+TEST(RateSearchTest, CorrectsProbesThatWereTooHighOrTooLow) {
+  for (const double probe_capacity : {0.0, 1'000'000.0, 5'000'000.0, 20'000'000.0}) {
+    const Search search = run_search(probe_capacity, 4'500'000);
 
-  EXPECT_EQ(trials.back().duration, 20s);
-  EXPECT_LE(trials.back().packets_per_second, 4'500'000);
-  EXPECT_GT(trials.back().packets_per_second, 4'000'000);
+    EXPECT_LE(search.count_full_trials(), 20);
+    EXPECT_LE(search.rate.value(), 4'500'000);
+    EXPECT_GT(search.rate.value(), 4'500'000 / 1.05);
+  }
 }
 
 TEST(RateSearchTest, EndsWithACompleteTrialIfNoRateHolds) {
   for (const double probe_capacity : {0.0, 5'000'000.0}) {
-    const std::vector<TrialPlan> trials = list_trials(probe_capacity, 0);
+    const Search search = run_search(probe_capacity, 0);
 
-    EXPECT_LE(std::ranges::count(trials, 20s, &TrialPlan::duration), 13);
-    EXPECT_EQ(trials.back().packets_per_second, kMinSearchRate);
-    EXPECT_FALSE(trials.back().stops_on_failure);
+    EXPECT_FALSE(search.rate);
+    EXPECT_LE(search.count_full_trials(), 13);
+    EXPECT_EQ(search.trials.back().packets_per_second, kMinSearchRate);
+    EXPECT_FALSE(search.trials.back().stops_on_failure);
   }
 }
 
