@@ -67,5 +67,24 @@ TEST_F(PlannedStopTest, PauseOfALostSpecIsShownAndCanBeResumed) {
   cluster.finish();
 }
 
+// Seed 464159: the spec had no holder, so the pause never started.
+TEST_F(PlannedStopTest, SaveCompletesWhileThePlanHasNoReplicaSet) {
+  Cluster& cluster = start_cluster();
+  // A new controller that hears no store node plans no set, and two drains leave too few for one.
+  const DrainRequest drain{{cluster.get_stores()[0]->get_id(), cluster.get_stores()[1]->get_id()}};
+  drop_if<NodeReport>(
+      [](const Envelope&, const NodeReport& report) { return report.role == NodeRole::kStore; });
+  cluster.run_for(2s);
+  ASSERT_EQ(cluster.call_controller(drain).code, ReplyCode::kAccepted);
+  cluster.get_control_plane().start_controller(0);
+  cluster.run_for(2s);
+  cluster.heal();
+
+  PlannedStop stop(cluster);
+  ASSERT_TRUE(stop.finish_save());
+  stop.resume();
+  cluster.finish();
+}
+
 }  // namespace
 }  // namespace chainkeeper::simulation
