@@ -34,6 +34,8 @@ A seed's run changes with the code, so each number holds only for the code of it
 | 16496, 31030 | A planned move does not happen within 30 s | An instance's penalty doubled on each failure, also while it was running, so a burst reached 32 s | A running penalty is not doubled |
 | 96814 | A partition stops for ever | A reload took effect before the store nodes had the spec. etcd lost its disk, the restored spec showed the version as pending, and the next reload discarded its bundle | Activate only after the spec is published |
 | 102006 | A partition stops for ever | The fix above counted the spec as published while the plan had no replica set | [Store nodes keep the bundles](configuration-durability.md) |
+| 420529 | The partitions stay paused; `status` shows no pause, and `resume` does nothing | They logged a pause before any store node had that spec, and etcd came back with an old disk | Pause only after the spec is published. A controller adopts a later epoch that a group reports |
+| 464159 | A save never completes | Caused by the fix above: with too few undrained store nodes the plan had no set, so nothing held the spec and it was never published | The first partition's voters hold it then |
 | None | A partition stops for ever | A former controller's delayed reload record named a version that no instance had any more. I suspected it from reading the code; a scripted scenario confirmed it, and no random seed did | The record is conditional on the sequence that its sender has seen |
 
 Four failures were defects of the simulator: a dead edge's datagram arrived after the final snapshot
@@ -50,6 +52,9 @@ cancelled left too few nodes (164, 5796).
 | ad73d77 | 200,001 to 300,000 | All passed, with the 30 s total checked. 5.6 million faults, 63 million verified records, 79 CPU minutes. These seeds miss the defect of 197887, which was still present |
 | a8837f2 | 100,001 to 200,000 | All passed, with recovery epochs and the comparison of caches. 5.6 million faults, 62 million verified records |
 | 9b3abd5 | 300,001 to 330,000 | All passed, with planned stops. 1.7 million faults, 20 million verified records |
+| 972b897 | 400,001 to 500,000 | 99,999 passed, with the checks of dispatched bytes and released stamps; 420529 is in the table above. 5.7 million faults, 66 million verified records, 92 CPU minutes |
+| 0935fee | 400,001 to 500,000 | 99,998 passed; 464159 is in the table above, and 482051 had the same symptom |
+| ea38c05 | 400,001 to 500,000 | All passed. 5.7 million faults, 66 million verified records. The runs of the three failed seeds had changed with the code, so the scenarios in `planned_stop_test.cc` are the evidence for the fixes: each fails without its fix |
 
 Seed 197887 was a halt after `recover` of a shard. [Recovery epochs](recovery-epochs.md) has the story.
 
@@ -68,23 +73,34 @@ These changes do make the test easier:
 | d1964f1 | Runs with twentyfold durations may lose outcomes | New runs, whose cuts outlast the edge timeout. The number of such records is still bounded |
 | 4f8b41a | 20 seeds instead of 300 under the sanitizers | For test time. The release build still runs 300 |
 
+A later review found three more, all undone:
+
+| Commit | Change | Now |
+| --- | --- | --- |
+| 9b3abd5 | Two shard scenarios were retimed, which hid two regressions | Reverted; they pass since b47acf6 |
+| 1bf804c | The altered byte moved from the payload to the address. The edge forwards its own copy, so nothing checked the payload that a function saw | The oracle compares every dispatch of a record with what the edge submitted, and both cases are tests |
+| 1bf804c | The P1 check trusted the frame's batch index | The frame's first sequence must be that of the dispatched batch. A planted index that is too low by one fails seed 1 |
+
 ## Planted bugs
 
-Each was a temporary edit of commit 2e24fc7, run from seed 1.
+Each was a temporary edit of commit 0935fee, run from seed 1. The edits were in one build, and an
+environment variable enabled one at a time; with none, 300 seeds gave the trace digest of the clean
+build. At 2e24fc7 the first seeds were 1, 3, 164, 59 and 88.
 
 | Bug | Edit | First seed | Message |
 | --- | --- | --- | --- |
-| Release before commit | `Replica::poll` passes each proposed `CommitEntry` to `EdgeServer::release_batch` | 1 | P1: store:1 released sequence 0 of partition 1 before a majority had the commit entry |
-| No operation deduplication | `ShardState::answer_request` executes a repeat again, and still answers from the result log | 3 | The forwarded packet differs from the expected one |
-| Dispatch before the stamp commits | `Replica::poll` sends each proposed `StampEntry` to the first function's active instance | 164 | The leader rejects a result that belongs to another batch's records |
-| Early trimming | `BatchPipeline::send_request` sends `finished_` instead of the committed checkpoint | 59 | No progress: records never get their outcomes |
-| A restarted node that votes | A restarted store keeps its incarnation; a vote request creates a replica; an empty `Raft` votes | 88 | A group has a leader without a majority. Seed 229 shows the damage: two different results for one batch |
+| Release before commit | `Replica::poll` passes each proposed `CommitEntry` to `EdgeServer::release_batch` | 1 | P1: store:0 released batch 2 of partition 0 before a majority had its commit entry |
+| No operation deduplication | `ShardState::answer_request` executes a repeat again, and still answers from the result log | 1 | A row of the scan detector's shard differs from the expected one |
+| Dispatch before the stamp commits | `Replica::poll` sends each proposed `StampEntry` to the first function's active instance | 6 | The dispatched record of sequence 67 differs from the submitted one |
+| Early trimming | `BatchPipeline::send_request` sends `finished_` instead of the committed checkpoint | 13 | No progress: the controller never converges |
+| A restarted node that votes | A restarted store keeps its incarnation; a vote request creates a replica; an empty `Raft` votes | 1 | No progress. Seed 8 has a leader without a majority, and seed 169 shows the damage: two different results for one batch |
 
 The last bug needs the reused incarnation, or no message would reach the restarted node. That edit
-alone fails seeds 39, 92 and 175 of the first 300, so I counted only seeds that pass with it.
+alone fails seeds 51 and 269 of the first 300, so I counted only seeds that pass with it.
 
-Early dispatch was the hardest to find, at about one seed in 70. It needs a stamp that reaches an
-instance but no follower, and then a new leader that cuts the batch differently.
+Early dispatch needs a stamp that reaches an instance but no follower, and then a new leader that cuts
+the batch differently. At 2e24fc7 about one seed in 70 found it. Now 25 of 300 do, 10 of them by the
+comparison of dispatched records. The restarted voter is the hardest, at 4 of 300.
 
 ## The planned stop
 
