@@ -19,9 +19,16 @@ class SharedBytes {
   }
   SharedBytes(SharedBytes&& other) noexcept
       : block_(std::exchange(other.block_, nullptr)), bytes_(std::exchange(other.bytes_, {})) {}
-  SharedBytes& operator=(SharedBytes other) noexcept {
-    std::swap(block_, other.block_);
-    std::swap(bytes_, other.bytes_);
+  // Not one operator that takes a value: in a template, Clang 16 does not destroy the argument of
+  // `bytes = {}`.
+  SharedBytes& operator=(const SharedBytes& other) {
+    if (this != &other) *this = SharedBytes(other);
+    return *this;
+  }
+  SharedBytes& operator=(SharedBytes&& other) noexcept {
+    SharedBytes previous(std::move(other));
+    std::swap(block_, previous.block_);
+    std::swap(bytes_, previous.bytes_);
     return *this;
   }
   ~SharedBytes() {

@@ -87,8 +87,10 @@ void touch_pages(std::uintptr_t start, std::uintptr_t end) {
 template <typename Value>
 void control_allocator(const std::string& name, Value value, unsigned* result = nullptr) {
   std::size_t result_byte_count = sizeof(unsigned);
+  // NOLINTNEXTLINE(bugprone-sizeof-expression): a value may be a pointer.
+  constexpr std::size_t kValueBytes = sizeof(Value);
   const int error = mallctl(name.c_str(), result, result != nullptr ? &result_byte_count : nullptr,
-                            static_cast<void*>(&value), sizeof(Value));
+                            static_cast<void*>(&value), kValueBytes);
   if (error != 0) throw std::system_error(error, std::generic_category(), name);
 }
 
