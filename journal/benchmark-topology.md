@@ -56,4 +56,4 @@ second was stopped before its verification). Trials at every rate met stalls of 
 time was small and there was no compaction stall. One run each at 2 Mpps with a million flows gave
 p99 = 474 ms with huge pages and 12 ms with `MALLOC_CONF=thp:default`, at medians of 1.6 and 1.8 ms. So
 the suspect is the first touch of a huge page that the host must back again. Two single runs in that
-order do not prove it. Next: pre-fault each node's heap at start, and compare alternately.
+order do not prove it. `prefaulted-heap.md` continues this.

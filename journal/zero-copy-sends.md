@@ -34,3 +34,11 @@ contains the change that receives a large message straight into the buffer that 
 
 Part of the page clearing was heap growth: a backlog needs new memory, first touches are slow in a VM,
 and that deepens the backlog. Overload is therefore abrupt rather than gradual.
+
+## When a connection fails
+
+A timeout or a reset does not prove that the peer has stopped reading: a paused process on the same
+kernel can still read its queue. Keeping the pages forever would leak megabytes per failure. So the
+sender keeps them for 120 s, and a receiver that was paused for over 60 s discards that input. My first
+version closed every connection after such a pause, which would have ended long trials of
+`bench-generator`. Frames now say whether their sender lends, and it lends only once the peer has read one.
