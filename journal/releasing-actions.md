@@ -31,5 +31,7 @@ IDS gets; the oracle now compares every dispatch, and the original case is back.
 Small frames were separate allocations, cold by the time of their outcome. They now share blocks: 1,907
 and 1,189 against 1,305 and 1,104 ns per packet in the generator, with 1,472 B frames, two noisy runs.
 That change leaked a block whenever a stream went idle: in a template, Clang 16 does not destroy the
-argument of `bytes = {}` if the operator takes a value. Five of nine searches then ended near 1,000
-packets/s. I blamed the search and the host, and lost half an hour; the sanitizers found it at once.
+argument of `bytes = {}` if the operator takes a value. Five of twelve searches then ended near 1,000
+packets/s, and none of six after the fix. I blamed the search and the host, and lost half an hour; the
+sanitizers found the leak at once. All five were the first of a pair of runs, so memory that the host
+had not yet backed probably played a part too.
