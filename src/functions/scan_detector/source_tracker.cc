@@ -21,6 +21,15 @@ std::size_t get_target_row_limit(const RecordFailure& operation, std::uint32_t t
   return 2 * target_count >= operation.threshold ? limit : limit - limit / 4;
 }
 
+// Spreads the removal of sources that appeared together over a sixteenth of the window. Removing
+// 400,000 rows at once stops the shard for 300 ms.
+Duration get_removal_delay(HostId host, Duration window) {
+  constexpr std::int64_t kStepCount = 4096;
+  // The low bits of the hash select the shard.
+  return window / 16 / kStepCount *
+         static_cast<std::int64_t>((hash_value(host) >> 32U) % kStepCount);
+}
+
 }  // namespace
 
 std::optional<BlockStatus> SourceTracker::Source::find_enforced_block(Enforcement enforcement,
@@ -86,6 +95,7 @@ void SourceTracker::set_expiry_handlers() {
 
 void SourceTracker::set_describers() {
   sources_.set_describer([](HostId host, const Source& source, Time now, Json& key, Json& value) {
+    if (source.is_forgotten(now)) return;
     key = to_string(host);
     value = {{"attempts", source.attempt_count},
              {"answered", source.answered_count},
@@ -167,6 +177,8 @@ SourceTracker::SourceRow SourceTracker::find_or_add_source(HostId host,
   if (!source) {
     if (sources_.get_row_count() >= parameters.max_row_count) return {};
     source = sources_.insert(host, now + parameters.window);
+  } else if (source->is_forgotten(now)) {
+    *source = {};
   }
   source->window = parameters.window;
   refresh_source(source, now);
@@ -185,7 +197,7 @@ SourceTracker::SourceRow SourceTracker::find_pending_source(HostId host, Attempt
 
 void SourceTracker::refresh_source(SourceRow source, Time now) {
   source->idle_deadline = std::max(source->idle_deadline, now + source->window);
-  source.set_deadline(std::max(source->idle_deadline, source->block_end + source->window));
+  source.set_deadline(source->get_end() + get_removal_delay(source.get_key(), source->window));
 }
 
 void SourceTracker::record_target(SourceRow source, const RecordFailure& operation, Time now) {

@@ -1,6 +1,7 @@
 // The shared state of the scan detector: counters, evidence and blocks for each source.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -36,6 +37,9 @@ class SourceTracker final : public SharedState {
     bool has_pending_attempts() const {
       return attempt_count > answered_count + failed_count + refused_count;
     }
+    Time get_end() const { return std::max(idle_deadline, block_end + window); }
+    // Its row may still exist, and then stands for no source.
+    bool is_forgotten(Time now) const { return now >= get_end() && !has_pending_attempts(); }
     BlockKind get_block_kind(Time now) const {
       return now < block_end ? block_kind : BlockKind::kNone;
     }

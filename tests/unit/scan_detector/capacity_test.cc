@@ -39,6 +39,26 @@ TEST(ScanCapacityTest, S8MillionForgedSourcesDisplaceNobody) {
   EXPECT_FALSE(chain.run_command("block", "192.0.2.99").contains("error"));
 }
 
+TEST(ScanCapacityTest, ForgetsSimultaneousSourcesAtOnceAndRemovesTheirRowsGradually) {
+  ScanChain chain({.detector_keys = "window = '64s'", .earlier_functions = make_nat_config()});
+  send_forged_syns(chain, kFirstPoolAddress, 0, 4000);
+  chain.advance_time(63s);
+  EXPECT_THAT(chain.get_sources(), SizeIs(4000));
+
+  chain.advance_time(1s);
+  EXPECT_THAT(chain.get_sources(), SizeIs(0));
+  chain.advance_time(1s);
+  EXPECT_NEAR(chain.count_rows("scan_detector", "sources"), 3000, 200);
+
+  // A source whose row remains starts from zero, like the others.
+  send_forged_syns(chain, kFirstPoolAddress, 0, 1000);
+  chain.advance_time(3s);
+  EXPECT_EQ(chain.count_rows("scan_detector", "sources"), 1000U);
+  for (const auto& [source, counters] : chain.get_sources()) {
+    EXPECT_EQ(counters, (SourceCounters{.attempts = 1, .failed = 1})) << source;
+  }
+}
+
 TEST(ScanCapacityTest, S8FullRemoteFlowTableAffectsNeitherSubscribersNorBlocks) {
   ScanChain chain({.detector_keys = "max_remote_flows = 100", .partition_count = 1});
   chain.run_command("block", "192.0.2.66");
