@@ -7,6 +7,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/node_reports.h"
 #include "bench/rate_search.h"
 #include "launcher/fault_injector.h"
 #include "launcher/packet_thread.h"
@@ -22,20 +23,6 @@ constexpr double kInitialRatePerCore = 25'000;
 constexpr double kFaultLoad = 0.7;
 constexpr Duration kProgressInterval = std::chrono::seconds{5};
 
-// Returns the sum over all groups of the highest `count` that a replica reports.
-std::uint64_t sum_groups(const std::vector<NodeReport>& reports,
-                         std::uint64_t ReplicaReport::*count) {
-  std::map<GroupId, std::uint64_t> maximums;
-  for (const NodeReport& node : reports) {
-    for (const ReplicaReport& replica : node.replicas) {
-      maximums[replica.group] = std::max(maximums[replica.group], replica.*count);
-    }
-  }
-  std::uint64_t sum = 0;
-  for (const auto& [group, maximum] : maximums) sum += maximum;
-  return sum;
-}
-
 // Returns a report whose counters are the increases of all nodes together.
 NodeReport subtract_counters(const std::vector<NodeReport>& after,
                              const std::vector<NodeReport>& before) {
@@ -48,15 +35,14 @@ NodeReport subtract_counters(const std::vector<NodeReport>& after,
   return difference;
 }
 
-// Returns, by role, the time that each node did work. Nodes are named ROLE:INDEX.
+// Returns, by role, the time that each node did work.
 std::map<std::string, std::vector<Duration>> subtract_busy_times(
     const std::vector<NodeReport>& after, const std::vector<NodeReport>& before) {
   std::map<std::string, std::vector<Duration>> busy_times;
   for (const NodeReport& node : after) {
     const auto earlier = std::ranges::find(before, node.name, &NodeReport::name);
     if (earlier == before.end() || earlier->busy_time > node.busy_time) continue;
-    busy_times[node.name.substr(0, node.name.rfind(':'))].push_back(node.busy_time -
-                                                                    earlier->busy_time);
+    busy_times[get_role(node)].push_back(node.busy_time - earlier->busy_time);
   }
   return busy_times;
 }
@@ -65,7 +51,8 @@ std::map<std::string, std::vector<Duration>> subtract_busy_times(
 class Session {
  public:
   Session(const LoadedChain& chain, const TrafficModel& model, const BenchmarkOptions& options)
-      : options_(options),
+      : config_(chain.config),
+        options_(options),
         cluster_(std::in_place, chain, options.cluster),
         access_(cluster_->get_access()),
         generator_(model, access_, options.generator, [this] { check_processes(); }) {}
@@ -77,15 +64,14 @@ class Session {
         {options_.rates.empty() ? initial_rate : std::min(initial_rate, options_.rates.front()),
          std::min(kSettlingDuration, options_.duration)});
     for (const double& rate : options_.rates) {
-      measure_at_rate(rate, &rate == &options_.rates.back() ? options_.faults : FaultSchedule{},
-                      report);
+      measure_at_rate(rate, /*has_faults=*/&rate == &options_.rates.back(), report);
     }
     if (options_.rates.empty()) {
       report.highest_rate =
           search_rate(initial_rate, options_.duration,
                       [&](const TrialPlan& plan) { return run_search_trial(plan, report); });
       const double rate = report.measurement.plan.packets_per_second;
-      if (!options_.faults.empty()) measure_at_rate(kFaultLoad * rate, options_.faults, report);
+      if (!options_.faults.empty()) measure_at_rate(kFaultLoad * rate, /*has_faults=*/true, report);
     }
     report.totals = generator_.get_totals();
     report.flow_count = generator_.count_established_flows();
@@ -128,11 +114,20 @@ class Session {
     return holds;
   }
 
-  void measure_at_rate(double packets_per_second, const FaultSchedule& faults, Report& report) {
+  void measure_at_rate(double packets_per_second, bool has_faults, Report& report) {
     generator_.run_trial({packets_per_second, kWarmUpDuration});
-    FaultInjector injector(*cluster_, faults);
+    MemoryMonitor monitor(*cluster_, options_.duration);
+    FaultInjector injector(*cluster_, has_faults ? options_.faults : FaultSchedule{});
+    std::optional<RandomFaultInjector> random_injector;
+    if (has_faults && options_.is_soak) {
+      random_injector.emplace(*cluster_, config_, options_.cluster.random_seed, options_.duration);
+    }
     report.measurement = measure_trial({packets_per_second, options_.duration}, &injector);
+    report.measurement.memory_samples = monitor.finish();
     report.measurement.cluster.injected_fault_count = injector.get_injected_count();
+    if (!random_injector) return;
+    report.random_faults = random_injector->finish();
+    report.measurement.cluster.injected_fault_count = report.random_faults->faults.size();
   }
 
   Measurement measure_trial(const TrialPlan& plan, FaultInjector* injector) {
@@ -165,6 +160,7 @@ class Session {
     return cpu_seconds;
   }
 
+  const ChainConfig& config_;
   const BenchmarkOptions& options_;
   std::optional<LocalCluster> cluster_;
   ClusterAccess access_;

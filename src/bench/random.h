@@ -40,5 +40,6 @@ inline constexpr std::uint64_t kPopulationStream = 0;
 inline constexpr std::uint64_t kPayloadStream = 1;
 inline constexpr std::uint64_t kRuleStream = 2;
 inline constexpr std::uint64_t kFirstPartitionStream = 3;
+inline constexpr std::uint64_t kFaultStream = UINT64_MAX;
 
 }  // namespace chainkeeper::bench

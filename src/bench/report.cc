@@ -72,6 +72,77 @@ void add_whole_run(const LoadedChain& chain, const Report& report, Json& summary
       divide(observations.ids_inspected_byte_count, observations.ids_payload_byte_count);
 }
 
+double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+void add_memory(const std::vector<MemorySample>& samples, Json& summary) {
+  Json& memory = summary["memory"] = {{"flat", nullptr}, {"samples", Json::array()}};
+  for (const MemorySample& sample : samples) {
+    memory["samples"].push_back(
+        {{"at_seconds", to_seconds(sample.offset)}, {"bytes", sample.byte_counts}});
+  }
+  const std::map<std::string, MemoryTrend> trends = compute_memory_trends(samples);
+  if (trends.empty()) return;
+  memory["flat"] = std::ranges::all_of(trends, [](auto& entry) { return entry.second.is_flat; });
+  for (const auto& [name, trend] : trends) {
+    memory["trends"][name] = {{"early_bytes", trend.early_byte_count},
+                              {"late_bytes", trend.late_byte_count},
+                              {"flat", trend.is_flat}};
+  }
+}
+
+// A fault is charged with the packets that were due before the next one.
+void add_random_faults(const RandomFaultLog& log, const std::vector<LateSecond>& late_seconds,
+                       Json& summary) {
+  Json& soak = summary["soak"] = {{"max_repair_wait_seconds", to_seconds(log.max_repair_wait)},
+                                  {"kinds", Json::object()},
+                                  {"faults", Json::array()}};
+  for (auto fault = log.faults.begin(); fault != log.faults.end(); ++fault) {
+    const std::size_t end = fault + 1 == log.faults.end() ? SIZE_MAX : fault[1].offset / 1s;
+    LatePackets late;
+    for (std::size_t second = fault->offset / 1s; second < std::min(end, late_seconds.size());
+         ++second) {
+      for (const auto& [partition, packets] : late_seconds[second]) late.merge(packets);
+    }
+    const double milliseconds = 1000 * to_seconds(late.max_latency);
+    soak["faults"].push_back({{"at_seconds", to_seconds(fault->offset)},
+                              {"fault", format_fault(fault->drawn.fault)},
+                              {"duration_ms", fault->drawn.fault.duration / 1ms},
+                              {"longest_delay_ms", milliseconds}});
+    soak["kinds"][fault->drawn.kind].push_back(milliseconds);
+  }
+  for (Json& kind : soak["kinds"]) {
+    std::vector<double> delays = kind;
+    std::ranges::sort(delays);
+    kind = {{"count", delays.size()},
+            {"median_longest_delay_ms", delays[delays.size() / 2]},
+            {"longest_delay_ms", delays.back()}};
+  }
+}
+
+std::string format_memory(const Json& memory) {
+  if (memory.at("flat").is_null()) return "";
+  std::string text = fmt::format("  flat after the first {} s: {}\n", kMemoryWarmUpDuration / 1s,
+                                 memory.at("flat") == true ? "yes" : "no");
+  for (const auto& [name, trend] : memory.at("trends").items()) {
+    text += fmt::format(
+        "  {:<24}{:8.0f} MB, then {:.0f} MB{}\n", name, trend.at("early_bytes").get<double>() / 1e6,
+        trend.at("late_bytes").get<double>() / 1e6, trend.at("flat") == true ? "" : ": not flat");
+  }
+  return text;
+}
+
+std::string format_soak(const Json& soak) {
+  std::string text = fmt::format("soak        the longest wait for a repair was {:.1f} s\n",
+                                 soak.at("max_repair_wait_seconds").get<double>());
+  for (const auto& [name, kind] : soak.at("kinds").items()) {
+    text +=
+        fmt::format("  {:<22}{:4} times; longest delay: median {:.0f} ms, worst {:.0f} ms\n", name,
+                    kind.at("count").get<int>(), kind.at("median_longest_delay_ms").get<double>(),
+                    kind.at("longest_delay_ms").get<double>());
+  }
+  return text;
+}
+
 Json describe_cluster(const ChainConfig& config) {
   Json description{{"partitions", config.cluster.partition_count},
                    {"replicas", config.cluster.replica_count},
@@ -121,6 +192,18 @@ std::vector<std::string> check_expected_counts(const LoadedChain& chain, const R
   return errors;
 }
 
+std::vector<std::string> check_soak(const Report& report) {
+  std::vector<std::string> errors;
+  if (!report.random_faults) return errors;
+  if (report.random_faults->error) errors.push_back(*report.random_faults->error);
+  for (const auto& [name, trend] : compute_memory_trends(report.measurement.memory_samples)) {
+    if (trend.is_flat) continue;
+    errors.push_back(fmt::format("memory is not flat: {} grew from {} to {} bytes", name,
+                                 trend.early_byte_count, trend.late_byte_count));
+  }
+  return errors;
+}
+
 Json make_report_summary(const LoadedChain& chain, const TrafficOptions& traffic,
                          const Report& report) {
   const Measurement& measurement = report.measurement;
@@ -139,6 +222,10 @@ Json make_report_summary(const LoadedChain& chain, const TrafficOptions& traffic
     return summary;
   }
   summary["store_bytes_per_flow_and_replica"] = divide(report.state_byte_count, report.flow_count);
+  add_memory(measurement.memory_samples, summary);
+  if (report.random_faults) {
+    add_random_faults(*report.random_faults, measurement.result.late_seconds, summary);
+  }
   if (report.highest_rate) summary["highest_packets_per_second"] = *report.highest_rate;
   return summary;
 }
@@ -166,6 +253,10 @@ std::string format_report_summary(const Json& summary) {
   }
   text += fmt::format("memory      {:.0f} B per flow and replica\n",
                       get_number("/store_bytes_per_flow_and_replica"));
+  text += format_memory(summary.at("memory"));
+  if (summary.contains("soak")) text += format_soak(summary.at("soak"));
+  text += fmt::format("failovers   {:.0f} of instances, {:.0f} leader elections\n",
+                      get_number("/instance_failovers"), get_number("/leader_failovers"));
   text += fmt::format("limit       no loss and p99 <= 5 ms at {:.0f} packets/s: {}\n",
                       get_number("/offered_packets_per_second"),
                       summary.at("meets_limit") == true ? "met" : "not met");

@@ -7,7 +7,9 @@
 #include <string>
 #include <vector>
 
+#include "bench/memory_monitor.h"
 #include "bench/observations.h"
+#include "bench/random_faults.h"
 #include "bench/trial.h"
 
 namespace chainkeeper::bench {
@@ -27,6 +29,7 @@ struct Measurement {
   std::map<std::string, std::vector<Duration>> busy_times;
   std::uint64_t shared_operation_count = 0;
   std::uint64_t suppressed_operation_count = 0;
+  std::vector<MemorySample> memory_samples;
 };
 
 struct Report {
@@ -37,11 +40,15 @@ struct Report {
   std::uint64_t state_byte_count = 0;              // Of one replica of every group, at the end.
   std::optional<double> highest_rate;              // Set by a search that found one.
   std::optional<VerificationResult> verification;  // Absent for a run in one process.
+  std::optional<RandomFaultLog> random_faults;     // Of a soak test.
 };
 
 // Returns a message for each count that differs from what the traffic calls for in the built-in
 // chain: alerts for planted signatures, and drops over the throttled plan's limit.
 std::vector<std::string> check_expected_counts(const LoadedChain& chain, const Report& report);
+
+// Returns a message for each reason why a soak test fails although it is verified.
+std::vector<std::string> check_soak(const Report& report);
 
 // Returns the keys of a run's summary, for the timed part, and those of a benchmark.
 Json make_report_summary(const LoadedChain& chain, const TrafficOptions& traffic,

@@ -33,6 +33,7 @@ struct BenchFlags {
   std::string duration = "20s";
   bool prints_json = false;
   bool runs_in_process = false;
+  bool is_soak = false;
 
   std::optional<std::uint32_t> partition_count;
   std::optional<std::uint32_t> store_node_count;
@@ -100,6 +101,10 @@ LoadedChain load_bench_chain(const BenchFlags& flags, const bench::TrafficOption
 bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags,
                                                const std::vector<std::uint32_t>& cpus) {
   for (const double rate : flags.rates) check_range("--rate", rate, 1, 1e9);
+  if (flags.is_soak &&
+      (flags.rates.empty() || flags.runs_in_process || !flags.faults_path.empty())) {
+    throw InputError("--soak needs --rate, and excludes --faults and --in-process");
+  }
   check_range("--max-datagram", flags.sender.max_datagram_byte_count, 1, kMaxDatagramBytes);
   if (flags.sender.flush_interval < 1us || flags.sender.flush_interval > 100ms) {
     throw InputError("--flush-interval: expected 1us to 100ms");
@@ -113,6 +118,7 @@ bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags,
   bench::BenchmarkOptions options{
       .rates = flags.rates,
       .duration = parse_trial_duration(flags.duration),
+      .is_soak = flags.is_soak,
       .core_count = core_count,
       .generator = {.thread_count = thread_count, .sender = flags.sender},
       .cluster = {.log_directory = flags.log_directory,
@@ -178,9 +184,11 @@ int run_bench(const BenchFlags& flags, const FunctionRegistry& registry) {
   if (report.verification && report.verification->violation) {
     errors.insert(errors.begin(), *report.verification->violation);
   }
-  for (const std::string& error : errors) fmt::print(stderr, "error: {}\n", error);
   Json summary = bench::make_report_summary(chain, traffic, report);
-  if (!errors.empty()) summary.update({{"verified", false}, {"error", errors.front()}});
+  if (!errors.empty()) summary["verified"] = false;
+  std::ranges::move(bench::check_soak(report), std::back_inserter(errors));
+  if (!errors.empty()) summary["error"] = errors.front();
+  for (const std::string& error : errors) fmt::print(stderr, "error: {}\n", error);
   fmt::print(flags.prints_json ? stderr : stdout, "{}", bench::format_report_summary(summary));
   if (flags.prints_json) print_json(summary);
   return errors.empty() ? kExitSuccess : kExitFailure;
@@ -227,6 +235,8 @@ void add_bench_command(Command& program, const FunctionRegistry& registry) {
   command.add_option("--duration TIME", flags.duration, "Length of the timed part; default 20s");
   command.add_option("--faults FILE", flags.faults_path,
                      "Fault schedule; without --rate it runs at 70% of the highest rate");
+  command.add_flag("--soak", flags.is_soak,
+                   "Inject a random fault every few seconds, and fail unless memory stays flat");
   command.add_flag("--in-process", flags.runs_in_process,
                    "Run the functions in this process, with no replication or sockets");
   command.add_flag("--json", flags.prints_json, "Print the summary as one line of JSON");

@@ -105,6 +105,7 @@ NodeOptions complete_node_options(NodeOptions node, std::string_view role, const
     throw InputError("--stall-timeout and --edge-timeout must be above 0");
   }
   node.name = choose_node_name(node, role, id);
+  node.get_heap_byte_count = get_thread_heap_byte_count;
   if (node.failure_domain.empty()) {
     std::array<char, HOST_NAME_MAX + 1> host_name{};
     check_system_call(gethostname(host_name.data(), HOST_NAME_MAX), "gethostname");

@@ -41,6 +41,7 @@ NodeReport InstanceNode::make_report() const {
                     .min_report_interval = reports_.get_min_interval(),
                     .requested_function = options_.requested_function};
   report.busy_time = context_.transport.get_busy_time();
+  report.heap_byte_count = options_.node.get_heap_byte_count();
   context_.loader.fill_report(report);
   report.cached_partition_count =
       std::ranges::count_if(caches_, [](const auto& cache) { return cache.second.is_loaded(); });

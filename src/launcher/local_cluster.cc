@@ -90,7 +90,9 @@ std::vector<NodeReport> LocalCluster::collect_reports() {
   std::vector<NodeReport> reports;
   for (const auto& [id, report] : last_reports_) {
     reports.push_back(report);
-    if (!contains_node(responders, id)) reports.back().replicas.clear();
+    if (contains_node(responders, id)) continue;
+    reports.back().replicas.clear();
+    reports.back().heap_byte_count = 0;
   }
   return reports;
 }

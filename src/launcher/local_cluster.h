@@ -65,9 +65,13 @@ class LocalCluster {
   // Returns the CPU time so far of "store", "controller", "etcd" and each function's name,
   // including that of dead processes.
   std::map<std::string, double> get_cpu_seconds() const { return group_.get_cpu_seconds(); }
+  std::map<std::string, std::uint64_t> get_resident_byte_counts() const {
+    return group_.get_resident_byte_counts();
+  }
 
   // Asks every store node and instance for its report, without the controller. A process that is
-  // dead or does not answer contributes its last known report, without `replicas`.
+  // dead or does not answer contributes its last known report, without `replicas` and
+  // `heap_byte_count`.
   std::vector<NodeReport> collect_reports();
 
   // Describes each process that has exited although no fault killed it, with the end of its log.

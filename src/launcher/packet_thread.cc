@@ -157,4 +157,16 @@ void prefault_heap([[maybe_unused]] std::size_t byte_count) {
 #endif
 }
 
+std::uint64_t get_thread_heap_byte_count() {
+  std::uint64_t allocated_count = 0;
+  std::uint64_t freed_count = 0;
+#ifndef CHAINKEEPER_SANITIZE
+  std::size_t value_byte_count = sizeof(std::uint64_t);
+  mallctl("thread.allocated", &allocated_count, &value_byte_count, nullptr, 0);
+  mallctl("thread.deallocated", &freed_count, &value_byte_count, nullptr, 0);
+#endif
+  // A thread can free what another one allocated.
+  return allocated_count - std::min(allocated_count, freed_count);
+}
+
 }  // namespace chainkeeper

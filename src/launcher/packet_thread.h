@@ -22,4 +22,8 @@ void use_prefaulted_heap();
 // first touch stalls the other virtual CPUs too, so this is better done before traffic starts.
 void prefault_heap(std::size_t byte_count);
 
+// Returns the bytes that the calling thread has allocated and not freed, or 0 with a sanitizer.
+// Unlike the resident size, this shows a leak within the touched pages.
+std::uint64_t get_thread_heap_byte_count();
+
 }  // namespace chainkeeper

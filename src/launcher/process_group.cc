@@ -57,6 +57,13 @@ double read_cpu_seconds(pid_t pid) {
   return time.tv_sec + time.tv_nsec * 1e-9;
 }
 
+std::uint64_t read_resident_byte_count(pid_t pid) {
+  std::uint64_t mapped_page_count = 0;
+  std::uint64_t resident_page_count = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> mapped_page_count >> resident_page_count;
+  return resident_page_count * sysconf(_SC_PAGESIZE);
+}
+
 }  // namespace
 
 void write_file_atomically(const std::filesystem::path& path, std::string_view content) {
@@ -150,6 +157,15 @@ std::map<std::string, double> ProcessGroup::get_cpu_seconds() const {
         child.wait_status ? child.final_cpu_seconds : read_cpu_seconds(child.pid);
   }
   return seconds;
+}
+
+std::map<std::string, std::uint64_t> ProcessGroup::get_resident_byte_counts() const {
+  const std::scoped_lock lock(mutex_);
+  std::map<std::string, std::uint64_t> byte_counts;
+  for (const Child& child : children_) {
+    if (child.is_running()) byte_counts[child.role] += read_resident_byte_count(child.pid);
+  }
+  return byte_counts;
 }
 
 std::vector<std::string> ProcessGroup::get_crashes() const {

@@ -57,6 +57,8 @@ class ProcessGroup {
   void publish_list();
 
   std::map<std::string, double> get_cpu_seconds() const;
+  // By role, of the running processes.
+  std::map<std::string, std::uint64_t> get_resident_byte_counts() const;
 
   // Describes each process that exited without kill_process, with the end of its log.
   std::vector<std::string> get_crashes() const;

@@ -95,8 +95,9 @@ struct NodeReport {
   std::uint64_t cluster_id = 0;  // 0 until the node has joined a cluster.
   std::uint64_t routes_revision = 0;
   NodeCounters counters;
-  Duration min_report_interval{};  // From the last LimitReports.
-  Duration busy_time{};            // Transport::get_busy_time.
+  Duration min_report_interval{};     // From the last LimitReports.
+  Duration busy_time{};               // Transport::get_busy_time.
+  std::uint64_t heap_byte_count = 0;  // Allocated by the event loop, and not yet freed.
 
   // Only from a store node.
   std::uint64_t document_revision = 0;

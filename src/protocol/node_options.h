@@ -13,6 +13,7 @@ struct NodeOptions {
   std::string failure_domain;
   Timeouts timeouts;
   Duration report_interval = 200ms;
+  std::uint64_t (*get_heap_byte_count)() = [] { return std::uint64_t{0}; };
 };
 
 }  // namespace chainkeeper

@@ -20,6 +20,7 @@ NodeReport StoreNode::make_report() const {
                     .counters = store_.counters,
                     .min_report_interval = store_.reports.get_min_interval(),
                     .busy_time = store_.transport.get_busy_time(),
+                    .heap_byte_count = store_.options.node.get_heap_byte_count(),
                     .document_revision = document_.revision,
                     .stored_versions = store_.bundles.list_versions()};
   for (const auto& [group, replica] : replicas_) report.replicas.push_back(replica->make_report());
