@@ -85,7 +85,9 @@ class Session {
     check_processes();
     cluster_.reset();
     const std::array chains{&chain};
-    MonotonicTime print_time = get_monotonic_time();
+    const MonotonicTime start_time = get_monotonic_time();
+    const std::clock_t start_clock = std::clock();
+    MonotonicTime print_time = start_time;
     const auto print_progress = [&](std::uint64_t record_count) {
       if (get_monotonic_time() - print_time < kProgressInterval) return;
       print_time = get_monotonic_time();
@@ -93,6 +95,9 @@ class Session {
     };
     report.verification = verify_history(access_.layout, chains, generator_.rewind_sources(),
                                          history, {options_.core_count, print_progress});
+    fmt::print(stderr, "The verification took {:.1f} s, and {:.1f} s of CPU time\n",
+               std::chrono::duration<double>(get_monotonic_time() - start_time).count(),
+               static_cast<double>(std::clock() - start_clock) / CLOCKS_PER_SEC);
     report.observations.add_history(chain, history);
   }
 

@@ -20,8 +20,8 @@ class Violation : public std::runtime_error {
 };
 
 // The stamped records of one partition and their received outcomes, in stamp order. Ticks change
-// no result, so they are left out. The verifier calls a source from one thread at a time, and reads
-// ahead of the outcomes that it checks.
+// no result, so they are left out. The verifier reads ahead of the outcomes that it checks, and may
+// do the two at once in two threads.
 class PartitionSource {
  public:
   virtual ~PartitionSource() = default;

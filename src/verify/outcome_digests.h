@@ -9,7 +9,8 @@ namespace chainkeeper {
 
 // The outcomes of one partition, as one digest for each run of kRunLength. It provides the checks
 // of a PartitionSource that regenerates its records. A digest covers every field of an Outcome.
-class OutcomeDigests {
+// It has its own cache line, because another thread regenerates the records meanwhile.
+class alignas(64) OutcomeDigests {
  public:
   static constexpr std::uint64_t kRunLength = 256;
 

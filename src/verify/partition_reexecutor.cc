@@ -6,7 +6,14 @@ namespace chainkeeper {
 namespace {
 
 // A batch fits the L2 cache.
-constexpr std::uint64_t kBatchRecordCount = 256;
+constexpr std::uint64_t kBatchRecordCount = 512;
+
+// The pages of different functions can share an allocation, and with it a reference count.
+Snapshot copy_pages(const Snapshot& snapshot) {
+  Snapshot copy = snapshot;
+  for (SnapshotPiece& piece : copy) piece.bytes = SharedBytes::copy_from(piece.bytes.get_view());
+  return copy;
+}
 
 }  // namespace
 
@@ -18,18 +25,21 @@ PartitionReexecutor::PartitionReexecutor(ReexecutionContext& context, std::uint3
       shards_(shards),
       final_snapshot_(context.get_final_snapshot(GroupId::for_partition(partition))),
       final_summary_(read_summary<PartitionSummary>(final_snapshot_)),
+      config_version_(context.layout.initial_config_version),
+      processed_batches_(shards.size()),
       event_checker_(context.layout, context.history.partitions[partition].events),
-      config_version_(context.layout.initial_config_version) {
+      inputs_(get_stage_count(shards.size())) {
   const Snapshot* initial = context.find_initial_snapshot(GroupId::for_partition(partition));
   if (initial != nullptr) {
     const auto summary = read_summary<PartitionSummary>(*initial);
     position_ = {summary.next_sequence, summary.time};
     config_version_ = summary.config_version;
   }
+  const Snapshot initial_pages = initial != nullptr ? copy_pages(*initial) : Snapshot{};
   for (std::size_t function = 0; function < shards.size(); ++function) {
     executors_.push_back(make_function_executor(context.chains, config_version_, partition,
                                                 function, context.layout.random_seed));
-    if (initial != nullptr) load_pages(*initial, function, executors_.back()->get_tables());
+    if (initial != nullptr) load_pages(initial_pages, function, executors_.back()->get_tables());
   }
 
   const PartitionEvents& log = context.history.partitions[partition];
@@ -46,53 +56,91 @@ PartitionReexecutor::PartitionReexecutor(ReexecutionContext& context, std::uint3
   std::ranges::sort(boundaries_);
 }
 
-bool PartitionReexecutor::advance() {
-  const bool has_new_batch = read_batch();
-  run_steps();
-  while (!batches_.empty() && batches_.front()->next_step == get_step_count() &&
-         batches_.front()->pending_request_counts[to_index(Phase::kComplete)] == 0) {
-    check_outcomes(*batches_.front());
-    record_byte_count_ -= batches_.front()->records.size();
-    if (free_batches_.size() < context_.pipeline_depth)
-      free_batches_.push_back(std::move(batches_.front()));
-    batches_.pop_front();
-    if (batches_.empty() && boundaries_.empty()) {
-      source_.check_end();
-      event_checker_.check_end();
-    }
-  }
-  return has_new_batch || (!boundaries_.empty() && !is_pipeline_full());
+PartitionReexecutor::Progress PartitionReexecutor::advance_stage(std::size_t stage) {
+  if (stage == 0) return advance_reading();
+  return stage == get_check_stage() ? advance_checking() : advance_function(stage - 1);
 }
 
 bool PartitionReexecutor::extend_pipeline() {
   // Geometric growth keeps the number of stalls small.
-  extra_batch_count_ = batches_.size() / 2 + 1;
+  extra_batch_count_ = batch_count_ / 2 + 1;
   return !boundaries_.empty();
 }
 
-bool PartitionReexecutor::awaits_results(std::size_t function_index) const {
-  return std::ranges::any_of(batches_, [&](const auto& batch) {
-    return batch->next_step == kPhaseCount * function_index + 1;
-  });
+PartitionReexecutor::Progress PartitionReexecutor::advance_reading() {
+  if (boundaries_.empty()) return {};
+  if (is_pipeline_full()) {
+    if (extra_batch_count_ == 0) return {};
+    --extra_batch_count_;
+  }
+  std::unique_ptr<Batch> batch = has_input(0) ? take_input(0) : std::make_unique<Batch>();
+  read_batch(*batch);
+  ++batch_count_;
+  record_byte_count_ += batch->records.size();
+  add_input(1, std::move(batch));
+  return {.has_output = true, .has_more_work = true};
+}
+
+PartitionReexecutor::Progress PartitionReexecutor::advance_function(std::size_t function_index) {
+  const std::size_t stage = function_index + 1;
+  BatchQueue& processed = processed_batches_[function_index];
+  const auto has_results = [&] { return is_answered(processed, Phase::kProcess); };
+  if (!has_results() && has_input(stage)) {
+    run_phase(*processed.emplace_back(take_input(stage)), function_index, Phase::kProcess);
+  }
+  const bool has_output = has_results();
+  if (has_output) {
+    run_phase(*processed.front(), function_index, Phase::kComplete);
+    add_input(stage + 1, std::move(processed.front()));
+    processed.pop_front();
+  }
+  return {has_output, has_results() || has_input(stage)};
+}
+
+PartitionReexecutor::Progress PartitionReexecutor::advance_checking() {
+  while (has_input(get_check_stage())) completed_batches_.push_back(take_input(get_check_stage()));
+  if (!is_answered(completed_batches_, Phase::kComplete)) return {};
+  std::unique_ptr<Batch> batch = std::move(completed_batches_.front());
+  completed_batches_.pop_front();
+  check_outcomes(*batch);
+  record_byte_count_ -= batch->records.size();
+  --batch_count_;
+  if (!is_pipeline_full()) add_input(0, std::move(batch));
+  return {.has_output = true, .has_more_work = !completed_batches_.empty()};
+}
+
+// Returns whether the shards have executed the operations of the first batch in `phase`.
+bool PartitionReexecutor::is_answered(const BatchQueue& batches, Phase phase) {
+  return !batches.empty() && batches.front()->pending_request_counts[to_index(phase)] == 0;
+}
+
+bool PartitionReexecutor::has_input(std::size_t stage) {
+  const std::lock_guard lock(input_mutex_);
+  return !inputs_[stage].empty();
+}
+
+std::unique_ptr<PartitionReexecutor::Batch> PartitionReexecutor::take_input(std::size_t stage) {
+  const std::lock_guard lock(input_mutex_);
+  std::unique_ptr<Batch> batch = std::move(inputs_[stage].front());
+  inputs_[stage].pop_front();
+  return batch;
+}
+
+// The free batch that was used last is the most likely to be in a cache.
+void PartitionReexecutor::add_input(std::size_t stage, std::unique_ptr<Batch> batch) {
+  const std::lock_guard lock(input_mutex_);
+  inputs_[stage].insert(stage == 0 ? inputs_[stage].begin() : inputs_[stage].end(),
+                        std::move(batch));
 }
 
 bool PartitionReexecutor::is_pipeline_full() const {
   // The second bound is for captures of offloaded segments, which reach 64 kB.
   constexpr std::size_t kUsualPacketBytes = 1500;
-  return batches_.size() >= context_.pipeline_depth ||
-         record_byte_count_ >= context_.pipeline_depth * kBatchRecordCount * kUsualPacketBytes;
+  return batch_count_ * kBatchRecordCount >= context_.pipeline_record_count ||
+         record_byte_count_ >= context_.pipeline_record_count * kUsualPacketBytes;
 }
 
-bool PartitionReexecutor::read_batch() {
-  if (boundaries_.empty()) return false;
-  if (is_pipeline_full()) {
-    if (extra_batch_count_ == 0) return false;
-    --extra_batch_count_;
-  }
-  if (free_batches_.empty()) free_batches_.push_back(std::make_unique<Batch>());
-  Batch& batch = *batches_.emplace_back(std::move(free_batches_.back()));
-  free_batches_.pop_back();
-
+void PartitionReexecutor::read_batch(Batch& batch) {
   batch.first_sequence = position_.next_sequence;
   batch.records.clear();
   batch.precedes_snapshot = !has_read_snapshot_batch_;
@@ -109,14 +157,12 @@ bool PartitionReexecutor::read_batch() {
   }
   if (batch.ends_at_snapshot) check_end_of_records();
   has_read_snapshot_batch_ |= batch.ends_at_snapshot;
+  batch.is_last = boundaries_.empty();
 
-  record_byte_count_ += batch.records.size();
   batch.parsed.parse_records(batch.records.get_view(), batch.first_sequence, position_.time);
   batch.parser_actions.clear();
   batch.parsed.write_parser_actions(batch.parser_actions);
   batch.outputs.resize(executors_.size());
-  batch.next_step = 0;
-  return true;
 }
 
 void PartitionReexecutor::read_records(Batch& batch) {
@@ -156,26 +202,11 @@ void PartitionReexecutor::check_end_of_records() {
   }
 }
 
-void PartitionReexecutor::run_steps() {
-  // A batch takes a step only after the batch before it has taken that step.
-  std::size_t step_limit = get_step_count();
-  for (const auto& batch : batches_) {
-    while (batch->next_step < step_limit &&
-           batch->pending_request_counts[to_index(Phase::kProcess)] == 0) {
-      run_step(*batch);
-    }
-    step_limit = batch->next_step;
-  }
-}
-
-void PartitionReexecutor::run_step(Batch& batch) {
-  const std::size_t function = batch.next_step / kPhaseCount;
-  const Phase phase = kPhases[batch.next_step % kPhaseCount];
-  ++batch.next_step;
-  FunctionOutput& output = batch.outputs[function];
+void PartitionReexecutor::run_phase(Batch& batch, std::size_t function_index, Phase phase) {
+  FunctionOutput& output = batch.outputs[function_index];
   if (phase == Phase::kProcess) {
-    executors_[function]->process_batch(batch.parsed, output);
-    batch.results.resize(std::max(batch.results.size(), shards_[function].size()));
+    executors_[function_index]->process_batch(batch.parsed, output);
+    batch.results.resize(std::max(batch.results.size(), shards_[function_index].size()));
     for (ByteWriter& results : batch.results) results.clear();
   } else {
     std::vector<ByteView> results;
@@ -183,11 +214,11 @@ void PartitionReexecutor::run_step(Batch& batch) {
     for (const ByteWriter& shard_results : batch.results) {
       results.push_back(shard_results.get_view());
     }
-    executors_[function]->complete_batch(batch.parsed, results, output);
+    executors_[function_index]->complete_batch(batch.parsed, results, output);
     batch.parsed.apply_actions(output.get_action_list());
   }
-  if (batch.ends_at_snapshot) compare_state(function, phase);
-  submit_operations(batch, function, phase);
+  if (batch.ends_at_snapshot) compare_state(function_index, phase);
+  submit_operations(batch, function_index, phase);
 }
 
 void PartitionReexecutor::submit_operations(Batch& batch, std::size_t function_index, Phase phase) {
@@ -200,11 +231,12 @@ void PartitionReexecutor::submit_operations(Batch& batch, std::size_t function_i
         partition_, phase,
         {operations[shard].bytes.get_view(), operations[shard].count, batch.first_sequence,
          batch.precedes_snapshot, phase == Phase::kProcess ? &batch.results[shard] : nullptr,
-         &pending_count});
+         &pending_count, phase == Phase::kProcess ? function_index + 1 : get_check_stage()});
   }
 }
 
 void PartitionReexecutor::compare_state(std::size_t function_index, Phase phase) {
+  const std::lock_guard lock(state_mutex_);
   try {
     context_.check_tables(executors_[function_index]->get_tables(), phase, final_snapshot_,
                           function_index);
@@ -223,13 +255,16 @@ void PartitionReexecutor::check_outcomes(Batch& batch) {
   for (const FunctionOutput& output : batch.outputs) stages.push_back(output.get_action_list());
   std::uint64_t sequence = batch.first_sequence;
   visit_outcomes(batch.records, stages, sequence,
-                 [&](const Outcome& outcome) { source_.check_outcome(outcome); });
+                 [&source = source_](const Outcome& outcome) { source.check_outcome(outcome); });
   context_.record_count += sequence - batch.first_sequence;
   for (const FunctionOutput& output : batch.outputs) {
     if (output.events.empty()) continue;
     context_.event_count += event_checker_.check_events(output.events.get_view());
   }
   if (batch.ends_at_snapshot && state_violation_) throw Violation(*state_violation_);
+  if (!batch.is_last) return;
+  source_.check_end();
+  event_checker_.check_end();
 }
 
 }  // namespace chainkeeper

@@ -12,49 +12,69 @@ namespace chainkeeper {
 
 using ShardsByFunction = std::vector<std::vector<std::unique_ptr<ShardReexecutor>>>;
 
-// Re-executes one partition as a pipeline of batches. A shard's recorded order can make a batch
-// wait for operations of later batches, so each step of each function advances by itself.
-// One thread at a time may use it.
+// Re-executes one partition as a pipeline of batches. Stage 0 reads a batch, stage k + 1 runs both
+// phases of function k, and the last stage checks the outcomes and returns the batch to stage 0. A
+// shard's recorded order can make a batch wait for operations of later batches, so each phase
+// advances by itself. Different stages may run in different threads at once.
 class PartitionReexecutor {
  public:
+  struct Progress {
+    bool has_output = false;     // The next stage has new input.
+    bool has_more_work = false;  // Another call may make progress without a wake-up.
+  };
+
+  static std::size_t get_stage_count(std::size_t function_count) { return function_count + 2; }
+
   PartitionReexecutor(ReexecutionContext& context, std::uint32_t partition, PartitionSource& source,
                       const ShardsByFunction& shards);
 
-  // Advances each batch as far as the shards allow, and reads at most one new batch. Returns
-  // whether another call would make progress without a wake-up.
-  bool advance();
+  // Passes at most one batch through `stage`.
+  Progress advance_stage(std::size_t stage);
+
+  // The remaining methods require that no stage runs.
+
+  bool has_checked_all() const { return boundaries_.empty() && batch_count_ == 0; }
 
   // Lets the pipeline grow beyond its usual depth. Returns false if no batch is left to read.
   bool extend_pipeline();
 
   // Returns whether a batch is between the two phases of a function.
-  bool awaits_results(std::size_t function_index) const;
+  bool awaits_results(std::size_t function_index) const {
+    return !processed_batches_[function_index].empty();
+  }
 
  private:
-  // Step 2k is the process phase of function k, and step 2k + 1 its complete phase.
   struct Batch {
     ByteWriter records;
     ParsedBatch parsed;
     std::uint64_t first_sequence = 0;
     bool precedes_snapshot = false;
     bool ends_at_snapshot = false;
-    std::size_t next_step = 0;
+    bool is_last = false;
     ByteWriter parser_actions;
     std::vector<FunctionOutput> outputs;  // By function.
     std::vector<ByteWriter> results;      // By shard, for the current function.
     std::array<std::atomic<std::uint32_t>, kPhaseCount> pending_request_counts{};
   };
+  using BatchQueue = std::deque<std::unique_ptr<Batch>>;
+
+  Progress advance_reading();
+  Progress advance_function(std::size_t function_index);
+  Progress advance_checking();
+  static bool is_answered(const BatchQueue& batches, Phase phase);
+  std::unique_ptr<Batch> take_input(std::size_t stage);
+  void add_input(std::size_t stage, std::unique_ptr<Batch> batch);
+  bool has_input(std::size_t stage);
 
   bool is_pipeline_full() const;
-  bool read_batch();
+  void read_batch(Batch& batch);
   void read_records(Batch& batch);
   void check_end_of_records();
-  void run_steps();
-  void run_step(Batch& batch);
+  void run_phase(Batch& batch, std::size_t function_index, Phase phase);
   void submit_operations(Batch& batch, std::size_t function_index, Phase phase);
   void compare_state(std::size_t function_index, Phase phase);
   void check_outcomes(Batch& batch);
-  std::size_t get_step_count() const { return kPhaseCount * executors_.size(); }
+  std::size_t get_check_stage() const { return inputs_.size() - 1; }
 
   ReexecutionContext& context_;
   std::uint32_t partition_;
@@ -62,17 +82,27 @@ class PartitionReexecutor {
   const ShardsByFunction& shards_;
   const Snapshot& final_snapshot_;
   PartitionSummary final_summary_;
-  EventChecker event_checker_;
-  std::vector<std::unique_ptr<FunctionExecutor>> executors_;  // By function.
 
+  // Of stage 0.
   StampPosition position_;  // The end of the last batch that was read.
   ConfigVersion config_version_;
   std::deque<StampPosition> boundaries_;  // Where batches must end; empty once all are read.
   bool has_read_snapshot_batch_ = false;
   std::size_t extra_batch_count_ = 0;
-  std::deque<std::unique_ptr<Batch>> batches_;
-  std::size_t record_byte_count_ = 0;  // Of `batches_`.
-  std::vector<std::unique_ptr<Batch>> free_batches_;
+
+  // By function.
+  std::vector<std::unique_ptr<FunctionExecutor>> executors_;
+  std::vector<BatchQueue> processed_batches_;  // Between the two phases.
+
+  // Of the last stage.
+  BatchQueue completed_batches_;
+  EventChecker event_checker_;
+
+  std::atomic<std::size_t> batch_count_ = 0;        // Read and not yet checked.
+  std::atomic<std::size_t> record_byte_count_ = 0;  // Of those batches.
+  std::mutex input_mutex_;
+  std::vector<BatchQueue> inputs_;  // By stage. Stage 0 has the free batches.
+  std::mutex state_mutex_;          // Also guards the reference counts of `final_snapshot_`.
   std::optional<std::string> state_violation_;
 };
 

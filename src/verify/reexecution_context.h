@@ -16,9 +16,9 @@ struct ReexecutionContext {
   const ClusterLayout& layout;
   std::span<const LoadedChain* const> chains;
   const StoreHistory& history;
-  std::size_t pipeline_depth = 0;  // The batches that a partition may hold without a stall.
-  // Makes a partition run again. Safe in any thread.
-  std::function<void(std::uint32_t partition)> wake_partition;
+  std::size_t pipeline_record_count = 0;  // What a partition may hold without a stall.
+  // Makes a stage of a partition run again. Safe in any thread.
+  std::function<void(std::uint32_t partition, std::size_t stage)> wake_stage;
 
   std::atomic<std::uint64_t> record_count = 0;
   std::atomic<std::uint64_t> event_count = 0;

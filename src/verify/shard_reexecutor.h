@@ -18,8 +18,9 @@ struct OperationRequest {
   std::uint64_t first_sequence = 0;  // Of the batch.
   bool precedes_snapshot = false;    // The partition's final snapshot includes the batch.
   ByteWriter* results = nullptr;     // Null for the complete phase, which needs none.
-  // Decremented once all operations are executed. At zero the partition is woken.
+  // Decremented once all operations are executed. At zero `waiting_stage` is woken.
   std::atomic<std::uint32_t>* pending_request_count = nullptr;
+  std::size_t waiting_stage = 0;
 };
 
 // Executes the operations that re-execution issues to one shard, in the recorded order.

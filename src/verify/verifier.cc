@@ -12,30 +12,35 @@ namespace chainkeeper {
 namespace {
 
 // The recorded order has runs of operations from one partition. The other partitions can use their
-// threads meanwhile only by reading ahead, which costs memory: about 250 kB for each batch.
-std::size_t choose_pipeline_depth(std::size_t thread_count, std::size_t partition_count) {
-  constexpr std::size_t kMinDepth = 8;
-  constexpr std::size_t kTotalBatchCount = 2048;
-  return thread_count == 1 ? kMinDepth : std::max(kMinDepth, kTotalBatchCount / partition_count);
+// threads meanwhile only by reading ahead, which costs memory: about 1 kB for each record.
+std::size_t choose_pipeline_record_count(std::size_t thread_count, std::size_t partition_count) {
+  constexpr std::size_t kMinCount = 2048;
+  constexpr std::size_t kTotalCount = 524'288;
+  return thread_count == 1 ? kMinCount : std::max(kMinCount, kTotalCount / partition_count);
 }
 
-// Runs the partitions that can advance, on any number of threads. A shard runs in the thread that
-// submits operations to it.
+// Runs the stages of the partitions that can advance, on any number of threads. A shard runs in the
+// thread that submits operations to it.
 class Verifier {
  public:
   Verifier(ReexecutionContext& context, std::span<PartitionSource* const> sources,
            const VerifierOptions& options)
-      : context_(context), sources_(sources), options_(options), tasks_(sources.size()) {
-    context.wake_partition = [this](std::uint32_t partition) {
+      : context_(context),
+        sources_(sources),
+        options_(options),
+        stage_count_(PartitionReexecutor::get_stage_count(context.layout.functions.size())),
+        partitions_(sources.size()),
+        tasks_(sources.size() * stage_count_) {
+    context.wake_stage = [this](std::uint32_t partition, std::size_t stage) {
       const std::lock_guard lock(mutex_);
-      schedule_partition(partition);
+      if (schedule_stage(partition, stage)) condition_.notify_one();
     };
   }
 
   void run() {
     create_shards();
-    for (std::size_t partition = 0; partition < tasks_.size(); ++partition) {
-      schedule_partition(partition);
+    for (std::size_t partition = 0; partition < partitions_.size(); ++partition) {
+      schedule_stage(partition, 0);
     }
     {
       std::vector<std::jthread> threads;
@@ -48,8 +53,8 @@ class Verifier {
   }
 
  private:
+  // One stage of one partition.
   struct Task {
-    std::unique_ptr<PartitionReexecutor> reexecutor;
     bool is_running = false;
     bool is_scheduled = false;  // It is in the queue, or enters it when it stops running.
   };
@@ -80,12 +85,12 @@ class Verifier {
     }
   }
 
-  // Requires `mutex_` once threads run.
-  void schedule_partition(std::uint32_t partition) {
-    Task& task = tasks_[partition];
-    if (std::exchange(task.is_scheduled, true) || task.is_running) return;
-    queue_.push_back(partition);
-    condition_.notify_one();
+  // Returns whether the stage entered the queue. Requires `mutex_` once threads run.
+  bool schedule_stage(std::uint32_t partition, std::size_t stage, bool is_urgent = false) {
+    const std::size_t index = partition * stage_count_ + stage;
+    if (std::exchange(tasks_[index].is_scheduled, true) || tasks_[index].is_running) return false;
+    queue_.insert(is_urgent ? queue_.begin() : queue_.end(), index);
+    return true;
   }
 
   void run_worker() {
@@ -110,25 +115,32 @@ class Verifier {
   }
 
   void run_next_task(std::unique_lock<std::mutex>& lock) {
-    const std::uint32_t partition = queue_.front();
+    const std::uint32_t partition = queue_.front() / stage_count_;
+    const std::size_t stage = queue_.front() % stage_count_;
+    Task& task = tasks_[queue_.front()];
     queue_.pop_front();
-    Task& task = tasks_[partition];
-    task.is_scheduled = false;
-    task.is_running = true;
+    task = {.is_running = true};
     ++running_count_;
+    const bool has_other_tasks = !queue_.empty();
     lock.unlock();
-    bool has_more_work = false;
+    if (has_other_tasks) condition_.notify_one();
+    PartitionReexecutor::Progress progress;
     run_in_group(context_.layout, GroupId::for_partition(partition), [&] {
-      if (!task.reexecutor) {
-        task.reexecutor = std::make_unique<PartitionReexecutor>(context_, partition,
-                                                                *sources_[partition], shards_);
+      if (!partitions_[partition]) {
+        partitions_[partition] = std::make_unique<PartitionReexecutor>(
+            context_, partition, *sources_[partition], shards_);
       }
-      has_more_work = task.reexecutor->advance();
+      progress = partitions_[partition]->advance_stage(stage);
     });
     lock.lock();
     --running_count_;
-    task.is_running = false;
-    if (std::exchange(task.is_scheduled, false) || has_more_work) schedule_partition(partition);
+    if (std::exchange(task, {}).is_scheduled || progress.has_more_work) {
+      schedule_stage(partition, stage);
+    }
+    // This thread has the batch in its cache, so it continues with the next stage.
+    if (progress.has_output) {
+      schedule_stage(partition, (stage + 1) % stage_count_, /*is_urgent=*/true);
+    }
   }
 
   // Called when no partition can advance. Returns false if the verification is complete.
@@ -150,16 +162,19 @@ class Verifier {
     for (const auto& function_shards : shards_) {
       for (const auto& shard : function_shards) check_shard_end(*shard);
     }
+    CHECK_INVARIANT(std::ranges::all_of(partitions_, &PartitionReexecutor::has_checked_all),
+                    "the verifier stopped with unchecked batches after {} records",
+                    context_.record_count.load());
     return false;
   }
 
   void extend_awaited_partition(const ShardReexecutor& shard) {
     const ShardOrder::Cursor* entry = shard.find_awaited_entry();
     if (entry == nullptr) return;
-    PartitionReexecutor& partition = *tasks_[entry->partition].reexecutor;
+    PartitionReexecutor& partition = *partitions_[entry->partition];
     const bool awaits_other_shard = entry->get_entry().phase == Phase::kComplete &&
                                     partition.awaits_results(shard.get_group().function_index);
-    if (!awaits_other_shard && partition.extend_pipeline()) schedule_partition(entry->partition);
+    if (!awaits_other_shard && partition.extend_pipeline()) schedule_stage(entry->partition, 0);
   }
 
   void check_shard_end(const ShardReexecutor& shard) const {
@@ -169,12 +184,14 @@ class Verifier {
   ReexecutionContext& context_;
   std::span<PartitionSource* const> sources_;
   const VerifierOptions& options_;
+  std::size_t stage_count_;
   ShardsByFunction shards_;
+  std::vector<std::unique_ptr<PartitionReexecutor>> partitions_;
 
   std::mutex mutex_;  // Guards the rest. It is taken after a shard's mutex.
   std::condition_variable condition_;
-  std::vector<Task> tasks_;  // By partition.
-  std::deque<std::uint32_t> queue_;
+  std::vector<Task> tasks_;  // By partition, then stage.
+  std::deque<std::size_t> queue_;
   std::size_t running_count_ = 0;
   bool is_finished_ = false;
   std::exception_ptr error_;
@@ -190,8 +207,9 @@ VerificationResult verify_history(const ClusterLayout& layout,
                       history.partitions.size() == layout.partition_count,
                   "{} chains, {} sources and {} event logs for {} partitions", chains.size(),
                   sources.size(), history.partitions.size(), layout.partition_count);
-  ReexecutionContext context{layout, chains, history,
-                             choose_pipeline_depth(options.thread_count, layout.partition_count)};
+  ReexecutionContext context{
+      layout, chains, history,
+      choose_pipeline_record_count(options.thread_count, layout.partition_count)};
   std::optional<std::string> violation;
   try {
     Verifier(context, sources, options).run();
