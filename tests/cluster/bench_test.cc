@@ -33,6 +33,20 @@ TEST_F(BenchTest, VerifiesARunInWhichAnInstanceAndAStoreNodeDie) {
   EXPECT_GT(summary["drops"]["rate_limiter"]["over_subscriber_rate"], 0);
 }
 
+TEST_F(BenchTest, SoakInjectsRandomFaultsAndSamplesTheMemory) {
+  const Json summary =
+      run_bench({"--soak", "--rate", "2000", "--duration", "12s", "--seed", "101"});
+
+  EXPECT_GE(summary["faults_injected"], 1);
+  EXPECT_EQ(summary["soak"]["faults"].size(), summary["faults_injected"]);
+  EXPECT_EQ(summary["soak"]["kinds"]["restart store"]["count"], 1);
+  EXPECT_GT(summary["leader_failovers"], 0);
+  EXPECT_TRUE(summary["memory"]["flat"].is_null());
+  const Json& bytes = summary["memory"]["samples"].at(0)["bytes"];
+  EXPECT_GT(bytes["tables"], 0);
+  EXPECT_GT(bytes["resident/store"], bytes["tables"]);
+}
+
 TEST_F(BenchTest, DoesNotCountAMoveThatNoControllerAccepted) {
   const std::string faults = write_file("faults.toml", R"(
       fault = [{at = 0.1, action = "kill", target = "controller"},
