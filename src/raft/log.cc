@@ -44,6 +44,11 @@ void RaftLog::append(RaftEntry entry) {
   slots_.push_back({std::move(entry), end_offset});
 }
 
+void RaftLog::replace_data(LogIndex index, SharedBytes data) {
+  if (index > compacted_index_)
+    slots_.at(index - compacted_index_ - 1).entry.data = std::move(data);
+}
+
 void RaftLog::compact(LogIndex index) {
   if (index <= compacted_index_) return;
   compacted_term_ = get_term(index);

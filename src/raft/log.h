@@ -36,6 +36,9 @@ class RaftLog {
   // Throws DecodeError, and appends nothing, if `entry` holds a malformed membership.
   void append(RaftEntry entry);
 
+  // Does nothing if `index` is compacted. Offsets keep counting the original size.
+  void replace_data(LogIndex index, SharedBytes data);
+
   // Discards the entries up to and including `index`, which is at most the last index.
   void compact(LogIndex index);
 

@@ -11,6 +11,8 @@ namespace chainkeeper {
 using LogIndex = std::uint64_t;
 using Term = std::uint64_t;
 
+inline constexpr LogIndex kMaxLogIndex = UINT64_MAX;
+
 inline bool contains_node(const std::vector<NodeId>& nodes, const NodeId& node) {
   return std::ranges::find(nodes, node) != nodes.end();
 }

@@ -174,7 +174,10 @@ void Raft::send_acknowledgement() {
 void Raft::apply_committed_entries() {
   while (applied_index_ < commit_index_) {
     const RaftEntry& entry = log_.get_entry(++applied_index_);
-    if (entry.kind == RaftEntryKind::kCommand) host_.apply_entry(applied_index_, entry.data);
+    if (entry.kind != RaftEntryKind::kCommand) continue;
+    if (auto replacement = host_.apply_entry(applied_index_, entry.data)) {
+      log_.replace_data(replacement->index, std::move(replacement->data));
+    }
   }
 }
 

@@ -38,6 +38,20 @@ struct RaftOptions {
   Duration vote_timeout = 40ms;            // The time allowed for one candidate to win.
   Duration quorum_loss_timeout = 20ms;     // A leader without a live quorum then steps down.
   Duration transfer_timeout = 100ms;
+
+  // Followers that the quorum does not need get entries at this interval, or a longer one on a slow
+  // network. With 0 every follower gets each entry at once.
+  Duration min_deferral_interval{};
+  // They get all entries at once while another follower's response takes longer than this, and than
+  // a few round trips.
+  Duration min_hedge_delay = 600us;
+};
+
+// Shorter data for an applied entry. It must give the same state once the entry that caused the
+// replacement is applied. That entry is committed, so every later leader has it.
+struct EntryReplacement {
+  LogIndex index = 0;
+  SharedBytes data;
 };
 
 // The functions of the host may call only the const functions of Raft.
@@ -50,7 +64,10 @@ class RaftHost {
 
   // Receives each committed proposal once, in index order, and only from Raft::poll. Raft's own
   // entries are omitted, so the indexes have gaps.
-  virtual void apply_entry(LogIndex index, const SharedBytes& data) = 0;
+  virtual std::optional<EntryReplacement> apply_entry(LogIndex index, const SharedBytes& data) = 0;
+
+  // Returns the first applied entry that the host still expects to replace, or any later index.
+  virtual LogIndex get_first_replaceable_index() const = 0;
 
   // The node-pair failure detector. A wrong answer costs only time. `peer` is never this node.
   virtual bool is_peer_alive(const NodeId& peer) const = 0;
@@ -130,6 +147,11 @@ class Raft {
   std::vector<NodeId> get_caught_up_voters() const;
 
  private:
+  struct SentEntry {
+    LogIndex index = 0;
+    MonotonicTime time;
+  };
+
   // What the leader knows about one other member.
   struct Follower {
     NodeId id;
@@ -143,11 +165,15 @@ class Raft {
     std::uint64_t observed_end_offset = 0;      // Of the log, when `paced_offset` was updated.
     MonotonicTime last_send_time;
     std::optional<MonotonicTime> last_offer_time;
-    int silent_interval_count = 0;  // Heartbeat intervals since the last response.
+    std::optional<SentEntry> sample;          // Unacknowledged.
+    std::optional<Duration> round_trip_time;  // Smoothed.
+    int silent_interval_count = 0;            // Heartbeat intervals since the last response.
     bool is_alive = true;
     bool is_probe_due = true;
     bool needs_snapshot = false;
     bool is_offer_due = false;
+    bool is_deferred = false;
+    bool is_late = false;  // While others may be deferred.
   };
 
   struct Transfer {
@@ -158,7 +184,13 @@ class Raft {
 
   struct Leadership {
     LogIndex no_op_index = 0;
+    // Ordered by identifier, cyclically from the leader's. The first ones are not deferred, so each
+    // node of a replica set is that follower for one other node's groups.
     std::vector<Follower> followers;
+    LogIndex deferred_index = 0;  // The last entry that deferred followers may get.
+    LogIndex interval_index = 0;  // The last index at the start of the heartbeat interval.
+    LogIndex expired_index = 0;   // That of the interval before.
+    MonotonicTime next_deferred_time;
     std::vector<NodeId> target_voters;  // Empty if there is no target.
     std::optional<Transfer> transfer;
     MonotonicTime next_handover_time;
@@ -218,6 +250,12 @@ class Raft {
   MonotonicTime get_probe_time(const Follower& follower) const;
   void send_append(Follower& follower, MonotonicTime now);
   void offer_snapshot(Follower& follower, MonotonicTime now);
+
+  // deferral.cc
+  static void note_round_trip(Follower& follower, MonotonicTime now);
+  Duration get_shortest_round_trip() const;
+  MonotonicTime select_deferred_followers(MonotonicTime now);
+  void advance_deferred_index();
 
   // reconfiguration.cc
   bool is_caught_up(const NodeId& id) const;

@@ -35,6 +35,9 @@ void Raft::update_followers() {
     leadership_->followers.push_back({.id = member, .retained_index = log_.get_compacted_index()});
     rewind(leadership_->followers.back(), get_last_index());
   }
+  std::ranges::sort(leadership_->followers, {}, [&](const Follower& follower) {
+    return std::pair(follower.id < self_, follower.id);
+  });
 }
 
 const Raft::Follower* Raft::find_follower(const NodeId& id) const {
@@ -71,6 +74,7 @@ void Raft::handle(const NodeId& from, const AppendResponse& response, MonotonicT
   if (response.epoch != follower->epoch || response.match_index > get_last_index()) return;
   if (response.status == AppendStatus::kAccepted) {
     handle_acceptance(*follower, response.match_index);
+    note_round_trip(*follower, now);
   } else {
     handle_rejection(*follower, response);
   }
@@ -106,7 +110,10 @@ void Raft::handle_rejection(Follower& follower, const AppendResponse& response) 
 // Silence is counted in intervals that this replica observed, so its own stall counts as one.
 void Raft::check_quorum(MonotonicTime now) {
   const bool has_interval_ended = now >= leadership_->next_interval_time;
-  if (has_interval_ended) leadership_->next_interval_time = now + options_.heartbeat_interval;
+  if (has_interval_ended) {
+    leadership_->next_interval_time = now + options_.heartbeat_interval;
+    leadership_->expired_index = std::exchange(leadership_->interval_index, get_last_index());
+  }
   const auto max_interval_count = options_.election_timeout / options_.heartbeat_interval;
   for (Follower& follower : leadership_->followers) {
     const bool was_alive = std::exchange(follower.is_alive, host_.is_peer_alive(follower.id));
@@ -154,6 +161,7 @@ MonotonicTime Raft::poll_leader(MonotonicTime now) {
   // A single voter commits a new membership entry in the next poll, without any message.
   MonotonicTime deadline =
       get_last_index() > previous_last_index ? now : leadership_->next_interval_time;
+  deadline = std::min(deadline, select_deferred_followers(now));
   for (Follower& follower : leadership_->followers) {
     deadline = std::min(deadline, replicate(follower, now));
   }
@@ -183,8 +191,8 @@ MonotonicTime Raft::replicate(Follower& follower, MonotonicTime now) {
 void Raft::pace_catch_up(Follower& follower) {
   const auto is_current = [&](const NodeId& id) {
     const Follower* other = find_follower(id);
-    return id == self_ ||
-           (other->is_alive && !other->needs_snapshot && other->sent_index >= commit_index_);
+    return id == self_ || (other->is_alive && !other->needs_snapshot &&
+                           other->sent_index >= commit_index_ && !other->is_late);
   };
   if (follower.sent_index >= commit_index_ || !follower.is_alive || follower.needs_snapshot ||
       !get_membership().has_quorum(is_current)) {
@@ -200,7 +208,8 @@ void Raft::pace_catch_up(Follower& follower) {
 }
 
 bool Raft::can_send_entry(const Follower& follower) const {
-  if (follower.sent_index >= get_last_index() || !follower.is_alive || follower.needs_snapshot) {
+  const LogIndex last_index = follower.is_deferred ? leadership_->deferred_index : get_last_index();
+  if (follower.sent_index >= last_index || !follower.is_alive || follower.needs_snapshot) {
     return false;
   }
   const std::uint64_t sent_offset = log_.get_end_offset(follower.sent_index);
@@ -235,6 +244,7 @@ void Raft::send_append(Follower& follower, MonotonicTime now) {
          (request.entries.empty() || log_.get_end_offset(follower.sent_index + 1) <= max_offset)) {
     request.entries.push_back(log_.get_entry(++follower.sent_index));
   }
+  if (!follower.sample && !request.entries.empty()) follower.sample = {follower.sent_index, now};
   follower.sent_commit_index = std::min(commit_index_, follower.sent_index);
   follower.last_send_time = now;
   follower.is_probe_due = false;

@@ -92,6 +92,7 @@ Dispatcher::InFlightBatch& Dispatcher::get_in_flight_batch(BatchIndex batch) {
     return in_flight_batches_[batch - in_flight_batches_.front().commit.batch];
   }
   const StampedBatch& stamped = context_.state.get_pending_batch(batch);
+  CHECK_INVARIANT(!stamped.stamp.has_lost_records(), "batch {} has no records", batch);
   ParsedBatch& parsed = context_.store.scratch_batch;
   parsed.parse_records(stamped.stamp.records.get_view(), stamped.start.next_sequence,
                        stamped.stamp.end_time);

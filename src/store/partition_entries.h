@@ -23,7 +23,11 @@ struct StampEntry {
   std::uint32_t sequence_count = 0;  // The records that are not ticks.
   Time end_time;
   ConfigVersion reloaded_version{};  // Of the last reload record; zero if there is none.
+  std::uint32_t record_byte_count = 0;
+  // Removed from the log once the batch is committed, so a deferred follower never receives them.
   SharedBytes records;
+
+  bool has_lost_records() const { return records.size() < record_byte_count; }
 };
 
 // The results of the whole chain for the batch after the checkpoint.

@@ -13,11 +13,7 @@ constexpr std::size_t kMaxChunkBytes = std::size_t{256} << 10U;
 }  // namespace
 
 PartitionLeader::PartitionLeader(LeaderContext context)
-    : context_(std::move(context)), edges_(context_), dispatcher_(std::in_place, context_) {
-  if (context_.generation > context_.state.get_generation()) {
-    context_.propose(RecoveryEntry{context_.partition, context_.generation});
-  }
-}
+    : context_(std::move(context)), edges_(context_), dispatcher_(std::in_place, context_) {}
 
 void PartitionLeader::handle_read_events(const NodeId& from, const ReadEvents& request) {
   const EventLog& log = context_.state.get_event_log();

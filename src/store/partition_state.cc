@@ -38,12 +38,24 @@ PartitionSummary PartitionState::get_stamped() const {
   return core_.pending_batches.empty() ? checkpoint_ : core_.pending_batches.back().get_end();
 }
 
-void PartitionState::apply_entry(const SharedBytes& entry) {
+std::optional<EntryReplacement> PartitionState::apply_entry(LogIndex index,
+                                                            const SharedBytes& entry) {
   auto decoded = decode_from_bytes<PartitionEntry>(entry);
-  std::visit([this](auto& alternative) { this->apply(alternative); }, decoded);
+  std::optional<EntryReplacement> replacement;
+  const auto apply_alternative = [&]<typename Entry>(Entry& alternative) {
+    if constexpr (std::is_same_v<Entry, StampEntry>) {
+      apply_stamp(index, alternative);
+    } else if constexpr (std::is_same_v<Entry, CommitEntry>) {
+      replacement = apply_commit(alternative);
+    } else {
+      apply(alternative);
+    }
+  };
+  std::visit(apply_alternative, decoded);
+  return replacement;
 }
 
-void PartitionState::apply(StampEntry& entry) {
+void PartitionState::apply_stamp(LogIndex index, StampEntry& entry) {
   const PartitionSummary start = get_stamped();
   CHECK_INVARIANT(entry.end_time >= start.time, "batch {} goes back in time", start.batch + 1);
   if (!core_.is_recovery_reported) report_recovery(start.next_sequence, entry.end_time);
@@ -64,12 +76,11 @@ void PartitionState::apply(StampEntry& entry) {
   if (entry.reloaded_version != ConfigVersion{}) {
     core_.reload_end_sequence = start.next_sequence + entry.sequence_count;
   }
-  const std::uint64_t byte_count = entry.records.size() + kBatchOverheadBytes;
-  core_.stamped_byte_count += byte_count;
-  core_.pending_batches.push_back({start, byte_count, std::move(entry)});
+  core_.pending_batches.push_back({start, index, std::move(entry)});
+  core_.stamped_byte_count += core_.pending_batches.back().get_window_byte_count();
 }
 
-void PartitionState::apply(CommitEntry& entry) {
+EntryReplacement PartitionState::apply_commit(CommitEntry& entry) {
   CHECK_INVARIANT(entry.batch == checkpoint_.batch + 1 && !core_.pending_batches.empty(),
                   "commit entry is for batch {}, the checkpoint is {}", entry.batch,
                   checkpoint_.batch);
@@ -78,15 +89,17 @@ void PartitionState::apply(CommitEntry& entry) {
   checkpoint_ = batch.get_end();
   apply_results(entry);
   retain_deltas(entry);
+  batch.stamp.records = {};
+  EntryReplacement replacement{batch.log_index, encode_to_bytes(PartitionEntry{batch.stamp})};
 
   const auto session = core_.sessions.find(batch.stamp.edge);
   if (session == core_.sessions.end() || batch.get_edge_end() <= session->second.acknowledged) {
     free_batch(batch);
-    return;
+  } else {
+    batch.commit = std::move(entry);
+    session->second.batches.push_back(std::move(batch));
   }
-  batch.stamp.records = {};
-  batch.commit = std::move(entry);
-  session->second.batches.push_back(std::move(batch));
+  return replacement;
 }
 
 void PartitionState::apply(const AcknowledgeEntry& entry) {
@@ -104,6 +117,18 @@ void PartitionState::apply(const AcknowledgeEntry& entry) {
 void PartitionState::apply(const RecoveryEntry& entry) {
   core_.recovery = entry;
   core_.is_recovery_reported = false;
+  discard_incomplete_batches();
+}
+
+// The survivor was sent these stamps without their records, and the commit entries are lost. It
+// continues as if it had not received them.
+void PartitionState::discard_incomplete_batches() {
+  std::deque<StampedBatch>& batches = core_.pending_batches;
+  const auto first = std::ranges::find_if(
+      batches, [](const StampedBatch& batch) { return batch.stamp.has_lost_records(); });
+  std::for_each(first, batches.end(), [&](const StampedBatch& batch) { free_batch(batch); });
+  batches.erase(first, batches.end());
+  core_.reload_end_sequence = std::min(core_.reload_end_sequence, get_stamped().next_sequence);
 }
 
 void PartitionState::apply(const ShardRecoveryEntry& entry) {
@@ -169,7 +194,7 @@ void PartitionState::evict_idle_session() {
 }
 
 void PartitionState::free_batch(const StampedBatch& batch) {
-  core_.freed_byte_count += batch.window_byte_count;
+  core_.freed_byte_count += batch.get_window_byte_count();
 }
 
 // The large buffers travel as pieces of their own, by reference.

@@ -18,13 +18,16 @@ inline constexpr std::size_t kBatchOverheadBytes = 1024;
 
 struct StampedBatch {
   PartitionSummary start;  // The partition's position before this batch.
-  std::uint64_t window_byte_count = 0;
-  StampEntry stamp;    // Has no records once the batch is committed.
-  CommitEntry commit;  // Set once the batch is committed.
+  LogIndex log_index = 0;  // Of the stamp entry.
+  StampEntry stamp;        // Has no records once the batch is committed.
+  CommitEntry commit;      // Set once the batch is committed.
 
   BatchIndex get_index() const { return start.batch + 1; }
   EdgeSequence get_edge_end() const { return stamp.first_edge_sequence + stamp.record_count; }
   PartitionSummary get_end() const;
+  std::uint64_t get_window_byte_count() const {
+    return stamp.record_byte_count + kBatchOverheadBytes;
+  }
 };
 
 struct EdgeSession {
@@ -47,7 +50,10 @@ class PartitionState final : public StateMachine {
  public:
   PartitionState(std::size_t function_count, ConfigVersion config_version);
 
-  void apply_entry(const SharedBytes& entry) override;
+  std::optional<EntryReplacement> apply_entry(LogIndex index, const SharedBytes& entry) override;
+  LogIndex get_first_replaceable_index() const override {
+    return core_.pending_batches.empty() ? kMaxLogIndex : core_.pending_batches.front().log_index;
+  }
   Time get_time() const override { return get_stamped().time; }
   PauseEpoch get_pause_epoch() const override { return core_.pause_epoch; }
   bool is_flushed() const override {
@@ -114,8 +120,8 @@ class PartitionState final : public StateMachine {
 
   static std::vector<SharedBytes*> list_buffers(Core& core);
 
-  void apply(StampEntry& entry);
-  void apply(CommitEntry& entry);
+  void apply_stamp(LogIndex index, StampEntry& entry);
+  EntryReplacement apply_commit(CommitEntry& entry);
   void apply(const AcknowledgeEntry& entry);
   void apply(const AcknowledgeEventsEntry& entry) { core_.event_log.acknowledge(entry.index); }
   void apply(AssignEntry& entry) { core_.assignment = std::move(entry.assignment); }
@@ -123,6 +129,7 @@ class PartitionState final : public StateMachine {
   void apply(const RecoveryEntry& entry);
   void apply(const ShardRecoveryEntry& entry);
 
+  void discard_incomplete_batches();
   void report_recovery(std::uint64_t next_sequence, Time time);
   void apply_results(const CommitEntry& entry);
   void count_drops(std::size_t stage, ActionList actions);

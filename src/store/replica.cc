@@ -8,6 +8,7 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kShardTickInterval = 250ms;
+constexpr Duration kDeferralInterval = 4ms;
 
 }  // namespace
 
@@ -16,7 +17,7 @@ Replica::Replica(StoreContext& store, const GroupId& group, Generation generatio
       group_(group),
       generation_(generation),
       raft_(
-          {}, store.transport.get_id(),
+          {.min_deferral_interval = kDeferralInterval}, store.transport.get_id(),
           mix_hash(store.transport.get_id().incarnation, group.function_index << 16U | group.index),
           *this) {}
 
@@ -120,15 +121,16 @@ void Replica::handle_disconnect(const NodeId& peer) {
 
 MonotonicTime Replica::poll() {
   MonotonicTime deadline = raft_.poll(store_.now);
-  update_role();
   const LogIndex last_index = raft_.get_last_index();
+  update_role();
   if (partition_leader_) {
     deadline = std::min(deadline, partition_leader_->poll());
     if (raft_.can_propose()) {
       for (SharedBytes& entry : partition_leader_->get_proposals()) raft_.propose(std::move(entry));
       partition_leader_->get_proposals().clear();
     }
-  } else if (raft_.can_propose() && store_.layout.clock_mode == ClockMode::kLive &&
+  } else if (!group_.is_partition() && raft_.can_propose() &&
+             store_.layout.clock_mode == ClockMode::kLive &&
              store_.now - last_shard_entry_time_ >= kShardTickInterval) {
     propose_shard_entry({}, std::nullopt);
   }
@@ -183,9 +185,10 @@ void Replica::send_raft_message(const NodeId& to, RaftMessage&& message) {
   store_.transport.send_message(to, RaftEnvelope{group_, generation_, std::move(message)});
 }
 
-void Replica::apply_entry(LogIndex /*index*/, const SharedBytes& data) {
-  state_->apply_entry(data);
+std::optional<EntryReplacement> Replica::apply_entry(LogIndex index, const SharedBytes& data) {
+  std::optional<EntryReplacement> replacement = state_->apply_entry(index, data);
   observe_time();
+  return replacement;
 }
 
 void Replica::offer_snapshot(const NodeId& to, Term leader_term, const SnapshotMetadata& metadata) {
@@ -236,7 +239,7 @@ void Replica::update_role() {
   }
   if (raft_.is_empty()) state_.reset();
   if (!raft_.is_leader() && !raft_.get_leader().is_empty()) previous_leader_ = raft_.get_leader();
-  if (is_leading() || !raft_.is_ready_leader()) return;
+  if (is_leading() || !raft_.is_ready_leader() || !log_recovery()) return;
 
   leading_term_ = raft_.get_term();
   if (!previous_leader_.is_empty() && !is_peer_alive(previous_leader_)) {
@@ -253,6 +256,19 @@ void Replica::update_role() {
         LeaderContext{store_, static_cast<PartitionState&>(*state_), clock_, group_.index,
                       generation_, leading_term_});
   }
+}
+
+// Returns whether the log has the current generation. That entry can discard batches, so the
+// leader's role starts only after it.
+bool Replica::log_recovery() {
+  if (!group_.is_partition() ||
+      static_cast<PartitionState&>(*state_).get_generation() >= generation_) {
+    return true;
+  }
+  if (raft_.can_propose() && std::exchange(recovery_term_, raft_.get_term()) != raft_.get_term()) {
+    raft_.propose(encode_to_bytes(PartitionEntry{RecoveryEntry{group_.index, generation_}}));
+  }
+  return false;
 }
 
 void Replica::propose_shard_entry(const NodeId& requester,

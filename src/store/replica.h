@@ -70,7 +70,10 @@ class Replica final : private RaftHost {
   };
 
   void send_raft_message(const NodeId& to, RaftMessage&& message) override;
-  void apply_entry(LogIndex index, const SharedBytes& data) override;
+  std::optional<EntryReplacement> apply_entry(LogIndex index, const SharedBytes& data) override;
+  LogIndex get_first_replaceable_index() const override {
+    return state_->get_first_replaceable_index();
+  }
   bool is_peer_alive(const NodeId& peer) const override { return store_.peers.is_alive(peer); }
   void offer_snapshot(const NodeId& to, Term leader_term,
                       const SnapshotMetadata& metadata) override;
@@ -80,6 +83,7 @@ class Replica final : private RaftHost {
   void install_saved_state(std::unique_ptr<StateMachine> state);
   void observe_time();
   void update_role();
+  bool log_recovery();
   void propose_shard_entry(const NodeId& requester, const std::optional<ShardRequest>& request,
                            PauseEpoch pause_epoch = 0);
   void note_changes();
@@ -91,7 +95,8 @@ class Replica final : private RaftHost {
   std::unique_ptr<StateMachine> state_;  // Null while the replica is empty.
   GroupClock clock_;
 
-  Term leading_term_ = 0;  // 0 unless this replica is the ready leader.
+  Term leading_term_ = 0;   // 0 unless this replica is the ready leader.
+  Term recovery_term_ = 0;  // In which this replica proposed a RecoveryEntry.
   std::unique_ptr<PartitionLeader> partition_leader_;
   MonotonicTime last_shard_entry_time_;
   NodeId previous_leader_;

@@ -6,11 +6,13 @@
 
 namespace chainkeeper {
 
-void ShardState::apply_entry(const SharedBytes& bytes) {
+std::optional<EntryReplacement> ShardState::apply_entry(LogIndex /*index*/,
+                                                        const SharedBytes& bytes) {
   const auto entry = decode_from_bytes<ShardEntry>(bytes);
   if (entry.time) executor_.advance_time(*entry.time);
   pause_epoch_ = std::max(pause_epoch_, entry.pause_epoch);
   if (entry.request) send_reply_(entry.requester, answer_request(entry));
+  return std::nullopt;
 }
 
 void ShardState::Origin::start_epoch(std::pair<Generation, RecoveryEpoch> next_epoch) {

@@ -29,7 +29,7 @@ class ShardState final : public StateMachine {
   ShardState(const FunctionType& type, std::size_t function_index, ReplySender send_reply)
       : executor_(type), function_index_(function_index), send_reply_(std::move(send_reply)) {}
 
-  void apply_entry(const SharedBytes& entry) override;
+  std::optional<EntryReplacement> apply_entry(LogIndex index, const SharedBytes& bytes) override;
   Time get_time() const override { return executor_.get_time(); }
   PauseEpoch get_pause_epoch() const override { return pause_epoch_; }
   bool is_flushed() const override { return true; }

@@ -126,13 +126,13 @@ void Stamper::open_batch(const StampEntry& header, std::size_t expected_byte_cou
 // The header is written in front of the records, so that they are copied only once.
 void Stamper::close_batch() {
   if (open_entry_.empty()) return;
-  const std::size_t record_byte_count = open_entry_.size() - get_header_byte_count();
+  open_header_.record_byte_count = open_entry_.size() - get_header_byte_count();
   open_header_.end_time = time_;
   ByteWriter& header = context_.store.scratch_bytes;
   header.clear();
   encode(header, PartitionEntry{open_header_});
   store_unaligned(header.data() + header.size() - sizeof(std::uint32_t),
-                  static_cast<std::uint32_t>(record_byte_count));
+                  open_header_.record_byte_count);
   std::memcpy(open_entry_.data(), header.data(), header.size());
 
   context_.store.counters.processed_record_count += open_header_.sequence_count;

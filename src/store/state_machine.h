@@ -5,6 +5,7 @@
 
 #include "protocol/control_messages.h"
 #include "protocol/snapshot.h"
+#include "raft/raft.h"
 
 namespace chainkeeper {
 
@@ -13,7 +14,9 @@ class StateMachine {
  public:
   virtual ~StateMachine() = default;
 
-  virtual void apply_entry(const SharedBytes& entry) = 0;
+  // These two are as in RaftHost.
+  virtual std::optional<EntryReplacement> apply_entry(LogIndex index, const SharedBytes& entry) = 0;
+  virtual LogIndex get_first_replaceable_index() const { return kMaxLogIndex; }
 
   // Returns the latest time in the log, or zero.
   virtual Time get_time() const = 0;

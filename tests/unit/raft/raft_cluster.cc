@@ -19,12 +19,16 @@ void TestReplica::send_raft_message(const NodeId& to, RaftMessage&& message) {
   });
 }
 
-void TestReplica::apply_entry(LogIndex index, const SharedBytes& data) {
+std::optional<EntryReplacement> TestReplica::apply_entry(LogIndex index, const SharedBytes& data) {
   values.push_back(decode_from_bytes<std::uint64_t>(data));
   if (values.size() > cluster.committed_values.size()) {
     cluster.committed_values.push_back(values.back());
   }
-  ASSERT_EQ(values.back(), cluster.committed_values.at(values.size() - 1)) << "index " << index;
+  EXPECT_EQ(values.back(), cluster.committed_values.at(values.size() - 1)) << "index " << index;
+  applied_byte_count += data.size();
+  std::optional<EntryReplacement> replacement = std::exchange(padded_entry, std::nullopt);
+  if (data.size() > sizeof(std::uint64_t)) padded_entry = {index, encode_to_bytes(values.back())};
+  return replacement;
 }
 
 bool TestReplica::is_peer_alive(const NodeId& peer) const {
@@ -39,6 +43,7 @@ void TestReplica::offer_snapshot(const NodeId& to, Term leader_term,
     target->is_fetching = false;
     if (!target->raft.restore(at_applied_index, target->cluster.now)) return;
     target->values = snapshot;
+    target->padded_entry.reset();
     ++target->restore_count;
   };
   cluster.transmit(RaftCluster::get_index(id), RaftCluster::get_index(to), [=, this] {

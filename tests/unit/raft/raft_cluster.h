@@ -14,12 +14,16 @@ namespace chainkeeper {
 
 class RaftCluster;
 
-// The state machine is the list of applied values.
+// The state machine is the list of applied values. Each entry replaces the previous one with its
+// value alone.
 struct TestReplica final : RaftHost {
   TestReplica(RaftCluster& owner, const NodeId& node_id, std::uint64_t seed);
 
   void send_raft_message(const NodeId& to, RaftMessage&& message) override;
-  void apply_entry(LogIndex index, const SharedBytes& data) override;
+  std::optional<EntryReplacement> apply_entry(LogIndex index, const SharedBytes& data) override;
+  LogIndex get_first_replaceable_index() const override {
+    return padded_entry ? padded_entry->index : kMaxLogIndex;
+  }
   bool is_peer_alive(const NodeId& peer) const override;
   void offer_snapshot(const NodeId& to, Term leader_term,
                       const SnapshotMetadata& at_applied_index) override;
@@ -28,6 +32,8 @@ struct TestReplica final : RaftHost {
   NodeId id;
   Raft raft;
   std::vector<std::uint64_t> values;
+  std::optional<EntryReplacement> padded_entry;  // The last applied one, without its padding.
+  std::size_t applied_byte_count = 0;
   bool is_running = true;
   bool is_fetching = false;
   int restore_count = 0;

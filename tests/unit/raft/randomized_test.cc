@@ -84,10 +84,11 @@ void expect_convergence(RaftCluster& cluster) {
       10s));
 }
 
-void run_seed(std::uint64_t seed) {
+void run_seed(std::uint64_t seed, Duration deferral_interval) {
   const RaftOptions options{.max_log_byte_count = 1000U << (seed % 8),
                             .max_in_flight_byte_count = 200U << (seed % 5),
-                            .max_message_byte_count = 50U << (seed % 3)};
+                            .max_message_byte_count = 50U << (seed % 3),
+                            .min_deferral_interval = deferral_interval};
   RaftCluster cluster(kNodeCount, 3, options, seed);
   cluster.step_duration = 1ms;
   cluster.jitter = cluster.draw_below(3) * cluster.draw_below(15) * 1ms;
@@ -110,7 +111,8 @@ void run_seed(std::uint64_t seed) {
 TEST(RaftRandomizedTest, AppliesOneSequenceAndConvergesAfterFaults) {
   for (std::uint64_t seed = 1; seed <= 500 && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
-    run_seed(seed);
+    run_seed(seed, /*deferral_interval=*/0ms);
+    run_seed(seed, /*deferral_interval=*/4ms);
   }
 }
 

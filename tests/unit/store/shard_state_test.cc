@@ -39,7 +39,7 @@ class ShardStateTest : public testing::Test {
                                .checkpoint = checkpoint,
                                .is_oldest = is_oldest,
                                .operations = operations.get_view()};
-    state->apply_entry(encode_to_bytes(ShardEntry{.request = request}));
+    state->apply_entry(0, encode_to_bytes(ShardEntry{.request = request}));
     return reply.status;
   }
 
