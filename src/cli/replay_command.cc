@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/replay_support.h"
+#include "launcher/packet_thread.h"
 
 namespace chainkeeper {
 namespace {
@@ -35,6 +36,7 @@ int replay_to_cluster(const ReplayCommandArguments& arguments, const FunctionReg
   RunOutput output(replay.output_directory, replay.input_path, chain, capture.has_nanosecond_times);
 
   const InterruptDelay interrupt;
+  use_prefaulted_heap();
   ReplaySession session(chain, std::move(capture), cluster.access, replay.session, output,
                         interrupt.get_flag());
   const std::optional<std::string> error = run_session(session, arguments.skips_record);

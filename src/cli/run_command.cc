@@ -7,6 +7,7 @@
 #include "cli/output.h"
 #include "cli/replay_support.h"
 #include "launcher/fault_injector.h"
+#include "launcher/packet_thread.h"
 
 namespace chainkeeper {
 namespace {
@@ -71,6 +72,7 @@ class Run {
                                     .busy_poll_duration = choose_busy_poll_duration(),
                                     .controller_count = get_controller_count(faults_)});
     const InterruptDelay interrupt;
+    use_prefaulted_heap();
     ReplaySession session(chain_, std::move(capture_), cluster->get_access(), get_session_options(),
                           output_, interrupt.get_flag());
     print_input_warnings(session.get_replayer());
