@@ -5,6 +5,7 @@
 #include <immintrin.h>
 #endif
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstddef>
@@ -16,26 +17,33 @@ namespace chainkeeper::ids {
 
 #ifdef __x86_64__
 // The tuning keeps the compiler from splitting unaligned loads.
-//
-// `test.test_block(block)` reads Test::kBlockBytes, and returns a mask of the candidates among the
-// first Test::kStride offsets. Calls `visit(offset)` for each candidate in order. Returns the
-// offset for which that returned false, or npos.
+[[gnu::target("avx2,tune=haswell")]] inline __m256i load_vector(const char* bytes) {
+  return _mm256_loadu_si256(reinterpret_cast<const __m256i*>(bytes));
+}
+
+// `test.test_block(block)` returns a mask of the candidates among the first Test::kStride offsets,
+// and reads `test.span_byte_count` bytes from each of them, at most 64 in all. Calls
+// `visit(offset)` in order for each candidate whose span is within `bytes`. Returns the offset for
+// which that returned false, or npos.
 template <typename Test, typename Visitor>
 [[gnu::target("avx2,tune=haswell"), gnu::always_inline]] inline std::size_t search_blocks(
     std::string_view bytes, const Test& test, Visitor visit) {
-  std::array<char, 2 * Test::kBlockBytes> padded_tail{};
-  const char* block = bytes.data();
-  std::size_t readable_end = bytes.size();
-  for (std::size_t offset = 0; offset < bytes.size();
-       offset += Test::kStride, block += Test::kStride) {
-    if (offset + Test::kBlockBytes > readable_end) {
-      std::memcpy(padded_tail.data(), block, bytes.size() - offset);
-      block = padded_tail.data();
-      readable_end = offset + padded_tail.size();
-    }
-    for (std::uint64_t mask = test.test_block(block); mask != 0; mask &= mask - 1) [[unlikely]] {
-      const std::size_t candidate = offset + std::countr_zero(mask);
-      if (candidate < bytes.size() && !visit(candidate)) return candidate;
+  if (bytes.size() < test.span_byte_count) return std::string_view::npos;
+  const std::size_t offset_count = bytes.size() - test.span_byte_count + 1;
+  const char* data = bytes.data();
+  std::array<char, 64> padded_bytes;
+  if (offset_count < Test::kStride) {
+    padded_bytes = {};
+    data = static_cast<const char*>(std::memcpy(padded_bytes.data(), data, bytes.size()));
+  }
+  // The last block overlaps the one before it, which is cheaper than padding it.
+  const std::size_t last_block_offset = std::max(offset_count, Test::kStride) - Test::kStride;
+  for (std::size_t offset = 0; offset < offset_count; offset += Test::kStride) {
+    const std::size_t block_offset = std::min(offset, last_block_offset);
+    for (std::uint64_t mask = test.test_block(data + block_offset); mask != 0; mask &= mask - 1)
+        [[unlikely]] {
+      const std::size_t candidate = block_offset + std::countr_zero(mask);
+      if (candidate >= offset && candidate < offset_count && !visit(candidate)) return candidate;
     }
   }
   return std::string_view::npos;

@@ -1,44 +1,52 @@
 #include "literal_search.h"
 
-#include <array>
-#include <bit>
-#include <cstdint>
-#include <cstring>
+#include "block_search.h"
+#include "vector_level.h"
 
 namespace chainkeeper::ids {
 namespace {
 
-using ByteVector [[gnu::vector_size(16)]] = char;
+#ifdef __x86_64__
+// In text the first byte alone is frequent, so three bytes of the literal are tested.
+struct ThreeByteTest {
+  static constexpr std::size_t kStride = 32;
 
-// Returns all ones for each of the 16 bytes at `text` that may equal `literal.bytes[index]`.
-ByteVector compare_bytes(const char* text, const Literal& literal, std::size_t index) {
-  const char case_bit = literal.ignores_case ? 0x20 : 0;
-  ByteVector bytes;
-  std::memcpy(&bytes, text + index, sizeof(bytes));
-  return (bytes | case_bit) == static_cast<char>(literal.bytes[index] | case_bit);
+  // Returns all ones for each offset of `block` that may have byte `index` of the literal.
+  [[gnu::target("avx2,tune=haswell")]] __m256i compare_bytes(const char* block,
+                                                             std::size_t index) const {
+    const __m256i case_bit = _mm256_set1_epi8(literal.ignores_case ? 0x20 : 0);
+    return _mm256_cmpeq_epi8(load_vector(block + index) | case_bit,
+                             _mm256_set1_epi8(literal.bytes[index]) | case_bit);
+  }
+
+  [[gnu::target("avx2,tune=haswell")]] std::uint64_t test_block(const char* block) const {
+    const std::size_t last = span_byte_count - 1;
+    return static_cast<std::uint32_t>(_mm256_movemask_epi8(
+        compare_bytes(block, 0) & compare_bytes(block, last / 2) & compare_bytes(block, last)));
+  }
+
+  const Literal& literal;
+  std::size_t span_byte_count = std::min(literal.bytes.size(), kStride);
+};
+
+[[gnu::target("avx2,tune=haswell")]] std::size_t find_in_blocks(std::string_view text,
+                                                                const Literal& literal) {
+  return search_blocks(text, ThreeByteTest{literal}, [&](std::size_t offset) {
+    return !starts_with_literal({text.data() + offset, text.size() - offset}, literal);
+  });
 }
+#endif
 
 }  // namespace
 
-// In text the first byte alone is frequent, so three bytes are tested at 16 offsets at once.
 std::size_t find_literal(std::string_view text, const Literal& literal) {
-  const std::size_t last = literal.bytes.size() - 1;
-  std::size_t offset = 0;
-  for (; offset + last + sizeof(ByteVector) <= text.size(); offset += sizeof(ByteVector)) {
-    const char* block = text.data() + offset;
-    const ByteVector candidates = compare_bytes(block, literal, 0) &
-                                  compare_bytes(block, literal, last / 2) &
-                                  compare_bytes(block, literal, last);
-    const auto halves = std::bit_cast<std::array<std::uint64_t, 2>>(candidates);
-    if ((halves[0] | halves[1]) == 0) continue;
-    for (std::size_t half = 0; half < halves.size(); ++half) {
-      for (std::uint64_t mask = halves[half] & 0x0101010101010101U; mask != 0; mask &= mask - 1) {
-        const std::size_t start = offset + 8 * half + std::countr_zero(mask) / 8;
-        if (starts_with_literal(text.substr(start), literal)) return start;
-      }
-    }
+#ifdef __x86_64__
+  // Many searches have a fixed position.
+  if (text.size() > literal.bytes.size() && detect_vector_level() == VectorLevel::kAvx2) {
+    return find_in_blocks(text, literal);
   }
-  for (; offset + last < text.size(); ++offset) {
+#endif
+  for (std::size_t offset = 0; offset + literal.bytes.size() <= text.size(); ++offset) {
     if (starts_with_literal(text.substr(offset), literal)) return offset;
   }
   return std::string_view::npos;

@@ -20,6 +20,11 @@ NibbleMatcher::NibbleMatcher(const std::vector<Literal>& literals,
     const std::size_t bucket = choose_bucket(literals[index]);
     add_prefix(tables_, literals[index], bucket);
     buckets_[bucket].push_back({literals[index], index});
+    const std::size_t size = literals[index].bytes.size();
+    min_literal_size_ = std::min(min_literal_size_, size);
+    for (std::size_t limit = std::min(size, kPrefixBytes); limit <= kPrefixBytes; ++limit) {
+      fitting_buckets_[limit] |= 1U << bucket;
+    }
   }
 }
 
@@ -70,8 +75,9 @@ std::size_t NibbleMatcher::scan(std::string_view bytes, std::vector<std::uint32_
 
 void NibbleMatcher::confirm_candidate(std::string_view rest,
                                       std::vector<std::uint32_t>& indexes) const {
-  unsigned buckets = ~0U;
-  for (std::size_t offset = 0; offset < std::min(kPrefixBytes, rest.size()); ++offset) {
+  const std::size_t prefix_size = std::min(kPrefixBytes, rest.size());
+  unsigned buckets = fitting_buckets_[prefix_size];
+  for (std::size_t offset = 0; offset < prefix_size; ++offset) {
     const auto byte = static_cast<std::uint8_t>(rest[offset]);
     buckets &= tables_[offset][0][byte % 16] & tables_[offset][1][byte / 16];
   }
@@ -85,7 +91,6 @@ void NibbleMatcher::confirm_candidate(std::string_view rest,
 #ifdef __x86_64__
 struct NibbleMatcher::BlockTest {
   static constexpr std::size_t kStride = 32;
-  static constexpr std::size_t kBlockBytes = kStride + kPrefixBytes - 1;
 
   [[gnu::target("avx2,tune=haswell")]] static __m256i look_up(const NibbleTable& table,
                                                               __m256i nibbles) {
@@ -97,7 +102,7 @@ struct NibbleMatcher::BlockTest {
   [[gnu::target("avx2,tune=haswell")]] std::uint64_t test_block(const char* block) const {
     __m256i buckets = _mm256_set1_epi8(-1);
     for (std::size_t offset = 0; offset < kPrefixBytes; ++offset) {
-      const __m256i input = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(block + offset));
+      const __m256i input = load_vector(block + offset);
       buckets &= look_up(tables[offset][0], input) &
                  look_up(tables[offset][1], _mm256_srli_epi16(input, 4));
     }
@@ -106,6 +111,7 @@ struct NibbleMatcher::BlockTest {
   }
 
   Tables tables;  // A copy, which the compiler can keep in registers.
+  std::size_t span_byte_count = kPrefixBytes;
 };
 
 struct NibbleMatcher::CandidateVisitor {
@@ -125,7 +131,14 @@ struct NibbleMatcher::CandidateVisitor {
 
 [[gnu::target("avx2,tune=haswell")]] std::size_t NibbleMatcher::scan_blocks(
     std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
-  return search_blocks(bytes, BlockTest{tables_}, CandidateVisitor{*this, bytes, indexes});
+  const std::size_t offset =
+      search_blocks(bytes, BlockTest{tables_}, CandidateVisitor{*this, bytes, indexes});
+  if (offset != std::string_view::npos) return offset;
+  for (std::size_t size = std::min(bytes.size(), kPrefixBytes - 1); size >= min_literal_size_;
+       --size) {
+    confirm_candidate(bytes.substr(bytes.size() - size), indexes);
+  }
+  return offset;
 }
 #endif
 

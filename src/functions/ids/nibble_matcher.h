@@ -48,6 +48,9 @@ class NibbleMatcher {
 
   Tables tables_{};
   VectorLevel level_;
+  // By the size of a prefix: the buckets with a literal whose own prefix is not longer.
+  std::array<std::uint8_t, kPrefixBytes + 1> fitting_buckets_{};
+  std::size_t min_literal_size_ = kPrefixBytes;
   std::array<std::vector<Entry>, kBucketCount> buckets_;
 };
 

@@ -14,8 +14,6 @@ constexpr std::uint8_t kCaseMask = 0xdf;
 constexpr std::size_t kGuardBytes = sizeof(Probe::guard);
 constexpr std::uint64_t kSecondByteBits = 0x700;
 
-std::uint8_t get_first_guard_byte(const Probe& probe) { return probe.guard & kCaseMask; }
-
 // Some bytes of a window, and a mask of those that exist.
 struct GuardBytes {
   std::uint64_t bytes = 0;
@@ -59,9 +57,11 @@ void ProbeList::add_probe(const Probe& probe) {
   start_limit_ = std::max(start_limit_, probe.start_limit);
   // A probe that also applies after the first byte cannot be found by that byte.
   if (!probe.tests_first_byte() || probe.start_limit > 1) return other_probes_.push_back(probe);
-  const std::uint8_t first_byte = get_first_guard_byte(probe);
-  first_byte_probes_.insert(
-      std::ranges::upper_bound(first_byte_probes_, first_byte, {}, get_first_guard_byte), probe);
+  const std::uint8_t first_byte = probe.guard & kCaseMask;
+  first_byte_offsets_.resize(kCaseMask + 2);
+  first_byte_probes_.insert(first_byte_probes_.begin() + first_byte_offsets_[first_byte + 1],
+                            probe);
+  for (std::uint32_t& offset : std::span(first_byte_offsets_).subspan(first_byte + 1)) ++offset;
   for (std::uint64_t bits = 0; bits <= kSecondByteBits; bits += 0x100) {
     if (((bits ^ probe.guard) & probe.guard_mask & kSecondByteBits) == 0) {
       first_words_.set(bits | first_byte);
@@ -81,11 +81,12 @@ void ProbeList::test_probes(const Window& window, RuleIndexes& rule_indexes) con
     }
   };
   select_from(other_probes_);
-  if (window_offset > 0 || window.get_end() <= window.origin) return;
+  if (first_byte_probes_.empty() || window_offset > 0 || window.get_end() <= window.origin) return;
   const auto [bytes, mask] = load_guard_bytes(window.bytes, -window_offset);
   if ((mask & kSecondByteBits) != 0 && !first_words_[bytes & (kSecondByteBits | kCaseMask)]) return;
   const std::uint8_t first_byte = bytes & kCaseMask;
-  select_from(std::ranges::equal_range(first_byte_probes_, first_byte, {}, get_first_guard_byte));
+  select_from({first_byte_probes_.begin() + first_byte_offsets_[first_byte],
+               first_byte_probes_.begin() + first_byte_offsets_[first_byte + 1]});
 }
 
 }  // namespace chainkeeper::ids

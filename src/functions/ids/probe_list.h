@@ -41,8 +41,9 @@ class ProbeList {
 
   Position start_limit_ = -kUnbounded;  // The maximum of all probes.
   std::vector<Probe> other_probes_;
-  std::vector<Probe> first_byte_probes_;  // Sorted by that byte, without its case bit.
-  std::bitset<2048> first_words_;         // That byte of each guard, with 3 bits of the second.
+  std::vector<Probe> first_byte_probes_;           // Sorted by that byte, without its case bit.
+  std::vector<std::uint32_t> first_byte_offsets_;  // By that byte: where its probes start.
+  std::bitset<2048> first_words_;  // That byte of each guard, with 3 bits of the second.
 };
 
 }  // namespace chainkeeper::ids

@@ -52,14 +52,15 @@ bool needs_packet_probe(const Rule& rule, const Probe& probe, const Content* con
 std::vector<PortRules*> RuleGroup::get_port_rules(const Rule& rule) {
   if (!has_narrow_ports(rule)) return {&most_ports_};
   const bool is_by_source = !is_narrow(rule.destination);
-  is_port_listed_.resize(kPortLimit);
   std::vector<PortRules*> port_rules;
   for (const auto& ports : (is_by_source ? rule.source : rule.destination).ports->intervals) {
     for (auto port = static_cast<std::uint32_t>(ports.begin); port < ports.end; ++port) {
-      has_listed_ports_.set(port >> 8U);
-      is_port_listed_[port] = true;
-      if (is_by_source || rule.is_bidirectional) port_rules.push_back(&by_source_port_[port]);
-      if (!is_by_source || rule.is_bidirectional) port_rules.push_back(&by_destination_port_[port]);
+      if (is_by_source || rule.is_bidirectional) {
+        port_rules.push_back(&by_source_port_.find_or_insert(port));
+      }
+      if (!is_by_source || rule.is_bidirectional) {
+        port_rules.push_back(&by_destination_port_.find_or_insert(port));
+      }
     }
   }
   return port_rules;
@@ -153,13 +154,10 @@ PortSelection RuleGroup::select_ports(std::uint16_t source_port,
                                       std::uint16_t destination_port) const {
   PortSelection selection;
   selection.add_rules(most_ports_);
-  const auto add_port = [&](const auto& rules_by_port, std::uint16_t port) {
-    if (!has_listed_ports_[port >> 8U] || !is_port_listed_[port]) return;
-    const auto found = rules_by_port.find(port);
-    if (found != rules_by_port.end()) selection.add_rules(found->second);
-  };
-  add_port(by_source_port_, source_port);
-  add_port(by_destination_port_, destination_port);
+  if (const PortRules* rules = by_source_port_.find(source_port)) selection.add_rules(*rules);
+  if (const PortRules* rules = by_destination_port_.find(destination_port)) {
+    selection.add_rules(*rules);
+  }
   return selection;
 }
 

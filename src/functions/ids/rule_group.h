@@ -2,16 +2,15 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <set>
 #include <span>
-#include <unordered_map>
 #include <vector>
 
 #include "literal_scanner.h"
+#include "port_map.h"
 #include "probe_list.h"
 #include "rule.h"
 
@@ -83,12 +82,9 @@ class RuleGroup {
   void assign_matchers(const std::map<PortRules*, std::vector<std::uint32_t>>& literal_indexes);
 
   std::shared_ptr<const LiteralScanner> scanner_;
-  // These save the lookups in the two maps. The first, by high byte, saves a miss in the second.
-  std::bitset<256> has_listed_ports_;
-  std::vector<bool> is_port_listed_;
   PortRules most_ports_;
-  std::unordered_map<std::uint16_t, PortRules> by_source_port_;
-  std::unordered_map<std::uint16_t, PortRules> by_destination_port_;
+  PortMap<PortRules> by_source_port_;
+  PortMap<PortRules> by_destination_port_;
   std::map<std::vector<std::uint32_t>, NibbleMatcher> matchers_;  // By their literal indexes.
   std::vector<Selection> selections_;                             // By literal index.
   std::map<Literal, PendingLiteral> pending_literals_;            // Empty after compile().

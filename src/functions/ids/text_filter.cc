@@ -24,18 +24,16 @@ auto make_run_visitor(std::string_view bytes, const GramFilter& grams) {
   // More runs than this indicate text, for which the GramFilter's own search is faster.
   constexpr int kMaxRunCount = 12;
   return [bytes, &grams, run_count = 0](std::size_t offset) mutable {
-    return offset + kRunBytes > bytes.size() ||
-           (++run_count <= kMaxRunCount && !grams.may_start_literal(bytes, offset));
+    return ++run_count <= kMaxRunCount && !grams.may_start_literal(bytes, offset);
   };
 }
 
 struct RunTest {
-  static constexpr std::size_t kBlockBytes = 64;
-  static constexpr std::size_t kStride = kBlockBytes - kRunBytes + 1;
+  static constexpr std::size_t kStride = 64 - kRunBytes + 1;
 
   // Returns the mask of the 32 bytes at `bytes` that are outside the alphabet.
   [[gnu::target("avx2,tune=haswell")]] std::uint64_t find_other_bytes(const char* bytes) const {
-    const __m256i input = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(bytes));
+    const __m256i input = load_vector(bytes);
     const __m256i high_nibble_bits = _mm256_shuffle_epi8(
         _mm256_set1_epi64x(kNibbleBits), _mm256_srli_epi16(input, 4) & _mm256_set1_epi8(7));
     // The shuffle returns 0 for a byte that is not ASCII.
@@ -49,6 +47,7 @@ struct RunTest {
   }
 
   __m256i alphabet;
+  std::size_t span_byte_count = kRunBytes;
 };
 #endif
 
