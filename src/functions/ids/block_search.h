@@ -22,7 +22,7 @@ namespace chainkeeper::ids {
 }
 
 // `test.test_block(block)` returns a mask of the candidates among the first Test::kStride offsets,
-// and reads `test.span_byte_count` bytes from each of them, at most 64 in all. Calls
+// and reads `test.span_byte_count` bytes from each of them, at most 128 in all. Calls
 // `visit(offset)` in order for each candidate whose span is within `bytes`. Returns the offset for
 // which that returned false, or npos.
 template <typename Test, typename Visitor>
@@ -31,7 +31,7 @@ template <typename Test, typename Visitor>
   if (bytes.size() < test.span_byte_count) return std::string_view::npos;
   const std::size_t offset_count = bytes.size() - test.span_byte_count + 1;
   const char* data = bytes.data();
-  std::array<char, 64> padded_bytes;
+  std::array<char, 128> padded_bytes;
   if (offset_count < Test::kStride) {
     padded_bytes = {};
     data = static_cast<const char*>(std::memcpy(padded_bytes.data(), data, bytes.size()));

@@ -42,7 +42,7 @@ struct ThreeByteTest {
 std::size_t find_literal(std::string_view text, const Literal& literal) {
 #ifdef __x86_64__
   // Many searches have a fixed position.
-  if (text.size() > literal.bytes.size() && detect_vector_level() == VectorLevel::kAvx2) {
+  if (text.size() > literal.bytes.size() && detect_vector_level() >= VectorLevel::kAvx2) {
     return find_in_blocks(text, literal);
   }
 #endif

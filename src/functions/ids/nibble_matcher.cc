@@ -9,6 +9,20 @@
 
 namespace chainkeeper::ids {
 
+// Calls `visit(offset, byte)` for each byte that an occurrence may have at each offset of the
+// prefix.
+template <typename Visitor>
+void NibbleMatcher::visit_prefix_bytes(const Literal& literal, Visitor visit) {
+  for (std::size_t offset = 0; offset < kPrefixBytes; ++offset) {
+    if (offset >= literal.bytes.size()) {
+      for (unsigned byte = 0; byte <= UINT8_MAX; ++byte) visit(offset, byte);
+      continue;
+    }
+    visit(offset, literal.bytes[offset]);
+    if (literal.ignores_case) visit(offset, to_upper(literal.bytes[offset]));
+  }
+}
+
 NibbleMatcher::NibbleMatcher(const std::vector<Literal>& literals,
                              std::vector<std::uint32_t> indexes, VectorLevel level)
     : level_(level) {
@@ -19,6 +33,9 @@ NibbleMatcher::NibbleMatcher(const std::vector<Literal>& literals,
   for (const std::uint32_t index : indexes) {
     const std::size_t bucket = choose_bucket(literals[index]);
     add_prefix(tables_, literals[index], bucket);
+    visit_prefix_bytes(literals[index], [&](std::size_t offset, std::uint8_t byte) {
+      wide_tables_[offset][byte % 128] |= 1U << bucket;
+    });
     buckets_[bucket].push_back({literals[index], index});
     const std::size_t size = literals[index].bytes.size();
     min_literal_size_ = std::min(min_literal_size_, size);
@@ -29,18 +46,10 @@ NibbleMatcher::NibbleMatcher(const std::vector<Literal>& literals,
 }
 
 void NibbleMatcher::add_prefix(Tables& tables, const Literal& literal, std::size_t bucket) {
-  for (std::size_t offset = 0; offset < kPrefixBytes; ++offset) {
-    const auto add_byte = [&](std::uint8_t byte) {
-      tables[offset][0][byte % 16] |= 1U << bucket;
-      tables[offset][1][byte / 16] |= 1U << bucket;
-    };
-    if (offset >= literal.bytes.size()) {
-      for (std::uint8_t nibble = 0; nibble < 16; ++nibble) add_byte(nibble * 0x11);
-      continue;
-    }
-    add_byte(literal.bytes[offset]);
-    if (literal.ignores_case) add_byte(to_upper(literal.bytes[offset]));
-  }
+  visit_prefix_bytes(literal, [&](std::size_t offset, std::uint8_t byte) {
+    tables[offset][0][byte % 16] |= 1U << bucket;
+    tables[offset][1][byte / 16] |= 1U << bucket;
+  });
 }
 
 // Returns the probability that random bytes are a candidate for `bucket`.
@@ -67,10 +76,18 @@ std::size_t NibbleMatcher::choose_bucket(const Literal& literal) const {
 }
 
 std::size_t NibbleMatcher::scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
+  std::size_t offset = 0;
 #ifdef __x86_64__
-  if (level_ == VectorLevel::kAvx2) return scan_blocks(bytes, indexes);
+  if (level_ == VectorLevel::kAvx2) offset = scan_blocks(bytes, indexes);
+  if (level_ == VectorLevel::kAvx512Vbmi) offset = scan_wide_blocks(bytes, indexes);
 #endif
-  return 0;
+  if (offset != std::string_view::npos) return offset;
+  // The blocks leave out the offsets from which no whole prefix follows.
+  for (std::size_t size = std::min(bytes.size(), kPrefixBytes - 1); size >= min_literal_size_;
+       --size) {
+    confirm_candidate(bytes.substr(bytes.size() - size), indexes);
+  }
+  return offset;
 }
 
 void NibbleMatcher::confirm_candidate(std::string_view rest,
@@ -114,6 +131,25 @@ struct NibbleMatcher::BlockTest {
   std::size_t span_byte_count = kPrefixBytes;
 };
 
+// One permutation looks up 7 bits of 64 bytes, which takes a ninth of BlockTest's instructions.
+struct NibbleMatcher::WideBlockTest {
+  static constexpr std::size_t kStride = 64;
+
+  [[gnu::target("avx512vbmi")]] std::uint64_t test_block(const char* block) const {
+    __m512i buckets = _mm512_set1_epi8(-1);
+    for (std::size_t offset = 0; offset < kPrefixBytes; ++offset) {
+      const std::uint8_t* table = tables[offset].data();
+      buckets &=
+          _mm512_permutex2var_epi8(_mm512_load_si512(table), _mm512_loadu_si512(block + offset),
+                                   _mm512_load_si512(table + 64));
+    }
+    return _mm512_test_epi8_mask(buckets, buckets);
+  }
+
+  const decltype(wide_tables_)& tables;
+  std::size_t span_byte_count = kPrefixBytes;
+};
+
 struct NibbleMatcher::CandidateVisitor {
   static constexpr int kMaxCandidateCount = 64;
 
@@ -131,14 +167,12 @@ struct NibbleMatcher::CandidateVisitor {
 
 [[gnu::target("avx2,tune=haswell")]] std::size_t NibbleMatcher::scan_blocks(
     std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
-  const std::size_t offset =
-      search_blocks(bytes, BlockTest{tables_}, CandidateVisitor{*this, bytes, indexes});
-  if (offset != std::string_view::npos) return offset;
-  for (std::size_t size = std::min(bytes.size(), kPrefixBytes - 1); size >= min_literal_size_;
-       --size) {
-    confirm_candidate(bytes.substr(bytes.size() - size), indexes);
-  }
-  return offset;
+  return search_blocks(bytes, BlockTest{tables_}, CandidateVisitor{*this, bytes, indexes});
+}
+
+[[gnu::target("avx512vbmi")]] std::size_t NibbleMatcher::scan_wide_blocks(
+    std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
+  return search_blocks(bytes, WideBlockTest{wide_tables_}, CandidateVisitor{*this, bytes, indexes});
 }
 #endif
 

@@ -38,14 +38,20 @@ class NibbleMatcher {
   };
 
   struct BlockTest;
+  struct WideBlockTest;
   struct CandidateVisitor;
 
+  template <typename Visitor>
+  static void visit_prefix_bytes(const Literal& literal, Visitor visit);
   static void add_prefix(Tables& tables, const Literal& literal, std::size_t bucket);
   static double estimate_hit_rate(const Tables& tables, std::size_t bucket);
   std::size_t choose_bucket(const Literal& literal) const;
   std::size_t scan_blocks(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
+  std::size_t scan_wide_blocks(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
   void confirm_candidate(std::string_view rest, std::vector<std::uint32_t>& indexes) const;
 
+  // By offset and by the low 7 bits of a byte: one bit for each bucket. Only AVX-512 uses them.
+  alignas(64) std::array<std::array<std::uint8_t, 128>, kPrefixBytes> wide_tables_{};
   Tables tables_{};
   VectorLevel level_;
   // By the size of a prefix: the buckets with a literal whose own prefix is not longer.

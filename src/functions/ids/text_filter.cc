@@ -71,7 +71,7 @@ TextFilter::TextFilter(const std::vector<Literal>& literals, VectorLevel level) 
 
 std::size_t TextFilter::skip_bytes(std::string_view bytes, const GramFilter& grams) const {
 #ifdef __x86_64__
-  if (level_ == VectorLevel::kAvx2) return skip_blocks(bytes, grams);
+  if (level_ >= VectorLevel::kAvx2) return skip_blocks(bytes, grams);
 #endif
   return 0;
 }

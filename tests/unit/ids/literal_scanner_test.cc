@@ -25,7 +25,7 @@ std::string change_case(std::string text, char (*change)(char)) {
 // to the next.
 TEST(LiteralScannerTest, FindsTheSameLiteralsAsADirectSearch) {
   std::size_t found_count = 0;
-  for (std::uint32_t seed = 0; seed < 24; ++seed) {
+  for (std::uint32_t seed = 0; seed < 36; ++seed) {
     std::mt19937 random(seed);
     std::vector<Literal> literals(seed % 4 == 0 ? 200 : 1 + random() % 40);
     for (Literal& literal : literals) {
