@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include <fmt/compile.h>
 #include <fmt/format.h>
 
 namespace chainkeeper {
@@ -50,7 +51,7 @@ std::optional<Prefix> parse_prefix(std::string_view text) {
 std::string to_string(const IpAddress& address) {
   const auto& bytes = address.bytes;
   if (address.is_ipv4())
-    return fmt::format("{}.{}.{}.{}", bytes[12], bytes[13], bytes[14], bytes[15]);
+    return fmt::format(FMT_COMPILE("{}.{}.{}.{}"), bytes[12], bytes[13], bytes[14], bytes[15]);
   std::array<char, INET6_ADDRSTRLEN> text{};
   return inet_ntop(AF_INET6, bytes.data(), text.data(), text.size());
 }

@@ -10,6 +10,7 @@
 #include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
+#include "base/json_text.h"
 #include "chainkeeper/config.h"
 #include "monitoring/json_log.h"
 
@@ -41,7 +42,7 @@ void write_target_file(const std::filesystem::path& directory, const std::string
   const std::string stem = directory / absl::StrReplaceAll(node_name, {{"/", "_"}});
   std::filesystem::create_directories(directory);
   std::ofstream file(stem + ".tmp");
-  file << Json::array({target}).dump(-1, ' ', false, Json::error_handler_t::replace) << '\n';
+  file << format_json_line(Json::array({target})) << '\n';
   if (!file.flush()) throw std::runtime_error(fmt::format("cannot write {}.tmp", stem));
   std::filesystem::rename(stem + ".tmp", stem + ".json");
 }

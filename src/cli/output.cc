@@ -5,7 +5,7 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
-#include "verify/state_listing.h"
+#include "base/json_text.h"
 
 namespace chainkeeper {
 

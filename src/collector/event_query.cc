@@ -142,6 +142,8 @@ void visit_events(const std::filesystem::path& directory, const EventFilter& fil
     if (address && !address->is_mentioned(line)) return false;
     const std::optional<Time> time = peek_timestamp(line);
     if (time && !is_in_range(*time)) return false;
+    // A valid line that needs no field is selected without building its document.
+    if (time && !filter.event_type && Json::accept(line)) return true;
     const Json event = Json::parse(line);
     return (time || is_in_range(get_timestamp(event))) &&
            (!filter.event_type || event.at("event_type") == *filter.event_type);

@@ -4,14 +4,14 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "base/json_text.h"
+
 namespace chainkeeper {
 namespace {
 
 std::string escape_label_value(const std::string& value) {
   // One byte of invalid UTF-8 fails the whole scrape. The JSON round trip replaces it by U+FFFD.
-  using Json = nlohmann::json;
-  const std::string valid =
-      Json::parse(Json(value).dump(-1, ' ', false, Json::error_handler_t::replace));
+  const std::string valid = nlohmann::json::parse(format_json_line(value));
   return absl::StrReplaceAll(valid, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}});
 }
 

@@ -7,6 +7,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/json_text.h"
 #include "runtime/event.h"
 #include "runtime/operation.h"
 
@@ -36,13 +37,10 @@ void CallbackContext::emit_event(std::string_view event_type, const Json& fields
   if (!fields.is_object() && !fields.is_null()) {
     throw std::logic_error("Context::emit_event requires an object as `fields`");
   }
-  const auto dump = [](const Json& value) {
-    return value.dump(-1, ' ', false, Json::error_handler_t::replace);
-  };
-  std::string json =
-      fmt::format(R"({{"timestamp":"{}","event_type":{},"partition":{},"sequence":{})",
-                  format_time(get_time()), dump(event_type), position_.partition, sequence_);
-  json += fields.empty() ? "}" : dump(fields).replace(0, 1, ",");
+  std::string json = fmt::format(
+      R"({{"timestamp":"{}","event_type":{},"partition":{},"sequence":{})", format_time(get_time()),
+      format_json_line(event_type), position_.partition, sequence_);
+  json += fields.empty() ? "}" : format_json_line(fields).replace(0, 1, ",");
   encode(output_.events,
          LoggedEvent{FunctionEvent{static_cast<std::uint8_t>(position_.function_index), phase_,
                                    std::move(json)}});

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/json_text.h"
 #include "runtime/shard_executor.h"
 #include "verify/chain_executors.h"
 
@@ -33,12 +34,9 @@ void StateRowFormatter::append_row(std::string_view table, const Json& key, cons
     table_ = table;
     infix_ = fmt::format(R"(,"table":{},"value":)", format_json_line(table));
   }
-  text.append(prefix_).append(format_json_line(key));
-  text.append(infix_).append(format_json_line(value)).append("}\n");
-}
-
-std::string format_json_line(const Json& value) {
-  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+  append_json_line(key, text.append(prefix_));
+  append_json_line(value, text.append(infix_));
+  text.append("}\n");
 }
 
 }  // namespace chainkeeper

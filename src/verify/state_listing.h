@@ -47,7 +47,4 @@ class StateRowFormatter {
   std::string infix_;  // Separates the key and the value in the rows of `table_`.
 };
 
-// Returns `value` as one line without a newline. Invalid UTF-8 becomes U+FFFD.
-std::string format_json_line(const Json& value);
-
 }  // namespace chainkeeper

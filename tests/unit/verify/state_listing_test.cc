@@ -44,9 +44,5 @@ TEST(StateListingTest, FormatsRowsAsJsonObjects) {
   EXPECT_EQ(text, expected);
 }
 
-TEST(StateListingTest, ReplacesInvalidUtf8) {
-  EXPECT_EQ(format_json_line("a\xff\n"), "\"a\xef\xbf\xbd\\n\"");
-}
-
 }  // namespace
 }  // namespace chainkeeper
