@@ -3,17 +3,18 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cstdint>
 #include <deque>
 #include <functional>
 #include <future>
-#include <thread>
 #include <vector>
 
 namespace chainkeeper {
 
-inline std::size_t get_usable_cpu_count() {
-  return std::max(1U, std::thread::hardware_concurrency());
-}
+// The CPUs in the affinity of the calling thread. std::thread::hardware_concurrency ignores it.
+std::vector<std::uint32_t> list_usable_cpus();
+
+inline std::size_t get_usable_cpu_count() { return list_usable_cpus().size(); }
 
 // Calls `run_task` with each index below `task_count`, on every CPU. Rethrows an exception of a
 // task once all threads have ended.
@@ -26,7 +27,8 @@ inline void run_in_parallel(std::size_t task_count,
     }
   };
   std::vector<std::future<void>> workers;
-  while (workers.size() + 1 < std::min(task_count, get_usable_cpu_count())) {
+  const std::size_t thread_count = std::min(task_count, get_usable_cpu_count());
+  while (workers.size() + 1 < thread_count) {
     workers.push_back(std::async(std::launch::async, run_worker));
   }
   run_worker();

@@ -7,6 +7,7 @@
 
 #include <fmt/format.h>
 
+#include "base/parallel.h"
 #include "bench/node_reports.h"
 #include "bench/rate_search.h"
 #include "launcher/fault_injector.h"

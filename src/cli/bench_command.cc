@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "base/parallel.h"
 #include "bench/benchmark.h"
 #include "bench/builtin_chain.h"
 #include "bench/cpu_plan.h"

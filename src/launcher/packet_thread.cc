@@ -121,16 +121,6 @@ unsigned create_prefaulted_arena() {
 
 }  // namespace
 
-std::vector<std::uint32_t> list_usable_cpus() {
-  cpu_set_t mask{};
-  check_system_call(sched_getaffinity(0, sizeof(mask), &mask), "sched_getaffinity");
-  std::vector<std::uint32_t> cpus;
-  for (std::uint32_t cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
-  }
-  return cpus;
-}
-
 void pin_thread(const std::vector<std::uint32_t>& cpus) {
   cpu_set_t mask{};
   for (const std::uint32_t cpu : cpus) CPU_SET(cpu, &mask);

@@ -7,8 +7,6 @@
 
 namespace chainkeeper {
 
-std::vector<std::uint32_t> list_usable_cpus();
-
 // Restricts the calling thread, and the threads and processes that it starts later, to `cpus`.
 // Throws InputError if none of them is usable.
 void pin_thread(const std::vector<std::uint32_t>& cpus);

@@ -1,11 +1,22 @@
 #include "base/parallel.h"
 
+#include <sched.h>
+
 #include <gmock/gmock.h>
 
 #include <numeric>
 
 namespace chainkeeper {
 namespace {
+
+TEST(ParallelTest, CountsOnlyTheCpusInTheAffinity) {
+  std::async(std::launch::async, [] {
+    cpu_set_t mask{};
+    CPU_SET(list_usable_cpus().back(), &mask);
+    ASSERT_EQ(sched_setaffinity(0, sizeof(mask), &mask), 0);
+    EXPECT_EQ(get_usable_cpu_count(), 1);
+  }).get();
+}
 
 TEST(ParallelTest, RunsEachTaskOnce) {
   for (const std::size_t task_count : {0, 1, 1000}) {
