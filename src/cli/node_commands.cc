@@ -44,6 +44,7 @@ struct ProcessOptions {
   std::string function;
   std::filesystem::path crash_directory;
   ControllerOptions controller;
+  bool keeps_even_counts = false;
 };
 
 ProcessOptions& add_process_options(Command& command) {
@@ -200,7 +201,9 @@ int run_controller(const ProcessOptions& options, const FunctionRegistry& regist
   const auto metrics = start_monitoring(
       options.monitoring, choose_node_name(options.node, "controller", transport.get_id()));
   const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
-  EtcdController controller(transport, etcd, options.controller);
+  ControllerOptions controller_options = options.controller;
+  controller_options.balances_load = !options.keeps_even_counts;
+  EtcdController controller(transport, etcd, controller_options);
   const InterruptCleanup cleanup([&] { controller.resign(); });
   serve_forever(transport, controller.get_node(), metrics.get(), [&] {
     return [&](MetricSet& samples) {
@@ -231,6 +234,8 @@ void add_node_commands(Command& program, const FunctionRegistry& registry) {
   controller.add_option("--restart-timeout TIME", options.controller.restart_timeout,
                         "How long a replica set without a spare waits for a dead member before its "
                         "groups move to other sets (default: 30s)");
+  controller.add_flag("--no-load-balancing", options.keeps_even_counts,
+                      "Keep equal numbers of partitions on the nodes, however busy they are");
   controller.set_action([&] { return run_controller(options, registry); });
 }
 

@@ -32,7 +32,8 @@ Json make_node_json(const ClusterStatus& status, const NodeStatus& node) {
                {is_store ? "leader_of" : "active_for", node.primary_count},
                {is_store ? "follower_of" : "standby_for", node.secondary_count},
                {"packets", counters.processed_record_count},
-               {"packets_per_second", node.records_per_second}};
+               {"packets_per_second", node.records_per_second},
+               {"load_percent", node.load_percent}};
   if (is_store) {
     json.update({{"state_bytes", node.state_byte_count},
                  {"refused_packets", counters.refused_record_count},
@@ -41,7 +42,6 @@ Json make_node_json(const ClusterStatus& status, const NodeStatus& node) {
                  {"instance_moves", counters.instance_move_count},
                  {"leader_failovers", counters.leader_failover_count}});
   } else {
-    json["load_percent"] = node.load_percent;
     json["function"] =
         node.function_index ? Json(status.layout->functions.at(*node.function_index).name) : Json();
   }

@@ -1,10 +1,9 @@
 // What the placement of replicas and of instances have in common.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <limits>
-#include <numeric>
+#include <map>
 #include <vector>
 
 #include "base/node_id.h"
@@ -21,17 +20,19 @@ struct Candidate {
 
 inline constexpr std::uint32_t kUnplaced = std::numeric_limits<std::uint32_t>::max();
 
-// Divides `item_count` evenly among bins that now hold `counts`. The fullest bins get the
+// The relative number of items that each node should hold. A node without an entry has the mean
+// weight, so an empty map means equal numbers.
+using NodeWeights = std::map<NodeId, std::uint32_t>;
+
+// `bins` has an index into `nodes`, or kUnplaced, for each item.
+NodeWeights count_items(const std::vector<NodeId>& nodes, const std::vector<std::uint32_t>& bins);
+
+// Divides `item_count` by `weights` among `nodes`, which now hold `counts`. The fullest get the
 // remainder, so that reaching the quotas moves the fewest items.
-inline std::vector<std::uint32_t> compute_quotas(const std::vector<std::uint32_t>& counts,
-                                                 std::size_t item_count) {
-  std::vector<std::uint32_t> order(counts.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, std::greater{}, [&](std::uint32_t bin) { return counts[bin]; });
-  std::vector<std::uint32_t> quotas(counts.size(), item_count / counts.size());
-  for (std::size_t rank = 0; rank < item_count % counts.size(); ++rank) ++quotas[order[rank]];
-  return quotas;
-}
+std::vector<std::uint32_t> compute_quotas(const std::vector<NodeId>& nodes,
+                                          const NodeWeights& weights,
+                                          const std::vector<std::uint32_t>& counts,
+                                          std::size_t item_count);
 
 // Returns the lowest index below `count` that has the least `get_cost(index)`. Requires count > 0.
 template <typename CostFunction>

@@ -230,7 +230,9 @@ void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
     sender_.send_command(id, JoinCluster{view.spec.layout});
     is_joined = false;
   }
-  if (!planner_) planner_.emplace(view, options_.restart_timeout, now);
+  if (!planner_) {
+    planner_.emplace(view, PlannerOptions{options_.restart_timeout, options_.balances_load}, now);
+  }
   planner_->update_placement(view, now);
   planner_->balance_load(view, is_converged_ && !is_paused(view.spec.pause_epoch), now);
   const Placement& placement = planner_->get_placement();

@@ -37,6 +37,8 @@ struct ControllerOptions {
   // How long a replica set without a spare waits for its dead member to restart, and a new
   // controller for the reports of a group without a quorum before it changes the spec.
   Duration restart_timeout = 30s;
+  // Without it, every node of a role keeps an equal number of partitions, however busy it is.
+  bool balances_load = true;
 };
 
 class Controller final : public Node {

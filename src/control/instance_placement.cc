@@ -1,5 +1,7 @@
 #include "control/instance_placement.h"
 
+#include <algorithm>
+#include <numeric>
 #include <tuple>
 
 #include <absl/container/flat_hash_map.h>
@@ -71,7 +73,8 @@ class PartitionPlacer {
       set_active(partition,
                  find_index(pin != pins.end() ? pin->second : get_old(partition).active));
     }
-    const std::vector<std::uint32_t> quotas = compute_quotas(active_counts_, order_.size());
+    const std::vector<std::uint32_t> quotas = compute_quotas(
+        placement_.list_instance_nodes(), placement_.weights, active_counts_, order_.size());
     if (pins.empty()) evict_excess_actives(quotas);
     place_actives(quotas);
     if (instances_.size() > 1) place_standbys();
@@ -193,6 +196,13 @@ class PartitionPlacer {
 };
 
 }  // namespace
+
+std::vector<NodeId> FunctionPlacement::list_instance_nodes() const {
+  std::vector<NodeId> nodes;
+  nodes.reserve(instances.size());
+  for (const Candidate& instance : instances) nodes.push_back(instance.id);
+  return nodes;
+}
 
 void select_instances(std::vector<FunctionPlacement>& functions,
                       const std::vector<std::uint32_t>& instance_counts,

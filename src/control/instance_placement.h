@@ -21,6 +21,9 @@ struct InstancePair {
 struct FunctionPlacement {
   std::vector<Candidate> instances;
   std::vector<InstancePair> partitions;
+  NodeWeights weights;  // For the number of partitions where an instance is active.
+
+  std::vector<NodeId> list_instance_nodes() const;
 
   friend bool operator==(const FunctionPlacement&, const FunctionPlacement&) = default;
 };
@@ -39,8 +42,8 @@ void select_instances(std::vector<FunctionPlacement>& functions,
                       const std::vector<InstanceCandidate>& candidates);
 
 // Gives each partition an active instance, and a standby in another failure domain if there is one.
-// It balances the active instances with the fewest moves, unless `pins` (by partition) is not
-// empty, and puts partitions with the same `leader_slots` value on as few instances as it can,
+// It balances the active instances by weight with the fewest moves, unless `pins` (by partition) is
+// not empty, and puts partitions with the same `leader_slots` value on as few instances as it can,
 // because each peer costs a leader one system call per loop. Applying it again changes nothing.
 void place_partitions(FunctionPlacement& placement, const std::vector<std::uint32_t>& leader_slots,
                       const std::map<std::uint16_t, NodeId>& pins);

@@ -1,136 +1,201 @@
 #include "control/load_balance.h"
 
 #include <algorithm>
+#include <array>
 #include <limits>
 #include <numeric>
-#include <optional>
 #include <tuple>
 
 namespace chainkeeper {
 namespace {
 
-// These are shares of the mean load of a bin. Every change lowers the sum of the squared loads, so
-// steady traffic ends the changes.
-constexpr double kMaxExcess = 0.15;
+// These are shares of the mean utilization.
+constexpr double kMaxExcess = 0.10;
 constexpr double kMinGain = 0.03;
 constexpr double kMinGainWithCopy = 0.05;
-constexpr std::size_t kBinsPerChange = 8;
+// A leader receives a packet once and sends it three times; a follower only receives it.
+constexpr double kFollowerWorkShare = 0.25;
+// Most of the utilization of a bin with less than this share of the mean rate has other causes.
+constexpr double kMinRateShare = 0.5;
+// Utilization grows faster than the rate near saturation. An exchange must still help if a bin
+// gains this multiple of the predicted utilization, so that the next step does not undo it.
+constexpr double kSafetyFactor = 1.25;
+constexpr std::size_t kBinsPerExchange = 4;
+constexpr std::size_t kMinExchangeLimit = 2;
 
-struct Exchange {
-  std::uint32_t item = 0;
-  std::uint32_t target_bin = 0;
-  std::optional<std::uint32_t> returned_item;
+// Predicts the utilizations of one window. It attributes all of a bin's utilization to the bin's
+// own items, which overestimates the cost of one more.
+class UtilizationModel {
+ public:
+  UtilizationModel(const LoadDistribution& distribution, const LoadWindow& window)
+      : set_size_(distribution.set_size),
+        rates_(window.rates),
+        utilizations_(window.utilizations),
+        mean_utilization_(compute_mean(utilizations_)) {
+    std::vector<double> bin_rates(utilizations_.size());
+    for (std::uint32_t item = 0; item < distribution.bins.size(); ++item) {
+      bin_rates[distribution.bins[item]] += rates_[item];
+    }
+    const double mean_rate = compute_mean(bin_rates);
+    for (std::uint32_t bin = 0; bin < bin_rates.size(); ++bin) {
+      costs_.push_back(estimate_cost(utilizations_[bin], bin_rates[bin], mean_rate));
+    }
+  }
+
+  // Returns 0 for a bin that is not busy enough to shed load.
+  double compute_excess(std::uint32_t bin) const {
+    if (utilizations_[bin] < kMinSheddingUtilization) return 0;
+    return utilizations_[bin] / mean_utilization_ - 1;
+  }
+
+  // Returns how far the source bin, and each bin that gains work, end below the source's present
+  // utilization. The utilization that a bin gains counts `safety_factor` times.
+  double compute_gain(const Exchange& exchange, double safety_factor) const {
+    const double source_utilization = utilizations_[exchange.source_bin];
+    double peak = source_utilization + predict_increase(exchange, exchange.source_bin);
+    const std::uint32_t first_bin = exchange.target_bin - exchange.target_bin % set_size_;
+    for (std::uint32_t bin = first_bin; bin < first_bin + set_size_; ++bin) {
+      const double increase = predict_increase(exchange, bin);
+      if (increase > 0) peak = std::max(peak, utilizations_[bin] + safety_factor * increase);
+    }
+    return (source_utilization - peak) / mean_utilization_;
+  }
+
+  void apply_exchange(const Exchange& exchange) {
+    for (std::uint32_t bin = 0; bin < utilizations_.size(); ++bin) {
+      utilizations_[bin] += predict_increase(exchange, bin);
+    }
+  }
+
+ private:
+  static double compute_mean(const std::vector<double>& values) {
+    return std::reduce(values.begin(), values.end()) / values.size();
+  }
+
+  // The utilization of a lightly loaded bin only bounds its cost.
+  double estimate_cost(double utilization, double rate, double mean_rate) const {
+    if (mean_rate == 0) return 0;
+    const double min_cost = utilization / std::max(rate, kMinRateShare * mean_rate);
+    const double cost = std::max(min_cost, mean_utilization_ / mean_rate);
+    return rate > 0 ? std::min(cost, utilization / rate) : cost;
+  }
+
+  double predict_increase(const Exchange& exchange, std::uint32_t bin) const {
+    const double rate =
+        rates_[exchange.item] - (exchange.returned_item ? rates_[*exchange.returned_item] : 0);
+    if (bin == exchange.source_bin) return -costs_[bin] * rate;
+    if (bin == exchange.target_bin) return costs_[bin] * rate;
+    const auto is_in_set_of = [&](std::uint32_t other) {
+      return bin / set_size_ == other / set_size_ ? 1 : 0;
+    };
+    return costs_[bin] * rate * kFollowerWorkShare *
+           (is_in_set_of(exchange.target_bin) - is_in_set_of(exchange.source_bin));
+  }
+
+  std::uint32_t set_size_;
+  std::span<const double> rates_;
+  std::vector<double> utilizations_;
+  double mean_utilization_;
+  std::vector<double> costs_;  // By bin: the utilization for one packet per second.
 };
 
 class ExchangeFinder {
  public:
-  ExchangeFinder(const LoadDistribution& distribution, const LoadWindows& loads)
-      : distribution_(distribution), loads_(loads), items_(distribution.is_busy.size()) {
+  ExchangeFinder(const LoadDistribution& distribution, std::span<const LoadWindow> windows)
+      : distribution_(distribution),
+        items_(distribution.accepts_load.size()),
+        is_changed_(items_.size()) {
     for (std::uint32_t item = 0; item < distribution.bins.size(); ++item) {
       items_[distribution.bins[item]].push_back(item);
     }
-    for (std::size_t window = 0; window < loads.size(); ++window) {
-      bin_loads_[window].resize(items_.size());
-      for (std::uint32_t item = 0; item < distribution.bins.size(); ++item) {
-        bin_loads_[window][distribution.bins[item]] += loads[window][item];
-        mean_loads_[window] += loads[window][item] / items_.size();
-      }
-    }
+    for (const LoadWindow& window : windows) models_.emplace_back(distribution, window);
   }
 
-  // Returns the busy bins that were overloaded in both windows, the worst first.
-  std::vector<std::uint32_t> list_overloaded_bins() const {
-    const auto get_excess = [&](std::uint32_t bin) {
-      return get_least_share([&](std::size_t window) { return bin_loads_[window][bin]; }) - 1;
-    };
-    std::vector<std::uint32_t> bins(items_.size());
-    std::iota(bins.begin(), bins.end(), 0);
-    std::erase_if(bins, [&](std::uint32_t bin) {
-      return !distribution_.is_busy[bin] || get_excess(bin) <= kMaxExcess;
-    });
-    std::ranges::stable_sort(bins, std::greater{}, get_excess);
-    return bins;
+  std::vector<Exchange> choose_exchanges() {
+    std::vector<std::uint32_t> sources(items_.size());
+    std::iota(sources.begin(), sources.end(), 0);
+    const std::size_t limit = std::max(sources.size() / kBinsPerExchange, kMinExchangeLimit);
+    std::vector<Exchange> exchanges;
+    while (exchanges.size() < limit && !sources.empty()) {
+      const std::uint32_t source =
+          std::ranges::max(sources, {}, [&](std::uint32_t bin) { return compute_excess(bin); });
+      if (compute_excess(source) <= kMaxExcess) break;
+      const std::optional<Exchange> exchange = find_exchange(source);
+      std::erase(sources, exchange ? exchange->target_bin : source);
+      if (exchange) apply_exchange(exchanges.emplace_back(*exchange));
+    }
+    return exchanges;
+  }
+
+ private:
+  void apply_exchange(const Exchange& exchange) {
+    is_changed_[exchange.source_bin] = is_changed_[exchange.target_bin] = true;
+    std::erase(items_[exchange.source_bin], exchange.item);
+    for (UtilizationModel& model : models_) model.apply_exchange(exchange);
+  }
+
+  // Returns the least `get_value(model)` of any window.
+  double compute_minimum(const auto& get_value) const {
+    double minimum = std::numeric_limits<double>::max();
+    for (const UtilizationModel& model : models_) minimum = std::min(minimum, get_value(model));
+    return minimum;
+  }
+
+  double compute_excess(std::uint32_t bin) const {
+    return compute_minimum([&](const auto& model) { return model.compute_excess(bin); });
+  }
+
+  double compute_gain(const Exchange& exchange, double safety_factor) const {
+    return compute_minimum(
+        [&](const auto& model) { return model.compute_gain(exchange, safety_factor); });
   }
 
   // Prefers the exchange that copies the least state, and then the one with the largest gain.
-  std::optional<Exchange> find_exchange(std::uint32_t bin,
-                                        const std::vector<bool>& is_changed) const {
+  std::optional<Exchange> find_exchange(std::uint32_t bin) const {
     std::optional<Exchange> best;
     std::tuple<int, double> best_score;
     const auto consider = [&](const Exchange& exchange) {
-      const double gain = compute_gain(exchange);
-      if (gain < kMinGain) return;
-      const int copy_count = count_copies(exchange);
-      if (copy_count > 0 && gain < kMinGainWithCopy) return;
-      const std::tuple score(-copy_count, gain);
+      const double safe_gain = compute_gain(exchange, kSafetyFactor);
+      if (safe_gain < kMinGain) return;
+      const std::optional<int> copy_count = count_copies(exchange);
+      if (!copy_count || (*copy_count > 0 && safe_gain < kMinGainWithCopy)) return;
+      const std::tuple score(-*copy_count, compute_gain(exchange, /*safety_factor=*/1));
       if (best && score <= best_score) return;
       best = exchange;
       best_score = score;
     };
     for (std::uint32_t target = 0; target < items_.size(); ++target) {
-      if (target == bin || is_changed[target]) continue;
+      if (target == bin || is_changed_[target] || !distribution_.accepts_load[target]) continue;
       for (const std::uint32_t item : items_[bin]) {
-        if (items_[target].size() < items_[bin].size()) consider({item, target});
-        for (const std::uint32_t returned : items_[target]) consider({item, target, returned});
+        consider({item, bin, target});
+        for (const std::uint32_t returned : items_[target]) consider({item, bin, target, returned});
       }
     }
     return best;
   }
 
- private:
-  // Returns the lower of `get_load(window)` in the two windows, as a share of the mean.
-  double get_least_share(const auto& get_load) const {
-    double share = std::numeric_limits<double>::max();
-    for (std::size_t window = 0; window < loads_.size(); ++window) {
-      share = std::min(share, mean_loads_[window] > 0 ? get_load(window) / mean_loads_[window] : 0);
-    }
-    return share;
-  }
-
-  // Returns how much the higher load of the two bins falls.
-  double compute_gain(const Exchange& exchange) const {
-    return get_least_share([&](std::size_t window) {
-      const double moved = loads_[window][exchange.item] -
-                           (exchange.returned_item ? loads_[window][*exchange.returned_item] : 0);
-      const double difference = bin_loads_[window][distribution_.bins[exchange.item]] -
-                                bin_loads_[window][exchange.target_bin];
-      return std::min(moved, difference - moved);
-    });
-  }
-
-  int count_copies(const Exchange& exchange) const {
-    const bool is_return_cold =
-        exchange.returned_item &&
-        !distribution_.is_warm(*exchange.returned_item, distribution_.bins[exchange.item]);
-    return (distribution_.is_warm(exchange.item, exchange.target_bin) ? 0 : 1) +
-           (is_return_cold ? 1 : 0);
+  // Returns nothing if a move of `exchange` is forbidden.
+  std::optional<int> count_copies(const Exchange& exchange) const {
+    const std::array kinds{
+        distribution_.classify_move(exchange.item, exchange.target_bin),
+        exchange.returned_item
+            ? distribution_.classify_move(*exchange.returned_item, exchange.source_bin)
+            : MoveKind::kWarm};
+    if (std::ranges::count(kinds, MoveKind::kForbidden) > 0) return std::nullopt;
+    return std::ranges::count(kinds, MoveKind::kCopy);
   }
 
   const LoadDistribution& distribution_;
-  const LoadWindows& loads_;
   std::vector<std::vector<std::uint32_t>> items_;  // By bin.
-  LoadWindows bin_loads_;
-  std::array<double, 2> mean_loads_{};
+  std::vector<bool> is_changed_;                   // By bin.
+  std::vector<UtilizationModel> models_;           // By window.
 };
 
 }  // namespace
 
-std::vector<std::uint32_t> rebalance_items(const LoadDistribution& distribution,
-                                           const LoadWindows& loads) {
-  const ExchangeFinder finder(distribution, loads);
-  std::vector<std::uint32_t> bins = distribution.bins;
-  std::vector<bool> is_changed(distribution.is_busy.size());
-  std::size_t remaining_count = std::max<std::size_t>(is_changed.size() / kBinsPerChange, 1);
-  for (const std::uint32_t bin : finder.list_overloaded_bins()) {
-    if (is_changed[bin]) continue;
-    const std::optional<Exchange> exchange = finder.find_exchange(bin, is_changed);
-    if (!exchange) continue;
-    bins[exchange->item] = exchange->target_bin;
-    if (exchange->returned_item) bins[*exchange->returned_item] = bin;
-    is_changed[bin] = is_changed[exchange->target_bin] = true;
-    if (--remaining_count == 0) break;
-  }
-  return bins;
+std::vector<Exchange> choose_exchanges(const LoadDistribution& distribution,
+                                       std::span<const LoadWindow> windows) {
+  return ExchangeFinder(distribution, windows).choose_exchanges();
 }
 
 }  // namespace chainkeeper

@@ -1,104 +1,122 @@
 #include "control/load_balancer.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
+
+#include "raft/membership.h"
 
 namespace chainkeeper {
 namespace {
 
-constexpr Duration kLoadWindow = 5s;
-// A move delays packets, so a node whose event loop is less busy than this keeps its load.
-constexpr double kMinBusyShare = 0.25;
-// An estimate: an operation has no payload to replicate, and passes through no chain.
-constexpr std::uint64_t kOperationsPerPacket = 4;
+constexpr double kMaxIdleUtilization = 0.1;
+constexpr Duration kMinBackoff = 10s;
+constexpr int kBackoffFactor = 4;
+constexpr Duration kMaxBackoff = 3600s;
 
-// Returns whether each of `nodes` is busy, or nothing if one cannot take load.
-std::optional<std::vector<bool>> find_busy_nodes(const ClusterView& view,
-                                                 const std::vector<NodeId>& nodes) {
-  std::vector<bool> is_busy;
-  for (const NodeId& node : nodes) {
-    if (!view.is_candidate(node)) return std::nullopt;
-    is_busy.push_back(view.registry.find_live_node(node)->load >= kMinBusyShare);
-  }
-  return is_busy;
-}
-
-void log_move(const ClusterView& view, std::size_t position, std::string_view role,
-              const NodeId& from, const NodeId& to) {
-  spdlog::info("balancing load: the {} of {} moves from {} to {}", role,
-               view.spec.layout.format_group(view.groups[position].group),
-               view.registry.find_live_node(from)->report.name,
-               view.registry.find_live_node(to)->report.name);
+const std::string& get_node_name(const ClusterView& view, const NodeId& node) {
+  return view.registry.find_live_node(node)->report.name;
 }
 
 }  // namespace
 
-void LoadBalancer::measure_load(const ClusterView& view, MonotonicTime now) {
-  if (now < window_end_) return;
-  window_end_ = now + kLoadWindow;
-  samples_.resize(view.groups.size());
-  loads_[0] = std::exchange(loads_[1], {});
-  for (std::size_t position = 0; position < view.groups.size(); ++position) {
-    const ReplicaView& leader = view.groups[position].leader;
-    std::optional<Sample> sample;
-    if (leader.report != nullptr) {
-      sample = {leader.report->partition
-                    ? leader.report->partition->stamped_record_count
-                    : leader.report->shared_operation_count / kOperationsPerPacket,
-                view.registry.find_live_node(leader.node)->report_time};
-    }
-    const std::optional<Sample> previous = std::exchange(samples_[position], sample);
-    if (sample && previous && sample->count >= previous->count && sample->time > previous->time) {
-      const std::chrono::duration<double> elapsed = sample->time - previous->time;
-      loads_[1].push_back((sample->count - previous->count) / elapsed.count());
-    }
-  }
-  // A window in which the rate of any group is unknown counts for nothing.
-  has_new_window_ = std::ranges::all_of(
-      loads_, [&](const std::vector<double>& loads) { return loads.size() == samples_.size(); });
-}
-
-bool LoadBalancer::balance_leaders(const ClusterView& view, ReplicaPlacement& placement) const {
-  std::vector<NodeId> nodes;
-  for (const auto& set : placement.replica_sets) nodes.insert(nodes.end(), set.begin(), set.end());
-  const auto is_busy = find_busy_nodes(view, nodes);
-  if (!is_busy || nodes.empty()) return false;
-  const std::vector<std::uint32_t> old_slots = placement.leader_slots;
-  const auto is_in_set = [&](std::uint32_t position, std::uint32_t slot) {
-    return old_slots[position] / view.spec.replica_count == slot / view.spec.replica_count;
+bool LoadBalancer::balance_leaders(const ClusterView& view, ReplicaPlacement& placement,
+                                   bool is_converged, MonotonicTime now) {
+  const std::uint32_t set_size = view.spec.replica_count;
+  // A shard's weight is only an estimate, and its state can be that of all flows.
+  const auto classify_move = [&](std::uint32_t position, std::uint32_t slot) {
+    if (placement.leader_slots[position] / set_size == slot / set_size) return MoveKind::kWarm;
+    return view.groups[position].group.is_partition() ? MoveKind::kCopy : MoveKind::kForbidden;
   };
-  placement.leader_slots = rebalance_items({old_slots, *is_busy, is_in_set}, loads_);
-  for (std::size_t position = 0; position < old_slots.size(); ++position) {
-    const std::uint32_t slot = placement.leader_slots[position];
-    if (slot == old_slots[position]) continue;
-    log_move(view, position, "leader", nodes[old_slots[position]], nodes[slot]);
-  }
-  return placement.leader_slots != old_slots;
+  Assignment assignment{"leader",
+                        placement.list_slot_nodes(),
+                        {placement.leader_slots, set_size, /*accepts_load=*/{}, classify_move}};
+  if (!run_step(view, assignment, placement.weights, is_converged, now)) return false;
+  placement.leader_slots = std::move(assignment.distribution.bins);
+  return true;
 }
 
-bool LoadBalancer::balance_instances(const ClusterView& view, FunctionPlacement& placement) const {
-  std::vector<NodeId> nodes;
-  nodes.reserve(placement.instances.size());
-  for (const Candidate& instance : placement.instances) nodes.push_back(instance.id);
-  const auto is_busy = find_busy_nodes(view, nodes);
-  if (!is_busy || nodes.empty()) return false;
-  std::vector<std::uint32_t> old_indexes;
-  old_indexes.reserve(placement.partitions.size());
+bool LoadBalancer::balance_instances(const ClusterView& view, FunctionPlacement& placement,
+                                     bool is_converged, MonotonicTime now) {
+  Assignment assignment{"active instance", placement.list_instance_nodes()};
+  const std::vector<NodeId>& nodes = assignment.nodes;
+  std::vector<std::uint32_t>& indexes = assignment.distribution.bins;
+  absl::flat_hash_map<NodeId, std::uint32_t> node_indexes;
+  for (std::uint32_t index = 0; index < nodes.size(); ++index) node_indexes[nodes[index]] = index;
   for (const InstancePair& pair : placement.partitions) {
-    old_indexes.push_back(std::ranges::find(nodes, pair.active) - nodes.begin());
+    indexes.push_back(node_indexes[pair.active]);
   }
-  const auto is_standby = [&](std::uint32_t partition, std::uint32_t index) {
-    return placement.partitions[partition].standby == nodes[index];
+  assignment.distribution.classify_move = [&](std::uint32_t partition, std::uint32_t index) {
+    return placement.partitions[partition].standby == nodes[index] ? MoveKind::kWarm
+                                                                   : MoveKind::kCopy;
   };
-  const std::vector<std::uint32_t> indexes =
-      rebalance_items({old_indexes, *is_busy, is_standby}, loads_);
+  if (!run_step(view, assignment, placement.weights, is_converged, now)) return false;
   for (std::uint32_t partition = 0; partition < indexes.size(); ++partition) {
-    if (indexes[partition] == old_indexes[partition]) continue;
     InstancePair& pair = placement.partitions[partition];
-    log_move(view, partition, "active instance", pair.active, nodes[indexes[partition]]);
-    if (is_standby(partition, indexes[partition])) pair.standby = pair.active;
+    if (pair.standby == nodes[indexes[partition]]) pair.standby = pair.active;
     pair.active = nodes[indexes[partition]];
   }
-  return indexes != old_indexes;
+  return true;
+}
+
+bool LoadBalancer::run_step(const ClusterView& view, Assignment& assignment, NodeWeights& weights,
+                            bool is_converged, MonotonicTime now) {
+  auto& [role, nodes, distribution] = assignment;
+  if (nodes.empty()) return false;
+  meter_.measure_load(view, nodes, distribution.bins, is_converged, now);
+  if (!is_converged) return false;
+  const std::span<const LoadWindow> windows = meter_.take_windows();
+  const auto is_candidate = std::bind_front(&ClusterView::is_candidate, &view);
+  if (windows.empty() || !std::ranges::all_of(nodes, is_candidate)) return false;
+  std::erase_if(backoffs_,
+                [&](const auto& entry) { return !contains_node(assignment.nodes, entry.first); });
+  if (clear_weights_if_idle(windows, weights, now)) return true;
+
+  for (const NodeId& node : nodes) {
+    distribution.accepts_load.push_back(now >= backoffs_[node].end_time);
+  }
+  const std::vector<Exchange> exchanges = choose_exchanges(distribution, windows);
+  const std::vector<double>& utilizations = windows.back().utilizations;
+  for (const Exchange& exchange : exchanges) {
+    const auto& [item, source, target, returned_item] = exchange;
+    const auto format_item = [&](std::uint32_t position) {
+      return view.spec.layout.format_group(view.groups[position].group);
+    };
+    spdlog::info("balancing load: the {} of {} moves from {} ({:.0f}% busy) to {} ({:.0f}%){}",
+                 role, format_item(item), get_node_name(view, nodes[source]),
+                 100 * utilizations[source], get_node_name(view, nodes[target]),
+                 100 * utilizations[target],
+                 returned_item ? ", in exchange for " + format_item(*returned_item) : "");
+    exchange.apply_to(distribution.bins);
+    start_backoff(nodes[source], now);
+    backoffs_[nodes[target]].has_taken_load = true;
+  }
+  if (exchanges.empty()) return false;
+  weights = count_items(nodes, distribution.bins);
+  return true;
+}
+
+// Even counts are the best guess for a load that is not known, and a new controller may have
+// inferred the weights from a repair.
+bool LoadBalancer::clear_weights_if_idle(std::span<const LoadWindow> windows, NodeWeights& weights,
+                                         MonotonicTime now) {
+  const auto is_idle = [](const LoadWindow& window) {
+    return std::ranges::max(window.utilizations) < kMaxIdleUtilization;
+  };
+  const auto has_ended = [&](const auto& entry) { return now >= entry.second.end_time; };
+  if (weights.empty() || !std::ranges::all_of(windows, is_idle) ||
+      !std::ranges::all_of(backoffs_, has_ended)) {
+    return false;
+  }
+  weights.clear();
+  for (auto& [node, backoff] : backoffs_) backoff.has_taken_load = true;
+  return true;
+}
+
+void LoadBalancer::start_backoff(const NodeId& node, MonotonicTime now) {
+  Backoff& backoff = backoffs_[node];
+  if (std::exchange(backoff.has_taken_load, false)) backoff.duration *= kBackoffFactor;
+  backoff.duration = std::clamp(backoff.duration, kMinBackoff, kMaxBackoff);
+  backoff.end_time = now + backoff.duration;
 }
 
 }  // namespace chainkeeper

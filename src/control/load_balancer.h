@@ -1,39 +1,49 @@
 #pragma once
 
-#include <optional>
+#include <map>
 #include <vector>
 
-#include "control/cluster_view.h"
 #include "control/instance_placement.h"
-#include "control/load_balance.h"
+#include "control/load_meter.h"
 #include "control/replica_placement.h"
 
 namespace chainkeeper {
 
-// Measures the rate of each group, and moves leaders and active instances away from overloaded
-// nodes. Its placements keep the counts even, so place_replicas and place_partitions accept them,
-// and so does the next controller.
+// Moves either the leaders, or the active instances of one function, away from overloaded nodes.
+// It records the resulting counts as the placement's weights, so that place_replicas and
+// place_partitions keep them, and clears the weights once all the nodes are nearly idle.
 class LoadBalancer {
  public:
-  void measure_load(const ClusterView& view, MonotonicTime now);
-
-  // Returns true at most once per measurement window.
-  bool take_turn() { return std::exchange(has_new_window_, false); }
-
-  // Both return whether they changed `placement`.
-  bool balance_leaders(const ClusterView& view, ReplicaPlacement& placement) const;
-  bool balance_instances(const ClusterView& view, FunctionPlacement& placement) const;
+  // Call one of these regularly. They return whether they changed `placement`, which they do only
+  // if `is_converged`; the caller must then place it again.
+  bool balance_leaders(const ClusterView& view, ReplicaPlacement& placement, bool is_converged,
+                       MonotonicTime now);
+  bool balance_instances(const ClusterView& view, FunctionPlacement& placement, bool is_converged,
+                         MonotonicTime now);
 
  private:
-  struct Sample {
-    std::uint64_t count = 0;  // Of a partition's records, or the equivalent for a shard.
-    MonotonicTime time;
+  // A node that has shed load takes none for a time. Every oscillation has a node that sheds what
+  // it took, and that multiplies the time.
+  struct Backoff {
+    Duration duration{};
+    MonotonicTime end_time;
+    bool has_taken_load = false;  // Since it last shed some.
   };
 
-  std::vector<std::optional<Sample>> samples_;  // Parallel to ClusterView::groups.
-  LoadWindows loads_;                           // Counts per second. The later window is last.
-  MonotonicTime window_end_;
-  bool has_new_window_ = false;
+  struct Assignment {
+    std::string_view role;
+    std::vector<NodeId> nodes;  // By bin.
+    LoadDistribution distribution;
+  };
+
+  bool run_step(const ClusterView& view, Assignment& assignment, NodeWeights& weights,
+                bool is_converged, MonotonicTime now);
+  bool clear_weights_if_idle(std::span<const LoadWindow> windows, NodeWeights& weights,
+                             MonotonicTime now);
+  void start_backoff(const NodeId& node, MonotonicTime now);
+
+  LoadMeter meter_;
+  std::map<NodeId, Backoff> backoffs_;
 };
 
 }  // namespace chainkeeper

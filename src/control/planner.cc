@@ -1,5 +1,6 @@
 #include "control/planner.h"
 
+#include <algorithm>
 #include <set>
 
 namespace chainkeeper {
@@ -9,6 +10,7 @@ namespace {
 // a report interval. Placing after each one would move partitions several times.
 constexpr Duration kQuietPeriod = 250ms;
 constexpr Duration kMaxPlacementDelay = 2s;
+constexpr Duration kBalanceInterval = 100ms;
 
 std::vector<ObservedGroup> observe_groups(const ClusterView& view) {
   std::vector<ObservedGroup> groups;
@@ -51,21 +53,34 @@ std::map<std::uint16_t, NodeId> get_valid_pins(const PinnedPartitions& pins,
   return is_valid ? pins.active_instances : std::map<std::uint16_t, NodeId>{};
 }
 
+// Returns the counts of the candidates, or no weights if those are even.
+NodeWeights convert_to_weights(const ClusterView& view, NodeWeights counts) {
+  std::erase_if(counts, [&](const auto& entry) { return !view.is_candidate(entry.first); });
+  if (counts.empty()) return {};
+  const auto [least, most] =
+      std::ranges::minmax_element(counts, {}, &NodeWeights::value_type::second);
+  return most->second - least->second > 1 ? counts : NodeWeights{};
+}
+
 }  // namespace
 
-Planner::Planner(const ClusterView& view, Duration restart_timeout, MonotonicTime now)
-    : restart_timeout_(restart_timeout), inputs_(collect_inputs(view)), store_change_time_(now) {
+Planner::Planner(const ClusterView& view, const PlannerOptions& options, MonotonicTime now)
+    : options_(options),
+      instance_balancers_(view.spec.functions.size()),
+      inputs_(collect_inputs(view)),
+      store_change_time_(now) {
   placement_.replicas = infer_replica_placement(observe_groups(view), inputs_.replicas);
   for (std::size_t function = 0; function < view.spec.functions.size(); ++function) {
     placement_.functions.push_back(observe_function(view, function));
   }
+  if (options.balances_load) infer_weights(view);
   compute_placement(view);
 }
 
 void Planner::update_placement(const ClusterView& view, MonotonicTime now) {
   Inputs inputs = collect_inputs(view);
   if (inputs.replicas.stores != inputs_.replicas.stores) store_change_time_ = now;
-  inputs.replicas.dissolves_degraded_sets = now >= store_change_time_ + restart_timeout_;
+  inputs.replicas.dissolves_degraded_sets = now >= store_change_time_ + options_.restart_timeout;
   const bool has_new_spec = inputs.spec_revision != inputs_.spec_revision;
   // Loading a function on a spare confirms the placement, and is no reason to wait.
   const auto get_id = [](const InstanceCandidate& instance) { return instance.node.id; };
@@ -84,16 +99,34 @@ void Planner::update_placement(const ClusterView& view, MonotonicTime now) {
 }
 
 void Planner::balance_load(const ClusterView& view, bool is_converged, MonotonicTime now) {
-  balancer_.measure_load(view, now);
-  if (!is_converged || !is_current() || !balancer_.take_turn()) return;
-  // A new leader and a new instance in one step would delay the same packets twice.
-  if (balancer_.balance_leaders(view, placement_.replicas)) return;
+  if (!options_.balances_load || now < next_balance_time_) return;
+  next_balance_time_ = now + kBalanceInterval;
+  is_converged &= is_current();
+  if (leader_balancer_.balance_leaders(view, placement_.replicas, is_converged, now)) {
+    placement_.replicas = place_replicas(std::move(placement_.replicas), inputs_.replicas);
+    return;  // A new leader and a new instance in one step would delay the same packets twice.
+  }
   for (std::size_t index = 0; index < placement_.functions.size(); ++index) {
     FunctionPlacement& function = placement_.functions[index];
     if (get_valid_pins(view.spec.functions[index].pins, function).empty() &&
-        balancer_.balance_instances(view, function)) {
+        instance_balancers_[index].balance_instances(view, function, is_converged, now)) {
       place_partitions(function, placement_.replicas.leader_slots, /*pins=*/{});
     }
+  }
+}
+
+// Uneven counts are usually the work of the previous controller's balancer. If they are not, this
+// controller's balancer corrects them.
+void Planner::infer_weights(const ClusterView& view) {
+  ReplicaPlacement& replicas = placement_.replicas;
+  replicas.weights =
+      convert_to_weights(view, count_items(replicas.list_slot_nodes(), replicas.leader_slots));
+  for (std::size_t index = 0; index < placement_.functions.size(); ++index) {
+    FunctionPlacement& function = placement_.functions[index];
+    if (!get_valid_pins(view.spec.functions[index].pins, function).empty()) continue;
+    NodeWeights counts = count_items(function.list_instance_nodes(), /*bins=*/{});
+    for (const InstancePair& pair : function.partitions) ++counts[pair.active];
+    function.weights = convert_to_weights(view, std::move(counts));
   }
 }
 

@@ -15,11 +15,16 @@ struct Placement {
   std::vector<FunctionPlacement> functions;
 };
 
+struct PlannerOptions {
+  Duration restart_timeout{};  // As in ControllerOptions.
+  bool balances_load = false;
+};
+
 // Keeps the placement that the controller pursues, and decides when to compute it again. It starts
 // from what the groups report, so a new controller continues where the old one stopped.
 class Planner {
  public:
-  Planner(const ClusterView& view, Duration restart_timeout, MonotonicTime now);
+  Planner(const ClusterView& view, const PlannerOptions& options, MonotonicTime now);
 
   void update_placement(const ClusterView& view, MonotonicTime now);
 
@@ -41,11 +46,14 @@ class Planner {
   };
 
   static Inputs collect_inputs(const ClusterView& view);
+  void infer_weights(const ClusterView& view);
   void compute_placement(const ClusterView& view);
 
-  Duration restart_timeout_;
+  PlannerOptions options_;
   Placement placement_;
-  LoadBalancer balancer_;
+  LoadBalancer leader_balancer_;
+  std::vector<LoadBalancer> instance_balancers_;  // By function.
+  MonotonicTime next_balance_time_;
   Inputs inputs_;  // The latest.
   MonotonicTime store_change_time_;
   MonotonicTime last_change_time_;

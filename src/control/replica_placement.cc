@@ -1,5 +1,6 @@
 #include "control/replica_placement.h"
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -167,7 +168,8 @@ void balance_leaders(ReplicaPlacement& placement, std::uint32_t replica_count) {
   for (const std::uint32_t slot : slots) {
     if (slot != kUnplaced) ++counts[slot];
   }
-  const std::vector<std::uint32_t> quotas = compute_quotas(counts, slots.size());
+  const std::vector<std::uint32_t> quotas =
+      compute_quotas(placement.list_slot_nodes(), placement.weights, counts, slots.size());
   // A move within a set copies no state, so those come first.
   for (const bool stays_in_set : {true, false}) {
     for (std::uint32_t& slot : slots) {
@@ -209,6 +211,12 @@ std::vector<ReplicaSet> rank_voter_lists(const std::vector<ObservedGroup>& group
 }
 
 }  // namespace
+
+std::vector<NodeId> ReplicaPlacement::list_slot_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const ReplicaSet& set : replica_sets) nodes.insert(nodes.end(), set.begin(), set.end());
+  return nodes;
+}
 
 ReplicaPlacement place_replicas(ReplicaPlacement current, const ReplicaConstraints& constraints) {
   SetBuilder(current, constraints).build();

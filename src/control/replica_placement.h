@@ -19,6 +19,9 @@ struct ReplicaPlacement {
   // takes over the slot, so the groups that shared a leader share one again. kUnplaced if there is
   // no set.
   std::vector<std::uint32_t> leader_slots;
+  NodeWeights weights;  // For the number of groups that a node leads.
+
+  std::vector<NodeId> list_slot_nodes() const;
 
   friend bool operator==(const ReplicaPlacement&, const ReplicaPlacement&) = default;
 };
@@ -36,8 +39,8 @@ struct ReplicaConstraints {
   friend bool operator==(const ReplicaConstraints&, const ReplicaConstraints&) = default;
 };
 
-// Repairs and adds sets, and balances the groups over the slots with the fewest moves. Applying it
-// to its own result changes nothing.
+// Repairs and adds sets, and balances the groups over the slots by weight with the fewest moves.
+// Applying it to its own result changes nothing.
 ReplicaPlacement place_replicas(ReplicaPlacement current, const ReplicaConstraints& constraints);
 
 struct ObservedGroup {

@@ -219,7 +219,7 @@ ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& re
     throw InputError(fmt::format("{} store nodes are running, and {} replicas need as many",
                                  view.stores.size(), spec.replica_count));
   }
-  const Planner planner(view, /*restart_timeout=*/{}, /*now=*/{});
+  const Planner planner(view, /*options=*/{}, /*now=*/{});
   for (std::size_t position = 0; position < view.groups.size(); ++position) {
     spec.origins[view.groups[position].group] = {
         get_planned_members(view, planner.get_placement().replicas, position),

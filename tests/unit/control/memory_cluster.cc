@@ -67,10 +67,20 @@ struct MemoryCluster::Endpoint final : Transport {
   Duration get_busy_time() const override { return busy_time; }
   void disconnect(const NodeId& /*peer*/) override {}
 
+  void add_busy_time() {
+    busy_time += std::chrono::duration_cast<Duration>(cluster.step_ * load);
+    if (packet_cost == 0s) return;
+    const std::uint64_t count = count_packets();
+    busy_time += packet_cost * (count - std::exchange(charged_packet_count, count));
+  }
+
   MemoryCluster& cluster;
   NodeId id;
   std::unique_ptr<Node> node;  // Null once it is killed.
   std::function<void(const NodeId&)> set_controller;
+  std::function<std::uint64_t()> count_packets;
+  Duration packet_cost{};
+  std::uint64_t charged_packet_count = 0;
   bool is_paused = false;
   double load = 0;
   Duration busy_time{};
@@ -107,6 +117,12 @@ void MemoryCluster::set_load(const NodeId& id, double load) {
   endpoints_[id.address.ip]->load = load;
 }
 
+void MemoryCluster::set_packet_cost(const NodeId& id, Duration cost) {
+  Endpoint& endpoint = *endpoints_[id.address.ip];
+  endpoint.packet_cost = cost;
+  endpoint.charged_packet_count = endpoint.count_packets();
+}
+
 // The packets are malformed, and count as load like any others.
 void MemoryCluster::start_traffic(const ClusterStatus& status, std::vector<int> packet_counts) {
   ClusterAccess access{*status.layout};
@@ -127,13 +143,13 @@ void MemoryCluster::start_traffic(const ClusterStatus& status, std::vector<int> 
   };
 }
 
-void MemoryCluster::replace_controller() {
+void MemoryCluster::replace_controller(const ControllerOptions& options) {
   if (controller_ != nullptr) kill_node(controller_id_);
   unsaved_spec_.reset();
   Endpoint& endpoint = add_endpoint();
   controller_id_ = endpoint.id;
   ControllerStorage& storage = *this;
-  auto controller = std::make_unique<Controller>(endpoint, storage, ControllerOptions{});
+  auto controller = std::make_unique<Controller>(endpoint, storage, options);
   controller_ = controller.get();
   endpoint.node = std::move(controller);
   controller_->handle_election(stored_spec, now_);
@@ -186,6 +202,9 @@ std::vector<NodeId> MemoryCluster::add_nodes(const std::string& role, std::size_
     Endpoint& endpoint = add_endpoint();
     auto node = std::make_unique<ReportingNode>(endpoint, get_registry(), options);
     endpoint.set_controller = std::bind_front(&ReportingNode::set_controller, node.get());
+    endpoint.count_packets = [&reporter = *node] {
+      return reporter.make_report().counters.processed_record_count;
+    };
     endpoint.set_controller(controller_id_);
     endpoint.node = std::move(node);
     ids.push_back(endpoint.id);
@@ -206,7 +225,7 @@ void MemoryCluster::run_step() {
   for (const auto& endpoint : endpoints_) {
     if (!endpoint->node) endpoint->inbox.clear();
     if (!endpoint->node || endpoint->is_paused) continue;
-    endpoint->busy_time += std::chrono::duration_cast<Duration>(step_ * endpoint->load);
+    endpoint->add_busy_time();
     const bool is_controller = endpoint->id == controller_id_;
     if (is_controller) controller_cpu_time -= read_thread_cpu_time();
     run_endpoint(*endpoint);

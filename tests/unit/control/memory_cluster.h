@@ -30,10 +30,12 @@ class MemoryCluster final : private ControllerStorage {
   void set_paused(const NodeId& id, bool is_paused);
   // Sets the busy share that the node's transport measures.
   void set_load(const NodeId& id, double load);
+  // Adds `cost` to the node's busy time for each packet that it stamps or processes from now on.
+  void set_packet_cost(const NodeId& id, Duration cost);
   // Starts an edge that sends `packet_counts[partition]` packets in each step.
   void start_traffic(const ClusterStatus& status, std::vector<int> packet_counts);
   // Kills the controller, and elects a new one that reads `stored_spec`.
-  void replace_controller();
+  void replace_controller(const ControllerOptions& options = {});
   const NodeId& get_controller_id() const { return controller_id_; }
 
   void run_for(Duration duration);

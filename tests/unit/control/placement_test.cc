@@ -108,6 +108,20 @@ TEST(ReplicaPlacementTest, AddedSetTakesOnlyItsShare) {
       18);
 }
 
+TEST(ReplicaPlacementTest, KeepsUnevenWeightsAndGivesAReplacementTheMean) {
+  ReplicaConstraints constraints{kReplicaCount, make_candidates(4, 3)};
+  ReplicaPlacement placement = place_new_groups(12, constraints);
+  placement.weights = {{make_id(0), 0}, {make_id(1), 7}, {make_id(2), 5}};
+  const auto place_and_count = [&] {
+    placement = place_replicas(placement, constraints);
+    return count_items(placement.list_slot_nodes(), placement.leader_slots);
+  };
+  EXPECT_EQ(place_and_count(), placement.weights);
+
+  constraints.stores.erase(constraints.stores.begin());
+  EXPECT_EQ(place_and_count(), (NodeWeights{{make_id(1), 5}, {make_id(2), 3}, {make_id(3), 4}}));
+}
+
 TEST(ReplicaPlacementTest, DissolvesDegradedSetOnlyWhenAllowedAndMostSetsAreComplete) {
   ReplicaConstraints constraints{kReplicaCount, make_candidates(9, 3)};
   const ReplicaPlacement before = place_new_groups(27, constraints);
@@ -264,6 +278,18 @@ TEST_F(InstancePlacementTest, BalancesWithTheFewestMovesWhileInstancesComeAndGo)
       }
     }
   }
+}
+
+TEST_F(InstancePlacementTest, KeepsTheWeightOfASlowInstanceWhileOthersComeAndGo) {
+  create_partitions(18, 3);
+  placement.weights = {{make_id(0), 2}, {make_id(1), 8}, {make_id(2), 8}};
+  place_on(make_candidates(3, 3));
+  EXPECT_THAT(count_actives(placement.instances), ElementsAre(2, 8, 8));
+
+  place_on(make_candidates(4, 3));
+  EXPECT_THAT(count_actives(placement.instances), ElementsAre(2, 6, 6, 4));
+  place_on(make_candidates(1, 3));
+  EXPECT_THAT(count_actives(placement.instances), ElementsAre(18));
 }
 
 TEST_F(InstancePlacementTest, PeersOfALeaderDoNotGrowWithTheCluster) {
