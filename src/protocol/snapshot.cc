@@ -7,13 +7,15 @@ namespace {
 
 // Small enough that loading one reply delays the packets of other partitions only briefly.
 constexpr std::size_t kMaxReplyBytes = std::size_t{256} << 10U;
+constexpr std::size_t kMaxOverdueReplyBytes = std::size_t{4} << 20U;
+// A transfer should end when the changes reach this share of their limit.
+constexpr double kTargetLimitShare = 0.5;
 constexpr Duration kRequestTimeout = 100ms;
 constexpr Duration kAbandonTimeout = 2s;
 // A reply that takes longer than this shows a slow or a busy link. A background fetch then pauses
 // for a multiple of the excess.
 constexpr Duration kFastTransferTime = 4ms;
 constexpr int kPauseFactor = 3;
-// The snapshot must arrive before the log that follows it is trimmed.
 constexpr Duration kMaxPause = 50ms;
 
 }  // namespace
@@ -40,6 +42,11 @@ SnapshotHandle SnapshotServer::offer(Snapshot snapshot, MonotonicTime now) {
   return handle;
 }
 
+void SnapshotServer::report_changes(const SnapshotHandle& handle, double limit_share) {
+  const auto found = offers_.find(handle.id);
+  if (found != offers_.end()) found->second.due_share = limit_share / kTargetLimitShare;
+}
+
 void SnapshotServer::handle_fetch(const NodeId& from, const FetchPieces& fetch, MonotonicTime now) {
   Pieces reply{fetch.snapshot_id, fetch.first_piece};
   if (const auto found = offers_.find(fetch.snapshot_id); found != offers_.end()) {
@@ -49,9 +56,13 @@ void SnapshotServer::handle_fetch(const NodeId& from, const FetchPieces& fetch, 
       return;
     }
     found->second.last_use = now;
+    const double due_count = found->second.due_share * snapshot.size();
+    reply.is_overdue = fetch.first_piece < due_count;
     std::size_t byte_count = 0;
     for (std::size_t index = fetch.first_piece;
-         index < snapshot.size() && byte_count < kMaxReplyBytes; ++index) {
+         index < snapshot.size() &&
+         byte_count < (index < due_count ? kMaxOverdueReplyBytes : kMaxReplyBytes);
+         ++index) {
       reply.pieces.push_back(snapshot[index]);
       byte_count += snapshot[index].bytes.size();
     }
@@ -90,7 +101,8 @@ void SnapshotFetcher::handle_pieces(const NodeId& from, Pieces& pieces, Monotoni
   progress_time_ = now;
   const Duration excess =
       now - std::exchange(first_request_time_, std::nullopt).value_or(now) - kFastTransferTime;
-  if (priority_ == FetchPriority::kUrgent || excess <= Duration::zero() || is_complete()) {
+  if (priority_ == FetchPriority::kUrgent || pieces.is_overdue || excess <= Duration::zero() ||
+      is_complete()) {
     return send_request(now);
   }
   next_request_time_ = now + std::min(kPauseFactor * excess, kMaxPause);

@@ -70,6 +70,7 @@ struct Pieces {
   std::uint64_t snapshot_id = 0;
   std::uint32_t first_piece = 0;
   std::vector<SnapshotPiece> pieces;  // Empty if the snapshot is no longer offered.
+  bool is_overdue = false;  // The transfer is behind the changes, so the receiver must not pause.
 };
 
 // Asks the leader of a group for its summary and tables.
@@ -96,6 +97,9 @@ class SnapshotServer {
   SnapshotHandle offer(Snapshot snapshot, MonotonicTime now);
   bool is_offered(const SnapshotHandle& handle) const { return offers_.contains(handle.id); }
   std::size_t get_offer_count() const { return offers_.size(); }
+  // The changes after a snapshot are kept only up to a limit, and a transfer that outlasts them
+  // must start again. Their `limit_share` so far therefore sets the pace of the transfer.
+  void report_changes(const SnapshotHandle& handle, double limit_share);
   void handle_fetch(const NodeId& from, const FetchPieces& fetch, MonotonicTime now);
   void expire_offers(MonotonicTime now);
 
@@ -103,6 +107,7 @@ class SnapshotServer {
   struct Offer {
     Snapshot snapshot;
     MonotonicTime last_use;
+    double due_share = 0;  // Of the pieces.
   };
 
   Transport& transport_;

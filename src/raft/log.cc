@@ -26,7 +26,9 @@ std::uint64_t RaftLog::get_byte_count_after(LogIndex index) const {
 }
 
 void RaftLog::truncate_after(LogIndex index) {
-  slots_.resize(index - compacted_index_);
+  for (; get_last_index() > index; slots_.pop_back()) {
+    total_byte_count_ -= slots_.back().get_byte_count();
+  }
   while (memberships_.back().index > index) memberships_.pop_back();
 }
 
@@ -39,21 +41,27 @@ void RaftLog::append(RaftEntry entry) {
     memberships_.push_back(decode_from_bytes<Membership>(entry.data));
     memberships_.back().index = get_last_index() + 1;
   }
-  const std::uint64_t end_offset =
-      get_end_offset(get_last_index()) + sizeof(Slot) + entry.data.size();
-  slots_.push_back({std::move(entry), end_offset});
+  Slot slot{std::move(entry), get_end_offset(get_last_index())};
+  slot.end_offset += slot.get_byte_count();
+  total_byte_count_ += slot.get_byte_count();
+  slots_.push_back(std::move(slot));
 }
 
 void RaftLog::replace_data(LogIndex index, SharedBytes data) {
-  if (index > compacted_index_)
-    slots_.at(index - compacted_index_ - 1).entry.data = std::move(data);
+  if (index <= compacted_index_) return;
+  SharedBytes& stored = slots_.at(index - compacted_index_ - 1).entry.data;
+  total_byte_count_ = total_byte_count_ - stored.size() + data.size();
+  stored = std::move(data);
 }
 
 void RaftLog::compact(LogIndex index) {
   if (index <= compacted_index_) return;
   compacted_term_ = get_term(index);
   compacted_offset_ = get_end_offset(index);
-  for (; compacted_index_ < index; ++compacted_index_) slots_.pop_front();
+  for (; compacted_index_ < index; ++compacted_index_) {
+    compacted_byte_count_ += slots_.front().get_byte_count();
+    slots_.pop_front();
+  }
   while (memberships_.size() > 1 && memberships_[1].index <= index) {
     memberships_.erase(memberships_.begin());
   }

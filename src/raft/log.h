@@ -18,7 +18,9 @@ class RaftLog {
   LogIndex get_last_index() const { return compacted_index_ + slots_.size(); }
   Term get_last_term() const { return get_term(get_last_index()); }
   const Membership& get_membership() const { return memberships_.back(); }
-  std::uint64_t get_byte_count() const { return get_byte_count_after(compacted_index_); }
+  // Unlike the offsets, these two count a replaced entry at its current size.
+  std::uint64_t get_byte_count() const { return total_byte_count_ - compacted_byte_count_; }
+  std::uint64_t get_total_byte_count() const { return total_byte_count_; }  // Compacted ones too.
 
   // `index` is in (compacted index, last index].
   const RaftEntry& get_entry(LogIndex index) const { return get_slot(index).entry; }
@@ -46,6 +48,8 @@ class RaftLog {
   struct Slot {
     RaftEntry entry;
     std::uint64_t end_offset = 0;
+
+    std::uint64_t get_byte_count() const { return sizeof(Slot) + entry.data.size(); }
   };
 
   const Slot& get_slot(LogIndex index) const;
@@ -53,6 +57,8 @@ class RaftLog {
   LogIndex compacted_index_;
   Term compacted_term_;
   std::uint64_t compacted_offset_ = 0;
+  std::uint64_t total_byte_count_ = 0;
+  std::uint64_t compacted_byte_count_ = 0;
   std::deque<Slot> slots_;
   // Ordered by index. The first is the membership in effect at compacted_index_.
   std::vector<Membership> memberships_;

@@ -137,6 +137,10 @@ class Raft {
   LogIndex get_applied_index() const { return applied_index_; }
   LogIndex get_last_index() const { return log_.get_last_index(); }
   std::uint64_t get_log_byte_count() const { return log_.get_byte_count(); }
+  // Returns the size of the leader's entries so far, in multiples of max_log_byte_count.
+  double get_log_growth() const {
+    return static_cast<double>(log_.get_total_byte_count()) / options_.max_log_byte_count;
+  }
 
   // Returns the latest membership, which may be uncommitted.
   const Membership& get_membership() const { return log_.get_membership(); }

@@ -120,6 +120,9 @@ MonotonicTime InstanceLink::poll(BatchIndex accepted_batch) {
     probe_time_.reset();
     return MonotonicTime::max();
   }
+  if (state_ == State::kLoading) {
+    context_.store.snapshots.report_changes(snapshot_, context_.state.get_retained_share());
+  }
   if (is_warm() && followed_ < context_.state.get_checkpoint().batch) {
     if (is_active_ || context_.store.is_standby_turn) send_deltas();
     context_.store.has_standby_backlog |= followed_ < context_.state.get_checkpoint().batch;
@@ -208,9 +211,9 @@ void InstanceLink::send_snapshot(bool is_urgent) {
   epoch_ = context_.allocate_epoch();
   finished_ = processed_ = followed_ = checkpoint.batch;
   set_state(State::kLoading);
+  snapshot_ = store.snapshots.offer(std::move(snapshot), store.now);
   store.transport.send_message(
-      id_, LoadState{make_header(), checkpoint.config_version,
-                     store.snapshots.offer(std::move(snapshot), store.now),
+      id_, LoadState{make_header(), checkpoint.config_version, snapshot_,
                      context_.state.get_shard_generations(),
                      is_urgent ? FetchPriority::kUrgent : FetchPriority::kBackground});
 }

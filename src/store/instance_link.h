@@ -66,6 +66,7 @@ class InstanceLink {
   State state_ = State::kUnknown;
   bool is_active_ = false;
   std::uint32_t epoch_;
+  SnapshotHandle snapshot_;  // While it is loading.
 
   // Invariant: finished_ <= followed_, and finished_ <= processed_.
   BatchIndex finished_ = 0;    // Reported by the instance.

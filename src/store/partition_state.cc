@@ -175,6 +175,10 @@ void PartitionState::count_drops(std::size_t stage, ActionList actions) {
   }
 }
 
+double PartitionState::get_retained_share() const {
+  return static_cast<double>(retained_byte_count_) / kMaxRetainedBytes;
+}
+
 void PartitionState::retain_deltas(const CommitEntry& entry) {
   retained_batches_.push_back({checkpoint_.time, entry.results});
   retained_byte_count_ += count_bytes(retained_batches_.back());

@@ -79,6 +79,7 @@ class PartitionState final : public StateMachine {
 
   // The deltas of the batches after this one, up to the checkpoint, are available.
   BatchIndex get_retained_base() const { return checkpoint_.batch - retained_batches_.size(); }
+  double get_retained_share() const;  // Of the limit on the size of the retained batches.
   const RetainedBatch& get_retained_batch(BatchIndex batch) const {
     return retained_batches_[batch - get_retained_base() - 1];
   }

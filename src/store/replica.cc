@@ -140,6 +140,10 @@ MonotonicTime Replica::poll() {
     // A group with one voter commits at once, which gives the leader more to do.
     if (raft_.get_applied_index() != applied_index) deadline = store_.now;
   }
+  for (const auto& [receiver, offer] : offers_) {
+    store_.snapshots.report_changes(offer.message.snapshot,
+                                    raft_.get_log_growth() - offer.log_growth);
+  }
   if (download_ && download_->fetcher.has_failed(store_.now)) download_.reset();
   if (download_) deadline = std::min(deadline, download_->fetcher.poll(store_.now));
   note_changes();
@@ -193,15 +197,16 @@ std::optional<EntryReplacement> Replica::apply_entry(LogIndex index, const Share
 
 void Replica::offer_snapshot(const NodeId& to, Term leader_term, const SnapshotMetadata& metadata) {
   std::erase_if(offers_, [&](const auto& offer) {
-    return offer.second.leader_term != leader_term ||
-           !store_.snapshots.is_offered(offer.second.snapshot);
+    return offer.second.message.leader_term != leader_term ||
+           !store_.snapshots.is_offered(offer.second.message.snapshot);
   });
   if (!offers_.contains(to)) {
     offers_[to] = {
-        group_, generation_, leader_term, metadata,
-        store_.snapshots.offer(state_->take_snapshot(/*is_for_replica=*/true), store_.now)};
+        {group_, generation_, leader_term, metadata,
+         store_.snapshots.offer(state_->take_snapshot(/*is_for_replica=*/true), store_.now)},
+        raft_.get_log_growth()};
   }
-  store_.transport.send_message(to, offers_[to]);
+  store_.transport.send_message(to, offers_[to].message);
 }
 
 std::unique_ptr<StateMachine> Replica::make_state(ConfigVersion config_version) {

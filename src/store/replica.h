@@ -69,6 +69,11 @@ class Replica final : private RaftHost {
     bool is_saved_state = false;  // It is for bootstrap_, and `metadata` is unused.
   };
 
+  struct Offer {
+    RaftSnapshotOffer message;
+    double log_growth = 0;  // When the snapshot was taken.
+  };
+
   void send_raft_message(const NodeId& to, RaftMessage&& message) override;
   std::optional<EntryReplacement> apply_entry(LogIndex index, const SharedBytes& data) override;
   LogIndex get_first_replaceable_index() const override {
@@ -101,7 +106,7 @@ class Replica final : private RaftHost {
   MonotonicTime last_shard_entry_time_;
   NodeId previous_leader_;
 
-  std::map<NodeId, RaftSnapshotOffer> offers_;  // By receiver.
+  std::map<NodeId, Offer> offers_;  // By receiver.
   std::optional<Download> download_;
   BootstrapGroup bootstrap_;  // The latest one that has a snapshot source.
   std::tuple<Term, bool, LogIndex, bool> reported_status_;

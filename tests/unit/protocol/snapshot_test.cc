@@ -8,11 +8,16 @@ namespace {
 class FetchRecorder : public Transport {
  public:
   const NodeId& get_id() const override { return id_; }
-  void send_encoded_message(const NodeId&, const MessageBuffer&) override { ++request_count; }
+  void send_encoded_message(const NodeId&, const MessageBuffer& message) override {
+    ++request_count;
+    last_message.clear();
+    message.visit_parts([&](ByteView part) { last_message.write_bytes(part); });
+  }
   void send_encoded_datagram(const SocketAddress&, ByteView) override {}
   void disconnect(const NodeId&) override {}
 
   int request_count = 0;
+  ByteWriter last_message;
 
  private:
   NodeId id_{1};
@@ -47,6 +52,32 @@ TEST_F(SnapshotFetcherTest, DoublesTheTimeoutOfARepeatedRequest) {
   SnapshotFetcher fetcher(transport, source, {1, 10}, FetchPriority::kUrgent, now);
   for (const MonotonicTime end = now + 1s; now < end;) fetcher.poll(now += 1ms);
   EXPECT_EQ(transport.request_count, 4);  // At 0, 100, 300 and 700 ms.
+}
+
+// Pauses alone would stretch this transfer to 17 s.
+TEST_F(SnapshotFetcherTest, EndsABackgroundTransferBeforeTheChangesReachTheirLimit) {
+  constexpr Duration kRoundTripTime = 20ms;
+  constexpr std::chrono::duration<double> kTimeToLimit = 2s;
+  FetchRecorder server_transport;
+  SnapshotServer server(server_transport);
+  const SnapshotPiece page{.bytes = SharedBytes::copy_from(std::vector<std::uint8_t>(64 << 10))};
+  const SnapshotHandle handle = server.offer(Snapshot(1000, page), now);
+  const MonotonicTime start = now;
+
+  SnapshotFetcher fetcher(transport, source, handle, FetchPriority::kBackground, now);
+  while (!fetcher.is_complete()) {
+    server.report_changes(handle, (now - start) / kTimeToLimit);
+    dispatch(transport.last_message.get_view(),
+             [&](const FetchPieces& fetch) { server.handle_fetch({}, fetch, now); });
+    transport.last_message.clear();
+    now += kRoundTripTime;
+    dispatch(server_transport.last_message.get_view(), [&](Pieces pieces) {
+      fetcher.handle_pieces(source, pieces, now, [](SnapshotPiece&&) {});
+    });
+    while (transport.last_message.empty()) fetcher.poll(now += 1ms);
+  }
+
+  EXPECT_NEAR((now - start) / kTimeToLimit, 0.5, 0.1);
 }
 
 }  // namespace

@@ -27,7 +27,9 @@ std::optional<EntryReplacement> TestReplica::apply_entry(LogIndex index, const S
   EXPECT_EQ(values.back(), cluster.committed_values.at(values.size() - 1)) << "index " << index;
   applied_byte_count += data.size();
   std::optional<EntryReplacement> replacement = std::exchange(padded_entry, std::nullopt);
-  if (data.size() > sizeof(std::uint64_t)) padded_entry = {index, encode_to_bytes(values.back())};
+  if (cluster.replaces_entries && data.size() > sizeof(std::uint64_t)) {
+    padded_entry = {index, encode_to_bytes(values.back())};
+  }
   return replacement;
 }
 

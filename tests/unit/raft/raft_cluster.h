@@ -73,6 +73,7 @@ class RaftCluster {
   int loss_percent = 0;
   int duplicate_percent = 0;
   bool has_failure_detector = true;
+  bool replaces_entries = true;
   std::set<std::pair<int, int>> cut_links;
   std::function<void(int from, int to, const RaftMessage&)> observe_message;
   std::vector<std::uint64_t> committed_values;

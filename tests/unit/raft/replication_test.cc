@@ -89,7 +89,19 @@ TEST_F(RaftReplicationTest, NewLeaderUpdatesLaggingFollowerWithoutSnapshot) {
   EXPECT_EQ(cluster.get_replica(2).restore_count, 0);
 }
 
+TEST_F(RaftReplicationTest, CountsAReplacedEntryAtItsCurrentSizeAgainstTheLogLimit) {
+  cluster.isolate(2);
+  for (int count = 0; count < 10; ++count) {
+    cluster.propose_values(0, 10, 1000);
+    cluster.run_for(20ms);
+  }
+  cluster.cut_links.clear();
+  EXPECT_TRUE(wait_for_values(100, 300ms));
+  EXPECT_EQ(cluster.get_replica(2).restore_count, 0);
+}
+
 TEST_F(RaftReplicationTest, SendsSnapshotAfterLogLimitAndKeepsLogDuringFetch) {
+  cluster.replaces_entries = false;
   cluster.isolate(2);
   cluster.propose_values(0, 100, 1000);
   cluster.run_for(200ms);
