@@ -1,10 +1,8 @@
 #include "bench/cluster_benchmark.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <future>
-#include <thread>
 
 #include <spdlog/spdlog.h>
 
@@ -81,8 +79,8 @@ class CoordinatedSession {
     create_cluster();
     coordinator_.wait_for_generators(options_.generator_count, options_.start_timeout);
     spdlog::info("opening {} flows", model_.options.flow_count);
-    coordinator_.open_flows(
-        {access_, chain_.config.plan, model_.options, /*partitions=*/{}, options_.flush_interval});
+    coordinator_.open_flows({access_, pack_bundle(chain_.bundle), model_.options, /*partitions=*/{},
+                             options_.flush_interval});
     measure();
     verify();
     return std::move(result_);
@@ -170,7 +168,7 @@ class CoordinatedSession {
     result_.scenario_error += check_scenario(scenario, options_.scenario_packet_count, counters,
                                              measurement.suppressed_operation_count);
 
-    Json& trial = result_.trials.emplace_back(make_traffic_summary(chain_, result.traffic));
+    Json trial = make_traffic_summary(chain_, result.traffic);
     trial.update({{"start_time", format_time(start_time)},
                   {"offered_packets_per_second", plan.packets_per_second},
                   {"latency_limit_us", latency_limit / 1us},
@@ -181,23 +179,23 @@ class CoordinatedSession {
                   {"busiest_shard_operations_per_second",
                    std::ranges::max(operation_counts) / to_seconds(result.traffic.duration)},
                   {"late_seconds", describe_late_seconds(result)}});
+    options_.handle_trial(trial);
     return measurement;
   }
 
   void verify() {
     Report& report = result_.report;
-    spdlog::info("reading the records and the final state");
-    const StoreHistory& history = coordinator_.read_history(model_);
+    spdlog::info("reading the final state");
+    const StoreHistory& history = coordinator_.read_history();
     for (const GroupStatus& group : fetch_status().groups) {
       report.state_byte_count += group.state_byte_count;
     }
     const std::uint64_t packet_count = report.totals.sent.packet_count;
     spdlog::info("verifying {} packets; the nodes are no longer needed", packet_count);
     ProgressPrinter progress;
-    report.verification = verify_history(
-        access_.layout, std::array{&chain_}, coordinator_.get_sources(), history,
-        {std::max(std::thread::hardware_concurrency(), 1U),
-         [&](std::uint64_t count) { progress.report_count("verified", count, packet_count); }});
+    report.verification = coordinator_.verify_history(
+        access_.layout, chain_,
+        [&](std::uint64_t count) { progress.report_count("verified", count, packet_count); });
     report.observations.add_history(chain_, history);
   }
 

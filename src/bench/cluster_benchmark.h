@@ -26,13 +26,13 @@ struct ClusterBenchmarkOptions {
   Duration search_latency_limit{};
   Duration latency_limit{};  // Of the trials at `rates`.
   Duration flush_interval{};
-  Duration start_timeout{};  // For the nodes and for the generators.
+  Duration start_timeout{};                             // For the nodes and for the generators.
+  std::function<void(const Json& trial)> handle_trial;  // Called as soon as a trial has ended.
 };
 
 struct ClusterReport {
   Report report;
-  Duration start_duration{};  // From the last node's first report until the cluster was ready.
-  Json trials = Json::array();
+  Duration start_duration{};   // From the last node's first report until the cluster was ready.
   std::string scenario_error;  // Empty if its condition arose.
 };
 

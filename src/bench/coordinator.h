@@ -2,7 +2,7 @@
 
 #include <cstdint>
 #include <functional>
-#include <memory>
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -13,9 +13,9 @@
 namespace chainkeeper::bench {
 
 // Runs trials with generators in other processes, on a new cluster with ClockMode::kCapture. It
-// reads the events and the final state itself, and collects the generators' records, so that one
-// verifier checks the order of shared operations across all of them. The methods throw
-// std::runtime_error if a generator fails or the cluster stops answering.
+// reads the events and the final state itself. Each generator then verifies its own partitions, and
+// the coordinator the shards. The methods throw std::runtime_error if a generator fails or the
+// cluster stops answering.
 class Coordinator final : private Node {
  public:
   explicit Coordinator(const SocketAddress& address) : transport_(address) {}
@@ -29,11 +29,12 @@ class Coordinator final : private Node {
   // which handshakes time out.
   TrialResult run_trial(const TrialPlan& plan, Duration latency_limit);
 
-  // Ends the traffic, takes the records, and reads the final state.
-  const StoreHistory& read_history(const TrafficModel& model);
+  // Ends the traffic, and reads the final state.
+  const StoreHistory& read_history();
 
-  // Returns the sources for the verifier, after read_history.
-  std::vector<PartitionSource*> get_sources() const;
+  // Call it after read_history. The generators exit afterwards.
+  VerificationResult verify_history(const ClusterLayout& layout, const LoadedChain& chain,
+                                    const std::function<void(std::uint64_t)>& report_progress);
 
   const TrialResult& get_totals() const { return totals_; }
   std::uint64_t get_established_flow_count() const { return established_flow_count_; }
@@ -45,7 +46,10 @@ class Coordinator final : private Node {
   MonotonicTime poll(MonotonicTime now) override;
 
   void wait_until(const std::function<bool()>& is_done);
-  void call_generators(const auto& request, Duration timeout);
+  void send_request(const NodeId& generator, const auto& request);
+  void wait_for_replies(Duration timeout);
+  void send_history();
+  std::vector<RoundOutput> run_round(std::vector<RoundInput> inputs);
   TrialResult run_step(const StepRequest& request);
 
   SocketTransport transport_;
@@ -55,8 +59,9 @@ class Coordinator final : private Node {
   std::set<NodeId> generators_;
   std::set<NodeId> awaited_generators_;
   std::vector<StepReply> step_replies_;
-  std::vector<TrafficRecord> records_;
-  std::vector<std::unique_ptr<PartitionTraffic>> partitions_;
+  std::map<NodeId, RoundOutput> round_outputs_;
+  std::map<NodeId, std::vector<std::uint32_t>> partitions_;  // By generator.
+  std::vector<StampPosition> positions_;                     // By partition.
   Time time_ = kStartTime;  // At or after that of every packet so far.
   TrialResult totals_;
   std::uint64_t established_flow_count_ = 0;

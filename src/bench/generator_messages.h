@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "bench/sender.h"
+#include "protocol/packed_bundle.h"
+#include "verify/distributed_verifier.h"
 
 namespace chainkeeper::bench {
 
@@ -15,11 +17,13 @@ enum class GeneratorMessageType : std::uint8_t {
   kAssignment,
   kStepRequest,
   kStepReply,
-  kRecordRequest,
-  kRecordReply,
+  kHistoryPart,
+  kHistoryReceipt,
+  kRoundRequest,
+  kRoundReply,
 };
 
-// A datagram. A generator repeats it while it waits for a request.
+// A datagram. A generator repeats it while it waits for its assignment.
 struct GeneratorAnnouncement {
   static constexpr auto kType = GeneratorMessageType::kAnnouncement;
   NodeId generator;
@@ -29,7 +33,7 @@ struct GeneratorAnnouncement {
 struct GeneratorAssignment {
   static constexpr auto kType = GeneratorMessageType::kAssignment;
   ClusterAccess access;
-  AddressPlan plan;
+  PackedBundle bundle;
   TrafficOptions traffic;
   std::vector<std::uint32_t> partitions;
   Duration flush_interval{};
@@ -49,19 +53,33 @@ struct StepRequest {
 
 struct StepReply {
   static constexpr auto kType = GeneratorMessageType::kStepReply;
-  SharedBytes result;  // From encode_trial_result.
-  Time latest_time;    // Of the latest stamp in any of the generator's partitions.
+  SharedBytes result;                                // From encode_trial_result.
+  std::map<std::uint32_t, StampPosition> positions;  // By partition.
   std::uint64_t established_flow_count = 0;
 };
 
-// The last request.
-struct RecordRequest {
-  static constexpr auto kType = GeneratorMessageType::kRecordRequest;
+// What the store holds for one of the generator's partitions. A snapshot can exceed the size of a
+// message, so a partition has one or more parts. The first ends the traffic.
+struct HistoryPart {
+  static constexpr auto kType = GeneratorMessageType::kHistoryPart;
+  std::uint32_t partition = 0;
+  std::optional<PartitionEvents> events;  // In the first part of a partition.
+  Snapshot snapshot_pieces;
 };
 
-struct RecordReply {
-  static constexpr auto kType = GeneratorMessageType::kRecordReply;
-  std::vector<TrafficRecord> records;
+struct HistoryReceipt {
+  static constexpr auto kType = GeneratorMessageType::kHistoryReceipt;
+};
+
+// One round of the verification.
+struct RoundRequest {
+  static constexpr auto kType = GeneratorMessageType::kRoundRequest;
+  RoundInput input;
+};
+
+struct RoundReply {
+  static constexpr auto kType = GeneratorMessageType::kRoundReply;
+  RoundOutput output;
 };
 
 SharedBytes encode_trial_result(const TrialResult& result);

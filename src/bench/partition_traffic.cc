@@ -1,7 +1,5 @@
 #include "bench/partition_traffic.h"
 
-#include <bit>
-
 namespace chainkeeper::bench {
 
 PartitionTraffic::PartitionTraffic(const TrafficModel& model, std::uint32_t partition)
@@ -9,34 +7,8 @@ PartitionTraffic::PartitionTraffic(const TrafficModel& model, std::uint32_t part
       partition_(partition),
       stream_(std::in_place, model, partition, /*learns_translations=*/true) {}
 
-PartitionTraffic::PartitionTraffic(const TrafficModel& model, TrafficRecord record)
-    : model_(model),
-      partition_(record.partition),
-      position_(record.position),
-      rate_changes_(std::move(record.rate_changes)),
-      end_time_(record.end_time) {
-  constexpr std::uint64_t kRunLength = OutcomeDigests::kRunLength;
-  if (partition_ >= model.partition_count ||
-      record.outcome_digests.size() != (record.outcome_count + kRunLength - 1) / kRunLength) {
-    throw DecodeError(fmt::format("the record of partition {} is inconsistent", partition_));
-  }
-  digests_ = {std::move(record.outcome_digests), record.outcome_count};
-  stream_.emplace(model, partition_, /*learns_translations=*/true, std::move(record.translations));
-}
-
-TrafficRecord PartitionTraffic::take_record() {
-  return {partition_,
-          std::move(rate_changes_),
-          stream_->get_next_time(),
-          stream_->take_translations(),
-          digests_.get_digests(),
-          digests_.get_outcome_count(),
-          position_};
-}
-
 void PartitionTraffic::set_rate(Time start, double packets_per_second) {
-  rate_changes_.push_back(
-      {stream_->get_next_time(), start, std::bit_cast<std::uint64_t>(packets_per_second)});
+  rate_changes_.push_back({stream_->get_next_time(), start, packets_per_second});
   stream_->set_rate(start, packets_per_second);
 }
 
@@ -59,7 +31,7 @@ void PartitionTraffic::read_records(ByteWriter& records, std::size_t max_record_
       return;
     } else {
       const RateChange& change = rate_changes_[next_change_index_++];
-      stream_->set_rate(change.start, std::bit_cast<double>(change.rate_bits));
+      stream_->set_rate(change.start, change.packets_per_second);
     }
   }
 }

@@ -13,26 +13,13 @@ namespace chainkeeper::bench {
 struct RateChange {
   Time previous_end;  // Where the stream stopped at the previous rate.
   Time start;
-  std::uint64_t rate_bits = 0;  // Packets per second: a double, which the codec lacks.
-};
-
-// All that another process needs to verify the traffic of a partition.
-struct TrafficRecord {
-  std::uint32_t partition = 0;
-  std::vector<RateChange> rate_changes;
-  Time end_time;
-  std::deque<Translation> translations;
-  std::vector<std::uint64_t> outcome_digests;
-  std::uint64_t outcome_count = 0;
-  StampPosition position;
+  double packets_per_second = 0;
 };
 
 // Records only the rate schedule, the translations and digests of the outcomes.
 class PartitionTraffic final : public PartitionSource {
  public:
   PartitionTraffic(const TrafficModel& model, std::uint32_t partition);
-  // The result is rewound. Throws DecodeError unless `record` is consistent.
-  PartitionTraffic(const TrafficModel& model, TrafficRecord record);
 
   std::uint32_t get_partition() const { return partition_; }
   PacketStream& get_stream() { return *stream_; }
@@ -50,9 +37,6 @@ class PartitionTraffic final : public PartitionSource {
 
   // Restarts the stream, for the methods of PartitionSource.
   void rewind();
-
-  // No other method may be called afterwards.
-  TrafficRecord take_record();
 
   void read_records(ByteWriter& records, std::size_t max_record_count) override;
   void check_outcome(const Outcome& expected) override { digests_.check_outcome(expected); }

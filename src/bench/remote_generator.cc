@@ -12,33 +12,52 @@ namespace chainkeeper::bench {
 namespace {
 
 constexpr Duration kAnnouncementInterval = 500ms;
+// A round of the verification takes about this many packets, and a kilobyte of memory for each.
+constexpr std::size_t kPipelineRecordCount = 262'144;
 
-// The traffic of one assignment.
+// Sends the traffic of one assignment, and then verifies it.
 class AssignedTraffic {
  public:
-  AssignedTraffic(const GeneratorAssignment& assignment, std::uint32_t ip)
-      : model_(assignment.traffic, assignment.plan),
+  AssignedTraffic(const GeneratorAssignment& assignment, std::uint32_t ip,
+                  const FunctionRegistry& registry)
+      : layout_(assignment.access.layout),
+        chain_(load_chain(unpack_bundle(assignment.bundle), registry)),
+        model_(assignment.traffic, chain_.config.plan),
         sender_(assignment.access,
                 {.flush_interval = assignment.flush_interval, .address = {.ip = ip}},
-                create_partitions(assignment.partitions)) {}
+                create_partitions(assignment.partitions)) {
+    history_.partitions.resize(layout_.partition_count);
+  }
 
   StepReply run_step(const StepRequest& request) {
     StepReply reply{encode_trial_result(run_sender(request))};
     for (const auto& traffic : partitions_) {
-      reply.latest_time = std::max(reply.latest_time, traffic->get_position().time);
+      reply.positions[traffic->get_partition()] = traffic->get_position();
       reply.established_flow_count += traffic->get_stream().count_established_flows();
     }
     return reply;
   }
 
-  RecordReply take_records() {
-    RecordReply reply;
-    for (const auto& traffic : partitions_) reply.records.push_back(traffic->take_record());
-    return reply;
+  void add_history(HistoryPart part) {
+    if (part.partition >= layout_.partition_count || verifier_) {
+      throw DecodeError(fmt::format("the history of partition {} is unexpected", part.partition));
+    }
+    if (part.events) history_.partitions[part.partition] = std::move(*part.events);
+    std::ranges::move(
+        part.snapshot_pieces,
+        std::back_inserter(history_.final_snapshots[GroupId::for_partition(part.partition)]));
   }
+
+  RoundReply run_round(const RoundRequest& request) {
+    if (!verifier_) start_verifier();
+    return {verifier_->run_round(request.input)};
+  }
+
+  bool is_verifying() const { return verifier_.has_value(); }
 
  private:
   std::vector<PartitionTraffic*> create_partitions(const std::vector<std::uint32_t>& indexes) {
+    if (indexes.empty()) throw DecodeError("the assignment has no partition");
     std::vector<PartitionTraffic*> pointers;
     for (const std::uint32_t partition : indexes) {
       if (partition >= model_.partition_count) throw DecodeError("the partition is unknown");
@@ -46,6 +65,16 @@ class AssignedTraffic {
       pointers.push_back(partitions_.back().get());
     }
     return pointers;
+  }
+
+  void start_verifier() {
+    std::vector<PartitionSource*> sources(layout_.partition_count);
+    for (const auto& traffic : partitions_) {
+      traffic->rewind();
+      sources.at(traffic->get_partition()) = traffic.get();
+    }
+    verifier_.emplace(layout_, chains_, sources, history_,
+                      kPipelineRecordCount / partitions_.size() + 1);
   }
 
   TrialResult run_sender(const StepRequest& request) {
@@ -59,38 +88,49 @@ class AssignedTraffic {
     return sender_.run_open_loop(control);
   }
 
+  ClusterLayout layout_;
+  LoadedChain chain_;
+  std::array<const LoadedChain*, 1> chains_{&chain_};
   TrafficModel model_;
   std::vector<std::unique_ptr<PartitionTraffic>> partitions_;
   Sender sender_;
+  StoreHistory history_;
+  std::optional<VerifierWorker> verifier_;
 };
 
 }  // namespace
 
-void run_remote_generator(const SocketAddress& address, const SocketAddress& coordinator) {
+void run_remote_generator(const SocketAddress& address, const SocketAddress& coordinator,
+                          const FunctionRegistry& registry) {
   SocketTransport transport(address);
   NodeId coordinator_id;
   std::optional<AssignedTraffic> traffic;
   MessageReceiver receiver([&](const NodeId& from, ByteView message) {
     if (coordinator_id.is_empty()) {
       dispatch(message, [&](const GeneratorAssignment& assignment) {
-        traffic.emplace(assignment, address.ip);
+        traffic.emplace(assignment, address.ip, registry);
         coordinator_id = from;
       });
-    } else if (from == coordinator_id && traffic) {
+    } else if (from == coordinator_id) {
       dispatch(
           message,
           [&](const StepRequest& step) { transport.send_message(from, traffic->run_step(step)); },
-          [&](RecordRequest) {
-            transport.send_message(from, traffic->take_records());
-            traffic.reset();
+          [&](HistoryPart part) {
+            traffic->add_history(std::move(part));
+            transport.send_message(from, HistoryReceipt{});
+          },
+          [&](const RoundRequest& round) {
+            transport.send_message(from, traffic->run_round(round));
           });
     }
   });
   while (!receiver.is_disconnected(coordinator_id)) {
-    transport.send_datagram(coordinator, GeneratorAnnouncement{transport.get_id()});
+    if (!traffic) transport.send_datagram(coordinator, GeneratorAnnouncement{transport.get_id()});
     transport.run_once(receiver, kAnnouncementInterval);
   }
-  if (traffic) throw std::runtime_error("the coordinator disconnected before the benchmark ended");
+  if (traffic && !traffic->is_verifying()) {
+    throw std::runtime_error("the coordinator disconnected before the traffic ended");
+  }
 }
 
 }  // namespace chainkeeper::bench

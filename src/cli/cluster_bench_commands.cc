@@ -1,4 +1,6 @@
 // `bench-cluster` and `bench-generator`: the benchmark on separate machines.
+#include <cstdio>
+
 #include <fmt/format.h>
 
 #include "bench/builtin_chain.h"
@@ -94,6 +96,10 @@ int run_coordinator(CoordinatorFlags& flags, const FunctionRegistry& registry) {
   traffic.keeps_translated_flows = flags.benchmark.scenario != bench::Scenario::kNone;
   const LoadedChain chain = load_builtin_chain(flags, traffic, registry);
   flags.benchmark.etcd = get_etcd_endpoints(flags.cluster);
+  flags.benchmark.handle_trial = [](const Json& trial) {
+    print_json({{"trial", trial}});
+    std::fflush(stdout);
+  };
   const bench::TrafficModel model(traffic, chain.config.plan);
   const bench::ClusterReport result = bench::run_cluster_benchmark(chain, model, flags.benchmark);
 
@@ -109,7 +115,6 @@ int run_coordinator(CoordinatorFlags& flags, const FunctionRegistry& registry) {
     summary.erase(key);
   }
   summary["ready_seconds"] = std::chrono::duration<double>(result.start_duration).count();
-  summary["trials"] = result.trials;
   if (!errors.empty()) summary.update({{"verified", false}, {"error", errors.front()}});
   print_json(summary);
   return errors.empty() ? kExitSuccess : kExitFailure;
@@ -155,7 +160,8 @@ void add_coordinator_command(Command& program, const FunctionRegistry& registry)
   command.add_option("--timeout TIME", options.start_timeout,
                      "How long to wait for nodes and generators; default 300s");
   command.set_footer(
-      "The nodes must belong to no cluster. Prints the summary as one line of JSON.\n"
+      "The nodes must belong to no cluster. Prints one line of JSON after each trial, and the "
+      "summary as the last.\n"
       "Exit status: 0 if the run was verified; 1 if not, or if it did not finish; 2 for bad "
       "input.");
   command.set_action([&flags, &registry] { return run_coordinator(flags, registry); });
@@ -165,14 +171,14 @@ void add_coordinator_command(Command& program, const FunctionRegistry& registry)
 
 void add_cluster_bench_commands(Command& program, const FunctionRegistry& registry) {
   add_coordinator_command(program, registry);
-  Command& command =
-      program.add_subcommand("bench-generator", "Send a part of the traffic of `bench-cluster`");
+  Command& command = program.add_subcommand(
+      "bench-generator", "Send and verify a part of the traffic of `bench-cluster`");
   auto& coordinator = command.create_options<SocketAddress>();
   command.add_required_option("--coordinator HOST:PORT", coordinator,
                               "The --listen address of `bench-cluster`");
-  command.set_footer("Uses one thread, and exits when the benchmark's traffic has ended.");
-  command.set_action([&coordinator] {
-    bench::run_remote_generator(find_source_address(coordinator), coordinator);
+  command.set_footer("Uses one thread, and exits when it has verified its traffic.");
+  command.set_action([&coordinator, &registry] {
+    bench::run_remote_generator(find_source_address(coordinator), coordinator, registry);
     return kExitSuccess;
   });
 }

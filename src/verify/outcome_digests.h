@@ -14,15 +14,8 @@ class alignas(64) OutcomeDigests {
  public:
   static constexpr std::uint64_t kRunLength = 256;
 
-  OutcomeDigests() = default;
-  // Continues from get_digests() and get_outcome_count() of another object.
-  OutcomeDigests(std::vector<std::uint64_t> digests, std::uint64_t outcome_count)
-      : received_digests_(std::move(digests)), received_count_(outcome_count) {}
-
   // Call it for each received outcome, in order. It ignores a tick.
   void add_outcome(const Outcome& outcome);
-  std::uint64_t get_outcome_count() const { return received_count_; }
-  const std::vector<std::uint64_t>& get_digests() const { return received_digests_; }
 
   // As in PartitionSource.
   void check_outcome(const Outcome& expected);

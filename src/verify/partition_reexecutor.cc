@@ -18,17 +18,16 @@ Snapshot copy_pages(const Snapshot& snapshot) {
 }  // namespace
 
 PartitionReexecutor::PartitionReexecutor(ReexecutionContext& context, std::uint32_t partition,
-                                         PartitionSource& source, const ShardsByFunction& shards)
+                                         PartitionSource& source)
     : context_(context),
       partition_(partition),
       source_(source),
-      shards_(shards),
       final_snapshot_(context.get_final_snapshot(GroupId::for_partition(partition))),
       final_summary_(read_summary<PartitionSummary>(final_snapshot_)),
       config_version_(context.layout.initial_config_version),
-      processed_batches_(shards.size()),
+      processed_batches_(context.layout.functions.size()),
       event_checker_(context.layout, context.history.partitions[partition].events),
-      inputs_(get_stage_count(shards.size())) {
+      inputs_(get_stage_count(context.layout.functions.size())) {
   const Snapshot* initial = context.find_initial_snapshot(GroupId::for_partition(partition));
   if (initial != nullptr) {
     const auto summary = read_summary<PartitionSummary>(*initial);
@@ -36,7 +35,7 @@ PartitionReexecutor::PartitionReexecutor(ReexecutionContext& context, std::uint3
     config_version_ = summary.config_version;
   }
   const Snapshot initial_pages = initial != nullptr ? copy_pages(*initial) : Snapshot{};
-  for (std::size_t function = 0; function < shards.size(); ++function) {
+  for (std::size_t function = 0; function < context.layout.functions.size(); ++function) {
     executors_.push_back(make_function_executor(context.chains, config_version_, partition,
                                                 function, context.layout.random_seed));
     if (initial != nullptr) load_pages(initial_pages, function, executors_.back()->get_tables());
@@ -61,10 +60,12 @@ PartitionReexecutor::Progress PartitionReexecutor::advance_stage(std::size_t sta
   return stage == get_check_stage() ? advance_checking() : advance_function(stage - 1);
 }
 
-bool PartitionReexecutor::extend_pipeline() {
-  // Geometric growth keeps the number of stalls small.
-  extra_batch_count_ = batch_count_ / 2 + 1;
-  return !boundaries_.empty();
+PipelineState PartitionReexecutor::get_state() const {
+  PipelineState state{!boundaries_.empty(), boundaries_.empty() && batch_count_ == 0};
+  for (std::size_t function = 0; function < processed_batches_.size(); ++function) {
+    if (!processed_batches_[function].empty()) state.waiting_functions.insert(function);
+  }
+  return state;
 }
 
 PartitionReexecutor::Progress PartitionReexecutor::advance_reading() {
@@ -206,7 +207,7 @@ void PartitionReexecutor::run_phase(Batch& batch, std::size_t function_index, Ph
   FunctionOutput& output = batch.outputs[function_index];
   if (phase == Phase::kProcess) {
     executors_[function_index]->process_batch(batch.parsed, output);
-    batch.results.resize(std::max(batch.results.size(), shards_[function_index].size()));
+    batch.results.resize(std::max(batch.results.size(), get_shard_count(function_index)));
     for (ByteWriter& results : batch.results) results.clear();
   } else {
     std::vector<ByteView> results;
@@ -227,8 +228,8 @@ void PartitionReexecutor::submit_operations(Batch& batch, std::size_t function_i
   for (std::size_t shard = 0; shard < operations.size(); ++shard) {
     if (operations[shard].count == 0) continue;
     ++pending_count;
-    shards_[function_index][shard]->submit_request(
-        partition_, phase,
+    context_.submit_request(
+        {partition_, GroupId::for_shard(function_index, shard), phase},
         {operations[shard].bytes.get_view(), operations[shard].count, batch.first_sequence,
          batch.precedes_snapshot, phase == Phase::kProcess ? &batch.results[shard] : nullptr,
          &pending_count, phase == Phase::kProcess ? function_index + 1 : get_check_stage()});

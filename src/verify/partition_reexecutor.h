@@ -6,11 +6,9 @@
 
 #include "runtime/function_executor.h"
 #include "verify/event_checker.h"
-#include "verify/shard_reexecutor.h"
+#include "verify/reexecution_context.h"
 
 namespace chainkeeper {
-
-using ShardsByFunction = std::vector<std::vector<std::unique_ptr<ShardReexecutor>>>;
 
 // Re-executes one partition as a pipeline of batches. Stage 0 reads a batch, stage k + 1 runs both
 // phases of function k, and the last stage checks the outcomes and returns the batch to stage 0. A
@@ -25,23 +23,18 @@ class PartitionReexecutor {
 
   static std::size_t get_stage_count(std::size_t function_count) { return function_count + 2; }
 
-  PartitionReexecutor(ReexecutionContext& context, std::uint32_t partition, PartitionSource& source,
-                      const ShardsByFunction& shards);
+  PartitionReexecutor(ReexecutionContext& context, std::uint32_t partition,
+                      PartitionSource& source);
 
   // Passes at most one batch through `stage`.
   Progress advance_stage(std::size_t stage);
 
   // The remaining methods require that no stage runs.
 
-  bool has_checked_all() const { return boundaries_.empty() && batch_count_ == 0; }
+  PipelineState get_state() const;
 
-  // Lets the pipeline grow beyond its usual depth. Returns false if no batch is left to read.
-  bool extend_pipeline();
-
-  // Returns whether a batch is between the two phases of a function.
-  bool awaits_results(std::size_t function_index) const {
-    return !processed_batches_[function_index].empty();
-  }
+  // Lets the pipeline grow beyond its usual depth. Geometric growth keeps the stalls few.
+  void extend_pipeline() { extra_batch_count_ = batch_count_ / 2 + 1; }
 
  private:
   struct Batch {
@@ -74,12 +67,14 @@ class PartitionReexecutor {
   void submit_operations(Batch& batch, std::size_t function_index, Phase phase);
   void compare_state(std::size_t function_index, Phase phase);
   void check_outcomes(Batch& batch);
+  std::size_t get_shard_count(std::size_t function_index) const {
+    return context_.layout.functions[function_index].shard_count;
+  }
   std::size_t get_check_stage() const { return inputs_.size() - 1; }
 
   ReexecutionContext& context_;
   std::uint32_t partition_;
   PartitionSource& source_;
-  const ShardsByFunction& shards_;
   const Snapshot& final_snapshot_;
   PartitionSummary final_summary_;
 

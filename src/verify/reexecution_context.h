@@ -4,12 +4,39 @@
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <set>
 #include <span>
 
 #include "verify/history.h"
 #include "verify/table_comparison.h"
+#include "verify/verifier.h"
 
 namespace chainkeeper {
+
+// The operations of one batch and phase for one shard.
+struct OperationRequest {
+  ByteView operations;
+  std::uint32_t operation_count = 0;
+  std::uint64_t first_sequence = 0;  // Of the batch.
+  bool precedes_snapshot = false;    // The partition's final snapshot includes the batch.
+  ByteWriter* results = nullptr;     // Null for the complete phase, which needs none.
+  // Decremented once all operations are executed. At zero `waiting_stage` is woken.
+  std::atomic<std::uint32_t>* pending_request_count = nullptr;
+  std::size_t waiting_stage = 0;
+};
+
+struct RequestRoute {
+  std::uint32_t partition = 0;
+  GroupId shard;
+  Phase phase = Phase::kProcess;
+};
+
+// Of a partition that cannot advance.
+struct PipelineState {
+  bool has_unread_batches = false;
+  bool has_checked_all = false;
+  std::set<std::uint8_t> waiting_functions;  // Those with a batch between their two phases.
+};
 
 // What the partitions and shards of one verification share.
 struct ReexecutionContext {
@@ -19,12 +46,18 @@ struct ReexecutionContext {
   std::size_t pipeline_record_count = 0;  // What a partition may hold without a stall.
   // Makes a stage of a partition run again. Safe in any thread.
   std::function<void(std::uint32_t partition, std::size_t stage)> wake_stage;
+  // Passes operations to their shard. Safe in any thread.
+  std::function<void(const RequestRoute& route, const OperationRequest& request)> submit_request;
 
   std::atomic<std::uint64_t> record_count = 0;
   std::atomic<std::uint64_t> event_count = 0;
   std::atomic<std::uint64_t> operation_count = 0;
   std::mutex row_counts_mutex;
   RowCounts row_counts;
+
+  void finish_request(std::uint32_t partition, const OperationRequest& request) const {
+    if (--*request.pending_request_count == 0) wake_stage(partition, request.waiting_stage);
+  }
 
   // Throws Violation unless the tables of `phase` equal those of one function in `stored`.
   void check_tables(const TableSet& expected, Phase phase, const Snapshot& stored,
@@ -71,6 +104,19 @@ void run_in_group(const ClusterLayout& layout, const GroupId& group, Action acti
     throw LocatedViolation(
         fmt::format("{}: malformed history: {}", layout.format_group(group), error.what()));
   }
+}
+
+// Calls `action`, and returns the counts of `context` with any LocatedViolation from it.
+template <typename Action>
+VerificationResult run_verification(const ReexecutionContext& context, Action action) {
+  std::optional<std::string> violation;
+  try {
+    action();
+  } catch (const LocatedViolation& error) {
+    violation = error.what();
+  }
+  return {violation, context.record_count, context.event_count, context.operation_count,
+          context.row_counts};
 }
 
 inline std::string_view get_phase_name(Phase phase) {

@@ -95,9 +95,7 @@ void ShardReexecutor::execute_available_operations() {
     if (queue.empty()) return;
     execute_part(*entry, queue.front());
     if (queue.front().operation_count == 0) {
-      if (--*queue.front().pending_request_count == 0) {
-        context_.wake_stage(entry->partition, queue.front().waiting_stage);
-      }
+      context_.finish_request(entry->partition, queue.front());
       queue.pop_front();
       --queued_request_count_;
     }

@@ -11,18 +11,6 @@
 
 namespace chainkeeper {
 
-// The operations of one batch and phase for one shard.
-struct OperationRequest {
-  ByteView operations;
-  std::uint32_t operation_count = 0;
-  std::uint64_t first_sequence = 0;  // Of the batch.
-  bool precedes_snapshot = false;    // The partition's final snapshot includes the batch.
-  ByteWriter* results = nullptr;     // Null for the complete phase, which needs none.
-  // Decremented once all operations are executed. At zero `waiting_stage` is woken.
-  std::atomic<std::uint32_t>* pending_request_count = nullptr;
-  std::size_t waiting_stage = 0;
-};
-
 // Executes the operations that re-execution issues to one shard, in the recorded order.
 class ShardReexecutor {
  public:

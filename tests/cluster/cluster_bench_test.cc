@@ -1,11 +1,19 @@
 // `bench-cluster` with `bench-generator` processes, on nodes that are started by hand.
 #include <list>
+#include <sstream>
 
 #include "cluster/support/run_fixture.h"
 #include "launcher/local_etcd.h"
 
 namespace chainkeeper {
 namespace {
+
+std::vector<Json> parse_lines(const ProgramResult& result) {
+  std::vector<Json> lines;
+  std::istringstream output(result.standard_output);
+  for (std::string line; std::getline(output, line);) lines.push_back(Json::parse(line));
+  return lines;
+}
 
 class ClusterBenchTest : public RunFixture {
  protected:
@@ -47,12 +55,13 @@ TEST_F(ClusterBenchTest, VerifiesTheTrialsOfSeveralGenerators) {
   const ProgramResult result = run_benchmark({"--rate=2000", "--rate=8000", "--duration=1s"});
 
   ASSERT_EQ(result.exit_status, 0) << result.standard_error;
-  Json summary = Json::parse(result.standard_output);
+  std::vector<Json> lines = parse_lines(result);
+  ASSERT_EQ(lines.size(), 3);
+  Json& summary = lines.back();
   EXPECT_EQ(summary["verified"], true);
   EXPECT_GE(summary["concurrent_flows"], 5000);
-  ASSERT_EQ(summary["trials"].size(), 2);
-  EXPECT_NEAR(summary["trials"][0]["packets"]["offered"], 2000, 10);
-  EXPECT_NEAR(summary["trials"][1]["packets"]["offered"], 8000, 10);
+  EXPECT_NEAR(lines[0]["trial"]["packets"]["offered"], 2000, 10);
+  EXPECT_NEAR(lines[1]["trial"]["packets"]["offered"], 8000, 10);
   for (RunningProgram& generator : generators) EXPECT_EQ(generator.wait_for_exit().exit_status, 0);
 }
 
@@ -61,7 +70,7 @@ TEST_F(ClusterBenchTest, ScalesOutWithPacketsInFlight) {
       {"--rate=4000", "--duration=8s", "--scenario=scale-out", "--scenario-packets=1000"});
 
   ASSERT_EQ(result.exit_status, 0) << result.standard_error;
-  EXPECT_GE(Json::parse(result.standard_output)["moved_packets_in_flight"], 1000);
+  EXPECT_GE(parse_lines(result).back()["moved_packets_in_flight"], 1000);
 }
 
 TEST_F(ClusterBenchTest, ReplaysThePacketsOfASilentInstance) {
@@ -69,7 +78,7 @@ TEST_F(ClusterBenchTest, ReplaysThePacketsOfASilentInstance) {
       {"--rate=4000", "--duration=6s", "--scenario=long-replay", "--scenario-packets=2000"});
 
   ASSERT_EQ(result.exit_status, 0) << result.standard_error;
-  const Json summary = Json::parse(result.standard_output);
+  const Json summary = parse_lines(result).back();
   EXPECT_GE(summary["replayed_packets"], 2000);
   EXPECT_GT(summary["duplicate_operations_suppressed"], 0);
 }

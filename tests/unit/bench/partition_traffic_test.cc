@@ -98,26 +98,5 @@ TEST_F(PartitionTrafficTest, RegeneratesTheRecordsAfterStallsRateChangesAndEarly
   EXPECT_TRUE(std::ranges::equal(regenerated.get_view(), records_.get_view()));
 }
 
-TEST_F(PartitionTrafficTest, CarriesItsRecordsAndDigestsToAnotherProcess) {
-  run_until(kOpeningEndTime, SIZE_MAX);
-  traffic_.set_rate(kOpeningEndTime, 20'000);
-  run_until(kOpeningEndTime + 1s, 777);
-  auto record = decode_from_bytes<TrafficRecord>(encode_to_bytes(traffic_.take_record()));
-
-  PartitionTraffic restored(model_, record);
-  ByteWriter regenerated;
-  restored.read_records(regenerated, SIZE_MAX);
-
-  EXPECT_TRUE(std::ranges::equal(regenerated.get_view(), records_.get_view()));
-  const auto check_wrong_outcomes = [&] {
-    for (std::uint64_t count = 0; count < OutcomeDigests::kRunLength; ++count) {
-      restored.check_outcome({.verdict = Verdict::kDrop});
-    }
-  };
-  EXPECT_THROW(check_wrong_outcomes(), Violation);
-  record.outcome_digests.pop_back();
-  EXPECT_THROW(PartitionTraffic(model_, record), DecodeError);
-}
-
 }  // namespace
 }  // namespace chainkeeper::bench

@@ -9,6 +9,7 @@
 #include "chainkeeper/program.h"
 #include "runtime/shard_executor.h"
 #include "verify/chain_executors.h"
+#include "verify/distributed_verifier.h"
 #include "verify/recorded_source.h"
 
 namespace chainkeeper {
@@ -294,27 +295,63 @@ class ModelCluster {
   Time time_{1'700'000'000s};
 };
 
+struct VerifierInput {
+  explicit VerifierInput(const ModelHistory& model) : history(model.store) {
+    for (const std::vector<ModelEntry>& partition_entries : model.entries) {
+      ByteWriter& chunk = chunks.emplace_back();
+      for (const ModelEntry& entry : partition_entries) {
+        write_history_entry(chunk, {entry.kind, entry.time, entry.body}, entry.get_outcome());
+      }
+      sources.push_back(&recorded_sources.emplace_back(chunk.get_view()));
+    }
+    for (const LoadedChain& chain : model.chains) chains.push_back(&chain);
+    for (std::size_t partition = 0; partition < model.logs.size(); ++partition) {
+      for (const LoggedEvent& event : model.logs[partition]) {
+        history.partitions[partition].add_event(event);
+      }
+    }
+  }
+
+  std::deque<ByteWriter> chunks;
+  std::deque<RecordedSource> recorded_sources;
+  std::vector<PartitionSource*> sources;
+  std::vector<const LoadedChain*> chains;
+  StoreHistory history;
+};
+
+template <typename T>
+T copy_through_codec(const T& value) {
+  return decode_from_bytes<T>(encode_to_bytes(value));
+}
+
 }  // namespace
 
 VerificationResult ModelHistory::verify(std::size_t thread_count) const {
-  std::deque<ByteWriter> chunks;
-  std::deque<RecordedSource> sources;
-  std::vector<PartitionSource*> source_pointers;
-  for (const std::vector<ModelEntry>& partition_entries : entries) {
-    ByteWriter& chunk = chunks.emplace_back();
-    for (const ModelEntry& entry : partition_entries) {
-      write_history_entry(chunk, {entry.kind, entry.time, entry.body}, entry.get_outcome());
+  const VerifierInput input(*this);
+  return verify_history(layout, input.chains, input.sources, input.history, {thread_count});
+}
+
+VerificationResult ModelHistory::verify_with_workers(std::size_t worker_count) const {
+  const VerifierInput input(*this);
+  std::deque<VerifierWorker> workers;
+  for (std::size_t worker = 0; worker < worker_count; ++worker) {
+    std::vector<PartitionSource*> sources(input.sources.size());
+    for (std::size_t partition = worker; partition < sources.size(); partition += worker_count) {
+      sources[partition] = input.sources[partition];
     }
-    source_pointers.push_back(&sources.emplace_back(chunk.get_view()));
+    workers.emplace_back(layout, input.chains, sources, input.history,
+                         /*pipeline_record_count=*/2048);
   }
-  std::vector<const LoadedChain*> chain_pointers;
-  chain_pointers.reserve(chains.size());
-  for (const LoadedChain& chain : chains) chain_pointers.push_back(&chain);
-  StoreHistory history = store;
-  for (std::size_t partition = 0; partition < logs.size(); ++partition) {
-    for (const LoggedEvent& event : logs[partition]) history.partitions[partition].add_event(event);
-  }
-  return verify_history(layout, chain_pointers, source_pointers, history, {thread_count});
+  const auto run_round = [&](const std::vector<RoundInput>& inputs) {
+    std::vector<RoundOutput> outputs(worker_count);
+    for (std::size_t worker = 0; worker < worker_count; ++worker) {
+      outputs[worker] =
+          copy_through_codec(workers[worker].run_round(copy_through_codec(inputs[worker])));
+    }
+    return outputs;
+  };
+  return coordinate_verification(layout, input.chains, input.history, worker_count, run_round,
+                                 [](std::uint64_t) {});
 }
 
 ModelHistory run_model_cluster(const ModelOptions& options) { return ModelCluster(options).run(); }

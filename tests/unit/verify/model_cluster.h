@@ -44,6 +44,8 @@ struct ModelHistory {
   StoreHistory store;                            // Without the entries of `logs`.
 
   VerificationResult verify(std::size_t thread_count = 1) const;
+  // Each message passes through the codec.
+  VerificationResult verify_with_workers(std::size_t worker_count) const;
 };
 
 ModelHistory run_model_cluster(const ModelOptions& options = {});

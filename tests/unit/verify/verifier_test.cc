@@ -26,6 +26,9 @@ TEST(VerifierTest, AcceptsEveryInterleaving) {
     EXPECT_GT(result.operation_count, 700);
     EXPECT_GT(result.event_count, 50);
     EXPECT_EQ(result.row_counts.at({0, "mappings"}), 40);
+    EXPECT_EQ(get_text(encode_to_bytes(history.verify_with_workers(1 + seed % 3)).get_view()),
+              get_text(encode_to_bytes(result).get_view()))
+        << "seed " << seed;
   }
 }
 
@@ -34,6 +37,7 @@ TEST(VerifierTest, AcceptsAFunctionThatRanFarAheadOfTheNext) {
       run_model_cluster({.packet_count = 30'000, .delays_last_function = true});
   EXPECT_EQ(get_violation(history), "");
   EXPECT_EQ(get_violation(history, /*thread_count=*/3), "");
+  EXPECT_EQ(history.verify_with_workers(2).violation, std::nullopt);
 }
 
 TEST(VerifierTest, PassesOnAnExceptionFromTheProgressCallback) {
@@ -87,6 +91,7 @@ class AlteredHistoryTest : public testing::Test {
   void expect_violation(std::string_view location, std::string_view cause) const {
     EXPECT_THAT(get_violation(history_), AllOf(HasSubstr(location), HasSubstr(cause)));
     EXPECT_NE(get_violation(history_, /*thread_count=*/3), "");
+    EXPECT_NE(history_.verify_with_workers(2).violation, std::nullopt);
   }
 
   ModelHistory history_ = run_model_cluster();
