@@ -5,8 +5,13 @@
 namespace chainkeeper {
 namespace {
 
-// A batch fits the L2 cache.
-constexpr std::uint64_t kBatchRecordCount = 512;
+// A batch is read in parts that fit the L2 cache. A large batch lets each function keep its code
+// and its hot rows in that cache for longer.
+constexpr std::size_t kPartRecordCount = 256;
+constexpr std::size_t kLargestBatchRecordCount = 4096;
+constexpr std::size_t kMinPipelineDepth = 16;
+// The bounds on bytes are for captures of offloaded segments, which reach 64 kB.
+constexpr std::size_t kUsualPacketBytes = 1500;
 
 // The pages of different functions can share an allocation, and with it a reference count.
 Snapshot copy_pages(const Snapshot& snapshot) {
@@ -24,6 +29,8 @@ PartitionReexecutor::PartitionReexecutor(ReexecutionContext& context, std::uint3
       source_(source),
       final_snapshot_(context.get_final_snapshot(GroupId::for_partition(partition))),
       final_summary_(read_summary<PartitionSummary>(final_snapshot_)),
+      batch_record_count_(std::clamp(context.pipeline_record_count / kMinPipelineDepth,
+                                     kPartRecordCount, kLargestBatchRecordCount)),
       config_version_(context.layout.initial_config_version),
       processed_batches_(context.layout.functions.size()),
       event_checker_(context.layout, context.history.partitions[partition].events),
@@ -135,9 +142,7 @@ void PartitionReexecutor::add_input(std::size_t stage, std::unique_ptr<Batch> ba
 }
 
 bool PartitionReexecutor::is_pipeline_full() const {
-  // The second bound is for captures of offloaded segments, which reach 64 kB.
-  constexpr std::size_t kUsualPacketBytes = 1500;
-  return batch_count_ * kBatchRecordCount >= context_.pipeline_record_count ||
+  return batch_count_ * batch_record_count_ >= context_.pipeline_record_count ||
          record_byte_count_ >= context_.pipeline_record_count * kUsualPacketBytes;
 }
 
@@ -167,14 +172,24 @@ void PartitionReexecutor::read_batch(Batch& batch) {
 }
 
 void PartitionReexecutor::read_records(Batch& batch) {
-  source_.read_records(
-      batch.records,
-      std::min(kBatchRecordCount, boundaries_.front().next_sequence - position_.next_sequence));
+  const std::uint64_t end_sequence =
+      std::min(position_.next_sequence + batch_record_count_, boundaries_.front().next_sequence);
+  while (position_.next_sequence < end_sequence &&
+         batch.records.size() < batch_record_count_ * kUsualPacketBytes) {
+    const std::size_t offset = batch.records.size();
+    source_.read_records(batch.records,
+                         std::min(kPartRecordCount, end_sequence - position_.next_sequence));
+    if (batch.records.size() == offset) break;
+    check_stamps(batch.records.get_view().subspan(offset));
+  }
   if (batch.records.empty()) {
     throw Violation(fmt::format("sequence {}: no outcome was received, but the store stamped {}",
                                 position_.next_sequence, final_summary_.next_sequence));
   }
-  for (ByteReader reader(batch.records.get_view()); !reader.is_at_end();) {
+}
+
+void PartitionReexecutor::check_stamps(ByteView records) {
+  for (ByteReader reader(records); !reader.is_at_end();) {
     const Record record = read_record(reader);
     if (record.kind == RecordKind::kTick) throw DecodeError("the records include a tick");
     if (record.time < position_.time || record.time >= kNever) {

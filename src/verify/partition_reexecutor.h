@@ -62,6 +62,7 @@ class PartitionReexecutor {
   bool is_pipeline_full() const;
   void read_batch(Batch& batch);
   void read_records(Batch& batch);
+  void check_stamps(ByteView records);
   void check_end_of_records();
   void run_phase(Batch& batch, std::size_t function_index, Phase phase);
   void submit_operations(Batch& batch, std::size_t function_index, Phase phase);
@@ -77,6 +78,7 @@ class PartitionReexecutor {
   PartitionSource& source_;
   const Snapshot& final_snapshot_;
   PartitionSummary final_summary_;
+  std::size_t batch_record_count_;  // At most.
 
   // Of stage 0.
   StampPosition position_;  // The end of the last batch that was read.

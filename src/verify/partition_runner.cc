@@ -92,7 +92,7 @@ void PartitionRunner::run_next_task(std::unique_lock<std::mutex>& lock) {
   if (std::exchange(task, {}).is_scheduled || progress.has_more_work) {
     schedule_stage(partition, stage);
   }
-  // This thread has the batch in its cache, so it continues with the next stage.
+  // This thread continues with the same batch, which keeps the pipelines short.
   if (progress.has_output) {
     schedule_stage(partition, (stage + 1) % stage_count_, /*is_urgent=*/true);
   }

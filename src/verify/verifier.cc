@@ -10,7 +10,7 @@ namespace {
 // threads meanwhile only by reading ahead, which costs memory: about 1 kB for each record.
 std::size_t choose_pipeline_record_count(std::size_t thread_count, std::size_t partition_count) {
   constexpr std::size_t kMinCount = 2048;
-  constexpr std::size_t kTotalCount = 524'288;
+  constexpr std::size_t kTotalCount = 786'432;
   return thread_count == 1 ? kMinCount : std::max(kMinCount, kTotalCount / partition_count);
 }
 
