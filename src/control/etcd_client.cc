@@ -1,5 +1,7 @@
 #include "control/etcd_client.h"
 
+#include <netinet/tcp.h>
+
 #include <charconv>
 
 #include <absl/strings/escaping.h>
@@ -17,9 +19,6 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr auto kConnectTimeout = 1s;
-constexpr auto kRequestTimeout = 2s;
-// etcd is silent on an idle watch for minutes, so only a timeout detects a dead connection.
-constexpr auto kWatchTimeout = 10s;
 
 // The gateway encodes 64-bit integers as strings, and omits fields that are zero or false.
 std::int64_t get_integer(const Json& object, const char* field) {
@@ -76,6 +75,22 @@ std::string describe_failure(httplib::Error error) {
   }
 }
 
+// etcd is silent on an idle watch for minutes. The probes find a dead host within 8 s, and cost the
+// etcd process nothing.
+void enable_keepalive_probes(socket_t socket) {
+  for (const auto [level, option, value] : {std::array<int, 3>{SOL_SOCKET, SO_KEEPALIVE, 1},
+                                            {IPPROTO_TCP, TCP_KEEPIDLE, 5},
+                                            {IPPROTO_TCP, TCP_KEEPINTVL, 1},
+                                            {IPPROTO_TCP, TCP_KEEPCNT, 3}}) {
+    setsockopt(socket, level, option, &value, sizeof(value));
+  }
+}
+
+EtcdEntry parse_entry(const Json& key_value, const Json& header) {
+  return {get_bytes_field(key_value, "value"), get_integer(key_value, "mod_revision"),
+          get_integer(header, "revision")};
+}
+
 std::unique_ptr<httplib::Client> make_connection(const EtcdEndpoint& endpoint) {
   const std::string ip = to_string(IpAddress::from_ipv4(endpoint.address.ip));
   if (endpoint.tls_host.empty())
@@ -97,7 +112,7 @@ std::unique_ptr<httplib::Client> make_connection(const EtcdEndpoint& endpoint) {
 }  // namespace
 
 struct EtcdClient::State {
-  httplib::Client& get_connection(std::chrono::seconds read_timeout) {
+  httplib::Client& get_connection(Duration read_timeout) {
     connections[index]->set_read_timeout(read_timeout);
     return *connections[index];
   }
@@ -108,11 +123,11 @@ struct EtcdClient::State {
         fmt::format("etcd at {}: {}", to_string(endpoints[failed_index].address), cause));
   }
 
-  Json post(const std::string& path, const Json& body) {
+  Json post(const std::string& path, const Json& body, Duration timeout = kRequestTimeout) {
     httplib::Response response;
     httplib::Error error{};
     httplib::Request request = make_request(path, body);
-    get_connection(kRequestTimeout).send(request, response, error);
+    get_connection(timeout).send(request, response, error);
     // The gateway ends an error reply with an HTTP trailer, at which httplib fails after it has
     // read the status and the body.
     if (error != httplib::Error::Success && response.status < 400) fail(describe_failure(error));
@@ -137,6 +152,7 @@ EtcdClient::EtcdClient(const EtcdEndpoints& endpoints) : state_(std::make_unique
     auto& connection = state_->connections.emplace_back(make_connection(endpoint));
     connection->set_keep_alive(true);
     connection->set_tcp_nodelay(true);
+    connection->set_socket_options(enable_keepalive_probes);
     connection->set_connection_timeout(kConnectTimeout);
     connection->set_write_timeout(kRequestTimeout);
   }
@@ -144,14 +160,11 @@ EtcdClient::EtcdClient(const EtcdEndpoints& endpoints) : state_(std::make_unique
 
 EtcdClient::~EtcdClient() = default;
 
-EtcdEntry EtcdClient::read_key(const std::string& key) {
-  const Json reply = state_->post("/v3/kv/range", {{"key", absl::Base64Escape(key)}});
-  EtcdEntry entry{.store_revision = get_integer(reply["header"], "revision")};
-  for (const Json& found : reply.value("kvs", Json::array())) {
-    entry.value = get_bytes_field(found, "value");
-    entry.mod_revision = get_integer(found, "mod_revision");
-  }
-  return entry;
+EtcdEntry EtcdClient::read_key(const std::string& key, Duration timeout) {
+  const Json reply = state_->post("/v3/kv/range", {{"key", absl::Base64Escape(key)}}, timeout);
+  const Json found = reply.value("kvs", Json::array());
+  if (found.empty()) return {.store_revision = get_integer(reply["header"], "revision")};
+  return parse_entry(found.front(), reply["header"]);
 }
 
 std::vector<std::string> EtcdClient::list_keys(const std::string& prefix) {
@@ -204,18 +217,33 @@ void EtcdClient::revoke_lease(std::int64_t lease) {
   state_->post("/v3/lease/revoke", {{"ID", std::to_string(lease)}});
 }
 
-void EtcdClient::wait_for_change(const std::string& key, std::int64_t store_revision) {
+void EtcdClient::watch_key(const std::string& key, std::int64_t store_revision,
+                           Duration idle_timeout,
+                           const std::function<void(const EtcdEntry&)>& handle_entry) {
   const Json watch = {{"key", absl::Base64Escape(key)},
-                      {"start_revision", std::to_string(store_revision + 1)}};
+                      {"start_revision", std::to_string(store_revision + 1)},
+                      {"filters", Json::array({"NODELETE"})}};
   httplib::Request request = make_request("/v3/watch", {{"create_request", watch}});
-  // The first line confirms the watch. Anything after it is an event, or a cancellation, which
-  // leaves the connection open.
+  // Makes a member end the watch if it is cut off from its leader, and so would miss events.
+  request.set_header("Grpc-Metadata-hasleader", "true");
+  bool is_created = false;
   std::string received;
+  // Each line is a reply. An error or a cancellation leaves the connection open.
   request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
     received.append(data, size);
-    return received.find('\n') >= received.size() - 1;
+    for (std::size_t end = 0; (end = received.find('\n')) != std::string::npos;) {
+      const Json line = Json::parse(received.substr(0, end), nullptr, /*allow_exceptions=*/false);
+      received.erase(0, end + 1);
+      if (!line.contains("result") || line["result"].value("canceled", false)) return false;
+      is_created = true;
+      for (const Json& event : line["result"].value("events", Json::array())) {
+        handle_entry(parse_entry(event.at("kv"), line["result"].at("header")));
+      }
+    }
+    return true;
   };
-  state_->get_connection(kWatchTimeout).send(request);
+  state_->get_connection(idle_timeout).send(request);
+  if (!is_created) state_->fail("it did not start a watch");
 }
 
 void EtcdClient::cancel_request() {

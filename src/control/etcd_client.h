@@ -63,12 +63,13 @@ class EtcdClient {
  public:
   // A request must be smaller than 1.5 MiB.
   static constexpr std::size_t kMaxValueBytes = std::size_t{1} << 20U;
+  static constexpr Duration kRequestTimeout = 2s;
 
   // Throws InputError if a client certificate or its key is unusable.
   explicit EtcdClient(const EtcdEndpoints& endpoints);
   ~EtcdClient();
 
-  EtcdEntry read_key(const std::string& key);
+  EtcdEntry read_key(const std::string& key, Duration timeout = kRequestTimeout);
   // Returns them in order.
   std::vector<std::string> list_keys(const std::string& prefix);
 
@@ -80,8 +81,10 @@ class EtcdClient {
   bool renew_lease(std::int64_t lease);
   void revoke_lease(std::int64_t lease);
 
-  // Returns once `key` may have changed after `store_revision`, or after some seconds.
-  void wait_for_change(const std::string& key, std::int64_t store_revision);
+  // Passes each value that `key` gets after `store_revision` to `handle_entry`; a deletion is no
+  // value. Returns after `idle_timeout` without one, or once etcd or the connection ends the watch.
+  void watch_key(const std::string& key, std::int64_t store_revision, Duration idle_timeout,
+                 const std::function<void(const EtcdEntry&)>& handle_entry);
 
   // Makes the request that another thread is waiting for end now.
   void cancel_request();

@@ -202,6 +202,22 @@ TEST_F(EtcdTest, ElectedControllerOutlastsEtcdAndLearnsThatItsDiskIsEmpty) {
   EXPECT_EQ(contender.deposition_count, 0);
 }
 
+TEST_F(EtcdTest, OneWatchDeliversEveryValueAndNoDeletion) {
+  const std::int64_t revision = client.read_key("/key").store_revision;
+  client.commit_transaction({.puts = {{"/key", "first"}}});
+  std::vector<std::string> values;
+  EtcdClient(endpoints).watch_key("/key", revision, /*idle_timeout=*/2s, [&](const auto& entry) {
+    values.push_back(entry.value.value_or("absent"));
+    if (values.size() > 1) return;
+    client.commit_transaction({.deleted_prefixes = {"/key"}});
+    client.commit_transaction({.puts = {{"/key", "second"}}});
+  });
+  EXPECT_THAT(values, testing::ElementsAre("first", "second"));
+
+  stop_etcd();
+  EXPECT_THROW(client.watch_key("/key", revision, 2s, [](const auto&) {}), EtcdError);
+}
+
 TEST_F(EtcdTest, WatcherFollowsElectionsAcrossARestartOfEtcd) {
   std::atomic<std::uint64_t> incarnation = 0;
   const ControllerWatcher watcher(endpoints,
