@@ -2,7 +2,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/parallel.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/replay_support.h"
@@ -100,15 +99,11 @@ class Run {
   }
 
   // The replay of a long capture consists of thousands of round trips through idle nodes, which
-  // polling shortens (journal/replay-speed.md). Otherwise it would only take CPU time.
+  // polling shortens, also on few CPUs (journal/replay-speed.md). Otherwise it only takes CPU time.
   Duration choose_busy_poll_duration() const {
-    std::size_t node_count = chain_.config.cluster.store_node_count;
-    for (const FunctionConfig& function : chain_.config.functions) {
-      node_count += function.instance_count;
-    }
     const bool is_latency_bound = !arguments_.replay.session.replay.packets_per_second &&
                                   choose_max_skew(capture_.packets, std::nullopt) >= 1s;
-    return is_latency_bound && node_count < get_usable_cpu_count() ? 1ms : 0ms;
+    return is_latency_bound ? 1ms : 0ms;
   }
 
   void print_input_warnings(const Replayer& replayer) const {
