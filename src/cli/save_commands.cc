@@ -108,8 +108,15 @@ int run_save(const SaveOptions& options) {
 int run_resume(const SaveOptions& options) {
   OperatorSession session(options);
   const bool was_paused = is_paused(session.status.pause_epoch);
+  auto paths = session.status.state_directories;
+  if (was_paused && !options.state_directory.empty()) paths.insert(options.state_directory);
+  if (was_paused && paths.empty()) {
+    throw InputError(
+        "etcd has lost the directory of the saved state, which must be marked as outdated; pass it "
+        "as --state-dir");
+  }
   // The marks come first, so that no crash leaves an unmarked set behind a cluster that ran on.
-  for (const std::string& path : session.status.state_directories) {
+  for (const std::string& path : paths) {
     if (!std::filesystem::is_directory(path)) {
       throw InputError(
           fmt::format("{} does not exist here; run `resume` on the host that ran `save`", path));
@@ -161,6 +168,8 @@ void add_save_commands(Command& program) {
   add_operator_options(
       save, options, 120s,
       "`init --state-dir` starts a cluster from the files. After a failure the cluster resumes.");
+  resume.add_option("--state-dir DIR", options.state_directory,
+                    "A copy of the saved state, or its directory if the cluster has lost that");
   add_operator_options(resume, options, 120s,
                        "Marks the saved state as outdated, so run it on the host that ran `save`.");
   save.set_action([&] { return run_save(options); });

@@ -148,6 +148,19 @@ TEST_F(SavedStateTest, RefusesASetAfterTheClusterRanPastIt) {
   expect_refusal(up, "is outdated");
 }
 
+TEST_F(SavedStateTest, ResumeAlsoMarksADirectoryThatTheClusterDoesNotKnow) {
+  run_json(up);
+  run_json({"save"});
+  const TemporaryDirectory parent;
+  const StateDirectory copy(parent.get_path() / "state");
+  std::filesystem::copy(state_path, copy.get_path());
+  const SavedSetId id = copy.read_manifest().id;
+  ASSERT_FALSE(copy.is_consumed(id));
+  run_json({"resume", "--state-dir", copy.get_path()});
+  EXPECT_TRUE(copy.is_consumed(id));
+  EXPECT_TRUE(StateDirectory(state_path).is_consumed(id));
+}
+
 TEST_F(SavedStateTest, SavesOnARepeatedInterruptWhileTheCollectorIsDead) {
   up.emplace_back("--foreground");
   std::vector<std::string> addresses;
