@@ -19,7 +19,7 @@ constexpr std::uint32_t kSubscribersPerThrottledSubscriber = 2000;
 constexpr std::uint32_t kFlowsPerScannerPartition = 500'000;
 constexpr std::uint32_t kScannersPerPartition = 16;
 constexpr std::uint32_t kSourceCount = 100'000;
-// With this exponent the first of kSourceCount sources has kHottestSourceShare of the weight.
+// With this exponent the first of kSourceCount sources has 30% of the weight.
 constexpr double kSourceExponent = 1.3605;
 constexpr unsigned kMaxIndexBitCount = 28;
 

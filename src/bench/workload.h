@@ -27,7 +27,6 @@ inline constexpr double kTcpFlowShare = 0.70;
 inline constexpr double kScannerAttemptShare = 0.01;
 inline constexpr double kOverLimitPacketShare = 0.02;
 inline constexpr double kAggregatePacketShare = 0.05;
-inline constexpr double kHottestSourceShare = 0.30;
 inline constexpr std::uint32_t kPacketsPerNewFlow = 62;
 inline constexpr std::uint32_t kPacketsPerSignature = 10'000;
 inline constexpr std::uint32_t kMaxTrainLength = 8;

@@ -15,11 +15,10 @@ ClusterClient::ClusterClient(Transport& transport, const ClusterAccess& access,
 }
 
 void ClusterClient::handle_message(const NodeId& from, ByteView message, MonotonicTime now) {
-  const bool is_handled = dispatch(
+  dispatch(
       message, [&](const EventChunk& chunk) { event_reader_.handle_chunk(chunk, now); },
       [&](const SnapshotOffer& offer) { snapshot_reader_.handle_offer(from, offer, now); },
       [&](Pieces pieces) { snapshot_reader_.handle_pieces(from, pieces, now); });
-  if (!is_handled && handle_other_message_) handle_other_message_(from, message);
 }
 
 void ClusterClient::handle_datagram(const SocketAddress& from, ByteView datagram,

@@ -21,17 +21,12 @@ struct ClusterAccess {
 // of its own, for example by calling SocketTransport::run_once in a loop.
 class ClusterClient final : public Node {
  public:
-  using MessageHandler = std::function<void(const NodeId& from, ByteView message)>;
-
   ClusterClient(Transport& transport, const ClusterAccess& access, const EdgeOptions& options = {});
 
   EdgeClient& get_edge() { return edge_; }
   EventReader& get_event_reader() { return event_reader_; }
   SnapshotReader& get_snapshot_reader() { return snapshot_reader_; }
   GroupLocator& get_locator() { return locator_; }
-
-  // Receives the messages that are not for the parts above, such as NodeReport.
-  void set_message_handler(MessageHandler handler) { handle_other_message_ = std::move(handler); }
 
   void handle_message(const NodeId& from, ByteView message, MonotonicTime now) override;
   void handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) override;
@@ -43,7 +38,6 @@ class ClusterClient final : public Node {
   EdgeClient edge_;
   EventReader event_reader_;
   SnapshotReader snapshot_reader_;
-  MessageHandler handle_other_message_;
 };
 
 }  // namespace chainkeeper

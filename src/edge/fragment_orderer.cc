@@ -34,10 +34,6 @@ void FragmentOrderer::advance_time(Duration now) {
   }
 }
 
-void FragmentOrderer::release_all() {
-  while (!datagrams_.empty()) remove_datagram(datagrams_.begin(), counters_.timeout_count);
-}
-
 FragmentOrderer::SubscriberKey FragmentOrderer::get_subscriber_key(const DatagramKey& key) {
   return {get_host_key(key.local_address), key.direction};
 }

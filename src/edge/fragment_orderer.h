@@ -50,9 +50,6 @@ class FragmentOrderer {
   // Releases the fragments that have been held for `hold_timeout`.
   void advance_time(Duration now);
 
-  // Releases every held fragment, as at the end of a capture.
-  void release_all();
-
   const FragmentCounters& get_counters() const { return counters_; }
   std::size_t get_byte_count() const { return byte_count_; }
 

@@ -14,7 +14,6 @@ class SendWindow {
  public:
   EdgeSequence get_next() const { return next_; }
   std::uint32_t get_epoch() const { return epoch_; }
-  bool has_frames_in_flight() const { return !frames_.empty(); }
   bool is_open() const { return in_flight_byte_count_ < window_byte_count_; }
 
   void add_frame(EdgeSequence end, std::size_t byte_count) {

@@ -26,7 +26,6 @@ class LatencyHistogram {
   // Returns the upper end of the bucket that holds the quantile `fraction`, at most get_max().
   Duration get_quantile(double fraction) const;
   Duration get_max() const { return max_; }
-  std::uint64_t get_sample_count() const { return sample_count_; }
 
  private:
   static constexpr unsigned kPrecisionBits = 7;

@@ -46,9 +46,9 @@ Duration choose_max_skew(std::span<const CapturedPacket> packets,
 }
 
 void SkewLimit::add_partition(std::uint32_t partition, Time time, bool is_stalled) {
-  Laggard laggard{is_stalled ? time + kTolerableSkew : time, partition};
-  if (laggard.time < earliest_.time) std::swap(laggard, earliest_);
-  if (laggard.time < second_earliest_.time) second_earliest_ = laggard;
+  PartitionTime entry{is_stalled ? time + kTolerableSkew : time, partition};
+  if (entry.time < earliest_.time) std::swap(entry, earliest_);
+  if (entry.time < second_earliest_.time) second_earliest_ = entry;
 }
 
 Time SkewLimit::get_packet_limit(std::uint32_t partition) const {

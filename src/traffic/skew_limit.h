@@ -31,7 +31,7 @@ class SkewLimit {
   Time get_tick_limit(std::uint32_t partition, Time gap_start, Time gap_end) const;
 
  private:
-  struct Laggard {
+  struct PartitionTime {
     Time time = kNever;
     std::uint32_t partition = UINT32_MAX;
   };
@@ -41,8 +41,8 @@ class SkewLimit {
   }
 
   Duration max_skew_;
-  Laggard earliest_;
-  Laggard second_earliest_;
+  PartitionTime earliest_;
+  PartitionTime second_earliest_;
 };
 
 }  // namespace chainkeeper

@@ -97,7 +97,6 @@ class Cluster {
     reader_->send_message(to.get_id(), message);
   }
 
-  const Settings& get_settings() const { return settings_; }
   const ClusterLayout& get_layout() const { return layout_; }
   Scheduler& get_scheduler() { return scheduler_; }
   Network& get_network() { return network_; }

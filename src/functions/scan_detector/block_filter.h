@@ -35,7 +35,7 @@ class BlockFilter {
   const Settings& settings_;
   Table<FlowKey, RefusedFlow> refused_flows_;
   // The local ends of the refused flows. A scanner makes `refused_flows_` large, and this table
-  // spares the packets of other subscribers a cache miss there.
+  // saves the packets of other subscribers a cache miss there.
   Table<HostId, bool> affected_subscribers_;
 };
 

@@ -4,7 +4,19 @@
 namespace chainkeeper::simulation {
 namespace {
 
-using RegressionTest = Scenario;
+class RegressionTest : public Scenario {
+ protected:
+  // The controller must accept a reload, which reaches the partition only once `finish` has healed
+  // the network.
+  void expect_reload_only_after_healing(Cluster& cluster) {
+    const ConfigVersion version = start_reload();
+    cluster.run_for(1s);
+    ASSERT_EQ(cluster.call_controller(StatusRequest{}).status->config.version, version);
+    EXPECT_NE(get_partition_report(0).config_version, version);
+    cluster.finish();
+    EXPECT_EQ(get_partition_report(0).config_version, version);
+  }
+};
 
 TEST_F(RegressionTest, RefusesReloadBeyondTheVersionsThatInstancesKeep) {
   Cluster& cluster = start_cluster();
@@ -59,12 +71,7 @@ TEST_F(RegressionTest, DelayedReloadOfFormerControllerChangesNothing) {
 TEST_F(RegressionTest, ReloadWaitsUntilStoreNodesHaveTheSpec) {
   Cluster& cluster = start_cluster();
   drop_if<ClusterDocument>([](const Envelope&, const ClusterDocument&) { return true; });
-  const ConfigVersion version = start_reload();
-  cluster.run_for(1s);
-  ASSERT_EQ(cluster.call_controller(StatusRequest{}).status->config.version, version);
-  EXPECT_NE(get_partition_report(0).config_version, version);
-  cluster.finish();
-  EXPECT_EQ(get_partition_report(0).config_version, version);
+  expect_reload_only_after_healing(cluster);
 }
 
 TEST_F(RegressionTest, SpecIsNotPublishedWhileThePlanHasNoStoreNode) {
@@ -134,12 +141,7 @@ TEST_F(RegressionTest, ReloadWaitsUntilAQuorumHasItsBundle) {
   const Process* leader = wait_for_leader(kFirstPartition).process;
   drop_if<StoredBundle>(
       [&](const Envelope& envelope, const StoredBundle&) { return envelope.to != leader; });
-  const ConfigVersion version = start_reload();
-  cluster.run_for(1s);
-  ASSERT_EQ(cluster.call_controller(StatusRequest{}).status->config.version, version);
-  EXPECT_NE(get_partition_report(0).config_version, version);
-  cluster.finish();
-  EXPECT_EQ(get_partition_report(0).config_version, version);
+  expect_reload_only_after_healing(cluster);
 }
 
 TEST_F(RegressionTest, StoreNodeJoinsAPartitionOnlyWithItsBundle) {

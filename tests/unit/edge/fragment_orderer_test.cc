@@ -116,7 +116,7 @@ TEST_F(FragmentOrdererTest, FloodFromForgedSourcesStaysBoundedAndRefusesNobody) 
     ASSERT_THAT(tags_, ElementsAre(0, 1));
   }
   EXPECT_GT(orderer_.get_counters().total_limit_count, 19000);
-  orderer_.release_all();
+  orderer_.advance_time(Duration::max());
   EXPECT_EQ(flood_count_, 20000);
   EXPECT_EQ(orderer_.get_byte_count(), 0);
 }
