@@ -13,4 +13,8 @@ using std::chrono_literals::operator""us;  // NOLINT(misc-unused-using-decls)
 using std::chrono_literals::operator""ms;  // NOLINT(misc-unused-using-decls)
 using std::chrono_literals::operator""s;   // NOLINT(misc-unused-using-decls)
 
+inline double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
 }  // namespace chainkeeper

@@ -97,7 +97,7 @@ class Session {
     report.verification = verify_history(access_.layout, chains, generator_.rewind_sources(),
                                          history, {options_.core_count, print_progress});
     fmt::print(stderr, "The verification took {:.1f} s, and {:.1f} s of CPU time\n",
-               std::chrono::duration<double>(get_monotonic_time() - start_time).count(),
+               to_seconds(get_monotonic_time() - start_time),
                static_cast<double>(std::clock() - start_clock) / CLOCKS_PER_SEC);
     report.observations.add_history(chain, history);
   }

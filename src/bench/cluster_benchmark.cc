@@ -20,8 +20,6 @@ constexpr double kSmallStepFactor = 1.06;
 constexpr int kMaxConsecutiveFailureCount = 2;
 constexpr Duration kStatusTimeout = 60s;
 
-double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 bool is_ready(const ClusterStatus& status) {
   return status.layout && status.is_redundant() &&
          std::ranges::all_of(status.functions, &FunctionStatus::is_converged);

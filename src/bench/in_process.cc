@@ -55,8 +55,7 @@ class PartitionRunner {
     measurement.result.merge(std::exchange(result_, {}));
     measurement.shared_operation_count += std::exchange(operation_count_, 0);
     for (const auto& [role, duration] : std::exchange(durations_, {})) {
-      measurement.cluster.cpu_seconds[std::string(role)] +=
-          std::chrono::duration<double>(duration).count();
+      measurement.cluster.cpu_seconds[std::string(role)] += to_seconds(duration);
     }
     visit_logged_events(events_.get_view(),
                         [&](const LoggedEvent& event) { observations.add_event(event); });

@@ -87,9 +87,8 @@ TrialResult LoadGenerator::run_trial(const TrialPlan& plan,
   for (const auto& traffic : partitions_) traffic->set_rate(time_, plan.packets_per_second);
   TrialControl control{.start = time_, .end = time_ + plan.duration};
   if (plan.stops_on_failure) {
-    control.max_late_count =
-        static_cast<std::uint64_t>(kMaxLateShare * plan.packets_per_second *
-                                   std::chrono::duration<double>(plan.duration).count());
+    control.max_late_count = static_cast<std::uint64_t>(kMaxLateShare * plan.packets_per_second *
+                                                        to_seconds(plan.duration));
   }
   TrialResult result = run_senders(&Sender::run_open_loop, control, report_progress);
   totals_.merge(result);

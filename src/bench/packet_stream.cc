@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/monotonic_time.h"
 #include "bench/generated_rules.h"
 #include "packet/headers.h"
 
@@ -76,7 +77,7 @@ PacketStream::PacketStream(const TrafficModel& model, std::uint32_t partition,
   next_signature_packet_count_ = random_.generate_below(kPacketsPerSignature);
   // An opening takes at most 4 packets and its share of probes; the rest is slack.
   const double packet_count = (5 + hosts_.outbound_probe_ratio) * flows_.size() + 100;
-  set_interval(kStartTime, packet_count / std::chrono::duration<double>(kOpeningDuration).count());
+  set_interval(kStartTime, packet_count / to_seconds(kOpeningDuration));
 }
 
 void PacketStream::add_flows(const std::vector<Subscriber>& subscribers) {

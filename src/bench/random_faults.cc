@@ -160,8 +160,7 @@ RandomFaultLog RandomFaultInjector::run_faults() {
       offset += std::chrono::seconds{random_.generate_between(kMinGapSeconds, kMaxGapSeconds)};
       while (start_time_ + offset < get_monotonic_time()) offset += 1s;
       if (offset + 1s > duration_ || is_cancelled_at(start_time_ + offset)) break;
-      fmt::print(stderr, "{:>12.1f} s: {}\n", std::chrono::duration<double>(offset).count(),
-                 format_fault(drawn.fault));
+      fmt::print(stderr, "{:>12.1f} s: {}\n", to_seconds(offset), format_fault(drawn.fault));
       log.faults.push_back({drawn, offset});
       FaultInjector(cluster_, {drawn.fault}).finish();
     }

@@ -72,8 +72,6 @@ void add_whole_run(const LoadedChain& chain, const Report& report, Json& summary
       divide(observations.ids_inspected_byte_count, observations.ids_payload_byte_count);
 }
 
-double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 void add_memory(const std::vector<MemorySample>& samples, Json& summary) {
   Json& memory = summary["memory"] = {{"flat", nullptr}, {"samples", Json::array()}};
   for (const MemorySample& sample : samples) {

@@ -67,7 +67,7 @@ void add_capture_counts(const Replayer& replayer, Json& summary) {
   packets["hairpinned"] = replayer.get_hairpinned_count();
   summary["skipped_frames"] = replayer.get_capture().skipped_frame_count;
   if (const std::optional<Duration> skew = replayer.get_max_skew()) {
-    summary["max_skew_seconds"] = std::chrono::duration<double>(*skew).count();
+    summary["max_skew_seconds"] = to_seconds(*skew);
   }
 }
 

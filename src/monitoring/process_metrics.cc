@@ -101,8 +101,7 @@ void add_node_metrics(const NodeReport& report, MetricSet& metrics) {
                       {"role", is_store ? "store" : "instance"},
                       {"failure_domain", report.failure_domain}});
   metrics.add_sample(is_store ? "store_busy_seconds_total" : "instance_busy_seconds_total",
-                     "Time spent on input. Its rate is the load.",
-                     std::chrono::duration<double>(report.busy_time).count());
+                     "Time spent on input. Its rate is the load.", to_seconds(report.busy_time));
   (is_store ? add_store_metrics : add_instance_metrics)(report, metrics);
 }
 

@@ -1,6 +1,6 @@
 #include "traffic/replay_session.h"
 
-#include <fmt/chrono.h>
+#include <fmt/core.h>
 
 #include "verify/initial_state_reader.h"
 
@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kIdleWait = 5ms;
 // Outcomes that arrive together are handled within a few microseconds.
 constexpr std::size_t kOutcomesPerClockRead = 8;
-
-std::chrono::duration<double> to_seconds(Duration duration) { return duration; }
 
 ReplayOptions get_replay_options(ReplayOptions options, const ClusterLayout& layout) {
   options.clock_mode = layout.clock_mode;
@@ -51,7 +49,7 @@ void ReplaySession::read_initial_state() {
     drive_client(kIdleWait);
     if (get_monotonic_time() < deadline) continue;
     throw ReplayError(fmt::format(
-        "the state before the replay could not be read in {}: the cluster is unreachable, or it "
+        "the state before the replay could not be read in {} s: the cluster is unreachable, or it "
         "is never idle; pass --no-record to replay without a record",
         to_seconds(options_.progress_timeout)));
   }
@@ -86,7 +84,7 @@ void ReplaySession::read_final_state() {
       progress_time = now;
     } else if (now - progress_time > options_.progress_timeout) {
       throw ReplayError(
-          fmt::format("{} did not arrive in {}", awaited, to_seconds(options_.progress_timeout)));
+          fmt::format("{} did not arrive in {} s", awaited, to_seconds(options_.progress_timeout)));
     }
     drive_client(kIdleWait);
   }
@@ -121,7 +119,7 @@ void ReplaySession::replay_until(const std::function<bool()>& is_done) {
     progress_.report_count("sent", replayer_.get_handled_count(), replayer_.get_packet_count());
     const auto wait = replayer_.find_longest_wait();
     if (wait && now - wait->second > options_.progress_timeout) {
-      throw ReplayError(fmt::format("partition {} released nothing for {}", wait->first,
+      throw ReplayError(fmt::format("partition {} released nothing for {} s", wait->first,
                                     to_seconds(options_.progress_timeout)),
                         wait->first);
     }

@@ -88,7 +88,7 @@ Json make_traffic_summary(const LoadedChain& chain, const TrafficTotals& traffic
     drops[get_stage_name(chain.config, cause.first)]
          [get_drop_reason_name(chain, cause.first, cause.second)] = count;
   }
-  const double seconds = std::chrono::duration<double>(traffic.duration).count();
+  const double seconds = to_seconds(traffic.duration);
   const auto get_rate = [&](std::uint64_t count) {
     return seconds > 0 ? static_cast<double>(count) / seconds : 0;
   };
