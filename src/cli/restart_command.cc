@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "cli/operator_options.h"
+#include "cli/output.h"
 #include "cli/status_problems.h"
 #include "launcher/supervisor.h"
 
@@ -50,6 +51,9 @@ int run_restart(const OperatorOptions& options) {
         "hosts");
   std::vector<std::string> names = list_process_names(get_cluster_directory(options.cluster));
   std::erase(names, "etcd");
+  if (!is_healthy(ControllerClient({local->etcd}, options.timeout).fetch_status())) {
+    print_warnings({"waiting until the cluster is healthy; `status` shows why it is not"});
+  }
   for (const std::string& name : names) {
     ControllerClient client({local->etcd}, options.timeout);
     const ClusterStatus status = client.wait_for_status(
