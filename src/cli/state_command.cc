@@ -1,4 +1,6 @@
-#include <fmt/core.h>
+#include <set>
+
+#include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include "base/parallel.h"
@@ -7,6 +9,8 @@
 #include "cli/operator_options.h"
 #include "cli/output.h"
 #include "collector/event_query.h"
+#include "runtime/shard_executor.h"
+#include "verify/chain_executors.h"
 #include "verify/state_listing.h"
 
 namespace chainkeeper {
@@ -33,6 +37,27 @@ bool may_have_rows(const StateOptions& options, const RunningCluster& cluster,
   const bool is_local = options.address && (plan.is_subscriber(*options.address) ||
                                             plan.find_public_index(*options.address));
   return !is_local || group.index == plan.get_partition(*options.address);
+}
+
+// A misspelled name must not pass for an empty table.
+void check_table_name(const StateOptions& options, const LoadedChain& chain) {
+  std::set<std::string> names;
+  for (std::size_t function = 0; function < chain.types.size(); ++function) {
+    if (options.function && chain.config.functions[function].name != *options.function) continue;
+    const auto add_names = [&](const TableSet& tables) {
+      for (const TableSet::Entry& entry : tables.get_entries()) names.insert(entry.name);
+    };
+    const std::array chains{&chain};
+    add_names(
+        make_function_executor(chains, chain.version, /*partition=*/0, function, /*random_seed=*/0)
+            ->get_tables());
+    if (chain.config.functions[function].shard_count > 0) {
+      add_names(ShardExecutor(chain.types[function]).get_tables());
+    }
+  }
+  if (names.contains(*options.table)) return;
+  throw InputError(fmt::format("--table: there is no table \"{}\"; the tables are {}",
+                               *options.table, fmt::join(names, ", ")));
 }
 
 TextBlocks format_rows(const StateOptions& options, const LoadedChain& chain, const GroupId& group,
@@ -91,6 +116,7 @@ int run_state(const StateOptions& options, const FunctionRegistry& registry) {
   if (options.function) get_function_index(layout, *options.function);
   const LoadedChain chain =
       load_chain(fetch_config_bundle(etcd, session.cluster.config_version), registry);
+  if (options.table) check_table_name(options, chain);
 
   std::vector<GroupId> groups = layout.list_groups();
   std::erase_if(groups, [&](const GroupId& group) {

@@ -50,6 +50,7 @@ TEST_F(OperationsTest, CollectsEachBlockOnceAcrossCollectorCrashes) {
     const std::map<std::string, pid_t> pids = read_pids();
     if (index % 3 == 1 && pids.contains("collector")) kill(pids.at("collector"), SIGKILL);
   }
+  expect_refusal({"state", "--table=block"}, "there is no table \"block\"; the tables are");
   EXPECT_EQ(run_json({"state", "--address=100.64.0.1", "--table=blocks"})["value"]["kind"],
             "manual");
   run_json({"unblock", "100.64.0.1"});
