@@ -43,7 +43,10 @@ bool BlockFilter::filter_packet(const Packet& packet, Time now) {
 }
 
 BlockFilter::FlowRow BlockFilter::find_flow(const FlowKey& key) {
-  if (affected_subscribers_.peek(get_host_id(key.local_address)) == nullptr) return {};
+  if (refused_flows_.get_row_count() == 0 ||
+      affected_subscribers_.peek(get_host_id(key.local_address)) == nullptr) {
+    return {};
+  }
   return refused_flows_.find(key);
 }
 
