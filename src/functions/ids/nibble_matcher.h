@@ -14,7 +14,7 @@ namespace chainkeeper::ids {
 
 // The Teddy algorithm. The literals are divided among 8 buckets. Byte shuffles
 // look up the nibbles of 32 offsets at once, and give the buckets whose first 4 bytes may be
-// there.
+// there. With AVX-512 VBMI they look up 7 bits of 64 offsets instead.
 class NibbleMatcher {
  public:
   // Finds `literals[index]` for each of `indexes`.

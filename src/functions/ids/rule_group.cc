@@ -150,17 +150,6 @@ void RuleGroup::assign_matchers(
   }
 }
 
-PortSelection RuleGroup::select_ports(std::uint16_t source_port,
-                                      std::uint16_t destination_port) const {
-  PortSelection selection;
-  selection.add_rules(most_ports_);
-  if (const PortRules* rules = by_source_port_.find(source_port)) selection.add_rules(*rules);
-  if (const PortRules* rules = by_destination_port_.find(destination_port)) {
-    selection.add_rules(*rules);
-  }
-  return selection;
-}
-
 void RuleGroup::scan(std::string_view bytes, const PortSelection& ports,
                      std::vector<std::uint32_t>& scratch, Selection& selection) const {
   if (!scanner_) return;

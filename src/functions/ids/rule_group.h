@@ -61,7 +61,15 @@ class RuleGroup {
   // Call once, after the last rule was added.
   void compile(ScannerCache& cache);
 
-  PortSelection select_ports(std::uint16_t source_port, std::uint16_t destination_port) const;
+  PortSelection select_ports(std::uint16_t source_port, std::uint16_t destination_port) const {
+    PortSelection selection;
+    selection.add_rules(most_ports_);
+    if (const PortRules* rules = by_source_port_.find(source_port)) selection.add_rules(*rules);
+    if (const PortRules* rules = by_destination_port_.find(destination_port)) {
+      selection.add_rules(*rules);
+    }
+    return selection;
+  }
 
   // Appends at least the rules for `ports` whose literals occur in `bytes`. `scratch` is
   // overwritten.
