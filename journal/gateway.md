@@ -77,3 +77,10 @@ overflowing timeout in the event loop, was wrong: the main thread was a zombie, 
 `kernel BUG at mm/usercopy.c` below `put_cmsg`. On that Linux 7.3 kernel the control message of
 `SO_RXQ_OVFL` fails the hardened usercopy check once the socket has dropped a datagram. The drop count
 now comes from `SO_MEMINFO`, and a unit test overflows the buffer.
+
+## A profile of each row
+
+A later profile of the gateway's CPU, through one `gateway-bench all` at a load average of 42, had 16 to
+37% of the samples in user mode. The largest kernel items were copies (11 to 19% for large packets), the
+interrupts with which RPS wakes other CPUs (11 to 17% with TUN), and `tun_do_read` (10 to 12% for UDP). Nothing
+was changed: the kernel's share is divided only by more gateways.

@@ -94,3 +94,30 @@ almost no encrypted payload. On HTML with the public rules, a segment of 1,400 B
 byte. Testing three bytes at 16 offsets at once brought it to 9.8, 12.4 and 9.9 µs, against 16.1, 10.8
 and 10.0 µs for the old detector (each with about 1 µs of the test harness). Loading the public rules
 went from 1.2 to 0.3 s of CPU time (one run each).
+
+## A second pass over the public rules
+
+A profile of each rule set, subtracted symbol by symbol, put the 430 ns between them at 132 in the
+nibble filter, 48 in `find_literal`, 35 in the probes, 23 in the text filter and 14 in the port lookup.
+Counting the rules' searches showed about one for every ten packets, nearly all of a whole segment, after a
+trigger or a guard of one or two bytes.
+
+The figure is the detector's time divided by that of everything else in the same run of
+`bench --in-process --threads 1 --partitions 3`, because equal binaries differed by 25% between CPUs.
+The binaries of a row ran at the same time, with three seeds, on a busy Zen 5 VM.
+
+| Change | Before | After |
+| --- | --- | --- |
+| `find_literal` with AVX2; a last block that overlaps instead of being padded; the cheaper alphabet test of the fourth row | 1.11, 1.11, 1.09 | 1.02, 1.03, 1.02 |
+| Ports in a two-level table instead of a hash map; probes by an offset table instead of a binary search | 1.02, 1.03, 1.02 | 1.00, 1.01, 1.01 |
+| The nibble filter with `vpermi2b` on 7 bits of each byte, if the CPU has AVX-512 VBMI | 0.96, 0.98, 0.97 | 0.88, 0.95, 0.87 |
+| The exact alphabet again, instead of one lower bound for each low nibble | 1.01, 0.99, 0.98 | 0.96, 0.99, 0.97 |
+| All, with 1,000,000 flows instead of 400,000 | 1.14, 1.21, 1.19 | 0.90, 0.94, 0.92 |
+
+The lower bound takes 3 instructions instead of 7, but admits more runs, and each costs a mispredicted
+branch and a miss in the gram filter. VBMI helps where the earlier AVX-512 version did not, presumably
+because it removes the nibble arithmetic instead of only widening it. Zen 3 does not have it.
+
+With generated rules nothing changed (0.59, 0.61, 0.62 to 0.57, 0.62, 0.60). The four functions now take
+1.26 times as long with the public rules, after 1.47 in the same series. The rest of the difference is
+spread over more than ten symbols.

@@ -85,3 +85,33 @@ probably because it deleted each capture just before the next, which then got th
 A small run takes 0.4 to 1.2 s, of which the replay and the verification take under 50 ms. The rest
 is starting the cluster. 5,000 rules add about a second, because `run` compiles them before the
 instances do.
+
+## A second pass
+
+Three alternating runs each, on 16 vCPUs at load averages of 10 to 40.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| The replay thread uses the prefaulted heap. Clearing pages was 19% of its profile | `run`, 3 million packets: thousands of packets/s | 532, 536, 583 | 575, 582, 627 |
+| | Wall time, s | 9.7, 8.2, 7.4 | 8.5, 7.5, 6.8 |
+| Strings, counts and objects are serialized without `dump`; IPv4 addresses with a compiled format | `state --json`, 1.8 million rows: CPU s | 6.2, 6.2, 6.4 | 4.5, 4.1, 3.7 |
+| `events` validates a line that it only prints, and builds no document | A million events: CPU s | 6.0, 5.6, 5.1 | 3.9, 3.5, 3.7 |
+
+The thread's profile is now flat. Its largest parts are copies (9%) and the packets' digests (7%).
+
+`std::thread::hardware_concurrency` ignores the CPU affinity, so `run` had let 19 nodes poll on 2 CPUs.
+I expected the correct count, which turned polling off there, to be faster. It was slower, because a
+polling node yields. `run` now polls for a sparse capture on any number of CPUs. 5,000 packets at one
+per second, in seconds:
+
+| CPUs | Sleeping nodes | Polling nodes |
+| --- | --- | --- |
+| 2 | 11.2, 11.0, 10.1 | 7.0, 6.6, 7.6 |
+| 4 | 8.4, 10.7, 9.9 | 6.2, 3.4, 4.9 |
+| 8 | 11.2, 12.4, 14.1 | 8.8, 9.4, 9.5 |
+| 16 | 9.2, 10.1, 11.3 | 3.9, 7.0, 7.9 |
+
+| Not kept | Result |
+| --- | --- |
+| Polling for a short capture too | 200,000 packets: 1.42, 1.05, 1.24 s of traffic against 1.12, 1.11, 1.03 s, for up to twice the CPU time |
+| One allocator arena, or no huge pages, for a faster start. One profile of a small run had 59% in clearing pages | 0.38 to 0.48 s in every variant. That profile had met pages that the VM had returned to its host |

@@ -87,3 +87,7 @@ remains is exact state: a bucket's debit and counters, and a stream's position a
 - A new NAT mapping still waits for one miss, because its random port selects two buckets.
 - A connection changes 14 NAT rows. The layout with the first flow inline in the mapping rows
   ([nat-state.md](nat-state.md)) would save some.
+- In `--workload shared`, 7% of the samples wait for the slot allocator's bitmap in `erase_row`.
+  Prefetching that word with the row, in tables that erase often, took the scan detector from 4.08, 4.08
+  and 3.95 times the rest of the run to 3.89, 4.00 and 3.90. That gain of 3% was not kept. Skipping the
+  lookup of refused flows while there are none had taken it there from 4.16, 4.14 and 4.09, and was.

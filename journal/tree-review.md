@@ -1,0 +1,30 @@
+# A review of the tree
+
+The tree was searched with scripts rather than read in full. The modules of the commands, the replayer,
+the gateway, the detector's matching and the scan detector were read.
+
+| Question | Method | Found |
+| --- | --- | --- |
+| Do dependencies point one way? | Each module's includes against the source layout in docs/architecture.md. `scripts/lint` now does this | No cycle. The table had `bench` before `launcher`, which it uses, and lacked `collector`. `cli/output` included the verifier for one JSON function |
+| Does each file have one job? | Sizes and names | No file has more than about 400 lines. Listing the usable CPUs was in `launcher`, and a wrong second version in `base` |
+| Does logic stand twice? | `duplicates`; functions with one name in several files | Of 52 pairs, 50 are alike only in shape, and one is the overrides of an interface. The last, the end of two scenarios, is now a fixture method. By name: serializing JSON with replacement of invalid UTF-8 (four times) and converting a duration to seconds (about ten times) |
+| Is anything dead? | Identifiers that occur once; symbols that no other object file references | Six declarations, now removed. One of them, `FragmentOrderer::release_all`, had only a test as its caller |
+| Do names follow the vocabulary? | The first word of every function name; a search for everyday words | `Laggard`, now `PartitionTime` |
+
+## Defects that it led to
+
+- `get_usable_cpu_count` ignored the affinity ([replay-speed.md](replay-speed.md)).
+- After a controller had adopted a pause, `resume` marked no saved set as consumed. A later crash and `up`
+  would have restored that outdated set without a warning. `resume` now refuses until `--state-dir` names
+  the directory. A test covers the flag. None covers the refusal, because only the simulator can produce
+  an adopted pause, and it does not run commands.
+- `state --table` took a misspelled name for an empty table.
+
+## Left as it is
+
+- `write_history_entry` is used only by tests, and `ReplayLog::write_entries` writes the same format from
+  summaries. A few getters, such as `Raft::get_commit_index`, also serve only tests.
+- `wait_for_function` stands in `cli` and in `launcher`, with different conditions.
+- `spare`, `survivor` and `drain` stay as names: they are the usual terms of replicated systems, and users
+  see them.
+- Some methods are a verb alone, such as `RuleGroup::scan`, where the class names the object.
