@@ -13,7 +13,6 @@ constexpr Duration kLocateDelay = 6ms;
 // A new leader or a closed connection causes a resend at once; this covers the remaining losses.
 constexpr Duration kResendTimeout = 200ms;
 constexpr Duration kMaxResendInterval = 1600ms;
-constexpr std::size_t kMaxFreeBatchCount = 64;
 
 }  // namespace
 
@@ -37,8 +36,8 @@ BatchPipeline::BatchPipeline(InstanceContext& context, const LoadState& load,
       shard_results_(context.layout.functions[function_index_].shard_count) {}
 
 void BatchPipeline::process_batch(ProcessBatch& message) {
-  if (context_.free_batches.empty()) context_.free_batches.push_back(std::make_unique<OpenBatch>());
-  OpenBatch& batch = *context_.free_batches.back();
+  std::unique_ptr<OpenBatch> new_batch = context_.free_batches.take_batch();
+  OpenBatch& batch = *new_batch;
   if (context_.function_types[function_index_]->needs_payload) {
     batch.parsed.parse_records(message.input.get_view(), message.first_sequence, message.end_time);
   } else {
@@ -48,8 +47,7 @@ void BatchPipeline::process_batch(ProcessBatch& message) {
   for (const ByteView actions : message.earlier_actions) batch.parsed.apply_actions({actions, {}});
   if (!has_configs(message, batch.parsed)) return;
 
-  open_batches_.push_back(std::move(context_.free_batches.back()));
-  context_.free_batches.pop_back();
+  open_batches_.push_back(std::move(new_batch));
   batch.index = message.batch;
   batch.input = std::move(message.input);
   executor_.select_config(message.config_version);
@@ -239,8 +237,7 @@ void BatchPipeline::retire_first_batch() {
   batch->input = {};
   batch->requests.clear();
   batch->output.functions.clear();
-  if (context_.free_batches.size() < kMaxFreeBatchCount)
-    context_.free_batches.push_back(std::move(batch));
+  context_.free_batches.return_batch(std::move(batch));
 }
 
 }  // namespace chainkeeper

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -29,6 +30,36 @@ struct OpenBatch {
   FunctionOutput output;
   std::vector<Request> requests;
   std::size_t unanswered_count = 0;
+  std::size_t peak_record_count = 0;  // Of any use, for which the buffers are still sized.
+};
+
+// Keeps finished batches for their buffers. Buffers never shrink, so the bound is on their total
+// size. Otherwise each backlog would leave more large ones behind.
+class BatchPool {
+ public:
+  static constexpr std::size_t kMaxRecordCount = 4 * kMaxBatchRecordCount;
+
+  std::unique_ptr<OpenBatch> take_batch() {
+    if (batches_.empty()) return std::make_unique<OpenBatch>();
+    std::unique_ptr<OpenBatch> batch = std::move(batches_.back());
+    batches_.pop_back();
+    record_count_ -= batch->peak_record_count;
+    return batch;
+  }
+
+  void return_batch(std::unique_ptr<OpenBatch> batch) {
+    batch->peak_record_count =
+        std::max({batch->peak_record_count, batch->parsed.get_records().size(), kMinRecordCount});
+    if (record_count_ + batch->peak_record_count > kMaxRecordCount) return;
+    record_count_ += batch->peak_record_count;
+    batches_.push_back(std::move(batch));
+  }
+
+ private:
+  static constexpr std::size_t kMinRecordCount = 256;  // Bounds the number of small batches.
+
+  std::vector<std::unique_ptr<OpenBatch>> batches_;
+  std::size_t record_count_ = 0;  // The sum of their peaks.
 };
 
 // What the partitions of one instance share.
@@ -41,7 +72,7 @@ struct InstanceContext {
   ShardRequestSender shard_requests{transport};
   NodeCounters counters;
   MonotonicTime now;
-  std::vector<std::unique_ptr<OpenBatch>> free_batches;  // Reused for their buffers.
+  BatchPool free_batches;
 };
 
 }  // namespace chainkeeper
