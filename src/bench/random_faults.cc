@@ -17,6 +17,8 @@ constexpr Duration kRepairTimeout = 120s;
 // Latencies are recorded by the second in which a packet was due. A fault in the middle of a second
 // delays no packet of the second before.
 constexpr Duration kFaultPhase = 500ms;
+// The generator discards a backlog that is left after the end, which would count as loss.
+constexpr Duration kQuietDuration = 4s;
 constexpr std::uint32_t kMinGapSeconds = 2;
 constexpr std::uint32_t kMaxGapSeconds = 4;
 
@@ -159,7 +161,7 @@ RandomFaultLog RandomFaultInjector::run_faults() {
       if (drawn.fault.action == FaultAction::kRestart) wait_for_repair(log);
       offset += std::chrono::seconds{random_.generate_between(kMinGapSeconds, kMaxGapSeconds)};
       while (start_time_ + offset < get_monotonic_time()) offset += 1s;
-      if (offset + 1s > duration_ || is_cancelled_at(start_time_ + offset)) break;
+      if (offset + kQuietDuration > duration_ || is_cancelled_at(start_time_ + offset)) break;
       fmt::print(stderr, "{:>12.1f} s: {}\n", to_seconds(offset), format_fault(drawn.fault));
       log.faults.push_back({drawn, offset});
       FaultInjector(cluster_, {drawn.fault}).finish();
