@@ -1,0 +1,79 @@
+# The soak test
+
+## Problem
+
+Every fault test so far ran for seconds, on small tables or with one fault. Nothing showed that a
+repair ends under 70% load, that memory stays flat, or that 6 billion packets can be verified.
+
+All runs below were on 16 vCPUs that other builds and benchmarks shared, at a load average of 7 to 70.
+A *slice* has 3 partitions on 6 store nodes at 750,000 packets/s, so each partition has the rate and
+the table size that it has in the full cluster at 3 million.
+
+## An option of `bench`, not a script
+
+A script could write a fault schedule, but a schedule cannot wait for a repair, and a fixed gap either
+risks a majority or hides slow repairs. The injector asks the controller instead. Its status can be
+older than the last kill, so it counts only if it names exactly the running processes.
+
+Restarts hide leaks, because a process would live for a few minutes. Host 0 is therefore never
+restarted.
+
+## What "flat" means
+
+The first criterion was 5% for every series. The first run (seed 101, 10 minutes) failed it with a flat
+heap: the stores held 1,612 and then 1,607 MB, but their resident sum went from 4,729 to 5,251 MB, and
+moved between 4.6 and 6.0 GB. A node's heap never shrinks, so its resident size is the largest backlog
+since its last restart. The limit for resident sizes was raised to 25% after that run. Allocated bytes,
+which nodes now report, kept 5%.
+
+## Repairs that did not end
+
+In the first slice, one restarted store node took 39 s to repair, and a later repair took 31 s of
+waiting. The cause was read from the code, and not traced: the leader kept 128 MiB of log for a follower
+that fetches a snapshot, which is 0.6 s at this rate, and the snapshot had 140 MB. A background
+transfer also pauses when its round trips are slow, which is when the nodes are busy. A transfer that
+outlasts the log starts again.
+
+| Option | Verdict |
+| --- | --- |
+| A larger log limit | Only moves the bound, and costs memory on every replica |
+| A limit that grows with the snapshot | Sound, but up to twice the state in fresh pages during a repair. Not built |
+| Count an entry whose packets were removed at its current size | Built. The limit lasts several times as long in the same memory |
+| Let the log's growth set the transfer's pace | Built. The transfer ends within half the limit at any table size, if the link allows |
+
+| Slice, seed 101, 100 s | Longest wait for a repair | Faults that fitted | Longest delay |
+| --- | --- | --- | --- |
+| Before, load average about 30 | 31.3 s | 15 | 1,566 ms |
+| After, load average about 20 | 3.8 s | 30 | 364 ms |
+
+The second binary also has thrifty replication, and the two changes were not measured separately.
+
+## A pool that crept
+
+In 12 minutes the rate limiter's heap went from 92 to 111 MB and the scan detector's from 470 to
+486 MB, with constant tables. An instance kept 64 free batches whose buffers never shrink, so every
+backlog left more large ones. The pool is now bounded by records.
+
+That run was starved of CPUs, and fell 61 s behind. It caught up, lost nothing, and was verified with
+209 faults.
+
+## Verification
+
+The profile is flat: the largest function has 5%, and the total is about 1.5 µs for each packet. The
+gain had to come from the 20 of 32 cores that 12 partitions left idle. Reading, each function and
+checking are now separate tasks of a partition.
+
+One history of 39 million packets in 6 partitions, verified repeatedly in one process. The runs in
+which other work took most of the CPUs (8.6 to 11.6 s) are in the CPU column only.
+
+| Threads | Records per batch | Wall time | CPU time |
+| --- | --- | --- | --- |
+| 6, as many as before | 512 | 11.0 s | 64 s |
+| 16 | 256 | 5.8 s | 73 s |
+| 16 | 512 | 5.2, 5.0, 6.7, 5.6 s | 67, 63, 68, 62, 73 s |
+| 16 | 2,048 | 4.4, 4.0, 4.3 s | 59, 66, 53, 62 s |
+| 16 | 4,096 (chosen) | 3.7 s | 57, 50 s |
+
+I expected a batch that fits the L2 cache and stays in one thread to win. It cannot stay: it waits at
+two shards for the other partitions. Running one stage for 8 or 16 small batches in a row gained
+nothing either (70 and 77 s of CPU time).
