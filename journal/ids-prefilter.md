@@ -121,3 +121,7 @@ because it removes the nibble arithmetic instead of only widening it. Zen 3 does
 With generated rules nothing changed (0.59, 0.61, 0.62 to 0.57, 0.62, 0.60). The four functions now take
 1.26 times as long with the public rules, after 1.47 in the same series. The rest of the difference is
 spread over more than ten symbols.
+
+On 100,000 segments of HTML from port 80, the instance of a `run` took 1.9, 2.0 and 1.8 s of CPU time,
+after 2.5, 2.2 and 2.6 s, loading included. The old and the new program gave the same events and state
+there, and the same alerts and counters on 3 million generated packets with both rule sets.
