@@ -8,12 +8,15 @@
 
 namespace chainkeeper {
 
-// Spaces a leader's batches so that about kBatchesPerLatency are in the chain at once. A batch
-// costs some 25 messages whatever its size, so larger batches relieve a cluster whose latency
-// grows with its load, and add only a fraction to that latency.
+// Spaces a leader's batches so that about three are in the chain at once. A batch costs some 20
+// messages whatever its size, so larger batches relieve a cluster whose latency grows with its
+// load, and add only a fraction to that latency.
 class BatchPacer {
  public:
-  MonotonicTime get_next_batch_time() const { return batch_time_ + latency_ / kBatchesPerLatency; }
+  // A batch may leave early if it can share its messages with another entry, usually a commit.
+  MonotonicTime get_next_batch_time(bool shares_messages) const {
+    return batch_time_ + latency_ / (shares_messages ? 5 : 2);
+  }
 
   // `end_sequence` follows the last record of the batch.
   void note_batch(std::uint64_t end_sequence, MonotonicTime now) {
@@ -30,7 +33,6 @@ class BatchPacer {
   }
 
  private:
-  static constexpr int kBatchesPerLatency = 3;
   static constexpr Duration kMaxLatency = 30ms;
 
   struct Sample {

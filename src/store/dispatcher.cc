@@ -86,24 +86,20 @@ BatchIndex Dispatcher::get_input_batch(std::size_t function_index) const {
                              : stages_[function_index - 1].get_accepted_batch();
 }
 
-// Parses the batch when it is first needed. Batches are first needed in order.
+// Batches are first needed in order.
 Dispatcher::InFlightBatch& Dispatcher::get_in_flight_batch(BatchIndex batch) {
   if (!in_flight_batches_.empty() && batch <= in_flight_batches_.back().commit.batch) {
     return in_flight_batches_[batch - in_flight_batches_.front().commit.batch];
   }
   const StampedBatch& stamped = context_.state.get_pending_batch(batch);
   CHECK_INVARIANT(!stamped.stamp.has_lost_records(), "batch {} has no records", batch);
-  ParsedBatch& parsed = context_.store.scratch_batch;
-  parsed.parse_records(stamped.stamp.records.get_view(), stamped.start.next_sequence,
-                       stamped.stamp.end_time);
+  auto known = context_.descriptions.extract(batch);
+  BatchDescription description =
+      known ? std::move(known.mapped())
+            : describe_batch(stamped.stamp.records.get_view(), context_.store);
   InFlightBatch& in_flight = in_flight_batches_.emplace_back();
-  ByteWriter& bytes = context_.store.scratch_bytes;
-  bytes.clear();
-  parsed.write_descriptors(bytes);
-  in_flight.descriptors = SharedBytes::copy_from(bytes.get_view());
-  bytes.clear();
-  parsed.write_parser_actions(bytes);
-  in_flight.commit = {.batch = batch, .parser_actions = SharedBytes::copy_from(bytes.get_view())};
+  in_flight.descriptors = std::move(description.descriptors);
+  in_flight.commit = {.batch = batch, .parser_actions = std::move(description.parser_actions)};
   in_flight.commit.results.reserve(stages_.size());
   return in_flight;
 }

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
+#include "store/batch_description.h"
 #include "store/partition_state.h"
 #include "store/store_context.h"
 
@@ -17,6 +19,8 @@ struct LeaderContext {
   std::uint64_t term = 0;
   // Encoded entries. They enter the log in this order, or never if the term ends first.
   std::vector<SharedBytes> proposals;
+  // Of the batches that this leader has proposed and not yet dispatched.
+  std::map<BatchIndex, BatchDescription> descriptions;
   std::uint32_t last_epoch = 0;
 
   // Epochs increase across all links, so a new link to an instance supersedes an earlier one.

@@ -22,6 +22,7 @@ Stamper::Stamper(LeaderContext& context)
     : context_(context),
       time_(context.state.get_time()),
       accepted_byte_count_(context.state.get_stamped_byte_count()),
+      last_batch_(context.state.get_stamped().batch),
       next_sequence_(context.state.get_stamped().next_sequence),
       reload_end_sequence_(context.state.get_reload_end_sequence()),
       config_version_(context.state.get_stamped().config_version),
@@ -92,8 +93,9 @@ MonotonicTime Stamper::poll() {
   const MonotonicTime now = context_.store.now;
   pacer_.note_checkpoint(context_.state.get_checkpoint().next_sequence, now);
   if (!open_entry_.empty()) {
-    const MonotonicTime close_time = std::max(pacer_.get_next_batch_time(), open_time_) +
-                                     (awaits_more_ ? kMaxBurstDuration : 0s);
+    const MonotonicTime close_time =
+        std::max(pacer_.get_next_batch_time(!context_.proposals.empty()), open_time_) +
+        (awaits_more_ ? kMaxBurstDuration : 0s);
     if (now < close_time) return close_time;
   }
   const bool is_idle = open_entry_.empty() && now - last_batch_time_ >= kTickInterval &&
@@ -135,6 +137,9 @@ void Stamper::close_batch() {
                   open_header_.record_byte_count);
   std::memcpy(open_entry_.data(), header.data(), header.size());
 
+  // The records leave this CPU's cache once a follower on the same machine has read them.
+  context_.descriptions[++last_batch_] =
+      describe_batch(open_entry_.get_view().last(open_header_.record_byte_count), context_.store);
   context_.store.counters.processed_record_count += open_header_.sequence_count;
   last_batch_time_ = context_.store.now;
   if (open_header_.sequence_count > 0) pacer_.note_batch(next_sequence_, last_batch_time_);

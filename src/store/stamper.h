@@ -44,6 +44,7 @@ class Stamper {
   Time time_;
   std::uint64_t accepted_byte_count_;
   MonotonicTime last_batch_time_;
+  BatchIndex last_batch_;  // Proposed.
   // These three include the records that are accepted and not yet stamped.
   std::uint64_t next_sequence_;
   std::uint64_t reload_end_sequence_;

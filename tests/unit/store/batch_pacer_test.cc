@@ -8,13 +8,13 @@ namespace {
 class BatchPacerTest : public testing::Test {
  protected:
   // Passes one batch through the chain, and returns the interval that then follows a batch.
-  Duration commit_batch(Duration latency) {
+  Duration commit_batch(Duration latency, bool shares_messages = false) {
     const MonotonicTime start = now_;
     pacer_.note_batch(++sequence_, start);
     now_ += latency;
     pacer_.note_checkpoint(sequence_ - 1, now_ - latency / 2);
     pacer_.note_checkpoint(sequence_, now_);
-    return pacer_.get_next_batch_time() - start;
+    return pacer_.get_next_batch_time(shares_messages) - start;
   }
 
   Duration commit_batches(Duration latency) {
