@@ -58,12 +58,13 @@ void Raft::handle_message(const NodeId& from, RaftMessage&& message, MonotonicTi
 
 MonotonicTime Raft::poll(MonotonicTime now) {
   if (is_empty()) return now + options_.election_timeout;
-  // The acknowledgement goes first, because the leader's commit waits for it.
+  const bool has_acknowledged = unsent_match_index_.has_value();
   send_acknowledgement();
   if (is_leader()) check_quorum(now);
   MonotonicTime deadline = is_leader() ? now : poll_election(now);
   if (is_leader()) advance_commit_index();
-  apply_committed_entries();
+  apply_entries(is_leader() ? commit_index_ : get_follower_apply_limit(has_acknowledged));
+  if (applied_index_ < commit_index_) deadline = now;
   if (is_leader()) deadline = poll_leader(now);
   trim_log();
   return deadline;
@@ -171,8 +172,16 @@ void Raft::send_acknowledgement() {
   unsent_match_index_.reset();
 }
 
-void Raft::apply_committed_entries() {
-  while (applied_index_ < commit_index_) {
+// Nothing waits for a follower's state, but other groups' packets wait for its thread. It therefore
+// applies a part of its backlog per poll, and lets an acknowledgement leave first.
+LogIndex Raft::get_follower_apply_limit(bool has_acknowledged) const {
+  constexpr LogIndex kPartCount = 8;
+  const LogIndex rounding = has_acknowledged ? 0 : kPartCount - 1;
+  return applied_index_ + (commit_index_ - applied_index_ + rounding) / kPartCount;
+}
+
+void Raft::apply_entries(LogIndex last_index) {
+  while (applied_index_ < last_index) {
     const RaftEntry& entry = log_.get_entry(++applied_index_);
     if (entry.kind != RaftEntryKind::kCommand) continue;
     if (auto replacement = host_.apply_entry(applied_index_, entry.data)) {

@@ -218,7 +218,8 @@ class Raft {
   void handle(const NodeId& from, AppendRequest& request, MonotonicTime now);
   void append_from_leader(AppendRequest& request);
   void send_acknowledgement();
-  void apply_committed_entries();
+  LogIndex get_follower_apply_limit(bool has_acknowledged) const;
+  void apply_entries(LogIndex last_index);
   void trim_log();
 
   // election.cc
