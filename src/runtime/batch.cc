@@ -23,6 +23,13 @@ inline ParsedRecord& ParsedBatch::add_record() {
     }
     records_.emplace_back();
   }
+  // The records of an earlier batch have usually left the cache.
+  constexpr std::size_t kPrefetchDistance = 8;
+  const auto* later = reinterpret_cast<const char*>(
+      &records_[std::min(record_count_ + kPrefetchDistance, records_.size() - 1)]);
+  for (std::size_t offset = 0; offset < sizeof(ParsedRecord); offset += 64) {
+    __builtin_prefetch(later + offset, /*rw=*/1);
+  }
   ParsedRecord& record = records_[record_count_++];
   record.parse_error = ParseError::kNone;
   return record;

@@ -222,6 +222,11 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
 
   const std::span<const ParsedRecord> records = batch.get_records();
   for (std::size_t index = 0;; ++index) {
+    // Without a reload or a timer, only the records with completions matter.
+    if (bound + 1 == output.functions.end() &&
+        !tables_.has_due_rows(Phase::kComplete, batch.get_end_time())) {
+      index = completion == output.completions.end() ? records.size() : completion->record_index;
+    }
     const bool is_end = index == records.size();
     const std::uint64_t sequence =
         is_end ? batch.get_next_sequence() : records[index].packet.sequence;

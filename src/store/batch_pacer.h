@@ -8,14 +8,14 @@
 
 namespace chainkeeper {
 
-// Spaces a leader's batches so that about three are in the chain at once. A batch costs some 20
+// Spaces a leader's batches so that four to eight are in the chain at once. A batch costs some 20
 // messages whatever its size, so larger batches relieve a cluster whose latency grows with its
 // load, and add only a fraction to that latency.
 class BatchPacer {
  public:
   // A batch may leave early if it can share its messages with another entry, usually a commit.
   MonotonicTime get_next_batch_time(bool shares_messages) const {
-    return batch_time_ + latency_ / (shares_messages ? 5 : 2);
+    return batch_time_ + latency_ / (shares_messages ? 8 : 4);
   }
 
   // `end_sequence` follows the last record of the batch.

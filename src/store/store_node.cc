@@ -7,7 +7,7 @@
 namespace chainkeeper {
 namespace {
 
-constexpr Duration kStandbyInterval = 2ms;
+constexpr Duration kStandbyInterval = 4ms;
 
 }  // namespace
 
