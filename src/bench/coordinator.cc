@@ -83,7 +83,7 @@ VerificationResult Coordinator::verify_history(
     const ClusterLayout& layout, const LoadedChain& chain,
     const std::function<void(std::uint64_t)>& report_progress) {
   send_history();
-  const VerificationResult result = coordinate_verification(
+  VerificationResult result = coordinate_verification(
       layout, std::array{&chain}, collector_->get_history(), generators_.size(),
       std::bind_front(&Coordinator::run_round, this), report_progress);
   for (const NodeId& generator : std::exchange(generators_, {})) transport_.disconnect(generator);
