@@ -9,10 +9,12 @@
 namespace chainkeeper {
 namespace {
 
+// A move delays packets, so a bin with a lower utilization keeps its items.
+constexpr double kMinSheddingUtilization = 0.4;
 // These are shares of the mean utilization.
 constexpr double kMaxExcess = 0.10;
-constexpr double kMinGain = 0.03;
-constexpr double kMinGainWithCopy = 0.05;
+constexpr double kMinGain = 0.05;
+constexpr double kMinGainWithCopy = 0.07;
 // A leader receives a packet once and sends it three times; a follower only receives it.
 constexpr double kFollowerWorkShare = 0.25;
 // Most of the utilization of a bin with less than this share of the mean rate has other causes.

@@ -10,9 +10,6 @@
 
 namespace chainkeeper {
 
-// A move delays packets, so a bin with a lower utilization keeps its items.
-inline constexpr double kMinSheddingUtilization = 0.25;
-
 // The means over one measurement window.
 struct LoadWindow {
   std::vector<double> rates;         // By item, in packets per second.

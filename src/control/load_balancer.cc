@@ -22,10 +22,14 @@ const std::string& get_node_name(const ClusterView& view, const NodeId& node) {
 bool LoadBalancer::balance_leaders(const ClusterView& view, ReplicaPlacement& placement,
                                    bool is_converged, MonotonicTime now) {
   const std::uint32_t set_size = view.spec.replica_count;
-  // A shard's weight is only an estimate, and its state can be that of all flows.
+  const auto& slots = placement.leader_slots;
+  const auto partition_slots = std::span(slots).first(view.spec.layout.partition_count);
   const auto classify_move = [&](std::uint32_t position, std::uint32_t slot) {
-    if (placement.leader_slots[position] / set_size == slot / set_size) return MoveKind::kWarm;
-    return view.groups[position].group.is_partition() ? MoveKind::kCopy : MoveKind::kForbidden;
+    const bool is_in_set = slots[position] / set_size == slot / set_size;
+    if (position < partition_slots.size()) return is_in_set ? MoveKind::kWarm : MoveKind::kCopy;
+    // Every partition waits for a shard that moves, and its state can be that of all flows.
+    const bool is_last_resort = std::ranges::count(partition_slots, slots[position]) == 0;
+    return is_in_set && is_last_resort ? MoveKind::kWarm : MoveKind::kForbidden;
   };
   Assignment assignment{"leader",
                         placement.list_slot_nodes(),
