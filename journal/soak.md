@@ -48,13 +48,21 @@ outlasts the log starts again.
 
 The second binary also has thrifty replication, and the two changes were not measured separately.
 
+## Waiting for balancing
+
+A restart first waited until the controller had nothing left to do. In a starved slice (seed 106) that
+took 99 s: load balancing moved three partitions in turn, and two of those steps took about 40 s each.
+Why is not established; a follower gets at most 4 MiB of original entry size per round trip, which is
+20 ms of traffic. A restart now waits only for replicas and standbys, so it can hit such a move.
+
 ## A pool that crept
 
 In 12 minutes the rate limiter's heap went from 92 to 111 MB and the scan detector's from 470 to
 486 MB, with constant tables. An instance kept 64 free batches whose buffers never shrink, so every
-backlog left more large ones. The pool is now bounded by records.
+backlog left more large ones. The pool is now bounded by records. In the next run, of 10 minutes,
+the two heaps went from 106 to 104 MB and from 481 to 476 MB.
 
-That run was starved of CPUs, and fell 61 s behind. It caught up, lost nothing, and was verified with
+The first of those runs was starved of CPUs, and fell 61 s behind. It caught up, lost nothing, and was verified with
 209 faults.
 
 ## Verification

@@ -106,6 +106,7 @@ std::optional<FaultTarget> draw_target(Random& random, const FaultType& type,
 }
 
 // The controller's status can be older than the last restart, so it must know today's processes.
+// A replica move that balances the load is no repair, and a restart may hit it.
 bool is_repaired(const ClusterStatus& status, const std::vector<LocalProcess>& processes) {
   const auto is_current = [&](const NodeId& id) {
     return std::ranges::find(processes, id, &LocalProcess::id) != processes.end();
@@ -117,7 +118,9 @@ bool is_repaired(const ClusterStatus& status, const std::vector<LocalProcess>& p
   const auto has_current_voters = [&](const GroupStatus& group) {
     return std::ranges::all_of(group.voters, is_current);
   };
-  return status.is_converged && status.is_redundant() && std::ranges::all_of(processes, is_known) &&
+  return status.layout && status.is_redundant() &&
+         std::ranges::all_of(status.functions, &FunctionStatus::is_converged) &&
+         std::ranges::all_of(processes, is_known) &&
          std::ranges::all_of(status.groups, has_current_voters);
 }
 
