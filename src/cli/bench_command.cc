@@ -131,13 +131,17 @@ bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags,
 // Each process touches the memory for its share of the flows, and for a backlog, before the start.
 void plan_heaps(const ClusterConfig& cluster, std::uint64_t flow_count,
                 bench::BenchmarkOptions& options) {
-  const std::uint64_t flow_mebibytes = flow_count >> 20U;  // At one byte per flow.
+  const auto get_mebibytes = [&](std::uint64_t bytes_per_flow) {
+    return bytes_per_flow * flow_count >> 20U;
+  };
   options.cluster.store_prefault_mebibytes =
       cluster.replica_count *
-      ((cluster.window_byte_count >> 20U) + 700 * flow_mebibytes / cluster.store_node_count);
-  options.cluster.instance_prefault_mebibytes = 64 + 80 * flow_mebibytes;
+      ((cluster.window_byte_count >> 20U) + get_mebibytes(600) / cluster.store_node_count);
+  options.cluster.instance_prefault_mebibytes = 64 + get_mebibytes(80);
+  // More partitions divide the same backlog.
+  const std::uint64_t window_count = std::min(cluster.partition_count, cluster.store_node_count);
   options.generator.prefault_byte_count =
-      100 * flow_count + cluster.partition_count * cluster.window_byte_count;
+      100 * flow_count + window_count * cluster.window_byte_count;
 }
 
 // Where the machine has enough CPUs, the processes are pinned and poll instead of sleeping.

@@ -8,15 +8,12 @@
 
 namespace chainkeeper {
 
-// Spaces a leader's batches so that four to eight are in the chain at once. A batch costs some 20
-// messages whatever its size, so larger batches relieve a cluster whose latency grows with its
-// load, and add only a fraction to that latency.
+// Spaces a leader's batches so that about kBatchesPerLatency are in the chain at once. A batch
+// costs some 20 messages whatever its size, so larger batches relieve a cluster whose latency
+// grows with its load, and add only a fraction to that latency.
 class BatchPacer {
  public:
-  // A batch may leave early if it can share its messages with another entry, usually a commit.
-  MonotonicTime get_next_batch_time(bool shares_messages) const {
-    return batch_time_ + latency_ / (shares_messages ? 8 : 4);
-  }
+  MonotonicTime get_next_batch_time() const { return batch_time_ + latency_ / kBatchesPerLatency; }
 
   // `end_sequence` follows the last record of the batch.
   void note_batch(std::uint64_t end_sequence, MonotonicTime now) {
@@ -33,6 +30,7 @@ class BatchPacer {
   }
 
  private:
+  static constexpr int kBatchesPerLatency = 3;
   static constexpr Duration kMaxLatency = 30ms;
 
   struct Sample {

@@ -65,21 +65,15 @@ void PartitionLeader::handle_shard_recovery(const ShardRecovered& report) {
   context_.propose(ShardRecoveryEntry{report.shard, report.shard_generation});
 }
 
-// The dispatcher goes first, so that the open batch can join a commit entry.
 MonotonicTime PartitionLeader::poll() {
-  const MonotonicTime dispatcher_deadline = poll_dispatcher();
-  return std::min(dispatcher_deadline, edges_.poll());
-}
-
-MonotonicTime PartitionLeader::poll_dispatcher() {
+  const MonotonicTime edge_deadline = edges_.poll();
   if (!proposed_shard_generations_.empty()) {
     // The dispatcher has results of the epoch that is ending, so it must propose no more commits.
-    if (proposed_shard_generations_ != context_.state.get_shard_generations())
-      return MonotonicTime::max();
+    if (proposed_shard_generations_ != context_.state.get_shard_generations()) return edge_deadline;
     proposed_shard_generations_.clear();
     dispatcher_.emplace(context_);
   }
-  return dispatcher_->poll();
+  return std::min(edge_deadline, dispatcher_->poll());
 }
 
 void PartitionLeader::fill_report(PartitionReport& report) const {

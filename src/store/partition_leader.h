@@ -27,8 +27,6 @@ class PartitionLeader {
   void fill_report(PartitionReport& report) const;
 
  private:
-  MonotonicTime poll_dispatcher();
-
   LeaderContext context_;
   EdgeServer edges_;
   std::optional<Dispatcher> dispatcher_;  // Never empty; replaced in each recovery epoch.

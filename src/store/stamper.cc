@@ -93,9 +93,8 @@ MonotonicTime Stamper::poll() {
   const MonotonicTime now = context_.store.now;
   pacer_.note_checkpoint(context_.state.get_checkpoint().next_sequence, now);
   if (!open_entry_.empty()) {
-    const MonotonicTime close_time =
-        std::max(pacer_.get_next_batch_time(!context_.proposals.empty()), open_time_) +
-        (awaits_more_ ? kMaxBurstDuration : 0s);
+    const MonotonicTime close_time = std::max(pacer_.get_next_batch_time(), open_time_) +
+                                     (awaits_more_ ? kMaxBurstDuration : 0s);
     if (now < close_time) return close_time;
   }
   const bool is_idle = open_entry_.empty() && now - last_batch_time_ >= kTickInterval &&

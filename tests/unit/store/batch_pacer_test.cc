@@ -8,13 +8,13 @@ namespace {
 class BatchPacerTest : public testing::Test {
  protected:
   // Passes one batch through the chain, and returns the interval that then follows a batch.
-  Duration commit_batch(Duration latency, bool shares_messages = false) {
+  Duration commit_batch(Duration latency) {
     const MonotonicTime start = now_;
     pacer_.note_batch(++sequence_, start);
     now_ += latency;
     pacer_.note_checkpoint(sequence_ - 1, now_ - latency / 2);
     pacer_.note_checkpoint(sequence_, now_);
-    return pacer_.get_next_batch_time(shares_messages) - start;
+    return pacer_.get_next_batch_time() - start;
   }
 
   Duration commit_batches(Duration latency) {
@@ -28,24 +28,18 @@ class BatchPacerTest : public testing::Test {
   std::uint64_t sequence_ = 0;
 };
 
-TEST_F(BatchPacerTest, IntervalFollowsAQuarterOfTheLatency) {
-  EXPECT_NEAR(commit_batches(3ms) / 1us, 750, 1);
-  EXPECT_NEAR(commit_batches(600us) / 1us, 150, 1);
-}
-
-TEST_F(BatchPacerTest, BatchThatSharesMessagesWaitsHalfAsLong) {
-  commit_batches(4ms);
-
-  EXPECT_NEAR(commit_batch(4ms, /*shares_messages=*/true) / 1us, 500, 1);
+TEST_F(BatchPacerTest, IntervalFollowsAThirdOfTheLatency) {
+  EXPECT_NEAR(commit_batches(3ms) / 1us, 1000, 1);
+  EXPECT_NEAR(commit_batches(600us) / 1us, 200, 1);
 }
 
 TEST_F(BatchPacerTest, OneFailoverBarelyChangesTheInterval) {
   commit_batches(1500us);
 
-  EXPECT_LT(commit_batch(500ms), 563us);
+  EXPECT_LT(commit_batch(500ms), 750us);
 }
 
-TEST_F(BatchPacerTest, IntervalIsBounded) { EXPECT_NEAR(commit_batches(2s) / 1us, 7500, 1); }
+TEST_F(BatchPacerTest, IntervalIsBounded) { EXPECT_NEAR(commit_batches(2s) / 1us, 10'000, 1); }
 
 }  // namespace
 }  // namespace chainkeeper
