@@ -145,20 +145,28 @@ ChainOptions get_default_chain_options(Workload workload, std::uint32_t core_cou
   const std::uint32_t store_node_count = 3 * std::max(core_count / 8, 1U);
   ChainOptions options{.partition_count = std::max(store_node_count, 6U) * 2,
                        .store_node_count = store_node_count};
+  const bool is_large_machine = store_node_count >= 12;
   if (workload == Workload::kShared) {
     options.partition_count = 20 * ((store_node_count + 19) / 20);
-    options.shard_count = store_node_count / 3;
+    // Each batch sends a request to every shard, so further shards save little.
+    options.shard_count = std::max(store_node_count / 6, 1U);
     options.instance_counts = {{"scan_detector", 20}};
-  } else {
-    options.instance_counts = {{"nat", 4}, {"scan_detector", 4}, {"rate_limiter", 4}, {"ids", 4}};
-    if (store_node_count >= 12) {
-      // One partition per store node gives the largest batches, and a further replica set then
-      // holds only the shards, whose leaders have the most peers.
-      options.partition_count = store_node_count;
-      options.store_node_count += 3;
-      options.instance_counts["ids"] = store_node_count / 2;
-    }
+    if (is_large_machine) options.store_node_count += 3;
+    return options;
   }
+  options.instance_counts = {{"nat", 4}, {"scan_detector", 4}, {"rate_limiter", 4}, {"ids", 4}};
+  if (!is_large_machine) return options;
+  options.partition_count = store_node_count;
+  if (workload == Workload::kOperator) {
+    // One partition per store node gives the largest batches, and a further replica set then holds
+    // only the shards, whose leaders have the most peers.
+    options.store_node_count += 3;
+  } else {
+    // Short packets leave the store nodes little to copy, so the functions get three more CPUs.
+    options.store_node_count -= 3;
+  }
+  options.instance_counts[workload == Workload::kConnections ? "nat" : "ids"] =
+      store_node_count / 2;
   return options;
 }
 

@@ -13,8 +13,10 @@ LogIndex Raft::propose(SharedBytes data) {
   return get_last_index();
 }
 
+// A dead follower refuses the probe's connection too, so an immediate probe would repeat without
+// end.
 void Raft::handle_disconnect(const NodeId& peer) {
-  if (Follower* follower = find_follower(peer)) follower->is_probe_due = true;
+  if (Follower* follower = find_follower(peer)) follower->is_probe_due |= follower->is_alive;
 }
 
 void Raft::become_leader(MonotonicTime now) {

@@ -72,6 +72,15 @@ TEST_F(RaftReplicationTest, ProbesAtOnceAfterDisconnect) {
   EXPECT_EQ(cluster.get_replica(0).values.size(), 1);
 }
 
+TEST_F(RaftReplicationTest, RefusedConnectionsToDeadFollowerCauseNoFurtherProbes) {
+  cluster.get_replica(2).is_running = false;
+  for (int count = 0; count < 50; ++count) {
+    cluster.run_for(1ms);
+    cluster.get_raft(0).handle_disconnect(RaftCluster::get_id(2));
+  }
+  EXPECT_TRUE(entry_counts.empty());
+}
+
 TEST_F(RaftReplicationTest, TrimsEveryLogWhenAllReplicasMatch) {
   cluster.propose_values(0, 100);
   cluster.run_for(20ms);
