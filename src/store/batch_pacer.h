@@ -8,12 +8,15 @@
 
 namespace chainkeeper {
 
-// Spaces a leader's batches so that about kBatchesPerLatency are in the chain at once. A batch
-// costs some 20 messages whatever its size, so larger batches relieve a cluster whose latency
-// grows with its load, and add only a fraction to that latency.
+// Spaces a leader's batches so that the chain holds about one for every two of its steps: the
+// stamp, each function and the commit. A batch costs some 20 messages whatever its size, so larger
+// batches relieve a cluster whose latency grows with its load, and add only a fraction to that
+// latency.
 class BatchPacer {
  public:
-  MonotonicTime get_next_batch_time() const { return batch_time_ + latency_ / kBatchesPerLatency; }
+  explicit BatchPacer(std::size_t function_count) : step_count_(function_count + 2) {}
+
+  MonotonicTime get_next_batch_time() const { return batch_time_ + 2 * latency_ / step_count_; }
 
   // `end_sequence` follows the last record of the batch.
   void note_batch(std::uint64_t end_sequence, MonotonicTime now) {
@@ -30,7 +33,6 @@ class BatchPacer {
   }
 
  private:
-  static constexpr int kBatchesPerLatency = 3;
   static constexpr Duration kMaxLatency = 30ms;
 
   struct Sample {
@@ -38,6 +40,7 @@ class BatchPacer {
     MonotonicTime time;
   };
 
+  int step_count_;
   MonotonicTime batch_time_;
   std::optional<Sample> sample_;
   Duration latency_{};  // Smoothed, from the proposal of a batch to its commit.

@@ -20,6 +20,7 @@ std::size_t get_header_byte_count() {
 
 Stamper::Stamper(LeaderContext& context)
     : context_(context),
+      pacer_(context.store.layout.functions.size()),
       time_(context.state.get_time()),
       accepted_byte_count_(context.state.get_stamped_byte_count()),
       last_batch_(context.state.get_stamped().batch),

@@ -22,8 +22,9 @@ class BatchPacerTest : public testing::Test {
     return commit_batch(latency);
   }
 
+  BatchPacer pacer_{/*function_count=*/4};
+
  private:
-  BatchPacer pacer_;
   MonotonicTime now_;
   std::uint64_t sequence_ = 0;
 };
@@ -31,6 +32,12 @@ class BatchPacerTest : public testing::Test {
 TEST_F(BatchPacerTest, IntervalFollowsAThirdOfTheLatency) {
   EXPECT_NEAR(commit_batches(3ms) / 1us, 1000, 1);
   EXPECT_NEAR(commit_batches(600us) / 1us, 200, 1);
+}
+
+TEST_F(BatchPacerTest, ShorterChainHoldsFewerBatches) {
+  pacer_ = BatchPacer(/*function_count=*/1);
+
+  EXPECT_NEAR(commit_batches(3ms) / 1us, 2000, 1);
 }
 
 TEST_F(BatchPacerTest, OneFailoverBarelyChangesTheInterval) {
