@@ -52,12 +52,14 @@ class Chain:
     instance_count: int = 2
     window: str = "64MiB"
     has_live_clock: bool = False
+    replica_count: int = 3
 
     def write_config(self, directory: Path) -> Path:
         (directory / "chain.rules").write_text("".join(
             f'alert tcp any any -> any any (msg:"{sid}"; content:"{text.decode()}"; sid:{sid};)\n'
             for sid, text in SIGNATURES.items()))
-        config = (f'[cluster]\npartitions = {self.partition_count}\nwindow = "{self.window}"\n\n'
+        config = (f'[cluster]\npartitions = {self.partition_count}\nwindow = "{self.window}"\n'
+                  f'replicas = {self.replica_count}\n\n'
                   f'[network]\nsubscriber_prefixes = ["{DEFAULT_PLAN_RANGE}0.0/10"]\n')
         for name in self.functions:
             config += (f'\n[[function]]\ntype = "{name}"\ninstances = {self.instance_count}\n'

@@ -170,6 +170,13 @@ class ClusterTest(ProductTest):
                    or self.replay.poll() is not None, "packets left")
         self.assertIsNone(self.replay.poll(), "the replay ended before the fault")
 
+    def wait_for_events(self) -> None:
+        """Waits until the collector has the events of a replay that has ended."""
+        time.sleep(1)  # `status` shows each node's last report, which is up to 200 ms old.
+        self.wait_for_status(
+            lambda status: all(partition.get("unacknowledged_event_bytes") == 0
+                               for partition in status["partitions"]), "every event was collected")
+
     def interrupt_replay(self) -> None:
         self.replay.send_signal(signal.SIGINT)
         self.replay.wait()

@@ -112,8 +112,8 @@ class Traffic:
             else:
                 yield self.generate_tcp_flow()
 
-    def interleave_flows(self, flows: Iterator[Packets]) -> Packets:
-        live_flows = list(islice(flows, LIVE_FLOW_COUNT))
+    def interleave_flows(self, flows: Iterator[Packets], live_flow_count: int) -> Packets:
+        live_flows = list(islice(flows, live_flow_count))
         while live_flows:
             index = self.random.randrange(len(live_flows))
             if packet := next(live_flows[index], None):
@@ -127,9 +127,10 @@ def make_frames(packets: Iterable[Packet], interval_ns: int) -> Iterator[Frame]:
         yield Frame(START_TIME_NS + index * interval_ns, encode_packet(packet))
 
 
-def generate_mixed_traffic(seed: int, packet_count: int, uses_timers: bool = True) -> list[Frame]:
+def generate_mixed_traffic(seed: int, packet_count: int, uses_timers: bool = True,
+                           live_flow_count: int = LIVE_FLOW_COUNT) -> list[Frame]:
     """Returns 10 s of traffic. Without `uses_timers`, no result depends on the stamp times."""
     traffic = Traffic(seed)
     flows = traffic.generate_flows(uses_timers)
-    packets = list(islice(traffic.interleave_flows(flows), packet_count))
+    packets = list(islice(traffic.interleave_flows(flows, live_flow_count), packet_count))
     return list(make_frames(packets, 10 * NANOSECONDS_PER_SECOND // packet_count))
