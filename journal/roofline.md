@@ -5,7 +5,7 @@ host withheld over 1% of the CPU time are left out: at 10% every configuration c
 
 ## Cost per packet against the floor
 
-The floor counts only work that the design cannot omit, at the speeds measured on these machines: a copy
+The floor is an estimate. It counts only work that the design cannot omit, at the speeds measured on these machines: a copy
 between cores at about 5.5 GB/s (0.15 µs for 800 B), a 64 kB TCP segment at 12 µs (0.15 µs per packet),
 and the functions' time with `--in-process`, which is 0.7 µs on Zen 5. The counters of cycles and cache misses
 are not available in these virtual machines, so time stands for them.
