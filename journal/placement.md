@@ -99,4 +99,42 @@ What the first uses found:
   machines the balancer answered with three exchanges in 25 s within one replica set, of which the
   first was soon obsolete. Two windows of 5 s are short against such a phase.
 
-No run on machines compares throughput with and without the balancer.
+No run on machines compared throughput with and without this balancer, and the next section replaced it.
+
+## Balance by utilization
+
+Late packets sat on the machine with the most steal time, and equal packet rates cannot relieve it.
+
+**The signal.** The event loop uses a quarter of a tunnelled machine, so the plan was to report the
+host's idle time too. A run on 30 machines made that unnecessary: store machines were 65 to 98% busy,
+and their loops 21 to 62% in nearly the same order. A loop that loses its CPU is busy for longer.
+
+**Uneven counts.** The balancer records its counts as weights, and the quotas follow them. They are not
+stored, because a new revision of the spec travels to nine store nodes with the configurations. A new
+controller infers them from the counts. It cannot tell them from an interrupted repair, so an idle
+cluster returns to even counts.
+
+**The prediction.** The first model divided a node's utilization over its leader and follower work. In
+the test, where following costs nothing, it underestimated a move 2.3-fold, and one partition went round
+the six leaders without end. The model now charges all utilization to a node's own partitions, which
+overestimates, and adds a quarter. The price is that with three partitions per node, a move needs a
+difference of about 40%. For errors that remain, a node that sheds what it took backs off: where the
+overload follows the partition, the test sees 5 moves in 200 s instead of one in 7 s.
+
+**The test.** Its nodes had all been 50% busy whatever their traffic, which is this balancer's goal
+state. They are now busy in proportion to their packets; the traffic and the expected peaks are as
+before, except that a leader may end below 5 units. The limit is 30 s again, and that test passes. The old
+balancer had 5 s windows and one exchange per step. This one measures
+leaders and each function apart, and a source can shed twice in a step.
+
+**Noise.** With a threshold of 25% busy and gains of 3 and 5%, 60 machines at a third of their capacity
+made 27 exchanges in two minutes, two of them with shards. With 40%, 5% and 7% they made 12. Near
+saturation there are still about 20 in a run of 100 s, so on these machines it does not come to rest:
+one node's busy share varies by 10 points between trials. Opening the flows also causes moves that the
+later traffic does not need. A shard can still be the returned item of an exchange, which happened once
+and coincided with a second of up to 392 ms; that should be forbidden.
+
+| Machines | Off | On |
+| --- | --- | --- |
+| 15, with a busy loop on one store machine; four clusters | 100,000; 106,000; 76,000; 101,000 | 112,000; 125,000; 80,000; 112,000 |
+| 60, none slowed; alternating | 424,000; 404,000 | 424,000; 404,000 |

@@ -122,3 +122,67 @@ to 1,133 M packets, and one machine verified them at 2 M/s while all the others 
 the budget ended. The summary is printed only after verification, so the late packets per failure and
 the shard's operation rate were lost with it; the figures come from logs. `bench-cluster` should write
 its trials and records to disk first, so that another machine can verify them later.
+
+## Verification on the generators
+
+The first section's choice cost the run above, so it was reversed. Saving the records for a larger
+machine would only have moved the limit, and logging the shards' results would have changed the packet
+path. Instead each generator re-executes its own partitions, and sends their shared operations to the
+coordinator, which re-executes the shards. They work in rounds: a generator runs until all its
+partitions wait. So no distributed stall detection is needed, and the local verifier's rule for growing
+a pipeline applies unchanged. Every altered history of the verifier's tests is also rejected this way.
+
+| Verifier | Packets | Rate |
+| --- | --- | --- |
+| One 4-core machine (before the stages ran in parallel) | 13 M | 1.1 to 2.0 M/s |
+| 12 generators, one thread each | 44 to 50 M | 5 to 6 M/s, after 10 s for the opening of the flows |
+
+The opening is slow; the likely cause is its shared operation per new flow, which one thread executes.
+A billion packets would take three minutes on 12 generators. That is arithmetic: no such run was made.
+
+## The start of 950 nodes
+
+Reproduced on one host: 950 instances, and an etcd that a busy loop left 5 to 10% of a core. There were
+three causes. A failed request was repeated within 400 ms. A request was abandoned after 2 s, though
+etcd still did its work. And each expiry of the controller's lease, and each election, ended every watch.
+
+| Watcher | Nodes that reached the controller |
+| --- | --- |
+| Before | 1 after 60 s |
+| One lasting watch without deletions, and a backoff with jitter | 310 after 60 s |
+| Also a timeout that grows with the backoff | All, after 37 s and 51 s |
+
+With a whole core, the start took 6 s before and 3 s after. The steady load fell only from 14% to 12% of
+that core over 40 s, although a watch now lasts 30 s instead of 10; why is not known. Learning the
+controller from peers was not built. The change has not run on 1,000 machines.
+
+## Scaling, measured on the same machines
+
+Earlier series compared 60 machines with one cluster of 15, whose luck then set the percentage. Now the
+60 also ran as four clusters of 15, which carried 95,000 to 125,000 packets/s. Against their sum, 60
+machines reached 87 to 91% in five runs. docs/scaling.md has the table.
+
+The guess was that balancing by utilization would close the gap. It did not show: with and without it
+the runs gave 424,000 and 404,000 packets/s. Store machines are 80 to 98% busy well before saturation,
+with up to 33% steal time that rises with their own load, so little capacity is left to move to. The
+better baseline, and not the balancer, is what shows 85%. With first thresholds, one run each on 60
+machines gave:
+
+| Partitions per store node | Balancing | Packets/s | p99 at 400,000 |
+| --- | --- | --- | --- |
+| 1 | Off | 449,000 | 327 ms |
+| 3 | Off | 400,000 | 952 ms |
+| 3 | On | 449,000 | 415 ms |
+
+So three partitions per node cost about what balancing them gains here. These rates are half the
+938,000 of the earlier run, which had 30 leaders instead of 24 and other machines; the rest of the
+difference was not traced. One run of 30 lost a store machine that the pool took back. It verified, but
+held no rate, and is not in the table.
+
+The stall at 60 s is gone: in the 110 s run with spares, seconds 55 to 67 had at most 217 ms. In the
+65 s run, second 60 had 388 ms, but in three partitions only.
+
+The 300 ms after a death is not established on these machines. Deaths gave 180 to 392 ms and repairs 200
+to 327 ms, while seconds with no fault reached 314 and 388 ms. The first fault run had no spare by
+mistake, because three spares in three domains formed a ninth set. Its two survivors of a death carried
+11 partitions, and reached 547 ms. Fewer than 4 copies at a time in a repair was not tried.
