@@ -131,8 +131,8 @@ leaders and each function apart, and a source can shed twice in a step.
 made 27 exchanges in two minutes, two of them with shards. With 40%, 5% and 7% they made 12. Near
 saturation there are still about 20 in a run of 100 s, so on these machines it does not come to rest:
 one node's busy share varies by 10 points between trials. Opening the flows also causes moves that the
-later traffic does not need. A shard can still be the returned item of an exchange, which happened once
-and coincided with a second of up to 392 ms; that should be forbidden.
+later traffic does not need. A shard was once the returned item of an exchange, which coincided with a
+second of up to 392 ms. That is now forbidden.
 
 | Machines | Off | On |
 | --- | --- | --- |

@@ -183,7 +183,8 @@ class ExchangeFinder {
         exchange.returned_item
             ? distribution_.classify_move(*exchange.returned_item, exchange.source_bin)
             : MoveKind::kWarm};
-    if (std::ranges::count(kinds, MoveKind::kForbidden) > 0) return std::nullopt;
+    if (std::ranges::count(kinds, MoveKind::kForbidden) > 0 || kinds[1] == MoveKind::kDisruptive)
+      return std::nullopt;
     return std::ranges::count(kinds, MoveKind::kCopy);
   }
 

@@ -16,7 +16,12 @@ struct LoadWindow {
   std::vector<double> utilizations;  // By bin, from 0 to 1.
 };
 
-enum class MoveKind : std::uint8_t { kWarm, kCopy, kForbidden };
+enum class MoveKind : std::uint8_t {
+  kWarm,
+  kCopy,
+  kDisruptive,  // Warm, but allowed only to relieve the item's own bin.
+  kForbidden,
+};
 
 struct LoadDistribution {
   std::vector<std::uint32_t> bins;  // By item.

@@ -29,7 +29,7 @@ bool LoadBalancer::balance_leaders(const ClusterView& view, ReplicaPlacement& pl
     if (position < partition_slots.size()) return is_in_set ? MoveKind::kWarm : MoveKind::kCopy;
     // Every partition waits for a shard that moves, and its state can be that of all flows.
     const bool is_last_resort = std::ranges::count(partition_slots, slots[position]) == 0;
-    return is_in_set && is_last_resort ? MoveKind::kWarm : MoveKind::kForbidden;
+    return is_in_set && is_last_resort ? MoveKind::kDisruptive : MoveKind::kForbidden;
   };
   Assignment assignment{"leader",
                         placement.list_slot_nodes(),

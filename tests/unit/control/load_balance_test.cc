@@ -50,6 +50,19 @@ TEST(ChooseExchangesTest, ExchangesAHeavyItemForALightOne) {
   EXPECT_EQ(machines.rebalance(), (Bins{1, 0, 0, 1}));
 }
 
+TEST(ChooseExchangesTest, MovesADisruptiveItemOnlyOffAnOverloadedBin) {
+  const Machines machines{{0, 0, 1, 1}, {9, 9, 4, 4}};
+  const auto rebalance = [&](std::uint32_t disruptive_bin) {
+    LoadDistribution distribution = machines.make_distribution();
+    distribution.classify_move = [&](std::uint32_t item, std::uint32_t) {
+      return machines.bins[item] == disruptive_bin ? MoveKind::kDisruptive : MoveKind::kWarm;
+    };
+    return machines.rebalance(distribution, {machines.measure_window()});
+  };
+  EXPECT_EQ(rebalance(0), (Bins{1, 0, 0, 1}));
+  EXPECT_EQ(rebalance(1), machines.bins);
+}
+
 TEST(ChooseExchangesTest, MovesAnItemOffASlowMachine) {
   Machines machines{{0, 0, 1, 1}, {5, 5, 5, 5}, {0.09, 0.03}};
   EXPECT_EQ(machines.rebalance(), (Bins{1, 0, 1, 1}));
