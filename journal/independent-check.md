@@ -96,3 +96,12 @@ The other changes add tests or assertions, or only rename and move code.
   `fs.pipe-user-pages-soft` (64 MiB by default) gets minimal pipes, which cost more system calls.
 
 Reading found no lost wake-up, no write to a lent buffer, and no error in the UDP segmentation.
+
+## Third check
+
+After thrifty replication, a reviewer who wrote none of the product added black-box tests for each
+replica's role, `recover`, the collector and a planned stop (c7a12b9), and ran the record on separate
+machines for the first time. No promise was violated; `docs/promise-checks.md` has the results. The
+reviewer's work stopped after the first of three planned runs on machines, and before its review of the
+changed tests was reported. The product's author fetched the logs, compared the collector's events with
+the client's, and filled in the results. No run on separate machines therefore used a live clock.

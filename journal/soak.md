@@ -85,3 +85,20 @@ which other work took most of the CPUs (8.6 to 11.6 s) are in the CPU column onl
 I expected a batch that fits the L2 cache and stays in one thread to win. It cannot stay: it waits at
 two shards for the other partitions. Running one stage for 8 or 16 small batches in a row gained
 nothing either (70 and 77 s of CPU time).
+
+## The full run
+
+30 minutes at 3.3 Mpps with 4 M flows, seed 1903, at 517d76a: verified and flat at the first attempt. The
+verification of 5.96 billion packets took 345 s. Store memory levelled off at 576 B per live flow, of which
+over half is ended UDP flows that await their timeout.
+
+| Fault | Count | Median of the longest delay | Worst |
+| --- | --- | --- | --- |
+| Restart of an instance; of a store node | 104; 101 | 21; 28 ms | 1,373; 465 ms |
+| Pause of an instance; of a store node; of a host | 46; 58; 19 | 71; 67; 134 ms | 183; 5,168; 524 ms |
+| Cut-off of an instance; of a store node | 60; 47 | 71; 67 ms | 829; 317 ms |
+| Move | 61 | 14 ms | 2,241 ms |
+
+Every delay above a second fell into 105 to 135 s or 774 to 795 s. A build ran on the same machine during the
+first span, and probably during the second. That is a coincidence in time, not a traced cause: the logs
+show no election or switch that explains the 5 s, and no fault was injected for 16 s after it.
