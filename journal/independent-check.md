@@ -105,3 +105,28 @@ machines for the first time. No promise was violated; `docs/promise-checks.md` h
 reviewer's work stopped after the first of three planned runs on machines, and before its review of the
 changed tests was reported. The product's author fetched the logs, compared the collector's events with
 the client's, and filled in the results. No run on separate machines therefore used a live clock.
+
+### Planted bugs
+
+| Bug, in a scratch copy | Result |
+| --- | --- |
+| `partition_recovered` names a sequence that is too low by 1 | `recover_test.py` fails under load |
+| A deferred follower never gets the last 20 entries | `recover_test.py` fails on the idle cluster |
+| No limit of uncollected events | `collector_test.py` fails |
+| A leader commits without a follower | The pause test of `replica_test.py` fails. Its three kill tests pass, probably because a survivor still receives the entries |
+
+The pause test first failed by its own fault: it waited for `egress.pcap` to grow after each pause, but
+that file grows in blocks of 4 MiB, so the replay ended first. Its record passed every check. It now
+sleeps between pauses.
+
+### Changes to existing tests, a579574 to f7dcac6
+
+| Change | Judgement |
+| --- | --- |
+| da72787, the soak test allows the resident size 25% growth instead of 5% | **Weaker,** after a run in which it varied by more than 5%. The heap keeps 5% |
+| 473fc0c, `load_balance_test.cc` | **Weaker,** with a new design: a step may move twice as many items, the assertion of even counts is gone, and the tolerated imbalance is tested at 10.5 to 9 instead of 11 to 9. Stricter: 30 s instead of 50 s, and 200 seeds |
+| b05077e, a packet cost of 1,650 µs instead of 1,600, and a slow leader keeps 1 partition instead of 0 | **Weaker:** the workload and the expectation were fitted to the new threshold of 40% |
+| d903927 removes `CarriesItsRecordsAndDigestsToAnotherProcess` | Its feature is gone too. But no unit test now gives `PartitionTraffic` a wrong outcome |
+| 99b6fe7, `EXPECT_EQ` instead of `ASSERT_EQ` in the Raft fixture | As strict |
+
+The other changes add tests or assertions, or only move code.
