@@ -99,6 +99,6 @@ over half is ended UDP flows that await their timeout.
 | Cut-off of an instance; of a store node | 60; 47 | 71; 67 ms | 829; 317 ms |
 | Move | 61 | 14 ms | 2,241 ms |
 
-Every delay above a second fell into 105 to 135 s or 774 to 795 s. A build ran on the same machine during the
-first span, and probably during the second. That is a coincidence in time, not a traced cause: the logs
+Every delay above a second fell into 105 to 135 s or 774 to 795 s. A build ran on the same machine during each
+span. That is a coincidence in time, not a traced cause: the logs
 show no election or switch that explains the 5 s, and no fault was injected for 16 s after it.

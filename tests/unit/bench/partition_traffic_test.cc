@@ -98,5 +98,17 @@ TEST_F(PartitionTrafficTest, RegeneratesTheRecordsAfterStallsRateChangesAndEarly
   EXPECT_TRUE(std::ranges::equal(regenerated.get_view(), records_.get_view()));
 }
 
+TEST_F(PartitionTrafficTest, RejectsOutcomesOtherThanThoseThatItReceived) {
+  run_until(kOpeningEndTime, SIZE_MAX);
+  traffic_.rewind();
+
+  const auto check_wrong_outcomes = [&] {
+    for (std::uint64_t count = 0; count < OutcomeDigests::kRunLength; ++count) {
+      traffic_.check_outcome({.verdict = Verdict::kDrop});
+    }
+  };
+  EXPECT_THROW(check_wrong_outcomes(), Violation);
+}
+
 }  // namespace
 }  // namespace chainkeeper::bench
