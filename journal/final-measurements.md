@@ -1,0 +1,67 @@
+# The runs behind docs/performance.md
+
+All are of commit cf2dd8d, on two virtual machines with 32 Zen 3 vCPUs, A and B, in this order. "Wait" is
+the time that the vCPUs waited for the host, as a share of their CPU time; runs in one row share one
+figure. Latencies are p50, p99 and the maximum, in ms. Every `bench` on a cluster was verified, except
+the two that say otherwise.
+
+| Machine | Run | Wait | Mpps | Latencies | Notes |
+| --- | --- | --- | --- | --- | --- |
+| A | Warm-up, 3 s at 3 Mpps | Unknown | 2.35 | 491, 1,317, 1,479 | 16 instance failovers without a fault. The next run shows how busy the host was |
+| A | `baseline` | 29% | 0.001 | 1.55, 4.69, 13.1 | |
+| A | Search 1 | 1.7% | 3.918 | 1.86, 3.96, 13.4 | A 330 s limit ended it after the verification and before the result was printed |
+| A | `baseline` | 0.3% | 0.783 | 2.38, 4.59, 21.1 | |
+| A | Search 2 | 0.01% | 5.064 | 1.66, 3.10, 12.3 | 366 B per flow |
+| A | `baseline` | 0.2% | 0.783 | 2.20, 3.95, 21.3 | |
+| A | Search 3 | 0.01% | 3.630 | 1.39, 2.15, 12.9 | 404 B per flow |
+| B | Warm-up, 3 s each | 1.1% | 0.625; 1.5; 2.5; 3.5 | p99 1.54; 2.09; 2.93; 4.29 | |
+| B | Search 4 | 1.4% | 3.131 | 1.58, 3.42, 19.4 | 343 B per flow |
+| B | `small` | 0.99% | 5.643 | 2.11, 4.92, 25.2 | The busiest store node at 92% |
+| B | `connections` | 0.06% | 3.887 | 2.34, 4.36, 17.7 | 555,175 flows/s; IDS 87%, store 85% |
+| B | `shared` | 0.2% | 8.622 | 2.88, 4.92, 9.9 | Not verified: a 160 s limit ended it at 161 of 875 million packets. The workload has one operation per packet |
+| B | ET Open rules | 0.03% | 5.043 | 2.62, 4.88, 21.8 | IDS 0.94 µs, 86%. Rules that need `http.*` are skipped |
+| B | Kill and move, 20 s | 0.02% | 3.630 | 1.43, 2.52, 19.7 | |
+| B | Instance killed; store node killed; instance paused; store node paused | 0.13% | 2.541 | Maximum 9.9; 12.7; 61.7; 68.6 | |
+| B | Store node cut off; move; no fault | 0.18% | 2.541 | Maximum 69.1; 15.4; 7.1 | p99 with the move: 4.82 |
+| B | 10 s at a low rate; 400,000 flows | 0.16% | 0.625; 2.541 | 0.74, 1.15, 4.3; 1.23, 1.78, 10.9 | 427 B per flow with 400,000 |
+| B | `--in-process`; Redis | 0.04% | 23.7 | | Redis: 138,660 and 533,640 operations/s |
+| B | 10 minutes | 0.07% | 2.541 | 1.23, 1.88, 112.6 | 500.4 B per flow; no failover |
+| B | `--max-datagram 1472`, 5 s | 0.02% | 3.144 | 1.70, 3.67, 15.1 | |
+| B | `--max-datagram 1`, 5 s | 0.02% | 2.373 | 1.72, 2.83, 10.2 | |
+| B | Command timings; gateway; large timings | 0.02%; 0.04%; 0.5% | | | |
+| B | Instance killed; store node killed; instance paused; store node paused | 1.6% | 2.541 | Maximum 25.3; 11.2; 61.6; 103.7 | p99 of the last: 10.35 |
+| B | Store node cut off; move | 0.07% | 2.541 | Maximum 59.1; 17.1 | |
+| B | Search 5 | 0.1% | 4.302 | 2.03, 4.01, 28.3 | 387 B per flow |
+
+The fixed rates were chosen after search 4, when the median was 3.63 Mpps. Search 5 raised it to 3.96.
+
+## Open questions
+
+**Long trials fail far below the probes, on a quiet host.** In search 3, a probe of 1 s held 6.129 Mpps with a
+p99 of 4.39 ms. The full-length trials that followed were:
+
+| Mpps | Ended after | p50, p99, maximum |
+| --- | --- | --- |
+| 6.129 | 0.3 s | 11.47, 60.29, 66.4 |
+| 5.893 | 0.5 s | 4.11, 43.52, 49.0 |
+| 5.535 | 2.9 s | 2.57, 14.35, 21.9 |
+| 5.006 | 4.0 s | 2.47, 12.06, 26.2 |
+| 4.263 | 16.3 s | 1.96, 5.70, 29.0 |
+| 3.297 | Held | 1.35, 2.13, 26.7 |
+| 3.749 | 8.9 s | 1.53, 12.71, 33.7 |
+| 3.515 | Held | 1.41, 2.92, 18.2 |
+| 3.630 | Held | 1.39, 2.15, 12.9 |
+
+Search 5 was similar, with a delay of 126 ms at 4.523 Mpps. The median stays low, so these are stalls and
+not saturation. No profile was taken.
+
+**The store nodes' resident size** rose from 12,289 to 14,963 MB between the first and last third of the
+measured part of the 10-minute run, without faults, while their heaps went from 7,288 to 7,292 MB. A longer
+run is needed to tell whether it stops.
+
+**The upward step of the search has no bound.** In search 1 the busy host made the probes end at 0.003 Mpps.
+The steps then grew to 0.256, 3.788 and 282.6 Mpps, and the search took about five minutes.
+
+## Not measured
+
+A cut-off instance, a third run of each fault, and the gain of thrifty replication in alternating runs.
