@@ -53,7 +53,9 @@ p99 of 4.39 ms. The full-length trials that followed were:
 | 3.630 | Held | 1.39, 2.15, 12.9 |
 
 Search 5 was similar, with a delay of 126 ms at 4.523 Mpps. The median stays low, so these are stalls and
-not saturation. No profile was taken.
+not saturation. No profile was taken. Three alternating runs with the load balancer on and off were meant to
+test it as the cause, but the host was busy (0.7 to 1.9% wait), and both sides had a p99 of 17 ms or more. The
+balancer did move a leader during one of them.
 
 **The store nodes' resident size** rose from 12,289 to 14,963 MB between the first and last third of the
 measured part of the 10-minute run, without faults, while their heaps went from 7,288 to 7,292 MB. A longer

@@ -54,6 +54,23 @@ On 16 noisy Zen 5 vCPUs at 1.8 Mpps, two alternating runs of the first and last 
 against 1,978 and 1,431 ns per packet. The store network of a real cluster carries each packet twice
 instead of three times. A follower that returns also catches up on a log without packets.
 
+## On separate machines it gained nothing
+
+Three clusters of 15 one-core machines, each with 18 partitions, ran three builds in rotating order. The
+figure is the highest rate with p99 ≤ 1 s in 6 s trials, in steps of 6%; every run was verified.
+
+| Cluster | a579574 | f7dcac6 | f7dcac6 without deferral |
+| --- | --- | --- | --- |
+| A | 156,000 | 149,000 | 177,000 |
+| B | 149,000 | 133,000 | 167,000 |
+| C | 156,000 | 142,000 | 119,000 |
+
+The new build is 5 to 11% below the old one on all three. Deferral lost twice and won once, and an earlier pair
+tied at 149,000, so these runs do not separate it from the new balancer or from noise. They do show that the fall
+from 938,000 to 424,000 packets/s on 60 machines is mostly not the code. My untested guess: at latencies of
+hundreds of milliseconds, a batch outlives the deferral's 200 ms bound, so the packets are sent anyway, and the
+lost race between followers is all that remains.
+
 ## Tried with it
 
 | Change | Result |
