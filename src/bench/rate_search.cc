@@ -11,6 +11,8 @@ constexpr double kMaxRate = 1e9;
 constexpr double kResolution = 1.04;
 constexpr double kFinalResolution = 1.05;
 constexpr double kStepGrowth = 1.6;
+// The cluster takes long to recover from a far higher rate than it can hold.
+constexpr double kMaxUpwardStep = 3;
 
 // Returns the highest rate that `holds`, or kMinSearchRate.
 double bisect_rate(double initial_rate, const std::function<bool(double)>& holds) {
@@ -55,7 +57,7 @@ std::optional<double> search_rate(double initial_rate, Duration duration,
   }
   for (double step = kResolution;
        rate < kMaxRate && (!failed_rate || *failed_rate / rate > kFinalResolution);
-       step = std::pow(step, kStepGrowth)) {
+       step = std::min(std::pow(step, kStepGrowth), kMaxUpwardStep)) {
     const double candidate = std::round(failed_rate ? std::sqrt(rate * *failed_rate) : rate * step);
     if (holds(candidate)) {
       rate = candidate;
