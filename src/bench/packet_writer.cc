@@ -64,7 +64,8 @@ void write_packet(const PacketSpec& spec, const PayloadPool& payloads, std::uint
   std::uint8_t* const payload = output + spec.ip_byte_count - spec.payload_byte_count;
   const std::uint32_t transport_byte_count = output + spec.ip_byte_count - transport;
   sum += __builtin_bswap32(protocol << 16U | transport_byte_count);  // The pseudo-header's rest.
-  sum += payloads.get_word_sum(spec.payload_offset, spec.payload_byte_count);
+  // A table of sums is slower: the packets evict it from the cache.
+  sum += sum_words({payloads.get_data(spec.payload_offset), spec.payload_byte_count});
   sum += writer.write_word(std::uint32_t{spec.source.port} << 16U | spec.destination.port);
   if (spec.is_tcp) {
     const std::uint32_t header_word_count = (payload - transport) / 4;

@@ -1,4 +1,4 @@
-// Writes a synthetic packet in place, with valid checksums and without reading its payload twice.
+// Writes a synthetic packet in place, with valid checksums.
 #pragma once
 
 #include <cstdint>

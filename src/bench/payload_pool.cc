@@ -15,10 +15,6 @@ PayloadPool::PayloadPool(std::uint64_t seed) : bytes_(get_signature_middle(kPlan
     const std::uint32_t middle = get_signature_middle(signature_index++);
     std::ranges::copy(signature, bytes_.begin() + middle - kPlantedSignatureBytes / 2);
   }
-  prefix_sums_.push_back(0);
-  for (std::size_t offset = 0; offset < bytes_.size(); offset += 2) {
-    prefix_sums_.push_back(prefix_sums_.back() + load_unaligned<std::uint16_t>(get_data(offset)));
-  }
 }
 
 // The spacing keeps every payload away from the other signatures.

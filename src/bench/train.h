@@ -74,31 +74,30 @@ inline void Train::add_packet(Flow& flow, Direction direction, std::uint8_t tcp_
                               std::uint16_t payload_byte_count, std::uint32_t payload_offset) {
   const Population& population = model_.population;
   const bool is_outbound = direction == Direction::kOutbound;
-  std::array<Endpoint, 2> ends{};  // The senders, by direction.
+  PacketSpec& packet = packets_[size_++];
+  Endpoint& local = is_outbound ? packet.source : packet.destination;
+  Endpoint& remote = is_outbound ? packet.destination : packet.source;
   if (flow.is_ipv6) {
-    ends = {{{population.get_subscriber_network(flow.subscriber_index), flow.local_port},
-             {Population::get_remote_network(flow.remote_index), flow.remote_port}}};
+    local = {population.get_subscriber_network(flow.subscriber_index), flow.local_port};
+    remote = {Population::get_remote_network(flow.remote_index), flow.remote_port};
   } else {
-    ends = {
-        {{is_outbound ? population.get_subscriber_ipv4(flow.subscriber_index) : flow.public_address,
-          is_outbound ? flow.local_port : flow.public_port},
-         {population.get_remote_ipv4(flow.remote_index), flow.remote_port}}};
+    local = {
+        is_outbound ? population.get_subscriber_ipv4(flow.subscriber_index) : flow.public_address,
+        is_outbound ? flow.local_port : flow.public_port};
+    remote = {population.get_remote_ipv4(flow.remote_index), flow.remote_port};
   }
   const auto sender = static_cast<std::size_t>(direction);
   const std::uint16_t unpadded_byte_count =
       get_header_byte_count(flow.is_ipv6, flow.is_tcp) + payload_byte_count;
-  packets_[size_++] = {
-      .source = ends[sender],
-      .destination = ends[1 - sender],
-      .tcp_sequence = flow.next_sequences[sender],
-      .tcp_acknowledgement = (tcp_flags & kTcpAck) != 0 ? flow.next_sequences[1 - sender] : 0,
-      .payload_offset = payload_offset,
-      .payload_byte_count = payload_byte_count,
-      .ip_byte_count = is_small_ ? kSmallPacketBytes : unpadded_byte_count,
-      .tcp_flags = tcp_flags,
-      .is_tcp = flow.is_tcp,
-      .is_ipv6 = flow.is_ipv6,
-      .direction = direction};
+  packet.tcp_sequence = flow.next_sequences[sender];
+  packet.tcp_acknowledgement = (tcp_flags & kTcpAck) != 0 ? flow.next_sequences[1 - sender] : 0;
+  packet.payload_offset = payload_offset;
+  packet.payload_byte_count = payload_byte_count;
+  packet.ip_byte_count = is_small_ ? kSmallPacketBytes : unpadded_byte_count;
+  packet.tcp_flags = tcp_flags;
+  packet.is_tcp = flow.is_tcp;
+  packet.is_ipv6 = flow.is_ipv6;
+  packet.direction = direction;
   flow.next_sequences[sender] += payload_byte_count + ((tcp_flags & (kTcpSyn | kTcpFin)) != 0);
 }
 
