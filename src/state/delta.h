@@ -115,13 +115,12 @@ inline std::uint32_t extend_slot_count(std::uint32_t slot_count, std::uint32_t s
 inline void prefetch_row_change(const RowStore& rows, const RowChange& change,
                                 PrefetchQueue& queue) {
   if (change.word_mask == 0) return rows.prefetch_row(change.slot, queue);
-  if (change.slot >= rows.get_slot_count()) return;
   const std::size_t first = std::countr_zero(change.word_mask);
   const std::size_t last = std::bit_width(change.word_mask) - 1;
-  const std::uint8_t* row = rows.get_row(change.slot);
-  queue.add_address(row + first * detail::kWordBytes);
-  if (last - first > 8) queue.add_address(row + (first + last) / 2 * detail::kWordBytes);
-  queue.add_address(row + last * detail::kWordBytes);
+  rows.prefetch_word(change.slot, first * detail::kWordBytes, queue);
+  if (last - first > 8)
+    rows.prefetch_word(change.slot, (first + last) / 2 * detail::kWordBytes, queue);
+  rows.prefetch_word(change.slot, last * detail::kWordBytes, queue);
 }
 
 // The tables of one function, as a store replica holds them: rows only.

@@ -2,6 +2,8 @@
 
 #include <array>
 #include <cstddef>
+#include <cstdint>
+#include <span>
 
 namespace chainkeeper {
 
@@ -16,18 +18,33 @@ class PrefetchQueue {
   ~PrefetchQueue() { flush(); }
 
   void add_address(const void* address) {
+    static constexpr std::uintptr_t kZero = 0;
+    add_relative_address(kZero, reinterpret_cast<std::uintptr_t>(address));
+  }
+
+  // `base` is read in the burst too, because it is often a cache miss itself. It must stay valid
+  // for the life of the queue.
+  void add_relative_address(const std::uintptr_t& base, std::uintptr_t offset) {
     if (count_ == addresses_.size()) flush();
-    addresses_[count_++] = address;
+    addresses_[count_++] = {&base, offset};
   }
 
  private:
+  struct Address {
+    const std::uintptr_t* base;
+    std::uintptr_t offset;
+  };
+
   void flush() {
-    for (std::size_t index = 0; index < count_; ++index) __builtin_prefetch(addresses_[index]);
+    for (const auto [base, offset] : std::span(addresses_).first(count_)) {
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      __builtin_prefetch(reinterpret_cast<const void*>(*base + offset));
+    }
     count_ = 0;
   }
 
   std::size_t count_ = 0;
-  std::array<const void*, 256> addresses_;
+  std::array<Address, 256> addresses_;
 };
 
 }  // namespace chainkeeper

@@ -25,14 +25,21 @@ class RowStore : public detail::PageDirectory {
     return locate_row(slot, row_byte_count_);
   }
 
-  // Does nothing if there is no row in `slot`.
-  void prefetch_row(std::uint32_t slot, PrefetchQueue& queue) const {
+  // These do nothing if there is no row in `slot`. No page may be added while `queue` exists.
+  void prefetch_word(std::uint32_t slot, std::size_t byte_offset, PrefetchQueue& queue) const {
     if (slot >= get_slot_count()) return;
-    const std::uint8_t* row = get_row(slot);
+    // kSharedFlag moves the address only within the word.
+    queue.add_relative_address(addresses_[slot / kPageRowCount],
+                               slot % kPageRowCount * row_byte_count_ + byte_offset);
+  }
+
+  void prefetch_row(std::uint32_t slot, PrefetchQueue& queue) const {
     for (std::size_t offset = 0; offset < row_byte_count_; offset += kCacheLineBytes) {
-      queue.add_address(row + offset);
+      prefetch_word(slot, offset, queue);
     }
-    if (!std::has_single_bit(row_byte_count_)) queue.add_address(row + row_byte_count_ - 1);
+    if (!std::has_single_bit(row_byte_count_)) {
+      prefetch_word(slot, row_byte_count_ - detail::kWordBytes, queue);
+    }
   }
 
   // Grows the array if necessary. The result is valid until share_pages().
