@@ -13,7 +13,7 @@ namespace {
 constexpr double kMinSheddingUtilization = 0.4;
 // These are shares of the mean utilization.
 constexpr double kMaxExcess = 0.10;
-constexpr double kMinGain = 0.05;
+constexpr double kMinGainPerMove = 0.05;
 constexpr double kMinGainWithCopy = 0.07;
 // A leader receives a packet once and sends it three times; a follower only receives it.
 constexpr double kFollowerWorkShare = 0.25;
@@ -30,7 +30,8 @@ constexpr std::size_t kMinExchangeLimit = 2;
 class UtilizationModel {
  public:
   UtilizationModel(const LoadDistribution& distribution, const LoadWindow& window)
-      : set_size_(distribution.set_size),
+      : distribution_(distribution),
+        set_size_(distribution.set_size),
         rates_(window.rates),
         utilizations_(window.utilizations),
         mean_utilization_(compute_mean(utilizations_)) {
@@ -41,6 +42,7 @@ class UtilizationModel {
     const double mean_rate = compute_mean(bin_rates);
     for (std::uint32_t bin = 0; bin < bin_rates.size(); ++bin) {
       costs_.push_back(estimate_cost(utilizations_[bin], bin_rates[bin], mean_rate));
+      max_costs_.push_back(bin_rates[bin] > 0 ? utilizations_[bin] / bin_rates[bin] : 0);
     }
   }
 
@@ -82,11 +84,18 @@ class UtilizationModel {
     return rate > 0 ? std::min(cost, utilization / rate) : cost;
   }
 
+  // The rate of a disruptive item says little about its work, so it takes its utilization along.
+  double get_item_cost(const Exchange& exchange, std::uint32_t bin) const {
+    const bool is_disruptive =
+        distribution_.classify_move(exchange.item, exchange.target_bin) == MoveKind::kDisruptive;
+    return is_disruptive ? max_costs_[exchange.source_bin] : costs_[bin];
+  }
+
   double predict_increase(const Exchange& exchange, std::uint32_t bin) const {
     const double rate =
         rates_[exchange.item] - (exchange.returned_item ? rates_[*exchange.returned_item] : 0);
-    if (bin == exchange.source_bin) return -costs_[bin] * rate;
-    if (bin == exchange.target_bin) return costs_[bin] * rate;
+    if (bin == exchange.source_bin) return -get_item_cost(exchange, bin) * rate;
+    if (bin == exchange.target_bin) return get_item_cost(exchange, bin) * rate;
     const auto is_in_set_of = [&](std::uint32_t other) {
       return bin / set_size_ == other / set_size_ ? 1 : 0;
     };
@@ -94,11 +103,13 @@ class UtilizationModel {
            (is_in_set_of(exchange.target_bin) - is_in_set_of(exchange.source_bin));
   }
 
+  const LoadDistribution& distribution_;
   std::uint32_t set_size_;
   std::span<const double> rates_;
   std::vector<double> utilizations_;
   double mean_utilization_;
-  std::vector<double> costs_;  // By bin: the utilization for one packet per second.
+  std::vector<double> costs_;      // By bin: the utilization for one packet per second.
+  std::vector<double> max_costs_;  // The same, if the bin's items cause all its utilization.
 };
 
 class ExchangeFinder {
@@ -158,7 +169,7 @@ class ExchangeFinder {
     std::tuple<int, double> best_score;
     const auto consider = [&](const Exchange& exchange) {
       const double safe_gain = compute_gain(exchange, kSafetyFactor);
-      if (safe_gain < kMinGain) return;
+      if (safe_gain < kMinGainPerMove * (exchange.returned_item ? 2 : 1)) return;
       const std::optional<int> copy_count = count_copies(exchange);
       if (!copy_count || (*copy_count > 0 && safe_gain < kMinGainWithCopy)) return;
       const std::tuple score(-*copy_count, compute_gain(exchange, /*safety_factor=*/1));

@@ -63,6 +63,25 @@ TEST(ChooseExchangesTest, MovesADisruptiveItemOnlyOffAnOverloadedBin) {
   EXPECT_EQ(rebalance(1), machines.bins);
 }
 
+// Items 2 and 3 are shards, whose requests cost far more than their rates suggest.
+TEST(ChooseExchangesTest, SeparatesDisruptiveItemsButDoesNotMoveOneThatIsAlone) {
+  const auto rebalance = [](const Bins& bins, const Values& utilizations) {
+    const Machines machines{bins, {10, 10, 1, 1}, Values(utilizations.size())};
+    LoadDistribution distribution = machines.make_distribution();
+    distribution.classify_move = [](std::uint32_t item, std::uint32_t bin) {
+      return item >= 2 && bin >= 2 ? MoveKind::kDisruptive : MoveKind::kForbidden;
+    };
+    return machines.rebalance(distribution, {{machines.rates, utilizations}});
+  };
+  EXPECT_EQ(rebalance({0, 1, 2, 3}, {0.5, 0.5, 0.7, 0.4, 0.1}), (Bins{0, 1, 2, 3}));
+  EXPECT_EQ(rebalance({0, 1, 2, 2}, {0.5, 0.5, 0.9, 0.3, 0.1}), (Bins{0, 1, 4, 2}));
+}
+
+TEST(ChooseExchangesTest, DoesNotSwapItemsOfNearlyEqualRates) {
+  const Machines machines{{0, 1}, {10.8, 10}, {0.07, 0.05}};
+  EXPECT_EQ(machines.rebalance(), machines.bins);
+}
+
 TEST(ChooseExchangesTest, MovesAnItemOffASlowMachine) {
   Machines machines{{0, 0, 1, 1}, {5, 5, 5, 5}, {0.09, 0.03}};
   EXPECT_EQ(machines.rebalance(), (Bins{1, 0, 1, 1}));
