@@ -17,6 +17,8 @@ constexpr Duration kAbandonTimeout = 2s;
 constexpr Duration kFastTransferTime = 4ms;
 constexpr int kPauseFactor = 3;
 constexpr Duration kMaxPause = 50ms;
+// On a fast link, a background fetch would else take all the time of both nodes.
+constexpr Duration kMinRequestInterval = 2ms;
 
 }  // namespace
 
@@ -99,13 +101,14 @@ void SnapshotFetcher::handle_pieces(const NodeId& from, Pieces& pieces, Monotoni
   is_withdrawn_ = false;
   next_piece_ += pieces.pieces.size();
   progress_time_ = now;
-  const Duration excess =
-      now - std::exchange(first_request_time_, std::nullopt).value_or(now) - kFastTransferTime;
-  if (priority_ == FetchPriority::kUrgent || pieces.is_overdue || excess <= Duration::zero() ||
+  const Duration elapsed = now - std::exchange(first_request_time_, std::nullopt).value_or(now);
+  const Duration pause =
+      std::max(kMinRequestInterval - elapsed, kPauseFactor * (elapsed - kFastTransferTime));
+  if (priority_ == FetchPriority::kUrgent || pieces.is_overdue || pause <= Duration::zero() ||
       is_complete()) {
     return send_request(now);
   }
-  next_request_time_ = now + std::min(kPauseFactor * excess, kMaxPause);
+  next_request_time_ = now + std::min(pause, kMaxPause);
 }
 
 MonotonicTime SnapshotFetcher::poll(MonotonicTime now) {

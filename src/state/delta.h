@@ -10,10 +10,8 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <cstdint>
-#include <vector>
 
 #include "base/byte_reader.h"
 #include "chainkeeper/detail/raw_table.h"
@@ -122,27 +120,5 @@ inline void prefetch_row_change(const RowStore& rows, const RowChange& change,
     rows.prefetch_word(change.slot, (first + last) / 2 * detail::kWordBytes, queue);
   rows.prefetch_word(change.slot, last * detail::kWordBytes, queue);
 }
-
-// The tables of one function, as a store replica holds them: rows only.
-class ReplicatedTables {
- public:
-  // Throws DecodeError if apply_delta would, after the deltas that were validated before it.
-  void validate_delta(ByteView delta) const;
-  void prefetch_delta(ByteView delta) const;
-  void apply_delta(ByteView delta);
-
-  void append_page(std::size_t table_index, SharedBytes page);
-  std::vector<RowStore>& get_tables() { return tables_; }
-  const std::vector<RowStore>& get_tables() const { return tables_; }
-  std::size_t count_bytes() const;
-
- private:
-  RowStore& get_or_create_table(std::size_t table_index, std::size_t row_byte_count);
-
-  std::vector<RowStore> tables_;
-  // By table; 0 if unknown. A leader validates deltas before the first one has created the table.
-  mutable std::array<std::uint16_t, kMaxTableCount> validated_row_byte_counts_{};
-  mutable std::array<std::uint32_t, kMaxTableCount> validated_slot_counts_{};
-};
 
 }  // namespace chainkeeper

@@ -38,6 +38,7 @@ void RowStore::make_page_writable(std::uint32_t page) {
   if (!pages_[page].is_unique()) {
     SharedBytes copy = allocate_page();
     std::memcpy(copy.get_mutable_data(), pages_[page].data(), copy.size());
+    copied_byte_count_ += copy.size();
     pages_[page] = std::move(copy);
   }
   addresses_[page] = reinterpret_cast<std::uintptr_t>(pages_[page].data());

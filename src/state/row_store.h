@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "base/shared_bytes.h"
@@ -54,6 +55,9 @@ class RowStore : public detail::PageDirectory {
   // Returns the pages as they are now. Later writes go to copies while the caller holds them.
   const std::vector<SharedBytes>& share_pages();
 
+  // Returns the size of the copies that were made since the previous call.
+  std::size_t take_copied_byte_count() { return std::exchange(copied_byte_count_, 0); }
+
   // Adopts the next page of a snapshot. Throws DecodeError if its size does not fit.
   void append_page(SharedBytes page);
 
@@ -65,6 +69,7 @@ class RowStore : public detail::PageDirectory {
 
   std::size_t row_byte_count_;
   std::vector<SharedBytes> pages_;
+  std::size_t copied_byte_count_ = 0;
 };
 
 }  // namespace chainkeeper

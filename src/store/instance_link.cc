@@ -15,6 +15,9 @@ constexpr Duration kFirstPositionTimeout = 10ms;
 constexpr std::size_t kMaxUnfinishedBytes = std::size_t{4} << 20U;
 constexpr std::size_t kMaxUnfinishedBatchCount = 512;
 constexpr BatchIndex kMaxUnconfirmedDeltaCount = 2048;
+// A standby that is behind must keep time for its active partitions. It gets deltas at twice the
+// rate of commits, and this much more in each turn.
+constexpr std::size_t kCatchUpBytes = std::size_t{16} << 10U;
 // Each open snapshot makes the store copy the pages that change, so few are open at once.
 constexpr std::size_t kMaxSnapshotCount = 3;
 // Waiting for a shard is not a stall, unless it lasts so long that the instance may be cut off.
@@ -114,6 +117,7 @@ void InstanceLink::handle_result(BatchIndex batch) {
 }
 
 MonotonicTime InstanceLink::poll(BatchIndex accepted_batch) {
+  if (!is_warm()) paced_checkpoint_ = context_.state.get_checkpoint().batch;
   if (!context_.store.peers.is_alive(id_)) {
     if (state_ != State::kUnknown) epoch_ = context_.allocate_epoch();
     set_state(State::kUnknown);
@@ -121,7 +125,8 @@ MonotonicTime InstanceLink::poll(BatchIndex accepted_batch) {
     return MonotonicTime::max();
   }
   if (state_ == State::kLoading) {
-    context_.store.snapshots.report_changes(snapshot_, context_.state.get_retained_share());
+    context_.store.snapshots.report_changes(
+        snapshot_, context_.state.get_retained_growth() - snapshot_growth_);
   }
   if (is_warm() && followed_ < context_.state.get_checkpoint().batch) {
     if (is_active_ || context_.store.is_standby_turn) send_deltas();
@@ -204,13 +209,16 @@ void InstanceLink::rewind_dispatch(BatchIndex accepted_batch) {
 void InstanceLink::send_snapshot(bool is_urgent) {
   StoreContext& store = context_.store;
   set_state(State::kUnknown);
-  if (!is_urgent && store.snapshots.get_offer_count() >= kMaxSnapshotCount) return;
+  const bool is_busy = store.snapshots.get_offer_count() >= kMaxSnapshotCount ||
+                       context_.state.get_tables(function_index_).has_deferred_deltas();
+  if (is_busy && !is_urgent) return;
   Snapshot snapshot;
   context_.state.share_function_pages(function_index_, snapshot);
   const PartitionSummary& checkpoint = context_.state.get_checkpoint();
   epoch_ = context_.allocate_epoch();
   finished_ = processed_ = followed_ = checkpoint.batch;
   set_state(State::kLoading);
+  snapshot_growth_ = context_.state.get_retained_growth();
   snapshot_ = store.snapshots.offer(std::move(snapshot), store.now);
   store.transport.send_message(
       id_, LoadState{make_header(), checkpoint.config_version, snapshot_,
@@ -220,13 +228,16 @@ void InstanceLink::send_snapshot(bool is_urgent) {
 
 void InstanceLink::send_deltas() {
   if (followed_ < context_.state.get_retained_base()) return set_state(State::kUnknown);
-  const BatchIndex last =
-      std::min(context_.state.get_checkpoint().batch, finished_ + kMaxUnconfirmedDeltaCount);
-  while (followed_ < last) {
+  const BatchIndex checkpoint = context_.state.get_checkpoint().batch;
+  const BatchIndex last = std::min(checkpoint, finished_ + kMaxUnconfirmedDeltaCount);
+  const BatchIndex commit_count = checkpoint - std::exchange(paced_checkpoint_, checkpoint);
+  const BatchIndex paced_last = is_active_ ? last : followed_ + 2 * commit_count;
+  for (std::size_t extra_byte_count = 0; followed_ < last && extra_byte_count < kCatchUpBytes;) {
     const RetainedBatch& batch = context_.state.get_retained_batch(++followed_);
     const auto result = decode_from_bytes<FunctionResult>(batch.results[function_index_]);
     context_.store.transport.send_message(
         id_, FollowBatch{make_header(), followed_, batch.end_time, result.deltas});
+    if (followed_ > paced_last) extra_byte_count += batch.results[function_index_].size();
   }
 }
 

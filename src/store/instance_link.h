@@ -66,7 +66,9 @@ class InstanceLink {
   State state_ = State::kUnknown;
   bool is_active_ = false;
   std::uint32_t epoch_;
-  SnapshotHandle snapshot_;  // While it is loading.
+  SnapshotHandle snapshot_;          // While it is loading.
+  double snapshot_growth_ = 0;       // The state's retained growth when the snapshot was taken.
+  BatchIndex paced_checkpoint_ = 0;  // When deltas were last sent.
 
   // Invariant: finished_ <= followed_, and finished_ <= processed_.
   BatchIndex finished_ = 0;    // Reported by the instance.

@@ -15,7 +15,7 @@ class PartitionLeader {
   PartitionLeader(const PartitionLeader&) = delete;
   PartitionLeader& operator=(const PartitionLeader&) = delete;
 
-  const PartitionState& get_state() const { return context_.state; }
+  PartitionState& get_state() const { return context_.state; }
   EdgeServer& get_edge_server() { return edges_; }
   Dispatcher& get_dispatcher() { return *dispatcher_; }
   std::vector<SharedBytes>& get_proposals() { return context_.proposals; }

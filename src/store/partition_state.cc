@@ -175,13 +175,23 @@ void PartitionState::count_drops(std::size_t stage, ActionList actions) {
   }
 }
 
-double PartitionState::get_retained_share() const {
-  return static_cast<double>(retained_byte_count_) / kMaxRetainedBytes;
+bool PartitionState::has_deferred_deltas() const {
+  return std::ranges::any_of(tables_, &ReplicatedTables::has_deferred_deltas);
+}
+
+void PartitionState::apply_deferred_deltas() {
+  for (ReplicatedTables& tables : tables_) tables.apply_deferred_deltas();
+}
+
+double PartitionState::get_retained_growth() const {
+  return static_cast<double>(total_retained_byte_count_) / kMaxRetainedBytes;
 }
 
 void PartitionState::retain_deltas(const CommitEntry& entry) {
   retained_batches_.push_back({checkpoint_.time, entry.results});
-  retained_byte_count_ += count_bytes(retained_batches_.back());
+  const std::size_t byte_count = count_bytes(retained_batches_.back());
+  retained_byte_count_ += byte_count;
+  total_retained_byte_count_ += byte_count;
   while (!retained_batches_.empty() &&
          (get_retained_base() < entry.followed_batch || retained_byte_count_ > kMaxRetainedBytes)) {
     retained_byte_count_ -= count_bytes(retained_batches_.front());

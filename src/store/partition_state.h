@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "runtime/action.h"
-#include "state/delta.h"
+#include "state/replicated_tables.h"
 #include "store/event_log.h"
 #include "store/partition_entries.h"
 #include "store/state_machine.h"
@@ -79,7 +79,8 @@ class PartitionState final : public StateMachine {
 
   // The deltas of the batches after this one, up to the checkpoint, are available.
   BatchIndex get_retained_base() const { return checkpoint_.batch - retained_batches_.size(); }
-  double get_retained_share() const;  // Of the limit on the size of the retained batches.
+  // Returns the size of all batches that were ever retained, as a multiple of the limit.
+  double get_retained_growth() const;
   const RetainedBatch& get_retained_batch(BatchIndex batch) const {
     return retained_batches_[batch - get_retained_base() - 1];
   }
@@ -90,9 +91,11 @@ class PartitionState final : public StateMachine {
   RecoveryEpoch get_recovery_epoch() const { return core_.recovery_epoch; }
   const ShardGenerations& get_shard_generations() const { return core_.shard_generations; }
   const InstanceAssignment& get_assignment() const { return core_.assignment; }
-  const ReplicatedTables& get_tables(std::size_t function_index) const {
-    return tables_[function_index];
-  }
+  ReplicatedTables& get_tables(std::size_t function_index) { return tables_[function_index]; }
+
+  // As in ReplicatedTables. A snapshot applies all deferred deltas at once, so it should wait.
+  bool has_deferred_deltas() const;
+  void apply_deferred_deltas();
 
   // The window size of all batches that were ever stamped, and of those that are gone again.
   std::uint64_t get_stamped_byte_count() const { return core_.stamped_byte_count; }
@@ -143,6 +146,7 @@ class PartitionState final : public StateMachine {
   std::vector<ReplicatedTables> tables_;  // By function.
   std::deque<RetainedBatch> retained_batches_;
   std::size_t retained_byte_count_ = 0;
+  std::uint64_t total_retained_byte_count_ = 0;
   std::deque<SharedBytes*> unloaded_buffers_;  // Of core_, while a snapshot is being loaded.
 };
 

@@ -201,6 +201,8 @@ void Replica::offer_snapshot(const NodeId& to, Term leader_term, const SnapshotM
            !store_.snapshots.is_offered(offer.second.message.snapshot);
   });
   if (!offers_.contains(to)) {
+    // The follower's next rejection asks again.
+    if (partition_leader_ && partition_leader_->get_state().has_deferred_deltas()) return;
     offers_[to] = {
         {group_, generation_, leader_term, metadata,
          store_.snapshots.offer(state_->take_snapshot(/*is_for_replica=*/true), store_.now)},

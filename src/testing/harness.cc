@@ -7,6 +7,7 @@
 #include "runtime/function_executor.h"
 #include "runtime/outcome.h"
 #include "runtime/shard_executor.h"
+#include "state/replicated_tables.h"
 
 namespace chainkeeper {
 namespace {

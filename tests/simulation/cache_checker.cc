@@ -19,7 +19,7 @@ RowsBySlot list_cached_rows(const TableSet& tables) {
   return rows;
 }
 
-RowsBySlot list_stored_rows(const ReplicatedTables& tables) {
+RowsBySlot list_stored_rows(ReplicatedTables& tables) {
   RowsBySlot rows;
   for (std::size_t table = 0; table < tables.get_tables().size(); ++table) {
     const RowStore& store = tables.get_tables()[table];
@@ -36,8 +36,7 @@ bool compare_cache(const HostedReplica& leader, std::size_t function_index,
                    const Process& instance) {
   if (!instance.is_alive()) return false;
   const std::uint16_t partition = leader.report.group.index;
-  const PartitionState& state =
-      leader.process->get_node<StoreNode>().find_leader(partition)->get_state();
+  PartitionState& state = leader.process->get_node<StoreNode>().find_leader(partition)->get_state();
   const BatchIndex checkpoint = state.get_checkpoint().batch;
   const BatchPipeline* cache = instance.get_node<InstanceNode>().find_loaded_pipeline(partition);
   if (cache == nullptr || cache->get_generation() != leader.report.generation ||

@@ -41,8 +41,10 @@ class SnapshotFetcherTest : public testing::Test {
   MonotonicTime now{100s};
 };
 
-TEST_F(SnapshotFetcherTest, PausesOnlyInTheBackgroundOnASlowLink) {
-  EXPECT_EQ(measure_pause(FetchPriority::kBackground, 1ms), 0ms);
+TEST_F(SnapshotFetcherTest, PausesOnlyInTheBackground) {
+  EXPECT_EQ(measure_pause(FetchPriority::kBackground, 1ms), 1ms);
+  EXPECT_EQ(measure_pause(FetchPriority::kBackground, 3ms), 0ms);
+  EXPECT_EQ(measure_pause(FetchPriority::kUrgent, 1ms), 0ms);
   EXPECT_EQ(measure_pause(FetchPriority::kUrgent, 10ms), 0ms);
   EXPECT_EQ(measure_pause(FetchPriority::kBackground, 10ms), 18ms);
   EXPECT_EQ(measure_pause(FetchPriority::kBackground, 90ms), 50ms);

@@ -8,6 +8,7 @@
 #include <gtest/gtest.h>
 
 #include "base/monotonic_time.h"
+#include "state/replicated_tables.h"
 
 namespace chainkeeper {
 namespace {
@@ -167,6 +168,38 @@ TEST(DeltaTest, AChangeHeaderHoldsTheLastSlotAndWordOfEveryRowSize) {
       changes.emplace_back(change.slot, change.word_mask);
     });
     EXPECT_THAT(changes, testing::ElementsAre(std::pair(RowStore::kMaxSlotCount - 1, word_mask)));
+  }
+}
+
+TEST(ReplicatedTablesTest, DefersDeltasAfterASnapshotWithoutChangingAnySnapshot) {
+  std::mt19937_64 random(1);
+  Tables active;
+  ReplicatedTables replica;
+  const auto commit_batches = [&](int batch_count) {
+    for (; batch_count > 0; --batch_count) {
+      for (int count = 0; count < 200; ++count) {
+        const std::uint64_t bits = random();
+        (*active.table.find_or_insert(
+            {static_cast<std::uint8_t>(bits), static_cast<std::uint8_t>(bits >> 8U)}))[0] = bits;
+      }
+      replica.apply_delta(active.take_delta().get_view());
+    }
+  };
+  commit_batches(100);
+  EXPECT_FALSE(replica.has_deferred_deltas());
+
+  std::vector<std::pair<std::vector<SharedBytes>, std::uint64_t>> snapshots;
+  for (int count = 0; count < 4; ++count) {
+    snapshots.emplace_back(replica.get_tables()[0].share_pages(), active.set.compute_digest());
+    commit_batches(4);
+    EXPECT_TRUE(replica.has_deferred_deltas());
+  }
+  commit_batches(20);
+  EXPECT_FALSE(replica.has_deferred_deltas());
+
+  snapshots.emplace_back(replica.get_tables()[0].share_pages(), active.set.compute_digest());
+  for (const auto& [pages, digest] : snapshots) {
+    EXPECT_EQ(load_tables(pages)->set.compute_digest(), digest);
   }
 }
 

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <vector>
+
+#include "state/delta.h"
+
+namespace chainkeeper {
+
+// The tables of one function, as a store replica holds them: rows only.
+//
+// After a snapshot nearly every changed row copies a page, which would stop the node until the
+// whole state is copied. No packet needs these rows, so deltas are deferred to bound the rate of
+// copying.
+class ReplicatedTables {
+ public:
+  // Throws DecodeError if apply_delta would, after the deltas that were validated before it.
+  void validate_delta(ByteView delta) const;
+  void prefetch_delta(ByteView delta) const;
+  void apply_delta(ByteView delta);
+
+  bool has_deferred_deltas() const { return !deferred_deltas_.empty(); }
+  // Does a bounded amount of work. Under load, apply_delta does most of it.
+  void apply_deferred_deltas();
+
+  void append_page(std::size_t table_index, SharedBytes page);
+  // First applies all deferred deltas.
+  std::vector<RowStore>& get_tables();
+  std::size_t count_bytes() const;
+
+ private:
+  void spend_budget(std::size_t byte_count);
+  void write_rows(ByteView delta);
+  RowStore& get_or_create_table(std::size_t table_index, std::size_t row_byte_count);
+
+  std::vector<RowStore> tables_;
+  std::deque<SharedBytes> deferred_deltas_;
+  std::size_t excess_byte_count_ = 0;  // The work beyond the budget so far, in copied bytes.
+  // By table; 0 if unknown. A leader validates deltas before the first one has created the table.
+  mutable std::array<std::uint16_t, kMaxTableCount> validated_row_byte_counts_{};
+  mutable std::array<std::uint32_t, kMaxTableCount> validated_slot_counts_{};
+};
+
+}  // namespace chainkeeper
