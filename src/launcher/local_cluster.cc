@@ -183,8 +183,10 @@ LocalProcess LocalCluster::make_node(ProcessKind kind, const std::string& role,
        format_duration_flag("stall-timeout", timeouts.stall_timeout),
        format_duration_flag("edge-timeout", timeouts.edge_timeout)});
   if (!options_.cpus.empty()) {
-    node.spec.arguments.push_back(
-        fmt::format("--cpu={}", options_.cpus[pinned_count_++ % options_.cpus.size()]));
+    const std::uint32_t cpu = options_.cpus[pinned_count_++ % options_.cpus.size()];
+    node.spec.arguments.push_back(fmt::format("--cpu={}", cpu));
+    // Nodes that share a CPU yield to each other, which need not work between sessions.
+    node.spec.has_own_session = std::ranges::count(options_.cpus, cpu) == 1;
   }
   return node;
 }

@@ -28,6 +28,7 @@ struct ExecArguments {
   int output = -1;
   int log = -1;
   pid_t parent = 0;
+  bool has_own_session = false;
   volatile int error = 0;  // Set by the child, which shares this memory until it execs.
 };
 
@@ -35,7 +36,7 @@ struct ExecArguments {
 [[noreturn]] void exec_child(ExecArguments& exec) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   // The terminal's Ctrl-C then reaches only the parent, which ends the children in order.
-  setpgid(0, 0);
+  exec.has_own_session ? setsid() : setpgid(0, 0);
   const bool is_ready = getppid() == exec.parent && dup2(exec.output, STDOUT_FILENO) >= 0 &&
                         dup2(exec.log, STDERR_FILENO) >= 0;
   if (is_ready) execvp(exec.program, exec.argv.data());
@@ -194,7 +195,8 @@ StartedProcess ProcessGroup::fork_child(const ProcessSpec& spec) {
   StartedProcess started{.output = FileDescriptor(ends[0])};
   const FileDescriptor write_end(ends[1]);
 
-  ExecArguments exec{spec.program.c_str(), {}, write_end.get(), log.get(), getpid()};
+  ExecArguments exec{spec.program.c_str(), {}, write_end.get(), log.get(), getpid(),
+                     spec.has_own_session};
   for (const std::string& text : spec.arguments)
     exec.argv.push_back(const_cast<char*>(text.c_str()));
   exec.argv.push_back(nullptr);

@@ -23,6 +23,9 @@ struct ProcessSpec {
   std::string role;                    // CPU time is summed by role.
   std::string program;                 // Looked up in $PATH unless it has a slash.
   std::vector<std::string> arguments;  // From argv[0].
+  // Linux divides the scheduling weight of a session among its busy CPUs (autogroup). With 31 of
+  // them, a kernel thread keeps a node off its CPU for 128 ms instead of 4.
+  bool has_own_session = false;
 };
 
 struct StartedProcess {
