@@ -19,6 +19,7 @@ constexpr std::size_t kMaxHeldMessageCount = 65'536;
 constexpr Duration kHandshakeTimeout = 5s;
 // Two peers that connect to each other within this time keep both connections.
 constexpr Duration kSimultaneousOpenInterval = 500ms;
+constexpr Duration kMaxOutputDelay = 1ms;
 constexpr Duration kAcceptRetryDelay = 500ms;
 constexpr unsigned long kTimerSlackNanoseconds = 1000;
 
@@ -99,23 +100,34 @@ void SocketTransport::run_once(Node& node, Duration max_wait) {
   wait_time_ += now - wait_start;
   has_unaccounted_input_ = event_count > 0;
   if (event_count > 0) last_input_time_ = now;
+  MonotonicTime flush_time = now;
   for (const epoll_event& event : std::span(events).first(event_count)) {
-    const int descriptor = event.data.fd;
-    if (const auto found = links_.find(descriptor); found != links_.end()) {
-      if ((event.events & EPOLLOUT) != 0) unflushed_descriptors_.push_back(descriptor);
-      if ((event.events & ~EPOLLOUT) != 0) receive_messages(*found->second, node, now);
-    } else if (const auto draining = draining_links_.find(descriptor);
-               draining != draining_links_.end()) {
-      if (draining->second->connection.discard_input()) continue;
-      quarantine_pages(draining->second->connection, now);
-      draining_links_.erase(draining);
-    } else if (descriptor == sockets_.listener.get()) {
-      accept_link(now);
-    } else if (const auto watcher = watchers_.find(descriptor); watcher != watchers_.end()) {
-      watcher->second();
-    } else {
-      receive_datagrams(descriptor, node, now);
+    // A backlog must neither keep the next node idle, nor make this one look dead.
+    if (now = get_monotonic_time(); now - flush_time > kMaxOutputDelay) {
+      flush_time = now;
+      receive_datagrams(sockets_.control_datagrams.get(), node, now);
+      flush();
     }
+    handle_event(event, node, now);
+  }
+}
+
+void SocketTransport::handle_event(const epoll_event& event, Node& node, MonotonicTime now) {
+  const int descriptor = event.data.fd;
+  if (const auto found = links_.find(descriptor); found != links_.end()) {
+    if ((event.events & EPOLLOUT) != 0) unflushed_descriptors_.push_back(descriptor);
+    if ((event.events & ~EPOLLOUT) != 0) receive_messages(*found->second, node, now);
+  } else if (const auto draining = draining_links_.find(descriptor);
+             draining != draining_links_.end()) {
+    if (draining->second->connection.discard_input()) return;
+    quarantine_pages(draining->second->connection, now);
+    draining_links_.erase(draining);
+  } else if (descriptor == sockets_.listener.get()) {
+    accept_link(now);
+  } else if (const auto watcher = watchers_.find(descriptor); watcher != watchers_.end()) {
+    watcher->second();
+  } else {
+    receive_datagrams(descriptor, node, now);
   }
 }
 

@@ -99,6 +99,7 @@ class SocketTransport final : public Transport {
   void close_links_after_pause(MonotonicTime now);
   void close_link(Link& link, bool notifies_node);
   int wait_for_events(std::span<epoll_event> events, MonotonicTime deadline);
+  void handle_event(const epoll_event& event, Node& node, MonotonicTime now);
   void set_interest(int operation, int descriptor, std::uint32_t events);
   void receive_messages(Link& link, Node& node, MonotonicTime now);
   void handle_link_message(Link& link, ByteView message, Node& node, MonotonicTime now);
