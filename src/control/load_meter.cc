@@ -14,12 +14,13 @@ constexpr double kPacketsPerOperation = 0.25;
 void LoadMeter::measure_load(const ClusterView& view, const std::vector<NodeId>& nodes,
                              const std::vector<std::uint32_t>& bins, bool is_converged,
                              MonotonicTime now) {
-  if (nodes != nodes_ || bins != bins_) {
+  // After a failover, the utilization of a node is not that of its items in `bins`.
+  if (nodes != nodes_ || bins != bins_ || (!is_converged && now >= window_end_)) {
     *this = {};
     nodes_ = nodes;
     bins_ = bins;
   }
-  if (sample_ ? now < window_end_ : !is_converged) return;
+  if (!is_converged || now < window_end_) return;
   std::optional<Sample> end = take_sample(view);
   if (!end) return;  // The window continues until the election has ended.
   window_end_ = now + kLoadWindow;

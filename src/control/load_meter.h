@@ -14,7 +14,7 @@ namespace chainkeeper {
 class LoadMeter {
  public:
   // `bins` has an index into `nodes` for each of the first groups of `view`. A change of either
-  // discards the windows, and the next one starts once `is_converged`.
+  // discards the windows, and so does the end of a window unless `is_converged`.
   void measure_load(const ClusterView& view, const std::vector<NodeId>& nodes,
                     const std::vector<std::uint32_t>& bins, bool is_converged, MonotonicTime now);
 

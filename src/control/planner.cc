@@ -53,13 +53,14 @@ std::map<std::uint16_t, NodeId> get_valid_pins(const PinnedPartitions& pins,
   return is_valid ? pins.active_instances : std::map<std::uint16_t, NodeId>{};
 }
 
-// Returns the counts of the candidates, or no weights if those are even.
+// Returns the counts of the candidates, or no weights if those are even. A count of 0 is more
+// likely the result of a failover than of balancing, and must not become permanent.
 NodeWeights convert_to_weights(const ClusterView& view, NodeWeights counts) {
   std::erase_if(counts, [&](const auto& entry) { return !view.is_candidate(entry.first); });
   if (counts.empty()) return {};
   const auto [least, most] =
       std::ranges::minmax_element(counts, {}, &NodeWeights::value_type::second);
-  return most->second - least->second > 1 ? counts : NodeWeights{};
+  return least->second > 0 && most->second - least->second > 1 ? counts : NodeWeights{};
 }
 
 }  // namespace

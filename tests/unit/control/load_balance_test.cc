@@ -270,6 +270,18 @@ TEST_F(BalancedClusterTest, RelievesSlowMachinesUntilTheClusterIsIdle) {
   EXPECT_THAT(measure_slow_machines(), testing::Pair(testing::Ge(2), 6));
 }
 
+TEST_F(BalancedClusterTest, ANewControllerDoesNotKeepTheCountsOfAFailover) {
+  start_traffic(1);
+  set_packet_costs(1ms);
+  cluster.set_paused(first_leader, true);
+  cluster.run_for(400ms);
+  ASSERT_NE(cluster.fetch_status().groups[0].leader, first_leader);
+  cluster.set_paused(first_leader, false);
+  cluster.replace_controller();
+  cluster.run_for(3s);
+  EXPECT_EQ(measure_rates().leaders[first_leader], 3);
+}
+
 TEST_F(BalancedClusterTest, KeepsEvenCountsIfBalancingIsOff) {
   cluster.replace_controller({.balances_load = false});
   start_slow_machines();
