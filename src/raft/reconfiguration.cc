@@ -36,10 +36,16 @@ std::vector<NodeId> Raft::get_caught_up_voters() const {
 bool Raft::is_caught_up(const NodeId& id) const {
   if (id == self_) return true;
   const Follower* follower = find_follower(id);
-  return follower != nullptr && follower->is_alive && !follower->needs_snapshot &&
-         follower->match_index >= log_.get_compacted_index() &&
-         log_.get_end_offset(follower->match_index) + options_.max_in_flight_byte_count >=
-             log_.get_end_offset(commit_index_);
+  if (follower == nullptr || !follower->is_alive || follower->needs_snapshot ||
+      follower->match_index < log_.get_compacted_index()) {
+    return false;
+  }
+  // A deferred follower lags most when the leader is overloaded, and a transfer is needed most.
+  const LogIndex due_index = follower->is_deferred
+                                 ? std::max(leadership_->deferred_index, follower->match_index)
+                                 : commit_index_;
+  return log_.get_end_offset(follower->match_index) + options_.max_in_flight_byte_count >=
+         log_.get_end_offset(due_index);
 }
 
 void Raft::append_membership(const Membership& membership) {

@@ -253,6 +253,8 @@ void Replica::update_role() {
     ++store_.counters.leader_failover_count;
     spdlog::info("leading {} in term {}, after {} failed", store_.layout.format_group(group_),
                  leading_term_, to_string(previous_leader_));
+  } else if (!previous_leader_.is_empty()) {
+    spdlog::info("leading {} in term {}", store_.layout.format_group(group_), leading_term_);
   }
   previous_leader_ = {};
   if (store_.layout.clock_mode == ClockMode::kLive && !clock_.is_set()) {

@@ -83,6 +83,17 @@ TEST_F(RaftDeferralTest, NextLeaderGivesTheDeferredFollowerEveryCommittedEntry) 
   EXPECT_EQ(cluster.get_replica(2).restore_count, 0);
 }
 
+TEST_F(RaftDeferralTest, DeferredFollowerCountsAsCaughtUpAtTheSizeLimit) {
+  for (int count = 0; count < 30; ++count) {
+    cluster.propose_values(0, 1, 8000);
+    cluster.run_for(1ms);
+    EXPECT_EQ(cluster.get_raft(0).get_caught_up_voters().size(), 3);
+  }
+  cluster.propose_values(0, 1, 60'000);
+  ASSERT_TRUE(wait_for_values(0, 31, 1ms));
+  EXPECT_EQ(cluster.get_raft(0).get_caught_up_voters().size(), 3);
+}
+
 TEST_F(RaftDeferralTest, TransfersLeadershipToTheDeferredFollowerWhichThenDefersAnother) {
   stream_values(0, 23);
   cluster.get_raft(0).transfer_leadership(RaftCluster::get_id(2), cluster.now);
