@@ -48,36 +48,6 @@ std::map<std::string, std::vector<Duration>> subtract_busy_times(
   return busy_times;
 }
 
-GeneratorOptions colocate(LocalCluster& cluster, const ClusterAccess& access,
-                          GeneratorOptions options) {
-  if (!getenv("CO")) return options;
-  auto procs = cluster.list_processes();
-  auto pin = [&](pid_t pid, int cpu) {
-    cpu_set_t m{};
-    CPU_SET(cpu, &m);
-    sched_setaffinity(pid, sizeof m, &m);
-  };
-  std::map<int, int> pc;
-  int hi = 31, lo = 2;
-  for (auto& r : cluster.collect_reports()) {
-    if (r.role != NodeRole::kStore) continue;
-    int cpu = std::ranges::any_of(r.replicas, [](auto& x) { return !!x.partition; }) ? hi-- : lo++;
-    for (auto& p : procs)
-      if (p.spec.name == r.name) pin(p.pid, cpu);
-    for (auto& rep : r.replicas)
-      if (rep.partition) {
-        pc[rep.group.index] = cpu;
-        for (auto& s : rep.partition->stages)
-          for (auto& p : procs)
-            if (p.id == s.active_instance) pin(p.pid, cpu);
-      } else if (rep.is_leader)
-        fmt::print(stderr, "shard {} on cpu {}\n", rep.group.function_index, cpu);
-  }
-  options.cpus.clear();
-  for (auto p : order_by_leader(access)) options.cpus.push_back(pc[p]);
-  return options;
-}
-
 // A cluster and its load.
 class Session {
  public:
@@ -86,8 +56,7 @@ class Session {
         options_(options),
         cluster_(std::in_place, chain, options.cluster),
         access_(cluster_->get_access()),
-        generator_(model, access_, colocate(*cluster_, access_, options.generator),
-                   [this] { check_processes(); }) {}
+        generator_(model, access_, options.generator, [this] { check_processes(); }) {}
 
   void measure(Report& report) {
     generator_.open_flows();

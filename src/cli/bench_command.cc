@@ -171,15 +171,6 @@ int run_bench(const BenchFlags& flags, const FunctionRegistry& registry) {
   const LoadedChain chain = load_bench_chain(flags, traffic, options.core_count, registry);
   assign_cpus(flags, chain, options);
   if (!options.service_cpus.empty()) plan_heaps(chain.config.cluster, traffic.flow_count, options);
-  if (getenv("CO")) {
-    options.service_cpus = {0, 1};
-    plan_heaps(chain.config.cluster, traffic.flow_count, options);
-    options.cluster.instance_prefault_mebibytes = 64;
-    options.cluster.store_prefault_mebibytes = 320;
-    options.generator.prefault_byte_count = 1 << 30;
-    options.cluster.busy_poll_duration = 2ms;
-    options.generator.sender.busy_poll_duration = strchr(getenv("CO"), 'g') ? 2ms : 0ms;
-  }
   if (!flags.faults_path.empty()) {
     if (flags.runs_in_process) throw InputError("--faults needs a cluster; omit --in-process");
     options.faults = load_fault_schedule(flags.faults_path, chain.config);

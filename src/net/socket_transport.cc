@@ -244,8 +244,6 @@ void SocketTransport::close_links_after_pause(MonotonicTime now) {
 }
 
 int SocketTransport::wait_for_events(std::span<epoll_event> events, MonotonicTime deadline) {
-  static const bool co = getenv("CO");
-  if (co) busy_poll_duration_ = sched_getcpu() >= 2 && sched_getcpu() <= 4 ? 2ms : 0ms;
   while (true) {
     const MonotonicTime now = get_monotonic_time();
     const bool is_polling = now < std::min(deadline, last_input_time_ + busy_poll_duration_);
