@@ -1,7 +1,6 @@
 // The boundary between protocol code and I/O. Real sockets and the simulator both implement it.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 #include "base/codec.h"
@@ -120,7 +119,7 @@ bool dispatch(ByteView bytes, const Handlers&... handlers) {
 // small field must not keep a large message alive.
 inline ByteReader make_message_reader(const Transport& transport, ByteView message) {
   constexpr std::size_t kMinSliceBytes = std::size_t{16} << 10U;
-  return {message, transport.get_input_owner(), std::max(kMinSliceBytes, message.size() / 4)};
+  return {message, transport.get_input_owner(), kMinSliceBytes};
 }
 
 }  // namespace chainkeeper

@@ -3,6 +3,7 @@
 // shortened them. A late follower ends the deferral until it has caught up.
 #include <algorithm>
 
+#include "base/smoothed_delay.h"
 #include "raft/raft.h"
 
 namespace chainkeeper {
@@ -17,9 +18,8 @@ constexpr int kDeferralFactor = 16;
 void Raft::note_round_trip(Follower& follower, MonotonicTime now) {
   if (!follower.sample || follower.match_index < follower.sample->index) return;
   const Duration elapsed = now - follower.sample->time;
-  const Duration previous = follower.round_trip_time.value_or(elapsed);
-  // A pause is one long sample, which says nothing about the next round trip.
-  follower.round_trip_time = previous + (std::min(elapsed, 2 * previous + 1ms) - previous) / 8;
+  follower.round_trip_time =
+      smooth_delay(follower.round_trip_time.value_or(elapsed), elapsed, /*weight=*/8);
   follower.sample.reset();
   if (follower.match_index < follower.sent_index) {
     follower.sample = {follower.sent_index, follower.last_send_time};

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "base/monotonic_time.h"
+#include "base/smoothed_delay.h"
 
 namespace chainkeeper {
 
@@ -26,9 +26,7 @@ class BatchPacer {
 
   void note_checkpoint(std::uint64_t next_sequence, MonotonicTime now) {
     if (!sample_ || next_sequence < sample_->end_sequence) return;
-    // A failover is one long sample, which says nothing about the load.
-    const Duration latency = std::min({now - sample_->time, 2 * latency_ + 1ms, kMaxLatency});
-    latency_ += (latency - latency_) / 4;
+    latency_ = smooth_delay(latency_, std::min(now - sample_->time, kMaxLatency), /*weight=*/4);
     sample_.reset();
   }
 

@@ -120,6 +120,9 @@ void Replica::handle_disconnect(const NodeId& peer) {
 }
 
 MonotonicTime Replica::poll() {
+  std::erase_if(offers_, [&](const auto& offer) {
+    return !store_.snapshots.is_offered(offer.second.message.snapshot);
+  });
   MonotonicTime deadline = raft_.poll(store_.now);
   const LogIndex last_index = raft_.get_last_index();
   update_role();
@@ -196,10 +199,8 @@ std::optional<EntryReplacement> Replica::apply_entry(LogIndex index, const Share
 }
 
 void Replica::offer_snapshot(const NodeId& to, Term leader_term, const SnapshotMetadata& metadata) {
-  std::erase_if(offers_, [&](const auto& offer) {
-    return offer.second.message.leader_term != leader_term ||
-           !store_.snapshots.is_offered(offer.second.message.snapshot);
-  });
+  std::erase_if(offers_,
+                [&](const auto& offer) { return offer.second.message.leader_term != leader_term; });
   if (!offers_.contains(to)) {
     // The follower's next rejection asks again.
     if (partition_leader_ && partition_leader_->get_state().has_deferred_deltas()) return;
