@@ -3,7 +3,6 @@
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
-#include <fcntl.h>
 #include <algorithm>
 #include <array>
 
@@ -129,18 +128,6 @@ void DatagramPort::send_segments(const SocketAddress& to, std::span<const ByteVi
   }
   const bool is_bulk = datagrams[0][0] >= kFirstBulkDatagramType;
   const int descriptor = (is_bulk ? sockets_.bulk_datagrams : sockets_.control_datagrams).get();
-  static const bool lends = getenv("SPLICE");
-  if (lends && datagrams.size() == 1 && datagrams[0].size() > 32768 && datagrams[0][0] == 128) {
-    static thread_local int fds[2] = {-1, -1};
-    if (fds[0] < 0) pipe2(fds, O_NONBLOCK);
-    const ByteView body = datagrams[0].last(std::min<std::size_t>(datagrams[0].size() - 64, 57344));
-    sendto(descriptor, datagrams[0].data(), datagrams[0].size() - body.size(), MSG_MORE,
-           reinterpret_cast<sockaddr*>(&address), sizeof(address));
-    const iovec vector = to_iovec(body);
-    splice(fds[0], nullptr, descriptor, nullptr, vmsplice(fds[1], &vector, 1, 0), SPLICE_F_MORE);
-    ::send(descriptor, trailers[0].data(), get_trailer_byte_count(), 0);
-    return;
-  }
   // Segmentation is refused on a device without checksum offload, and after the path MTU has
   // shrunk.
   if (sendmsg(descriptor, &header, 0) < 0 && errno != EAGAIN && datagrams.size() > 1) {

@@ -253,10 +253,6 @@ int SocketTransport::wait_for_events(std::span<epoll_event> events, MonotonicTim
     const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
     if (count < 0 && errno == EINTR) return 0;
     if (check_system_call(count, "epoll_pwait2") > 0 || !is_polling) return count;
-    static const bool pause = getenv("PAUSE");
-    static thread_local int idle;
-    if (pause && ++idle && sched_getcpu() > 6)
-      for (int i = 0; i < 200; ++i) __builtin_ia32_pause();
     sched_yield();  // Several polling processes may share a CPU.
   }
 }

@@ -1,6 +1,5 @@
 #include "store/stamper.h"
 
-#include <emmintrin.h>
 #include <algorithm>
 
 namespace chainkeeper {
@@ -144,21 +143,6 @@ void Stamper::close_batch() {
   context_.store.counters.processed_record_count += open_header_.sequence_count;
   last_batch_time_ = context_.store.now;
   if (open_header_.sequence_count > 0) pacer_.note_batch(next_sequence_, last_batch_time_);
-  static const bool streams = getenv("NT");
-  if (streams) {
-    const SharedBytes block = SharedBytes::allocate(open_entry_.size() + 64);
-    SharedBytes copy = block.slice(block.get_view().subspan(
-        -reinterpret_cast<std::uintptr_t>(block.data()) % 64, open_entry_.size()));
-    auto* output = reinterpret_cast<__m128i*>(copy.get_mutable_data());
-    auto* input = reinterpret_cast<const __m128i*>(open_entry_.data());
-    const std::size_t count = copy.size() / 16;
-    for (std::size_t index = 0; index < count; ++index)
-      _mm_stream_si128(output + index, input[index]);
-    std::memcpy(output + count, input + count, copy.size() % 16);
-    _mm_sfence();
-    open_entry_.clear();
-    return context_.proposals.push_back(std::move(copy));
-  }
   // An entry must not hold much more memory than it counts for in the window.
   const bool is_sparse = open_entry_.size() * 4 < open_entry_.capacity();
   previous_entry_byte_count_ = open_entry_.size();
