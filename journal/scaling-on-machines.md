@@ -186,3 +186,55 @@ The 300 ms after a death is not established on these machines. Deaths gave 180 t
 to 327 ms, while seconds with no fault reached 314 and 388 ms. The first fault run had no spare by
 mistake, because three spares in three domains formed a ninth set. Its two survivors of a death carried
 11 partitions, and reached 547 ms. Fewer than 4 copies at a time in a repair was not tried.
+
+## Faults again, after the pacing of snapshots
+
+The guess was that pacing snapshots, copy-on-write and catch-up (edd237f), and heartbeats during long
+iterations (1849ecc), would bring deaths and repairs under 300 ms. Build abb017c does not show that.
+docs/scaling.md has the table. These were all the runs; the last two cost 18.4 core-hours.
+
+| Run | Result |
+| --- | --- |
+| The scripts on loopback: 100,000 flows, 20,000 packets/s for 6 s, raised timeouts, no fault | Verified |
+| 140,000 packets/s for 300 s, 11 faults | Verified, 52.9 M packets. Store deaths 321 to 482 ms, instance deaths 235 to 307, their repairs 222 to 427 |
+| 70,000 packets/s for 110 s, 6 deaths, then a search | Verified, 39.3 M packets. Store deaths 262 to 354 ms, instance deaths 176 to 323, their repairs 176 to 286 |
+
+The search held at 256,000, 320,000 and 339,200 packets/s, and failed at 359,552, 381,126 and 400,000
+with a p99 of 1.2 to 1.8 s and no loss.
+
+The figures that these replace:
+
+| Earlier run | Store deaths | Instance deaths | Repairs | Others |
+| --- | --- | --- | --- | --- |
+| One core, 140,000 packets/s | 248 to 392 ms | 180 to 296 ms | 200 to 327 ms; 408 and 547 with no spare | |
+| Two cores, one partition per store node, 200,000 packets/s, median 31 ms | 122 to 172 ms | 107 and 167 ms | Up to 347 ms | Pauses 157 and 160 ms, one-way cut 202, domain 275, loss 465 |
+
+So store deaths are longer than before, and the highest rate is 16 to 20% lower. The machines were
+different and the old build did not run on them, so a regression is neither shown nor excluded. The
+547 ms had no spare, and that case was not repeated. Each machine now also ran a probe that woke every
+25 ms to record stalls, and `status` ran once a second; their cost was not measured.
+
+Halving the rate did little: the median store machine went from 78% to 74% busy, and the median
+fault-free second's longest latency from 194 to 179 ms. That agrees with a cost per tunnelled message.
+The median store machine also retransmitted 8 to 16 TCP segments a second with no injected loss.
+
+What the logs show for the delays over 300 ms; no remedy was tried:
+
+- **One follower wins everything.** In 7 of 8 faults of a single store node, one follower won all 3 to
+  6 groups, and so led about twice its share on a machine with little idle CPU. The 482 ms was one of
+  these. The likely cause is that `decide_pre_vote` favours the same member in every group of a set,
+  by its log or its rank. New leaders were logged 130 to 280 ms after a death was requested, which
+  includes the request's delivery and clock offsets. The rest of the delay is not divided between
+  discovery, resending and backlog, because no log line marks them.
+- **The shards share a set.** The NAT's, the scan detector's and the rate limiter's were all on the
+  first set, in both runs. During its repair the machine that led the rate limiter's shard was 94%
+  busy at 140,000 packets/s, with 28% steal time, and up to 30 partitions exceeded 250 ms in one
+  second, though the set holds 9. The spare's machine was 42% busy.
+- **Leadership returns at once after a stall.** Stalls of 107, 84 and 92 ms each moved a machine's
+  leaderships, which came back 30 to 290 ms later. Those seconds had 332, 265 and 435 ms.
+- **A domain's return** gave 449 ms, with 64 partitions over 250 ms, in the second of the heal. That
+  is 2 to 3 s before leaderships moved, so catch-up is the suspect. The cut itself caused 24
+  elections and 136 instance switches, counting both sides, within 0.22 s.
+
+The schedule had a mistake: the first store repair took 17 and 19 s, so the first instance's power loss
+fell inside it in both runs. Those are the only instance deaths over 300 ms.
