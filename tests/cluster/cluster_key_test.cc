@@ -42,6 +42,12 @@ class RecordingTransport final : public Transport {
   std::vector<std::pair<SocketAddress, PacketBytes>> datagrams_;
 };
 
+// `load_percent` is measured, so it can change without a command.
+Json get_functions_without_load(Json status) {
+  for (Json& function : status["functions"]) function.erase("load_percent");
+  return status["functions"];
+}
+
 class KeyedClusterTest : public RunFixture {
  protected:
   void SetUp() override {
@@ -137,7 +143,7 @@ TEST_F(KeyedClusterTest, CommandsWithoutTheKeyFailAndChangeNothing) {
 
   const Json status = get_status();
   EXPECT_EQ(status["config_version"], initial_status["config_version"]);
-  EXPECT_EQ(status["functions"], initial_status["functions"]);
+  EXPECT_EQ(get_functions_without_load(status), get_functions_without_load(initial_status));
   for (const Json& node : status["nodes"]) EXPECT_EQ(node["state"], "in_use") << node;
   const ClusterAccess access = get_access();
   SocketTransport transport(kAnyLoopbackPort);
