@@ -67,6 +67,10 @@ class ProductTest(unittest.TestCase):
                             if not name.startswith("CHAINKEEPER_")}
         self.environment["CHAINKEEPER_CLUSTER_DIR"] = str(self.cluster_directory)
 
+    def add_sanitizer_option(self, option: str) -> None:
+        """Has no effect on a program without AddressSanitizer."""
+        self.environment["ASAN_OPTIONS"] = f"{self.environment.get('ASAN_OPTIONS', '')}:{option}"
+
     def write_input(self, chain: Chain, frames: Iterable[Frame]) -> None:
         self.chain = chain
         self.config_path = chain.write_config(self.directory)

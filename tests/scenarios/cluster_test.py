@@ -53,6 +53,8 @@ class LiveClusterTest(ClusterTest):
                                 LD_LIBRARY_PATH=str(self.directory), FAKETIME_NO_CACHE="1",
                                 FAKETIME_TIMESTAMP_FILE=str(offset_path),
                                 FAKETIME_DONT_FAKE_MONOTONIC="1")
+        # AddressSanitizer's allocator would read the clock, and so start libfaketime within malloc.
+        self.add_sanitizer_option("allocator_release_to_os_interval_ms=-1")
         start_seconds = time.time()
         self.start_cluster(Chain(has_live_clock=True),
                            generate_mixed_traffic(SEED, 50_000, uses_timers=False))

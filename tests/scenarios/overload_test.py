@@ -28,6 +28,8 @@ def count_refused_packets(status: Json) -> int:
 
 class OverloadTest(ClusterTest):
     def test_full_windows_bound_memory_until_the_chain_recovers(self) -> None:
+        # The quarantine of freed blocks, 256 MiB by default, would count as resident growth.
+        self.add_sanitizer_option("quarantine_size_mb=1")
         # A paused function is an overload on any machine: 140 MB wait for 8 windows of 1 MiB.
         chain = Chain(partition_count=8, instance_count=1, window="1MiB", has_live_clock=True)
         self.start_cluster(chain, make_frames(generate_uploads(100_000), 1000))
