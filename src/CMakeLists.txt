@@ -4,6 +4,9 @@ chainkeeper_add_module(api api fmt::fmt nlohmann_json::nlohmann_json)
 target_include_directories(chainkeeper_api PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
   $<INSTALL_INTERFACE:include>)
 target_compile_features(chainkeeper_api INTERFACE $<INSTALL_INTERFACE:cxx_std_20>)
+if(CHAINKEEPER_SANITIZE)
+  target_link_options(chainkeeper_api INTERFACE -fsanitize=address,undefined)  # For the SDK's users.
+endif()
 
 # The built-in functions have no include path to src/, so they can use only the public API.
 chainkeeper_add_module(nat functions/nat chainkeeper_api)
