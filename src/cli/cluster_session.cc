@@ -9,8 +9,8 @@ constexpr Duration kMaxWait = 10ms;
 
 }  // namespace
 
-ClusterSession::ClusterSession(const EtcdEndpoints& etcd)
-    : cluster(find_cluster(etcd)),
+ClusterSession::ClusterSession(RunningCluster running_cluster)
+    : cluster(std::move(running_cluster)),
       transport(find_source_address(cluster.access.store_addresses.at(0))),
       client(transport, cluster.access) {}
 

@@ -9,7 +9,8 @@ namespace chainkeeper {
 
 // A client of a running cluster's store nodes. It needs etcd to start, but no controller.
 struct ClusterSession {
-  explicit ClusterSession(const EtcdEndpoints& etcd);
+  explicit ClusterSession(const EtcdEndpoints& etcd) : ClusterSession(find_cluster(etcd)) {}
+  explicit ClusterSession(RunningCluster running_cluster);
 
   // Runs the client until `is_done`. Throws std::runtime_error after `timeout`; `goal` completes
   // "timed out before".

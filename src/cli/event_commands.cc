@@ -1,5 +1,6 @@
 // `collector` writes events to disk, and `events` searches them.
 #include <future>
+#include <thread>
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
@@ -19,6 +20,7 @@ namespace {
 // Each commit costs three disk flushes, however many events it has.
 constexpr Duration kCommitInterval = 100ms;
 constexpr int kCommitsPerLookup = 10;
+constexpr Duration kStartRetryInterval = 500ms;
 
 struct EventOptions {
   ClusterOptions cluster;
@@ -34,6 +36,23 @@ struct EventOptions {
 std::filesystem::path get_events_directory(const EventOptions& options) {
   return options.directory.empty() ? get_cluster_directory(options.cluster).get_events_directory()
                                    : options.directory;
+}
+
+// Retries until etcd answers and holds a cluster. Throws InputError, as for a wrong key.
+RunningCluster wait_for_cluster(const EtcdEndpoints& etcd) {
+  std::string logged_cause;
+  while (true) {
+    try {
+      return find_cluster(etcd);
+    } catch (const InputError&) {
+      throw;
+    } catch (const std::runtime_error& error) {
+      if (std::exchange(logged_cause, error.what()) != error.what()) {
+        spdlog::warn("cannot find the cluster, and keeps trying: {}", logged_cause);
+      }
+    }
+    std::this_thread::sleep_for(kStartRetryInterval);
+  }
 }
 
 // Learns of new store nodes. Collection continues while etcd is down.
@@ -60,7 +79,7 @@ void add_collector_metrics(std::uint64_t event_count, std::uint64_t missed_count
 int run_collector(const EventOptions& options) {
   const auto metrics = start_monitoring(options.monitoring, "collector");
   const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
-  ClusterSession session(etcd);
+  ClusterSession session(wait_for_cluster(etcd));
   EventArchive archive(get_events_directory(options), session.cluster.access.layout.cluster_id,
                        std::chrono::system_clock::now(),
                        session.cluster.access.layout.restored_cluster_id);
