@@ -45,6 +45,8 @@ def read_pids(directory: Path) -> dict[str, int]:
 class ProductTest(unittest.TestCase):
     """Has a directory with one chain, one input capture and one output."""
 
+    program = PROGRAM
+
     def run(self, result: unittest.TestResult | None = None) -> unittest.TestResult | None:
         result = result or self.defaultTestResult()
         self.directory = Path(tempfile.mkdtemp(prefix="chainkeeper-check-"))
@@ -77,16 +79,19 @@ class ProductTest(unittest.TestCase):
         write_capture(self.input_path, frames)
 
     def run_command(self, *arguments: Argument, expected_status: int | None = 0) -> str:
-        process = subprocess.run([PROGRAM, *map(str, arguments)], env=self.environment, text=True,
-                                 capture_output=True, check=False)
+        process = subprocess.run([self.program, *map(str, arguments)], env=self.environment,
+                                 text=True, capture_output=True, check=False)
         if expected_status is not None:
             self.assertEqual(process.returncode, expected_status,
                              f"{arguments}:\n{process.stdout}{process.stderr}")
         return process.stdout
 
     def start_command(self, log_name: str, *arguments: Argument) -> subprocess.Popen[bytes]:
+        return self.start_process(log_name, self.program, *arguments)
+
+    def start_process(self, log_name: str, *arguments: Argument) -> subprocess.Popen[bytes]:
         with (self.directory / f"{log_name}.log").open("wb") as log:
-            process = subprocess.Popen([PROGRAM, *map(str, arguments)], env=self.environment,
+            process = subprocess.Popen(list(map(str, arguments)), env=self.environment,
                                        stdout=log, stderr=log)
         self.addCleanup(process.wait)
         self.addCleanup(process.kill)

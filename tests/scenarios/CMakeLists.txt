@@ -1,1 +1,4 @@
 chainkeeper_add_python_tests()
+
+add_executable(chainkeeper_defective defective_program.cc)
+target_link_libraries(chainkeeper_defective PRIVATE chainkeeper_program)

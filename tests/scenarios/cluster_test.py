@@ -14,16 +14,9 @@ from ..blackbox.fixture import SEED, ClusterTest, wait_until
 from ..blackbox.packets import NANOSECONDS_PER_SECOND
 from ..blackbox.record import Json
 from ..blackbox.traffic import generate_mixed_traffic
+from .deployment import is_redundant_without, list_groups
 
 LIBRARY_DIRECTORY = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}"
-
-
-def list_groups(status: Json) -> list[Json]:
-    return [*status.get("partitions", []), *status.get("shards", [])]
-
-
-def is_redundant_without(status: Json, name: str) -> bool:
-    return status["redundant"] and all(name not in group["voters"] for group in list_groups(status))
 
 
 class LiveClusterTest(ClusterTest):

@@ -1,13 +1,13 @@
 """Runs a cluster on an etcd that requires TLS and a client certificate."""
 
-import socket
 import subprocess
 
 from ..blackbox.chain import Chain
-from ..blackbox.fixture import PROGRAM, ProductTest
+from ..blackbox.fixture import PROGRAM
+from .deployment import DeploymentTest
 
 
-class EtcdTlsTest(ProductTest):
+class EtcdTlsTest(DeploymentTest):
     def create_certificate(self, name: str, issuer: str | None = None) -> None:
         """Creates a certificate authority, or with `issuer` a certificate for localhost."""
         issuer_flags = ["-CA", f"{issuer}.pem", "-CAkey", f"{issuer}.key",
@@ -15,28 +15,6 @@ class EtcdTlsTest(ProductTest):
         subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-noenc", "-subj",
                         f"/O={name}", "-keyout", f"{name}.key", "-out", f"{name}.pem",
                         *issuer_flags], cwd=self.directory, check=True, capture_output=True)
-
-    def reserve_port(self) -> int:
-        reservation = self.enterContext(socket.socket())
-        reservation.bind(("127.0.0.1", 0))
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        return int(reservation.getsockname()[1])
-
-    def start_etcd(self) -> int:
-        port = self.reserve_port()
-        client_url = f"https://127.0.0.1:{port}"
-        peer_url = f"http://127.0.0.1:{self.reserve_port()}"
-        with (self.directory / "etcd.log").open("wb") as log:
-            process = subprocess.Popen(
-                ["etcd", f"--listen-client-urls={client_url}",
-                 f"--advertise-client-urls={client_url}", f"--listen-peer-urls={peer_url}",
-                 f"--initial-advertise-peer-urls={peer_url}",
-                 f"--initial-cluster=default={peer_url}", "--unsafe-no-fsync",
-                 "--cert-file=server.pem", "--key-file=server.key", "--client-cert-auth",
-                 "--trusted-ca-file=ca.pem"], cwd=self.directory, stdout=log, stderr=log)
-        self.addCleanup(process.wait)
-        self.addCleanup(process.kill)
-        return port
 
     def expect_refusal(self, cause: str, *flags: str) -> None:
         result = subprocess.run([PROGRAM, "block", "192.0.2.1", *flags], env=self.environment,
@@ -48,17 +26,16 @@ class EtcdTlsTest(ProductTest):
         for name, issuer in (("ca", None), ("server", "ca"), ("client", "ca"),
                              ("other-ca", None), ("other", "other-ca")):
             self.create_certificate(name, issuer)
-        port = self.start_etcd()
+        port = self.reserve_port()
+        self.start_etcd([f"https://127.0.0.1:{port}"], f"--cert-file={self.directory}/server.pem",
+                        f"--key-file={self.directory}/server.key", "--client-cert-auth",
+                        f"--trusted-ca-file={self.directory}/ca.pem")
         self.environment.update(CHAINKEEPER_ETCD=f"https://localhost:{port}",
                                 CHAINKEEPER_ETCD_CA_FILE=str(self.directory / "ca.pem"),
                                 CHAINKEEPER_ETCD_CERT_FILE=str(self.directory / "client.pem"),
                                 CHAINKEEPER_ETCD_KEY_FILE=str(self.directory / "client.key"))
         self.write_input(Chain(("scan_detector",), 2, instance_count=2), [])
-        for index, role in enumerate(["store"] * 3 + ["instance"] * 2):
-            self.start_command(f"{role}-{index}", role, f"--failure-domain={index}")
-        self.start_command("controller", "controller")
-        self.wait_for_status(lambda status: len(status["nodes"]) == 5, "all nodes registered")
-        self.run_command("init", "--config", self.config_path)
+        self.initialize_cluster(self.config_path, 2)
         self.run_command("block", "192.0.2.1")
 
         self.expect_refusal("not from the authority", "--etcd-ca-file=other-ca.pem")

@@ -1,0 +1,89 @@
+"""A gateway loses only the packets that it holds when it crashes, and counts those it drops."""
+
+import json
+import time
+from signal import SIGCONT
+
+from ..blackbox.chain import Chain
+from ..blackbox.fixture import wait_until
+from ..blackbox.packets import UDP, Packet
+from ..blackbox.record import Json, parse_json_lines
+from .deployment import DeploymentTest
+
+
+def make_packet(source_port: int, payload: bytes) -> Packet:
+    return Packet(UDP, ("100.64.0.1", source_port), ("192.0.2.1", 4000), payload=payload)
+
+
+class GatewayTest(DeploymentTest):
+    def setUp(self) -> None:
+        super().setUp()
+        chain = Chain(("nat", "rate_limiter"), partition_count=1, instance_count=1, window="1MiB")
+        self.start_etcd(self.reserve_etcd_urls())
+        self.initialize_cluster(chain.write_config(self.directory), 2, "--edge-timeout=5s")
+        self.start_gateway()
+
+    def read_counters(self) -> Json:
+        complete_lines = (self.directory / "gateway.log").read_text().split("\n")[:-1]
+        reports = [line for line in complete_lines if "gateway_drops" in line]
+        return dict(json.loads(reports[-1]))
+
+    def read_stored_packet_count(self) -> int:
+        rows = parse_json_lines(self.run_command(
+            "state", "--function=rate_limiter", "--table=subscribers", "--json"))
+        return sum(row["value"]["passed_packets"] for row in rows)
+
+    def test_crash_loses_only_the_packets_in_flight(self) -> None:
+        ports = range(5000, 5020)
+        translated_packets = [self.forward_packet(make_packet(port, b"")) for port in ports]
+        self.pause_processes("instance:0")
+        for port in ports:
+            self.send_packet(make_packet(port, b"in flight"))
+        self.wait_for_status(
+            lambda status: status["partitions"][0].get("packets") == 2 * len(ports),
+            "the packets in flight were stamped")
+        self.gateway.kill()
+        self.gateway.wait()
+        self.send_signal(SIGCONT, "instance:0")
+
+        self.start_gateway()
+        self.assertEqual([self.forward_packet(make_packet(port, b"")) for port in ports],
+                         translated_packets)
+        self.assertEqual(self.read_stored_packet_count(), 3 * len(ports))
+        self.wait_for_status(lambda status: status["partitions"][0].get("window_bytes") == 0,
+                             "the outcomes of the dead gateway were discarded")
+        self.gateway.terminate()
+        self.assertEqual(self.gateway.wait(), 0)
+        self.assertEqual(self.read_counters()["outside"]["sent"]["packets"], len(ports))
+
+    def test_every_packet_of_an_overload_is_forwarded_or_counted(self) -> None:
+        # A paused process is an overload on any machine.
+        packet = make_packet(5000, bytes(1400))
+        self.pause_processes("instance:0", "gateway")
+        sent_count = 50_000
+        self.send_packet(packet, sent_count)
+        self.send_signal(SIGCONT, "gateway")
+
+        def overflow_queue() -> bool:
+            nonlocal sent_count
+            for _ in range(20):
+                self.send_packet(packet, 100)
+                sent_count += 100
+                time.sleep(0.001)
+            return bool(self.read_counters()["gateway_drops"]["queue_full"] > 0)
+
+        def count_finished_packets() -> int:
+            counters = self.read_counters()
+            return int(counters["outside"]["sent"]["packets"]
+                       + sum(counters["gateway_drops"].values()))
+
+        wait_until(overflow_queue, "the gateway's queue was full")
+        self.send_signal(SIGCONT, "instance:0")
+        wait_until(lambda: count_finished_packets() >= sent_count, "every packet was counted")
+        self.gateway.terminate()
+        self.assertEqual(self.gateway.wait(), 0)
+        self.assertEqual(count_finished_packets(), sent_count)
+        counters = self.read_counters()
+        self.assertEqual({reason for reason, count in counters["gateway_drops"].items() if count},
+                         {"queue_full", "receive_buffer_full"})
+        self.assertEqual(self.read_stored_packet_count(), counters["outside"]["sent"]["packets"])
