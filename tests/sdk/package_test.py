@@ -14,12 +14,14 @@ class PackageTest(InstallationTest):
             self.run_command("dpkg-deb", "--extract", package, "root")
         (package,) = self.directory.glob("chainkeeper_*.deb")
         dependencies = self.run_command("dpkg-deb", "--field", package, "Depends")
-        for name in ("etcd-server", "libsodium23", "libjemalloc2"):
+        for name in ("etcd-server", "libsodium23"):
             self.assertIn(name, dependencies)
         root = self.directory / "root"
         self.assertTrue((root / "usr/lib/cmake/chainkeeper/chainkeeper-config.cmake").is_file())
 
         program = root / "usr/bin/chainkeeper"
+        if b"__asan_init" not in program.read_bytes():  # AddressSanitizer replaces jemalloc.
+            self.assertIn("libjemalloc2", dependencies)
         config = f"--config={root}/usr/share/chainkeeper/examples/chain.toml"
         self.run_command(program, "generate", config, "--packets=20000", "--output=input.pcap")
         summary = self.run_command(program, "run", config, "--input=input.pcap", "--output-dir=out",
