@@ -57,7 +57,9 @@ class EtcdFailureTest(DeploymentTest):
         self.environment["CHAINKEEPER_ETCD"] = ",".join(urls[leader_index:] + urls[:leader_index])
         self.initialize_cluster(self.config_path, 4)
         self.start_replay(2000)
-        self.wait_for_egress()
+        self.wait_for_status(lambda status: status["partitions"][0].get("packets"),
+                             "packets were stamped")
+        self.assertIsNone(self.replay.poll(), "the replay ended before the fault")
 
         # The repair needs a new controller, which the nodes can find only through etcd.
         self.send_signal(SIGKILL, f"etcd-{leader_index}", "controller:0", "store:0")
