@@ -126,7 +126,8 @@ bool InstanceNode::handle_data_message(const NodeId& from, ByteView message) {
                               [&](PartitionCache& cache) { cache.handle_load(load); });
       },
       [&](const DetachInstance& detach) {
-        handle_leader_message(from, detach.header, [](PartitionCache& cache) { cache.discard(); });
+        handle_leader_message(from, detach.header,
+                              [](PartitionCache& cache) { cache.handle_detach(); });
       },
       [&](Pieces pieces) {
         for (auto& [partition, cache] : caches_) cache.handle_pieces(from, pieces);

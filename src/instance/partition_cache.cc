@@ -79,6 +79,13 @@ void PartitionCache::handle_process(ProcessBatch& message) {
   }
 }
 
+// An instance whose batch outlasts the node timeout is detached, and assigned again soon after.
+// Without its uncommitted results it would repeat that batch, and be detached, forever. Keeping the
+// cache is as safe as losing the message, and kAbandonTimeout still frees it.
+void PartitionCache::handle_detach() {
+  if (results_.empty()) discard();
+}
+
 void PartitionCache::discard() {
   pipeline_.reset();
   fetcher_.reset();

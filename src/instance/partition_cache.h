@@ -27,6 +27,7 @@ class PartitionCache {
   void discard();
 
   void handle_pieces(const NodeId& from, Pieces& pieces);
+  void handle_detach();
   void handle_reply(ShardReply& reply);
   void resend_requests();
   MonotonicTime poll();

@@ -60,6 +60,33 @@ TEST_F(InstanceTrapTest, PausedInstanceRepeatsTrimmedBatchAndGetsStale) {
   cluster.finish();
 }
 
+TEST_F(InstanceTrapTest, DetachedInstanceKeepsItsUncommittedResults) {
+  settings.partition_count = 1;
+  Cluster& cluster = start_cluster();
+  Process& instance = get_active_instance(0);
+  withhold_commits(60s);
+  cluster.run_for(200ms);
+  int detach_count = 0;
+  int load_count = 0;
+  observe<DetachInstance>([&](const Envelope& envelope, const DetachInstance&) {
+    if (envelope.to == &instance) ++detach_count;
+  });
+  observe<LoadState>([&](const Envelope& envelope, const LoadState&) {
+    if (envelope.to == &instance) ++load_count;
+  });
+  // The controller also gets no report from an instance that is in a long batch.
+  drop_if<NodeReport>([&](const Envelope& envelope, const NodeReport&) {
+    return envelope.from == &instance && detach_count == 0;
+  });
+  cluster.wait_until("its detachment", [&] { return detach_count > 0; });
+  cluster.wait_until("its return", [&] {
+    return contains_node(get_partition_report(0).stages[0].warm_instances, instance.get_id());
+  });
+  EXPECT_EQ(load_count, 0);
+  withhold_commits(0s);
+  cluster.finish();
+}
+
 TEST_F(InstanceTrapTest, StandbyRefusesExactlyTheFlowsThatItsPredecessorRefused) {
   settings.partition_count = 1;
   settings.mean_burst_interval = 1ms;
