@@ -14,16 +14,9 @@ from ..blackbox.fixture import SEED, ClusterTest, wait_until
 from ..blackbox.packets import NANOSECONDS_PER_SECOND
 from ..blackbox.record import Json
 from ..blackbox.traffic import generate_mixed_traffic
+from .deployment import is_redundant_without, list_groups
 
 LIBRARY_DIRECTORY = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}"
-
-
-def list_groups(status: Json) -> list[Json]:
-    return [*status.get("partitions", []), *status.get("shards", [])]
-
-
-def is_redundant_without(status: Json, name: str) -> bool:
-    return status["redundant"] and all(name not in group["voters"] for group in list_groups(status))
 
 
 class LiveClusterTest(ClusterTest):
@@ -53,6 +46,8 @@ class LiveClusterTest(ClusterTest):
                                 LD_LIBRARY_PATH=str(self.directory), FAKETIME_NO_CACHE="1",
                                 FAKETIME_TIMESTAMP_FILE=str(offset_path),
                                 FAKETIME_DONT_FAKE_MONOTONIC="1")
+        # AddressSanitizer's allocator would read the clock, and so start libfaketime within malloc.
+        self.add_sanitizer_option("allocator_release_to_os_interval_ms=-1")
         start_seconds = time.time()
         self.start_cluster(Chain(has_live_clock=True),
                            generate_mixed_traffic(SEED, 50_000, uses_timers=False))
