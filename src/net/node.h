@@ -1,6 +1,7 @@
 // The boundary between protocol code and I/O. Real sockets and the simulator both implement it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/codec.h"
@@ -119,7 +120,7 @@ bool dispatch(ByteView bytes, const Handlers&... handlers) {
 // small field must not keep a large message alive.
 inline ByteReader make_message_reader(const Transport& transport, ByteView message) {
   constexpr std::size_t kMinSliceBytes = std::size_t{16} << 10U;
-  return {message, transport.get_input_owner(), kMinSliceBytes};
+  return {message, transport.get_input_owner(), std::max(kMinSliceBytes, message.size() / 4)};
 }
 
 }  // namespace chainkeeper

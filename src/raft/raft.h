@@ -72,6 +72,9 @@ class RaftHost {
   // The node-pair failure detector. A wrong answer costs only time. `peer` is never this node.
   virtual bool is_peer_alive(const NodeId& peer) const = 0;
 
+  // A host may postpone offers for a short time, while a snapshot would be expensive.
+  virtual bool is_ready_for_snapshot() const { return true; }
+
   // Asks the host to offer `to` a snapshot of its current state, which `at_applied_index`
   // describes. The host may instead repeat an earlier offer that `to` is still fetching.
   virtual void offer_snapshot(const NodeId& to, Term leader_term,
@@ -147,7 +150,7 @@ class Raft {
   // Returns whether the membership is committed, is not joint and has no learners.
   bool is_membership_stable() const;
   // Returns the leader and each live voter that lacks at most max_in_flight_byte_count of the
-  // committed log. Returns nothing in a follower.
+  // committed entries that are not deferred. Returns nothing in a follower.
   std::vector<NodeId> get_caught_up_voters() const;
 
  private:

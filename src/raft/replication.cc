@@ -186,7 +186,7 @@ MonotonicTime Raft::replicate(Follower& follower, MonotonicTime now) {
     send_append(follower, now);
   }
   // A leader that is not ready offers too: its no-op may be unable to commit without this follower.
-  if (follower.is_offer_due) offer_snapshot(follower, now);
+  if (follower.is_offer_due && host_.is_ready_for_snapshot()) offer_snapshot(follower, now);
   return get_probe_time(follower);
 }
 
@@ -196,8 +196,9 @@ void Raft::pace_catch_up(Follower& follower) {
     return id == self_ || (other->is_alive && !other->needs_snapshot &&
                            other->sent_index >= commit_index_ && !other->is_late);
   };
+  // Proposals wait for a transfer, so there is no traffic to leave room for.
   if (follower.sent_index >= commit_index_ || !follower.is_alive || follower.needs_snapshot ||
-      !get_membership().has_quorum(is_current)) {
+      leadership_->transfer || !get_membership().has_quorum(is_current)) {
     return follower.paced_offset.reset();
   }
   const std::uint64_t end_offset = log_.get_end_offset(get_last_index());

@@ -116,7 +116,8 @@ void InstanceLink::handle_result(BatchIndex batch) {
   if (is_warm()) note_finished(batch);
 }
 
-MonotonicTime InstanceLink::poll(BatchIndex accepted_batch) {
+MonotonicTime InstanceLink::poll(BatchIndex accepted_batch, bool is_urgent) {
+  is_urgent_ = is_urgent;
   if (!is_warm()) paced_checkpoint_ = context_.state.get_checkpoint().batch;
   if (!context_.store.peers.is_alive(id_)) {
     if (state_ != State::kUnknown) epoch_ = context_.allocate_epoch();
@@ -126,7 +127,7 @@ MonotonicTime InstanceLink::poll(BatchIndex accepted_batch) {
   }
   if (state_ == State::kLoading) {
     context_.store.snapshots.report_changes(
-        snapshot_, context_.state.get_retained_growth() - snapshot_growth_);
+        snapshot_, is_urgent ? 1 : context_.state.get_retained_growth() - snapshot_growth_);
   }
   if (is_warm() && followed_ < context_.state.get_checkpoint().batch) {
     if (is_active_ || context_.store.is_standby_turn) send_deltas();
@@ -231,7 +232,7 @@ void InstanceLink::send_deltas() {
   const BatchIndex checkpoint = context_.state.get_checkpoint().batch;
   const BatchIndex last = std::min(checkpoint, finished_ + kMaxUnconfirmedDeltaCount);
   const BatchIndex commit_count = checkpoint - std::exchange(paced_checkpoint_, checkpoint);
-  const BatchIndex paced_last = is_active_ ? last : followed_ + 2 * commit_count;
+  const BatchIndex paced_last = is_active_ || is_urgent_ ? last : followed_ + 2 * commit_count;
   for (std::size_t extra_byte_count = 0; followed_ < last && extra_byte_count < kCatchUpBytes;) {
     const RetainedBatch& batch = context_.state.get_retained_batch(++followed_);
     const auto result = decode_from_bytes<FunctionResult>(batch.results[function_index_]);

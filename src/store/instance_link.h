@@ -36,7 +36,8 @@ class InstanceLink {
   void handle_result(BatchIndex batch);
 
   // Sends deltas and probes. Returns the next deadline.
-  MonotonicTime poll(BatchIndex accepted_batch);
+  // `is_urgent` means that packets wait for an instance, so nothing is paced.
+  MonotonicTime poll(BatchIndex accepted_batch, bool is_urgent);
 
   // Returns the batch to dispatch next, or nothing if the instance cannot take one now.
   std::optional<BatchIndex> get_next_batch() const;
@@ -65,6 +66,7 @@ class InstanceLink {
   NodeId id_;
   State state_ = State::kUnknown;
   bool is_active_ = false;
+  bool is_urgent_ = false;
   std::uint32_t epoch_;
   SnapshotHandle snapshot_;          // While it is loading.
   double snapshot_growth_ = 0;       // The state's retained growth when the snapshot was taken.

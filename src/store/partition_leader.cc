@@ -67,6 +67,7 @@ void PartitionLeader::handle_shard_recovery(const ShardRecovered& report) {
 
 MonotonicTime PartitionLeader::poll() {
   if (context_.store.is_standby_turn) context_.state.apply_deferred_deltas();
+  context_.store.has_standby_backlog |= context_.state.has_deferred_deltas();
   const MonotonicTime edge_deadline = edges_.poll();
   if (!proposed_shard_generations_.empty()) {
     // The dispatcher has results of the epoch that is ending, so it must propose no more commits.

@@ -44,8 +44,8 @@ struct RetainedBatch {
   std::vector<SharedBytes> results;
 };
 
-// The replicated state of a partition. Its tables are always at the checkpoint: one batch, for all
-// functions.
+// The replicated state of a partition. Its tables, with their deferred deltas, are at the
+// checkpoint: one batch, for all functions.
 class PartitionState final : public StateMachine {
  public:
   PartitionState(std::size_t function_count, ConfigVersion config_version);

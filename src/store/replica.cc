@@ -144,8 +144,12 @@ MonotonicTime Replica::poll() {
     if (raft_.get_applied_index() != applied_index) deadline = store_.now;
   }
   for (const auto& [receiver, offer] : offers_) {
+    const bool can_commit = raft_.get_membership().has_quorum(
+        [voters = raft_.get_caught_up_voters()](const NodeId& id) {
+          return contains_node(voters, id);
+        });
     store_.snapshots.report_changes(offer.message.snapshot,
-                                    raft_.get_log_growth() - offer.log_growth);
+                                    can_commit ? raft_.get_log_growth() - offer.log_growth : 1);
   }
   if (download_ && download_->fetcher.has_failed(store_.now)) download_.reset();
   if (download_) deadline = std::min(deadline, download_->fetcher.poll(store_.now));
@@ -198,12 +202,14 @@ std::optional<EntryReplacement> Replica::apply_entry(LogIndex index, const Share
   return replacement;
 }
 
+bool Replica::is_ready_for_snapshot() const {
+  return !partition_leader_ || !partition_leader_->get_state().has_deferred_deltas();
+}
+
 void Replica::offer_snapshot(const NodeId& to, Term leader_term, const SnapshotMetadata& metadata) {
   std::erase_if(offers_,
                 [&](const auto& offer) { return offer.second.message.leader_term != leader_term; });
   if (!offers_.contains(to)) {
-    // The follower's next rejection asks again.
-    if (partition_leader_ && partition_leader_->get_state().has_deferred_deltas()) return;
     offers_[to] = {
         {group_, generation_, leader_term, metadata,
          store_.snapshots.offer(state_->take_snapshot(/*is_for_replica=*/true), store_.now)},

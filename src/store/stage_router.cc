@@ -53,7 +53,10 @@ void StageRouter::handle_disconnect(const NodeId& peer) {
 MonotonicTime StageRouter::poll() {
   update_links();
   MonotonicTime deadline = MonotonicTime::max();
-  for (const auto& link : links_) deadline = std::min(deadline, link->poll(accepted_batch_));
+  const bool is_urgent = active_ == nullptr || active_->is_stalled();
+  for (const auto& link : links_) {
+    deadline = std::min(deadline, link->poll(accepted_batch_, is_urgent));
+  }
   select_active_link();
   return deadline;
 }

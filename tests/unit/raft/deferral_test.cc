@@ -83,15 +83,26 @@ TEST_F(RaftDeferralTest, NextLeaderGivesTheDeferredFollowerEveryCommittedEntry) 
   EXPECT_EQ(cluster.get_replica(2).restore_count, 0);
 }
 
-TEST_F(RaftDeferralTest, DeferredFollowerCountsAsCaughtUpAtTheSizeLimit) {
-  for (int count = 0; count < 30; ++count) {
-    cluster.propose_values(0, 1, 8000);
-    cluster.run_for(1ms);
-    EXPECT_EQ(cluster.get_raft(0).get_caught_up_voters().size(), 3);
-  }
+TEST_F(RaftDeferralTest, DeferredFollowerIsCaughtUpUntilItLacksEntriesThatWereDue) {
+  cluster.has_failure_detector = false;
+  stream_values(0, 2);
+  cluster.get_replica(2).is_running = false;
   cluster.propose_values(0, 1, 60'000);
-  ASSERT_TRUE(wait_for_values(0, 31, 1ms));
+  ASSERT_TRUE(wait_for_values(0, 3, 1ms));
   EXPECT_EQ(cluster.get_raft(0).get_caught_up_voters().size(), 3);
+  cluster.run_for(6ms);
+  EXPECT_EQ(cluster.get_raft(0).get_caught_up_voters().size(), 2);
+}
+
+TEST(RaftTransferTest, DoesNotPaceTheCatchUpOfADeferredTarget) {
+  RaftCluster cluster(
+      3, 3, RaftOptions{.catch_up_byte_count = kEntryBytes, .min_deferral_interval = 5ms});
+  cluster.wait_for_leader();
+  cluster.run_for(10ms);
+  cluster.propose_values(0, 200, kEntryBytes);
+  cluster.run_for(2ms);
+  cluster.get_raft(0).transfer_leadership(RaftCluster::get_id(2), cluster.now);
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.find_leader() == 2; }, 2ms));
 }
 
 TEST_F(RaftDeferralTest, TransfersLeadershipToTheDeferredFollowerWhichThenDefersAnother) {
