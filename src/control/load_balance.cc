@@ -92,10 +92,13 @@ class UtilizationModel {
   }
 
   double predict_increase(const Exchange& exchange, std::uint32_t bin) const {
-    const double rate =
-        rates_[exchange.item] - (exchange.returned_item ? rates_[*exchange.returned_item] : 0);
-    if (bin == exchange.source_bin) return -get_item_cost(exchange, bin) * rate;
-    if (bin == exchange.target_bin) return get_item_cost(exchange, bin) * rate;
+    const double returned_rate = exchange.returned_item ? rates_[*exchange.returned_item] : 0;
+    if (bin == exchange.source_bin || bin == exchange.target_bin) {
+      const double work =
+          get_item_cost(exchange, bin) * rates_[exchange.item] - costs_[bin] * returned_rate;
+      return bin == exchange.target_bin ? work : -work;
+    }
+    const double rate = rates_[exchange.item] - returned_rate;
     const auto is_in_set_of = [&](std::uint32_t other) {
       return bin / set_size_ == other / set_size_ ? 1 : 0;
     };

@@ -77,6 +77,15 @@ TEST(ChooseExchangesTest, SeparatesDisruptiveItemsButDoesNotMoveOneThatIsAlone) 
   EXPECT_EQ(rebalance({0, 1, 2, 2}, {0.5, 0.5, 0.9, 0.3, 0.1}), (Bins{0, 1, 4, 2}));
 }
 
+TEST(ChooseExchangesTest, DoesNotSwapADisruptiveItemThatIsAlone) {
+  const Machines machines{{0, 1}, {10, 7}, {0.09, 0.04}};
+  LoadDistribution distribution = machines.make_distribution();
+  distribution.classify_move = [](std::uint32_t item, std::uint32_t) {
+    return item == 0 ? MoveKind::kDisruptive : MoveKind::kWarm;
+  };
+  EXPECT_EQ(machines.rebalance(distribution, {machines.measure_window()}), machines.bins);
+}
+
 TEST(ChooseExchangesTest, DoesNotSwapItemsOfNearlyEqualRates) {
   const Machines machines{{0, 1}, {10.8, 10}, {0.07, 0.05}};
   EXPECT_EQ(machines.rebalance(), machines.bins);
