@@ -13,13 +13,6 @@ namespace {
 constexpr Duration kDeliveryTime = 500ms;
 constexpr Duration kIsolationDuration = std::chrono::hours{24};
 
-std::uint8_t find_function_index(const ClusterStatus& status, std::string_view name) {
-  const std::vector<FunctionConfig>& functions = status.layout->functions;
-  const auto found = std::ranges::find(functions, name, &FunctionConfig::name);
-  if (found == functions.end()) throw InputError(fmt::format("the workload has no {}", name));
-  return found - functions.begin();
-}
-
 // Returns the uncommitted packets that `instance` has received, or all instances if it is empty.
 std::uint64_t count_pending_packets(const ClusterStatus& status, std::size_t function,
                                     const NodeId& instance = {}) {
@@ -44,7 +37,7 @@ class ScenarioRunner {
   }
 
   void scale_out(std::uint64_t packet_count) {
-    const std::uint8_t function = find_function_index(status_, "ids");
+    const std::uint8_t function = get_function_index(*status_.layout, "ids");
     const std::uint32_t old_count = status_.functions[function].instance_count;
     const std::uint32_t added_count = (old_count + 3) / 4;
     // The partitions that move can be lighter than the mean, so it waits for a quarter more.
@@ -65,8 +58,8 @@ class ScenarioRunner {
         fmt::format("{} spare instances had taken their partitions", added_count));
   }
 
-  void silence_instance(std::uint64_t packet_count) {
-    const std::uint8_t function = find_function_index(status_, "scan_detector");
+  void isolate_instance(std::uint64_t packet_count) {
+    const std::uint8_t function = get_function_index(*status_.layout, "scan_detector");
     const NodeId instance = status_.functions[function].placement.partitions.front().active;
     client_.wait_for_status(
         [&](const ClusterStatus& status) {
@@ -116,7 +109,7 @@ void run_scenario(Scenario scenario, std::uint64_t packet_count, const EtcdEndpo
                   Duration timeout) {
   ScenarioRunner runner(etcd, timeout);
   if (scenario == Scenario::kScaleOut) runner.scale_out(packet_count);
-  if (scenario == Scenario::kLongReplay) runner.silence_instance(packet_count);
+  if (scenario == Scenario::kLongReplay) runner.isolate_instance(packet_count);
   runner.withhold_commits(0s);
 }
 

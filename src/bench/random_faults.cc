@@ -80,7 +80,7 @@ std::optional<FaultTarget> draw_target(Random& random, const FaultType& type,
       if (std::ranges::max(config.functions, {}, &FunctionConfig::shard_count).shard_count == 0) {
         return std::nullopt;
       }
-      return FaultTarget{TargetKind::kSharedLeader, "store:shared-leader"};
+      return FaultTarget{TargetKind::kShardLeader, "store:shared-leader"};
     case TargetClass::kHost: {
       const std::uint32_t host = random.generate_below(config.cluster.host_count);
       return FaultTarget{TargetKind::kHost, fmt::format("host:{}", host), host};
@@ -105,8 +105,8 @@ std::optional<FaultTarget> draw_target(Random& random, const FaultType& type,
                      processes[random.generate_below(processes.size())].spec.name};
 }
 
-// The controller's status can be older than the last restart, so it must know today's processes.
-// A replica move that balances the load is no repair, and a restart may hit it.
+// The controller's status can be older than the last restart, so it must know the current
+// processes. A replica move that balances the load is no repair, and a restart may hit it.
 bool is_repaired(const ClusterStatus& status, const std::vector<LocalProcess>& processes) {
   const auto is_current = [&](const NodeId& id) {
     return std::ranges::find(processes, id, &LocalProcess::id) != processes.end();

@@ -151,6 +151,7 @@ void assign_cpus(const BenchFlags& flags, const LoadedChain& chain,
   const auto plan = bench::plan_dedicated_cpus(chain, options.generator.thread_count, cpus);
   if (plan) {
     options.cluster.cpus = plan->node_cpus;
+    options.cluster.has_dedicated_cpus = true;
     options.generator.cpus = plan->generator_cpus;
     options.service_cpus = plan->service_cpus;
   } else if (flags.pins_cpus) {

@@ -61,9 +61,7 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
   }
   const auto is_ready = [](const ClusterStatus& status) {
     return status.layout && status.is_redundant() &&
-           std::ranges::all_of(status.functions, [](const FunctionStatus& function) {
-             return function.is_converged || function.placement.instances.empty();
-           });
+           std::ranges::all_of(status.functions, &FunctionStatus::is_settled);
   };
   const ClusterStatus status = client.wait_for_status(is_ready, "the new cluster was ready");
   print_warnings(list_problems(status));

@@ -44,16 +44,6 @@ int print_result(const OperatorOptions& options, const Json& json, const std::st
   return kExitSuccess;
 }
 
-std::uint8_t get_function_index(const ClusterLayout& layout, const std::string& name) {
-  std::vector<std::string> names;
-  for (const FunctionConfig& function : layout.functions) {
-    if (function.name == name) return names.size();
-    names.push_back(function.name);
-  }
-  throw InputError(
-      fmt::format("the chain has no function \"{}\"; it has {}", name, fmt::join(names, ", ")));
-}
-
 std::vector<NodeId> find_nodes(const ClusterStatus& status, const std::string& name) {
   std::vector<NodeId> nodes;
   for (const NodeStatus& node : status.nodes) {

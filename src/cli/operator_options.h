@@ -32,9 +32,6 @@ struct OperatorSession {
 // Prints `json` with --json, and otherwise `text` and a newline. Returns kExitSuccess.
 int print_result(const OperatorOptions& options, const Json& json, const std::string& text);
 
-// Throws InputError with the valid names.
-std::uint8_t get_function_index(const ClusterLayout& layout, const std::string& name);
-
 // Returns the live nodes that have `name` as their name, address or failure domain. Throws
 // InputError if there is none.
 std::vector<NodeId> find_nodes(const ClusterStatus& status, const std::string& name);

@@ -24,8 +24,7 @@ struct PlacementOptions : OperatorOptions {
 // Returns the function's placement once every partition runs as planned.
 FunctionPlacement wait_for_function(ControllerClient& client, std::size_t function) {
   const auto is_done = [&](const ClusterStatus& status) {
-    const FunctionStatus& current = status.functions.at(function);
-    return current.is_converged || current.placement.instances.empty();
+    return status.functions.at(function).is_settled();
   };
   return client
       .wait_for_status(is_done, "every partition ran on its instance; the change continues")
@@ -50,12 +49,7 @@ int run_scale(const PlacementOptions& options) {
   OperatorSession session(options);
   const std::uint8_t function = get_function_index(*session.status.layout, options.function);
   if (const auto local = find_local_endpoints(options.cluster)) {
-    // Drained instances still run, but cannot be used.
-    const std::uint32_t drained_count =
-        std::ranges::count_if(session.status.nodes, [&](const NodeStatus& node) {
-          return node.function_index == function &&
-                 (node.state == NodeState::kDraining || node.state == NodeState::kDrained);
-        });
+    const std::uint32_t drained_count = session.status.count_drained_instances(function);
     const std::vector<NodeId> started =
         request_instances(local->supervisor, function, options.instance_count + drained_count);
     const auto have_reported = [&](const ClusterStatus& status) {

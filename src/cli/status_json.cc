@@ -102,14 +102,8 @@ Json make_drops_json(const ClusterStatus& status, const FunctionRegistry& regist
   }
   Json drops = Json::array();
   for (const auto& [key, count] : counts) {
-    const auto [stage, reason] = key;
-    const std::vector<FunctionConfig>& functions = status.layout->functions;
-    const bool is_function = stage != kParserStage;
-    const FunctionType* type =
-        is_function ? &get_function_type(registry, functions.at(stage - 1).type) : nullptr;
-    drops.push_back({{"function", is_function ? functions.at(stage - 1).name : "parser"},
-                     {"reason", get_drop_reason_name(type, reason)},
-                     {"packets", count}});
+    const DropName name = get_drop_name(*status.layout, registry, key.first, key.second);
+    drops.push_back({{"function", name.stage}, {"reason", name.reason}, {"packets", count}});
   }
   return drops;
 }

@@ -65,6 +65,8 @@ struct FunctionStatus {
   std::uint32_t instance_count = 0;  // As requested.
   FunctionPlacement placement;
   bool is_converged = false;  // Every partition runs on its planned, warm instances.
+
+  bool is_settled() const { return is_converged || placement.instances.empty(); }
 };
 
 struct ClusterStatus {
@@ -87,6 +89,14 @@ struct ClusterStatus {
 
   // Returns whether none of `ids` is still draining.
   bool are_drained(const std::vector<NodeId>& ids) const;
+
+  // These still run, but cannot be used.
+  std::uint32_t count_drained_instances(std::size_t function_index) const {
+    return std::ranges::count_if(nodes, [&](const NodeStatus& node) {
+      return node.function_index == function_index &&
+             (node.state == NodeState::kDraining || node.state == NodeState::kDrained);
+    });
+  }
 
   // Returns nullptr if the node is unknown.
   const NodeStatus* find_node(const NodeId& id) const;

@@ -18,15 +18,11 @@ Json to_json(const TrafficCounter& counter) {
   return {{"packets", counter.packet_count}, {"bytes", counter.byte_count}};
 }
 
-// Returns "FUNCTION.REASON". The gateway's program may lack a type that the instances have.
+// Returns "FUNCTION.REASON".
 std::string format_chain_drop(const ClusterLayout& layout, const FunctionRegistry& registry,
                               std::size_t stage, std::uint8_t reason) {
-  if (stage == kParserStage) return fmt::format("parser.{}", get_drop_reason_name(nullptr, reason));
-  if (stage > layout.functions.size()) return fmt::format("{}.{}", stage, reason);
-  const FunctionConfig& function = layout.functions[stage - 1];
-  const auto type = std::ranges::find(registry, function.type, &FunctionType::name);
-  if (type == registry.end()) return fmt::format("{}.{}", function.name, reason);
-  return fmt::format("{}.{}", function.name, get_drop_reason_name(&*type, reason));
+  const DropName name = get_drop_name(layout, registry, stage, reason);
+  return fmt::format("{}.{}", name.stage, name.reason);
 }
 
 }  // namespace

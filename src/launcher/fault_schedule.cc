@@ -118,7 +118,7 @@ class FaultParser {
                               [](auto& item) { return item.shard_count == 0; })) {
         reject_target("no function of this chain has shared state");
       }
-      return {Kind::kSharedLeader, target_};
+      return {Kind::kShardLeader, target_};
     }
     if (const auto index = parse_index("store:leader", config_.cluster.partition_count)) {
       return {Kind::kPartitionLeader, target_, *index};

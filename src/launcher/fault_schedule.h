@@ -27,7 +27,7 @@ struct FaultTarget {
     kProcess,           // `name` is that of a process.
     kHost,              // Every store node and instance in the failure domain `index`.
     kPartitionLeader,   // Of the partition `index`.
-    kSharedLeader,      // Of the first shard.
+    kShardLeader,       // Of the first shard.
     kActiveController,  // The elected one.
     kFunction,          // `name` is that of the function `index`.
     kAllStores,

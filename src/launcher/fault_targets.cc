@@ -50,8 +50,7 @@ LocalProcess find_active_controller(const LocalCluster& cluster) {
 std::vector<LocalProcess> find_target_processes(const LocalCluster& cluster,
                                                 const FaultTarget& target) {
   if (target.kind == Kind::kActiveController) return {find_active_controller(cluster)};
-  const bool is_leader =
-      target.kind == Kind::kPartitionLeader || target.kind == Kind::kSharedLeader;
+  const bool is_leader = target.kind == Kind::kPartitionLeader || target.kind == Kind::kShardLeader;
   const NodeId leader = is_leader ? find_leader(cluster, target) : NodeId{};
   const auto is_target = [&](const LocalProcess& process) {
     if (is_leader) return process.kind == ProcessKind::kStore && process.id == leader;

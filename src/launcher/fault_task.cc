@@ -26,6 +26,12 @@ bool has_lost_group(const ClusterStatus& status) {
       status.groups, [](const GroupStatus& group) { return group.health == GroupHealth::kLost; });
 }
 
+ClusterStatus wait_for_layout(ControllerClient& client) {
+  return client.wait_for_status(
+      [](const ClusterStatus& status) { return status.layout.has_value(); },
+      "the controller found the cluster");
+}
+
 }  // namespace
 
 bool FaultTask::needs_controller() const {
@@ -125,16 +131,17 @@ void FaultTask::send_for_duration(const std::vector<LocalProcess>& processes,
 
 // The new instances register first, so that the partitions are placed only once.
 void FaultTask::scale_function(ControllerClient& client, std::uint32_t count) {
-  wait_for_nodes(client, context_.cluster.start_instances(fault_.target.index, count));
+  const std::uint32_t drained_count =
+      wait_for_layout(client).count_drained_instances(fault_.target.index);
+  wait_for_nodes(client,
+                 context_.cluster.start_instances(fault_.target.index, count + drained_count));
   client.send_request(ScaleRequest{static_cast<std::uint8_t>(fault_.target.index), count});
 }
 
 void FaultTask::move_partitions(ControllerClient& client) {
   const std::size_t function = fault_.target.index;
   while (true) {
-    const ClusterStatus status = client.wait_for_status(
-        [](const ClusterStatus& current) { return current.layout.has_value(); },
-        "the controller found the cluster");
+    const ClusterStatus status = wait_for_layout(client);
     const FunctionPlacement& placement = status.functions[function].placement;
     if (placement.instances.size() < 2) {
       scale_function(client, 2);
@@ -154,7 +161,7 @@ void FaultTask::wait_for_function(ControllerClient& client) const {
   const auto is_done = [&](const ClusterStatus& status) {
     if (!status.layout) return false;
     const FunctionStatus& function = status.functions[fault_.target.index];
-    return function.is_converged || function.placement.instances.empty() || has_lost_group(status);
+    return function.is_settled() || has_lost_group(status);
   };
   client.wait_for_status(is_done, "every partition ran on its new instance");
 }

@@ -186,7 +186,8 @@ LocalProcess LocalCluster::make_node(ProcessKind kind, const std::string& role,
     const std::uint32_t cpu = options_.cpus[pinned_count_++ % options_.cpus.size()];
     node.spec.arguments.push_back(fmt::format("--cpu={}", cpu));
     // Nodes that share a CPU yield to each other, which need not work between sessions.
-    node.spec.has_own_session = std::ranges::count(options_.cpus, cpu) == 1;
+    node.spec.has_own_session =
+        options_.has_dedicated_cpus && std::ranges::count(options_.cpus, cpu) == 1;
   }
   return node;
 }

@@ -33,6 +33,7 @@ struct LocalClusterOptions {
   std::uint32_t controller_count = 1;
   // Store nodes, then instances, are each pinned to the next of these CPUs. Empty for no pinning.
   std::vector<std::uint32_t> cpus;
+  bool has_dedicated_cpus = false;  // `cpus` has an entry for every initial node.
   std::uint32_t store_prefault_mebibytes = 0;
   std::uint32_t instance_prefault_mebibytes = 0;
   // Null to start empty. Used only by the constructor, which does not mark the set as consumed.

@@ -1,6 +1,8 @@
 #include "protocol/types.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+
+#include "runtime/action.h"
 
 namespace chainkeeper {
 
@@ -27,6 +29,26 @@ std::vector<GroupId> ClusterLayout::list_groups() const {
 std::string ClusterLayout::format_group(const GroupId& group) const {
   if (group.is_partition()) return fmt::format("partition {}", group.index);
   return fmt::format("{} shard {}", functions.at(group.function_index).name, group.index);
+}
+
+std::uint8_t get_function_index(const ClusterLayout& layout, const std::string& name) {
+  std::vector<std::string> names;
+  for (const FunctionConfig& function : layout.functions) {
+    if (function.name == name) return names.size();
+    names.push_back(function.name);
+  }
+  throw InputError(
+      fmt::format("the chain has no function \"{}\"; it has {}", name, fmt::join(names, ", ")));
+}
+
+DropName get_drop_name(const ClusterLayout& layout, const FunctionRegistry& registry,
+                       std::size_t stage, std::uint8_t reason) {
+  if (stage == kParserStage) return {"parser", std::string(get_drop_reason_name(nullptr, reason))};
+  if (stage > layout.functions.size()) return {std::to_string(stage), std::to_string(reason)};
+  const FunctionConfig& function = layout.functions[stage - 1];
+  const auto type = std::ranges::find(registry, function.type, &FunctionType::name);
+  if (type == registry.end()) return {function.name, std::to_string(reason)};
+  return {function.name, std::string(get_drop_reason_name(&*type, reason))};
 }
 
 std::vector<const FunctionType*> find_function_types(const ClusterLayout& layout,

@@ -89,6 +89,18 @@ ClusterLayout make_cluster_layout(const ChainConfig& config, ConfigVersion versi
 std::vector<const FunctionType*> find_function_types(const ClusterLayout& layout,
                                                      const FunctionRegistry& registry);
 
+// Throws InputError if the chain has no function `name`.
+std::uint8_t get_function_index(const ClusterLayout& layout, const std::string& name);
+
+struct DropName {
+  std::string stage;
+  std::string reason;
+};
+
+// Uses numbers where this program lacks a function type that the instances have.
+DropName get_drop_name(const ClusterLayout& layout, const FunctionRegistry& registry,
+                       std::size_t stage, std::uint8_t reason);
+
 // A hint at the members of a group. An outdated one costs only time.
 struct GroupRoute {
   GroupId group;

@@ -171,7 +171,7 @@ void StageRouter::switch_to(InstanceLink* link) {
 }
 
 // Every partition of the crashed instances is a suspect. Each waits for a different time, so the
-// innocent ones pass their batches before or after the guilty one crashes the next instance.
+// unaffected ones pass their batches before or after the failing one crashes the next instance.
 void StageRouter::suspend() {
   const int doublings = std::min(crash_count_ - kSuspendingCrashCount, kMaxSuspensionDoublings);
   const Duration base = kMinSuspension * (1 << doublings);

@@ -11,7 +11,7 @@
 
 namespace chainkeeper {
 
-// Returns the smallest skew that keeps the replay of `packets` fast: each stretch of that length
+// Returns the smallest skew that keeps the replay of `packets` fast: each interval of that length
 // costs about one round trip through the cluster.
 Duration choose_max_skew(std::span<const CapturedPacket> packets,
                          std::optional<double> packets_per_second);

@@ -45,7 +45,7 @@ TEST(FaultScheduleTest, RecognizesEachKindOfTarget) {
                                    {"host:2", Kind::kHost},
                                    {"store:2", Kind::kProcess},
                                    {"store:leader:15", Kind::kPartitionLeader},
-                                   {"store:shared-leader", Kind::kSharedLeader}}) {
+                                   {"store:shared-leader", Kind::kShardLeader}}) {
     const FaultSchedule schedule =
         parse_faults(fmt::format(R"({{at = 0, action = "kill", target = "{}"}})", target));
     EXPECT_EQ(schedule.at(0).target.kind, kind) << target;
