@@ -52,6 +52,12 @@ TEST(RateSearchTest, CorrectsProbesThatWereTooHighOrTooLow) {
   }
 }
 
+TEST(RateSearchTest, NeverOffersMoreThanThreeTimesTheCapacity) {
+  for (const TrialPlan& plan : run_search(0, 4'500'000).trials) {
+    EXPECT_LE(plan.packets_per_second, 3 * 4'500'000);
+  }
+}
+
 TEST(RateSearchTest, EndsWithACompleteTrialIfNoRateHolds) {
   for (const double probe_capacity : {0.0, 5'000'000.0}) {
     const Search search = run_search(probe_capacity, 0);

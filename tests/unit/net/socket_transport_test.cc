@@ -29,6 +29,7 @@ class RecordingNode : public Node {
  public:
   void handle_message(const NodeId& from, ByteView message, MonotonicTime) override {
     last_sender = from;
+    if (on_message) on_message();
     dispatch(message, [&](const Payload& payload) {
       messages.emplace_back(get_text(payload.bytes.get_view()));
     });
@@ -44,6 +45,7 @@ class RecordingNode : public Node {
 
   std::optional<SocketTransport> transport{std::in_place, kLoopback,
                                            /*allows_fault_injection=*/true};
+  std::function<void()> on_message;
   NodeId last_sender;
   std::vector<std::string> messages;
   std::vector<std::uint8_t> datagram_types;
@@ -76,6 +78,32 @@ class SocketTransportTest : public testing::Test {
   RecordingNode sender;
   RecordingNode receiver;
 };
+
+TEST_F(SocketTransportTest, ReadsHeartbeatsBetweenTwoSlowMessages) {
+  RecordingNode other_sender;
+  const auto send_messages = [&] {
+    for (RecordingNode* node : {&sender, &other_sender}) {
+      node->transport->send_message(receiver.transport->get_id(), make_payload("batch"));
+      node->transport->flush();
+    }
+  };
+  send_messages();
+  ASSERT_TRUE(run_until([&] {
+    other_sender.transport->run_once(other_sender, 100us);
+    return receiver.messages.size() == 2;
+  }));
+  std::vector<std::size_t> heartbeat_counts;
+  receiver.on_message = [&] {
+    heartbeat_counts.push_back(receiver.datagram_types.size());
+    sender.transport->send_encoded_datagram(receiver.transport->get_id().address,
+                                            get_text_bytes("heartbeat"));
+    std::this_thread::sleep_for(20ms);
+  };
+  send_messages();
+
+  ASSERT_TRUE(run_until([&] { return receiver.messages.size() == 4; }));
+  EXPECT_EQ(heartbeat_counts, (std::vector<std::size_t>{0, 1}));
+}
 
 TEST_F(SocketTransportTest, CountsOnlyInputAsBusyTimeWhilePolling) {
   receiver.transport->set_busy_poll_duration(60s);
