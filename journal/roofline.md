@@ -37,16 +37,63 @@ when they reach about 75%. Every role gets there together, so moving a CPU only 
 layouts with six generator threads were tried; the best run had a p99 of 4.0 ms at 4.6 Mpps and 7.3 ms at 5.2,
 and the others were worse than the default. Meeting 6.25 Mpps needs about a quarter less time in every role.
 
+Three more layouts with six generator threads, three runs each, confirmed that. With the shard nodes on
+two CPUs, 5.7 Mpps had a median of 3.8 to 4.2 ms and a p99 of 10 to 14, and 5.2 Mpps a p99 of 8 to 10. At 6.25 Mpps the
+busiest process of the generator, the IDS and the store nodes was 77 to 95% busy, and so were the shared CPUs. The
+machine saturates at about 5.9 Mpps, however its CPUs are dealt.
+
+## Profile
+
+At 5 Mpps, in ns per packet and without polling:
+
+| Role | Payload copies | Other kernel time | Other user time | Largest item of the last |
+| --- | --- | --- | --- | --- |
+| Generator | 180 | 185 | 370 | Reading and hashing each forwarded packet, 135 |
+| Store nodes with partitions | 440 | 815 | 490 | Applying deltas on three replicas, 145 |
+| Store nodes with shards | | 155 | 85 | |
+| IDS | 105 | 145 | 540 | The literal filter, 48 |
+| Three other functions | | 280 | 635 | Prefetching rows, about 110 |
+| Sum | 725 | 1,580 | 2,120 | |
+
+Half is the kernel and copies. The kernel's column includes some 200 ns of polling that symbols do not separate.
+
+## The generator
+
+It saturated first, on serial cache misses: the packets evicted its table of payload sums, each flow's prefetch waited
+for its own page walk, and the edge's blocks were cold both when written and when read.
+
+| Step | Zen 5, ns per packet in the symbols concerned; one run each | Zen 3 |
+| --- | --- | --- |
+| Sum each payload instead of looking it up | 64 to 33 | |
+| Prefetch flows in bursts of 64 | 17 to 18: no gain | |
+| Prefetch 4 kB ahead in the edge's blocks | User time 414 to 187, but the host was slower in the first run | 577, 627, 620 to 607, 668, 627: no gain |
+| All three, whole generator | | 799, 770, 662 to 749, 741, 569 |
+| Read the page directory within the burst of prefetches, in store nodes | 96 to 76 | 1,785, 1,690, 1,794 to 1,752, 1,766, 1,751 for the role: no gain |
+
 ## Candidates
 
-| Candidate | State |
-| --- | --- |
-| One write per peer, polling, lent pages, huge pages, prefetch, compact rows, few peers | Built; see their entries |
-| Not sending payload back, or to the second follower | Built: `releasing-actions.md`, `thrifty-replication.md` |
-| UDP between nodes | A microbenchmark only: 30% cheaper for small messages, 10 to 20% for large ones (`polling.md`) |
-| Splicing into the edge's UDP socket | Not built. Estimated at 17% of the generator, which is the first role to saturate |
-| Instance-to-instance forwarding; io_uring | Not built. Estimated at 5% and 2% of the store nodes |
-| Combining shared operations | Not built. A shard's leader is bound by messages |
+*In the cluster* means three alternating runs at 4.6 or 4.8 Mpps, with busy times in ns per packet. *Alone* means
+16 pairs of pinned, polling processes, and the median of six runs in µs per message, sender plus receiver. Commit
+df81314 has that program and the co-location, and 79b0239 the three switches.
+
+| Candidate | Result | Verdict |
+| --- | --- | --- |
+| One write per peer, polling, lent pages, huge pages, prefetch, compact rows, few peers, the IDS's prefilter | See their entries | Built |
+| Not sending payload back, or to the second follower | `releasing-actions.md`, `thrifty-replication.md` | Built |
+| io_uring, two sends per call | Alone: 10.3 against 10.1 for 256 B, and 15.7 against 14.3 for 10 kB | No gain: the cost is the TCP stack, not the system call |
+| UDP between nodes | Alone: 7.2 against 10.1, and 13.2 against 14.3, before any acknowledgement | At most 3 to 9% of the sum, for a second reliable transport |
+| Splicing into the edge's UDP socket | Alone: 32 against 40 for 56 kB. In the cluster: generator 733, 709, 726 against 759, 666, 662; a shorter backlog at 6.25 Mpps | No gain below saturation. A queued duplicate could also show reused memory |
+| Non-temporal copy into the log entry | Alone: 116 against 151 for 224 kB. In the cluster: store 1,794, 1,964, 1,857 against 1,789, 1,925, 1,829 | No gain |
+| 200 `pause` instructions between polls | Median 3.69, 2.57, 1.69 ms against 4.33, 2.52, 1.74 | No gain |
+| Those three together | Median 2.90, 2.09, 1.87 ms; 6.25 Mpps still saturates | No gain |
+| A flush phase for each partition | Median 1.69, 2.15, 1.73 ms against 2.34, 1.55, 1.79 | No gain |
+| Edge blocks of 64 kB | Generator 693, 708, 642 against 607, 668, 627 | No gain |
+| No warm standbys | Four functions 1,577, 1,651, 1,676 against 1,779, 1,760, 1,800 | They cost 3% of the sum, and save a snapshot in every failover |
+| A partition's generator, leader and instances on one CPU, 27 times | Zen 5, single runs: a median of 4.3 to 9.4 ms at 4 Mpps against 2.0, with or without `SCHED_BATCH` | Worse. I expected cached copies, but six processes evict each other, and wake-ups cost 290 ns |
+| Instance-to-instance forwarding | **Not built.** It saves 2 of a batch's 20 messages, which at 14 µs each is 2% of the sum | |
+| Not sending payload that the IDS skips | **Not built.** It inspects 100% of this workload | |
+| Shorter timeouts | **Not tried.** The host alone stops a vCPU for 17 ms (`stalls.md`) | |
+| Combining shared operations | **Not built.** All user time of the shards' nodes is 2% of the sum, and 6% in `shared` (`shared-operations.md`) | |
 
 ## The other workloads
 
