@@ -51,6 +51,8 @@ bool is_valid_fin(const Stream& stream, const Packet& packet) {
              stream.get_next_position();
 }
 
+std::uint64_t allocate_flow_id(Counters& counters) { return ++counters.flows + counters.datagrams; }
+
 }  // namespace
 
 Flow make_flow(const Packet& packet) {
@@ -87,8 +89,7 @@ FlowTable::Row FlowTable::find_or_create(const Packet& packet, Counters& counter
   if (!quotas_.charge(packet.flow, packet.direction, Resource::kFlows, 1)) return {};
   const Row row = flows_.insert(packet.flow, packet.time + settings_.unanswered_timeout);
   *row = make_flow(packet);
-  row->allocation = {.id = ++counters.flows + counters.datagrams,
-                     .is_inbound_pool = !packet.is_outbound()};
+  row->allocation = {.id = allocate_flow_id(counters), .is_inbound_pool = !packet.is_outbound()};
   return row;
 }
 
@@ -98,7 +99,7 @@ void FlowTable::accept_valid_checksum(Flow& flow, const Packet& packet) {
   stream.has_sent_valid_checksum = true;
 }
 
-void FlowTable::update_state(Flow& flow, const Packet& packet) {
+void FlowTable::update_state(Flow& flow, const Packet& packet, Counters& counters) {
   Stream& stream = flow.get_stream(packet.direction);
   if (packet.protocol != kTcp) {
     stream.has_sent = true;
@@ -106,7 +107,7 @@ void FlowTable::update_state(Flow& flow, const Packet& packet) {
     return;
   }
   if (has_flags(packet, kTcpSyn)) {
-    handle_syn(flow, packet);
+    handle_syn(flow, packet, counters);
   } else if (!has_flags(packet, kTcpRst)) {
     flow.is_established |= has_flags(packet, kTcpAck) || !packet.payload.empty();
     // An endpoint that still sends data has not accepted the RST.
@@ -120,7 +121,7 @@ void FlowTable::update_state(Flow& flow, const Packet& packet) {
 
 // Only a new connection changes the roles, so after a split handshake the sender of the first SYN
 // is still the client.
-void FlowTable::handle_syn(Flow& flow, const Packet& packet) {
+void FlowTable::handle_syn(Flow& flow, const Packet& packet, Counters& counters) {
   if (has_flags(packet, kTcpRst) || flow.is_blocked) return;
   Stream& stream = flow.get_stream(packet.direction);
   Stream& peer = flow.get_stream(reverse_direction(packet.direction));
@@ -132,7 +133,11 @@ void FlowTable::handle_syn(Flow& flow, const Packet& packet) {
       flow.is_reopening |= !has_ack;
       return;
     }
+    // A block is known by the flow's ID, and a flow without a row has none.
+    const bool needs_new_id =
+        flow.is_established && !flow.may_be_blocked && flow.allocation.id != 0;
     if (flow.is_established || !has_ack) restart_flow(flow, packet);
+    if (needs_new_id) flow.allocation.id = allocate_flow_id(counters);
     restart_stream(flow, packet.flow, packet.direction, origin_sequence);
     stream.is_origin_disputed = true;
   }
@@ -164,6 +169,7 @@ void FlowTable::restart_flow(Flow& flow, const Packet& packet) {
   erase_buffers(packet.flow, flow);
   Flow new_flow = make_flow(packet);
   new_flow.allocation = flow.allocation;
+  new_flow.may_be_blocked = flow.may_be_blocked;
   for (std::size_t index = 0; index < flow.streams.size(); ++index) {
     new_flow.streams[index].has_sent_valid_checksum = flow.streams[index].has_sent_valid_checksum;
   }

@@ -29,13 +29,13 @@ class FlowTable {
   void accept_valid_checksum(Flow& flow, const Packet& packet);
 
   // Applies `packet` to the state of its connection, before its payload is inspected.
-  void update_state(Flow& flow, const Packet& packet);
+  void update_state(Flow& flow, const Packet& packet, Counters& counters);
 
   // Applies a FIN or a RST, after the payload was inspected, and sets the flow's timeout.
   void finish_packet(const Row& row, const Packet& packet);
 
  private:
-  void handle_syn(Flow& flow, const Packet& packet);
+  void handle_syn(Flow& flow, const Packet& packet, Counters& counters);
   void resolve_disputed_origin(Flow& flow, const Packet& packet);
   void restart_stream(Flow& flow, const FlowKey& key, Direction direction,
                       std::uint32_t origin_sequence);

@@ -115,7 +115,7 @@ class IntrusionDetector : public Function {
 
   void inspect_packet(Inspection inspection) {
     const Packet& packet = inspection.packet;
-    flows_.update_state(inspection.flow, packet);
+    flows_.update_state(inspection.flow, packet, inspection.counters);
     if (packet.protocol == kTcp) inspect_acknowledgement(inspection);
     if (actions_.enforce_block(packet, inspection.flow, inspection.context) ||
         inspection.flow.is_passed)

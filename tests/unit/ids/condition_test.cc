@@ -203,6 +203,30 @@ TEST(IdsConditionTest, I2DetectionFilterDelaysADropAndThresholdDoesNot) {
   EXPECT_EQ(detector.take_alerts(), AlertCounts{});
 }
 
+TEST(IdsConditionTest, AResetAndANewSynDoNotLiftTheBlockOfADetectionFilter) {
+  Detector detector(
+      "drop tcp any any -> any any (content:\"evil\"; detection_filter:track by_src, count 1, "
+      "seconds 9; sid:1;)");
+  Connection connection = open_connection(detector);
+  connection.write(detector, kOut, "evil");
+  ASSERT_FALSE(detector.send(connection.make_next_segment(kOut, "evil")).is_forwarded);
+  detector.send(connection.make_next_segment(kOut, "", kTcpRst));
+  detector.send(connection.make_segment(kOut, 50'000, "", kTcpSyn));
+  EXPECT_FALSE(detector.send(connection.make_next_segment(kOut, "good")).is_forwarded);
+}
+
+TEST(IdsConditionTest, ANewConnectionOnTheSamePortsHasItsOwnThreshold) {
+  Detector detector(make_rule(
+      "tcp", R"(content:"evil"; threshold:type limit, track by_flow, count 1, seconds 9;)"));
+  for (const std::uint32_t initial_sequence : {1000, 50'000}) {
+    Connection connection{.initial_sequences = {initial_sequence, initial_sequence}};
+    connection.open(detector);
+    connection.write(detector, kOut, "evilevil", 4);
+    detector.send(connection.make_next_segment(kOut, "", kTcpRst));
+    EXPECT_EQ(detector.take_alerts(), kOneAlert);
+  }
+}
+
 TEST(IdsConditionTest, I1PassOverridesOtherRules) {
   Detector detector(
       "drop ip any any -> any any (content:\"evil\"; sid:1;)\n"
