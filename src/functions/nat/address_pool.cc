@@ -86,6 +86,7 @@ void AddressPool::recount_usage(Context& context) {
       totals.full_address_count += static_cast<int>(is_full(*usage));
     }
   }
+  alarm_.force_report();
   update_alarm(totals, context);
 }
 

@@ -19,6 +19,9 @@ class PoolAlarm {
   void update_usage(std::uint64_t used_block_count, std::uint64_t total_block_count,
                     Context& context);
 
+  // Makes the next update_usage report to the shard, which needs a changed threshold too.
+  void force_report() { state_.find_or_insert(0)->reported_pool_block_count = UINT64_MAX; }
+
   // Emits the pool-wide events among the results of update_usage's operations. Complete phase.
   static void emit_pool_events(std::span<const OperationResult> results, Context& context);
 

@@ -248,6 +248,13 @@ TEST_F(NatTest, N15RaisesAndClearsTheAlarmsOfAPartitionAndThePool) {
               testing::UnorderedElementsAre("clear partition", "clear pool"));
 }
 
+TEST_F(NatTest, N15AppliesAReloadedThresholdToBothAlarms) {
+  for (std::uint32_t index = 0; index < 90; ++index) open_flow(kUdp, make_subscriber(index));
+  EXPECT_THAT(get_actions(take_events("nat_pool")), IsEmpty());
+  harness_->reload(make_config({"pool_alarm_percent = 60"}));
+  EXPECT_THAT(get_actions(take_events("nat_pool")), ElementsAre("raise partition", "raise pool"));
+}
+
 TEST_F(NatTest, N15ClearsTheAlarmsWhenBlocksReturnToThePool) {
   for (std::uint32_t index = 0; index < 101; ++index) open_flow(kUdp, make_subscriber(index));
   EXPECT_THAT(get_actions(take_events("nat_pool")), ElementsAre("raise partition", "raise pool"));
