@@ -233,6 +233,11 @@ Time Harness::get_time() const { return implementation_->time; }
 
 void Harness::send_command(std::string_view function_name, const Json& command,
                            std::uint32_t partition) {
+  const std::uint32_t partition_count = implementation_->chain.config.cluster.partition_count;
+  if (partition >= partition_count) {
+    throw std::invalid_argument(
+        fmt::format("partition is {}, expected less than {}", partition, partition_count));
+  }
   implementation_->run_control_record(
       partition, RecordKind::kCommand,
       make_command_body(implementation_->find_function(function_name), command.dump()));

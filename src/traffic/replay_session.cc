@@ -77,14 +77,14 @@ void ReplaySession::wait_until(const std::function<bool()>& is_done) {
 void ReplaySession::read_final_state() {
   collector_->read_final_state(replayer_.get_positions());
   MonotonicTime progress_time = get_monotonic_time();
-  for (std::string awaited; !collector_->poll();) {
+  for (std::uint64_t progress_count = 0; !collector_->poll();) {
     const MonotonicTime now = get_monotonic_time();
-    if (std::string next = collector_->describe_wait(); next != awaited) {
-      awaited = std::move(next);
+    if (collector_->get_progress_count() != progress_count) {
+      progress_count = collector_->get_progress_count();
       progress_time = now;
     } else if (now - progress_time > options_.progress_timeout) {
-      throw ReplayError(
-          fmt::format("{} did not arrive in {} s", awaited, to_seconds(options_.progress_timeout)));
+      throw ReplayError(fmt::format("{} did not arrive in {} s", collector_->describe_wait(),
+                                    to_seconds(options_.progress_timeout)));
     }
     drive_client(kIdleWait);
   }

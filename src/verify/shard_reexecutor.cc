@@ -116,6 +116,7 @@ void ShardReexecutor::execute_part(const ShardOrder::Cursor& entry, OperationReq
       request.operation_count, get_end_position(entry.get_entry()) - position_);
   executor_.execute_operations(take_operations(request, operation_count), entry.get_entry().time,
                                request.results != nullptr ? *request.results : unused_results_);
+  unused_results_.clear();
   position_ += operation_count;
   context_.operation_count += operation_count;
 }
