@@ -29,6 +29,19 @@ int run_check(const ConfigOptions& options, const FunctionRegistry& registry) {
       options, {{"version", format_version(chain.version)}, {"warnings", chain.warnings}}, text);
 }
 
+bool is_reload_complete(const ClusterStatus& status, ConfigVersion version) {
+  if (status.pending_version == version) return false;
+  if (status.config.version != version) {
+    throw std::runtime_error(status.reload_error.empty()
+                                 ? "a later reload has replaced this one"
+                                 : "the configuration is unchanged: " + status.reload_error);
+  }
+  return std::ranges::all_of(status.groups, [&](const GroupStatus& group) {
+    return !group.group.is_partition() ||
+           (group.partition && group.partition->config_version == version);
+  });
+}
+
 int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
   if (options.accepts_outdated_state && options.state_directory.empty()) {
     throw InputError("--accept-outdated-state needs --state-dir");
@@ -59,9 +72,14 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
   } else {
     client.send_request(request);
   }
-  const auto is_ready = [](const ClusterStatus& status) {
+  const auto lacks_instances = [](const FunctionStatus& function) {
+    return function.placement.instances.empty();
+  };
+  const auto is_ready = [&](const ClusterStatus& status) {
     return status.layout && status.is_redundant() &&
-           std::ranges::all_of(status.functions, &FunctionStatus::is_settled);
+           std::ranges::all_of(status.functions, &FunctionStatus::is_settled) &&
+           (!restorer || std::ranges::any_of(status.functions, lacks_instances) ||
+            is_reload_complete(status, chain.version));
   };
   const ClusterStatus status = client.wait_for_status(is_ready, "the new cluster was ready");
   print_warnings(list_problems(status));
@@ -85,19 +103,6 @@ std::vector<std::string> list_ignored_changes(const ChainConfig& current, const 
                                    function.name, function.instance_count));
   }
   return warnings;
-}
-
-bool is_reload_complete(const ClusterStatus& status, ConfigVersion version) {
-  if (status.pending_version == version) return false;
-  if (status.config.version != version) {
-    throw std::runtime_error(status.reload_error.empty()
-                                 ? "a later reload has replaced this one"
-                                 : "the configuration is unchanged: " + status.reload_error);
-  }
-  return std::ranges::all_of(status.groups, [&](const GroupStatus& group) {
-    return !group.group.is_partition() ||
-           (group.partition && group.partition->config_version == version);
-  });
 }
 
 int run_reload(const ConfigOptions& options, const FunctionRegistry& registry) {

@@ -162,12 +162,16 @@ InterfaceOpener make_interface_opener(const GatewayOptions& options) {
   return std::bind_front(open_tun_interfaces, make_sides(make_tun_options));
 }
 
+void require_live_clock(const ClusterAccess& access) {
+  if (access.layout.clock_mode != ClockMode::kLive) {
+    throw InputError("the cluster takes its time from a capture, so it cannot carry live traffic");
+  }
+}
+
 int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry) {
   const InterfaceOpener open_interfaces = make_interface_opener(options);
   const RunningCluster cluster = find_cluster(get_etcd_endpoints(options.cluster));
-  if (cluster.access.layout.clock_mode != ClockMode::kLive) {
-    throw InputError("the cluster takes its time from a capture, so it cannot carry live traffic");
-  }
+  require_live_clock(cluster.access);
   const ReservedName reserved = reserve_node_name(options.monitoring, "gateway");
   const auto metrics = start_monitoring(options.monitoring, reserved.name);
   warn_about_small_socket_buffers();
@@ -194,6 +198,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
           std::bind_front(add_gateway_metrics, gateway.build_report(registry)));
     }
     if (const auto update = watcher.take_update()) {
+      require_live_clock(update->access);
       gateway.update_cluster(update->access, update->plan);
     }
     const MonotonicTime now = get_monotonic_time();

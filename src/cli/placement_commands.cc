@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "cli/operator_options.h"
+#include "control/spec_changes.h"
 #include "launcher/supervisor.h"
 
 namespace chainkeeper {
@@ -48,6 +49,8 @@ int run_scale(const PlacementOptions& options) {
   }
   OperatorSession session(options);
   const std::uint8_t function = get_function_index(*session.status.layout, options.function);
+  const ScaleRequest request{function, options.instance_count};
+  check_scale_request(request, session.status.config);
   if (const auto local = find_local_endpoints(options.cluster)) {
     const std::uint32_t drained_count = session.status.count_drained_instances(function);
     const std::vector<NodeId> started =
@@ -57,7 +60,7 @@ int run_scale(const PlacementOptions& options) {
     };
     session.client.wait_for_status(have_reported, "the new instances reported to the controller");
   }
-  session.client.send_request(ScaleRequest{function, options.instance_count});
+  session.client.send_request(request);
   const FunctionPlacement after = wait_for_function(session.client, function);
   if (after.instances.size() < options.instance_count) {
     throw std::runtime_error(

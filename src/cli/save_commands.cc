@@ -81,7 +81,11 @@ SavedSetId write_set(const EtcdEndpoints& etcd, ControllerClient& client,
 
 void undo_pause(const EtcdEndpoints& etcd, const StateDirectory& directory) {
   ControllerClient client(etcd, kControllerTimeout);
-  const SavedSetId id = get_set_id(client.fetch_status());
+  const ClusterStatus status = client.fetch_status();
+  if (status.state_directories.size() > 1) {
+    throw std::runtime_error("another `save` ran at the same time, so the cluster stays paused");
+  }
+  const SavedSetId id = get_set_id(status);
   if (directory.find_set_id() == id) directory.mark_consumed(id);
   client.send_request(ResumeRequest{id.pause_epoch});
   directory.remove_unlisted_snapshots();

@@ -68,6 +68,7 @@ class LeaseHistory {
   void handle_cluster_start(const Json& event) {
     const std::string restored_id = event.value("restored_from", "");
     const std::string previous_id = std::exchange(cluster_id_, event.at("cluster_id"));
+    if (cluster_id_ == previous_id) return;  // The collector has lost its checkpoint.
     if (open_) final_allocations_[previous_id] = *open_;
     // The previous ID is unknown if the first file of that cluster has been removed.
     if (!restored_id.empty() && (restored_id == previous_id || previous_id.empty())) return;

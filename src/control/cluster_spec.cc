@@ -10,8 +10,6 @@ namespace {
 
 constexpr std::uint32_t kSpecFormat = 2;
 constexpr std::uint32_t kMaxReplicaCount = 5;
-constexpr std::uint32_t kMaxPartitionCount = 4096;
-constexpr std::uint32_t kMaxShardCount = 64;
 
 bool is_valid_layout(const ClusterLayout& layout) {
   const auto has_valid_shards = [](const FunctionConfig& function) {

@@ -87,7 +87,7 @@ struct ClusterStatus {
   // Returns whether every group has all its replicas.
   bool is_redundant() const;
 
-  // Returns whether none of `ids` is still draining.
+  // Returns whether all of `ids` are safe to stop.
   bool are_drained(const std::vector<NodeId>& ids) const;
 
   // These still run, but cannot be used.

@@ -26,26 +26,14 @@ class SpecEditor {
   }
 
   void operator()(const ScaleRequest& request) {
-    if (request.instance_count == 0) throw InputError("the instance count must be at least 1");
-    if (const auto found = next_.config.scaling_policies.find(request.function_index);
-        found != next_.config.scaling_policies.end()) {
-      const ScalingPolicy& policy = found->second;
-      if (request.instance_count < policy.min_instance_count ||
-          request.instance_count > policy.max_instance_count) {
-        throw InputError(fmt::format(
-            "the instance count is {}, expected min_instances ({}) to max_instances ({})",
-            request.instance_count, policy.min_instance_count, policy.max_instance_count));
-      }
-    }
+    check_scale_request(request, next_.config);
     get_function(request.function_index) = {.instance_count = request.instance_count};
   }
 
   void operator()(const MoveRequest& request) {
     PinnedPartitions& pins = get_function(request.function_index).pins;
-    std::vector<NodeId> instances;
-    for (const Candidate& instance : placement_.functions[request.function_index].instances) {
-      instances.push_back(instance.id);
-    }
+    const std::vector<NodeId> instances =
+        placement_.functions[request.function_index].list_instance_nodes();
     if (!std::ranges::is_permutation(instances, pins.instances)) pins = {instances};
     for (const auto& [partition, instance] : request.active_instances) {
       if (!contains_node(instances, instance)) {
@@ -226,6 +214,20 @@ ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& re
         /*has_survivor=*/false, version, request.snapshot_source};
   }
   return spec;
+}
+
+void check_scale_request(const ScaleRequest& request, const ConfigRevision& config) {
+  if (request.instance_count == 0) throw InputError("the instance count must be at least 1");
+  if (const auto found = config.scaling_policies.find(request.function_index);
+      found != config.scaling_policies.end()) {
+    const ScalingPolicy& policy = found->second;
+    if (request.instance_count < policy.min_instance_count ||
+        request.instance_count > policy.max_instance_count) {
+      throw InputError(fmt::format(
+          "the instance count is {}, expected min_instances ({}) to max_instances ({})",
+          request.instance_count, policy.min_instance_count, policy.max_instance_count));
+    }
+  }
 }
 
 void apply_request(const OperatorRequest& request, const ClusterView& view,

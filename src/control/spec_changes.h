@@ -10,6 +10,9 @@ namespace chainkeeper {
 
 ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& registry);
 
+// Throws InputError if the function's scaling policy does not allow the count.
+void check_scale_request(const ScaleRequest& request, const ConfigRevision& config);
+
 // `next` starts as a copy of `view.spec`.
 void apply_request(const OperatorRequest& request, const ClusterView& view,
                    const Placement& placement, ClusterSpec& next);

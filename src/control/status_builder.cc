@@ -122,7 +122,11 @@ bool ClusterStatus::is_redundant() const {
 bool ClusterStatus::are_drained(const std::vector<NodeId>& ids) const {
   return std::ranges::none_of(ids, [&](const NodeId& id) {
     const NodeStatus* node = find_node(id);
-    return node != nullptr && node->state == NodeState::kDraining;
+    // A store node that only stopped reporting may still have the last copy of a group.
+    if (node == nullptr || (node->state == NodeState::kDead && node->role == NodeRole::kStore)) {
+      return !is_redundant();
+    }
+    return node->state == NodeState::kDraining;
   });
 }
 

@@ -145,6 +145,7 @@ void FaultTask::move_partitions(ControllerClient& client) {
     const FunctionPlacement& placement = status.functions[function].placement;
     if (placement.instances.size() < 2) {
       scale_function(client, 2);
+      sleep_for(100ms);  // The second instance may be paused or cut off.
       continue;
     }
     try {

@@ -329,5 +329,18 @@ TEST(LargeClusterTest, ConvergesAndRepairsWithLinearMessages) {
   EXPECT_LT(cluster.max_command_byte_count, 2000 + 100 * partition_count);
 }
 
+TEST(ClusterStatusTest, ASilentStoreNodeIsDrainedOnlyIfEveryGroupIsRedundant) {
+  MemoryCluster cluster;
+  const std::vector<NodeId> stores = cluster.add_stores(3);
+  cluster.add_instances(4);
+  cluster.send_request(make_init_request(load_test_chain(2, 2), ClockMode::kCapture, 1, 1));
+  cluster.wait_until_converged();
+  cluster.set_paused(stores[0], true);
+  cluster.run_for(4s);
+  EXPECT_FALSE(cluster.fetch_status().are_drained({stores[0]}));
+  cluster.add_stores(1);
+  EXPECT_TRUE(cluster.wait_for_status(&ClusterStatus::is_redundant).are_drained({stores[0]}));
+}
+
 }  // namespace
 }  // namespace chainkeeper
