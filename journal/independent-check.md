@@ -130,3 +130,51 @@ sleeps between pauses.
 | 99b6fe7, `EXPECT_EQ` instead of `ASSERT_EQ` in the Raft fixture | As strict |
 
 The other changes add tests or assertions, or only move code.
+
+## Fourth check
+
+Deferred deltas, paced snapshots and catch-up, transfers to a deferred follower, and the results that a
+detached instance keeps all came after the third check. A model that wrote none of the product repeated
+the check at 1416d5e: seeds 41 and 42 on 29 machines, the second with a live clock, and 47 black-box
+tests with seed 43. Each ran once, and no promise was violated. `docs/promise-checks.md` has the results.
+
+### Faults aimed at the new code
+
+For the kills, a script on each machine polled `status`, and signalled its own node.
+
+| Aim | Seed 41, store nodes at 50 Mbit/s in the last three rows | Seed 42, no such limit |
+| --- | --- | --- |
+| Kill both active instances while the standby loads | NAT: the standby was warm in 0 and 1 of 18 partitions | IDS: in none |
+| Pause a function's instances beyond the node timeout | IDS, 3.5 s | NAT, 3.5 s |
+| Pause a leader during a repair | All 9 groups were still degraded | Late: the repair had ended |
+| Kill that leader just after the repair | Not injected: the repair outlasted the script's 14 s timeout | 2.8 s after the follower's crash |
+| Kill a leader while its follower drains | All 6 groups still had that follower | Late: 0.3 s after the drain |
+
+A leader was not killed *during* the repair of a crash, because that loses a majority. Each run logged
+about 60 changes of leader without a failure. No log line shows that a delta was deferred, that a
+transfer's target was deferred, or that a detached instance kept results, so the runs do not prove that
+those branches ran. A store node held only about 10 MB, at 5,000 packets/s in total.
+
+### Open: a repair on slow links delays packets by seconds
+
+The limit of 50 Mbit/s was meant only to lengthen the repair. Its first 3 s raised the median delay from
+52 to 108 ms. A store node with 9 groups then crashed. The repair took about 18 s, with a median delay of
+2 to 3.5 s and a longest one of 9.7 s. Some packets still waited 6 s when the drain began, 14 s later.
+Without the limit, a repair of 9 groups took under 1.5 s, and the longest delay was 0.5 s.
+
+`docs/deployment.md` says that traffic has priority on a slow link. This run neither confirms nor refutes
+that, because it has other possible causes: two nodes led the partitions of three, one of them was paused
+for 1 s, several store machines were 98% busy with their tunnels when sampled later, and the replayer
+holds a partition for each reply that waits. No run had the limit and the crash without a repair.
+
+### Changes to existing tests, f7dcac6 to 1416d5e
+
+| Change | Judgement |
+| --- | --- |
+| edd237f, the simulator's cache checker calls the mutating `get_tables` | The same assertion, but **it changes what it observes:** each comparison applies the leader's deferred deltas of that function, so a simulated deferral can end earlier than a real one. Found by reading; the effect was not measured |
+| edd237f, a background fetch on a fast link pauses for 1 ms instead of 0 | As strict: an exact value of the new design, and two more cases |
+| eab9370, the key test ignores `load_percent` | As strict: no command sets that value |
+| 2d51677 and 8266d57, options for AddressSanitizer, and no jemalloc in its package | As strict in the release build |
+| 1836c48, the etcd test waits for a stamp instead of egress | As strict: the fault comes earlier, and must still precede the replay's end |
+
+The other changes add tests, or only rename and move code.
