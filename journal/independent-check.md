@@ -171,7 +171,7 @@ holds a partition for each reply that waits. No run had the limit and the crash 
 
 | Change | Judgement |
 | --- | --- |
-| edd237f, the simulator's cache checker calls the mutating `get_tables` | The same assertion, but **it changes what it observes:** each comparison applies the leader's deferred deltas of that function, so a simulated deferral can end earlier than a real one. Found by reading; the effect was not measured |
+| edd237f, the simulator's cache checker calls the mutating `get_tables` | The same assertion, but **it changes what it observes:** each comparison applies the leader's deferred deltas of that function, so a simulated deferral can end early. Accepted: it runs only after the last fault, and every 5 ms once a run allows data loss |
 | edd237f, a background fetch on a fast link pauses for 1 ms instead of 0 | As strict: an exact value of the new design, and two more cases |
 | eab9370, the key test ignores `load_percent` | As strict: no command sets that value |
 | 2d51677 and 8266d57, options for AddressSanitizer, and no jemalloc in its package | As strict in the release build |
