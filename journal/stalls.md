@@ -58,3 +58,8 @@ The gain of each remedy is **not established**. The host changed more between ru
 took 123 ms before, and 61 and 48 ms after; their store restarts 248 ms before, and 544 and 455 ms after, in runs that
 had the compaction stalls. Alternating runs of one move gave 62 and 122 ms before, and 84 and 23 ms after.
 `final-measurements.md` has the figures from a steadier machine.
+
+Three searches on the Zen 5 machine, at 1416d5e, met its host at its worst: the loops that only read the clock then had 995 gaps in 10 s,
+of up to 24 ms. Two ended at 2.13 and 1.57 Mpps, and I stopped the third at 2.28, although one of its probes had held 6.4. Earlier,
+a trial of 5 s had held 6.25 Mpps with a p99 of 2.38 ms, and the next one had failed. In the third search the balancer still
+exchanged two partitions between replica sets.

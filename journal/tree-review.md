@@ -20,10 +20,27 @@ the gateway, the detector's matching and the scan detector were read.
   an adopted pause, and it does not run commands.
 - `state --table` took a misspelled name for an empty table.
 
+## A second review, by reading
+
+Three models that had written none of the code then read nearly every file of the functions, the control plane,
+the commands, the gateway, the replayer and the verifier. Reading found about twenty defects that the scripts, 860
+tests and 700,000 simulator seeds had not. None was in replication; most were in commands, which the simulator does not run.
+
+| Defect | State |
+| --- | --- |
+| A RST and a SYN lifted the block of a `detection_filter`; a new connection inherited `by_flow` thresholds | Fixed, with tests |
+| A reloaded `pool_alarm_percent` did not reach the pool's alarm | Fixed, with a test |
+| `drain` took a silent store node for drained, so `restart` could kill a group's last copy | Fixed, with a test |
+| A repeated `cluster_start` ended every lease; a failed `save` resumed past another's set; a running gateway adopted a capture-time cluster; `init` returned before a restore's reload; a refused `scale` started processes; a long event backlog timed a replay out; five smaller ones | Fixed, **without tests of their own** |
+| Leases after an outdated restore; the error of a rejected reload never clears | Open, in docs/promise-checks.md. They need the time of the save in `cluster_start`, and the failed version in the report |
+| A RST is not recognized after `pass`, or behind a gap | Documented |
+
 ## Left as it is
 
 - `write_history_entry` is used only by tests, and `ReplayLog::write_entries` writes the same format from
   summaries. A few getters, such as `Raft::get_commit_index`, also serve only tests.
+- `write_file_atomically` has a second version in `cli`. The IDS has its own `reverse_direction` and checksum, because functions
+  see only the API. The limit on instances is 4,096 in the configuration and 1,024 in `scale`.
 - `wait_for_function` stands in `cli` and in `launcher`, with different conditions.
 - `spare`, `survivor` and `drain` stay as names: they are the usual terms of replicated systems, and users
   see them.
