@@ -1,5 +1,76 @@
 # The runs behind docs/performance.md
 
+## Commit c33672e
+
+The runs are in order, on fresh virtual machines with 32 Zen 3 vCPUs (CPU family 25, model 1). "Wait" is the
+time that the vCPUs waited for the host, as a share of their CPU time; an asterisk marks 1% or more. Latencies
+are p50, p99 and the maximum, in ms. Every `bench` on a cluster was verified, and no reported trial lost a packet.
+Single faults are at 40% of a trial of 5 s. Pauses and cut-offs last 500 ms.
+
+| Machine | Run | Seed | Wait | Mpps | Latencies | Notes |
+| --- | --- | --- | --- | --- | --- | --- |
+| C | `baseline` | 474 | 0.91% | 0.427 | 1.78, 3.77, 32.7 | |
+| C | Search 1 | 9164 | 0.11% | 4.428 | 2.38, 4.92, 27.4 | 365 B per flow; 4.61 µs busy per packet |
+| C | `baseline` | 17481 | 0.52% | 0.783 | 2.31, 4.29, 25.8 | |
+| C | Search 2 | 16247 | 0.04% | 4.643 | 2.42, 4.82, 21.8 | 355 B; 4.38 µs |
+| C | `baseline` | 18904 | 0.53% | 0.783 | 2.41, 4.65, 24.2 | |
+| C | Search 3 | 477 | 0.03% | 4.935 | 2.33, 4.03, 20.6 | 367 B; 4.16 µs |
+| D | No fault, 5 s | 11102 | 0.25% | 3.251 | 1.55, 2.72, 9.3 | 307 B; 5.32 µs |
+| D | Kill and move, 20 s | 32525 | 0.12% | 4.643 | 2.52, 21.50, 53.5 | Over the limit |
+| D | Instance killed | 18893 | 0.55% | 3.251 | 1.60, 3.05, 8.5 | |
+| D | Store node killed | 3240 | 0.66% | 3.251 | 1.69, 4.18, 16.7 | |
+| D | Instance paused | 27634 | 1.84%\* | 3.251 | 2.36, 48.23, 129.4 | Over the limit |
+| D | Store node paused | 18901 | 0.43% | 3.251 | 1.58, 3.34, 75.4 | |
+| D | Instance cut off | 2105 | 0.02% | 3.251 | 1.45, 4.62, 64.2 | |
+| D | Store node cut off | 9604 | 0.02% | 3.251 | 1.39, 2.51, 68.7 | |
+| D | Move | 874 | 0.03% | 3.251 | 1.43, 2.59, 10.5 | |
+| D | No fault, 5 s | 27592 | 0.04% | 3.251 | 1.40, 2.56, 9.7 | 307 B; 4.96 µs |
+| D | Instance killed | 13773 | 0.03% | 3.251 | 1.40, 2.26, 8.3 | |
+| D | Store node killed | 21552 | 0.01% | 3.251 | 1.25, 1.93, 9.9 | |
+| D | Instance paused | 9863 | 0.01% | 3.251 | 1.23, 1.87, 59.3 | |
+| D | Store node paused | 8939 | 0.01% | 3.251 | 1.25, 2.25, 69.0 | |
+| D | Instance cut off | 27997 | 0.01% | 3.251 | 1.26, 2.06, 61.7 | |
+| D | Store node cut off | 27218 | 0.01% | 3.251 | 1.28, 2.33, 63.2 | |
+| D | Move | 3258 | 0.01% | 3.251 | 1.27, 5.01, 23.8 | Over the limit |
+| D | Move | 15272 | 0.03% | 3.251 | 1.46, 2.52, 17.8 | |
+| D | 400,000 flows, 5 s | 13642 | 0.01% | 3.251 | 1.17, 2.36, 6.0 | 458 B; 4.36 µs. The wait covers the next two runs too |
+| D | Low rate, 10 s | 5680 | | 0.625 | 0.66, 1.06, 5.0 | |
+| D | Low rate, 10 s | 20183 | | 0.625 | 0.68, 1.07, 2.7 | |
+| D | 10 minutes | 25645 | 0.02% | 3.251 | 1.27, 2.47, 554.2 | 571 B; flat; no failover, but 3,332 packets were replayed |
+| E | `--in-process`, 5 s | 32189 | 0.22% | 22.25 | | |
+| E | `shared` | 2248 | 0.37% | 6.287 | 2.01, 4.69, 15.2 | The busiest store node at 97% |
+| E | `small` | 1421 | 1.14%\* | 4.428 | 2.06, 4.65, 23.1 | Store 94% |
+| E | `connections` | 83 | 0.42% | 3.546 | 2.29, 4.39, 15.7 | 506,511 flows/s; IDS 84%, store 88% |
+| E | ET Open rules | 12120 | 0.17% | 4.358 | 2.13, 3.82, 29.2 | IDS 0.99 µs, 75%. Rules that need `http.*` are skipped |
+| E | Kill and move, 20 s | 10346 | 0.01% | 4.643 | 1.79, 6.95, 64.3 | Over the limit |
+| E | `--max-datagram 1472`, 5 s | 16655 | 0.01% | 2.889 | 1.64, 2.72, 5.4 | |
+| E | `--max-datagram 1`, 5 s | 4345 | 0.01% | 2.507 | 1.54, 3.54, 17.1 | |
+| E | Kill and move, 20 s | 8523 | 0.01% | 4.643 | 1.82, 6.23, 23.3 | Over the limit |
+| E | No fault, 20 s | 25083 | 0.02% | 4.643 | 1.82, 3.21, 23.3 | |
+| E | Kill and move, 20 s | 14606 | 0.02% | 4.179 | 1.57, 2.51, 13.8 | |
+| E | Gateway; command timings; large timings | | 0.11%; 0.10%; 0.13% | | | |
+
+The other full-length trials of the searches of 20 s:
+
+| Search | Mpps | Ended after | p50, p99, maximum |
+| --- | --- | --- | --- |
+| 1 | 4.606 | 13.3 s | 2.56, 5.57, 20.8 |
+| 2 | 4.829 | 3.9 s | 2.41, 24.38, 43.3 |
+| 3 | 5.132 | 9.8 s | 2.29, 8.78, 30.6 |
+| `shared` on E | 6.540 | 1.1 s | 2.26, 65.27, 113.3 |
+| `small` | 4.606 | 16.2 s | 2.24, 5.37, 23.4 |
+| `connections` | 3.805 | 5.1 s | 2.88, 6.85, 16.7 |
+| `connections` | 3.659 | 9.9 s | 2.65, 5.77, 17.7 |
+| `connections` | 3.437 | Held | 2.31, 4.42, 17.2 |
+| ET Open rules | 4.061 | Held | 2.28, 4.98, 26.9 |
+| ET Open rules | 4.223 | Held | 2.49, 4.85, 20.8 |
+| ET Open rules | 4.497 | 13.8 s | 2.67, 5.34, 14.4 |
+
+Each default search ended within 4% of its best probe. The delay of 554 ms was not traced, and the nodes' logs
+were not kept. Redis was not measured again.
+
+## Commit cf2dd8d
+
 All are of commit cf2dd8d, on two virtual machines with 32 Zen 3 vCPUs, A and B, in this order. "Wait" is
 the time that the vCPUs waited for the host, as a share of their CPU time; runs in one row share one
 figure. Latencies are p50, p99 and the maximum, in ms. Every `bench` on a cluster was verified, except
@@ -35,7 +106,9 @@ the two that say otherwise.
 
 The fixed rates were chosen after search 4, when the median was 3.63 Mpps. Search 5 raised it to 3.96.
 
-## Open questions
+### Open questions at that commit
+
+[stalls.md](stalls.md) follows up the first.
 
 **Long trials fail far below the probes, on a quiet host.** In search 3, a probe of 1 s held 6.129 Mpps with a
 p99 of 4.39 ms. The full-length trials that followed were:
@@ -64,6 +137,6 @@ run is needed to tell whether it stops.
 **The upward step of the search has no bound.** In search 1 the busy host made the probes end at 0.003 Mpps.
 The steps then grew to 0.256, 3.788 and 282.6 Mpps, and the search took about five minutes.
 
-## Not measured
+### Not measured
 
 A cut-off instance, a third run of each fault, and the gain of thrifty replication in alternating runs.
