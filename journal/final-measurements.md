@@ -49,8 +49,10 @@ Single faults are at 40% of a trial of 5 s. Pauses and cut-offs last 500 ms.
 | E | No fault, 20 s | 25083 | 0.02% | 4.643 | 1.82, 3.21, 23.3 | |
 | E | Kill and move, 20 s | 14606 | 0.02% | 4.179 | 1.57, 2.51, 13.8 | |
 | E | Gateway; command timings; large timings | | 0.11%; 0.10%; 0.13% | | | |
+| F | `shared` at cf2dd8d, for comparison | 27807 | 0.29% | 7.489 | 2.47, 4.26, 12.7 | Store 98% |
+| F | `shared` | 9549 | 0.46% | 8.130 | 3.00, 4.62, 14.2 | Store 99%. Trials failed at 8.464 and 8.811 Mpps |
 
-The other full-length trials of the searches of 20 s:
+The other trials of 20 s in the searches on C and E:
 
 | Search | Mpps | Ended after | p50, p99, maximum |
 | --- | --- | --- | --- |
