@@ -102,3 +102,18 @@ over half is ended UDP flows that await their timeout.
 Every delay above a second fell into 105 to 135 s or 774 to 795 s. A build ran on the same machine during each
 span. That is a coincidence in time, not a traced cause: the logs
 show no election or switch that explains the 5 s, and no fault was injected for 16 s after it.
+
+## A soak that failed
+
+Seed 2110 at 3.6 Mpps, at 1416d5e, was verified without loss, but failed the memory test: `heap/store` went from
+8.86 to 9.86 GB. It peaked at 10.5 GB during a backlog, and was 8.9 GB at the end, so it is not a leak.
+
+The backlog lasted from 1,311 to 1,606 s, and reached 41.6 s. About 35 s before it, the balancer had moved partition 2 from a node
+that was 82% busy to one of another set that was 31% busy and had a partition already. A host was then paused.
+That node was 89% busy a minute later, and 99% when the balancer took the partition away again, two minutes after
+the move. The backlog stopped growing about then. Why the first node had been at 82% is not known. A low-priority build shared the
+controller's CPU in those minutes, and the host was noisy.
+
+The balancer acts only on windows in which the cluster is converged, and a fault every 3 s leaves few. The stricter
+rule in `stalls.md` made them rarer, so it may have slowed the correction. Not tried: refusing a move that leaves the target above
+about 60%, and undoing a move at once when its target saturates.
