@@ -61,7 +61,10 @@ bool wait_until(const std::function<bool()>& condition, Duration timeout) {
 
 bool is_process_running(pid_t pid) {
   const std::string status = read_file(fmt::format("/proc/{}/status", pid));
-  return !status.empty() && status.find("State:\tZ") == std::string::npos;
+  // The main thread becomes a zombie before the last thread releases the files and their locks.
+  const bool has_exited = status.find("State:\tZ") != std::string::npos &&
+                          status.find("Threads:\t1\n") != std::string::npos;
+  return !status.empty() && !has_exited;
 }
 
 std::string read_file(const std::filesystem::path& path) {
