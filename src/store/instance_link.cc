@@ -82,8 +82,7 @@ void InstanceLink::detach() {
   context_.store.transport.send_message(id_, DetachInstance{make_header()});
 }
 
-void InstanceLink::handle_position(const InstancePosition& position, BatchIndex accepted_batch,
-                                   bool is_urgent) {
+void InstanceLink::handle_position(const InstancePosition& position, BatchIndex accepted_batch) {
   if (position.epoch != epoch_ || position.processed_batch > context_.state.get_stamped().batch ||
       position.finished_batch > position.processed_batch) {
     return;
@@ -95,7 +94,7 @@ void InstanceLink::handle_position(const InstancePosition& position, BatchIndex 
   if (position.state != CacheState::kLoaded ||
       std::max(position.finished_batch, is_warm() && !position.has_gap ? followed_ : 0) <
           context_.state.get_retained_base()) {
-    return send_snapshot(is_urgent);
+    return send_snapshot();
   }
 
   // Results precede the position on the connection, so a missing one is lost.
@@ -207,12 +206,12 @@ void InstanceLink::rewind_dispatch(BatchIndex accepted_batch) {
   }
 }
 
-void InstanceLink::send_snapshot(bool is_urgent) {
+void InstanceLink::send_snapshot() {
   StoreContext& store = context_.store;
   set_state(State::kUnknown);
   const bool is_busy = store.snapshots.get_offer_count() >= kMaxSnapshotCount ||
                        context_.state.get_tables(function_index_).has_deferred_deltas();
-  if (is_busy && !is_urgent) return;
+  if (is_busy && !is_urgent_) return;
   Snapshot snapshot;
   context_.state.share_function_pages(function_index_, snapshot);
   const PartitionSummary& checkpoint = context_.state.get_checkpoint();
@@ -224,7 +223,7 @@ void InstanceLink::send_snapshot(bool is_urgent) {
   store.transport.send_message(
       id_, LoadState{make_header(), checkpoint.config_version, snapshot_,
                      context_.state.get_shard_generations(),
-                     is_urgent ? FetchPriority::kUrgent : FetchPriority::kBackground});
+                     is_urgent_ ? FetchPriority::kUrgent : FetchPriority::kBackground});
 }
 
 void InstanceLink::send_deltas() {

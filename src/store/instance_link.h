@@ -31,8 +31,7 @@ class InstanceLink {
   void penalize();
   void detach();
 
-  // `is_urgent`: the function has no warm instance.
-  void handle_position(const InstancePosition& position, BatchIndex accepted_batch, bool is_urgent);
+  void handle_position(const InstancePosition& position, BatchIndex accepted_batch);
   void handle_result(BatchIndex batch);
 
   // Sends deltas and probes. Returns the next deadline.
@@ -57,7 +56,7 @@ class InstanceLink {
   void set_state(State state);
   void note_finished(BatchIndex batch);
   void rewind_dispatch(BatchIndex accepted_batch);
-  void send_snapshot(bool is_urgent);
+  void send_snapshot();
   void send_deltas();
   MonotonicTime send_probe_if_due(BatchIndex accepted_batch);
 

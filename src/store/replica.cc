@@ -143,18 +143,23 @@ MonotonicTime Replica::poll() {
     // A group with one voter commits at once, which gives the leader more to do.
     if (raft_.get_applied_index() != applied_index) deadline = store_.now;
   }
-  for (const auto& [receiver, offer] : offers_) {
-    const bool can_commit = raft_.get_membership().has_quorum(
-        [voters = raft_.get_caught_up_voters()](const NodeId& id) {
-          return contains_node(voters, id);
-        });
-    store_.snapshots.report_changes(offer.message.snapshot,
-                                    can_commit ? raft_.get_log_growth() - offer.log_growth : 1);
-  }
+  report_log_growth();
   if (download_ && download_->fetcher.has_failed(store_.now)) download_.reset();
   if (download_) deadline = std::min(deadline, download_->fetcher.poll(store_.now));
   note_changes();
   return deadline;
+}
+
+// A transfer is not paced if the group cannot commit without its receiver.
+void Replica::report_log_growth() {
+  if (offers_.empty()) return;
+  const std::vector<NodeId> voters = raft_.get_caught_up_voters();
+  const bool can_commit = raft_.get_membership().has_quorum(
+      [&](const NodeId& id) { return contains_node(voters, id); });
+  for (const auto& [receiver, offer] : offers_) {
+    store_.snapshots.report_changes(offer.message.snapshot,
+                                    can_commit ? raft_.get_log_growth() - offer.log_growth : 1);
+  }
 }
 
 GroupLocation Replica::get_location() const {

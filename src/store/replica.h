@@ -92,6 +92,7 @@ class Replica final : private RaftHost {
   bool log_recovery();
   void propose_shard_entry(const NodeId& requester, const std::optional<ShardRequest>& request,
                            PauseEpoch pause_epoch = 0);
+  void report_log_growth();
   void note_changes();
 
   StoreContext& store_;

@@ -29,7 +29,7 @@ BatchIndex StageRouter::get_followed_batch() const {
 
 void StageRouter::handle_position(const NodeId& from, const InstancePosition& position) {
   if (InstanceLink* link = find_link(from)) {
-    link->handle_position(position, accepted_batch_, /*is_urgent=*/active_ == nullptr);
+    link->handle_position(position, accepted_batch_);
   }
 }
 
