@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
 namespace chainkeeper {
@@ -46,19 +47,26 @@ MoveRequest make_move_request(const ClusterStatus& status, std::size_t function_
 
 std::vector<std::uint16_t> choose_partitions(const FunctionPlacement& placement, double fraction,
                                              const NodeId& target) {
+  const std::vector<InstancePair>& pairs = placement.partitions;
   std::vector<std::uint16_t> movable;
-  for (std::size_t partition = 0; partition < placement.partitions.size(); ++partition) {
-    const NodeId& active = placement.partitions[partition].active;
-    if (target.is_empty() || active != target) movable.push_back(partition);
+  absl::flat_hash_map<NodeId, int> active_counts;
+  for (std::size_t partition = 0; partition < pairs.size(); ++partition) {
+    ++active_counts[pairs[partition].active];
+    if (target.is_empty() || pairs[partition].active != target) movable.push_back(partition);
   }
-  std::ranges::stable_sort(movable, {},
-                           [&](std::uint16_t index) { return placement.partitions[index].active; });
-  const std::size_t count = std::min<std::size_t>(
-      std::max(1.0, std::round(fraction * placement.partitions.size())), movable.size());
+  const auto get_target = [&](std::uint16_t partition) -> const NodeId& {
+    return target.is_empty() ? pairs[partition].standby : target;
+  };
+  const double count = std::max(1.0, std::round(fraction * pairs.size()));
   std::vector<std::uint16_t> chosen;
-  chosen.reserve(count);
-  for (std::size_t index = 0; index < count; ++index) {
-    chosen.push_back(movable[index * movable.size() / count]);
+  while (chosen.size() < count && !movable.empty()) {
+    const std::uint16_t partition = std::ranges::max(movable, {}, [&](std::uint16_t index) {
+      const int source_count = active_counts[pairs[index].active];
+      return source_count - active_counts[get_target(index)];
+    });
+    --active_counts[pairs[partition].active];
+    ++active_counts[get_target(partition)];
+    std::erase(movable, chosen.emplace_back(partition));
   }
   return chosen;
 }

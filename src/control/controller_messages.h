@@ -96,8 +96,8 @@ InitRequest make_init_request(const LoadedChain& chain, ClockMode clock_mode,
 MoveRequest make_move_request(const ClusterStatus& status, std::size_t function_index,
                               const std::vector<std::uint16_t>& partitions, const NodeId& target);
 
-// Returns `fraction` of the partitions, and at least one, taken evenly from the active instances
-// other than `target`.
+// Returns `fraction` of the partitions, and at least one, that are not on `target`. A move suspends
+// balancing, so each is the one whose move leaves the instances' counts most even.
 std::vector<std::uint16_t> choose_partitions(const FunctionPlacement& placement, double fraction,
                                              const NodeId& target);
 

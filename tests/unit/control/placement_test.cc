@@ -1,9 +1,11 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <numeric>
 #include <random>
 #include <set>
 
+#include "control/controller_messages.h"
 #include "control/instance_placement.h"
 #include "control/instance_reconciler.h"
 #include "control/replica_placement.h"
@@ -333,6 +335,30 @@ TEST(InstanceSelectionTest, ScalingInKeepsTwoDomains) {
   select_instances(functions, {4}, candidates);
   select_instances(functions, {2}, candidates);
   EXPECT_THAT(functions[0].instances, ElementsAre(candidates[0].node, candidates[3].node));
+}
+
+TEST(ChoosePartitionsTest, RepeatedMovesToStandbysKeepTheCountsNearlyEven) {
+  constexpr std::uint32_t kPartitionCount = 12;
+  std::vector<std::uint32_t> leader_slots(kPartitionCount);
+  std::iota(leader_slots.begin(), leader_slots.end(), 0);
+  for (const std::size_t instance_count : {2, 3, 4, 6}) {
+    FunctionPlacement placement{make_candidates(instance_count, 3),
+                                std::vector<InstancePair>(kPartitionCount)};
+    place_partitions(placement, leader_slots, /*pins=*/{});
+    std::map<std::uint16_t, NodeId> pins;
+    for (int move = 0; move < 20; ++move) {
+      const std::vector<std::uint16_t> partitions = choose_partitions(placement, 0.2, {});
+      ASSERT_EQ(std::set(partitions.begin(), partitions.end()).size(), 2);
+      for (const std::uint16_t index : partitions)
+        pins[index] = placement.partitions[index].standby;
+      place_partitions(placement, leader_slots, pins);
+      for (const Candidate& instance : placement.instances) {
+        ASSERT_LE(std::ranges::count(placement.partitions, instance.id, &InstancePair::active),
+                  kPartitionCount / instance_count + 1)
+            << instance_count << " instances, move " << move;
+      }
+    }
+  }
 }
 
 TEST(AssignmentTest, KeepsOldInstancesUntilThePlannedOnesAreActiveAndWarm) {
