@@ -234,21 +234,17 @@ void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
     planner_.emplace(view, PlannerOptions{options_.restart_timeout, options_.balances_load}, now);
   }
   planner_->update_placement(view, now);
-  planner_->balance_load(view, is_converged_ && !is_paused(view.spec.pause_epoch), now);
+  planner_->balance_load(view, convergence_, now);
   const Placement& placement = planner_->get_placement();
 
-  is_converged_ = is_joined && planner_->is_current();
-  is_converged_ &= reconcile_replicas(view, placement.replicas, sender_);
+  bool is_converged = is_joined && planner_->is_current();
+  is_converged &= reconcile_replicas(view, placement.replicas, sender_);
   const bool is_published = publish_spec(view);
   // A pause that only etcd knows of could be lost with its disk, and would then never end.
-  is_converged_ &= is_published && reconcile_pause(view, sender_);
-  is_converged_ &=
-      config_reconciler_->reconcile_config(view, placement, is_published, sender_, now);
-  is_converged_ &= route_publisher_.publish_routes(view, sender_, now);
-  is_function_converged_ = reconcile_assignments(view, placement.functions, sender_);
-  for (const bool is_function_converged : is_function_converged_) {
-    is_converged_ &= is_function_converged;
-  }
+  is_converged &= is_published && reconcile_pause(view, sender_);
+  is_converged &= config_reconciler_->reconcile_config(view, placement, is_published, sender_, now);
+  is_converged &= route_publisher_.publish_routes(view, sender_, now);
+  convergence_ = {is_converged, reconcile_assignments(view, placement.functions, sender_)};
 }
 
 // Returns whether the store nodes that keep the spec have its current revision.
@@ -289,7 +285,7 @@ void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
   }
   if (started_groups.empty()) origin_deadline_ = now + kMaxOriginDelay;
   for (const auto& [function, count] : autoscaler_.choose_instance_counts(
-           view, planner_->get_placement(), is_function_converged_, now)) {
+           view, planner_->get_placement(), convergence_.is_function_converged, now)) {
     if (!next) next = view.spec;
     next->functions[function] = {.instance_count = count};
   }
@@ -375,9 +371,11 @@ std::optional<ControlReply> Controller::answer_request(const OperatorRequest& re
 ClusterStatus Controller::describe_cluster(const ClusterView* view) const {
   if (view == nullptr) return build_status(registry_);
   ClusterStatus status = build_status(*view, planner_->get_placement());
-  status.is_converged = is_converged_ && !unsaved_spec_;
+  status.is_converged = convergence_.is_store_converged && !unsaved_spec_ &&
+                        std::ranges::all_of(convergence_.is_function_converged, std::identity{});
   for (std::size_t index = 0; index < status.functions.size(); ++index) {
-    status.functions[index].is_converged = is_function_converged_[index] && planner_->is_current();
+    status.functions[index].is_converged =
+        convergence_.is_function_converged[index] && planner_->is_current();
   }
   return status;
 }

@@ -102,8 +102,7 @@ class Controller final : public Node {
   RoutePublisher route_publisher_;
   Autoscaler autoscaler_;
   std::map<GroupId, MonotonicTime> quorum_times_;  // When each group last showed a quorum.
-  bool is_converged_ = false;
-  std::vector<bool> is_function_converged_;
+  Convergence convergence_;
 
   std::vector<PendingRequest> requests_;
   std::optional<PendingRequest> saving_request_;  // Answered once unsaved_spec_ is durable.

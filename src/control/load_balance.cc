@@ -22,6 +22,10 @@ constexpr double kMinRateShare = 0.5;
 // Utilization grows faster than the rate near saturation. An exchange must still help if a bin
 // gains this multiple of the predicted utilization, so that the next step does not undo it.
 constexpr double kSafetyFactor = 1.25;
+// A machine is often slow for only a minute, and the target may be the next. A bin therefore ends
+// above this multiple of the mean rate, and above the source's rate, only to prevent saturation.
+constexpr double kMaxRateShare = 1.4;
+constexpr double kSaturationUtilization = 0.85;
 constexpr std::size_t kBinsPerExchange = 4;
 constexpr std::size_t kMinExchangeLimit = 2;
 
@@ -31,18 +35,17 @@ class UtilizationModel {
  public:
   UtilizationModel(const LoadDistribution& distribution, const LoadWindow& window)
       : distribution_(distribution),
-        set_size_(distribution.set_size),
         rates_(window.rates),
         utilizations_(window.utilizations),
-        mean_utilization_(compute_mean(utilizations_)) {
-    std::vector<double> bin_rates(utilizations_.size());
+        mean_utilization_(compute_mean(utilizations_)),
+        bin_rates_(utilizations_.size()) {
     for (std::uint32_t item = 0; item < distribution.bins.size(); ++item) {
-      bin_rates[distribution.bins[item]] += rates_[item];
+      bin_rates_[distribution.bins[item]] += rates_[item];
     }
-    const double mean_rate = compute_mean(bin_rates);
-    for (std::uint32_t bin = 0; bin < bin_rates.size(); ++bin) {
-      costs_.push_back(estimate_cost(utilizations_[bin], bin_rates[bin], mean_rate));
-      max_costs_.push_back(bin_rates[bin] > 0 ? utilizations_[bin] / bin_rates[bin] : 0);
+    mean_rate_ = compute_mean(bin_rates_);
+    for (std::uint32_t bin = 0; bin < bin_rates_.size(); ++bin) {
+      costs_.push_back(estimate_cost(utilizations_[bin], bin_rates_[bin]));
+      max_costs_.push_back(bin_rates_[bin] > 0 ? utilizations_[bin] / bin_rates_[bin] : 0);
     }
   }
 
@@ -56,9 +59,10 @@ class UtilizationModel {
   // utilization. The utilization that a bin gains counts `safety_factor` times.
   double compute_gain(const Exchange& exchange, double safety_factor) const {
     const double source_utilization = utilizations_[exchange.source_bin];
+    if (source_utilization < kSaturationUtilization && concentrates_rate(exchange)) return 0;
     double peak = source_utilization + predict_increase(exchange, exchange.source_bin);
-    const std::uint32_t first_bin = exchange.target_bin - exchange.target_bin % set_size_;
-    for (std::uint32_t bin = first_bin; bin < first_bin + set_size_; ++bin) {
+    const std::uint32_t first_bin = get_set_index(exchange.target_bin) * distribution_.set_size;
+    for (std::uint32_t bin = first_bin; bin < first_bin + distribution_.set_size; ++bin) {
       const double increase = predict_increase(exchange, bin);
       if (increase > 0) peak = std::max(peak, utilizations_[bin] + safety_factor * increase);
     }
@@ -76,11 +80,13 @@ class UtilizationModel {
     return std::reduce(values.begin(), values.end()) / values.size();
   }
 
+  std::uint32_t get_set_index(std::uint32_t bin) const { return bin / distribution_.set_size; }
+
   // The utilization of a lightly loaded bin only bounds its cost.
-  double estimate_cost(double utilization, double rate, double mean_rate) const {
-    if (mean_rate == 0) return 0;
-    const double min_cost = utilization / std::max(rate, kMinRateShare * mean_rate);
-    const double cost = std::max(min_cost, mean_utilization_ / mean_rate);
+  double estimate_cost(double utilization, double rate) const {
+    if (mean_rate_ == 0) return 0;
+    const double min_cost = utilization / std::max(rate, kMinRateShare * mean_rate_);
+    const double cost = std::max(min_cost, mean_utilization_ / mean_rate_);
     return rate > 0 ? std::min(cost, utilization / rate) : cost;
   }
 
@@ -91,8 +97,17 @@ class UtilizationModel {
     return is_disruptive ? max_costs_[exchange.source_bin] : costs_[bin];
   }
 
+  double get_returned_rate(const Exchange& exchange) const {
+    return exchange.returned_item ? rates_[*exchange.returned_item] : 0;
+  }
+
+  bool concentrates_rate(const Exchange& exchange) const {
+    return bin_rates_[exchange.target_bin] + rates_[exchange.item] - get_returned_rate(exchange) >
+           std::max(kMaxRateShare * mean_rate_, bin_rates_[exchange.source_bin]);
+  }
+
   double predict_increase(const Exchange& exchange, std::uint32_t bin) const {
-    const double returned_rate = exchange.returned_item ? rates_[*exchange.returned_item] : 0;
+    const double returned_rate = get_returned_rate(exchange);
     if (bin == exchange.source_bin || bin == exchange.target_bin) {
       const double work =
           get_item_cost(exchange, bin) * rates_[exchange.item] - costs_[bin] * returned_rate;
@@ -100,17 +115,18 @@ class UtilizationModel {
     }
     const double rate = rates_[exchange.item] - returned_rate;
     const auto is_in_set_of = [&](std::uint32_t other) {
-      return bin / set_size_ == other / set_size_ ? 1 : 0;
+      return get_set_index(bin) == get_set_index(other) ? 1 : 0;
     };
     return costs_[bin] * rate * kFollowerWorkShare *
            (is_in_set_of(exchange.target_bin) - is_in_set_of(exchange.source_bin));
   }
 
   const LoadDistribution& distribution_;
-  std::uint32_t set_size_;
   std::span<const double> rates_;
   std::vector<double> utilizations_;
   double mean_utilization_;
+  std::vector<double> bin_rates_;  // Before any exchange.
+  double mean_rate_ = 0;
   std::vector<double> costs_;      // By bin: the utilization for one packet per second.
   std::vector<double> max_costs_;  // The same, if the bin's items cause all its utilization.
 };

@@ -99,10 +99,12 @@ void Planner::update_placement(const ClusterView& view, MonotonicTime now) {
   }
 }
 
-void Planner::balance_load(const ClusterView& view, bool is_converged, MonotonicTime now) {
+void Planner::balance_load(const ClusterView& view, const Convergence& convergence,
+                           MonotonicTime now) {
   if (!options_.balances_load || now < next_balance_time_) return;
   next_balance_time_ = now + kBalanceInterval;
-  is_converged &= is_current();
+  const bool is_converged =
+      convergence.is_store_converged && is_current() && !is_paused(view.spec.pause_epoch);
   if (leader_balancer_.balance_leaders(view, placement_.replicas, is_converged, now)) {
     placement_.replicas = place_replicas(std::move(placement_.replicas), inputs_.replicas);
     return;  // A new leader and a new instance in one step would delay the same packets twice.
@@ -110,7 +112,8 @@ void Planner::balance_load(const ClusterView& view, bool is_converged, Monotonic
   for (std::size_t index = 0; index < placement_.functions.size(); ++index) {
     FunctionPlacement& function = placement_.functions[index];
     if (get_valid_pins(view.spec.functions[index].pins, function).empty() &&
-        instance_balancers_[index].balance_instances(view, function, is_converged, now)) {
+        instance_balancers_[index].balance_instances(
+            view, function, is_converged && convergence.is_function_converged[index], now)) {
       place_partitions(function, placement_.replicas.leader_slots, /*pins=*/{});
     }
   }

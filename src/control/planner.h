@@ -15,6 +15,12 @@ struct Placement {
   std::vector<FunctionPlacement> functions;
 };
 
+// Which parts of the cluster have reached the spec and the placement.
+struct Convergence {
+  bool is_store_converged = false;  // Everything but the assignment of instances.
+  std::vector<bool> is_function_converged;
+};
+
 struct PlannerOptions {
   Duration restart_timeout{};  // As in ControllerOptions.
   bool balances_load = false;
@@ -28,8 +34,8 @@ class Planner {
 
   void update_placement(const ClusterView& view, MonotonicTime now);
 
-  // Call it in every round. `is_converged` says whether the cluster has reached the placement.
-  void balance_load(const ClusterView& view, bool is_converged, MonotonicTime now);
+  // Call it in every round.
+  void balance_load(const ClusterView& view, const Convergence& convergence, MonotonicTime now);
 
   const Placement& get_placement() const { return placement_; }
 

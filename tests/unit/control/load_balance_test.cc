@@ -96,6 +96,14 @@ TEST(ChooseExchangesTest, MovesAnItemOffASlowMachine) {
   EXPECT_EQ(machines.rebalance(), (Bins{1, 0, 1, 1}));
 }
 
+TEST(ChooseExchangesTest, DoublesTheRateOfABinOnlyToRelieveOneThatIsNearlySaturated) {
+  const auto rebalance = [](double source_utilization) {
+    return Machines{{0, 1, 2}, {1, 1, 1}, {source_utilization, 0.31, 0.4}}.rebalance();
+  };
+  EXPECT_EQ(rebalance(0.82), (Bins{0, 1, 2}));
+  EXPECT_EQ(rebalance(0.95), (Bins{1, 1, 2}));
+}
+
 TEST(ChooseExchangesTest, KeepsASmallImbalanceAndOneThatNoExchangeReduces) {
   const Bins bins{0, 0, 1, 1};
   for (const Values& rates : {Values{10.5, 10.5, 9, 9}, Values{24, 0, 2, 3}, Values{0, 0, 0, 0}}) {
@@ -277,6 +285,20 @@ TEST_F(BalancedClusterTest, RelievesSlowMachinesUntilTheClusterIsIdle) {
   set_packet_costs(0ms);
   cluster.run_for(15s);
   EXPECT_THAT(measure_slow_machines(), testing::Pair(testing::Ge(2), 6));
+}
+
+TEST_F(BalancedClusterTest, RelievesALeaderWhileAnInstanceKeepsFailing) {
+  start_traffic(1);
+  set_packet_costs(1ms);
+  cluster.set_packet_cost(first_leader, 6ms);
+  for (int step = 0; step < 40; ++step) {
+    cluster.set_paused(first_nat, step % 2 == 0);
+    cluster.run_for(step % 2 == 0 ? 400ms : 100ms);
+  }
+  const std::vector<GroupStatus> groups = cluster.fetch_status().groups;
+  EXPECT_LT(std::ranges::count(std::span(groups).first(kPartitionCount), first_leader,
+                               &GroupStatus::leader),
+            3);
 }
 
 TEST_F(BalancedClusterTest, ANewControllerDoesNotKeepTheCountsOfAFailover) {
