@@ -14,7 +14,7 @@ constexpr double kMinSheddingUtilization = 0.4;
 // These are shares of the mean utilization.
 constexpr double kMaxExcess = 0.10;
 constexpr double kMinGainPerMove = 0.05;
-constexpr double kMinGainWithCopy = 0.07;
+constexpr double kMinExtraGainPerCopy = 0.02;
 // A leader receives a packet once and sends it three times; a follower only receives it.
 constexpr double kFollowerWorkShare = 0.25;
 // Most of the utilization of a bin with less than this share of the mean rate has other causes.
@@ -188,9 +188,10 @@ class ExchangeFinder {
     std::tuple<int, double> best_score;
     const auto consider = [&](const Exchange& exchange) {
       const double safe_gain = compute_gain(exchange, kSafetyFactor);
-      if (safe_gain < kMinGainPerMove * (exchange.returned_item ? 2 : 1)) return;
+      const double min_gain = kMinGainPerMove * (exchange.returned_item ? 2 : 1);
+      if (safe_gain < min_gain) return;
       const std::optional<int> copy_count = count_copies(exchange);
-      if (!copy_count || (*copy_count > 0 && safe_gain < kMinGainWithCopy)) return;
+      if (!copy_count || safe_gain < min_gain + kMinExtraGainPerCopy * *copy_count) return;
       const std::tuple score(-*copy_count, compute_gain(exchange, /*safety_factor=*/1));
       if (best && score <= best_score) return;
       best = exchange;
