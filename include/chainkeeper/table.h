@@ -54,6 +54,34 @@ class TableSetup {
                                      std::size_t value_byte_count, Phase phase) = 0;
 };
 
+// Refers to a row until it is erased or the current callback returns. False if there is no row.
+class RowHandle {
+ public:
+  RowHandle() = default;
+  explicit RowHandle(detail::RawRow raw) : raw_(raw) {}
+
+  explicit operator bool() const { return raw_.data != nullptr; }
+  Time get_deadline() const { return detail::get_row_deadline(raw_.data); }
+
+  // Extending a deadline is as cheap as any other assignment.
+  void set_deadline(Time deadline) const {
+    deadline = std::clamp(deadline, Time{}, kNever);
+    if (deadline < get_deadline()) detail::reschedule_row(raw_, deadline);
+    const auto flags = load_unaligned<std::uint64_t>(raw_.data) & ~detail::kDeadlineMask;
+    store_unaligned(raw_.data,
+                    flags | static_cast<std::uint64_t>(deadline.time_since_epoch().count()));
+  }
+
+  // Does not call the expiry handler.
+  void erase() const { detail::erase_row(raw_); }
+
+ protected:
+  std::uint8_t* get_key_data() const { return raw_.data + detail::kWordBytes; }
+
+ private:
+  detail::RawRow raw_;
+};
+
 // A hash table whose rows expire. The runtime finds the words that changed and replicates them, so
 // a function just assigns to a row. Key and value together hold at most 248 bytes.
 //
@@ -67,32 +95,14 @@ class Table {
   static_assert(alignof(Key) <= detail::kWordBytes && alignof(Value) <= detail::kWordBytes);
 
  public:
-  // Refers to a row until it is erased or the current callback returns. False if there is no row.
-  class Row {
+  class Row : public RowHandle {
    public:
     Row() = default;
-    explicit Row(detail::RawRow raw) : raw_(raw) {}
+    explicit Row(detail::RawRow raw) : RowHandle(raw) {}
 
-    explicit operator bool() const { return raw_.data != nullptr; }
-    Value* operator->() const { return reinterpret_cast<Value*>(raw_.data + kValueOffset); }
+    Value* operator->() const { return reinterpret_cast<Value*>(get_key_data() + kKeyBytes); }
     Value& operator*() const { return *operator->(); }
-    Key get_key() const { return load_unaligned<Key>(raw_.data + detail::kWordBytes); }
-    Time get_deadline() const { return detail::get_row_deadline(raw_.data); }
-
-    // Extending a deadline is as cheap as any other assignment.
-    void set_deadline(Time deadline) const {
-      deadline = std::clamp(deadline, Time{}, kNever);
-      if (deadline < get_deadline()) detail::reschedule_row(raw_, deadline);
-      const auto flags = load_unaligned<std::uint64_t>(raw_.data) & ~detail::kDeadlineMask;
-      store_unaligned(raw_.data,
-                      flags | static_cast<std::uint64_t>(deadline.time_since_epoch().count()));
-    }
-
-    // Does not call the expiry handler.
-    void erase() const { detail::erase_row(raw_); }
-
-   private:
-    detail::RawRow raw_;
+    Key get_key() const { return load_unaligned<Key>(get_key_data()); }
   };
 
   Table(TableSetup& setup, std::string_view name, TableOptions options = {})

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "chainkeeper/context.h"
+#include "chainkeeper/flow_key_table.h"
 #include "packet_kind.h"
 #include "settings.h"
 
@@ -48,7 +49,7 @@ class AttemptTracker {
     std::array<std::uint8_t, 3> reserved{};
   };
 
-  using FlowRow = Table<FlowKey, Flow>::Row;
+  using FlowRow = FlowKeyTable<Flow>::Row;
 
   bool is_attempt(const Packet& packet) const;
   HostId get_source(const FlowKey& key) const;
@@ -67,7 +68,7 @@ class AttemptTracker {
   std::uint16_t partition_;
   Direction direction_;
   std::uint32_t max_flow_count_;
-  Table<FlowKey, Flow> flows_;
+  FlowKeyTable<Flow> flows_;
   Table<HostId, bool> untracked_subscribers_;  // Those with a recent UDP flow that got no row.
 };
 

@@ -8,6 +8,7 @@
 #include <gtest/gtest.h>
 
 #include "base/monotonic_time.h"
+#include "chainkeeper/flow_key_table.h"
 #include "state/replicated_tables.h"
 
 namespace chainkeeper {
@@ -237,6 +238,48 @@ TEST(ReplicatedTablesTest, AcceptsAHighSlotAboveRowsThatOneBatchInsertedAndErase
   standby.set.apply_delta(delta.get_view(), {});
   EXPECT_EQ(standby.table.get_row_count(), 1);
   EXPECT_EQ(standby.set.compute_digest(), active.set.compute_digest());
+}
+
+std::vector<FlowKey> make_flow_keys() {
+  const IpAddress local = IpAddress::from_ipv4(0x64400007);
+  const IpAddress remote = IpAddress::from_ipv4(0xcb007109);
+  // These end with the same four bytes as the IPv4 addresses.
+  const IpAddress local_v6 = parse_address("2001:db8::6440:7").value();
+  const IpAddress remote_v6 = parse_address("3fff::cb00:7109").value();
+  return {{local, remote, 40000, 443, kUdp},
+          {local, remote, 40000, 443, kTcp},
+          {local, remote_v6, 40000, 443, kUdp},
+          {local_v6, remote, 40000, 443, kUdp},
+          {local_v6, remote_v6, 40000, 443, kUdp}};
+}
+
+TEST(FlowKeyTableTest, KeepsTheKeysOfBothIpVersionsDistinct) {
+  Tables tables;
+  FlowKeyTable<std::uint64_t> flows(tables, "flows");
+  const std::vector<FlowKey> keys = make_flow_keys();
+  for (std::size_t index = 0; index < keys.size(); ++index) *flows.insert(keys[index]) = index;
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    const auto row = flows.find(keys[index]);
+    ASSERT_TRUE(row);
+    EXPECT_EQ(row.get_key(), keys[index]);
+    EXPECT_EQ(*row, index);
+    EXPECT_EQ(flows.peek(keys[index]), &*row);
+    row.erase();
+    EXPECT_FALSE(flows.find(keys[index]));
+  }
+  EXPECT_EQ(flows.get_row_count(), 0U);
+}
+
+TEST(FlowKeyTableTest, MaxRowCountBoundsBothIpVersionsTogether) {
+  Tables tables;
+  FlowKeyTable<std::uint64_t> flows(tables, "flows", {.max_row_count = 2});
+  const std::vector<FlowKey> keys = make_flow_keys();
+  EXPECT_TRUE(flows.insert(keys[0]));
+  EXPECT_TRUE(flows.insert(keys[4]));
+  EXPECT_FALSE(flows.insert(keys[1]));
+  EXPECT_FALSE(flows.insert(keys[3]));
+  flows.find(keys[4]).erase();
+  EXPECT_TRUE(flows.insert(keys[1]));
 }
 
 }  // namespace
