@@ -25,9 +25,16 @@ enum class BlobKind : std::uint8_t {
   kFlowbits,         // Stored under the outbound direction.
 };
 
+// Returns the index of a blob's bit in Allocation::blob_mask.
+constexpr std::uint8_t get_blob_slot(BlobKind kind, Direction direction) {
+  return static_cast<int>(kind) * 2 + static_cast<int>(direction);
+}
+
 // The part of an owner's row that describes its buffers.
 struct Allocation {
-  std::uint64_t id : 47 = 0;  // Unique in the partition. 0 if the owner has no row.
+  static constexpr int kIdBitCount = 47;
+
+  std::uint64_t id : kIdBitCount = 0;  // Unique in the partition. 0 if the owner has no row.
   std::uint64_t is_inbound_pool : 1 = 0;
   std::uint64_t blob_mask : 16 =
       0;  // Says which blobs exist, which saves the lookup of the others.
@@ -43,9 +50,7 @@ struct BufferOwner {
   Allocation& allocation;
   Direction direction;
 
-  std::uint8_t get_slot(BlobKind kind) const {
-    return static_cast<int>(kind) * 2 + static_cast<int>(direction);
-  }
+  std::uint8_t get_slot(BlobKind kind) const { return get_blob_slot(kind, direction); }
   bool has_blob(BlobKind kind) const {
     return ((allocation.blob_mask >> get_slot(kind)) & 1U) != 0;
   }

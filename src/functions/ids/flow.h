@@ -64,6 +64,7 @@ struct Stream {
   }
 };
 
+// The row of a TCP flow. A field that other flows use must also be in ConnectionlessFlow.
 struct Flow {
   std::array<Stream, 2> streams;  // By Direction.
   Allocation allocation;

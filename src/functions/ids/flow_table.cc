@@ -53,6 +53,12 @@ bool is_valid_fin(const Stream& stream, const Packet& packet) {
 
 std::uint64_t allocate_flow_id(Counters& counters) { return ++counters.flows + counters.datagrams; }
 
+Flow make_tracked_flow(const Packet& packet, Counters& counters) {
+  Flow flow = make_flow(packet);
+  flow.allocation = {.id = allocate_flow_id(counters), .is_inbound_pool = !packet.is_outbound()};
+  return flow;
+}
+
 }  // namespace
 
 Flow make_flow(const Packet& packet) {
@@ -62,35 +68,72 @@ Flow make_flow(const Packet& packet) {
 
 FlowTable::FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& quotas,
                      BufferStore& buffers, const ExpiryHandler& handle_expiry)
-    : settings_(settings), quotas_(quotas), buffers_(buffers), flows_(setup, "flows") {
-  flows_.set_expiry_handler([this, handle_expiry](Row row, Context& context) {
+    : settings_(settings),
+      quotas_(quotas),
+      buffers_(buffers),
+      tcp_flows_(setup, "flows"),
+      connectionless_flows_(setup, "flows") {
+  tcp_flows_.set_expiry_handler([this, handle_expiry](const TcpRow& row, Context& context) {
     const FlowKey key = row.get_key();
     handle_expiry(key, *row, context);
-    erase_buffers(key, *row);
-    quotas_.charge(key, row->allocation.get_pool(), Resource::kFlows, -1);
+    release_flow(key, *row);
   });
-  flows_.set_expiry_prefetcher([this](const FlowKey& key, const Flow& flow) {
+  tcp_flows_.set_expiry_prefetcher([this](const FlowKey& key, const Flow& flow) {
     quotas_.prefetch_accounts(key, flow.allocation.get_pool());
+  });
+  connectionless_flows_.set_expiry_handler([this](const ConnectionlessRow& row, Context&) {
+    Flow flow = row->to_flow();
+    release_flow(row.get_key(), flow);
+  });
+  connectionless_flows_.set_expiry_prefetcher([this](const FlowKey& key, ConnectionlessFlow flow) {
+    quotas_.prefetch_accounts(key, flow.to_flow().allocation.get_pool());
   });
 }
 
 // A new flow also needs its quotas. Only a SYN or a datagram is likely to start one.
 bool FlowTable::prefetch_rows(const Packet& packet, int round) {
+  const FlowKey& key = packet.flow;
+  const bool is_tcp = key.protocol == kTcp;
   if (round == 0) {
-    flows_.prefetch(packet.flow);
-    return packet.protocol != kTcp || packet.tcp_flags == kTcpSyn;
+    is_tcp ? tcp_flows_.prefetch(key) : connectionless_flows_.prefetch(key);
+    return !is_tcp || packet.tcp_flags == kTcpSyn;
   }
-  if (flows_.peek(packet.flow) == nullptr) quotas_.prefetch_accounts(packet.flow, packet.direction);
+  if (is_tcp ? tcp_flows_.peek(key) == nullptr : connectionless_flows_.peek(key) == nullptr) {
+    quotas_.prefetch_accounts(key, packet.direction);
+  }
   return false;
 }
 
-FlowTable::Row FlowTable::find_or_create(const Packet& packet, Counters& counters) {
-  if (const Row row = flows_.find(packet.flow)) return row;
+std::optional<Flow> FlowTable::read_flow(const FlowKey& key) const {
+  if (key.protocol == kTcp) {
+    if (const Flow* flow = tcp_flows_.peek(key)) return *flow;
+  } else if (const ConnectionlessFlow* flow = connectionless_flows_.peek(key)) {
+    return flow->to_flow();
+  }
+  return std::nullopt;
+}
+
+FlowTable::TcpRow FlowTable::find_or_create_tcp_row(const Packet& packet, Counters& counters) {
+  if (const TcpRow row = tcp_flows_.find(packet.flow)) return row;
   if (!quotas_.charge(packet.flow, packet.direction, Resource::kFlows, 1)) return {};
-  const Row row = flows_.insert(packet.flow, packet.time + settings_.unanswered_timeout);
-  *row = make_flow(packet);
-  row->allocation = {.id = allocate_flow_id(counters), .is_inbound_pool = !packet.is_outbound()};
+  const TcpRow row = tcp_flows_.insert(packet.flow, packet.time + settings_.unanswered_timeout);
+  *row = make_tracked_flow(packet, counters);
   return row;
+}
+
+FlowTable::ConnectionlessRow FlowTable::find_or_create_connectionless_row(const Packet& packet,
+                                                                          Counters& counters) {
+  if (const ConnectionlessRow row = connectionless_flows_.find(packet.flow)) return row;
+  if (!quotas_.charge(packet.flow, packet.direction, Resource::kFlows, 1)) return {};
+  const ConnectionlessRow row =
+      connectionless_flows_.insert(packet.flow, packet.time + settings_.unanswered_timeout);
+  *row = ConnectionlessFlow::from_flow(make_tracked_flow(packet, counters));
+  return row;
+}
+
+void FlowTable::release_flow(const FlowKey& key, Flow& flow) {
+  erase_buffers(key, flow);
+  quotas_.charge(key, flow.allocation.get_pool(), Resource::kFlows, -1);
 }
 
 void FlowTable::accept_valid_checksum(Flow& flow, const Packet& packet) {
@@ -176,8 +219,7 @@ void FlowTable::restart_flow(Flow& flow, const Packet& packet) {
   flow = new_flow;
 }
 
-void FlowTable::finish_packet(const Row& row, const Packet& packet) {
-  Flow& flow = *row;
+void FlowTable::finish_packet(const RowHandle& row, Flow& flow, const Packet& packet) {
   if (packet.protocol == kTcp && (packet.tcp_flags & (kTcpFin | kTcpRst)) != 0) {
     Stream& stream = flow.get_stream(packet.direction);
     if (has_flags(packet, kTcpRst)) {

@@ -2,7 +2,10 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
+#include "chainkeeper/flow_key_table.h"
+#include "connectionless_flow.h"
 #include "flow.h"
 #include "settings.h"
 
@@ -10,19 +13,35 @@ namespace chainkeeper::ids {
 
 class FlowTable {
  public:
-  using Row = Table<FlowKey, Flow>::Row;
-
   using ExpiryHandler = std::function<void(const FlowKey&, Flow&, Context&)>;
 
-  // `handle_expiry` runs before the buffers of an expired flow are freed.
+  // `handle_expiry` runs before the buffers of an expired TCP flow are freed.
   FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& quotas, BufferStore& buffers,
             const ExpiryHandler& handle_expiry);
 
   bool prefetch_rows(const Packet& packet, int round);
-  const Flow* peek(const FlowKey& key) const { return flows_.peek(key); }
+  std::optional<Flow> read_flow(const FlowKey& key) const;
 
-  // Returns no row if the flow is new and a quota has no room for it.
-  Row find_or_create(const Packet& packet, Counters& counters);
+  // Calls `inspect(Flow&)` for the flow of `packet`, which is created if necessary. Then applies a
+  // FIN or a RST, and sets the flow's timeout. Returns false, without a call, if the flow is new
+  // and a quota has no room for it.
+  template <typename Inspect>
+  bool update_flow(const Packet& packet, Counters& counters, Inspect inspect) {
+    if (packet.flow.protocol == kTcp) {
+      const TcpRow row = find_or_create_tcp_row(packet, counters);
+      if (!row) return false;
+      inspect(*row);
+      finish_packet(row, *row, packet);
+      return true;
+    }
+    const ConnectionlessRow row = find_or_create_connectionless_row(packet, counters);
+    if (!row) return false;
+    Flow flow = row->to_flow();
+    inspect(flow);
+    finish_packet(row, flow, packet);
+    *row = ConnectionlessFlow::from_flow(flow);
+    return true;
+  }
 
   // Notes that the sender of `packet` computes checksums. Whatever its earlier segments did to the
   // flow is undone, since their receiver has discarded them.
@@ -31,10 +50,14 @@ class FlowTable {
   // Applies `packet` to the state of its connection, before its payload is inspected.
   void update_state(Flow& flow, const Packet& packet, Counters& counters);
 
-  // Applies a FIN or a RST, after the payload was inspected, and sets the flow's timeout.
-  void finish_packet(const Row& row, const Packet& packet);
-
  private:
+  using TcpRow = FlowKeyTable<Flow>::Row;
+  using ConnectionlessRow = FlowKeyTable<ConnectionlessFlow>::Row;
+
+  TcpRow find_or_create_tcp_row(const Packet& packet, Counters& counters);
+  ConnectionlessRow find_or_create_connectionless_row(const Packet& packet, Counters& counters);
+  void finish_packet(const RowHandle& row, Flow& flow, const Packet& packet);
+  void release_flow(const FlowKey& key, Flow& flow);
   void handle_syn(Flow& flow, const Packet& packet, Counters& counters);
   void resolve_disputed_origin(Flow& flow, const Packet& packet);
   void restart_stream(Flow& flow, const FlowKey& key, Direction direction,
@@ -46,7 +69,8 @@ class FlowTable {
   const Settings& settings_;
   QuotaTable& quotas_;
   BufferStore& buffers_;
-  Table<FlowKey, Flow> flows_;
+  FlowKeyTable<Flow> tcp_flows_;
+  FlowKeyTable<ConnectionlessFlow> connectionless_flows_;
 };
 
 // Returns the state of a flow whose first packet is `packet`, before that packet is applied.

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include "defragmenter.h"
@@ -55,10 +56,11 @@ class IntrusionDetector : public Function {
  private:
   void process_fragment(const Packet& fragment, Context& context, Counters& counters) {
     // Only a first fragment has the ports that name its flow.
-    const Flow* flow = fragment.fragment_offset == 0 ? flows_.peek(fragment.flow) : nullptr;
-    if (flow != nullptr && actions_.enforce_block(fragment, *flow, context)) return;
-    const Direction pool = flow != nullptr && !fragment.is_outbound() ? flow->allocation.get_pool()
-                                                                      : fragment.direction;
+    const std::optional<Flow> flow =
+        fragment.fragment_offset == 0 ? flows_.read_flow(fragment.flow) : std::nullopt;
+    if (flow && actions_.enforce_block(fragment, *flow, context)) return;
+    const Direction pool =
+        flow && !fragment.is_outbound() ? flow->allocation.get_pool() : fragment.direction;
     if (const auto datagram = defragmenter_.add_fragment(fragment, pool, context, counters)) {
       process_datagram(*datagram, context, counters);
     }
@@ -74,15 +76,14 @@ class IntrusionDetector : public Function {
     if (is_verified && !is_valid && divert_bad_segment(packet, context, counters)) [[unlikely]] {
       return;
     }
-    // The flow of an ICMP error is the quoted one, which the error does not belong to.
-    const FlowTable::Row row =
-        packet.is_icmp_error ? FlowTable::Row() : flows_.find_or_create(packet, counters);
-    if (row) [[likely]] {
-      if (is_valid && !row->get_stream(packet.direction).has_sent_valid_checksum) {
-        flows_.accept_valid_checksum(*row, packet);
+    const auto inspect_flow = [&](Flow& flow) {
+      if (is_valid && !flow.get_stream(packet.direction).has_sent_valid_checksum) {
+        flows_.accept_valid_checksum(flow, packet);
       }
-      inspect_packet({packet, context, counters, *row});
-      flows_.finish_packet(row, packet);
+      inspect_packet({packet, context, counters, flow});
+    };
+    // The flow of an ICMP error is the quoted one, which the error does not belong to.
+    if (!packet.is_icmp_error && flows_.update_flow(packet, counters, inspect_flow)) [[likely]] {
       return;
     }
     Flow temporary_flow = make_flow(packet);
@@ -95,13 +96,12 @@ class IntrusionDetector : public Function {
   // flow.
   bool divert_bad_segment(const Packet& packet, Context& context, Counters& counters) {
     ++counters.bad_checksums;
-    const Flow* flow = flows_.peek(packet.flow);
+    const std::optional<Flow> flow = flows_.read_flow(packet.flow);
     if (settings_.checksum_policy == ChecksumPolicy::kVerify) {
-      if (flow != nullptr) actions_.enforce_block(packet, *flow, context);
+      if (flow) actions_.enforce_block(packet, *flow, context);
       return true;
     }
-    if (flow == nullptr || !flow->get_stream(packet.direction).has_sent_valid_checksum)
-      return false;
+    if (!flow || !flow->get_stream(packet.direction).has_sent_valid_checksum) return false;
     // The copy has no row, so that a pass rule or a flowbit has no lasting effect.
     Flow temporary_flow = *flow;
     temporary_flow.allocation = {};

@@ -153,6 +153,21 @@ TEST(IdsConditionTest, I2FlowbitsFollowStreamOrder) {
   }
 }
 
+TEST(IdsConditionTest, I2UdpFlowKeepsItsRolesAndFlowbitsUntilItExpires) {
+  Detector detector(
+      make_rule("udp", R"(flow:to_server; content:"login"; flowbits:set,user; noalert;)", 2) +
+      make_rule("udp", R"(flow:established,to_client; content:"read"; flowbits:isset,user;)", 1));
+  for (const auto& [local, remote] :
+       {std::pair(kClient, kServer), std::pair(kClientV6, kServerV6)}) {
+    detector.send_udp("login", remote, local, kIn);
+    detector.fail_over();
+    detector.send_udp("read", local, remote, kOut);
+    EXPECT_EQ(detector.take_alerts(), kOneAlert);
+    detector.advance_time(seconds(400));
+    EXPECT_EQ(detector.count_expiring_rows(), 0);
+  }
+}
+
 // Returns the 1-based numbers of the alerts among 7 packets to subscribers in several partitions.
 std::vector<int> find_alerting_packets(Detector& detector) {
   std::vector<int> numbers;

@@ -166,6 +166,24 @@ TEST(IdsLimitTest, BacktrackingUsesOnlyItsSubscribersSteps) {
   EXPECT_EQ(detector.count_rows("ids", "step_budgets"), 0);
 }
 
+TEST(IdsLimitTest, RowSizeDependsOnProtocolAndIpVersion) {
+  Detector detector(make_evil_rule(), {.partition_count = 1});
+  const auto measure_row_bytes = [&](Endpoint source, Endpoint destination, std::uint8_t protocol) {
+    std::size_t previous_byte_count = 0;
+    // The first flow also creates the rows of its quotas.
+    for (int count = 0; count < 2; ++count, ++source.port) {
+      previous_byte_count = detector.count_state_bytes();
+      detector.send_packet(
+          kOut, build_packet({.source = source, .destination = destination, .protocol = protocol}));
+    }
+    return detector.count_state_bytes() - previous_byte_count;
+  };
+  EXPECT_EQ(measure_row_bytes(kClient, kServer, kUdp), 32);
+  EXPECT_EQ(measure_row_bytes(kClientV6, kServerV6, kUdp), 56);
+  EXPECT_EQ(measure_row_bytes(kClient, kServer, kTcp), 88);
+  EXPECT_EQ(measure_row_bytes(kClientV6, kServerV6, kTcp), 112);
+}
+
 TEST(IdsLimitTest, AFlowWithoutMatchesHasOneRowAndSmallDeltas) {
   Detector detector(make_evil_rule(), {.partition_count = 1});
   constexpr std::uint16_t kFlowCount = 200;
