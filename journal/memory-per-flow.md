@@ -1,0 +1,84 @@
+# Store memory per flow
+
+## Problem
+
+The target is 512 B per live flow and replica. In ten minutes at 3.25 Mpps one replica's tables
+levelled off at 571 B. UDP flows have no close, so each stays in three functions for an idle timeout
+after its last packet, and the size grows with the rate.
+
+## Breakdown
+
+A partition's replica holds only pages of rows. The index, the free-slot bitmap and the timers exist in
+the instances, so the only overhead is a row's header word, with its deadline, and the free slots: 2 to
+4% of a flow table.
+
+The figures are measured with a copy of `bench --in-process` that stops after a span of packet time
+and adds up each table as a replica does. The runs are at a tenth of the scale: 400,000 flows in three
+partitions, 0.325 and 0.44 Mpps, 450 s, seed 1. That gave 581 B where the cluster has 571.
+
+| Table | Row, before | Row, after | Rows per live flow at 3.25 Mpps | B per flow at 3.25 | At 4.4 |
+| --- | --- | --- | --- | --- | --- |
+| IDS flows | 112 | 32, 56, 88 or 112 | 2.39, of which 1.58 UDP | 273 to 145 | 330 to 168 |
+| Scan detector flows | 64 | 40 or 64 | 1.96 | 130 to 98 | 165 to 125 |
+| NAT flows and both mappings | 32 + 24 + 24 | The same | 1.45 each | 117 | 139 |
+| Rate limiter buckets | 104 | The same | 0.20 | 21 | 21 |
+| Scan detector sources | 216 | The same | 0.08 | 18 | 18 |
+| NAT bitmaps, subscribers and blocks | 80, 40, 32 | The same | 0.25 | 15 | 15 |
+| Others | | | | 7 | 8 |
+| **Total** | | | | **581 to 421** | **697 to 494** |
+
+The guess that the NAT's rows were the largest part was wrong: they were a fifth.
+
+One run of the new layouts at full scale, with 4 M flows at 4.4 Mpps for 600 s and seed 7, ended with
+1,985 MB, or **496 B**. It had 128 partitions, in each of which every table rounds up to a page.
+
+## Changes
+
+Each gain is the measured row count times the bytes removed from a row, so the gains add up. The rest
+of the difference is in free slots.
+
+| Change | B per row | B per flow at 3.25 Mpps | At 4.4 |
+| --- | --- | --- | --- |
+| IDS: a flow that is not TCP has no streams, so its value is one word (`ConnectionlessFlow`) | 56 | 89 | 114 |
+| IDS: IPv4 flows have keys of 16 bytes instead of 40 (`FlowKeyTable`) | 24 | 37 | 45 |
+| Scan detector: the same keys | 24 | 31 | 39 |
+
+The IDS expands the one-word value into a `Flow` on the stack, so the inspection code has one type.
+The parts of a table share its name, and row counts by name include them all.
+
+## Cost
+
+A lookup now branches on the IP version, which is not predictable. Old and new binaries ran at the same
+time, with one thread, 1 M flows and a new seed for each pair, at a load average of 37 on 32 vCPUs. The
+last pair shared one CPU; two more such pairs gave no result within their timeout. The rate limiter did
+not change, so it shows the noise.
+
+| ns per packet | Before | After |
+| --- | --- | --- |
+| Scan detector | 143, 120, 138, 126, 244 | 154, 127, 148, 148, 256 |
+| IDS | 411, 360, 409, 372, 657 | 432, 360, 414, 453, 643 |
+| Rate limiter | 138, 117, 133, 123, 215 | 141, 118, 136, 134, 218 |
+
+The scan detector pays about 8 ns, or 0.2% of a packet's 4.7 µs in the cluster. The IDS is within 3% of
+the rate limiter's change in four pairs, and 12% above it in one.
+
+By arithmetic, a row of 112 B spans 2.5 cache lines, and the new IDS rows 1, 1.75, 2.25 and 2.5. The
+scan detector's row of 40 B spans 1.5 where that of 64 B had one. An IPv4 UDP packet therefore loads 2.5
+lines of rows in the two functions instead of 3.5.
+
+## Options that were not built
+
+The gains are computed, for 3.25 Mpps.
+
+| Option | B per flow | Why not |
+| --- | --- | --- |
+| The first flow inline in the NAT's mappings ([nat-state.md](nat-state.md)) | 23 | Two code paths for every flow rule |
+| A one-word value in the scan detector, which also aligns its IPv4 rows | 16 | A pending TCP attempt needs two 32-bit numbers and its state. A shorter attempt number could wrap within the longest `attempt_timeout` |
+| The flags of an IDS TCP flow in the spare bits of its streams | 6 | Obscure, for 1.5% |
+| One row for a flow in all functions | About 100 | Functions move and fail over separately |
+
+## Floor
+
+The size is about 214 B plus 64 B for each Mpps, so by extrapolation the target holds up to 4.7 Mpps,
+and 6.25 Mpps needs 610 B. The first three options would give 376 B at 3.25 Mpps and about 540 B at 6.25.
+That is the floor while each function keeps a flow's whole key and a deadline in a row of its own.
