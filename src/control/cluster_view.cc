@@ -83,6 +83,16 @@ bool ClusterView::is_candidate(const NodeId& node) const {
   return known != nullptr && known->is_member_of(get_cluster_id()) && !is_drained(node);
 }
 
+bool ClusterView::needs_version(const NodeId& instance, ConfigVersion version) const {
+  const auto uses_version = [&](const GroupView& group) {
+    const PartitionReport* report = group.find_partition_report();
+    return report != nullptr &&
+           (report->config_version == version || report->stamped_config_version == version);
+  };
+  return !is_drained(instance) &&
+         (spec.bundles.contains(version) || std::ranges::any_of(groups, uses_version));
+}
+
 std::optional<std::uint8_t> ClusterView::get_function_index(const NodeReport& instance) const {
   if (instance.function_index || instance.requested_function.empty())
     return instance.function_index;

@@ -52,6 +52,8 @@ struct ClusterView {
   bool is_drained(const NodeId& node) const;
   // Returns whether `node` is alive, a member of this cluster, and not drained.
   bool is_candidate(const NodeId& node) const;
+  // Returns whether `instance` is not drained, and the spec or a partition has `version`.
+  bool needs_version(const NodeId& instance, ConfigVersion version) const;
 
   // Returns the function that an instance runs or was started for; nothing for a spare, and
   // GroupId::kNoFunction if the chain has no function of the requested name.

@@ -6,8 +6,6 @@ namespace {
 // Edges read the address plan every second. They must steer a new public address to its partition
 // before a NAT starts to use it.
 constexpr Duration kPlanPropagationDelay = 2500ms;
-// Until then, an instance's load_error may be that of an earlier version.
-constexpr Duration kLoadErrorDelay = 2s;
 // Lets the leader's report show the effect of a record before another is submitted.
 constexpr Duration kResubmitDelay = 1s;
 
@@ -20,6 +18,15 @@ bool lacks_version(const NodeReport& instance, ConfigVersion version) {
          !contains_version(instance.loading_versions, version);
 }
 
+void clear_obsolete_errors(const ClusterView& view, CommandSender& sender) {
+  for (const KnownNode* instance : view.instances) {
+    for (const auto& [version, error] : instance->report.load_errors) {
+      if (view.needs_version(instance->id, version)) continue;
+      sender.send_command(instance->id, ClearLoadError{view.get_cluster_id(), version});
+    }
+  }
+}
+
 }  // namespace
 
 bool ConfigReconciler::reconcile_config(const ClusterView& view, const Placement& placement,
@@ -27,14 +34,14 @@ bool ConfigReconciler::reconcile_config(const ClusterView& view, const Placement
                                         MonotonicTime now) {
   observe_spec(view.spec, now);
   const bool is_replicated = replicator_.replicate_bundles(view, sender);
+  clear_obsolete_errors(view, sender);
   is_loaded_ = load_functions(view, placement, sender);
   is_active_ = activate_config(view, is_spec_published, now);
   if (is_loaded_) load_messages_.clear();
   return is_replicated && is_loaded_ && is_active_ && !view.spec.pending_config;
 }
 
-std::optional<ClusterSpec> ConfigReconciler::advance_reload(const ClusterView& view,
-                                                            MonotonicTime now) const {
+std::optional<ClusterSpec> ConfigReconciler::advance_reload(const ClusterView& view) const {
   const ClusterSpec& spec = view.spec;
   if (!spec.pending_config) {
     if (spec.bundles.size() == 1 || !is_active_ || !spec.origins.empty()) return std::nullopt;
@@ -44,10 +51,12 @@ std::optional<ClusterSpec> ConfigReconciler::advance_reload(const ClusterView& v
     return next;
   }
   const ConfigVersion version = spec.pending_config->version;
+  // A version is a hash of the bundle, and an instance loads from the bundle alone, so an error
+  // from an earlier reload of `version` holds for this one too.
   const auto failed = std::ranges::find_if(view.instances, [&](const KnownNode* instance) {
     const NodeReport& report = instance->report;
-    return now >= pending_start_time_ + kLoadErrorDelay && !report.load_error.empty() &&
-           !report.loaded_versions.empty() && lacks_version(report, version);
+    return report.load_errors.contains(version) && !report.loaded_versions.empty() &&
+           view.needs_version(instance->id, version);
   });
   if (!is_loaded_ && failed == view.instances.end()) return std::nullopt;
   ClusterSpec next = spec;
@@ -55,17 +64,14 @@ std::optional<ClusterSpec> ConfigReconciler::advance_reload(const ClusterView& v
   if (is_loaded_) {
     next.config = *spec.pending_config;
   } else {
-    next.reload_error = fmt::format("{}: {}", (*failed)->report.name, (*failed)->report.load_error);
+    const NodeReport& report = (*failed)->report;
+    next.reload_error = fmt::format("{}: {}", report.name, report.load_errors.at(version));
     next.bundles.erase(version);
   }
   return next;
 }
 
 void ConfigReconciler::observe_spec(const ClusterSpec& spec, MonotonicTime now) {
-  std::optional<ConfigVersion> pending;
-  if (spec.pending_config) pending = spec.pending_config->version;
-  if (std::exchange(pending_version_, pending) != pending) pending_start_time_ = now;
-
   // A new controller does not know how long ago its predecessor published the plan.
   const std::uint64_t plan_hash = hash_bytes(encode_to_bytes(spec.config.plan).get_view());
   if (plan_hash_ ? *plan_hash_ != plan_hash : spec.bundles.size() > 1) {

@@ -27,7 +27,7 @@ class ConfigReconciler {
 
   // Returns the next spec if the pending configuration has loaded or failed, or if an old bundle is
   // no longer in use.
-  std::optional<ClusterSpec> advance_reload(const ClusterView& view, MonotonicTime now) const;
+  std::optional<ClusterSpec> advance_reload(const ClusterView& view) const;
 
   // Throws DecodeError.
   void handle_bundle(const StoredBundle& bundle) { replicator_.handle_bundle(bundle); }
@@ -45,8 +45,6 @@ class ConfigReconciler {
   Transport& transport_;
   BundleReplicator replicator_;
   std::map<std::pair<ConfigVersion, std::uint8_t>, SharedBytes> load_messages_;
-  std::optional<ConfigVersion> pending_version_;
-  MonotonicTime pending_start_time_;
   std::optional<std::uint64_t> plan_hash_;
   MonotonicTime activation_time_;
   bool is_loaded_ = false;

@@ -281,7 +281,7 @@ void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
     if (group.leader.report != nullptr) started_groups.push_back(group.group);
     is_starting |= get_group_health(view, group) == GroupHealth::kLeaderless;
   }
-  std::optional<ClusterSpec> next = config_reconciler_->advance_reload(view, now);
+  std::optional<ClusterSpec> next = config_reconciler_->advance_reload(view);
   // One write covers all the groups that start together.
   if (!started_groups.empty() && (!is_starting || now >= origin_deadline_)) {
     if (!next) next = view.spec;

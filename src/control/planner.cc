@@ -141,7 +141,7 @@ Planner::Inputs Planner::collect_inputs(const ClusterView& view) {
   }
   for (const KnownNode* instance : view.instances) {
     const NodeReport& report = instance->report;
-    const bool has_failed = !report.load_error.empty() && report.loaded_versions.empty();
+    const bool has_failed = !report.load_errors.empty() && report.loaded_versions.empty();
     if (has_failed || view.is_drained(instance->id)) continue;
     inputs.instances.push_back({instance->make_candidate(), view.get_function_index(report)});
   }

@@ -94,6 +94,14 @@ class NodeUsage {
   std::set<NodeId> used_nodes_;
 };
 
+// A report has an obsolete error until the instance has received ClearLoadError.
+std::string find_load_error(const ClusterView& view, const KnownNode& node) {
+  for (const auto& [version, error] : node.report.load_errors) {
+    if (view.needs_version(node.id, version)) return error;
+  }
+  return "";
+}
+
 void describe_node_usage(const ClusterView& view, const Placement& placement,
                          ClusterStatus& status) {
   NodeUsage usage(status.nodes);
@@ -103,6 +111,7 @@ void describe_node_usage(const ClusterView& view, const Placement& placement,
   for (NodeStatus& node : status.nodes) {
     const KnownNode& known = view.registry.get_nodes().at(node.id);
     node.state = usage.get_state(view, known, is_redundant);
+    if (node.state != NodeState::kForeign) node.error = find_load_error(view, known);
     node.function_index = view.get_function_index(known.report);
     if (node.function_index.value_or(0) >= view.spec.functions.size()) {
       node.function_index.reset();
@@ -170,7 +179,7 @@ ClusterStatus build_status(const NodeRegistry& registry) {
          .state = node.is_alive ? live_state : NodeState::kDead,
          .records_per_second = node.is_alive ? node.records_per_second : 0,
          .counters = report.counters,
-         .error = report.load_error,
+         .error = report.load_errors.empty() ? "" : report.load_errors.begin()->second,
          .load_percent = static_cast<std::uint8_t>(node.is_alive ? 100 * node.load : 0)});
   }
   std::ranges::stable_sort(status.nodes, [](const NodeStatus& left, const NodeStatus& right) {

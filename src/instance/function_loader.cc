@@ -31,10 +31,14 @@ bool FunctionLoader::poll() {
   try {
     loaded_.push_back({load.version, std::make_shared<FunctionFactory>(load.factory.get())});
     if (loaded_.size() > kMaxLoadedVersionCount) loaded_.pop_front();
-    error_.clear();
+    clear_error(load.version);
   } catch (const InputError& error) {
-    error_ = error.what();
-    spdlog::error("cannot load the function: {}", error_);
+    // The controller repeats a load that it still needs, which restores an evicted error.
+    if (errors_.size() == kMaxLoadedVersionCount && !errors_.contains(load.version)) {
+      errors_.erase(errors_.begin());
+    }
+    errors_[load.version] = error.what();
+    spdlog::error("cannot load the function: {}", error.what());
   }
   loads_.pop_front();
   return true;
@@ -44,7 +48,7 @@ void FunctionLoader::fill_report(NodeReport& report) const {
   report.function_index = function_index_;
   for (const Load& load : loads_) report.loading_versions.push_back(load.version);
   for (const Loaded& loaded : loaded_) report.loaded_versions.push_back(loaded.version);
-  report.load_error = error_;
+  report.load_errors = errors_;
 }
 
 }  // namespace chainkeeper

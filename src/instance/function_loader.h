@@ -3,6 +3,7 @@
 #include <deque>
 #include <future>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -29,6 +30,8 @@ class FunctionLoader {
   // Returns true if a load has ended.
   bool poll();
 
+  void clear_error(ConfigVersion version) { errors_.erase(version); }
+
   void fill_report(NodeReport& report) const;
 
  private:
@@ -47,7 +50,7 @@ class FunctionLoader {
   std::optional<std::uint8_t> function_index_;
   std::list<Load> loads_;
   std::deque<Loaded> loaded_;  // Oldest first.
-  std::string error_;
+  std::map<ConfigVersion, std::string> errors_;
 };
 
 }  // namespace chainkeeper

@@ -154,6 +154,11 @@ void InstanceNode::handle_control_message(const NodeId& from, ByteView message) 
           return;
         context_.loader.start_load(command.function_index, unpack_bundle(command.bundle));
         reports_.note_change();
+      },
+      [&](const ClearLoadError& command) {
+        if (!is_own_cluster(command.cluster_id)) return;
+        context_.loader.clear_error(command.version);
+        reports_.note_change();
       });
 }
 

@@ -44,8 +44,8 @@ void add_instance_metrics(const NodeReport& report, MetricSet& metrics) {
   metrics.add_sample("instance_cached_partitions",
                      "Partitions for which it is active or a standby.",
                      report.cached_partition_count);
-  metrics.add_sample("instance_load_failed", "1 if it cannot load a configuration.",
-                     !report.load_error.empty());
+  metrics.add_sample("instance_load_failed", "1 if it cannot load a configuration that it needs.",
+                     !report.load_errors.empty());
 }
 
 void add_partition_metrics(const Json& partition, MetricSet& metrics) {

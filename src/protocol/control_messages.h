@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -109,7 +110,7 @@ struct NodeReport {
   std::optional<std::uint8_t> function_index;
   std::vector<ConfigVersion> loading_versions;
   std::vector<ConfigVersion> loaded_versions;
-  std::string load_error;
+  std::map<ConfigVersion, std::string> load_errors;  // Until it loads, or until ClearLoadError.
   std::uint32_t cached_partition_count = 0;
 };
 
@@ -215,6 +216,13 @@ struct LoadFunction {
   std::uint64_t cluster_id = 0;
   std::uint8_t function_index = 0;
   PackedBundle bundle;
+};
+
+// Removes `version` from an instance's load_errors, because the instance no longer needs it.
+struct ClearLoadError {
+  static constexpr MessageType kType = MessageType::kClearLoadError;
+  std::uint64_t cluster_id = 0;
+  ConfigVersion version{};
 };
 
 // The controller's description of the cluster, opaque to nodes. A store node keeps the highest

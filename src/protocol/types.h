@@ -160,6 +160,7 @@ enum class MessageType : std::uint8_t {
   kStoredBundle,
   kSetPauseEpoch,
   kLimitReports,
+  kClearLoadError,
 
   kFirstControllerMessage = 64,  // The controller's own requests and replies start here.
 };

@@ -47,6 +47,14 @@ int count_differences(const std::vector<NodeId>& left, const std::vector<NodeId>
                             std::not_equal_to{});
 }
 
+// Every NAT instance rejects the result.
+LoadedChain make_unloadable_chain() {
+  LoadedChain chain = load_test_chain(kPartitionCount, 2, "udp_timeout = '400s'");
+  chain.bundle.text.replace(chain.bundle.text.find("400s"), 4, "soon");
+  chain.version = compute_config_version(chain.bundle);
+  return chain;
+}
+
 class ControllerTest : public testing::Test {
  protected:
   ClusterStatus start_cluster(std::size_t store_count, std::size_t instance_count = 4) {
@@ -278,15 +286,59 @@ TEST_F(ControllerTest, ReloadReachesEveryPartitionAcrossAControllerChange) {
 
 TEST_F(ControllerTest, ReloadThatAnInstanceCannotLoadChangesNothing) {
   start_cluster(3);
-  LoadedChain next = load_test_chain(kPartitionCount, 2, "udp_timeout = '400s'");
-  next.bundle.text.replace(next.bundle.text.find("400s"), 4, "soon");
-  next.version = compute_config_version(next.bundle);
-  ASSERT_THAT(cluster.send_request(make_reload(next)), IsAccepted());
+  ASSERT_THAT(cluster.send_request(make_reload(make_unloadable_chain())), IsAccepted());
 
   const ClusterStatus status = cluster.wait_until_converged();
   EXPECT_THAT(status.reload_error, HasSubstr("udp_timeout"));
   EXPECT_EQ(status.config.version, chain.version);
   EXPECT_EQ(status.groups[0].partition->stamped_record_count, 0);
+}
+
+TEST_F(ControllerTest, AbandonedReloadLeavesNoErrorInTheStatusOrOnAnInstance) {
+  start_cluster(3);
+  // The second attempt has the same version, because a version is a hash of the content.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    ASSERT_THAT(cluster.send_request(make_reload(make_unloadable_chain())), IsAccepted());
+    const ClusterStatus status =
+        cluster.wait_for_status([](auto& current) { return !current.pending_version; });
+    EXPECT_THAT(status.reload_error, HasSubstr("udp_timeout"));
+    EXPECT_THAT(status.nodes, Each(Field(&NodeStatus::error, "")));
+
+    // The metric instance_load_failed comes from the instance's own report.
+    cluster.wait_until_converged();
+    for (const NodeId& instance : instances) {
+      EXPECT_THAT(cluster.make_instance_report(instance).load_errors, testing::IsEmpty());
+    }
+  }
+}
+
+TEST_F(ControllerTest, KeepsTheLoadErrorOfTheCurrentConfiguration) {
+  cluster.add_stores(3);
+  cluster.add_instances(4);
+  const InitRequest init = make_init_request(make_unloadable_chain(), ClockMode::kLive, 1, 1);
+  ASSERT_THAT(cluster.send_request(init), IsAccepted());
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.fetch_status().nodes,
+              testing::Contains(Field(&NodeStatus::error, HasSubstr("udp_timeout"))));
+  EXPECT_EQ(cluster.command_counts[MessageType::kClearLoadError], 0);
+}
+
+TEST_F(ControllerTest, LoadErrorOfADrainedInstanceDoesNotAbortASlowReload) {
+  const std::vector<Candidate> nats = start_cluster(3).functions[0].placement.instances;
+  ASSERT_THAT(cluster.send_request(make_reload(make_unloadable_chain())), IsAccepted());
+  cluster.wait_until_converged();
+  ASSERT_THAT(cluster.send_request(DrainRequest{{nats[0].id}}), IsAccepted());
+  cluster.wait_until_converged();
+
+  const LoadedChain next = load_test_chain(kPartitionCount, 2, "udp_timeout = '400s'");
+  cluster.dropped_command = MessageType::kLoadFunction;
+  ASSERT_THAT(cluster.send_request(make_reload(next)), IsAccepted());
+  cluster.run_for(5s);
+  cluster.dropped_command.reset();
+
+  const ClusterStatus status = cluster.wait_until_converged();
+  EXPECT_EQ(status.reload_error, "");
+  EXPECT_EQ(status.config.version, next.version);
 }
 
 // CHAINKEEPER_TEST_NODES=1000 prints the figures in docs/deployment.md.

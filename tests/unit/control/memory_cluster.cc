@@ -58,6 +58,8 @@ struct MemoryCluster::Endpoint final : Transport {
     if (id != cluster.controller_id_ || to == cluster.client_->id) return;
     ++cluster.command_counts[static_cast<MessageType>(bytes[0])];
     cluster.max_command_byte_count = std::max(cluster.max_command_byte_count, bytes.size());
+    if (static_cast<MessageType>(bytes[0]) == cluster.dropped_command)
+      cluster.deliveries_.pop_back();
   }
 
   void send_encoded_datagram(const SocketAddress& to, ByteView datagram) override {
@@ -156,6 +158,10 @@ void MemoryCluster::replace_controller(const ControllerOptions& options) {
   for (const auto& other : endpoints_) {
     if (other->node && other->set_controller) other->set_controller(controller_id_);
   }
+}
+
+NodeReport MemoryCluster::make_instance_report(const NodeId& id) const {
+  return dynamic_cast<InstanceNode&>(*endpoints_[id.address.ip]->node).make_report();
 }
 
 void MemoryCluster::run_for(Duration duration) {

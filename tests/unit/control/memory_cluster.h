@@ -37,6 +37,7 @@ class MemoryCluster final : private ControllerStorage {
   // Kills the controller, and elects a new one that reads `stored_spec`.
   void replace_controller(const ControllerOptions& options = {});
   const NodeId& get_controller_id() const { return controller_id_; }
+  NodeReport make_instance_report(const NodeId& id) const;
 
   void run_for(Duration duration);
   // Repeats the request while the controller is unavailable.
@@ -49,6 +50,7 @@ class MemoryCluster final : private ControllerStorage {
 
   std::optional<ClusterSpec> stored_spec;
   bool is_storage_available = true;
+  std::optional<MessageType> dropped_command;  // The controller's messages of this type are lost.
   // Of the controller's messages.
   std::map<MessageType, int> command_counts;
   std::size_t max_command_byte_count = 0;
