@@ -32,7 +32,7 @@ tests and 700,000 simulator seeds had not. None was in replication; most were in
 | A reloaded `pool_alarm_percent` did not reach the pool's alarm | Fixed, with a test |
 | `drain` took a silent store node for drained, so `restart` could kill a group's last copy | Fixed, with a test |
 | A repeated `cluster_start` ended every lease; a failed `save` resumed past another's set; a running gateway adopted a capture-time cluster; `init` returned before a restore's reload; a refused `scale` started processes; a long event backlog timed a replay out; five smaller ones | Fixed, **without tests of their own** |
-| Leases after an outdated restore; the error of a rejected reload never clears | Open, in docs/promise-checks.md. They need the time of the save in `cluster_start`, and the failed version in the report |
+| Leases after an outdated restore; the error of a rejected reload never clears | Fixed, with tests, which also cover the repeated `cluster_start`. See [port-lookup.md](port-lookup.md) for the first |
 | A RST is not recognized after `pass`, or behind a gap | Documented |
 
 ## Left as it is

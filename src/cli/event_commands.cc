@@ -21,6 +21,7 @@ namespace {
 constexpr Duration kCommitInterval = 100ms;
 constexpr int kCommitsPerLookup = 10;
 constexpr Duration kStartRetryInterval = 500ms;
+constexpr int kExitUnknownSubscriber = 3;
 
 struct EventOptions {
   ClusterOptions cluster;
@@ -80,9 +81,8 @@ int run_collector(const EventOptions& options) {
   const auto metrics = start_monitoring(options.monitoring, "collector");
   const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
   ClusterSession session(wait_for_cluster(etcd));
-  EventArchive archive(get_events_directory(options), session.cluster.access.layout.cluster_id,
-                       std::chrono::system_clock::now(),
-                       session.cluster.access.layout.restored_cluster_id);
+  EventArchive archive(get_events_directory(options), session.cluster.access.layout,
+                       std::chrono::system_clock::now());
   EventReader& reader = session.client.get_event_reader();
   std::string lines;
   std::uint64_t event_count = 0;
@@ -120,13 +120,22 @@ int run_collector(const EventOptions& options) {
   }
 }
 
+std::string_view describe_end_bound(const PortLease& lease) {
+  if (lease.is_end_missing) return " at least (the next event file is missing)";
+  return lease.is_end_inferred ? " at the latest (the cluster lost this state)" : "";
+}
+
+std::string describe_interval(const TimeInterval& interval) {
+  return (interval.start == Time{} ? "" : " from " + format_time(interval.start)) +
+         (interval.end ? " until " + format_time(*interval.end) : "");
+}
+
 int print_port_leases(const EventOptions& options) {
-  std::vector<PortLease> leases =
-      find_port_leases(get_events_directory(options), *options.public_address, *options.port);
-  std::erase_if(leases,
-                [&](auto& lease) { return options.time && !lease.contains(*options.time); });
+  PortHistory history =
+      find_port_history(get_events_directory(options), *options.public_address, *options.port);
+  if (options.time) history.restrict_to_time(*options.time);
   const std::string address = to_string(*options.public_address);
-  for (const PortLease& lease : leases) {
+  for (const PortLease& lease : history.leases) {
     const Json end = lease.end ? Json(format_time(*lease.end)) : Json();
     if (options.prints_json) {
       print_json({{"subscriber_ip", lease.subscriber},
@@ -135,17 +144,25 @@ int print_port_leases(const EventOptions& options) {
                   {"last_port", lease.last_port},
                   {"start", format_time(lease.start)},
                   {"end", end},
-                  {"end_inferred", lease.is_end_inferred}});
+                  {"end_inferred", lease.is_end_inferred},
+                  {"end_missing", lease.is_end_missing}});
       continue;
     }
     fmt::print("{} had {}:{}-{} from {}{}{}\n", lease.subscriber, address, lease.first_port,
                lease.last_port, format_time(lease.start),
                lease.end ? " until " + format_cell(end) : ", with no release recorded",
-               lease.is_end_inferred ? " at the latest (the cluster lost this state)" : "");
+               describe_end_bound(lease));
   }
-  if (!leases.empty()) return kExitSuccess;
+  const std::string time_text = options.time ? " at " + format_time(*options.time) : "";
+  for (const UnknownInterval& interval : history.unknown_intervals) {
+    fmt::print(stderr, "The collected events cannot determine who had {}:{}{}: {}.\n", address,
+               *options.port, options.time ? time_text : describe_interval(interval),
+               interval.cause);
+  }
+  if (!history.leases.empty()) return kExitSuccess;
+  if (!history.unknown_intervals.empty()) return kExitUnknownSubscriber;
   fmt::print(stderr, "The collected events name no subscriber for {}:{}{}.\n", address,
-             *options.port, options.time ? " at " + format_time(*options.time) : "");
+             *options.port, time_text);
   return kExitFailure;
 }
 
@@ -192,7 +209,8 @@ void add_event_commands(Command& program) {
   add_directory_option(events, options.cluster);
   events.set_footer(
       "Reads files only, so it works while the cluster is down.\nExit status: 0 on "
-      "success, 1 if a look-up finds no subscriber, 2 for bad input.");
+      "success, 1 if a look-up finds no subscriber, 2 for bad input, 3 if the files cannot "
+      "determine the subscriber.");
   events.set_action([&] { return run_events(options); });
 
   Command& collector = program.add_subcommand("collector", "Write a cluster's events to disk");

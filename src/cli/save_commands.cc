@@ -61,11 +61,12 @@ SavedSetId write_set(const EtcdEndpoints& etcd, ControllerClient& client,
   if (!is_paused(status.pause_epoch) || !has_one_config(status)) {
     throw std::runtime_error("a `resume` or a `reload` ran at the same time");
   }
-  const Manifest manifest{get_set_id(status), *status.layout,
-                          pack_bundle(fetch_config_bundle(etcd, status.config.version)),
-                          status.table_layouts};
+  Manifest manifest{get_set_id(status), *status.layout,
+                    pack_bundle(fetch_config_bundle(etcd, status.config.version)),
+                    status.table_layouts};
   ClusterSession session(etcd);
   for (const GroupStatus& group : status.groups) {
+    if (group.generation > 0) manifest.generations[group.group] = group.generation;
     directory.write_snapshot(manifest, group.group,
                              fetch_snapshot(session, group.group, status.pause_epoch, deadline));
   }

@@ -7,7 +7,7 @@
 #include <charconv>
 #include <fstream>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "net/durable_file.h"
 
@@ -31,6 +31,22 @@ std::uint32_t get_file_number(const std::filesystem::path& path) {
   return number;
 }
 
+std::string format_restore_fields(const ClusterLayout& layout) {
+  if (layout.restored_cluster_id == 0) return "";
+  const RestorePoint& point = layout.restore_point;
+  std::vector<std::string> partitions;
+  partitions.reserve(point.partitions.size());
+  for (const SavedPartition& saved : point.partitions) {
+    partitions.push_back(fmt::format(R"({{"generation":{},"next_sequence":{},"time":"{}"}})",
+                                     saved.generation, saved.next_sequence,
+                                     format_time(saved.time)));
+  }
+  return fmt::format(
+      R"(,"restored_from":"{:016x}","restored_at":"{}","outdated":{},"saved_partitions":[{}])",
+      layout.restored_cluster_id, format_time(point.wall_time), point.is_outdated,
+      fmt::join(partitions, ","));
+}
+
 }  // namespace
 
 std::vector<std::filesystem::path> list_event_files(const std::filesystem::path& directory) {
@@ -42,8 +58,8 @@ std::vector<std::filesystem::path> list_event_files(const std::filesystem::path&
   return paths;
 }
 
-EventArchive::EventArchive(std::filesystem::path directory, std::uint64_t cluster_id, Time now,
-                           std::uint64_t restored_cluster_id, std::uint64_t max_file_byte_count)
+EventArchive::EventArchive(std::filesystem::path directory, const ClusterLayout& layout, Time now,
+                           std::uint64_t max_file_byte_count)
     : directory_(std::move(directory)), max_file_byte_count_(max_file_byte_count) {
   std::filesystem::create_directories(directory_);
   directory_descriptor_ = FileDescriptor(check_system_call(
@@ -52,22 +68,27 @@ EventArchive::EventArchive(std::filesystem::path directory, std::uint64_t cluste
     throw InputError(fmt::format("another collector is writing to {}", directory_.string()));
   }
   if (load_checkpoint()) write_lines();
-  if (checkpoint_.cluster_id == cluster_id) return;
+  const std::uint64_t previous_id = std::exchange(checkpoint_.cluster_id, layout.cluster_id);
+  if (previous_id == layout.cluster_id) return;
   start_next_file();
-  checkpoint_.cluster_id = cluster_id;
-  const std::string origin =
-      restored_cluster_id == 0 ? ""
-                               : fmt::format(R"(,"restored_from":"{:016x}")", restored_cluster_id);
-  append_lines(fmt::format(R"({{"timestamp":"{}","event_type":"{}","cluster_id":"{:016x}"{}}}{})",
-                           format_time(now), kClusterStartEvent, cluster_id, origin, '\n'),
-               {});
+  checkpoint_.clock_mode = layout.clock_mode;
+  checkpoint_.cursors.clear();
+  const std::string previous_field =
+      previous_id == 0 ? "" : fmt::format(R"(,"previous_cluster_id":"{:016x}")", previous_id);
+  checkpoint_.lines =
+      format_header(kClusterStartEvent, now, previous_field + format_restore_fields(layout));
+  save_checkpoint();
+  write_lines();
 }
 
 void EventArchive::append_lines(std::string lines, std::vector<EventReader::Cursor> cursors) {
   checkpoint_.offset += checkpoint_.lines.size();
   // An operator may have moved or truncated the file.
   const bool is_intact = get_file_size() == checkpoint_.offset;
-  if (!is_intact || checkpoint_.offset >= max_file_byte_count_) start_next_file();
+  if (!is_intact || checkpoint_.offset >= max_file_byte_count_) {
+    start_next_file();
+    lines.insert(0, format_file_start());
+  }
   checkpoint_.lines = std::move(lines);
   checkpoint_.cursors = std::move(cursors);
   save_checkpoint();
@@ -92,7 +113,7 @@ bool EventArchive::load_checkpoint() {
   if (get_file_size() < checkpoint_.offset) {
     std::string lines = std::move(checkpoint_.lines);
     start_next_file();
-    checkpoint_.lines = std::move(lines);
+    checkpoint_.lines = format_file_start() + lines;
     save_checkpoint();
   }
   return true;
@@ -127,6 +148,23 @@ void EventArchive::start_next_file() {
   checkpoint_.file_number = std::max(checkpoint_.file_number, last_number) + 1;
   checkpoint_.offset = 0;
   checkpoint_.lines.clear();
+}
+
+// The header lets a reader detect a missing file, and interpret the files after it.
+std::string EventArchive::format_header(std::string_view event_type, Time time,
+                                        std::string_view fields) const {
+  return fmt::format(
+      R"({{"timestamp":"{}","event_type":"{}","file":{},"cluster_id":"{:016x}","clock":"{}"{}}}{})",
+      format_time(time), event_type, checkpoint_.file_number, checkpoint_.cluster_id,
+      checkpoint_.clock_mode == ClockMode::kLive ? "live" : "capture", fields, '\n');
+}
+
+std::string EventArchive::format_file_start() const {
+  std::vector<Generation> generations(checkpoint_.cursors.size());
+  std::ranges::transform(checkpoint_.cursors, generations.begin(),
+                         &EventReader::Cursor::generation);
+  return format_header(kFileStartEvent, std::chrono::system_clock::now(),
+                       fmt::format(R"(,"generations":[{}])", fmt::join(generations, ",")));
 }
 
 }  // namespace chainkeeper

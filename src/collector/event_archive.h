@@ -13,6 +13,8 @@ namespace chainkeeper {
 
 // The event_type of the line that precedes the first event of each cluster.
 inline constexpr std::string_view kClusterStartEvent = "cluster_start";
+// The event_type of the first line of each file that does not start with a kClusterStartEvent.
+inline constexpr std::string_view kFileStartEvent = "file_start";
 
 // Returns the event files in `directory`, oldest first.
 std::vector<std::filesystem::path> list_event_files(const std::filesystem::path& directory);
@@ -28,8 +30,7 @@ class EventArchive {
 
   // Throws InputError if another process has the directory or its checkpoint is damaged, and
   // otherwise std::system_error. `now` is the timestamp of a kClusterStartEvent.
-  EventArchive(std::filesystem::path directory, std::uint64_t cluster_id, Time now,
-               std::uint64_t restored_cluster_id,
+  EventArchive(std::filesystem::path directory, const ClusterLayout& layout, Time now,
                std::uint64_t max_file_byte_count = kDefaultMaxFileBytes);
 
   // Empty for a cluster of which nothing has been read.
@@ -41,6 +42,7 @@ class EventArchive {
  private:
   struct Checkpoint {
     std::uint64_t cluster_id = 0;
+    ClockMode clock_mode = ClockMode::kLive;
     std::vector<EventReader::Cursor> cursors;
     std::uint32_t file_number = 0;
     std::uint64_t offset = 0;  // Of `lines` in that file.
@@ -52,6 +54,8 @@ class EventArchive {
   void write_lines() const;
   std::uint64_t get_file_size() const;
   void start_next_file();
+  std::string format_header(std::string_view event_type, Time time, std::string_view fields) const;
+  std::string format_file_start() const;
 
   std::filesystem::path directory_;
   std::uint64_t max_file_byte_count_;

@@ -2,7 +2,6 @@
 
 #include <cctype>
 #include <cstring>
-#include <map>
 
 #include <absl/time/time.h>
 #include <fmt/core.h>
@@ -27,10 +26,6 @@ std::optional<Time> peek_timestamp(std::string_view line) {
   return parse_time(line.substr(0, line.find('"')));
 }
 
-Time get_timestamp(const Json& event) {
-  return parse_time(event.at("timestamp").get<std::string>());
-}
-
 bool contains_token(std::string_view text, const std::string& token, bool is_ipv4) {
   const auto is_separate = [&](std::size_t position) {
     if (position >= text.size()) return true;
@@ -44,71 +39,6 @@ bool contains_token(std::string_view text, const std::string& token, bool is_ipv
   return false;
 }
 
-// Follows the leases of one public address and port through restarts and recoveries.
-class LeaseHistory {
- public:
-  void handle_block(const Json& event) {
-    const Time time = get_timestamp(event);
-    const bool is_release = event.at("action") == "release";
-    end_lease(time, /*is_inferred=*/!is_release);
-    if (is_release) return;
-    start_lease({{event.at("subscriber_ip"), event.at("first_port"), event.at("last_port")},
-                 event.at("partition"),
-                 event.at("sequence")},
-                time);
-  }
-
-  void handle_recovery(const Json& event) {
-    if (open_ && event.at("partition") == open_->partition &&
-        event.at("sequence") <= open_->sequence) {
-      end_lease(get_timestamp(event), /*is_inferred=*/true);
-    }
-  }
-
-  void handle_cluster_start(const Json& event) {
-    const std::string restored_id = event.value("restored_from", "");
-    const std::string previous_id = std::exchange(cluster_id_, event.at("cluster_id"));
-    if (cluster_id_ == previous_id) return;  // The collector has lost its checkpoint.
-    if (open_) final_allocations_[previous_id] = *open_;
-    // The previous ID is unknown if the first file of that cluster has been removed.
-    if (!restored_id.empty() && (restored_id == previous_id || previous_id.empty())) return;
-    end_lease(get_timestamp(event), /*is_inferred=*/true);
-    const auto restored = final_allocations_.find(restored_id);
-    if (!restored_id.empty() && restored != final_allocations_.end()) {
-      start_lease(restored->second, get_timestamp(event));
-    }
-  }
-
-  std::vector<PortLease> take_leases() { return std::move(leases_); }
-
- private:
-  struct Allocation {
-    PortLease lease;
-    std::uint32_t partition = 0;
-    std::uint64_t sequence = 0;
-  };
-
-  void start_lease(const Allocation& allocation, Time time) {
-    // An inferred end is only an upper bound.
-    if (!leases_.empty() && leases_.back().is_end_inferred) {
-      leases_.back().end = std::min(*leases_.back().end, std::max(time, leases_.back().start));
-    }
-    open_ = allocation;
-    leases_.emplace_back(allocation.lease).start = time;
-  }
-
-  void end_lease(Time time, bool is_inferred) {
-    if (!std::exchange(open_, std::nullopt)) return;
-    leases_.back().end = time;
-    leases_.back().is_end_inferred = is_inferred;
-  }
-
-  std::vector<PortLease> leases_;
-  std::optional<Allocation> open_;  // Of the last lease, until it ends.
-  std::string cluster_id_;
-  std::map<std::string, Allocation> final_allocations_;  // By cluster ID.
-};
-
 }  // namespace
 
 Time parse_time(std::string_view text) {
@@ -119,6 +49,10 @@ Time parse_time(std::string_view text) {
         "\"{}\" is not a time with a zone, such as 2027-01-07T11:04:57Z or ...57.25+01:00", text));
   }
   return Time(Duration(absl::ToUnixNanos(time)));
+}
+
+Time parse_time_field(const Json& object, const char* key) {
+  return parse_time(object.at(key).get<std::string>());
 }
 
 AddressMatcher::AddressMatcher(const IpAddress& address)
@@ -146,32 +80,28 @@ void visit_events(const std::filesystem::path& directory, const EventFilter& fil
     // A valid line that needs no field is selected without building its document.
     if (time && !filter.event_type && Json::accept(line)) return true;
     const Json event = Json::parse(line);
-    return (time || is_in_range(get_timestamp(event))) &&
+    return (time || is_in_range(parse_time_field(event, "timestamp"))) &&
            (!filter.event_type || event.at("event_type") == *filter.event_type);
   };
   scan_event_lines(directory, is_selected, visit);
 }
 
-// One partition owns the address, so its events are in time order.
-std::vector<PortLease> find_port_leases(const std::filesystem::path& directory,
-                                        const IpAddress& public_address, std::uint16_t port) {
+PortHistory find_port_history(const std::filesystem::path& directory,
+                              const IpAddress& public_address, std::uint16_t port) {
   const std::string field = fmt::format(R"("public_ip":"{}")", to_string(public_address));
   const auto is_selected = [&](std::string_view line) {
     return contains_text(line, field) || contains_text(line, kClusterStartEvent) ||
-           contains_text(line, kPartitionRecoveredEvent);
+           contains_text(line, kFileStartEvent) || contains_text(line, kPartitionRecoveredEvent);
   };
-  LeaseHistory history;
+  LeaseHistory history(port);
   scan_event_lines(directory, is_selected, [&](std::string_view line) {
     const Json event = Json::parse(line);
     const Json& type = event.at("event_type");
-    if (type == kClusterStartEvent) history.handle_cluster_start(event);
+    if (type == kClusterStartEvent || type == kFileStartEvent) history.handle_file_header(event);
     if (type == kPartitionRecoveredEvent) history.handle_recovery(event);
-    if (type == "nat_block" && contains_text(line, field) && event.at("first_port") <= port &&
-        event.at("last_port") >= port) {
-      history.handle_block(event);
-    }
+    if (type == "nat_block" && contains_text(line, field)) history.handle_block(event);
   });
-  return history.take_leases();
+  return history.make_history();
 }
 
 }  // namespace chainkeeper

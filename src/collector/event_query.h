@@ -6,15 +6,16 @@
 #include <functional>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "chainkeeper/address.h"
 #include "chainkeeper/time.h"
+#include "collector/lease_history.h"
 
 namespace chainkeeper {
 
 // Parses RFC 3339 with a zone, or an EVE timestamp. Throws InputError.
 Time parse_time(std::string_view text);
+Time parse_time_field(const Json& object, const char* key);
 
 class AddressMatcher {
  public:
@@ -42,21 +43,8 @@ struct EventFilter {
 void visit_events(const std::filesystem::path& directory, const EventFilter& filter,
                   const std::function<void(std::string_view line)>& visit);
 
-// A time during which a subscriber had a block of public ports.
-struct PortLease {
-  std::string subscriber;
-  std::uint16_t first_port = 0;
-  std::uint16_t last_port = 0;
-  Time start;
-  std::optional<Time> end;  // Exclusive. Absent if no release has been collected.
-  // The block was lost in a restart or a recovery, so `end` is only an upper bound.
-  bool is_end_inferred = false;
-
-  bool contains(Time time) const { return start <= time && (!end || time < *end); }
-};
-
-// Returns the leases that include a public address and port, oldest first.
-std::vector<PortLease> find_port_leases(const std::filesystem::path& directory,
-                                        const IpAddress& public_address, std::uint16_t port);
+// Returns who had a public address and port, and when the files do not determine that.
+PortHistory find_port_history(const std::filesystem::path& directory,
+                              const IpAddress& public_address, std::uint16_t port);
 
 }  // namespace chainkeeper

@@ -16,7 +16,7 @@ namespace {
 
 constexpr std::string_view kMagic = "CKSTATE\n";
 // Also covers the layout of pages, the hash of subscribers to partitions, and that of shard keys.
-constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::uint32_t kFormatVersion = 2;
 constexpr std::size_t kChecksumBytes = sizeof(std::uint64_t);
 constexpr const char* kManifestFile = "manifest";
 

@@ -27,6 +27,7 @@ struct Manifest {
   ClusterLayout layout;
   PackedBundle bundle;  // The configuration that every partition used.
   TableLayouts table_layouts;
+  std::map<GroupId, Generation> generations;  // Only those above 0.
 };
 
 // Holds at most one complete set. Methods throw InputError, which names the file, for bad content,

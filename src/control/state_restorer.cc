@@ -5,13 +5,23 @@
 #include <fmt/core.h>
 
 namespace chainkeeper {
+namespace {
+
+SavedPartition read_saved_partition(const Snapshot& snapshot, Generation generation) {
+  if (snapshot.empty()) throw DecodeError("its snapshot has no summary");
+  const auto summary = decode_from_bytes<PartitionSummary>(snapshot.front().bytes);
+  return {generation, summary.next_sequence, summary.time};
+}
+
+}  // namespace
 
 StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
                              const FunctionRegistry& registry, bool accepts_outdated_state)
     : directory_(std::move(directory)), manifest_(directory_.read_manifest()) {
   const std::string name =
       fmt::format("set {} in {}", to_string(manifest_.id), directory_.get_path().string());
-  if (!accepts_outdated_state && directory_.is_consumed(manifest_.id)) {
+  restore_point_.is_outdated = directory_.is_consumed(manifest_.id);
+  if (!accepts_outdated_state && restore_point_.is_outdated) {
     throw InputError(
         fmt::format("{} is outdated: a cluster has run past it and stopped without saving. "
                     "--accept-outdated-state loads it nevertheless",
@@ -33,6 +43,14 @@ StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
   manifest_.layout.functions = chain.config.functions;
   for (const GroupId& group : manifest_.layout.list_groups()) {
     snapshots_[group] = directory_.read_snapshot(manifest_, group);
+    if (!group.is_partition()) continue;
+    try {
+      restore_point_.partitions.push_back(
+          read_saved_partition(snapshots_[group], manifest_.generations[group]));
+    } catch (const DecodeError& error) {
+      throw InputError(fmt::format("{} of {} is damaged: {}", manifest_.layout.format_group(group),
+                                   name, error.what()));
+    }
   }
 }
 
@@ -50,6 +68,8 @@ void StateRestorer::initialize_cluster(InitRequest& request, const SocketAddress
   request.layout.initial_config_version = saved_config_.version;
   request.layout.random_seed = manifest_.layout.random_seed;
   request.layout.restored_cluster_id = manifest_.id.cluster_id;
+  request.layout.restore_point = restore_point_;
+  request.layout.restore_point.wall_time = std::chrono::system_clock::now();
   SocketTransport transport(find_source_address(store_address));
   request.snapshot_source = transport.get_id();
   client.send_request(request);

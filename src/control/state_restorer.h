@@ -32,6 +32,7 @@ class StateRestorer {
   StateDirectory directory_;
   Manifest manifest_;
   ConfigRevision saved_config_;
+  RestorePoint restore_point_;
   std::map<GroupId, Snapshot> snapshots_;
 };
 

@@ -61,6 +61,20 @@ enum class ClockMode : std::uint8_t {
   kCapture,  // Time comes only from the records that edges send.
 };
 
+// The position of a partition in a saved set.
+struct SavedPartition {
+  Generation generation = 0;
+  std::uint64_t next_sequence = 0;
+  Time time;
+};
+
+// Tells a reader of events which events of the saved cluster the restored state includes.
+struct RestorePoint {
+  Time wall_time;            // Of the restore. It precedes the new cluster's first stamp.
+  bool is_outdated = false;  // A cluster may have run past the set.
+  std::vector<SavedPartition> partitions;
+};
+
 // What `init` fixes for the life of a cluster.
 struct ClusterLayout {
   std::uint64_t cluster_id = 0;
@@ -71,6 +85,7 @@ struct ClusterLayout {
   std::vector<FunctionConfig> functions;  // Their instance counts are only the initial ones.
   ConfigVersion initial_config_version{};
   std::uint64_t restored_cluster_id = 0;  // The cluster whose saved state this one started from.
+  RestorePoint restore_point;             // Only with a restored_cluster_id.
 
   bool has_group(const GroupId& group) const;
 

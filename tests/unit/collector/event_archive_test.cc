@@ -29,7 +29,11 @@ class EventArchiveTest : public testing::Test {
  protected:
   EventArchive open_archive(std::uint64_t cluster_id = kClusterId, Time now = {},
                             std::uint64_t restored_cluster_id = 0) const {
-    return {path, cluster_id, now, restored_cluster_id, /*max_file_byte_count=*/1000};
+    const SavedPartition saved{.next_sequence = 15, .time = Time(15s)};
+    const ClusterLayout layout{.cluster_id = cluster_id,
+                               .restored_cluster_id = restored_cluster_id,
+                               .restore_point = {.wall_time = now, .partitions = {saved, saved}}};
+    return {path, layout, now, /*max_file_byte_count=*/1000};
   }
 
   std::string read_events(EventFilter filter = {}) const {
@@ -41,7 +45,8 @@ class EventArchiveTest : public testing::Test {
 
   std::vector<std::string> find_subscribers(std::uint16_t port, Duration time) const {
     std::vector<std::string> subscribers;
-    for (const PortLease& lease : find_port_leases(path, *parse_address("198.18.0.1"), port)) {
+    for (const PortLease& lease :
+         find_port_history(path, *parse_address("198.18.0.1"), port).leases) {
       if (lease.contains(Time(time))) subscribers.push_back(lease.subscriber);
     }
     return subscribers;
@@ -110,9 +115,9 @@ TEST_F(EventArchiveTest, NamesOneSubscriberForAnAddressPortAndTime) {
 TEST_F(EventArchiveTest, EndsALeaseOnlyIfARecoveryLostItsAllocation) {
   const auto append_recovery = [&](Duration time, int partition, int sequence) {
     open_archive().append_lines(
-        fmt::format(
-            R"({{"timestamp":"{}","event_type":"partition_recovered","partition":{},"sequence":{}}}{})",
-            format_time(Time(time)), partition, sequence, '\n'),
+        fmt::format(R"({{"timestamp":"{}","event_type":"partition_recovered","partition":{},)"
+                    R"("sequence":{},"generation":1}}{})",
+                    format_time(Time(time)), partition, sequence, '\n'),
         {});
   };
   open_archive().append_lines(make_block_event(10, "allocate", "100.64.0.1"), {});
