@@ -1,9 +1,10 @@
-"""`events --public-ip` after a restore of outdated state."""
+"""`events --public-ip` after a restore."""
 
 import shutil
 from datetime import datetime, timezone
+from signal import SIGKILL
 
-from .fixture import ProductTest, wait_until
+from .fixture import ClusterTest, read_pids, wait_until
 from .packets import SYN, TCP, UDP, Packet, decode_packet, read_capture, write_capture
 from .record import Json, parse_json_lines
 from .traffic import make_frames
@@ -29,7 +30,7 @@ def format_current_time() -> str:
     return datetime.now(timezone.utc).isoformat()
 
 
-class PortLookupTest(ProductTest):
+class PortLookupTest(ClusterTest):
     def write_config(self, udp_timeout: str) -> None:
         self.config_path = self.directory / "chain.toml"
         self.config_path.write_text(f'{CONFIG}udp_timeout = "{udp_timeout}"\n')
@@ -83,3 +84,21 @@ class PortLookupTest(ProductTest):
 
         (self.cluster_directory / "events/events-00000001.jsonl").unlink()
         self.assertEqual(self.find_subscribers(port, format_current_time(), expected_status=3), [])
+
+    def test_lease_of_a_recovered_partition_continues_across_down_and_up(self) -> None:
+        self.write_config(udp_timeout="3600s")
+        self.run_command("up", "--config", self.config_path)
+        self.addCleanup(self.run_command, "down", "--discard-state")
+        self.pids = read_pids(self.cluster_directory)
+        self.send_signal(SIGKILL, "store:0", "store:1")
+        for index in range(2):
+            self.start_store(f"new:{index}")
+        self.wait_for_status(lambda status: all(group["health"] == "lost" for group in
+                                                status["partitions"] + status["shards"]),
+                             "every group was lost")
+        self.run_command("recover", "--accept-data-loss")
+        _, port = self.send_packet(Packet(UDP, (FIRST_SUBSCRIBER, 5000), SERVER)).source
+        self.run_command("down")
+        self.run_command("up", "--config", self.config_path)
+        wait_until(lambda: "restored_from" in self.run_command("events"), "the collector started")
+        self.assertEqual(self.find_subscribers(port, format_current_time()), [FIRST_SUBSCRIBER])
