@@ -10,8 +10,6 @@
 namespace chainkeeper {
 namespace {
 
-constexpr std::uint32_t kMaxInstanceCount = 1024;
-
 struct PlacementOptions : OperatorOptions {
   std::string function;
   std::uint32_t instance_count = 0;
@@ -43,10 +41,6 @@ std::vector<std::size_t> list_moved_partitions(const FunctionPlacement& before,
 }
 
 int run_scale(const PlacementOptions& options) {
-  if (options.instance_count == 0 || options.instance_count > kMaxInstanceCount) {
-    throw InputError(
-        fmt::format("COUNT is {}, expected 1 to {}", options.instance_count, kMaxInstanceCount));
-  }
   OperatorSession session(options);
   const std::uint8_t function = get_function_index(*session.status.layout, options.function);
   const ScaleRequest request{function, options.instance_count};

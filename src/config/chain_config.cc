@@ -14,7 +14,7 @@ namespace {
 
 // The bound on all files of one configuration, which every node receives.
 constexpr std::size_t kMaxBundleFileBytes = std::size_t{128} << 20U;
-constexpr std::int64_t kMaxProcessCount = 4096;
+constexpr std::int64_t kMaxStoreNodeCount = 4096;  // Also bounds `hosts`.
 constexpr std::size_t kMaxNameLength = 40;
 constexpr std::uint64_t kMaxPublicAddressCount = 1U << 24U;
 
@@ -34,7 +34,7 @@ ClusterConfig read_cluster(ConfigReader& reader) {
   if (replica_count == 1) reader.warn("replicas", "is 1, so a store node's crash loses its state");
   cluster.replica_count = replica_count;
   const auto read_at_least_replicas = [&](std::string_view key) {
-    const std::int64_t count = reader.get_integer(key, replica_count, 1, kMaxProcessCount);
+    const std::int64_t count = reader.get_integer(key, replica_count, 1, kMaxStoreNodeCount);
     if (count < replica_count) {
       reader.reject(key,
                     fmt::format("is {}, expected at least replicas ({})", count, replica_count));
@@ -126,7 +126,7 @@ ScalingPolicy read_scaling_policy(ConfigReader& reader, std::uint32_t instance_c
   policy.min_instance_count =
       reader.get_integer("min_instances", instance_count, 1, instance_count);
   policy.max_instance_count =
-      reader.get_integer("max_instances", instance_count, instance_count, kMaxProcessCount);
+      reader.get_integer("max_instances", instance_count, instance_count, kMaxInstanceCount);
   policy.scale_out_percent =
       reader.get_integer("scale_out_percent", policy.scale_out_percent, 2, 95);
   // Adding one instance can halve the load, which must not remove that instance again.
@@ -147,8 +147,8 @@ void read_function(ConfigReader& reader, const FunctionRegistry& registry, Chain
   }
   FunctionConfig function{read_function_name(reader, type, config.functions), type.name};
   const std::int64_t default_count =
-      reader.get_integer("min_instances", function.instance_count, 1, kMaxProcessCount);
-  function.instance_count = reader.get_integer("instances", default_count, 1, kMaxProcessCount);
+      reader.get_integer("min_instances", function.instance_count, 1, kMaxInstanceCount);
+  function.instance_count = reader.get_integer("instances", default_count, 1, kMaxInstanceCount);
   function.scaling = read_scaling_policy(reader, function.instance_count);
   if (type.create_shared_state)
     function.shard_count = reader.get_integer("shards", 1, 1, kMaxShardCount);

@@ -35,6 +35,7 @@ struct ClusterConfig {
 inline constexpr std::size_t kMaxFunctionCount = 16;
 inline constexpr std::uint32_t kMaxPartitionCount = 4096;
 inline constexpr std::uint32_t kMaxShardCount = 64;
+inline constexpr std::uint32_t kMaxInstanceCount = 4096;  // Of one function.
 
 // A load is the mean busy share of the event loops of a function's instances.
 struct ScalingPolicy {

@@ -217,7 +217,10 @@ ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& re
 }
 
 void check_scale_request(const ScaleRequest& request, const ConfigRevision& config) {
-  if (request.instance_count == 0) throw InputError("the instance count must be at least 1");
+  if (request.instance_count == 0 || request.instance_count > kMaxInstanceCount) {
+    throw InputError(fmt::format("the instance count is {}, expected 1 to {}",
+                                 request.instance_count, kMaxInstanceCount));
+  }
   if (const auto found = config.scaling_policies.find(request.function_index);
       found != config.scaling_policies.end()) {
     const ScalingPolicy& policy = found->second;

@@ -10,7 +10,7 @@ namespace chainkeeper {
 
 ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& registry);
 
-// Throws InputError if the function's scaling policy does not allow the count.
+// Throws InputError if the count is outside 1 to kMaxInstanceCount or the scaling policy's range.
 void check_scale_request(const ScaleRequest& request, const ConfigRevision& config);
 
 // `next` starts as a copy of `view.spec`.

@@ -157,7 +157,7 @@ class FaultParser {
         break;
       case FaultAction::kScale:
         require_key("instances");
-        fault.instance_count = table_->get_integer("instances", 0, 1, kMaxLocalInstanceCount);
+        fault.instance_count = table_->get_integer("instances", 0, 1, kMaxInstanceCount);
         break;
       case FaultAction::kMove:
         require_key("fraction");

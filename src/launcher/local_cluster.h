@@ -18,9 +18,6 @@
 
 namespace chainkeeper {
 
-// The most instances of one function that scaling starts on this machine.
-inline constexpr std::uint32_t kMaxLocalInstanceCount = 1024;
-
 struct LocalClusterOptions {
   // A program that calls run_cli with the registry that loaded the chain.
   std::filesystem::path executable = "/proc/self/exe";

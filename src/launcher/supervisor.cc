@@ -73,7 +73,7 @@ std::vector<NodeId> call_supervisor(const NodeId& supervisor, const Request& req
 StartedProcesses start_instances(LocalCluster& cluster, const StartInstances& request) {
   StartedProcesses reply;
   try {
-    const std::uint32_t count = std::min(request.count, kMaxLocalInstanceCount);
+    const std::uint32_t count = std::min(request.count, kMaxInstanceCount);
     for (const LocalProcess& process : cluster.start_instances(request.function_index, count)) {
       reply.ids.push_back(process.id);
     }
