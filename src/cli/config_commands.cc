@@ -72,13 +72,10 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
   } else {
     client.send_request(request);
   }
-  const auto lacks_instances = [](const FunctionStatus& function) {
-    return function.placement.instances.empty();
-  };
   const auto is_ready = [&](const ClusterStatus& status) {
     return status.layout && status.is_redundant() &&
            std::ranges::all_of(status.functions, &FunctionStatus::is_settled) &&
-           (!restorer || std::ranges::any_of(status.functions, lacks_instances) ||
+           (!restorer || std::ranges::any_of(status.functions, &FunctionStatus::lacks_instances) ||
             is_reload_complete(status, chain.version));
   };
   const ClusterStatus status = client.wait_for_status(is_ready, "the new cluster was ready");

@@ -12,7 +12,7 @@ namespace chainkeeper {
 namespace {
 
 bool is_healthy(const ClusterStatus& status) {
-  return status.is_converged && get_health_name(status) == "healthy";
+  return status.is_converged && get_cluster_health(status) == ClusterHealth::kHealthy;
 }
 
 // Returns false if the cluster has no node that could take over the work.

@@ -146,16 +146,17 @@ int report_address(const StatusOptions& options, const FunctionRegistry& registr
 
 int run_status(const StatusOptions& options, const FunctionRegistry& registry) {
   if (options.address) return report_address(options, registry);
-  const Json status = make_status_json(
-      ControllerClient(get_etcd_endpoints(options.cluster), options.timeout).fetch_status(),
-      registry);
+  const ClusterStatus status =
+      ControllerClient(get_etcd_endpoints(options.cluster), options.timeout).fetch_status();
+  const Json json = make_status_json(status, registry);
   if (options.prints_json) {
-    print_json(status);
+    print_json(json);
   } else {
-    print_status(status, options.lists_partitions);
+    print_status(json, options.lists_partitions);
   }
-  return status["health"] == "healthy" || status["health"] == "degraded" ? kExitSuccess
-                                                                         : kExitFailure;
+  const ClusterHealth health = get_cluster_health(status);
+  const bool is_available = health == ClusterHealth::kHealthy || health == ClusterHealth::kDegraded;
+  return is_available ? kExitSuccess : kExitFailure;
 }
 
 }  // namespace

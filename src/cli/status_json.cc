@@ -12,10 +12,11 @@
 namespace chainkeeper {
 namespace {
 
-// In the order of NodeState and of GroupHealth.
+// In the order of NodeState, GroupHealth and ClusterHealth.
 constexpr std::array kNodeStateNames{"spare",   "loading", "in_use", "draining",
                                      "drained", "dead",    "foreign"};
 constexpr std::array kGroupHealthNames{"redundant", "degraded", "leaderless", "lost"};
+constexpr std::array kClusterHealthNames{"uninitialized", "healthy", "degraded", "unavailable"};
 
 Json make_name_json(const ClusterStatus& status, const NodeId& id) {
   return id.is_empty() ? Json() : Json(get_node_name(status, id));
@@ -138,7 +139,8 @@ void add_groups(const ClusterStatus& status, Json& json) {
 }  // namespace
 
 Json make_status_json(const ClusterStatus& status, const FunctionRegistry& registry) {
-  Json json = {{"health", get_health_name(status)},
+  const ClusterHealth health = get_cluster_health(status);
+  Json json = {{"health", kClusterHealthNames.at(static_cast<std::size_t>(health))},
                {"problems", list_problems(status)},
                {"nodes", Json::array()}};
   for (const NodeStatus& node : status.nodes) json["nodes"].push_back(make_node_json(status, node));

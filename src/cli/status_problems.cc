@@ -153,10 +153,10 @@ std::vector<std::string> list_problems(const ClusterStatus& status) {
   return ProblemList(status).list_problems();
 }
 
-std::string get_health_name(const ClusterStatus& status) {
-  if (!status.layout) return "uninitialized";
-  if (!list_stopped_partitions(status).empty()) return "unavailable";
-  return list_problems(status).empty() ? "healthy" : "degraded";
+ClusterHealth get_cluster_health(const ClusterStatus& status) {
+  if (!status.layout) return ClusterHealth::kUninitialized;
+  if (!list_stopped_partitions(status).empty()) return ClusterHealth::kUnavailable;
+  return list_problems(status).empty() ? ClusterHealth::kHealthy : ClusterHealth::kDegraded;
 }
 
 std::vector<std::string> list_public_addresses(const AddressPlan& plan, std::uint32_t partition) {

@@ -16,8 +16,14 @@ std::vector<std::uint32_t> list_stopped_partitions(const ClusterStatus& status);
 // Returns one sentence for each kind of problem, the most serious first.
 std::vector<std::string> list_problems(const ClusterStatus& status);
 
-// Returns "uninitialized", "healthy", "degraded" (all traffic flows) or "unavailable".
-std::string get_health_name(const ClusterStatus& status);
+enum class ClusterHealth : std::uint8_t {
+  kUninitialized,
+  kHealthy,
+  kDegraded,  // It has a problem, but every partition carries traffic.
+  kUnavailable,
+};
+
+ClusterHealth get_cluster_health(const ClusterStatus& status);
 
 std::vector<std::string> list_public_addresses(const AddressPlan& plan, std::uint32_t partition);
 

@@ -66,7 +66,8 @@ struct FunctionStatus {
   FunctionPlacement placement;
   bool is_converged = false;  // Every partition runs on its planned, warm instances.
 
-  bool is_settled() const { return is_converged || placement.instances.empty(); }
+  bool lacks_instances() const { return placement.instances.empty(); }
+  bool is_settled() const { return is_converged || lacks_instances(); }
 };
 
 struct ClusterStatus {
