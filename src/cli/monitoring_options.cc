@@ -4,7 +4,6 @@
 #include <sys/file.h>
 
 #include <cstdlib>
-#include <fstream>
 
 #include <absl/strings/str_replace.h>
 #include <spdlog/spdlog.h>
@@ -13,6 +12,7 @@
 #include "base/json_text.h"
 #include "chainkeeper/config.h"
 #include "monitoring/json_log.h"
+#include "net/atomic_file.h"
 
 namespace chainkeeper {
 namespace {
@@ -41,10 +41,7 @@ void write_target_file(const std::filesystem::path& directory, const std::string
   const Json target{{"targets", {to_string(address)}}, {"labels", {{"instance", node_name}}}};
   const std::string stem = directory / absl::StrReplaceAll(node_name, {{"/", "_"}});
   std::filesystem::create_directories(directory);
-  std::ofstream file(stem + ".tmp");
-  file << format_json_line(Json::array({target})) << '\n';
-  if (!file.flush()) throw std::runtime_error(fmt::format("cannot write {}.tmp", stem));
-  std::filesystem::rename(stem + ".tmp", stem + ".json");
+  write_file_atomically(stem + ".json", format_json_line(Json::array({target})) + '\n');
 }
 
 }  // namespace

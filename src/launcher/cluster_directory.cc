@@ -7,7 +7,7 @@
 #include <fmt/core.h>
 
 #include "control/controller_client.h"
-#include "launcher/process_group.h"
+#include "net/atomic_file.h"
 
 namespace chainkeeper {
 namespace {

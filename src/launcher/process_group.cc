@@ -15,6 +15,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/monotonic_time.h"
+#include "net/atomic_file.h"
 
 namespace chainkeeper {
 namespace {
@@ -66,15 +67,6 @@ std::uint64_t read_resident_byte_count(pid_t pid) {
 }
 
 }  // namespace
-
-void write_file_atomically(const std::filesystem::path& path, std::string_view content) {
-  const std::filesystem::path partial_path = path.string() + ".partial";
-  std::ofstream file(partial_path, std::ios::binary);
-  file << content;
-  file.close();
-  check_system_call(file ? 0 : -1, "cannot write " + partial_path.string());
-  std::filesystem::rename(partial_path, path);
-}
 
 ProcessGroup::ProcessGroup(std::filesystem::path log_directory, std::filesystem::path list_path)
     : log_directory_(std::move(log_directory)),

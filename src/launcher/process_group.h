@@ -101,7 +101,4 @@ class ProcessGroup {
   InterruptCleanup cleanup_;
 };
 
-// Replaces the file at `path`, so that a reader sees the old or the new content in full.
-void write_file_atomically(const std::filesystem::path& path, std::string_view content);
-
 }  // namespace chainkeeper
