@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 
 #include "bench/load_generator.h"
+#include "verify/final_history.h"
 
 namespace chainkeeper::bench {
 namespace {

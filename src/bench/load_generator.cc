@@ -10,6 +10,7 @@
 #include <fmt/format.h>
 
 #include "launcher/packet_thread.h"
+#include "verify/final_history.h"
 
 namespace chainkeeper::bench {
 namespace {
@@ -17,7 +18,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kHealthCheckInterval = 500ms;
-constexpr Duration kHistoryTimeout = 60s;
 
 }  // namespace
 
@@ -32,25 +32,6 @@ std::vector<std::uint32_t> order_by_leader(const ClusterAccess& access) {
   std::iota(partitions.begin(), partitions.end(), 0);
   std::ranges::stable_sort(partitions, {}, [&](std::uint32_t index) { return leaders[index]; });
   return partitions;
-}
-
-void read_final_history(HistoryCollector& collector, const std::vector<StampPosition>& positions,
-                        const std::function<void(const std::function<bool()>&)>& wait_until) {
-  collector.read_final_state(positions);
-  std::uint64_t progress_count = collector.get_progress_count();
-  MonotonicTime progress_time = get_monotonic_time();
-  wait_until([&] {
-    const MonotonicTime now = get_monotonic_time();
-    if (collector.get_progress_count() != progress_count) {
-      progress_count = collector.get_progress_count();
-      progress_time = now;
-    }
-    if (now - progress_time > kHistoryTimeout) {
-      throw std::runtime_error(
-          fmt::format("waited {} s for {}", kHistoryTimeout / 1s, collector.describe_wait()));
-    }
-    return collector.poll();
-  });
 }
 
 LoadGenerator::LoadGenerator(const TrafficModel& model, const ClusterAccess& access,

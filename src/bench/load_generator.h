@@ -20,11 +20,6 @@ struct GeneratorOptions {
 // Returns the partitions, with those of one leader next to each other.
 std::vector<std::uint32_t> order_by_leader(const ClusterAccess& access);
 
-// Completes the history of `collector`, whose client `wait_until` drives. Throws std::runtime_error
-// if the cluster stops answering.
-void read_final_history(HistoryCollector& collector, const std::vector<StampPosition>& positions,
-                        const std::function<void(const std::function<bool()>&)>& wait_until);
-
 // Runs trials on a new cluster with ClockMode::kCapture, and records what the verifier needs. The
 // packet times of one trial continue where those of the previous one ended. The methods throw
 // std::runtime_error if the cluster stops answering.
