@@ -99,7 +99,8 @@ void add_block_command(Command& program, const std::string& action,
   command.add_required_option("ADDRESS", options.address, "An IPv4 address, or an IPv6 /64");
   command.add_option("--function NAME", options.function,
                      "The scan detector, if there are several");
-  add_operator_options(command, options, 10s, "`state --table blocks` lists the blocks.");
+  add_operator_options(command, options, 10s,
+                       "`state --function scan_detector --table blocks` lists the blocks.");
   command.set_action([&options, action] { return run_block_command(options, action); });
 }
 

@@ -24,7 +24,7 @@ struct ProcessSpec {
   std::string program;                 // Looked up in $PATH unless it has a slash.
   std::vector<std::string> arguments;  // From argv[0].
   // Linux divides the scheduling weight of a session among its busy CPUs (autogroup). With 31 of
-  // them, a kernel thread keeps a node off its CPU for 128 ms instead of 4.
+  // them, a kernel thread keeps a node off its CPU for 128 ms instead of 9.3 ms.
   bool has_own_session = false;
 };
 

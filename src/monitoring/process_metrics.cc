@@ -12,7 +12,8 @@ void add_store_metrics(const NodeReport& report, MetricSet& metrics) {
   metrics.add_sample("store_packets_total", "Packets stamped.", counters.processed_record_count);
   metrics.add_sample("store_refused_packets_total", "Packets refused because a window was full.",
                      counters.refused_record_count);
-  metrics.add_sample("store_replayed_packets_total", "Packets dispatched again after a failover.",
+  metrics.add_sample("store_replayed_packets_total",
+                     "Packets dispatched again, as after a failover or a move, per function.",
                      counters.replayed_record_count);
   metrics.add_sample("store_instance_failovers_total",
                      "Switches from a failed instance, per partition and function.",
