@@ -4,10 +4,7 @@
 #include <barrier>
 #include <future>
 #include <numeric>
-#include <stdexcept>
 #include <system_error>
-
-#include <fmt/format.h>
 
 #include "launcher/packet_thread.h"
 #include "verify/final_history.h"
