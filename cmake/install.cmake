@@ -7,7 +7,17 @@ install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME chainkee
   COMPONENT runtime)
 install(DIRECTORY examples monitoring packaging/environment DESTINATION share/chainkeeper
   COMPONENT runtime)
-install(DIRECTORY docs/ DESTINATION share/doc/chainkeeper COMPONENT runtime)
+install(DIRECTORY docs/ journal DESTINATION share/doc/chainkeeper COMPONENT runtime)
+# The manual's relative links follow the source tree, whose layout differs from the installed one.
+install(CODE [[
+  file(GLOB_RECURSE pages "$ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/share/doc/chainkeeper/*.md")
+  foreach(page IN LISTS pages)
+    file(READ "${page}" text)
+    string(REPLACE "../journal/" "journal/" text "${text}")
+    string(REGEX REPLACE "[.][.]/(examples|monitoring)/" "../../chainkeeper/\\1/" text "${text}")
+    file(WRITE "${page}" "${text}")
+  endforeach()
+]] COMPONENT runtime)
 install(FILES LICENSE DESTINATION share/doc/chainkeeper RENAME copyright COMPONENT runtime)
 
 get_property(libraries DIRECTORY src PROPERTY BUILDSYSTEM_TARGETS)

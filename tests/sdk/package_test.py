@@ -1,10 +1,18 @@
 """Builds the Debian packages, and uses them unpacked."""
 
 import json
+import re
 import shutil
 import subprocess
+from pathlib import Path
 
 from tests.sdk.support import InstallationTest, get_build_directory
+
+
+def list_dead_links(directory: Path) -> list[str]:
+    return [f"{page.name}: {target}" for page in directory.rglob("*.md")
+            for target in re.findall(r"\]\(([\w./-]+)[#)]", page.read_text())
+            if not (page.parent / target).exists()]
 
 
 class PackageTest(InstallationTest):
@@ -18,6 +26,8 @@ class PackageTest(InstallationTest):
             self.assertIn(name, dependencies)
         root = self.directory / "root"
         self.assertTrue((root / "usr/lib/cmake/chainkeeper/chainkeeper-config.cmake").is_file())
+        self.assertTrue((root / "usr/share/doc/chainkeeper/installation.md").is_file())
+        self.assertEqual(list_dead_links(root / "usr/share/doc/chainkeeper"), [])
 
         program = root / "usr/bin/chainkeeper"
         if b"__asan_init" not in program.read_bytes():  # AddressSanitizer replaces jemalloc.
