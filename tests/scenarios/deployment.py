@@ -53,6 +53,10 @@ class DeploymentTest(ClusterTest):
 
     def initialize_cluster(self, config_path: Path, instance_count: int,
                            *store_options: Argument) -> None:
+        self.start_nodes(instance_count, *store_options)
+        self.run_command("init", "--config", config_path)
+
+    def start_nodes(self, instance_count: int, *store_options: Argument) -> None:
         self.start_node("controller:0")
         for index in range(3):
             self.start_node(f"store:{index}", "--failure-domain", index, *store_options)
@@ -60,7 +64,6 @@ class DeploymentTest(ClusterTest):
             self.start_node(f"instance:{index}", "--failure-domain", index)
         self.wait_for_status(lambda status: len(status["nodes"]) == 3 + instance_count,
                              "all nodes registered")
-        self.run_command("init", "--config", config_path)
 
     def wait_for_log(self, name: str, text: str) -> None:
         wait_until(lambda: text in (self.directory / f"{name}.log").read_text(),

@@ -5,7 +5,7 @@ import time
 from signal import SIGCONT
 
 from ..blackbox.chain import Chain
-from ..blackbox.fixture import wait_until
+from ..blackbox.fixture import TIMEOUT_SECONDS, wait_until
 from ..blackbox.packets import UDP, Packet
 from ..blackbox.record import Json, parse_json_lines
 from .deployment import DeploymentTest
@@ -87,3 +87,16 @@ class GatewayTest(DeploymentTest):
         self.assertEqual({reason for reason, count in counters["gateway_drops"].items() if count},
                          {"queue_full", "receive_buffer_full"})
         self.assertEqual(self.read_stored_packet_count(), counters["outside"]["sent"]["packets"])
+
+
+class ReplacedClusterTest(DeploymentTest):
+    def test_gateway_exits_if_a_capture_time_cluster_replaces_its_own(self) -> None:
+        self.start_cluster(
+            Chain(("nat",), partition_count=1, instance_count=1, has_live_clock=True), [])
+        self.start_gateway()
+        self.run_command("down", "--discard-state")
+        self.assertIsNone(self.gateway.poll())
+
+        self.run_command("up", "--config", self.config_path, "--capture-time")
+        self.assertEqual(self.gateway.wait(TIMEOUT_SECONDS), 2)
+        self.assertIn("cannot carry live traffic", (self.directory / "gateway.log").read_text())

@@ -64,6 +64,10 @@ bool is_process_running(pid_t pid) {
   return !status.empty() && status.find("State:\tZ") == std::string::npos;
 }
 
+bool is_process_stopped(pid_t pid) {
+  return read_file(fmt::format("/proc/{}/status", pid)).find("T (stopped)") != std::string::npos;
+}
+
 std::string read_file(const std::filesystem::path& path) {
   std::ostringstream content;
   content << std::ifstream(path).rdbuf();

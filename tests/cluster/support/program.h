@@ -43,6 +43,9 @@ bool wait_until(const std::function<bool()>& condition, Duration timeout = 60s);
 // A zombie counts as ended.
 bool is_process_running(pid_t pid);
 
+// Returns whether SIGSTOP has taken effect.
+bool is_process_stopped(pid_t pid);
+
 // Returns an empty string if there is no such file.
 std::string read_file(const std::filesystem::path& path);
 

@@ -20,10 +20,6 @@ constexpr const char* kConfig = R"(
   type = "scan_detector"
   name = "scan")";
 
-bool is_stopped(pid_t pid) {
-  return read_file(fmt::format("/proc/{}/status", pid)).find("T (stopped)") != std::string::npos;
-}
-
 class LocalClusterTest : public testing::Test {
  protected:
   // Starts the cluster too.
@@ -68,7 +64,7 @@ TEST_F(LocalClusterTest, InjectsEachFaultAtItsFractionAndAccountsForDeadProcesse
 
   faults.report_progress(0.49);
   EXPECT_EQ(faults.get_injected_count(), 1);
-  EXPECT_TRUE(wait_until([&] { return is_stopped(pids.at("store:1")); }));
+  EXPECT_TRUE(wait_until([&] { return is_process_stopped(pids.at("store:1")); }));
   faults.report_progress(0.5);
   EXPECT_TRUE(wait_until([&] { return !read_pids().contains("scan:0"); }));
   EXPECT_TRUE(wait_until([&] { return !is_process_running(pids.at("scan:0")); }));
@@ -101,6 +97,16 @@ TEST_F(LocalClusterTest, CompletesOperationsWhileEtcdAndTheElectedControllerFail
   EXPECT_EQ(status.nodes[0].state, NodeState::kDrained);
   EXPECT_EQ(status.layout->cluster_id, cluster->get_access().layout.cluster_id);
   EXPECT_EQ(read_pids().size(), 10);
+}
+
+TEST_F(LocalClusterTest, ScaleStartsAReplacementForADrainedInstance) {
+  prepare_faults(R"(
+    {at = 0.1, action = "drain", target = "scan:0"},
+    {at = 0.2, action = "scale", target = "scan", instances = 2})")
+      .finish();
+  EXPECT_THAT(read_pids(), Contains(Key("scan:2")));
+  EXPECT_THAT(read_pids(), Not(Contains(Key("scan:3"))));
+  EXPECT_EQ(wait_until_converged().functions[0].placement.instances.size(), 2);
 }
 
 TEST_F(LocalClusterTest, FinishesWithoutAController) {

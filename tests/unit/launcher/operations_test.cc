@@ -1,5 +1,8 @@
 #include <csignal>
 
+#include "control/controller_client.h"
+#include "control/state_directory.h"
+#include "launcher/cluster_directory.h"
 #include "operations_fixture.h"
 
 namespace chainkeeper {
@@ -40,6 +43,56 @@ TEST_F(OperationsTest, ScalesMovesDrainsReloadsAndStops) {
   EXPECT_EQ(run_json({"down"})["stopped"], false);
   EXPECT_THAT(run_command({"down", "--discard-state"}).standard_output,
               testing::HasSubstr("saved state remains"));
+}
+
+TEST_F(OperationsTest, RefusedScaleStartsNoProcess) {
+  const std::string config_path = directory.get_path() / "chain.toml";
+  std::ofstream(config_path) << R"(
+    cluster.partitions = 4
+    network.subscriber_prefixes = ["100.64.0.0/10"]
+    function = [{type = "scan_detector", instances = 2, min_instances = 1, max_instances = 2}])";
+  run_json({"up", "--config", config_path});
+  const std::map<std::string, pid_t> pids = read_pids();
+
+  expect_refusal({"scale", "scan_detector", "3"}, "to max_instances (2)");
+  ASSERT_EQ(read_pids(), pids);
+  expect_refusal({"scale", "scan_detector", "0"}, "is 0, expected 1 to 4096");
+  expect_refusal({"scale", "scan_detector", "4097"}, "is 4097, expected 1 to 4096");
+}
+
+TEST_F(OperationsTest, FailedSaveDoesNotResumePastTheSetOfAConcurrentSave) {
+  run_json({"up", "--config", write_config()});
+  ControllerClient client({ClusterDirectory(directory.get_path()).find_endpoints().value().etcd},
+                          120s);
+  const auto wait_for_pause_requests = [&](std::size_t count) {
+    client.wait_for_status(
+        [&](const ClusterStatus& status) { return status.state_directories.size() == count; },
+        "each `save` had requested the pause");
+  };
+  const std::filesystem::path failing_path = directory.get_path() / "failing";
+  std::filesystem::create_directories(failing_path / "manifest.partial");
+  const StateDirectory valid_directory(directory.get_path() / "valid");
+
+  // An uncollected event keeps both commands waiting after their pause requests.
+  const pid_t collector = read_pids().at("collector");
+  kill(collector, SIGSTOP);
+  ASSERT_TRUE(wait_until([&] { return is_process_stopped(collector); }));
+  run_json({"block", "100.64.0.7"});
+  RunningProgram failing_save(add_directory({"save", "--state-dir", failing_path}));
+  wait_for_pause_requests(1);
+  RunningProgram valid_save(add_directory({"save", "--state-dir", valid_directory.get_path()}));
+  wait_for_pause_requests(2);
+  kill(collector, SIGCONT);
+
+  const ProgramResult failure = failing_save.wait_for_exit();
+  EXPECT_EQ(failure.exit_status, 1);
+  EXPECT_THAT(failure.standard_error, testing::HasSubstr("the cluster stays paused"));
+  EXPECT_TRUE(is_paused(client.fetch_status().pause_epoch));
+  ASSERT_EQ(valid_save.wait_for_exit().exit_status, 0);
+  const SavedSetId id = valid_directory.read_manifest().id;
+  EXPECT_FALSE(valid_directory.is_consumed(id));
+  EXPECT_EQ(run_json({"resume"})["resumed"], true);
+  EXPECT_TRUE(valid_directory.is_consumed(id));
 }
 
 TEST_F(OperationsTest, CollectsEachBlockOnceAcrossCollectorCrashes) {

@@ -1,0 +1,35 @@
+#include "cli/status_json.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "runtime/action.h"
+
+namespace chainkeeper {
+namespace {
+
+// The instances can run a program from the SDK, with types that the operator's program lacks.
+TEST(StatusJsonTest, NamesTheDropReasonsOfAnUnknownFunctionTypeByNumber) {
+  const FunctionRegistry registry{{.name = "known", .drop_reasons = {"malformed", "denied"}}};
+  const PartitionReport report{
+      .drop_counts = {{.stage = kParserStage, .reason = 2, .packet_count = 3},
+                      {.stage = 1, .reason = 1, .packet_count = 5},
+                      {.stage = 2, .reason = 1, .packet_count = 7}}};
+  const ClusterStatus status{
+      .layout = ClusterLayout{.partition_count = 1,
+                              .functions = {{.name = "first", .type = "known"},
+                                            {.name = "second", .type = "unknown"}}},
+      .groups = {{.group = GroupId::for_partition(0),
+                  .health = GroupHealth::kRedundant,
+                  .leader = NodeId{1},
+                  .partition = report}}};
+
+  EXPECT_EQ(make_status_json(status, registry)["drops"], Json::parse(R"([
+    {"function": "parser", "reason": "bad_ip_version", "packets": 3},
+    {"function": "first", "reason": "denied", "packets": 5},
+    {"function": "second", "reason": "1", "packets": 7}])"));
+}
+
+}  // namespace
+}  // namespace chainkeeper

@@ -1,0 +1,50 @@
+#include "verify/final_history.h"
+
+#include <gmock/gmock.h>
+
+namespace chainkeeper {
+namespace {
+
+class DiscardingTransport final : public Transport {
+ public:
+  const NodeId& get_id() const override { return id_; }
+  void send_encoded_message(const NodeId&, const MessageBuffer&) override {}
+  void send_encoded_datagram(const SocketAddress&, ByteView) override {}
+  void disconnect(const NodeId&) override {}
+
+ private:
+  NodeId id_{1};
+};
+
+// The collector waits for the same snapshot throughout, so only the events show progress.
+TEST(FinalHistoryTest, EachArrivingEventRestartsTheProgressTimeout) {
+  constexpr int kEventCount = 30;
+  constexpr Duration kProgressTimeout = 10s;
+  const ClusterLayout layout{.partition_count = 1};
+  DiscardingTransport transport;
+  ClusterClient client(transport, {layout});
+  HistoryCollector collector(client, layout);
+  const SharedBytes event =
+      SharedBytes::copy_from(encode_to_bytes(LoggedEvent{FunctionEvent{.json = "{}"}}).get_view());
+
+  MonotonicTime now;
+  const auto wait_until = [&](const std::function<bool()>& is_done) {
+    for (std::uint64_t index = 0; !is_done(); ++index) {
+      now += 1s;
+      if (index >= kEventCount) continue;
+      client.get_event_reader().handle_chunk(
+          {.first_index = index, .entries = {event}, .has_more = true}, now);
+    }
+  };
+  const auto read_history = [&] {
+    read_final_history(collector, {StampPosition{}}, wait_until, kProgressTimeout,
+                       [&] { return now; });
+  };
+
+  EXPECT_THAT(read_history, testing::ThrowsMessage<HistoryTimeoutError>(
+                                "the snapshot of partition 0 did not arrive in 10 s"));
+  EXPECT_EQ(now.time_since_epoch() / 1s, kEventCount + kProgressTimeout / 1s + 1);
+}
+
+}  // namespace
+}  // namespace chainkeeper
