@@ -1,5 +1,7 @@
 #include "traffic/replay_log.h"
 
+#include "verify/recorded_source.h"
+
 namespace chainkeeper {
 
 class ReplayLog::Source final : public PartitionSource {
@@ -34,29 +36,41 @@ std::unique_ptr<PartitionSource> ReplayLog::make_source(std::uint32_t partition)
 }
 
 void ReplayLog::write_entries(OutputFile& file) const {
-  ByteWriter record;
+  ByteWriter entry_bytes;
   for (const std::deque<Entry>& entries : entries_) {
     std::uint64_t byte_count = entries.size() * (sizeof(OutcomeSummary) + kRecordHeaderBytes);
     for (const Entry& entry : entries) byte_count += entry.packet.byte_count;
     file.write(get_bytes(byte_count));
     for (std::size_t index = 0; index < entries.size(); ++index) {
-      record.clear();
-      write_record(entries, index, record);
-      file.write(get_bytes(entries[index].outcome));
-      file.write(record.get_view());
+      prefetch_packets(entries, index);
+      const auto& [outcome, packet] = entries[index];
+      const Time time = get_stamp_time(entries[index]);
+      entry_bytes.clear();
+      replayer_.write_body(
+          packet, append_history_entry(entry_bytes, outcome, packet.kind, time, packet.byte_count));
+      file.write(entry_bytes.get_view());
     }
   }
 }
 
 void ReplayLog::write_record(const std::deque<Entry>& entries, std::size_t index,
                              ByteWriter& records) const {
+  prefetch_packets(entries, index);
+  const SentPacket& packet = entries[index].packet;
+  const Time time = get_stamp_time(entries[index]);
+  replayer_.write_body(packet, append_record(records, packet.kind, time, packet.byte_count));
+}
+
+void ReplayLog::prefetch_packets(const std::deque<Entry>& entries, std::size_t index) const {
   const std::vector<CapturedPacket>& packets = replayer_.get_capture().packets;
   prefetch_scattered_packets(packets, entries.size() - index, [&](std::size_t distance) {
     return entries[index + distance].packet.packet_index;
   });
-  const auto& [outcome, packet] = entries[index];
-  const Time time = knows_stamp_times_ ? packets[packet.packet_index].time : outcome.header.time;
-  replayer_.write_body(packet, append_record(records, packet.kind, time, packet.byte_count));
+}
+
+Time ReplayLog::get_stamp_time(const Entry& entry) const {
+  return knows_stamp_times_ ? replayer_.get_capture().packets[entry.packet.packet_index].time
+                            : entry.outcome.header.time;
 }
 
 }  // namespace chainkeeper

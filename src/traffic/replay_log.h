@@ -26,7 +26,7 @@ class ReplayLog {
   // The log must outlive the source. Sources may be used in different threads.
   std::unique_ptr<PartitionSource> make_source(std::uint32_t partition) const;
 
-  // Writes the entries of each partition as write_history_entry does, after their size (8 bytes).
+  // Writes the entries of each partition with append_history_entry, after their size (8 bytes).
   void write_entries(OutputFile& file) const;
 
  private:
@@ -38,6 +38,8 @@ class ReplayLog {
   class Source;
 
   void write_record(const std::deque<Entry>& entries, std::size_t index, ByteWriter& records) const;
+  void prefetch_packets(const std::deque<Entry>& entries, std::size_t index) const;
+  Time get_stamp_time(const Entry& entry) const;
 
   const Replayer& replayer_;
   bool knows_stamp_times_;

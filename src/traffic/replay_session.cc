@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "verify/final_history.h"
 #include "verify/initial_state_reader.h"
 
 namespace chainkeeper {
@@ -75,18 +76,12 @@ void ReplaySession::wait_until(const std::function<bool()>& is_done) {
 }
 
 void ReplaySession::read_final_state() {
-  collector_->read_final_state(replayer_.get_positions());
-  MonotonicTime progress_time = get_monotonic_time();
-  for (std::uint64_t progress_count = 0; !collector_->poll();) {
-    const MonotonicTime now = get_monotonic_time();
-    if (collector_->get_progress_count() != progress_count) {
-      progress_count = collector_->get_progress_count();
-      progress_time = now;
-    } else if (now - progress_time > options_.progress_timeout) {
-      throw ReplayError(fmt::format("{} did not arrive in {} s", collector_->describe_wait(),
-                                    to_seconds(options_.progress_timeout)));
-    }
-    drive_client(kIdleWait);
+  try {
+    read_final_history(*collector_, replayer_.get_positions(),
+                       std::bind_front(&ReplaySession::wait_until, this),
+                       options_.progress_timeout);
+  } catch (const HistoryTimeoutError& error) {
+    throw ReplayError(error.what());
   }
   if (const std::uint64_t count = client_.get_event_reader().get_missed_count(); count > 0) {
     throw ReplayError(fmt::format(

@@ -2,10 +2,17 @@
 
 namespace chainkeeper {
 
+MutableByteView append_history_entry(ByteWriter& entries, const OutcomeSummary& outcome,
+                                     RecordKind kind, Time time, std::size_t body_byte_count) {
+  entries.write(outcome);
+  return append_record(entries, kind, time, body_byte_count);
+}
+
 void write_history_entry(ByteWriter& entries, const Record& record, const Outcome& outcome) {
   if (record.kind == RecordKind::kTick) return;
-  entries.write(summarize_outcome(outcome));
-  write_record(entries, record);
+  const MutableByteView body = append_history_entry(entries, summarize_outcome(outcome),
+                                                    record.kind, record.time, record.body.size());
+  std::ranges::copy(record.body, body.begin());
 }
 
 void RecordedSource::read_records(ByteWriter& records, std::size_t max_record_count) {

@@ -5,6 +5,10 @@
 
 namespace chainkeeper {
 
+// Appends an entry, and returns its record's body for the caller to fill.
+MutableByteView append_history_entry(ByteWriter& entries, const OutcomeSummary& outcome,
+                                     RecordKind kind, Time time, std::size_t body_byte_count);
+
 // Appends a record and a fixed-size summary of its outcome, or nothing for a tick. `record.time` is
 // the stamp time that the caller expects; with a live clock, that is `outcome.time`.
 void write_history_entry(ByteWriter& entries, const Record& record, const Outcome& outcome);
