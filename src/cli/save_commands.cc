@@ -34,6 +34,7 @@ void check_can_save(const ClusterStatus& status, const StateDirectory& directory
   if (std::ranges::count(status.groups, GroupHealth::kLost, &GroupStatus::health) > 0) {
     throw std::runtime_error("a group has lost its majority; see `status`");
   }
+  directory.check_can_mark_consumed();  // Otherwise `resume` could not end the pause.
   if (!directory.has_manifest()) return;
   const SavedSetId id = directory.read_manifest().id;
   if (id.cluster_id == status.layout->cluster_id || directory.is_consumed(id)) return;

@@ -141,6 +141,11 @@ void StateDirectory::mark_consumed(const SavedSetId& id) const {
   }
 }
 
+void StateDirectory::check_can_mark_consumed() const {
+  for (const std::filesystem::path& path : list_consumed_files())
+    write_durably(path, O_APPEND, 0, {});
+}
+
 bool StateDirectory::is_consumed(const SavedSetId& id) const {
   for (const std::filesystem::path& path : list_consumed_files()) {
     if (!std::filesystem::exists(path)) continue;

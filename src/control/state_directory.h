@@ -61,6 +61,8 @@ class StateDirectory {
   // A set is consumed once a cluster may have run past it. The mark is durable on return.
   void mark_consumed(const SavedSetId& id) const;
   bool is_consumed(const SavedSetId& id) const;
+  // Throws unless both lists of consumed sets are writable, and creates them.
+  void check_can_mark_consumed() const;
 
   // Removes the set, whatever its condition.
   void discard_set() const;

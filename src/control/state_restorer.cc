@@ -27,6 +27,7 @@ StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
                     "--accept-outdated-state loads it nevertheless",
                     name));
   }
+  directory_.check_can_mark_consumed();
   try {
     LoadedChain saved = load_chain(unpack_bundle(manifest_.bundle), registry);
     saved.config.cluster.replica_count = chain.config.cluster.replica_count;

@@ -212,6 +212,15 @@ TEST_F(SavedStateTest, SetStaysValidIfTheRestoreIsInterrupted) {
   EXPECT_TRUE(is_blocked("100.64.0.7"));
 }
 
+TEST_F(SavedStateTest, RefusesADirectoryWhoseSetCouldNotBeMarkedAsConsumed) {
+  run_json(up);
+  std::filesystem::create_directories(backup_path.string() + ".consumed");
+  const ProgramResult result = run_command({"save", "--state-dir", backup_path});
+  ASSERT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("backup.consumed"));
+  run_json({"block", "100.64.0.8"});
+}
+
 TEST_F(SavedStateTest, KeepsRunningIfSavingFails) {
   start_with_block();
   std::filesystem::create_directories(backup_path);
