@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -15,11 +17,15 @@ const char* const malloc_conf =
     "thp:always,metadata_thp:auto,dirty_decay_ms:10000,tcache_max:524288";
 
 namespace chainkeeper {
+namespace {
 
-int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry) {
-  // Standard output is reserved for results.
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("chainkeeper"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
+void reset_inherited_state() {
+  // A file or socket must not get the descriptor of a standard stream that the parent has closed.
+  int descriptor = 0;
+  while (descriptor >= 0 && descriptor <= STDERR_FILENO) descriptor = open("/dev/null", O_RDWR);
+  close(descriptor);
+  // If the parent ignores SIGCHLD, no child's exit can be awaited.
+  std::signal(SIGCHLD, SIG_DFL);
   // A write to a closed connection then fails with EPIPE.
   std::signal(SIGPIPE, SIG_IGN);
   // A controller has a connection to every node, and the usual soft limit is 1,024 descriptors.
@@ -27,6 +33,15 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);
   }
+}
+
+}  // namespace
+
+int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry) {
+  reset_inherited_state();
+  // Standard output is reserved for results.
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("chainkeeper"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
 
   Command program("chainkeeper", "Runs chains of stateful network functions with replicated state",
                   CHAINKEEPER_VERSION);

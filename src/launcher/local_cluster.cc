@@ -107,7 +107,7 @@ void LocalCluster::kill_processes(const std::vector<LocalProcess>& processes) {
   for (const LocalProcess& process : processes) group_.kill_process(process.pid);
 }
 
-void LocalCluster::restart_process(const std::string& name) {
+bool LocalCluster::restart_process(const std::string& name) {
   const std::scoped_lock lock(start_mutex_);
   for (LocalProcess& process : list_processes()) {
     if (process.spec.name != name || is_running(process)) continue;
@@ -118,7 +118,9 @@ void LocalCluster::restart_process(const std::string& name) {
                                              fmt::format("etcd-{}", ++etcd_restart_count_));
     }
     start_processes({process});
+    return true;
   }
+  return false;
 }
 
 std::vector<LocalProcess> LocalCluster::start_instances(std::size_t function_index,

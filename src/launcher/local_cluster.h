@@ -84,8 +84,8 @@ class LocalCluster {
   void pause_process(const LocalProcess& process) { group_.pause_process(process.pid); }
   void resume_process(const LocalProcess& process) { group_.resume_process(process.pid); }
 
-  // Starts the process of this name again, empty, unless it is running.
-  void restart_process(const std::string& name);
+  // Starts the process of this name again, empty, unless it is running. Returns whether it did.
+  bool restart_process(const std::string& name);
 
   // Starts instances of a function until `count` are running, and returns the new ones.
   std::vector<LocalProcess> start_instances(std::size_t function_index, std::uint32_t count);

@@ -31,16 +31,18 @@ ProcessSpec LocalEtcd::make_process_spec(const std::filesystem::path& data_direc
   return {.name = "etcd",
           .role = "etcd",
           .program = "etcd",
-          .arguments = {
-              "etcd", "--name=local", "--data-dir=" + data_directory.string(),
-              "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
-              "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
-              "--initial-cluster=local=" + peer_url, "--logger=zap", "--log-level=warn",
-              "--auto-compaction-retention=1h",
-              // A single member needs the timeout only for its first election.
-              "--heartbeat-interval=10", "--election-timeout=50",
-              // A power loss ends a local cluster anyway, because all its replicas are in memory.
-              "--unsafe-no-fsync"}};
+          .arguments =
+              {"etcd", "--name=local", "--data-dir=" + data_directory.string(),
+               "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
+               "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
+               "--initial-cluster=local=" + peer_url, "--logger=zap", "--log-level=warn",
+               "--auto-compaction-retention=1h",
+               // A single member needs the timeout only for its first election.
+               "--heartbeat-interval=10", "--election-timeout=50",
+               // A power loss ends a local cluster anyway, because all its replicas are in memory.
+               "--unsafe-no-fsync"},
+          // The user's settings are for another etcd, and may name its directories.
+          .excluded_variable_prefix = "ETCD_"};
 }
 
 }  // namespace chainkeeper

@@ -30,6 +30,7 @@ struct ExecArguments {
   int log = -1;
   pid_t parent = 0;
   bool has_own_session = false;
+  std::vector<char*> environment;
   volatile int error = 0;  // Set by the child, which shares this memory until it execs.
 };
 
@@ -40,7 +41,7 @@ struct ExecArguments {
   exec.has_own_session ? setsid() : setpgid(0, 0);
   const bool is_ready = getppid() == exec.parent && dup2(exec.output, STDOUT_FILENO) >= 0 &&
                         dup2(exec.log, STDERR_FILENO) >= 0;
-  if (is_ready) execvp(exec.program, exec.argv.data());
+  if (is_ready) execvpe(exec.program, exec.argv.data(), exec.environment.data());
   exec.error = errno;
   _exit(127);
 }
@@ -192,6 +193,12 @@ StartedProcess ProcessGroup::fork_child(const ProcessSpec& spec) {
   for (const std::string& text : spec.arguments)
     exec.argv.push_back(const_cast<char*>(text.c_str()));
   exec.argv.push_back(nullptr);
+  const std::optional<std::string>& prefix = spec.excluded_variable_prefix;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (!prefix || !std::string_view(*entry).starts_with(*prefix))
+      exec.environment.push_back(*entry);
+  }
+  exec.environment.push_back(nullptr);
   started.pid = spawn_child(exec);
   children_.push_back(
       {.name = spec.name, .role = spec.role, .pid = started.pid, .is_killed = exec.error != 0});

@@ -26,6 +26,8 @@ struct ProcessSpec {
   // Linux divides the scheduling weight of a session among its busy CPUs (autogroup). With 31 of
   // them, a kernel thread keeps a node off its CPU for 128 ms instead of 9.3 ms.
   bool has_own_session = false;
+  // Environment variables that start with it are not inherited.
+  std::optional<std::string> excluded_variable_prefix;
 };
 
 struct StartedProcess {

@@ -14,6 +14,8 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kCheckInterval = 1s;
+constexpr Duration kMinRestartInterval = 125ms;
+constexpr Duration kMaxRestartInterval = 32s;
 constexpr Duration kRequestTimeout = 120s;
 constexpr Duration kStopTimeout = 20s;
 
@@ -109,6 +111,22 @@ class DownProcess {
   StartedProcess process_;
 };
 
+// Each crash is kept and logged, so a collector that keeps failing starts ever less often.
+class CollectorRestarter {
+ public:
+  void restart_if_due(LocalCluster& cluster, MonotonicTime now) {
+    const Duration elapsed = now - start_time_;
+    if (elapsed < interval_ || !cluster.restart_process("collector")) return;
+    interval_ = elapsed > 2 * kMaxRestartInterval ? kMinRestartInterval
+                                                  : std::min(2 * interval_, kMaxRestartInterval);
+    start_time_ = now;
+  }
+
+ private:
+  MonotonicTime start_time_;
+  Duration interval_ = kMinRestartInterval;
+};
+
 void log_new_errors(const std::vector<std::string>& errors, std::size_t& logged_count) {
   for (; logged_count < errors.size(); ++logged_count) spdlog::error("{}", errors[logged_count]);
 }
@@ -124,12 +142,13 @@ void serve_until_stopped(LocalCluster& cluster, SocketTransport& transport, Down
           transport.send_message(from, restart_process(cluster, request));
         });
   });
+  CollectorRestarter collector;
   std::size_t crash_count = 0;
   std::size_t down_failure_count = 0;
   while (!is_stop_requested) {
     try {
       if (is_down_requested.exchange(false)) down.start_unless_running();
-      cluster.restart_process("collector");
+      collector.restart_if_due(cluster, get_monotonic_time());
     } catch (const std::system_error& error) {
       // A full disk or process table must not end the cluster, whose state is only in memory.
       spdlog::error("{}", error.what());
