@@ -26,6 +26,8 @@ function(chainkeeper_add_test name directory)
   set(processor_count 1)
   if(label STREQUAL cluster)
     set(processor_count 8)  # Each test starts about 15 processes.
+  elseif(name STREQUAL launcher)
+    set(processor_count 4)  # About 10, with no traffic.
   endif()
   if(NOT label STREQUAL simulation)
     # Optimizing GoogleTest's macros doubles the compile time, and triples it with sanitizers.

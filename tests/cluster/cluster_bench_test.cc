@@ -31,7 +31,8 @@ class ClusterBenchTest : public RunFixture {
   }
 
   ProgramResult run_benchmark(std::vector<std::string> flags) {
-    const std::string address = to_string(LocalEtcd().get_address());  // Any free port.
+    const LocalEtcd port_reservation;
+    const std::string address = to_string(port_reservation.get_address());
     for (int index = 0; index < 2; ++index) {
       generators.emplace_back(
           std::vector<std::string>{"bench-generator", "--coordinator", address});

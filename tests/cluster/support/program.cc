@@ -23,8 +23,16 @@ RunningProgram::RunningProgram(const std::vector<std::string>& arguments) {
     const std::filesystem::path path = stream_directory_.get_path() / std::to_string(descriptor);
     posix_spawn_file_actions_addopen(&actions, descriptor, path.c_str(), O_WRONLY | O_CREAT, 0600);
   }
+  // The program keeps ignoring a signal that the test runner ignores, as under nohup.
+  sigset_t signals;
+  sigfillset(&signals);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setsigdefault(&attributes, &signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGDEF);
   const int error =
-      posix_spawn(&pid_, argv[0], &actions, nullptr, const_cast<char**>(argv.data()), environ);
+      posix_spawn(&pid_, argv[0], &actions, &attributes, const_cast<char**>(argv.data()), environ);
+  posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) throw std::system_error(error, std::generic_category(), argv[0]);
 }

@@ -119,8 +119,10 @@ TEST_F(OperationsTest, CollectsEachBlockOnceAcrossCollectorCrashes) {
 
 TEST_F(OperationsTest, NamesAffectedSubscribersAndRecoversOnlyOnConfirmation) {
   run_json({"up", "--config", write_config()});
+  // With store:0 dead, the block commits only once the survivor has it.
+  kill(read_pids().at("store:0"), SIGKILL);
   run_json({"block", "100.64.0.7"});
-  for (const char* name : {"store:0", "store:1"}) kill(read_pids().at(name), SIGKILL);
+  kill(read_pids().at("store:1"), SIGKILL);
   const RunningProgram first(add_directory({"store"}));
   const RunningProgram second(add_directory({"store"}));
   ASSERT_TRUE(
