@@ -44,7 +44,9 @@ struct Stream {
   // Such a rule is anchored at the latest in-order segment, which is therefore retained.
   std::uint16_t is_last_segment_undecided : 1 = 0;
   std::uint16_t has_sent_valid_checksum : 1 = 0;
-  std::uint16_t reserved : 6 = 0;
+  // Rules with flowbits may match the held bytes once those are delivered.
+  std::uint16_t has_deferred_rules : 1 = 0;
+  std::uint16_t reserved : 5 = 0;
 
   // The position of the first byte that was not delivered in order.
   Position get_next_position() const {

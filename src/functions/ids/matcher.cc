@@ -76,7 +76,7 @@ bool Matcher::prune_partial_matches(std::vector<PartialMatch>& partial_matches,
   });
 }
 
-void Matcher::match_isolated(const Window& window) {
+void Matcher::match_isolated(const Window& window, bool defers_flowbit_rules) {
   isolated_matches_.clear();
   if (!select_rules(window)) return;
   const auto needs_earlier_bytes = [&](std::uint32_t rule_index) {
@@ -84,6 +84,14 @@ void Matcher::match_isolated(const Window& window) {
   };
   if (window.is_open && std::erase_if(selection_.stream_rules, needs_earlier_bytes) > 0) {
     inspection_->get_stream().awaits_message_end = true;
+  }
+  // A pass rule is never deferred, because it must cancel the other matches of this packet.
+  const auto needs_stream_order = [&](std::uint32_t rule_index) {
+    const Rule& rule = rules_.get_rule(rule_index);
+    return !rule.flowbits.empty() && rule.action != Action::kPass;
+  };
+  if (defers_flowbit_rules && std::erase_if(selection_.stream_rules, needs_stream_order) > 0) {
+    inspection_->get_stream().has_deferred_rules = true;
   }
   match_stream(window, isolated_matches_);
 }

@@ -56,8 +56,9 @@ class Matcher {
                              Position next_window_begin) const;
 
   // Matches a part of a stream without the state of the bytes around it. An open window leaves out
-  // the rules that any earlier byte can refute.
-  void match_isolated(const Window& window);
+  // the rules that any earlier byte can refute. If `defers_flowbit_rules`, the rules with flowbits
+  // are left out too, and the stream's has_deferred_rules records that.
+  void match_isolated(const Window& window, bool defers_flowbit_rules = false);
 
   // Matches the selected packet rules against `payload`, which was part of the window of
   // select_rules. A stream rule must match some of `new_bytes`. Returns whether one of those may

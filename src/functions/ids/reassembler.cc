@@ -64,8 +64,13 @@ void Reassembler::finish_message(Inspection& inspection, std::uint32_t end_seque
   const Position end = stream.get_position(end_sequence);
   if (inspection.get_owner().has_blob(BlobKind::kHeldRanges)) {
     load_state(inspection);
-    if (held_.intervals.back().end != end) return;
-    skip_acknowledged_gaps(inspection, 0);
+    if (!inspection.has_packet && stream.has_deferred_rules) {
+      skip_all_gaps(inspection);
+    } else if (held_.intervals.back().end == end) {
+      skip_acknowledged_gaps(inspection, 0);
+    } else {
+      return;
+    }
     store_state(inspection);
   }
   if (stream.get_next_position() == end) streams_.finish_message(inspection);
@@ -136,12 +141,12 @@ bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segmen
   }
   matcher_.select_rules(segment);
   matcher_.match_payload(segment, new_range);
-  remove_reported_matches(first_match_index, !is_held);
+  remove_reported_matches(inspection, first_match_index, !is_held);
   inspection.counters.inspected_bytes += new_bytes_.count_values();
   skip_acknowledged_gaps(inspection, kAcknowledgedGapBytes);
   if (reported_.size() > kMaxReportedMatchCount) {
     inspection.note_limit(&Counters::out_of_order_limit_hits);
-    while (!held_.is_empty()) skip_gap(inspection, held_.intervals[0].begin);
+    skip_all_gaps(inspection);
   }
   store_state(inspection);
   return true;
@@ -198,12 +203,14 @@ void Reassembler::inspect_held(const Inspection& inspection, const Window& segme
       {segment.begin - settings_.match_span, segment.get_end() + settings_.match_span});
   run_bytes_.resize(range.get_size());
   buffers_.copy_held(inspection.get_owner(), held_, range, run_bytes_.data());
+  // A run at or before kOrigin starts a stream that was joined midway, and follows no known gap.
   matcher_.match_isolated({.bytes = run_bytes_,
                            .begin = range.begin,
                            .origin = kOrigin,
                            .is_continuation = range.begin > run.begin,
                            .is_open = true,
-                           .match_span = settings_.match_span});
+                           .match_span = settings_.match_span},
+                          /*defers_flowbit_rules=*/run.begin > kOrigin);
 }
 
 // Delivers `segment`, which starts at or before the next position, and the held bytes that it
@@ -228,7 +235,11 @@ void Reassembler::skip_gap(Inspection& inspection, Position position) {
   streams_.skip_to(inspection, position);
   const std::size_t first_match_index = matcher_.get_matches().size();
   deliver_run(inspection, {.begin = position});
-  remove_reported_matches(first_match_index, /*is_in_order=*/true);
+  remove_reported_matches(inspection, first_match_index, /*is_in_order=*/true);
+}
+
+void Reassembler::skip_all_gaps(Inspection& inspection) {
+  while (!held_.is_empty()) skip_gap(inspection, held_.intervals[0].begin);
 }
 
 // In a stream that was joined midway, the bytes before the origin count as acknowledged.
@@ -244,10 +255,12 @@ void Reassembler::skip_acknowledged_gaps(Inspection& inspection, Position min_he
 
 // Removes the matches from `first_index` on that were reported before. Each report cancels one
 // match, because more context may move an occurrence but never removes it. Matches in held bytes
-// then replace the reports that they cancelled.
-void Reassembler::remove_reported_matches(std::size_t first_index, bool is_in_order) {
+// then replace the reports that they cancelled, unless their flowbit test fails.
+void Reassembler::remove_reported_matches(const Inspection& inspection, std::size_t first_index,
+                                          bool is_in_order) {
   std::vector<Match>& matches = matcher_.get_matches();
   new_reports_.clear();
+  buffers_.load(inspection.get_owner(Direction::kOutbound), BlobKind::kFlowbits, flowbits_);
   const auto is_reported = [&](const Match& match) {
     const Rule& rule = matcher_.get_rule(match);
     if (!rule.matches_streams()) return false;
@@ -256,8 +269,9 @@ void Reassembler::remove_reported_matches(std::size_t first_index, bool is_in_or
     });
     const bool is_repeat = report != reported_.end();
     if (is_repeat) reported_.erase(report);
-    if (is_in_order) return is_repeat;
-    new_reports_.push_back({match.range, rule.text_hash});
+    if (!is_in_order && (is_repeat || rule.test_flowbits(flowbits_))) {
+      new_reports_.push_back({match.range, rule.text_hash});
+    }
     return is_repeat;
   };
   const auto first = matches.begin() + static_cast<std::ptrdiff_t>(first_index);
@@ -277,7 +291,10 @@ void Reassembler::load_state(const Inspection& inspection) {
 
 void Reassembler::store_state(Inspection& inspection) {
   const BufferOwner owner = inspection.get_owner();
-  const Position next = inspection.get_stream().get_next_position();
+  Stream& stream = inspection.get_stream();
+  if (held_.is_empty()) stream.has_deferred_rules = false;
+  if (stream.has_deferred_rules) stream.awaits_message_end = true;
+  const Position next = stream.get_next_position();
   std::erase_if(reported_, [&](const ReportedMatch& report) { return report.range.end <= next; });
   if (held_.is_empty()) buffers_.erase(owner, BlobKind::kAcknowledgement);
   const bool has_stored_reports = buffers_.store(owner, BlobKind::kReportedMatches, reported_);

@@ -1,8 +1,8 @@
 // Puts TCP segments in order.
 //
 // A segment that arrives out of order is inspected at once, together with the held bytes next to
-// it, so a gap never delays an alert. Its matches are remembered, and are not reported again when
-// the same bytes are delivered in order.
+// it, so a gap does not delay an alert. Its matches are remembered, and are not reported again when
+// the same bytes are delivered in order. Rules that depend on earlier bytes wait for that delivery.
 #pragma once
 
 #include <string>
@@ -32,7 +32,7 @@ class Reassembler {
   bool inspect_segment(Inspection& inspection);
 
   // Decides the conditions on absent bytes if the stream has no gap and ends before `end_sequence`.
-  // Acknowledged gaps are skipped first.
+  // Acknowledged gaps are skipped first. At expiry, deferred rules cause all gaps to be skipped.
   void finish_message(Inspection& inspection, std::uint32_t end_sequence);
 
  private:
@@ -51,8 +51,10 @@ class Reassembler {
   void inspect_held(const Inspection& inspection, const Window& segment);
   void deliver_run(Inspection& inspection, const Window& segment);
   void skip_gap(Inspection& inspection, Position position);
+  void skip_all_gaps(Inspection& inspection);
   void skip_acknowledged_gaps(Inspection& inspection, Position min_held_byte_count);
-  void remove_reported_matches(std::size_t first_index, bool is_in_order);
+  void remove_reported_matches(const Inspection& inspection, std::size_t first_index,
+                               bool is_in_order);
   void load_state(const Inspection& inspection);
   void store_state(Inspection& inspection);
 
@@ -71,6 +73,7 @@ class Reassembler {
   RangeSet new_bytes_;
   RangeSet peer_held_;
   std::vector<Position> acknowledgement_;
+  std::vector<std::uint64_t> flowbits_;
   std::string run_bytes_;
 };
 

@@ -1,6 +1,7 @@
 // A parsed rule.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -105,6 +106,17 @@ struct Rule {
   bool matches_streams() const {
     return (protocol == RuleProtocol::kTcp || protocol == RuleProtocol::kIp) &&
            buffer == Buffer::kPayload && !sees_only_packets && payload_plan.has_positive_chain();
+  }
+
+  // `set_bits` holds the name hashes of the flow's flowbits.
+  bool test_flowbits(const std::vector<std::uint64_t>& set_bits) const {
+    return std::ranges::all_of(flowbits, [&](const Flowbit& flowbit) {
+      return !flowbit.is_test() ||
+             std::ranges::any_of(flowbit.name_hashes, [&](std::uint64_t name_hash) {
+               return (std::ranges::count(set_bits, name_hash) > 0) ==
+                      (flowbit.operation == Flowbit::Operation::kIsSet);
+             });
+    });
   }
 
   bool changes_flowbits() const {

@@ -32,7 +32,7 @@ void RuleActions::apply_matches(Inspection& inspection, std::vector<Match>& matc
   if (!apply_pass_rules(inspection, matches)) {
     for (const Match& match : matches) {
       const Rule& rule = rules_.get_rule(match.rule_index);
-      if (rule.action == Action::kPass || !test_flowbits(rule)) continue;
+      if (rule.action == Action::kPass || !rule.test_flowbits(flowbits_)) continue;
       change_flowbits(rule);
       if (count_match(rule) <= kMaxMatchesPerRule) {
         apply_rule(inspection, rule);
@@ -79,7 +79,7 @@ bool RuleActions::apply_pass_rules(Inspection& inspection, const std::vector<Mat
   bool is_passed = false;
   for (const Match& match : matches) {
     const Rule& rule = rules_.get_rule(match.rule_index);
-    if (rule.action != Action::kPass || !test_flowbits(rule)) continue;
+    if (rule.action != Action::kPass || !rule.test_flowbits(flowbits_)) continue;
     change_flowbits(rule);
     is_passed = true;
     // One DNS flow may carry queries for unrelated names.
@@ -116,16 +116,6 @@ void RuleActions::apply_rule(Inspection& inspection, const Rule& rule) const {
     operation.block_seconds = get_block_seconds();
   }
   inspection.context.call(operation);
-}
-
-bool RuleActions::test_flowbits(const Rule& rule) const {
-  return std::ranges::all_of(rule.flowbits, [&](const Flowbit& flowbit) {
-    return !flowbit.is_test() ||
-           std::ranges::any_of(flowbit.name_hashes, [&](std::uint64_t name_hash) {
-             return (std::ranges::count(flowbits_, name_hash) > 0) ==
-                    (flowbit.operation == Flowbit::Operation::kIsSet);
-           });
-  });
 }
 
 void RuleActions::change_flowbits(const Rule& rule) {

@@ -31,7 +31,6 @@ class RuleActions {
   bool apply_pass_rules(Inspection& inspection, const std::vector<Match>& matches);
   std::size_t count_match(const Rule& rule);
   void apply_rule(Inspection& inspection, const Rule& rule) const;
-  bool test_flowbits(const Rule& rule) const;
   void change_flowbits(const Rule& rule);
   std::uint32_t get_block_seconds() const;
 

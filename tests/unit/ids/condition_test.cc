@@ -153,6 +153,61 @@ TEST(IdsConditionTest, I2FlowbitsFollowStreamOrder) {
   }
 }
 
+std::string make_session_rules(std::string_view anchor = "") {
+  return make_rule("tcp", fmt::format(R"(content:"read"; {} flowbits:isset,user;)", anchor), 1) +
+         make_rule("tcp", R"(content:"exit"; flowbits:unset,user; noalert;)", 2) +
+         make_rule("tcp", R"(content:"login"; flowbits:set,user; noalert;)", 3);
+}
+
+TEST(IdsConditionTest, I2FlowbitsFollowStreamOrderWhenSegmentsAreReordered) {
+  Detector detector(make_session_rules() +
+                    make_rule("tcp", R"(content:"read"; flowbits:isnotset,user;)", 4));
+  constexpr std::array kPayloads{"read ", "login", "read ", "exit ", "read "};
+  std::array<std::int64_t, 5> order{0, 1, 2, 3, 4};
+  std::uint16_t port = 0;
+  do {
+    const Connection connection = open_connection(detector, {kClient.address, ++port});
+    for (const std::int64_t index : order)
+      detector.send(connection.make_segment(kOut, 5 * index, kPayloads[index]));
+    ASSERT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {4, 2}}))
+        << testing::PrintToString(order);
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST(IdsConditionTest, I2AnAnchoredFlowbitRuleInAHeldSegmentAlertsOnce) {
+  Detector detector(make_session_rules("depth:20;"));
+  for (const bool is_set_first : {false, true}) {
+    const Connection connection = open_connection(detector, {kClient.address, is_set_first});
+    if (is_set_first) detector.send(connection.make_segment(kOut, 0, "login"));
+    detector.send(connection.make_segment(kOut, 6, "read"));
+    detector.send(connection.make_segment(kOut, 0, "login "));
+    EXPECT_EQ(detector.take_alerts(), kOneAlert) << is_set_first;
+  }
+}
+
+TEST(IdsConditionTest, I2FlowbitRulesAreNotDeferredInAFlowThatWasJoinedMidway) {
+  Detector detector(make_session_rules());
+  Connection().write(detector, kOut, "login read", 3);
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+}
+
+TEST(IdsConditionTest, I2FlowbitRulesMatchBehindAGapThatIsNeverFilled) {
+  for (const bool has_reply : {false, true}) {
+    Detector detector(make_session_rules());
+    Connection connection = open_connection(detector);
+    connection.make_next_segment(kOut, "login lost");
+    connection.write(detector, kOut, "read");
+    detector.send(connection.make_segment(kOut, 0, "login"));
+    detector.fail_over();
+    if (has_reply) {
+      connection.write(detector, kIn, "OK");
+    } else {
+      detector.advance_time(std::chrono::hours(3));
+    }
+    EXPECT_EQ(detector.take_alerts(), kOneAlert) << has_reply;
+  }
+}
+
 TEST(IdsConditionTest, I2UdpFlowKeepsItsRolesAndFlowbitsUntilItExpires) {
   Detector detector(
       make_rule("udp", R"(flow:to_server; content:"login"; flowbits:set,user; noalert;)", 2) +
