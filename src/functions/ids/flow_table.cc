@@ -24,6 +24,12 @@ void set_origin(Stream& stream, std::uint32_t sequence) {
   stream.set_next_position(kOrigin);
 }
 
+// Returns whether `sequence` is in the delivered bytes or at most 64 KiB after them.
+bool is_near_stream(const Stream& stream, std::uint32_t sequence) {
+  const Position position = stream.get_position(sequence);
+  return position >= kOrigin && position <= stream.get_next_position() + kOrigin;
+}
+
 // The first segment seen of a stream may have overtaken earlier ones, so it is held like any other
 // out-of-order segment. A DNS or TLS message is not: its name must be read before it is forwarded.
 void join_stream(Stream& stream, const Packet& packet) {
@@ -170,7 +176,8 @@ void FlowTable::handle_syn(Flow& flow, const Packet& packet, Counters& counters)
   Stream& peer = flow.get_stream(reverse_direction(packet.direction));
   const bool has_ack = has_flags(packet, kTcpAck);
   const std::uint32_t origin_sequence = packet.tcp_sequence + 1;
-  if (stream.has_origin && stream.origin_sequence != origin_sequence) {
+  if (stream.has_origin ? stream.origin_sequence != origin_sequence
+                        : has_ack && flow.is_reopening) {
     // An open connection is replaced only when the other endpoint accepts the new one.
     if (flow.is_established && !flow.is_closed() && !(has_ack && flow.is_reopening)) {
       flow.is_reopening |= !has_ack;
@@ -188,16 +195,20 @@ void FlowTable::handle_syn(Flow& flow, const Packet& packet, Counters& counters)
   if (has_ack && !peer.has_origin) set_origin(peer, packet.tcp_acknowledgement);
 }
 
-// The receiver's acknowledgement tells which of several SYNs it accepted.
+// The receiver's acknowledgement tells which of several SYNs it accepted. One without a SYN may be
+// a delayed segment of the previous connection, so the handshake can still correct it.
 void FlowTable::resolve_disputed_origin(Flow& flow, const Packet& packet) {
   const Direction direction = reverse_direction(packet.direction);
   Stream& stream = flow.get_stream(direction);
   if (!stream.is_origin_disputed) return;
-  stream.is_origin_disputed = false;
-  const Position acknowledged = stream.get_position(packet.tcp_acknowledgement);
-  if (acknowledged < kOrigin || acknowledged > stream.get_next_position() + kOrigin) {
+  const bool has_syn = has_flags(packet, kTcpSyn);
+  if (!is_near_stream(stream, packet.tcp_acknowledgement)) {
     restart_stream(flow, packet.flow, direction, packet.tcp_acknowledgement);
+    flow.is_reopening |= !has_syn && direction == flow.client_direction;
   }
+  const Stream& sender = flow.get_stream(packet.direction);
+  stream.is_origin_disputed =
+      !has_syn && sender.has_origin && !is_near_stream(sender, packet.tcp_sequence);
 }
 
 void FlowTable::restart_stream(Flow& flow, const FlowKey& key, Direction direction,

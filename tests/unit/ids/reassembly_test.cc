@@ -175,6 +175,36 @@ TEST_F(IdsReassemblyTest, InspectsANewConnectionOnTheSameTuple) {
   }
 }
 
+TEST_F(IdsReassemblyTest, I8ADelayedSegmentOfThePreviousConnectionDoesNotDesynchronize) {
+  for (const Direction direction : {kIn, kOut}) {
+    for (const std::string_view payload : {"", "delayed"}) {
+      const Connection previous = open_connection(detector);
+      if (direction == kIn) detector.send(previous.make_segment(kOut, 0, "", kTcpRst));
+      const HarnessInput delayed = previous.make_segment(direction, 0, payload);
+      connection = {.initial_sequences = {20'000'000, 30'000'000}};
+      send(-1, "", kTcpSyn);
+      if (direction == kIn) detector.send(delayed);
+      detector.send(connection.make_segment(kIn, -1, "", kTcpSyn | kTcpAck));
+      if (direction == kOut) detector.send(delayed);
+      send(0, "");
+      connection.write(detector, kOut, "evil signature", 5);
+      connection.write(detector, kIn, "evil signature", 5);
+      EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 2}}))
+          << "direction " << static_cast<int>(direction) << ", payload '" << payload << "'";
+      detector.advance_time(std::chrono::hours(3));
+    }
+  }
+}
+
+TEST_F(IdsReassemblyTest, I8AResetAndASynThatTheServerIgnoresDoNotDesynchronize) {
+  connection.open(detector);
+  send(0, "", kTcpRst);
+  send(20'000'000, "", kTcpSyn);
+  detector.send(connection.make_next_segment(kIn, ""));
+  connection.write(detector, kOut, "evil signature", 5);
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+}
+
 TEST_F(IdsReassemblyTest, Failure15InspectsDataOnASyn) {
   send(-1, "evil signature", kTcpSyn);
   send(-1, "evil signature", kTcpSyn);
