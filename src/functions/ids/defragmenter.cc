@@ -26,6 +26,7 @@ Defragmenter::Defragmenter(TableSetup& setup, const Settings& settings, QuotaTab
 }
 
 std::optional<Packet> Defragmenter::add_fragment(const Packet& fragment, Direction pool,
+                                                 std::optional<DropReason> block_reason,
                                                  Context& context, Counters& counters) {
   const DatagramKey key{
       .flow = {.local_address = fragment.flow.local_address,
@@ -40,6 +41,11 @@ std::optional<Packet> Defragmenter::add_fragment(const Packet& fragment, Directi
   };
   const Row row = find_or_create(key, pool, fragment.time, counters);
   if (!row) return note_limit();
+  if (block_reason) {
+    row->is_blocked = true;
+    row->block_reason = *block_reason;
+  }
+  if (row->is_blocked) context.drop(row->block_reason);
   const BufferOwner owner{key.flow, row->allocation, key.direction};
   buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
   if (!check_overlap(fragment, owner, *row, context, counters)) return std::nullopt;

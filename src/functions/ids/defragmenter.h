@@ -10,6 +10,7 @@
 #include "buffer_store.h"
 #include "chainkeeper/context.h"
 #include "counters.h"
+#include "flow.h"
 #include "settings.h"
 
 namespace chainkeeper::ids {
@@ -20,8 +21,10 @@ class Defragmenter {
                BufferStore& buffers, CounterTable& counters);
 
   // Returns the datagram if `fragment` completes it. Its payload is valid until the next call. If
-  // the datagram is new, its memory comes from `pool`.
-  std::optional<Packet> add_fragment(const Packet& fragment, Direction pool, Context& context,
+  // the datagram is new, its memory comes from `pool`. A `block_reason` drops this fragment and the
+  // datagram's later ones. They are still reassembled, so that the last one frees the memory.
+  std::optional<Packet> add_fragment(const Packet& fragment, Direction pool,
+                                     std::optional<DropReason> block_reason, Context& context,
                                      Counters& counters);
 
   // Returns whether the TCP checksum of the latest result of add_fragment is valid.
@@ -45,7 +48,9 @@ class Defragmenter {
     std::uint16_t transport_offset = 0;
     std::uint8_t protocol = 0;
     bool is_void = false;
-    std::uint32_t reserved = 0;
+    bool is_blocked = false;
+    DropReason block_reason = DropReason::kDropRule;
+    std::uint16_t reserved = 0;
   };
 
   using Row = Table<DatagramKey, Datagram>::Row;

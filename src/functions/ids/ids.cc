@@ -58,10 +58,14 @@ class IntrusionDetector : public Function {
     // Only a first fragment has the ports that name its flow.
     const std::optional<Flow> flow =
         fragment.fragment_offset == 0 ? flows_.read_flow(fragment.flow) : std::nullopt;
-    if (flow && actions_.enforce_block(fragment, *flow, context)) return;
+    std::optional<DropReason> block_reason;
+    if (flow && actions_.enforce_block(fragment, *flow, context)) {
+      block_reason = DropReason::kDropRule;
+    }
     const Direction pool =
         flow && !fragment.is_outbound() ? flow->allocation.get_pool() : fragment.direction;
-    if (const auto datagram = defragmenter_.add_fragment(fragment, pool, context, counters)) {
+    if (const auto datagram =
+            defragmenter_.add_fragment(fragment, pool, block_reason, context, counters)) {
       process_datagram(*datagram, context, counters);
     }
   }

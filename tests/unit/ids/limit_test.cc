@@ -136,6 +136,19 @@ TEST(IdsLimitTest, FloodsOfFragmentsAndSegmentsAffectNoOtherSubscriber) {
   EXPECT_EQ(detector.count_expiring_rows(), 0);
 }
 
+TEST(IdsLimitTest, I10FragmentsOfABlockedFlowAreDroppedAndFreed) {
+  Detector detector(R"(drop udp any any -> any any (content:"block"; sid:1;))");
+  detector.send_udp("block");
+  const std::size_t row_count = detector.count_expiring_rows();
+  const PacketBytes datagram =
+      build_packet({.source = kClient, .destination = kServer, .payload = std::string(4000, '.')});
+  for (const PacketBytes& fragment : fragment_packet(datagram, 1400, 1)) {
+    EXPECT_EQ(detector.send_packet(kOut, fragment).drop_reason, "drop_rule");
+    detector.fail_over();
+  }
+  EXPECT_EQ(detector.count_expiring_rows(), row_count);
+}
+
 TEST(IdsLimitTest, RetainedBytesAndEventsPerPacketAreBounded) {
   Detector detector(make_rule("tcp", R"(pcre:"/start.*end/s";)", 1) +
                     make_rule("tcp", R"(content:"x";)", 2));
