@@ -9,6 +9,10 @@ namespace {
 // A datagram counts against the buffer quota even while it holds no bytes.
 constexpr std::int64_t kDatagramRowBytes = 80;
 
+// After this time, the NAT or the receiver may have discarded the earlier fragments. It would then
+// take an overlapping fragment as part of a new datagram, whose bytes differ from the held ones.
+constexpr Duration kStaleDatagramAge = std::chrono::seconds(2);
+
 Range get_range(const Packet& fragment) {
   return {fragment.fragment_offset,
           fragment.fragment_offset + static_cast<Position>(fragment.payload.size())};
@@ -48,7 +52,7 @@ std::optional<Packet> Defragmenter::add_fragment(const Packet& fragment, Directi
   if (row->is_blocked) context.drop(row->block_reason);
   const BufferOwner owner{key.flow, row->allocation, key.direction};
   buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
-  if (!check_overlap(fragment, owner, *row, context, counters)) return std::nullopt;
+  if (!check_overlap(fragment, owner, row, context, counters)) return std::nullopt;
   const bool is_first = fragment.fragment_offset == 0 && !held_.contains(0);
   if (!buffers_.hold(owner, held_, fragment.fragment_offset, get_text(fragment.payload)))
     return note_limit();
@@ -87,16 +91,18 @@ Defragmenter::Row Defragmenter::find_or_create(const DatagramKey& key, Direction
 }
 
 // Returns false if the fragment was dropped.
-bool Defragmenter::check_overlap(const Packet& fragment, const BufferOwner& owner,
-                                 Datagram& datagram, Context& context, Counters& counters) {
+bool Defragmenter::check_overlap(const Packet& fragment, const BufferOwner& owner, const Row& row,
+                                 Context& context, Counters& counters) {
+  Datagram& datagram = *row;
   const Range range = get_range(fragment);
   if (held_.overlaps(range)) {
     const bool differs =
         buffers_.conflicts_with_held(owner, held_, range.begin, get_text(fragment.payload));
     const Range* enclosing = held_.find(range.begin);
     const bool is_duplicate = !differs && enclosing != nullptr && enclosing->end >= range.end;
+    const Duration age = fragment.time - (row.get_deadline() - settings_.fragment_timeout);
     // RFC 5722 section 4. RFC 8200 section 4.5 exempts a duplicate.
-    datagram.is_void = !fragment.is_ipv4() && !is_duplicate;
+    datagram.is_void = fragment.is_ipv4() ? age >= kStaleDatagramAge : !is_duplicate;
     if (differs || datagram.is_void)
       report_overlap_conflict(fragment, context, counters, "fragment.overlap");
     if (datagram.is_void) buffers_.erase_all(owner);

@@ -123,6 +123,26 @@ TEST_F(IdsReassemblyTest, I8OverlappingFragments) {
   EXPECT_EQ(detector.sum_counter("overlap_conflicts"), 2);
 }
 
+TEST(IdsFragmentTest, I8StaleFragmentsDoNotHideADatagramWithTheSameIpId) {
+  const auto make_fragments = [](const std::string& suffix) {
+    return fragment_packet(
+        build_packet(
+            {.source = kClient, .destination = kServer, .payload = std::string(24, '.') + suffix}),
+        16, 7);
+  };
+  // The stale fragment 2 either conflicts with the new one, or completes the datagram before it.
+  for (const std::vector<int>& stale_indexes : {std::vector{0, 1, 2}, std::vector{0, 2, 3}}) {
+    Detector detector(make_evil_rule(), {.earlier_functions = kNatFunction});
+    const auto stale_fragments = make_fragments("good signature....");
+    for (const int index : stale_indexes) detector.send_packet(kOut, stale_fragments[index]);
+    detector.advance_time(seconds(5));
+    for (const PacketBytes& fragment : make_fragments("evil signature...."))
+      EXPECT_EQ(detector.send_packet(kOut, fragment).drop_reason, "fragment_overlap");
+    EXPECT_EQ(detector.take_events_of("anomaly").size(), 1);
+    EXPECT_EQ(detector.count_buffer_rows(), 0);
+  }
+}
+
 TEST_F(IdsReassemblyTest, I8ResetOutsideTheWindowEndsNothing) {
   connection.open(detector);
   send(0, "evil sig");
