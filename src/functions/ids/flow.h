@@ -46,7 +46,9 @@ struct Stream {
   std::uint16_t has_sent_valid_checksum : 1 = 0;
   // Rules with flowbits may match the held bytes once those are delivered.
   std::uint16_t has_deferred_rules : 1 = 0;
-  std::uint16_t reserved : 5 = 0;
+  // The flow is blocked because limit_action dropped a segment of this stream.
+  std::uint16_t is_blocked_by_limit : 1 = 0;
+  std::uint16_t reserved : 4 = 0;
 
   // The position of the first byte that was not delivered in order.
   Position get_next_position() const {
@@ -108,6 +110,13 @@ enum class DropReason : std::uint8_t {
   kInspectionLimit,
   kStreamDepth
 };
+
+// `flow` is blocked.
+inline DropReason get_block_reason(const Flow& flow) {
+  return flow.streams[0].is_blocked_by_limit || flow.streams[1].is_blocked_by_limit
+             ? DropReason::kInspectionLimit
+             : DropReason::kDropRule;
+}
 
 struct Inspection {
   const Packet& packet;

@@ -60,7 +60,7 @@ class IntrusionDetector : public Function {
         fragment.fragment_offset == 0 ? flows_.read_flow(fragment.flow) : std::nullopt;
     std::optional<DropReason> block_reason;
     if (flow && actions_.enforce_block(fragment, *flow, context)) {
-      block_reason = DropReason::kDropRule;
+      block_reason = get_block_reason(*flow);
     }
     const Direction pool =
         flow && !fragment.is_outbound() ? flow->allocation.get_pool() : fragment.direction;
@@ -132,8 +132,15 @@ class IntrusionDetector : public Function {
       finish_message(inspection, packet.direction,
                      get_payload_sequence(packet) + packet.payload.size());
     }
-    if (inspection.is_over_limit && settings_.drops_at_limit)
-      inspection.context.drop(DropReason::kInspectionLimit);
+    if (inspection.is_over_limit && settings_.drops_at_limit) drop_at_limit(inspection);
+  }
+
+  // A TCP stream has already consumed the segment, and would not inspect its retransmission.
+  static void drop_at_limit(const Inspection& inspection) {
+    inspection.context.drop(DropReason::kInspectionLimit);
+    if (inspection.packet.protocol != kTcp || inspection.flow.is_blocked) return;
+    inspection.flow.is_blocked = true;
+    inspection.get_stream().is_blocked_by_limit = true;
   }
 
   // A reply ends the peer's message, whose matches therefore precede those of the reply.

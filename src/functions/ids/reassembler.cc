@@ -160,13 +160,17 @@ void Reassembler::find_new_bytes(const Inspection& inspection, const Window& seg
   for (const Range& gap : skipped_.intervals) new_bytes_.add(gap.intersect(range));
 }
 
-// At a limit, either skips gaps until the segment fits or is in order, or returns false because the
-// packet will be dropped.
+// At a limit, either skips gaps until the segment fits or is in order, or drops the packet and
+// returns false.
 bool Reassembler::hold_segment(Inspection& inspection, const Window& segment) {
   ++inspection.counters.out_of_order_segments;
   if (try_to_hold(inspection, segment)) return true;
-  inspection.note_limit(&Counters::out_of_order_limit_hits);
-  if (settings_.drops_at_limit) return false;
+  ++inspection.counters.out_of_order_limit_hits;
+  if (settings_.drops_at_limit) {
+    // The stream is unchanged and will inspect the retransmission, so the flow is not blocked.
+    inspection.context.drop(DropReason::kInspectionLimit);
+    return false;
+  }
   do {
     skip_gap(inspection,
              held_.is_empty() ? segment.begin : std::min(segment.begin, held_.intervals[0].begin));

@@ -16,7 +16,7 @@ constexpr std::size_t kMaxMatchesPerRule = 256;
 
 bool RuleActions::enforce_block(const Packet& packet, const Flow& flow, Context& context) const {
   if (flow.is_blocked) {
-    context.drop(DropReason::kDropRule);
+    context.drop(get_block_reason(flow));
   } else if (flow.may_be_blocked) [[unlikely]] {
     context.call(
         TestFlowBlock{make_event_subject(packet, flow.allocation.id).flow_id, get_block_seconds()});

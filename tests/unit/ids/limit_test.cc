@@ -75,6 +75,26 @@ TEST(IdsLimitTest, I10CanDropBeyondTheOutOfOrderLimit) {
   EXPECT_EQ(detector.take_alerts(), kOneAlert);
 }
 
+TEST(IdsLimitTest, I10ARetransmissionDoesNotBypassALimitDrop) {
+  // The first payload reaches the buffer limit, and the second one the step limit.
+  for (const std::string& payload :
+       {"start" + std::string(1400, '.'), std::string(8000, 'a') + "!evil"}) {
+    Detector detector(make_rule("tcp", R"(pcre:"/start.*end/s";)", 1) +
+                          make_rule("tcp", R"(pcre:"/aa[^!]*!x|evil/";)", 2),
+                      {.settings = "max_buffer_bytes_per_host = 1000\nlimit_action = 'drop'"});
+    const HarnessInput segment = open_connection(detector).make_segment(kOut, 0, payload);
+    EXPECT_EQ(detector.send(segment).drop_reason, "inspection_limit");
+    EXPECT_GT(detector.sum_counter(payload[0] == 's' ? "buffer_limit_hits" : "step_limit_hits"), 0);
+    detector.fail_over();
+    EXPECT_EQ(detector.send(segment).drop_reason, "inspection_limit");
+    for (const PacketBytes& fragment : fragment_packet(segment.bytes, 256, 1))
+      EXPECT_EQ(detector.send_packet(kOut, fragment).drop_reason, "inspection_limit");
+
+    const Connection other = open_connection(detector, {kClient.address, 1});
+    EXPECT_TRUE(detector.send(other.make_segment(kOut, 0, "good")).is_forwarded);
+  }
+}
+
 TEST(IdsLimitTest, ForgedSynsLeaveMemoryBoundedAndOtherFlowsInspected) {
   Detector detector(make_evil_rule(), {.settings = "max_flows = 4000", .partition_count = 1});
   constexpr std::uint32_t kSynCount = 1'000'000;
