@@ -120,6 +120,7 @@ void Reassembler::pass_depth(Inspection& inspection, const Window& segment) {
 bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segment) {
   const Stream& stream = inspection.get_stream();
   load_state(inspection);
+  if (is_keepalive(inspection, segment)) return false;
   if (streams_.conflicts_with_delivered(inspection, segment.begin, segment.bytes) ||
       buffers_.conflicts_with_held(inspection.get_owner(), held_, segment.begin, segment.bytes)) {
     report_overlap_conflict(inspection.packet, inspection.context, inspection.counters,
@@ -150,6 +151,17 @@ bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segmen
   }
   store_state(inspection);
   return true;
+}
+
+// RFC 9293 section 3.8.4: a keepalive may carry one garbage byte at the last position sent. It is
+// sent only when no data is outstanding, so a held byte there must have been acknowledged.
+bool Reassembler::is_keepalive(const Inspection& inspection, const Window& segment) {
+  if (inspection.packet.payload.size() != 1 || skipped_.contains(segment.begin)) return false;
+  const Position end = segment.get_end();
+  if (held_.is_empty()) return end == inspection.get_stream().get_next_position();
+  buffers_.load(inspection.get_owner(), BlobKind::kAcknowledgement, acknowledgement_);
+  return end == held_.intervals.back().end && !acknowledgement_.empty() &&
+         acknowledgement_[0] == end;
 }
 
 // Sets new_bytes_ to the positions of `segment` that were neither delivered nor held.

@@ -44,6 +44,7 @@ class Reassembler {
   void inspect_alone(Inspection& inspection);
   void pass_depth(Inspection& inspection, const Window& segment);
   bool inspect_unordered(Inspection& inspection, const Window& segment);
+  bool is_keepalive(const Inspection& inspection, const Window& segment);
   void find_new_bytes(const Inspection& inspection, const Window& segment);
   bool hold_segment(Inspection& inspection, const Window& segment);
   bool try_to_hold(Inspection& inspection, const Window& segment);

@@ -101,6 +101,24 @@ TEST_F(IdsReassemblyTest, I8FirstBytesWinAndDifferingBytesRaiseAnEvent) {
   EXPECT_EQ(detector.take_alerts(), kOneAlert);
 }
 
+TEST_F(IdsReassemblyTest, I8AKeepaliveIsNoOverlapConflict) {
+  for (const bool has_handshake : {true, false}) {
+    connection = {{kClient.address, has_handshake}};
+    if (has_handshake) connection.open(detector);
+    connection.write(detector, kOut, "evil sig");
+    detector.send(connection.make_next_segment(kIn, ""));
+    send(7, "?");
+    EXPECT_TRUE(detector.take_events().empty()) << has_handshake;
+    send(6, "?");
+    send(6, "??");
+    send(9, "a");
+    send(9, "?");
+    EXPECT_EQ(detector.take_events_of("anomaly").size(), 3);
+    send(8, "nature");
+    EXPECT_EQ(detector.take_alerts(), kOneAlert);
+  }
+}
+
 TEST_F(IdsReassemblyTest, I8OverlappingFragments) {
   const auto send_overlapping = [&](const Endpoint& source, const Endpoint& destination) {
     const auto make_fragments = [&](std::string_view payload, std::size_t data_byte_count) {
