@@ -47,13 +47,17 @@ void RuleActions::apply_matches(Inspection& inspection, std::vector<Match>& matc
 }
 
 bool RuleActions::apply_results(std::span<const OperationResult> results, Context& context) const {
+  bool was_blocked = false;
   bool must_drop = false;
   for (const OperationResult& result : results) {
-    if (result.get_result<TestFlowBlock>().value_or(0) != 0) return true;
+    was_blocked |= result.get_result<TestFlowBlock>().value_or(0) != 0;
     if (result.get_result<CountMatch>().value_or(0) == 0) continue;
     const auto operation = result.get_operation<CountMatch>();
     must_drop |= operation.block_seconds != 0;
     if (operation.is_silent != 0) continue;
+    // A threshold has already spent one of its alerts on this match, so the alert is emitted even
+    // in a blocked flow. A detection_filter has no such limit.
+    if (was_blocked && operation.type == Threshold::Type::kDetectionFilter) continue;
     // A reload between the two phases may have removed the rule.
     const Signature removed{
         .generator_id = static_cast<std::uint32_t>(operation.key.signature_key >> 32U),
@@ -62,7 +66,7 @@ bool RuleActions::apply_results(std::span<const OperationResult> results, Contex
     emit_alert(context, operation.subject, signature != nullptr ? *signature : removed,
                operation.is_drop_rule != 0);
   }
-  return must_drop;
+  return was_blocked || must_drop;
 }
 
 // Stream matches take effect in stream order, which does not depend on how the stream was cut. Any

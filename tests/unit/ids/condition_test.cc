@@ -273,6 +273,19 @@ TEST(IdsConditionTest, I2DetectionFilterDelaysADropAndThresholdDoesNot) {
   EXPECT_EQ(detector.take_alerts(), AlertCounts{});
 }
 
+TEST(IdsConditionTest, I2AMatchThatAThresholdCountedAlertsDespiteADetectionFilterBlock) {
+  Detector detector(
+      make_rule("udp",
+                R"(content:"other"; threshold:type limit, track by_src, count 1, seconds 9;)") +
+      "drop udp any any -> any any (content:\"evil\"; detection_filter:track by_src, count 1, "
+      "seconds 9; sid:2;)");
+  detector.send_udp("evil");
+  detector.send_udp("evil");
+  EXPECT_EQ(detector.send_udp("other").drop_reason, "drop_rule");
+  EXPECT_TRUE(detector.send_udp("other", {kClient.address, 1}).is_forwarded);
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}}));
+}
+
 TEST(IdsConditionTest, AResetAndANewSynDoNotLiftTheBlockOfADetectionFilter) {
   Detector detector(
       "drop tcp any any -> any any (content:\"evil\"; detection_filter:track by_src, count 1, "
