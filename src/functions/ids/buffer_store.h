@@ -23,6 +23,8 @@ enum class BlobKind : std::uint8_t {
   kAcknowledgement,  // The receiver's highest acknowledgement, while bytes are held.
   kMessageBytes,     // An incomplete DNS message or TLS ClientHello.
   kFlowbits,         // Stored under the outbound direction.
+  // For an alert at expiry. Stored under the inbound direction, which kFlowbits leaves free.
+  kPublicEndpoint = kFlowbits,
 };
 
 // Returns the index of a blob's bit in Allocation::blob_mask.

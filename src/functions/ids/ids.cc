@@ -1,9 +1,12 @@
 #include "ids.h"
 
+#include <array>
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "defragmenter.h"
 #include "flow_table.h"
@@ -16,6 +19,12 @@
 namespace chainkeeper {
 namespace ids {
 namespace {
+
+struct PublicEndpoint {
+  std::uint32_t address = 0;
+  std::uint16_t port = 0;
+  std::uint16_t reserved = 0;
+};
 
 class IntrusionDetector : public Function {
  public:
@@ -128,9 +137,13 @@ class IntrusionDetector : public Function {
     matcher_.match_headers(packet.protocol == kTcp ? reassembler_.inspect_segment(inspection)
                                                    : inspect_payload(inspection));
     if (!matcher_.get_matches().empty()) actions_.apply_matches(inspection, matcher_.get_matches());
-    if (inspection.get_stream().awaits_message_end && closes_stream(packet)) [[unlikely]] {
-      finish_message(inspection, packet.direction,
-                     get_payload_sequence(packet) + packet.payload.size());
+    if (inspection.get_stream().awaits_message_end) [[unlikely]] {
+      if (closes_stream(packet)) {
+        finish_message(inspection, packet.direction,
+                       get_payload_sequence(packet) + packet.payload.size());
+      } else {
+        update_public_endpoint(inspection);
+      }
     }
     if (inspection.is_over_limit && settings_.drops_at_limit) drop_at_limit(inspection);
   }
@@ -156,11 +169,33 @@ class IntrusionDetector : public Function {
     }
   }
 
+  // Keeps the translation while the flow's expiry may raise an alert. If the quota has no room,
+  // that alert only lacks the public endpoint, so no limit applies.
+  void update_public_endpoint(const Inspection& inspection) {
+    const Packet& packet = inspection.packet;
+    if (!packet.is_translated) return;
+    const BufferOwner owner = inspection.get_owner(Direction::kInbound);
+    const auto& streams = inspection.flow.streams;
+    if (streams[0].awaits_message_end || streams[1].awaits_message_end) {
+      buffers_.store(owner, BlobKind::kPublicEndpoint,
+                     std::array{PublicEndpoint{packet.public_address, packet.public_port}});
+    } else {
+      buffers_.erase(owner, BlobKind::kPublicEndpoint);
+    }
+  }
+
   void finish_flow(const FlowKey& key, Flow& flow, Context& context) {
     for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
       const Stream& stream = flow.get_stream(direction);
       if (!stream.awaits_message_end) continue;
-      const Packet packet{.flow = key, .time = context.get_time()};
+      Packet packet{.flow = key, .time = context.get_time()};
+      buffers_.load({key, flow.allocation, Direction::kInbound}, BlobKind::kPublicEndpoint,
+                    public_endpoint_);
+      if (!public_endpoint_.empty()) {
+        packet.is_translated = true;
+        packet.public_address = public_endpoint_[0].address;
+        packet.public_port = public_endpoint_[0].port;
+      }
       Inspection inspection{packet, context, counters_.get_counters(), flow, /*has_packet=*/false};
       finish_message(inspection, direction, stream.get_next_sequence());
     }
@@ -174,6 +209,7 @@ class IntrusionDetector : public Function {
     matcher_.start_packet(inspection);
     reassembler_.finish_message(inspection, sequence);
     if (!matcher_.get_matches().empty()) actions_.apply_matches(inspection, matcher_.get_matches());
+    update_public_endpoint(inspection);
     cause.is_over_limit |= inspection.is_over_limit;
   }
 
@@ -198,6 +234,7 @@ class IntrusionDetector : public Function {
   NameInspector names_;
   Reassembler reassembler_;
   RuleActions actions_;
+  std::vector<PublicEndpoint> public_endpoint_;  // Of the expiring flow. At most one element.
 };
 
 FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {

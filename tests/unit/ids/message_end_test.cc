@@ -129,6 +129,21 @@ TEST(IdsMessageEndTest, AResetOrTheFlowTimeoutEndsAMessage) {
   EXPECT_EQ(detector.count_expiring_rows(), 0);
 }
 
+TEST(IdsMessageEndTest, I11AnAlertAtFlowExpiryHasThePublicEndpoint) {
+  Detector detector(make_rule("tcp", kSuffixOptions), {.earlier_functions = kNatFunction});
+  Connection connection;
+  const PacketBytes syn = detector.send(connection.make_segment(kOut, -1, "", kTcpSyn)).bytes;
+  connection.write(detector, kOut, "a.exe");
+  detector.fail_over();
+  detector.advance_time(std::chrono::hours(3));
+  const std::vector<Json> alerts = detector.take_events_of("alert");
+  ASSERT_EQ(alerts.size(), 1);
+  EXPECT_EQ(alerts[0].at("public_ip"),
+            to_string(IpAddress::from_ipv4(load_big_endian32(&syn[12]))));
+  EXPECT_EQ(alerts[0].at("public_port"), load_big_endian16(&syn[20]));
+  EXPECT_EQ(detector.count_expiring_rows(), 0);
+}
+
 TEST(IdsMessageEndTest, AFinThatOvertakesDataEndsTheMessageOnceItIsAcknowledged) {
   Detector detector(make_rule("tcp", kSuffixOptions));
   Connection connection = open_connection(detector);
