@@ -149,7 +149,9 @@ TEST(IdsFragmentTest, I8StaleFragmentsDoNotHideADatagramWithTheSameIpId) {
         16, 7);
   };
   // The stale fragment 2 either conflicts with the new one, or completes the datagram before it.
-  for (const std::vector<int>& stale_indexes : {std::vector{0, 1, 2}, std::vector{0, 2, 3}}) {
+  // In the last case, the stale fragments are duplicates that follow a complete datagram.
+  for (const std::vector<int>& stale_indexes :
+       {std::vector{0, 1, 2}, std::vector{0, 2, 3}, std::vector{0, 1, 2, 3, 2, 3}}) {
     Detector detector(make_evil_rule(), {.earlier_functions = kNatFunction});
     const auto stale_fragments = make_fragments("good signature....");
     for (const int index : stale_indexes) detector.send_packet(kOut, stale_fragments[index]);
