@@ -16,7 +16,7 @@ constexpr std::size_t kMaxMatchesPerRule = 256;
 
 bool RuleActions::enforce_block(const Packet& packet, const Flow& flow, Context& context) const {
   if (flow.is_blocked) {
-    context.drop(DropReason::kDropRule);
+    context.drop(get_block_reason(flow));
   } else if (flow.may_be_blocked) [[unlikely]] {
     context.call(
         TestFlowBlock{make_event_subject(packet, flow.allocation.id).flow_id, get_block_seconds()});
@@ -32,7 +32,7 @@ void RuleActions::apply_matches(Inspection& inspection, std::vector<Match>& matc
   if (!apply_pass_rules(inspection, matches)) {
     for (const Match& match : matches) {
       const Rule& rule = rules_.get_rule(match.rule_index);
-      if (rule.action == Action::kPass || !test_flowbits(rule)) continue;
+      if (rule.action == Action::kPass || !rule.test_flowbits(flowbits_)) continue;
       change_flowbits(rule);
       if (count_match(rule) <= kMaxMatchesPerRule) {
         apply_rule(inspection, rule);
@@ -47,13 +47,17 @@ void RuleActions::apply_matches(Inspection& inspection, std::vector<Match>& matc
 }
 
 bool RuleActions::apply_results(std::span<const OperationResult> results, Context& context) const {
+  bool was_blocked = false;
   bool must_drop = false;
   for (const OperationResult& result : results) {
-    if (result.get_result<TestFlowBlock>().value_or(0) != 0) return true;
+    was_blocked |= result.get_result<TestFlowBlock>().value_or(0) != 0;
     if (result.get_result<CountMatch>().value_or(0) == 0) continue;
     const auto operation = result.get_operation<CountMatch>();
     must_drop |= operation.block_seconds != 0;
     if (operation.is_silent != 0) continue;
+    // A threshold has already spent one of its alerts on this match, so the alert is emitted even
+    // in a blocked flow. A detection_filter has no such limit.
+    if (was_blocked && operation.type == Threshold::Type::kDetectionFilter) continue;
     // A reload between the two phases may have removed the rule.
     const Signature removed{
         .generator_id = static_cast<std::uint32_t>(operation.key.signature_key >> 32U),
@@ -62,7 +66,7 @@ bool RuleActions::apply_results(std::span<const OperationResult> results, Contex
     emit_alert(context, operation.subject, signature != nullptr ? *signature : removed,
                operation.is_drop_rule != 0);
   }
-  return must_drop;
+  return was_blocked || must_drop;
 }
 
 // Stream matches take effect in stream order, which does not depend on how the stream was cut. Any
@@ -79,7 +83,7 @@ bool RuleActions::apply_pass_rules(Inspection& inspection, const std::vector<Mat
   bool is_passed = false;
   for (const Match& match : matches) {
     const Rule& rule = rules_.get_rule(match.rule_index);
-    if (rule.action != Action::kPass || !test_flowbits(rule)) continue;
+    if (rule.action != Action::kPass || !rule.test_flowbits(flowbits_)) continue;
     change_flowbits(rule);
     is_passed = true;
     // One DNS flow may carry queries for unrelated names.
@@ -116,16 +120,6 @@ void RuleActions::apply_rule(Inspection& inspection, const Rule& rule) const {
     operation.block_seconds = get_block_seconds();
   }
   inspection.context.call(operation);
-}
-
-bool RuleActions::test_flowbits(const Rule& rule) const {
-  return std::ranges::all_of(rule.flowbits, [&](const Flowbit& flowbit) {
-    return !flowbit.is_test() ||
-           std::ranges::any_of(flowbit.name_hashes, [&](std::uint64_t name_hash) {
-             return (std::ranges::count(flowbits_, name_hash) > 0) ==
-                    (flowbit.operation == Flowbit::Operation::kIsSet);
-           });
-  });
 }
 
 void RuleActions::change_flowbits(const Rule& rule) {

@@ -101,6 +101,24 @@ TEST_F(IdsReassemblyTest, I8FirstBytesWinAndDifferingBytesRaiseAnEvent) {
   EXPECT_EQ(detector.take_alerts(), kOneAlert);
 }
 
+TEST_F(IdsReassemblyTest, I8AKeepaliveIsNoOverlapConflict) {
+  for (const bool has_handshake : {true, false}) {
+    connection = {{kClient.address, has_handshake}};
+    if (has_handshake) connection.open(detector);
+    connection.write(detector, kOut, "evil sig");
+    detector.send(connection.make_next_segment(kIn, ""));
+    send(7, "?");
+    EXPECT_TRUE(detector.take_events().empty()) << has_handshake;
+    send(6, "?");
+    send(6, "??");
+    send(9, "a");
+    send(9, "?");
+    EXPECT_EQ(detector.take_events_of("anomaly").size(), 3);
+    send(8, "nature");
+    EXPECT_EQ(detector.take_alerts(), kOneAlert);
+  }
+}
+
 TEST_F(IdsReassemblyTest, I8OverlappingFragments) {
   const auto send_overlapping = [&](const Endpoint& source, const Endpoint& destination) {
     const auto make_fragments = [&](std::string_view payload, std::size_t data_byte_count) {
@@ -121,6 +139,28 @@ TEST_F(IdsReassemblyTest, I8OverlappingFragments) {
   EXPECT_EQ(send_overlapping(kClientV6, kServerV6), std::pair(reason, reason));
   EXPECT_EQ(detector.take_alerts(), kNoAlert);
   EXPECT_EQ(detector.sum_counter("overlap_conflicts"), 2);
+}
+
+TEST(IdsFragmentTest, I8StaleFragmentsDoNotHideADatagramWithTheSameIpId) {
+  const auto make_fragments = [](const std::string& suffix) {
+    return fragment_packet(
+        build_packet(
+            {.source = kClient, .destination = kServer, .payload = std::string(24, '.') + suffix}),
+        16, 7);
+  };
+  // The stale fragment 2 either conflicts with the new one, or completes the datagram before it.
+  // In the last case, the stale fragments are duplicates that follow a complete datagram.
+  for (const std::vector<int>& stale_indexes :
+       {std::vector{0, 1, 2}, std::vector{0, 2, 3}, std::vector{0, 1, 2, 3, 2, 3}}) {
+    Detector detector(make_evil_rule(), {.earlier_functions = kNatFunction});
+    const auto stale_fragments = make_fragments("good signature....");
+    for (const int index : stale_indexes) detector.send_packet(kOut, stale_fragments[index]);
+    detector.advance_time(seconds(5));
+    for (const PacketBytes& fragment : make_fragments("evil signature...."))
+      EXPECT_EQ(detector.send_packet(kOut, fragment).drop_reason, "fragment_overlap");
+    EXPECT_EQ(detector.take_events_of("anomaly").size(), 1);
+    EXPECT_EQ(detector.count_buffer_rows(), 0);
+  }
 }
 
 TEST_F(IdsReassemblyTest, I8ResetOutsideTheWindowEndsNothing) {
@@ -173,6 +213,36 @@ TEST_F(IdsReassemblyTest, InspectsANewConnectionOnTheSameTuple) {
     connection.write(detector, kOut, "nature, evil signature, evil sig", 5);
     EXPECT_EQ(detector.take_alerts(), kOneAlert);
   }
+}
+
+TEST_F(IdsReassemblyTest, I8ADelayedSegmentOfThePreviousConnectionDoesNotDesynchronize) {
+  for (const Direction direction : {kIn, kOut}) {
+    for (const std::string_view payload : {"", "delayed"}) {
+      const Connection previous = open_connection(detector);
+      if (direction == kIn) detector.send(previous.make_segment(kOut, 0, "", kTcpRst));
+      const HarnessInput delayed = previous.make_segment(direction, 0, payload);
+      connection = {.initial_sequences = {20'000'000, 30'000'000}};
+      send(-1, "", kTcpSyn);
+      if (direction == kIn) detector.send(delayed);
+      detector.send(connection.make_segment(kIn, -1, "", kTcpSyn | kTcpAck));
+      if (direction == kOut) detector.send(delayed);
+      send(0, "");
+      connection.write(detector, kOut, "evil signature", 5);
+      connection.write(detector, kIn, "evil signature", 5);
+      EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 2}}))
+          << "direction " << static_cast<int>(direction) << ", payload '" << payload << "'";
+      detector.advance_time(std::chrono::hours(3));
+    }
+  }
+}
+
+TEST_F(IdsReassemblyTest, I8AResetAndASynThatTheServerIgnoresDoNotDesynchronize) {
+  connection.open(detector);
+  send(0, "", kTcpRst);
+  send(20'000'000, "", kTcpSyn);
+  detector.send(connection.make_next_segment(kIn, ""));
+  connection.write(detector, kOut, "evil signature", 5);
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
 }
 
 TEST_F(IdsReassemblyTest, Failure15InspectsDataOnASyn) {
