@@ -90,6 +90,7 @@ df81314 has that program and the co-location, and 79b0239 the three switches.
 | Edge blocks of 64 kB | Generator 693, 708, 642 against 607, 668, 627 | No gain |
 | No warm standbys | Four functions 1,577, 1,651, 1,676 against 1,779, 1,760, 1,800 | They cost 3% of the sum, and save a snapshot in every failover |
 | A partition's generator, leader and instances on one CPU, 27 times | Zen 5, single runs: a median of 4.3 to 9.4 ms at 4 Mpps against 2.0, with or without `SCHED_BATCH` | Worse. I expected cached copies, but six processes evict each other, and wake-ups cost 290 ns |
+| Profile-guided and link-time optimization together | Zen 5, six simultaneous pairs of clusters with 3 partitions: the sum fell by 10, 0, 4, 2, 0 and 22%; the IDS by 8 to 32%, and the store nodes not at all | A median of 3% does not justify a build that must run a cluster |
 | Instance-to-instance forwarding | **Not built.** It saves 2 of a batch's 20 messages, which at 14 µs each is 2% of the sum | |
 | Not sending payload that the IDS skips | **Not built.** It inspects 100% of this workload | |
 | Shorter timeouts | **Not tried.** The host alone stops a vCPU for 17 ms (`stalls.md`) | |
