@@ -91,7 +91,7 @@ the chain's samples.
 
 ## State that disagreed with the verdict or the receiver
 
-A review reproduced eight defects with small captures. No fix grows a flow row, and none was timed:
+A review reproduced eight defects with small captures, and fixing them showed a ninth. No fix grows a flow row, and none was timed:
 each is in a branch that an in-order segment without a match does not take.
 
 | Defect | Choice | Rejected |
@@ -99,8 +99,9 @@ each is in a branch that an in-order segment without a match does not take.
 | A held match was remembered although its flowbit test failed, and cancelled the in-order match. A held `unset` also took effect too early | Behind a gap, rules with flowbits wait for delivery. One stream bit makes the end of the message or of the flow deliver them. A match that fails its test is not remembered | Only forgetting failed matches leaves the early `unset`. Only deferring loses the alert if the gap is never filled, and misses anchored rules. Deferring at the start of a stream that was joined midway delays its drops by 4 KiB |
 | A delayed ACK of the previous connection moved the origin of the new one for good | Such an ACK still moves it, but the SYN-ACK, or an ACK within its sender's stream, corrects it | Ignoring ACKs until their sender's SYN is seen: after a RST and a SYN that the server discards, its bare ACKs would never resynchronize the stream |
 | The later fragments of a blocked flow were forwarded, and held for 60 s | The datagram's row records the block. Its fragments are dropped but reassembled, so the last one frees everything | A void row holds 80 B for 60 s, so 870 datagrams per second still fill the 4 MiB quota |
-| The NAT assigns a new IP identification after 2 s, and the detector joined the new fragments with stale ones | An outbound translated first fragment voids a datagram that is 2 s old or has no first fragment. The cost: if a sender's identifications wrap within 60 s, one lost fragment also loses each reuse in that time | Voiding each conflicting overlap breaks "the first bytes win", and misses a stale last fragment, which completes the datagram without a conflict. Inspecting anew misses a signature if the NAT kept the identification |
+| The NAT assigns a new IP identification after 2 s, and the detector joined the new fragments with stale ones | Later functions see the identification that the NAT assigned, so the detector joins what the receiver joins | Voiding a datagram that is 2 s old (a35f174) drops innocent traffic: if a sender's identifications wrap within 60 s, one lost fragment also loses each reuse. Voiding each conflicting overlap breaks "the first bytes win", and misses a stale last fragment, which completes the datagram without a conflict. Inspecting anew misses a signature if the NAT kept the identification |
 | With `limit_action = "drop"`, the retransmission of a dropped segment passed | The flow is blocked, unless the segment was refused before it changed the stream | Rolling the stream back needs a copy of its state for each segment, and repeats alerts |
 | A keepalive's garbage byte raised an anomaly | One byte at the last position is exempt. If it is held, it must have been acknowledged | Exempting only `next - 1` misses flows that were joined midway, whose first 4 KiB are held |
 | A flow blocked by a `detection_filter` consumed other rules' thresholds without alerts | Those alerts are emitted | Emitting all results would repeat the blocking rule's alert for each packet |
 | An alert at expiry had no public address | A blob in the unused inbound slot of the flowbits, from the first undecided match to the end of that message or of the flow | A field adds a word to every TCP row |
+| One endpoint's SYN and then its own SYN-ACK restarted the inspection of an open flow | Each stream records its own proposal, and only the other endpoint can accept it | |

@@ -55,7 +55,7 @@ class Context {
   // `port` is ignored if the packet has no ports.
   virtual void translate(std::uint32_t address, std::uint16_t port) = 0;
 
-  // Replaces the IPv4 identification.
+  // Replaces the IPv4 identification. Later functions see the new one in Packet::ip_id.
   virtual void set_ip_id(std::uint16_t ip_id) = 0;
 
   // Sends the sender of this IPv4 packet an ICMP error from `source_address` that quotes it.

@@ -142,6 +142,8 @@ void ParsedBatch::apply_actions(ActionList actions) {
       }
       packet.flow.local_address = IpAddress::from_ipv4(action.address);
       if (packet.has_ports) packet.flow.local_port = action.port;
+    } else if (action.kind == ActionKind::kSetIpId) {
+      packet.ip_id = action.port;
     }
   }
 }

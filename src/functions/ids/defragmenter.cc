@@ -9,9 +9,6 @@ namespace {
 // A datagram counts against the buffer quota even while it holds no bytes.
 constexpr std::int64_t kDatagramRowBytes = 80;
 
-// The default fragment_timeout of the NAT.
-constexpr Duration kStaleDatagramAge = std::chrono::seconds(2);
-
 Range get_range(const Packet& fragment) {
   return {fragment.fragment_offset,
           fragment.fragment_offset + static_cast<Position>(fragment.payload.size())};
@@ -89,31 +86,21 @@ Defragmenter::Row Defragmenter::find_or_create(const DatagramKey& key, Direction
   return row;
 }
 
-// Returns whether the NAT may have given `fragment` another IP identification than the held bytes.
-// It is then unknown which bytes the receiver joins. The NAT assigns one at an outbound first
-// fragment and forwards no fragment before that, so held bytes without offset 0 are always stale.
-bool Defragmenter::has_stale_bytes(const Packet& fragment, const Row& row) const {
-  if (!fragment.is_translated || !fragment.is_outbound() || fragment.fragment_offset != 0 ||
-      held_.is_empty()) {
-    return false;
-  }
-  const Duration age = fragment.time - (row.get_deadline() - settings_.fragment_timeout);
-  return age >= kStaleDatagramAge || !held_.contains(0);
-}
-
 // Returns false if the fragment was dropped.
 bool Defragmenter::check_overlap(const Packet& fragment, const BufferOwner& owner, const Row& row,
                                  Context& context, Counters& counters) {
   Datagram& datagram = *row;
   const Range range = get_range(fragment);
-  const bool is_stale = has_stale_bytes(fragment, row);
-  if (is_stale || held_.overlaps(range)) {
+  const bool has_other_length = !fragment.has_more_fragments && !datagram.is_void &&
+                                datagram.byte_count != 0 && datagram.byte_count != range.end;
+  if (has_other_length || held_.overlaps(range)) {
     const bool differs =
+        has_other_length ||
         buffers_.conflicts_with_held(owner, held_, range.begin, get_text(fragment.payload));
     const Range* enclosing = held_.find(range.begin);
     const bool is_duplicate = !differs && enclosing != nullptr && enclosing->end >= range.end;
     // RFC 5722 section 4. RFC 8200 section 4.5 exempts a duplicate.
-    datagram.is_void = fragment.is_ipv4() ? is_stale : !is_duplicate;
+    datagram.is_void = !fragment.is_ipv4() && !is_duplicate;
     if (differs || datagram.is_void)
       report_overlap_conflict(fragment, context, counters, "fragment.overlap");
     if (datagram.is_void) buffers_.erase_all(owner);

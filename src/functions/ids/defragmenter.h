@@ -56,7 +56,6 @@ class Defragmenter {
   using Row = Table<DatagramKey, Datagram>::Row;
 
   Row find_or_create(const DatagramKey& key, Direction pool, Time now, Counters& counters);
-  bool has_stale_bytes(const Packet& fragment, const Row& row) const;
   bool check_overlap(const Packet& fragment, const BufferOwner& owner, const Row& row,
                      Context& context, Counters& counters);
   void release(const Row& row);

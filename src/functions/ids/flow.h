@@ -48,7 +48,9 @@ struct Stream {
   std::uint16_t has_deferred_rules : 1 = 0;
   // The flow is blocked because limit_action dropped a segment of this stream.
   std::uint16_t is_blocked_by_limit : 1 = 0;
-  std::uint16_t reserved : 4 = 0;
+  // A SYN of the sender has proposed a new connection on this tuple.
+  std::uint16_t is_reopening : 1 = 0;
+  std::uint16_t reserved : 3 = 0;
 
   // The position of the first byte that was not delivered in order.
   Position get_next_position() const {
@@ -75,11 +77,11 @@ struct Flow {
   Direction client_direction = Direction::kOutbound;
   bool is_established = false;
   bool is_reset = false;
-  bool is_reopening = false;  // A SYN has proposed a new connection on this tuple.
   bool is_tls = false;
   bool is_blocked = false;
   bool is_passed = false;
   bool may_be_blocked = false;  // A drop rule with a detection_filter has matched.
+  std::uint8_t reserved = 0;
 
   Stream& get_stream(Direction direction) { return streams[static_cast<int>(direction)]; }
   const Stream& get_stream(Direction direction) const {

@@ -176,11 +176,11 @@ void FlowTable::handle_syn(Flow& flow, const Packet& packet, Counters& counters)
   Stream& peer = flow.get_stream(reverse_direction(packet.direction));
   const bool has_ack = has_flags(packet, kTcpAck);
   const std::uint32_t origin_sequence = packet.tcp_sequence + 1;
-  if (stream.has_origin ? stream.origin_sequence != origin_sequence
-                        : has_ack && flow.is_reopening) {
+  const bool accepts_reopening = has_ack && peer.is_reopening;
+  if (stream.has_origin ? stream.origin_sequence != origin_sequence : accepts_reopening) {
     // An open connection is replaced only when the other endpoint accepts the new one.
-    if (flow.is_established && !flow.is_closed() && !(has_ack && flow.is_reopening)) {
-      flow.is_reopening |= !has_ack;
+    if (flow.is_established && !flow.is_closed() && !accepts_reopening) {
+      stream.is_reopening |= !has_ack;
       return;
     }
     // A block is known by the flow's ID, and a flow without a row has none.
@@ -204,7 +204,7 @@ void FlowTable::resolve_disputed_origin(Flow& flow, const Packet& packet) {
   const bool has_syn = has_flags(packet, kTcpSyn);
   if (!is_near_stream(stream, packet.tcp_acknowledgement)) {
     restart_stream(flow, packet.flow, direction, packet.tcp_acknowledgement);
-    flow.is_reopening |= !has_syn && direction == flow.client_direction;
+    stream.is_reopening |= !has_syn && direction == flow.client_direction;
   }
   const Stream& sender = flow.get_stream(packet.direction);
   stream.is_origin_disputed =
@@ -215,7 +215,9 @@ void FlowTable::restart_stream(Flow& flow, const FlowKey& key, Direction directi
                                std::uint32_t origin_sequence) {
   buffers_.erase_all({key, flow.allocation, direction});
   Stream& stream = flow.get_stream(direction);
-  stream = {.has_sent = true, .has_sent_valid_checksum = stream.has_sent_valid_checksum};
+  stream = {.has_sent = true,
+            .has_sent_valid_checksum = stream.has_sent_valid_checksum,
+            .is_reopening = stream.is_reopening};
   set_origin(stream, origin_sequence);
 }
 

@@ -157,9 +157,29 @@ TEST(IdsFragmentTest, I8StaleFragmentsDoNotHideADatagramWithTheSameIpId) {
     for (const int index : stale_indexes) detector.send_packet(kOut, stale_fragments[index]);
     detector.advance_time(seconds(5));
     for (const PacketBytes& fragment : make_fragments("evil signature...."))
-      EXPECT_EQ(detector.send_packet(kOut, fragment).drop_reason, "fragment_overlap");
-    EXPECT_EQ(detector.take_events_of("anomaly").size(), 1);
-    EXPECT_EQ(detector.count_buffer_rows(), 0);
+      EXPECT_TRUE(detector.send_packet(kOut, fragment).is_forwarded);
+    EXPECT_EQ(detector.take_alerts(), kOneAlert);
+    EXPECT_EQ(detector.sum_counter("overlap_conflicts"), 0);
+  }
+}
+
+TEST_F(IdsReassemblyTest, I8LastFragmentsThatDisagreeOnTheLengthRaiseAnEvent) {
+  for (const std::size_t byte_count : {56, 56, 24}) {
+    const PacketBytes datagram = build_packet(
+        {.source = kClient, .destination = kServer, .payload = std::string(byte_count, '.')});
+    detector.send_packet(kOut, fragment_packet(datagram, 16, 7).back());
+    EXPECT_EQ(detector.take_events_of("anomaly").size(), byte_count == 24 ? 1 : 0);
+  }
+}
+
+TEST_F(IdsReassemblyTest, I8OneEndpointCannotAcceptItsOwnSyn) {
+  connection.open(detector);
+  for (const Direction direction : {kOut, kIn}) {
+    connection.write(detector, direction, "evil sig", 8);
+    detector.send(connection.make_segment(direction, 50'000'000, "", kTcpSyn));
+    detector.send(connection.make_segment(direction, 50'000'000, "", kTcpSyn | kTcpAck));
+    connection.write(detector, direction, "nature", 6);
+    EXPECT_EQ(detector.take_alerts(), kOneAlert);
   }
 }
 
