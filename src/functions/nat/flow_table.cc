@@ -157,6 +157,7 @@ Translation FlowTable::use_mapping(const Packet& packet, Mapping mapping) {
   if (const FlowRow flow = flows_.find(key)) {
     if (packet.protocol == kUdp) flow->state.set_dns_only(mapping.is_dns_only);
     refresh_flow(flow, packet);
+    count_flow_in_peer(key, *flow);
     return translation;
   }
   if (!can_start_flow(packet)) return translation;
@@ -177,15 +178,22 @@ Translation FlowTable::use_mapping(const Packet& packet, Mapping mapping) {
 void FlowTable::insert_flow(const PublicFlowKey& key, ReverseMapping& reverse_mapping,
                             const Packet& packet, bool is_dns_only) {
   Flow flow{.inside_address = reverse_mapping.inside_address,
-            .inside_port = reverse_mapping.inside_port,
-            .is_counted_in_peer = config_.has_address_dependent_filtering};
+            .inside_port = reverse_mapping.inside_port};
   flow.state.set_dns_only(is_dns_only);
   if (packet.protocol == kTcp) flow.state.add_segment(packet.direction, packet.tcp_flags);
   const Duration timeout = flow.state.get_timeout(packet.protocol, config_.timeouts);
+  count_flow_in_peer(key, flow);
   *flows_.insert(key, get_idle_deadline(packet.time, timeout)) = flow;
   ++reverse_mapping.flow_count;
   subscribers_.change_flow_count(flow.inside_address, +1);
-  if (flow.is_counted_in_peer) ++*peers_.find_or_insert(key.get_peer_key());
+}
+
+// A reload cannot visit every row, so a flow that precedes address-dependent filtering is counted
+// at its next outbound packet.
+inline void FlowTable::count_flow_in_peer(const PublicFlowKey& key, Flow& flow) {
+  if (!config_.has_address_dependent_filtering || flow.is_counted_in_peer) return;
+  flow.is_counted_in_peer = true;
+  ++*peers_.find_or_insert(key.get_peer_key());
 }
 
 void FlowTable::refresh_flow(const FlowRow& flow, const Packet& packet) const {

@@ -65,6 +65,7 @@ class FlowTable {
   Translation use_mapping(const Packet& packet, Mapping mapping);
   void insert_flow(const PublicFlowKey& key, ReverseMapping& reverse_mapping, const Packet& packet,
                    bool is_dns_only);
+  void count_flow_in_peer(const PublicFlowKey& key, Flow& flow);
   void refresh_flow(const FlowRow& flow, const Packet& packet) const;
   void prefetch_for_expiry(const PublicFlowKey& key, const Flow& flow);
   void expire_flow(const FlowRow& flow, Context& context);

@@ -18,6 +18,10 @@ void Translator::process_packet(const Packet& packet, Context& context) {
 
   const Translation translation = find_translation(packet, context);
   if (translation.is_dropped()) {
+    if (translation.drop_reason == DropReason::kPrivateDestination &&
+        has_listed_local_end(packet)) {
+      return;
+    }
     const bool is_unreachable =
         translation.drop_reason == DropReason::kNoMapping && !packet.is_outbound();
     context.drop(translation.drop_reason,
@@ -51,6 +55,13 @@ bool Translator::has_spoofed_source(const Packet& packet) const {
 bool Translator::is_bypassed(const Packet& packet) const {
   return config_.bypass_addresses.contains(packet.flow.remote_address.to_ipv4()) &&
          config_.subscriber_addresses.contains(packet.flow.local_address.to_ipv4());
+}
+
+// A listed destination with a subscriber address is itself the local end of its replies, and of the
+// second pass of packets to it. Requires a packet that is addressed to a subscriber.
+bool Translator::has_listed_local_end(const Packet& packet) const {
+  return (packet.is_outbound() || packet.is_hairpin) &&
+         config_.bypass_addresses.contains(packet.flow.local_address.to_ipv4());
 }
 
 Translation Translator::find_translation(const Packet& packet, Context& context) {

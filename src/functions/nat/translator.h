@@ -29,6 +29,7 @@ class Translator final : public Function {
  private:
   bool has_spoofed_source(const Packet& packet) const;
   bool is_bypassed(const Packet& packet) const;
+  bool has_listed_local_end(const Packet& packet) const;
   Translation find_translation(const Packet& packet, Context& context);
 
   const NatConfig& config_;

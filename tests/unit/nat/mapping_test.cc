@@ -70,6 +70,18 @@ TEST_F(NatTest, N2KeepsFlowsWhenAReloadChangesTheFiltering) {
   expect_empty_tables();
 }
 
+TEST_F(NatTest, N2AdmitsTheHostOfAFlowThatPrecedesAddressDependentFiltering) {
+  const Endpoint public_end = open_flow(kUdp);
+  harness_->reload(make_config({R"(filtering = "address_dependent")"}));
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_EQ(send_outbound(kUdp, kClient), kForwarded);
+    EXPECT_EQ(send_inbound(kUdp, public_end, replace_port(kServer, 1)), kForwarded);
+  }
+  EXPECT_EQ(send_inbound(kUdp, public_end, kOtherServer), "filtered");
+  advance_time(1h);
+  EXPECT_EQ(count_rows("peers"), 0U);
+}
+
 TEST_F(NatTest, N2DropsAPacketForAnUnmappedPortSilently) {
   const std::size_t state_byte_count = harness_->count_state_bytes();
   for (const std::uint8_t protocol : {kTcp, kUdp, kIcmp}) {
@@ -195,6 +207,27 @@ TEST_F(NatTest, N13ConnectsSubscribersDirectlyIfTheirPrefixIsListed) {
   const PacketBytes packet = build_message(Direction::kOutbound, kUdp, kClient, kNeighbor);
   EXPECT_EQ(send_hairpin(send_outbound(packet).bytes).bytes, packet);
   EXPECT_EQ(send_inbound(packet).drop_reason, "spoofed_source");
+}
+
+TEST_F(NatTest, N13PassesQueriesToAListedSubscriberAddressAndItsReplies) {
+  start_chain({R"(bypass_prefixes = ["100.64.0.53"])"});
+  const Endpoint resolver = make_endpoint("100.64.0.53", 53);
+  const PacketBytes query = build_message(Direction::kOutbound, kUdp, kClient, resolver);
+  const PacketBytes reply = build_message(Direction::kOutbound, kUdp, resolver, kClient);
+  for (const PacketBytes& packet : {query, reply, build_icmp_error(resolver, kClient, 3, 3, query),
+                                    build_icmp_error(kClient, resolver, 3, 3, reply)}) {
+    EXPECT_EQ(send_outbound(packet).bytes, packet);
+    EXPECT_EQ(send_hairpin(packet).bytes, packet);
+  }
+  expect_empty_tables();
+
+  // To remote hosts, the listed address is an ordinary subscriber.
+  EXPECT_EQ(send_inbound(query).drop_reason, "spoofed_source");
+  EXPECT_EQ(send_inbound(kUdp, resolver), "private_destination");
+  EXPECT_EQ(send_inbound(build_icmp_error(kRouter, resolver, 11, 0, reply)).drop_reason,
+            "private_destination");
+  EXPECT_NE(open_flow(kUdp, resolver).address, resolver.address);
+  EXPECT_EQ(send_outbound(kUdp, kClient, kNeighbor), "private_destination");
 }
 
 TEST_F(NatTest, N13PassesIpv6Unchanged) {
