@@ -1,5 +1,6 @@
 #include "aggregate_policer.h"
 
+#include <algorithm>
 #include <chrono>
 
 namespace chainkeeper::rate_limiter {
@@ -7,6 +8,13 @@ namespace {
 
 constexpr std::uint32_t kMaxSubscriberBucketCount = 2'000'000;
 constexpr std::chrono::seconds kSubscriberBucketRetention{60};
+
+// Returns the time until the partition's lower bound, which `operation` is charged to, is full.
+Duration get_refill_duration(const PolicePacket& operation) {
+  TokenBucket lower_bound = operation.lower_bound;
+  lower_bound.take_saturating(operation.byte_count, operation.stamp_time);
+  return lower_bound.get_full_time(operation.stamp_time) - operation.stamp_time;
+}
 
 }  // namespace
 
@@ -25,6 +33,8 @@ Verdict AggregatePolicer::police_packet(const PolicePacket& operation, Time now)
   const SubscriberKey key{operation.subscriber, operation.direction};
   auto row = subscriber_buckets_.find(key);
   TokenBucket bucket = row && operation.replaces_bucket == 0 ? *row : operation.lower_bound;
+  const bool is_lower_bound_exact =
+      std::ranges::equal(get_bytes(bucket), get_bytes(operation.lower_bound));
   TokenBucket charged_bucket = bucket;
   Verdict verdict = Verdict::kPass;
   if (!charged_bucket.try_take(operation.byte_count, operation.stamp_time)) {
@@ -34,10 +44,14 @@ Verdict AggregatePolicer::police_packet(const PolicePacket& operation, Time now)
   } else {
     bucket = charged_bucket;
   }
-  if (!row) row = subscriber_buckets_.insert(key, now + kSubscriberBucketRetention);
+  Time deadline = now + kSubscriberBucketRetention;
+  // A lower bound that was charged for a dropped packet must not replace the row until it is full.
+  if (verdict != Verdict::kPass || !is_lower_bound_exact)
+    deadline += get_refill_duration(operation);
+  if (!row) row = subscriber_buckets_.insert(key, deadline);
   if (row) {
     *row = bucket;
-    row.set_deadline(now + kSubscriberBucketRetention);
+    row.set_deadline(deadline);
   }
   return verdict;
 }

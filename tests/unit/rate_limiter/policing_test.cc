@@ -157,6 +157,24 @@ TEST(RateLimiterTest, R3R6PacketThatOneBucketRefusesTakesNothingFromTheOther) {
   EXPECT_EQ(chain.drain_tokens("100.64.0.8"), 1200U);
 }
 
+TEST(RateLimiterTest, R3AggregateDropsTakeNoTokensFromASubscriberThatThenIdles) {
+  // The subscriber's bucket takes 200 s to refill.
+  for (const Duration idle_duration : {55s, 65s, 190s, 270s}) {
+    LimiterChain chain(make_aggregate_plan(
+        "burst = 200000\naggregate_rate = '1Mbit/s'\naggregate_burst = 200000"));
+    ASSERT_EQ(chain.drain_tokens("100.64.0.8", Direction::kOutbound, 1000), 200000U);
+    for (int index = 0; index < 200; ++index) {
+      ASSERT_EQ(chain.send(kSubscriber, 1000).drop_reason, "over_aggregate_rate");
+    }
+    chain.advance_time(1s);
+    ASSERT_TRUE(chain.send(kSubscriber, 1000).is_forwarded);
+    chain.advance_time(idle_duration);
+    EXPECT_EQ(chain.drain_tokens(kSubscriber, Direction::kOutbound, 1000), 200000U);
+    chain.advance_time(261s);
+    EXPECT_EQ(chain.count_rows("rate_limiter", "shared_subscriber_buckets"), 0U);
+  }
+}
+
 TEST(RateLimiterTest, LongestPrefixWinsInAnyOrder) {
   LimiterChain chain(
       std::string(kSlowLimit) + make_plan("100.65.1.0/24", "burst = 3000") +
