@@ -45,6 +45,7 @@ void FragmentOrderer::submit_fragment(const Packet& fragment, ByteView bytes, st
   Datagram& datagram = find_or_add_datagram(key);
   if (fragment.fragment_offset == 0 || datagram.has_first_fragment) {
     datagram.has_first_fragment = true;
+    refresh_deadline(datagram);
     sink_(bytes, key.direction, tag);
     release_fragments(datagram, counters_.reordered_count);
   } else if (datagram.held_fragments.size() >= limits_.max_fragments_per_datagram) {
@@ -67,6 +68,14 @@ FragmentOrderer::Datagram& FragmentOrderer::find_or_add_datagram(const DatagramK
     add_bytes(key, kDatagramOverheadBytes);
   }
   return *entry->second;
+}
+
+void FragmentOrderer::refresh_deadline(Datagram& datagram) {
+  datagram.deadline = now_ + limits_.hold_timeout;
+  datagrams_.splice(datagrams_.end(), datagrams_, *datagram.subscriber_entry);
+  AgeList& subscriber_datagrams = subscribers_.at(get_subscriber_key(datagram.key)).datagrams;
+  subscriber_datagrams.splice(subscriber_datagrams.end(), subscriber_datagrams,
+                              datagram.subscriber_entry);
 }
 
 void FragmentOrderer::add_bytes(const DatagramKey& key, std::ptrdiff_t byte_count) {

@@ -89,6 +89,7 @@ class FragmentOrderer {
   using AgeList = std::list<DatagramList::iterator>;
 
   // It stays until its deadline even when complete, so that a duplicate fragment is not held.
+  // From the first fragment on, each fragment refreshes the deadline; a held one does not.
   struct Datagram {
     DatagramKey key;
     Duration deadline{};
@@ -106,6 +107,7 @@ class FragmentOrderer {
 
   void submit_fragment(const Packet& fragment, ByteView bytes, std::uint64_t tag);
   Datagram& find_or_add_datagram(const DatagramKey& key);
+  void refresh_deadline(Datagram& datagram);
   void add_bytes(const DatagramKey& key, std::ptrdiff_t byte_count);
   void enforce_byte_limits(const SubscriberKey& key);
   void release_fragments(Datagram& datagram, std::uint64_t& counter);

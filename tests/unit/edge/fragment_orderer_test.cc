@@ -81,6 +81,21 @@ TEST_F(FragmentOrdererTest, ReleasesOrphanAtTimeoutAndIgnoresOtherDatagrams) {
   EXPECT_EQ(orderer_.get_byte_count(), 0);
 }
 
+TEST_F(FragmentOrdererTest, TimeoutRestartsWithEachFragmentOnlyAfterTheFirstFragment) {
+  const auto fragments = make_fragments(subscriber_, 1);
+  const auto orphans = make_fragments(subscriber_, 2);
+  submit(fragments[0], 0, 0ms);
+  submit(orphans[1], 11, 100ms);
+  submit(fragments[1], 1, 1200ms);
+  submit(orphans[2], 12, 1300ms);
+  orderer_.advance_time(2100ms);
+  EXPECT_THAT(tags_, ElementsAre(0, 1, 11, 12));
+  submit(fragments[2], 2, 2400ms);
+  EXPECT_THAT(tags_, ElementsAre(0, 1, 11, 12, 2));
+  orderer_.advance_time(4400ms);
+  EXPECT_EQ(orderer_.get_byte_count(), 0);
+}
+
 TEST_F(FragmentOrdererTest, HoldsAtMost64FragmentsOfOneDatagram) {
   const auto fragments = make_fragments(subscriber_, 1, 66);
   for (std::size_t index = 1; index <= 64; ++index) submit(fragments[index], index);
