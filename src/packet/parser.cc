@@ -94,6 +94,53 @@ ParseError read_ipv6_header(ByteView bytes, Packet& packet) {
   return ParseError::kNone;
 }
 
+// Returns the final destination of a complete Routing header, or nothing if it is the one in the IP
+// header or is unknown.
+std::optional<IpAddress> find_final_destination(ByteView header) {
+  constexpr std::size_t kTypeOffset = 2;
+  constexpr std::size_t kSegmentsLeftOffset = 3;
+  constexpr std::size_t kAddressesOffset = 8;
+  constexpr std::uint8_t kSourceRoute = 0;     // RFC 2460 section 4.4.
+  constexpr std::uint8_t kHomeAddress = 2;     // RFC 6275 section 6.4.
+  constexpr std::uint8_t kSegmentRouting = 4;  // RFC 8754 section 2: the list is in reverse order.
+  const ByteView addresses = header.subspan(kAddressesOffset);
+  if (header[kSegmentsLeftOffset] == 0 || addresses.size() < sizeof(IpAddress)) return std::nullopt;
+  switch (header[kTypeOffset]) {
+    case kSourceRoute:
+    case kHomeAddress:
+      return load_unaligned<IpAddress>(addresses.last(sizeof(IpAddress)).data());
+    case kSegmentRouting:
+      return load_unaligned<IpAddress>(addresses.data());
+    default:
+      return std::nullopt;
+  }
+}
+
+// RFC 8200 section 8.1: the pseudo-header has the final destination of a Routing header.
+IpAddress find_checksum_destination(const Packet& packet) {
+  IpAddress destination = packet.get_destination_address();
+  if (packet.is_ipv4() || packet.bytes.empty()) return destination;
+  std::uint8_t protocol = packet.bytes[ipv6::kNextHeaderOffset];
+  ByteView rest = packet.bytes.subspan(ipv6::kHeaderBytes);
+  while (true) {
+    const std::size_t byte_count = get_extension_byte_count(protocol, rest);
+    if (byte_count == 0 || byte_count > rest.size()) return destination;
+    if (protocol == ipv6::kRoutingHeader) {
+      destination = find_final_destination(rest.first(byte_count)).value_or(destination);
+    }
+    protocol = rest[0];
+    rest = rest.subspan(byte_count);
+  }
+}
+
+// Requires that `packet.flow` has the addresses of the IP header.
+bool is_message_checksum_valid(const Packet& packet, ByteView message) {
+  return finish_checksum(sum_pseudo_header(packet.get_source_address(),
+                                           find_checksum_destination(packet), packet.protocol,
+                                           message.size()) +
+                         sum_words(message)) == 0;
+}
+
 bool read_quoted_ip_header(ByteView bytes, bool is_ipv4, Packet& packet) {
   if (bytes.size() < (is_ipv4 ? ipv4::kMinHeaderBytes : ipv6::kHeaderBytes)) return false;
   if (bytes[0] >> 4U != (is_ipv4 ? 4 : 6)) return false;
@@ -133,10 +180,7 @@ bool is_usable_quote(const Packet& error, const FlowKey& quoted_flow) {
 // RFC 4884 extensions start at least 128 bytes into the quote, after every IPv4 field that is read
 // or rewritten, so they need no handling.
 [[gnu::noinline]] void read_icmp_error(ByteView message, Packet& packet) {
-  packet.has_bad_icmp_checksum =
-      finish_checksum(sum_pseudo_header(packet.flow.local_address, packet.flow.remote_address,
-                                        packet.protocol, message.size()) +
-                      sum_words(message)) != 0;
+  packet.has_bad_icmp_checksum = !is_message_checksum_valid(packet, message);
   Packet quoted;
   quoted.direction = get_opposite(packet.direction);
   if (!read_quoted_ip_header(message.subspan(icmp::kHeaderBytes), packet.is_ipv4(), quoted) ||
@@ -359,9 +403,7 @@ bool has_valid_checksum(const Packet& packet) {
       load_unaligned<std::uint16_t>(&message[udp::kChecksumOffset]) == 0) {
     return arrived.is_ipv4();  // RFC 8200 section 8.1: only IPv4 may omit the UDP checksum.
   }
-  return finish_checksum(sum_pseudo_header(arrived.flow.local_address, arrived.flow.remote_address,
-                                           arrived.protocol, message.size()) +
-                         sum_words(message)) == 0;
+  return is_message_checksum_valid(arrived, message);
 }
 
 }  // namespace chainkeeper

@@ -72,6 +72,40 @@ TEST(ParserTest, SkipsIpv6ExtensionHeadersAndAtomicFragmentHeader) {
   EXPECT_TRUE(has_valid_checksum(packet));
 }
 
+TEST(ParserTest, ChecksumCoversTheFinalDestinationOfARoutingHeader) {
+  const IpAddress router = make_endpoint("2001:db8:ffff::2").address;
+  const auto add_route = [&](const PacketBytes& bytes, std::uint8_t type,
+                             std::uint8_t segments_left, const std::vector<IpAddress>& addresses) {
+    PacketBytes header{
+        0, static_cast<std::uint8_t>(2 * addresses.size()), type, segments_left, 0, 0, 0, 0};
+    for (const IpAddress& address : addresses) {
+      std::ranges::copy(get_bytes(address), std::back_inserter(header));
+    }
+    PacketBytes routed =
+        add_ipv6_extension(add_ipv6_extension(bytes, 43, header), 0, PacketBytes(8));
+    if (segments_left != 0) store_unaligned(&routed[24], router);
+    return routed;
+  };
+  const IpAddress server = kServerV6.address;
+  for (const PacketBytes& bytes :
+       {build_packet({kSubscriberV6, kServerV6, kTcp, "data"}),
+        build_packet({kSubscriberV6, kServerV6, kUdp, "data"}),
+        build_error(kSubscriberV6, kServerV6, build_packet({kServerV6, kSubscriberV6}))}) {
+    for (const Direction direction : {kOutbound, kInbound}) {
+      const auto is_valid = [&](const PacketBytes& routed) {
+        return has_valid_checksum(parse_valid(routed, direction));
+      };
+      EXPECT_TRUE(is_valid(add_route(bytes, 0, 2, {router, server})));
+      EXPECT_TRUE(is_valid(add_route(bytes, 2, 1, {server})));
+      EXPECT_TRUE(is_valid(add_route(bytes, 4, 1, {server, router})));
+      EXPECT_TRUE(is_valid(add_route(bytes, 2, 0, {router})));
+      EXPECT_FALSE(is_valid(add_route(bytes, 4, 1, {router, server})));
+      EXPECT_FALSE(is_valid(add_route(bytes, 4, 1, {})));
+      EXPECT_FALSE(is_valid(add_route(bytes, 253, 1, {server})));
+    }
+  }
+}
+
 TEST(ParserTest, ReassemblesFragmentsOfBothVersions) {
   const std::string payload(100, 'p');
   for (const PacketBytes& whole :
