@@ -46,6 +46,18 @@ TEST(ScanBlockTest, S7BlockSparesExistingFlows) {
   EXPECT_TRUE(chain.get_counters(kSubscriber).blocked);
 }
 
+TEST(ScanBlockTest, BlockDropsOnlyTheFirstFragmentOfEachDatagram) {
+  ScanChain chain;
+  run_scan(chain);
+  const std::string payload(100, 'x');
+  const PacketBytes datagram = build_packet({kSubscriber, kOtherServer, kUdp, payload});
+  for (const std::uint32_t ip_id : {1, 2}) {
+    const std::vector<PacketBytes> fragments = fragment_packet(datagram, 64, ip_id);
+    EXPECT_EQ(chain.send(fragments.at(0)).drop_reason, "source_blocked");
+    EXPECT_TRUE(chain.is_forwarded(fragments.at(1)));
+  }
+}
+
 TEST(ScanBlockTest, EveryPacketOfARefusedFlowIsDroppedAndItCountsOnce) {
   ScanChain chain;
   run_scan(chain);
