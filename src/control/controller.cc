@@ -350,8 +350,13 @@ std::optional<ControlReply> Controller::answer_request(const OperatorRequest& re
   if (is_status) return ControlReply{.status = describe_cluster(view)};
   if (unsaved_spec_) return make_unavailable_reply("the controller is waiting for etcd");
   if (view == nullptr && init == nullptr) throw InputError("there is no cluster; run `init` first");
-  if (view != nullptr && !is_spec_confirmed_ && init == nullptr &&
-      !std::holds_alternative<RecoverRequest>(request)) {
+  const bool is_recovery = std::holds_alternative<RecoverRequest>(request);
+  // A group without a survivor restarts on its planned members. Without a store node, the planner
+  // never becomes current.
+  if (view != nullptr && is_recovery && !view->stores.empty() && !planner_->is_current()) {
+    return make_unavailable_reply("the controller is still updating the placement of the groups");
+  }
+  if (view != nullptr && !is_spec_confirmed_ && init == nullptr && !is_recovery) {
     return make_unavailable_reply("the controller is waiting for a quorum of each group to report");
   }
 

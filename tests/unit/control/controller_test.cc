@@ -268,6 +268,20 @@ TEST_F(ControllerTest, GroupWithoutMajorityStopsUntilItIsRecovered) {
   }
 }
 
+TEST_F(ControllerTest, RecoveryWaitsForThePlacementOfNewStoreNodes) {
+  start_cluster(3);
+  for (const NodeId& store : stores) cluster.kill_node(store);
+  // This controller has no replica set, and plans one only after its quiet period.
+  cluster.replace_controller();
+  cluster.run_for(5s);
+  EXPECT_THAT(recover_lost_groups(), IsRejectedWith("start 3 store nodes first"));
+
+  cluster.add_stores(3);
+  cluster.run_for(50ms);
+  ASSERT_THAT(recover_lost_groups(), IsAccepted());
+  EXPECT_THAT(cluster.wait_until_converged().groups, has_health(GroupHealth::kRedundant));
+}
+
 TEST_F(ControllerTest, ReloadReachesEveryPartitionAcrossAControllerChange) {
   start_cluster(3);
   const LoadedChain next = load_test_chain(kPartitionCount, 2, "udp_timeout = '400s'");
