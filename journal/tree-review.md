@@ -35,6 +35,20 @@ tests and 700,000 simulator seeds had not. None was in replication; most were in
 | Leases after an outdated restore; the error of a rejected reload never clears | Fixed, with tests, which also cover the repeated `cluster_start`. See [port-lookup.md](port-lookup.md) for the first |
 | A RST is not recognized after `pass`, or behind a gap | Documented |
 
+## A review of the functions, with reproductions
+
+| Defect | Decision |
+| --- | --- |
+| A host of `bypass_prefixes` inside `subscriber_prefixes` was unreachable | Between two subscribers, either end may be listed. The test runs only for a packet that would be dropped as `private_destination` |
+| A shard's exact bucket expired after 60 s, and the lower bound that replaced it had paid for dropped packets | While the two differ, the row also stays for the refill time of the lower bound. Doing so always would cost a 128-bit division per packet, and rows that are not needed |
+| The edge forgot a datagram 2 s after its first fragment, and then held the next one past the NAT's timeout | Each fragment that passes refreshes the deadline. A held one does not, so its wait stays bounded |
+| Flows from before a reload to `address_dependent` never admitted their host's other ports | They are counted at their next outbound packet, for one test of a flag. A reload cannot visit rows, and counting always would add a row per flow to the default mode |
+| Checksums ignored the final destination of an IPv6 Routing header | Fixed for types 0, 2 and 4. Not for fragments: the IDS sums those itself, after the header is gone |
+| A block forwards the later fragments of a refused flow | Documented. They cannot be reassembled, and draw no ICMP error. Dropping them needs a row per datagram, which a blocked source could fill |
+| `recover` refused during the planner's quiet period after new store nodes had reported. A first test missed it: a controller that lost its last store node over 2 s ago places the first new one at once. A restarted controller waits | The controller answers "unavailable" until the placement is current, and the client retries |
+
+Each fix has a unit test that fails without it.
+
 ## Left as it is
 
 - `write_history_entry` is used only by tests, and `ReplayLog::write_entries` writes the same format from
