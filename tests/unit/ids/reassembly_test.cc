@@ -172,9 +172,10 @@ TEST_F(IdsReassemblyTest, I8LastFragmentsThatDisagreeOnTheLengthRaiseAnEvent) {
   }
 }
 
-TEST_F(IdsReassemblyTest, I8OneEndpointCannotAcceptItsOwnSyn) {
-  connection.open(detector);
+TEST(IdsHandshakeTest, I8OneEndpointCannotAcceptItsOwnSyn) {
   for (const Direction direction : {kOut, kIn}) {
+    Detector detector(make_evil_rule());
+    Connection connection = open_connection(detector);
     connection.write(detector, direction, "evil sig", 8);
     detector.send(connection.make_segment(direction, 50'000'000, "", kTcpSyn));
     detector.send(connection.make_segment(direction, 50'000'000, "", kTcpSyn | kTcpAck));
