@@ -31,7 +31,7 @@ tests and 700,000 simulator seeds had not. None was in replication; most were in
 | A RST and a SYN lifted the block of a `detection_filter`; a new connection inherited `by_flow` thresholds | Fixed, with tests |
 | A reloaded `pool_alarm_percent` did not reach the pool's alarm | Fixed, with a test |
 | `drain` took a silent store node for drained, so `restart` could kill a group's last copy | Fixed, with a test |
-| A repeated `cluster_start` ended every lease; a failed `save` resumed past another's set; a running gateway adopted a capture-time cluster; `init` returned before a restore's reload; a refused `scale` started processes; a long event backlog timed a replay out; five smaller ones | Fixed, **without tests of their own** |
+| A repeated `cluster_start` ended every lease; a failed `save` resumed past another's set; a running gateway adopted a capture-time cluster; `init` returned before a restore's reload; a refused `scale` started processes; a long event backlog timed a replay out; five smaller ones | Fixed. Tests came later, for all but the move fault's retry interval |
 | Leases after an outdated restore; the error of a rejected reload never clears | Fixed, with tests, which also cover the repeated `cluster_start`. See [port-lookup.md](port-lookup.md) for the first |
 | A RST is not recognized after `pass`, or behind a gap | Documented |
 
@@ -49,12 +49,30 @@ tests and 700,000 simulator seeds had not. None was in replication; most were in
 
 Each fix has a unit test that fails without it.
 
+The same review's defects in the IDS are in [ids-stream-state.md](ids-stream-state.md) and
+[ids-segment-cuts.md](ids-segment-cuts.md).
+
+## A review of processes and of races in tests
+
+| Defect | Decision |
+| --- | --- |
+| With standard input closed, the cluster's lock got descriptor 0, and `up` then replaced it. An ignored SIGCHLD hid every crash. `ETCD_*` variables reached the local etcd | The program resets these at its start, and filters etcd's environment. Each has a test that failed before |
+| `save` succeeded where only the directory was writable, and not its parent. `resume` then failed, so the cluster stayed paused | `save` and a restore first open both lists of consumed sets |
+| A collector that always failed was restarted each second, and each crash was kept: about 130 MB a day | The interval doubles up to 32 s. It has no test |
+| A test started a cluster while the killed one still held its lock. The helper took a zombie for an exited process, but only the main thread had exited | It now waits for one thread. In a small program the lock was still held in 150 of 200 kills before, and in none after |
+| The recovery test assumed that the surviving replica had an entry that needs only the other two | One of those is killed before the entry is written |
+
+Two tests still depend on speed. `OperationsTest` expects "healthy" from a single `status`, which a stall of 80 ms
+can spoil. `SoakInjectsRandomFaultsAndSamplesTheMemory` once injected nothing at a load average above 30, because its
+cluster did not count as repaired for a minute. Penalties after false failovers would explain that; one try with 14 busy
+loops on its two CPUs did not reproduce it.
+
+Each of four readings found new defects, so more remain, most likely in the IDS's handling of odd TCP.
+
 ## Left as it is
 
-- `write_history_entry` is used only by tests, and `ReplayLog::write_entries` writes the same format from
-  summaries. A few getters, such as `Raft::get_commit_index`, also serve only tests.
-- `write_file_atomically` has a second version in `cli`. The IDS has its own `reverse_direction` and checksum, because functions
-  see only the API. The limit on instances is 4,096 in the configuration and 1,024 in `scale`.
+- `write_history_entry` and a few getters, such as `Raft::get_commit_index`, serve only tests.
+- The IDS has its own `reverse_direction` and checksum, because functions see only the API.
 - `wait_for_function` stands in `cli` and in `launcher`, with different conditions.
 - `spare`, `survivor` and `drain` stay as names: they are the usual terms of replicated systems, and users
   see them.
