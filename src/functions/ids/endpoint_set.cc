@@ -1,5 +1,6 @@
 #include "endpoint_set.h"
 
+#include <algorithm>
 #include <utility>
 
 #include <fmt/format.h>
@@ -54,6 +55,17 @@ NumberSet parse_ports(std::string_view text) {
   return {{{first, last + 1}}};
 }
 
+std::vector<std::string_view> split_list(std::string_view list) {
+  return split_items(list.substr(1, list.size() - 2), ",");
+}
+
+// Whether `text` is a negation, or a list of only such items. Requires that `text` has been parsed,
+// which bounds the recursion.
+bool has_only_negations(std::string_view text) {
+  return text.starts_with('!') ||
+         (text.starts_with('[') && std::ranges::all_of(split_list(text), has_only_negations));
+}
+
 }  // namespace
 
 NumberSet make_address_set(const std::vector<Prefix>& prefixes) {
@@ -101,17 +113,25 @@ NumberSet EndpointParser::parse_expression(std::string_view text, Domain domain,
   return domain == Domain::kAddress ? parse_addresses(text) : parse_ports(text);
 }
 
-// A negated item is an exception to the other items, or to "any" if all are negated.
+// A negated item is an exception to the other items, or to "any" if all are negated. So are the
+// items of a nested list that has only negated items.
 NumberSet EndpointParser::parse_list(std::string_view text, Domain domain, int depth) {
-  const std::vector<std::string_view> items = split_items(text.substr(1, text.size() - 2), ",");
+  const std::vector<std::string_view> items = split_list(text);
   if (items.empty()) throw_unexpected("a list with at least one item", text);
   NumberSet included;
   NumberSet excluded;
   bool has_positive_item = false;
   for (std::string_view item : items) {
     const bool is_negated = consume_prefix(item, "!");
-    has_positive_item |= !is_negated;
-    (is_negated ? excluded : included).add(*parse_cached(item, domain, depth));
+    const auto values = parse_cached(item, domain, depth);
+    if (is_negated) {
+      excluded.add(*values);
+    } else if (has_only_negations(item)) {
+      excluded.add(parse_expression(fmt::format("!{}", item), domain, depth));
+    } else {
+      included.add(*values);
+      has_positive_item = true;
+    }
   }
   if (!has_positive_item) included = *parse_cached("any", domain, depth);
   included.remove(excluded);

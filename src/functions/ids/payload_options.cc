@@ -67,6 +67,9 @@ NumberArguments parse_number_arguments(std::string_view keyword, std::string_vie
   }
   arguments.field.byte_count = parse_integer(
       arguments.positional[0], 0, arguments.field.text_base != 0 ? kMaxTextNumberBytes : 8);
+  if (arguments.field.text_base != 0 && arguments.field.byte_count == 0) {
+    throw UnsupportedRule(keyword, "a byte count of 0 is not supported with 'string'");
+  }
   return arguments;
 }
 

@@ -87,8 +87,8 @@ struct Rule {
   bool sees_only_packets = false;
   bool sees_only_stream = false;
   std::vector<NumberTest> payload_size_tests;
-  std::optional<NumberTest> icmp_type_test;
-  std::optional<NumberTest> icmp_code_test;
+  std::vector<NumberTest> icmp_type_tests;
+  std::vector<NumberTest> icmp_code_tests;
   std::vector<FlagsTest> flags_tests;
   std::vector<StreamSizeTest> stream_size_tests;
 

@@ -75,8 +75,8 @@ bool matches_conditions(const Rule& rule, const Inspection& inspection) {
          rule.is_established != !inspection.flow.is_established &&
          matches_application(rule.application, inspection) &&
          passes_tests(rule.payload_size_tests, packet.payload.size()) &&
-         (!rule.icmp_type_test || passes_test(*rule.icmp_type_test, packet.icmp_type)) &&
-         (!rule.icmp_code_test || passes_test(*rule.icmp_code_test, packet.icmp_code)) &&
+         passes_tests(rule.icmp_type_tests, packet.icmp_type) &&
+         passes_tests(rule.icmp_code_tests, packet.icmp_code) &&
          std::ranges::all_of(rule.flags_tests,
                              [&](const auto& test) { return passes_flags_test(test, packet); }) &&
          std::ranges::all_of(rule.stream_size_tests, [&](const auto& test) {

@@ -117,10 +117,12 @@ const std::map<std::string_view, Keyword>& get_keywords() {
       {"detection_filter", make_condition_keyword(parse_detection_filter)},
       {"msg", make_condition_keyword(parse_message)},
       {"classtype", make_condition_keyword(parse_class_type)},
-      {"itype",
-       {[](auto value, Draft& draft) { draft.rule.icmp_type_test = parse_number_test(value); }}},
-      {"icode",
-       {[](auto value, Draft& draft) { draft.rule.icmp_code_test = parse_number_test(value); }}},
+      {"itype", {[](auto value, Draft& draft) {
+         draft.rule.icmp_type_tests.push_back(parse_number_test(value));
+       }}},
+      {"icode", {[](auto value, Draft& draft) {
+         draft.rule.icmp_code_tests.push_back(parse_number_test(value));
+       }}},
       {"noalert", make_flag_keyword([](Draft& draft) { draft.rule.is_silent = true; })},
       {"dns.query", make_flag_keyword(select_query)},
       {"dns_query", make_flag_keyword(select_query)},

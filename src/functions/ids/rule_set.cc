@@ -11,7 +11,8 @@ constexpr std::array kProtocols{RuleProtocol::kTcp, RuleProtocol::kUdp, RuleProt
 
 bool applies_to(const Rule& rule, RuleProtocol protocol) {
   if (rule.protocol != RuleProtocol::kIp && rule.protocol != protocol) return false;
-  if (protocol != RuleProtocol::kIcmp && (rule.icmp_type_test || rule.icmp_code_test)) return false;
+  const bool has_icmp_tests = !rule.icmp_type_tests.empty() || !rule.icmp_code_tests.empty();
+  if (protocol != RuleProtocol::kIcmp && has_icmp_tests) return false;
   return protocol == RuleProtocol::kTcp ||
          (rule.flags_tests.empty() && rule.stream_size_tests.empty() && !rule.sees_only_stream);
 }

@@ -35,6 +35,13 @@ TEST(IdsConditionTest, I1MatchesAddressesAndPorts) {
       {"any any -> any [1:100,!80]", false},
       {"any any -> any [!79,!81]", true},
       {"any any -> any ![79,80]", false},
+      {"any any -> any [1:50,[!22,!23]]", false},
+      {"any any -> any [1:100,[!22,!23]]", true},
+      {"any any -> any [1:100,[!22,[!80]]]", false},
+      {"any any -> any [[!22],[!80]]", false},
+      {"any any -> any [[!22],[!23]]", true},
+      {"any any -> any [1:50,[70:90,!81]]", true},
+      {"[$HOME_NET,$EXTERNAL_NET] any -> [$HOME_NET,$EXTERNAL_NET] any", true},
       {"any any -> $PARTNERS $PARTNER_PORTS", true},
   };
   for (const auto& [header, should_match] : cases) {
@@ -63,6 +70,14 @@ TEST(IdsConditionTest, I1MatchesProtocols) {
       kOut,
       build_packet({.source = kClient, .destination = kServer, .protocol = 47, .payload = "evil"}));
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}, {3, 2}, {4, 5}, {5, 1}}));
+}
+
+TEST(IdsConditionTest, I1TestsEveryIcmpTypeAndCodeKeyword) {
+  Detector detector(make_rule("icmp", "itype:>5; itype:<20; icode:<5; icode:0;", 1) +
+                    make_rule("icmp", "itype:>10; itype:<20;", 2) +
+                    make_rule("icmp", "icode:>1; icode:<5;", 3));
+  detector.send_packet(kOut, build_echo_request(kClient, kServer, ""));
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
 }
 
 TEST(IdsConditionTest, I1MatchesFlowDirectionAndState) {

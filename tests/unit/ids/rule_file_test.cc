@@ -42,6 +42,15 @@ TEST(IdsRuleFileTest, I5SkipsAndReportsUnsupportedRules) {
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{3, 1}}));
 }
 
+TEST(IdsRuleFileTest, I5SkipsATextNumberWithoutAByteCount) {
+  const Detector detector(make_rule("udp", "byte_test:0,>,100,0,string,dec;", 1) +
+                          make_rule("udp", "byte_jump:0,0,string,hex;", 2) +
+                          make_rule("udp", "byte_jump:0,0;", 3));
+  EXPECT_THAT(detector.get_warnings(), ElementsAre(HasSubstr("'byte_test': a byte count of 0"),
+                                                   HasSubstr("'byte_jump': a byte count of 0"),
+                                                   HasSubstr("1 rules loaded, 2 skipped")));
+}
+
 TEST(IdsRuleFileTest, I5RejectsBrokenSyntaxWithLineAndCause) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"<html>404 Not Found</html>", "expected a rule with options in parentheses"},
