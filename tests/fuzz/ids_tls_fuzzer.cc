@@ -11,12 +11,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::string_view stream = chainkeeper::get_text({data, size});
   std::string scratch;
   std::string expected_name;
-  const Outcome expected = read_server_name(stream, scratch, expected_name);
+  const auto expected = read_server_name(stream, scratch, expected_name);
   for (std::size_t length = 0; length < size; length += 1 + length / 128) {
     std::string name;
-    const Outcome outcome = read_server_name(stream.substr(0, length), scratch, name);
-    if (outcome == Outcome::kIncomplete) continue;
-    if (outcome != expected || (outcome == Outcome::kMatch && name != expected_name)) std::abort();
+    const auto result = read_server_name(stream.substr(0, length), scratch, name);
+    if (result.outcome == Outcome::kIncomplete) continue;
+    if (result != expected || (result.outcome == Outcome::kMatch && name != expected_name))
+      std::abort();
   }
   return 0;
 }

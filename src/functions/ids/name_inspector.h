@@ -23,9 +23,11 @@ class NameInspector {
   void finish_stream(const Inspection& inspection);
 
  private:
-  // Each returns the bytes that are still needed, or nothing if no later name can follow.
-  std::optional<std::string_view> inspect_dns_stream(std::string_view bytes);
-  std::optional<std::string_view> inspect_tls_stream(std::string_view bytes);
+  // Both skip what ends within the first `inspected_size` bytes, which an earlier call has matched.
+  // Returns the bytes of the incomplete last message.
+  std::string_view inspect_dns_stream(std::string_view bytes, std::size_t inspected_size);
+  // Returns whether the server name may still follow.
+  bool inspect_tls_stream(std::string_view bytes, std::size_t inspected_size);
 
   void inspect_dns_message(std::string_view message);
 

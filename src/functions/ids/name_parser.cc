@@ -10,6 +10,7 @@ constexpr std::size_t kMaxDnsNameBytes = 255;
 constexpr std::size_t kMaxDnsLabelBytes = 63;
 constexpr std::size_t kDnsPointerBits = 0xc0;
 constexpr std::size_t kTlsRecordHeaderBytes = 5;
+constexpr std::size_t kTlsHandshakeHeaderBytes = 4;
 
 // After a read past the end, every read returns zero or no bytes.
 class FieldReader {
@@ -34,6 +35,7 @@ class FieldReader {
     return read_bytes(read_number(length_byte_count));
   }
 
+  std::size_t get_remaining_size() const { return rest_.size(); }
   bool is_truncated() const { return is_truncated_; }
 
  private:
@@ -41,29 +43,44 @@ class FieldReader {
   bool is_truncated_ = false;
 };
 
+std::size_t read_record_length(std::string_view record) {
+  return FieldReader(record.substr(3)).read_number(2);
+}
+
 // Joins the fragments of the handshake records (RFC 8446 section 5.1). Returns whether more may
 // follow.
 bool join_handshake_records(std::string_view stream, std::string& handshake) {
   handshake.clear();
   while (stream.size() >= kTlsRecordHeaderBytes) {
     if (!starts_with_tls_record(stream)) return false;
-    const std::size_t length = FieldReader(stream.substr(3)).read_number(2);
+    const std::size_t length = read_record_length(stream);
     handshake += stream.substr(kTlsRecordHeaderBytes, length);
     stream.remove_prefix(std::min(stream.size(), kTlsRecordHeaderBytes + length));
   }
   return stream.empty() || stream[0] == kTlsHandshakeRecord;
 }
 
-// RFC 8446 section 4.1.2.
-Outcome read_client_hello(std::string_view handshake, std::string& name) {
+// Returns the offset in `stream` after the first `handshake_size` bytes of its joined records.
+std::size_t find_stream_offset(std::string_view stream, std::size_t handshake_size) {
+  std::size_t offset = 0;
+  while (handshake_size > 0) {
+    const std::size_t length = std::min(handshake_size, read_record_length(stream.substr(offset)));
+    offset += kTlsRecordHeaderBytes + length;
+    handshake_size -= length;
+  }
+  return offset;
+}
+
+// RFC 8446 section 4.1.2. The result's `end_offset` is an offset in `handshake`.
+ServerNameResult read_client_hello(std::string_view handshake, std::string& name) {
   constexpr std::size_t kClientHello = 1;
   constexpr std::size_t kServerNameExtension = 0;
   constexpr std::size_t kHostName = 0;
   FieldReader header(handshake);
-  if (header.read_number(1) != kClientHello && !header.is_truncated()) return Outcome::kMismatch;
+  if (header.read_number(1) != kClientHello && !header.is_truncated()) return {Outcome::kMismatch};
   const std::size_t length = header.read_number(3);
-  if (header.is_truncated()) return Outcome::kIncomplete;
-  const std::string_view body = handshake.substr(4, length);
+  if (header.is_truncated()) return {Outcome::kIncomplete};
+  const std::string_view body = handshake.substr(kTlsHandshakeHeaderBytes, length);
   FieldReader hello(body);
   hello.read_bytes(2 + 32);  // legacy_version and random.
   hello.read_vector(1);      // legacy_session_id.
@@ -74,12 +91,13 @@ Outcome read_client_hello(std::string_view handshake, std::string& name) {
     const std::size_t type = hello.read_number(2);
     FieldReader extension(hello.read_vector(2));
     if (hello.is_truncated())
-      return body.size() < length ? Outcome::kIncomplete : Outcome::kMismatch;
+      return {body.size() < length ? Outcome::kIncomplete : Outcome::kMismatch};
     if (type != kServerNameExtension) continue;
     extension.read_number(2);
     const bool is_host_name = extension.read_number(1) == kHostName;
     name = extension.read_vector(2);
-    return is_host_name && !name.empty() ? Outcome::kMatch : Outcome::kMismatch;
+    if (!is_host_name || name.empty()) return {Outcome::kMismatch};
+    return {Outcome::kMatch, kTlsHandshakeHeaderBytes + body.size() - hello.get_remaining_size()};
   }
 }
 
@@ -127,10 +145,12 @@ bool starts_with_tls_record(std::string_view stream) {
   return stream.size() >= 2 && stream[0] == kTlsHandshakeRecord && stream[1] == kMajorVersion;
 }
 
-Outcome read_server_name(std::string_view stream, std::string& scratch, std::string& name) {
+ServerNameResult read_server_name(std::string_view stream, std::string& scratch,
+                                  std::string& name) {
   const bool may_continue = join_handshake_records(stream, scratch);
-  const Outcome outcome = read_client_hello(scratch, name);
-  return outcome == Outcome::kIncomplete && !may_continue ? Outcome::kMismatch : outcome;
+  const auto [outcome, end_offset] = read_client_hello(scratch, name);
+  if (outcome == Outcome::kIncomplete && !may_continue) return {Outcome::kMismatch};
+  return {outcome, find_stream_offset(stream, end_offset)};
 }
 
 }  // namespace chainkeeper::ids

@@ -29,9 +29,16 @@ class DnsQuestionReader {
 // Whether `stream` starts with the header of a TLS handshake record.
 bool starts_with_tls_record(std::string_view stream);
 
+struct ServerNameResult {
+  Outcome outcome = Outcome::kMismatch;
+  std::size_t end_offset = 0;  // With kMatch: the offset after the server_name extension.
+
+  friend bool operator==(const ServerNameResult&, const ServerNameResult&) = default;
+};
+
 // Reads the server name (RFC 6066 section 3) from the first bytes of a client's stream. The result
 // is kMatch as soon as the name is complete, and kMismatch if the stream has none. `scratch` is
 // overwritten.
-Outcome read_server_name(std::string_view stream, std::string& scratch, std::string& name);
+ServerNameResult read_server_name(std::string_view stream, std::string& scratch, std::string& name);
 
 }  // namespace chainkeeper::ids

@@ -92,7 +92,8 @@ struct Rule {
   std::vector<FlagsTest> flags_tests;
   std::vector<StreamSizeTest> stream_size_tests;
 
-  // In a rule with name sections, the payload is the DNS message or the TLS ClientHello.
+  // In a rule with name sections, the payload is the DNS message, or the TLS stream up to the end
+  // of the server_name extension.
   MatchPlan payload_plan;
   Buffer buffer = Buffer::kPayload;
   std::vector<NameSection> name_sections;

@@ -114,6 +114,52 @@ TEST(IdsNameTest, I3MatchesAServerNameAfterReorderingOrWithoutAHandshake) {
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{2, 2}}));
 }
 
+TEST(IdsNameTest, I3PayloadKeywordsSeeTheStreamUpToTheServerName) {
+  Detector detector(
+      make_rule("tls", R"(content:"|16 03|"; depth:2; content:"z"; endswith; tls.sni; bsize:5;)") +
+      make_rule("tls", R"(content:"later"; tls.sni; content:"a.xyz";)", 2) +
+      make_rule("tls", R"(content:!"later"; tls.sni; content:"a.xyz";)", 3));
+  Endpoint client = kClient;
+  for (const std::size_t record_size : {1, 100, 16384}) {
+    const std::string stream =
+        make_client_hello("a.xyz", record_size) + "\x16\3\1" + add_length(2, "later");
+    for (const std::size_t segment_size : {1, 1400, 16384}) {
+      ++client.port;
+      open_connection(detector, client).write(detector, kOut, stream, segment_size);
+      EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {3, 1}}))
+          << "record_size " << record_size << ", segment_size " << segment_size;
+    }
+  }
+}
+
+TEST(IdsNameTest, I3MatchesBothServerNamesAndQueriesOnTheDnsPort) {
+  Detector detector(make_rule("tls", R"(tls.sni; content:"evil.example";)", 1) +
+                    make_rule("dns", R"(dns.query; content:"query.example";)", 2));
+  // The first two bytes of a TLS record are also a valid length of a DNS message.
+  constexpr std::size_t kFirstMessageEnd = 2 + 0x1603;
+  const std::string query = add_length(2, make_dns_query("query.example"));
+  std::string padded_hello = make_client_hello("evil.example");
+  const std::size_t padding_size = kFirstMessageEnd - padded_hello.size();
+  padded_hello.resize(kFirstMessageEnd);
+  const std::vector<std::pair<std::string, AlertCounts>> cases{
+      {make_client_hello("evil.example"), {{1, 1}}},
+      {make_client_hello("evil.example", 1), {{1, 1}}},
+      {padded_hello + query, {{1, 1}, {2, 1}}},
+      {make_client_hello("evil.example" + std::string(padding_size, 'x') + query + "suffix"),
+       {{1, 1}, {2, 1}}},
+      {query + make_client_hello("evil.example"), {{2, 1}}},
+  };
+  Endpoint client = kClient;
+  for (const auto& [stream, expected] : cases) {
+    for (const std::size_t segment_size : {1, 1400}) {
+      ++client.port;
+      open_connection(detector, client, kResolver).write(detector, kOut, stream, segment_size);
+      EXPECT_EQ(detector.take_alerts(), expected)
+          << stream.size() << " bytes, segment_size " << segment_size;
+    }
+  }
+}
+
 TEST(IdsNameTest, ProtocolRulesMatchOnlyTheirProtocol) {
   Detector detector(make_rule("tls", R"(content:"evil";)", 1) +
                     make_rule("dns", R"(content:"evil";)", 2));
