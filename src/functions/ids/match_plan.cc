@@ -75,7 +75,7 @@ bool binds_later_checks(const PayloadCheck& check) {
   return check.get_if<ByteExtract>() != nullptr || (check.is_negated && check.is_search());
 }
 
-// Sets `lookbehind` and `span`. A variable or a jump counts as zero, which is its minimum.
+// Sets `lookbehind`, `span` and `min_advance`. A variable or a jump counts as zero, its minimum.
 void measure_stage(Stage& stage) {
   Position lowest_cursor = 0;
   Position highest_cursor = 0;
@@ -100,11 +100,36 @@ void measure_stage(Stage& stage) {
     if (check.moves_cursor()) std::tie(lowest_cursor, highest_cursor) = std::pair(lowest, highest);
     stage.lookbehind = std::max(stage.lookbehind, -lowest_cursor);
   }
+  stage.min_advance = lowest_cursor;
+}
+
+// Sets `retained_lookbehind`. The window in which a stage matches is also searched for the later
+// stages of its chain, and for the first stages of the next occurrence.
+void propagate_lookbehind(MatchPlan& plan) {
+  Position restart_lookbehind = 0;
+  for (Chain& chain : plan.chains) {
+    Position lookbehind = 0;
+    for (auto stage = chain.stages.rbegin(); stage != chain.stages.rend(); ++stage) {
+      lookbehind = std::max(stage->lookbehind, lookbehind - stage->min_advance);
+      stage->retained_lookbehind = lookbehind;
+    }
+    if (!chain.is_negated && chain.get_start_limit() > 1) {
+      restart_lookbehind = std::max(restart_lookbehind, lookbehind);
+    }
+  }
+  for (Chain& chain : plan.chains) {
+    if (chain.is_negated) continue;
+    for (Stage& stage : chain.stages) {
+      // PlanSearch starts the next occurrence at least one byte after the start of each stage.
+      const Position advance = std::max<Position>(stage.min_advance, 1);
+      stage.retained_lookbehind = std::max(stage.retained_lookbehind, restart_lookbehind - advance);
+    }
+  }
 }
 
 // A trigger that ends in a new segment must fit in the tail, together with the lookbehind.
 void choose_triggers(Stage& stage) {
-  const Position max_size = static_cast<Position>(kTailBytes) + 1 - stage.lookbehind;
+  const Position max_size = static_cast<Position>(kTailBytes) + 1 - stage.retained_lookbehind;
   if (stage.is_at_start || max_size < static_cast<Position>(kMinSelectiveBytes)) return;
   if (const auto* regex = stage.checks.front().get_if<Regex>()) {
     for (std::string prefix : regex->get_prefixes()) {
@@ -155,9 +180,7 @@ Chain make_chain(CheckList checks, bool is_whole_rule) {
     if (is_whole_rule && std::ranges::any_of(stage.checks, is_unbounded_search)) {
       stage.decision_limit = kUndecidedStartBytes;
     }
-    choose_triggers(stage);
   }
-  remove_short_triggers(chain);
   return chain;
 }
 
@@ -184,7 +207,7 @@ Position Chain::get_start_limit() const {
 Position MatchPlan::get_lookbehind() const {
   Position lookbehind = 0;
   for (const Chain& chain : chains) {
-    lookbehind = std::max(lookbehind, chain.stages.front().lookbehind);
+    lookbehind = std::max(lookbehind, chain.stages.front().retained_lookbehind);
   }
   return lookbehind;
 }
@@ -221,12 +244,17 @@ MatchPlan make_match_plan(std::vector<PayloadCheck> checks) {
   make_leading_checks_absolute(checks);
   std::vector<CheckList> groups = group_relative_checks(checks);
   MatchPlan plan;
-  if (!std::ranges::all_of(groups, is_self_contained)) {
+  if (std::ranges::all_of(groups, is_self_contained)) {
+    for (CheckList& group : groups) {
+      plan.chains.push_back(make_chain(std::move(group), /*is_whole_rule=*/false));
+    }
+  } else {
     plan.chains.push_back(make_chain(std::move(checks), /*is_whole_rule=*/true));
-    return plan;
   }
-  for (CheckList& group : groups) {
-    plan.chains.push_back(make_chain(std::move(group), /*is_whole_rule=*/false));
+  propagate_lookbehind(plan);
+  for (Chain& chain : plan.chains) {
+    for (Stage& stage : chain.stages) choose_triggers(stage);
+    remove_short_triggers(chain);
   }
   std::ranges::stable_sort(plan.chains, {}, [](const Chain& chain) {
     const bool is_regex = chain.stages.front().checks.front().get_if<Regex>() != nullptr;

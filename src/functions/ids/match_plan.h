@@ -23,8 +23,12 @@ struct Stage {
   std::vector<PayloadCheck> checks;
   // Every match starts with one of these. Empty if the stage must be tried on each segment.
   std::vector<Literal> triggers;
-  Position lookbehind = 0;  // Bytes before the start of a match that the checks may read.
-  Position span = 0;        // Bytes from the start of a match that they may read, if constant.
+  Position lookbehind = 0;   // Bytes before the start of a match that the checks may read.
+  Position span = 0;         // Bytes from the start of a match that they may read, if constant.
+  Position min_advance = 0;  // From the start of a match to its end. May be negative.
+  // Bytes before the start of a match that a stream retains: `lookbehind`, or more if a later stage
+  // or the next occurrence reads them.
+  Position retained_lookbehind = 0;
   // The checks run once from the start of the buffer, instead of from each match of the first.
   bool is_at_start = false;
   // If is_at_start: the stage fails if it is still undecided after this many bytes of a stream.

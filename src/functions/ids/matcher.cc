@@ -222,8 +222,10 @@ Position Matcher::advance_rule(std::uint32_t rule_index, const Window& window,
       partial_matches, rule_key, {},
       [](const PartialMatch& item) -> std::uint64_t { return item.rule_key; });
   cursors_.assign(rule.payload_plan.chains.size(), {});
-  for (const PartialMatch& item : stored)
-    cursors_.at(item.chain_index) = {item.position, item.stage_index};
+  for (const PartialMatch& item : stored) {
+    cursors_.at(item.chain_index) = {item.position, item.stage_index,
+                                     item.position + static_cast<Position>(item.min_end_offset)};
+  }
 
   PlanSearch search = start_search(rule.payload_plan, window);
   while (const auto range = search.find_in_stream(cursors_)) {
@@ -236,7 +238,10 @@ Position Matcher::advance_rule(std::uint32_t rule_index, const Window& window,
   for (std::size_t index = cursors_.size(); index-- > 0;) {
     const ChainCursor& cursor = cursors_[index];
     if (cursor.position == 0) continue;
-    next = partial_matches.insert(next, {rule_key, index, cursor.stage_index, cursor.position});
+    const std::uint64_t min_end_offset =
+        std::clamp<Position>(cursor.min_end - cursor.position, 0, PartialMatch::kMaxEndOffset);
+    next = partial_matches.insert(
+        next, {rule_key, index, cursor.stage_index, cursor.position, min_end_offset});
   }
   return search.get_resume_position();
 }

@@ -24,10 +24,13 @@ struct Match {
 
 // The stored form of a ChainCursor. A list of these is sorted by rule_key.
 struct PartialMatch {
+  static constexpr Position kMaxEndOffset = (1 << 15) - 1;
+
   std::uint64_t rule_key : 48 = 0;
   std::uint64_t chain_index : 8 = 0;
   std::uint64_t stage_index : 8 = 0;
-  Position position = 0;
+  Position position : 49 = 0;             // A stream position has 48 bits.
+  std::uint64_t min_end_offset : 15 = 0;  // From `position`. 0 without a negative distance.
 };
 
 class Matcher {

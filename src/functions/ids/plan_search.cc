@@ -14,9 +14,11 @@ Outcome PlanSearch::advance_chain(const Chain& chain, ChainCursor& cursor) {
       awaits_message_end_ |= result.awaits_message_end;
       return Outcome::kIncomplete;
     }
-    // An empty match counts as one byte, so that the search for the next occurrence advances.
+    // A chain ends after the start of each stage, even with an empty match or a negative distance,
+    // so that the search for the next occurrence advances.
+    cursor.min_end = std::max(cursor.min_end, result.match->begin + 1);
     const bool is_last_stage = cursor.stage_index + 1 == chain.stages.size();
-    cursor.position = std::max(result.match->end, is_last_stage ? result.match->begin + 1 : 0);
+    cursor.position = std::max(result.match->end, is_last_stage ? cursor.min_end : 0);
     occurrence_.begin = std::min(occurrence_.begin, result.match->begin);
   }
   if (!chain.is_negated) occurrence_.end = std::max(occurrence_.end, cursor.position);

@@ -155,9 +155,9 @@ Regex::Result Regex::search(const Subject& subject, std::size_t start_offset,
   StepCounter counter{step_budget, start_offset};
   pcre2_set_callout(scratch.context.get(), count_step, &counter);
   // Hard partial matching would also delay a match that more bytes can only lengthen.
-  const std::uint32_t options =
-      (subject.is_open && has_end_assertion_ ? PCRE2_PARTIAL_HARD : PCRE2_PARTIAL_SOFT) |
-      (subject.is_buffer_start ? 0 : PCRE2_NOTBOL);
+  const bool is_hard = subject.prefers_partial_match || (subject.is_open && has_end_assertion_);
+  const std::uint32_t options = (is_hard ? PCRE2_PARTIAL_HARD : PCRE2_PARTIAL_SOFT) |
+                                (subject.is_buffer_start ? 0 : PCRE2_NOTBOL);
   const int status = pcre2_match(code_.get(), reinterpret_cast<PCRE2_SPTR>(subject.bytes.data()),
                                  subject.bytes.size(), start_offset, options, scratch.data.get(),
                                  scratch.context.get());

@@ -24,8 +24,9 @@ class Regex {
  public:
   struct Subject {
     std::string_view bytes;
-    bool is_buffer_start = false;  // "^" matches at the start of `bytes`.
-    bool is_open = false;          // A match that tests the end of `bytes` is incomplete.
+    bool is_buffer_start = false;        // "^" matches at the start of `bytes`.
+    bool is_open = false;                // A match that tests the end of `bytes` is incomplete.
+    bool prefers_partial_match = false;  // So is one that more bytes could replace with another.
   };
 
   struct Result {

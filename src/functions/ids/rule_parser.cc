@@ -186,10 +186,11 @@ void check_match_span(const Rule& rule, Position match_span) {
   if (!rule.matches_streams()) return;
   for (const Chain& chain : rule.payload_plan.chains) {
     for (const Stage& stage : chain.stages) {
-      if (stage.lookbehind + stage.span <= match_span) continue;
-      throw UnsupportedRule("content",
-                            fmt::format("a match needs {} stream bytes, and match_span is {}",
-                                        stage.lookbehind + stage.span, match_span));
+      const Position byte_count = stage.retained_lookbehind + stage.span;
+      if (byte_count <= match_span) continue;
+      throw UnsupportedRule(
+          "content", fmt::format("a match needs {} stream bytes, and match_span is {}", byte_count,
+                                 match_span));
     }
   }
 }

@@ -68,7 +68,7 @@ class StageSearch {
         (!awaits_message_end_ && window_.get_end() - window_.origin >= stage_.decision_limit)) {
       return {};
     }
-    return {.resume_position = undecided_start_ - stage_.lookbehind,
+    return {.resume_position = undecided_start_ - stage_.retained_lookbehind,
             .awaits_message_end = awaits_message_end_};
   }
 
@@ -113,7 +113,7 @@ class StageSearch {
 
   // Returns the position at which a negated search ends.
   Position get_negation_limit() const {
-    return match_.begin - stage_.lookbehind + window_.match_span;
+    return match_.begin - stage_.retained_lookbehind + window_.match_span;
   }
 
   // Runs the checks after the search at `index`, which has found `found`.
@@ -199,6 +199,15 @@ class StageSearch {
     return first_start_ + static_cast<Position>(offset);
   }
 
+  // Returns the offset in `subject` of a partial match that has priority over every complete one.
+  std::optional<Position> find_partial_regex(const Regex& regex, Regex::Subject subject,
+                                             Position start_offset) {
+    subject.prefers_partial_match = true;
+    const Regex::Result result = regex.search(subject, start_offset, step_budget_);
+    if (result.outcome != Outcome::kIncomplete) return std::nullopt;
+    return result.range.begin;
+  }
+
   Outcome run_negated_regex(const Regex& regex, std::size_t index, Position cursor,
                             Position start) {
     const bool is_at_limit = get_negation_limit() <= window_.get_end();
@@ -222,6 +231,8 @@ class StageSearch {
                                  window_.is_open};
     Outcome outcome =
         regex.is_anchored() && !subject.bytes.empty() ? Outcome::kMismatch : Outcome::kIncomplete;
+    bool may_hide_partial_match =
+        window_.can_grow() && !(window_.is_open && regex.has_end_assertion());
     for (Position next = is_lead(index) ? find_first_trigger() : start;
          next <= end && step_budget_ >= 0;) {
       const Regex::Result result = regex.search(subject, next - subject_begin, step_budget_);
@@ -238,6 +249,15 @@ class StageSearch {
       if (found.end == end) {
         note_undecided(index, found.begin);
         outcome = Outcome::kIncomplete;
+      }
+      // PCRE2 returned `found` even if a longer or earlier match is partial. The first such match
+      // retains the bytes of all later ones.
+      if (may_hide_partial_match && (is_lead(index) || outcome == Outcome::kMismatch)) {
+        if (const auto offset = find_partial_regex(regex, subject, next - subject_begin)) {
+          note_undecided(index, subject_begin + *offset);
+          outcome = Outcome::kIncomplete;
+          may_hide_partial_match = false;
+        }
       }
       if (regex.is_anchored()) break;
       next = found.begin + 1;

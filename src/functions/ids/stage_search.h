@@ -22,6 +22,8 @@ struct Window {
   // retains no more.
   Position match_span = kUnbounded;
 
+  // Whether more bytes may follow. A stream continues after the end of a message.
+  bool can_grow() const { return is_open || match_span != kUnbounded; }
   Position get_end() const { return begin + static_cast<Position>(bytes.size()); }
   std::string_view get_bytes(Range range) const {
     return bytes.substr(range.begin - begin, range.get_size());

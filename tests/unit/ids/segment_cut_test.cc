@@ -1,0 +1,149 @@
+// Rules with negative distances or patterns of variable length, in whole and in cut streams.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "ids_fixture.h"
+
+namespace chainkeeper::ids_testing {
+namespace {
+
+// Sends each message on a new connection, followed by a reply.
+class MessageSender {
+ public:
+  explicit MessageSender(const std::string& rules) : detector_(rules) {}
+
+  // The first segment has `first_size` bytes, and the others have `segment_size`.
+  AlertCounts collect_alerts(std::string_view message, std::size_t first_size,
+                             std::size_t segment_size) {
+    Connection connection = open_connection(detector_, {kClient.address, ++port_});
+    connection.write(detector_, kOut, message.substr(0, first_size));
+    connection.write(detector_, kOut, message.substr(first_size), segment_size);
+    connection.write(detector_, kIn, "-");
+    return detector_.take_alerts();
+  }
+
+ private:
+  Detector detector_;
+  std::uint16_t port_ = 1024;
+};
+
+void check_all_cuts(std::string_view options, std::string_view message, int expected_count = 1) {
+  SCOPED_TRACE(options);
+  MessageSender sender(make_rule("tcp", options));
+  for (std::size_t first_size = message.size(); first_size > 0; --first_size) {
+    for (const std::size_t segment_size : {1400, 1}) {
+      ASSERT_EQ(sender.collect_alerts(message, first_size, segment_size),
+                (AlertCounts{{1, expected_count}}))
+          << "first_size " << first_size << ", segment_size " << segment_size;
+    }
+  }
+}
+
+constexpr std::string_view kOptionalSuffixOptions =
+    R"(pcre:"/powershell(\.exe)?/"; content:" -enc"; distance:0; within:5;)";
+
+TEST(IdsSegmentCutTest, I7ACompleteRegexMatchDoesNotHideAPartialOne) {
+  check_all_cuts(kOptionalSuffixOptions, "powershell.exe -enc AAAA");
+  check_all_cuts(R"(content:"GET "; pcre:"/^\S+\.php/R"; content:"?cmd="; within:5;)",
+                 "GET /a.php/more/b.php?cmd=");
+  // The partial match starts before the complete one.
+  check_all_cuts(R"(pcre:"/a very long name ends|name/"; content:"!"; within:1;)",
+                 "a very long name ends!");
+}
+
+TEST(IdsSegmentCutTest, I7APartialRegexMatchContinuesAfterTheEndOfAMessage) {
+  // Rule 2 makes the reply search the retained bytes as a closed window.
+  Detector detector(make_rule("tcp", kOptionalSuffixOptions) +
+                    make_rule("tcp", R"(content:".e"; endswith;)", 2));
+  Connection connection = open_connection(detector);
+  connection.write(detector, kOut, "powershell.e");
+  connection.write(detector, kIn, "-");
+  connection.write(detector, kOut, "xe -enc");
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}}));
+}
+
+TEST(IdsSegmentCutTest, I7ALaterStageReadsBytesBeforeAnEarlierOne) {
+  const std::string padding(60, '-');
+  const std::string login = R"(content:"USER"; content:"PASS"; distance:0; content:"admin";)";
+  check_all_cuts(login + "distance:-40;", padding + "USER bob PASS x admin");
+  check_all_cuts(login + "distance:-22; within:5;", padding + "admin....USER bob PASS x");
+}
+
+TEST(IdsSegmentCutTest, I7AnOccurrenceReadsBytesBeforeTheEndOfThePreviousOne) {
+  const std::string message = std::string(40, '-') + "id..........USER..id......PASSUSER..PASS";
+  const std::string options =
+      R"(content:"USER"; content:"id"; distance:-16; within:2; content:"PASS";)";
+  check_all_cuts(options, message, 2);
+  check_all_cuts(options + "distance:0;", message, 2);
+}
+
+TEST(IdsSegmentCutTest, I7AnOccurrenceThatEndsBeforeItsFirstContentAlertsOnce) {
+  const std::string options =
+      R"(content:"CCCC"; content:"AA"; distance:-8; within:2; content:"BB"; distance:0;)";
+  check_all_cuts(options, "AABBCCCC");
+  check_all_cuts(options + "isdataat:10,relative;", "AABBCCCC........");
+}
+
+constexpr std::array kWords{"ab", "cde", "fghi", "jklmnopqr", "S"};
+
+std::string draw_word(std::mt19937& random) { return kWords[random() % kWords.size()]; }
+
+std::string draw_negative_distance_options(std::mt19937& random) {
+  std::string options = fmt::format("content:\"{}\";", draw_word(random));
+  for (std::size_t count = 1 + random() % 3; count > 0; --count) {
+    options += fmt::format("content:\"{}\";", draw_word(random));
+    if (random() % 6 == 0) continue;
+    options += random() % 2 == 0 ? "distance:0;" : fmt::format("distance:-{};", 1 + random() % 25);
+    if (random() % 2 == 0) options += fmt::format("within:{};", 9 + random() % 12);
+  }
+  return options;
+}
+
+std::string draw_variable_length_options(std::mt19937& random) {
+  constexpr std::array kPatterns{"{0}({1})?",  "{0}({1})*",     "{0}.{{0,20}}{1}",
+                                 "{0}{1}|{0}", "{0}{1}{0}|{1}", "({0}|{1})+"};
+  const std::array words{draw_word(random), draw_word(random), draw_word(random)};
+  const std::string pattern =
+      fmt::format(fmt::runtime(kPatterns[random() % kPatterns.size()]), words[0], words[1]);
+  return (random() % 3 == 0 ? fmt::format(R"(content:"S"; pcre:"/^(?:{})/R";)", pattern)
+                            : fmt::format(R"(pcre:"/{}/";)", pattern)) +
+         fmt::format(R"(content:"{}"; within:{};)", words[2], words[2].size());
+}
+
+// Each rule has its own detector, because bytes that another rule retains would hide a defect.
+void compare_random_cuts(std::string (*draw_options)(std::mt19937&), bool compares_counts) {
+  std::size_t matching_message_count = 0;
+  for (int seed = 1; seed <= 200; ++seed) {
+    std::mt19937 random(seed);
+    const std::string rule = make_rule("tcp", draw_options(random));
+    MessageSender sender(rule);
+    for (int message_count = 0; message_count < 20; ++message_count) {
+      std::string message;
+      for (std::size_t count = 3 + random() % 40; count > 0; --count) message += draw_word(random);
+      const std::size_t segment_size = 1 + random() % 20;
+      SCOPED_TRACE(fmt::format("{}{} in segments of {}", rule, message, segment_size));
+      const AlertCounts expected = sender.collect_alerts(message, 0, message.size());
+      const AlertCounts actual = sender.collect_alerts(message, 0, segment_size);
+      matching_message_count += expected.size();
+      if (compares_counts) {
+        ASSERT_EQ(actual, expected);
+      } else {
+        ASSERT_GE(actual.size(), expected.size());
+      }
+    }
+  }
+  EXPECT_GT(matching_message_count, 1000);
+}
+
+TEST(IdsSegmentCutTest, I7RandomNegativeDistancesAlertEquallyInAnyCut) {
+  compare_random_cuts(draw_negative_distance_options, /*compares_counts=*/true);
+}
+
+// A greedy pattern may also match at the end of a segment, so the counts can differ.
+TEST(IdsSegmentCutTest, I7NoCutHidesARandomPatternOfVariableLength) {
+  compare_random_cuts(draw_variable_length_options, /*compares_counts=*/false);
+}
+
+}  // namespace
+}  // namespace chainkeeper::ids_testing
