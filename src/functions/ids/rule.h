@@ -88,12 +88,13 @@ struct Rule {
   bool sees_only_packets = false;
   bool sees_only_stream = false;
   std::vector<NumberTest> payload_size_tests;
-  std::optional<NumberTest> icmp_type_test;
-  std::optional<NumberTest> icmp_code_test;
+  std::vector<NumberTest> icmp_type_tests;
+  std::vector<NumberTest> icmp_code_tests;
   std::vector<FlagsTest> flags_tests;
   std::vector<StreamSizeTest> stream_size_tests;
 
-  // In a rule with name sections, the payload is the DNS message or the TLS ClientHello.
+  // In a rule with name sections, the payload is the DNS message, or the TLS stream up to the end
+  // of the server_name extension.
   MatchPlan payload_plan;
   Buffer buffer = Buffer::kPayload;
   std::vector<NameSection> name_sections;
