@@ -17,7 +17,8 @@ constexpr Position kBytesPerStep = 32;
 
 std::optional<std::uint64_t> read_text_number(std::string_view text, int base) {
   text = trim_spaces(text);
-  if (base == 16) consume_prefix(text, "0x");
+  consume_prefix(text, "+");
+  if (base == 16 && !consume_prefix(text, "0x")) consume_prefix(text, "0X");
   std::optional<std::uint64_t> value;
   for (const char digit : text) {
     if (get_digit_value(digit) >= base) break;

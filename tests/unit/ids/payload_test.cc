@@ -139,6 +139,7 @@ TEST(IdsPayloadTest, I2MatchesNumbers) {
       {R"(content:"L"; byte_test:1,!&,0x80,0,relative;)", {"L\x7f"}, {"L\x81"}},
       {R"(content:"L"; byte_test:1,=,3,0,relative,bitmask 0x30;)", {"L\xf1"}, {"L\x21"}},
       {R"(content:"L"; byte_test:3,>=,255,0,relative,string,hex;)", {"L0fF"}, {"L0fe", "Lxyz"}},
+      {R"(content:"L"; byte_test:4,=,255,0,relative,string,hex;)", {"L0XFF", "L+0ff"}, {"L0XFE"}},
       {R"(byte_test:1,=,65,9; content:"end";)",
        {".........A.........end"},
        {".........B.........end"},
