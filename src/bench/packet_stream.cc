@@ -71,6 +71,7 @@ PacketStream::PacketStream(const TrafficModel& model, std::uint32_t partition,
   flows_.reserve(hosts_.flow_count + hosts_.throttled_subscribers.size());
   add_flows(hosts_.subscribers);
   add_flows(hosts_.throttled_subscribers);
+  for (std::uint32_t& index : upcoming_indexes_) index = random_.generate_below(hosts_.flow_count);
   // Random phases keep the totals right when each partition sends only a few.
   inbound_probe_credit_ = random_.generate_fraction();
   next_signature_packet_count_ = random_.generate_below(kPacketsPerSignature);
@@ -173,12 +174,9 @@ bool PacketStream::plan_train() {
 }
 
 std::uint32_t PacketStream::choose_flow_index() {
-  if (chosen_count_ % upcoming_indexes_.size() == 0) {
-    for (std::uint32_t& index : upcoming_indexes_)
-      index = random_.generate_below(hosts_.flow_count);
-    for (const std::uint32_t index : upcoming_indexes_) __builtin_prefetch(&flows_[index]);
-  }
-  return upcoming_indexes_[chosen_count_++ % upcoming_indexes_.size()];
+  const std::uint32_t later_index = random_.generate_below(hosts_.flow_count);
+  __builtin_prefetch(&flows_[later_index], /*rw=*/1);
+  return std::exchange(upcoming_indexes_[chosen_count_++ % upcoming_indexes_.size()], later_index);
 }
 
 // Returns a new TCP flow of the same subscriber, as yet untranslated.

@@ -153,7 +153,7 @@ class PacketStream {
   bool is_opening_ = true;
 
   std::vector<Flow> flows_;  // Those of the throttled subscribers come last.
-  std::array<std::uint32_t, 64> upcoming_indexes_{};  // Their cache misses overlap.
+  std::array<std::uint32_t, 8> upcoming_indexes_{};  // Their flows are being prefetched.
   std::uint32_t chosen_count_ = 0;
   std::uint32_t opened_count_ = 0;
   std::deque<Successor> successors_;
