@@ -1,35 +1,52 @@
 #include "bench/cpu_plan.h"
 
-namespace chainkeeper::bench {
+#include <algorithm>
 
-std::optional<CpuPlan> plan_dedicated_cpus(const LoadedChain& chain, std::uint32_t thread_count,
-                                           std::vector<std::uint32_t> cpus) {
-  std::size_t dedicated_count = chain.config.cluster.store_node_count + thread_count + 1;
-  std::size_t sharing_count = 0;
-  for (std::size_t index = 0; index < chain.types.size(); ++index) {
-    (chain.types[index].needs_payload ? dedicated_count : sharing_count) +=
-        chain.config.functions[index].instance_count;
-  }
+namespace chainkeeper::bench {
+namespace {
+
+// `is_dedicated` has one element per node, in the order of CpuPlan::node_cpus.
+std::optional<CpuPlan> assign_cpus(const std::vector<bool>& is_dedicated,
+                                   std::uint32_t thread_count,
+                                   const std::vector<std::uint32_t>& cpus) {
+  const std::size_t sharing_count = std::ranges::count(is_dedicated, false);
+  const std::size_t dedicated_count = is_dedicated.size() - sharing_count + thread_count + 1;
   if (cpus.size() < dedicated_count + (sharing_count + 1) / 2) return std::nullopt;
   const std::size_t shared_cpu_count = cpus.size() - dedicated_count;
 
   CpuPlan plan{.service_cpus = {cpus.front()}};
-  const auto take_cpus = [&](std::size_t count, std::vector<std::uint32_t>& destination) {
-    for (; count > 0; --count, cpus.pop_back()) destination.push_back(cpus.back());
-  };
-  take_cpus(thread_count, plan.generator_cpus);
-  take_cpus(chain.config.cluster.store_node_count, plan.node_cpus);
+  auto dedicated_cpu = cpus.rbegin();
+  for (; thread_count > 0; --thread_count) plan.generator_cpus.push_back(*dedicated_cpu++);
   std::size_t shared_index = 0;
-  for (std::size_t index = 0; index < chain.types.size(); ++index) {
-    for (std::size_t count = chain.config.functions[index].instance_count; count > 0; --count) {
-      if (chain.types[index].needs_payload) {
-        take_cpus(1, plan.node_cpus);
-      } else {
-        plan.node_cpus.push_back(cpus[1 + shared_index++ % shared_cpu_count]);
-      }
-    }
+  for (const bool has_own_cpu : is_dedicated) {
+    plan.node_cpus.push_back(has_own_cpu ? *dedicated_cpu++
+                                         : cpus[1 + shared_index++ % shared_cpu_count]);
   }
   return plan;
+}
+
+// Returns the number of leading store nodes that start with no replica of a shard. Leaders are
+// placed round-robin, partitions first, and a replica set consists of consecutive nodes.
+std::uint32_t count_nodes_without_shards(const ChainConfig& config) {
+  const ClusterConfig& cluster = config.cluster;
+  std::uint32_t group_count = cluster.partition_count;
+  for (const FunctionConfig& function : config.functions) group_count += function.shard_count;
+  if (group_count > cluster.store_node_count) return 0;
+  return cluster.partition_count - cluster.partition_count % cluster.replica_count;
+}
+
+}  // namespace
+
+std::optional<CpuPlan> plan_dedicated_cpus(const LoadedChain& chain, std::uint32_t thread_count,
+                                           const std::vector<std::uint32_t>& cpus) {
+  std::vector<bool> is_dedicated(chain.config.cluster.store_node_count, true);
+  for (std::size_t index = 0; index < chain.types.size(); ++index) {
+    is_dedicated.insert(is_dedicated.end(), chain.config.functions[index].instance_count,
+                        chain.types[index].needs_payload);
+  }
+  if (auto plan = assign_cpus(is_dedicated, thread_count, cpus)) return plan;
+  std::fill_n(is_dedicated.begin(), count_nodes_without_shards(chain.config), false);
+  return assign_cpus(is_dedicated, thread_count, cpus);
 }
 
 }  // namespace chainkeeper::bench

@@ -16,8 +16,9 @@ struct CpuPlan {
 
 // Gives a CPU of its own to each store node, generator thread and instance that reads payload, and
 // leaves one for the controller and etcd. The other instances share the rest, at most two to a CPU.
-// Returns nothing if `cpus` is too short for that.
+// If `cpus` is too short for that, store nodes that lead one partition and hold no shard share too.
+// Returns nothing if it is still too short.
 std::optional<CpuPlan> plan_dedicated_cpus(const LoadedChain& chain, std::uint32_t thread_count,
-                                           std::vector<std::uint32_t> cpus);
+                                           const std::vector<std::uint32_t>& cpus);
 
 }  // namespace chainkeeper::bench
