@@ -8,7 +8,6 @@ namespace {
 constexpr std::size_t kMaxBatchBytes = std::size_t{448} << 10U;
 // A batch waits this long for the remaining frames of a burst.
 constexpr Duration kMaxBurstDuration = 300us;
-constexpr std::uint32_t kMaxPacedRecordCount = 512;
 constexpr Duration kTickInterval = 100ms;
 
 // The encoded size of a StampEntry before its records, which is the same for all.
@@ -95,10 +94,8 @@ MonotonicTime Stamper::poll() {
   const MonotonicTime now = context_.store.now;
   pacer_.note_checkpoint(context_.state.get_checkpoint().next_sequence, now);
   if (!open_entry_.empty()) {
-    const bool is_paced = open_header_.record_count < kMaxPacedRecordCount;
-    const MonotonicTime close_time =
-        std::max(is_paced ? pacer_.get_next_batch_time() : open_time_, open_time_) +
-        (awaits_more_ ? kMaxBurstDuration : 0s);
+    const MonotonicTime close_time = std::max(pacer_.get_next_batch_time(), open_time_) +
+                                     (awaits_more_ ? kMaxBurstDuration : 0s);
     if (now < close_time) return close_time;
   }
   const bool is_idle = open_entry_.empty() && now - last_batch_time_ >= kTickInterval &&
