@@ -151,22 +151,21 @@ ChainOptions get_default_chain_options(Workload workload, std::uint32_t core_cou
     // Each batch sends a request to every shard, so further shards save little.
     options.shard_count = std::max(store_node_count / 6, 1U);
     options.instance_counts = {{"scan_detector", 20}};
-    if (is_large_machine) options.store_node_count += 3;
+    // No node leads two groups, because the hot shard's leader limits the rate.
+    const std::uint32_t group_count = options.partition_count + options.shard_count;
+    if (is_large_machine) options.store_node_count = 3 * ((group_count + 2) / 3);
     return options;
   }
   options.instance_counts = {{"nat", 4}, {"scan_detector", 4}, {"rate_limiter", 4}, {"ids", 4}};
   if (!is_large_machine) return options;
-  options.partition_count = store_node_count;
-  if (workload == Workload::kOperator) {
-    // One partition per store node gives the largest batches, and a further replica set then holds
-    // only the shards, whose leaders have the most peers.
-    options.store_node_count += 3;
-  } else {
-    // Short packets leave the store nodes little to copy, so the functions get three more CPUs.
-    options.store_node_count -= 3;
-  }
-  options.instance_counts[workload == Workload::kConnections ? "nat" : "ids"] =
-      store_node_count / 2;
+  // Short packets leave the store nodes little to copy, so the functions get more of the CPUs.
+  options.store_node_count =
+      workload == Workload::kOperator ? store_node_count + 3 : store_node_count - 3;
+  // One partition per store node gives the largest batches. The last replica set holds only the
+  // shards, whose leaders have the most peers.
+  options.partition_count = options.store_node_count - 3;
+  options.instance_counts["ids"] = store_node_count / 2;
+  if (workload == Workload::kConnections) options.instance_counts["nat"] = store_node_count / 2;
   return options;
 }
 
