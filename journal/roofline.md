@@ -95,15 +95,4 @@ df81314 has that program and the co-location, and 79b0239 the three switches.
 | Shorter timeouts | **Not tried.** The host alone stops a vCPU for 17 ms (`stalls.md`) | |
 | Combining shared operations | **Not built.** All user time of the shards' nodes is 2% of the sum, and 6% in `shared` (`shared-operations.md`) | |
 
-## The other workloads
-
-`small` and `connections` were limited by instances that shared CPUs, while the store nodes idled. With 9
-store nodes instead of 15, every instance has a CPU. For `small`, p99 at 6, 7 and 8 Mpps went from 7.5, 42 and
-143 ms to 2.7, 3.9 and 4.9. For `connections`, which also got six NAT instances, p99 at 500,000 and about
-650,000 flows/s went from 25 and 112 ms to 7.7 and 5.7 to 8.0.
-
-In `shared` the shard leaders were 95 to 98% busy at any rate. With *k* batches in flight from each of 20
-partitions, the latency at such a node is 20 *k* times the cost of one request. Halving *k* took p99 at 6, 8 and
-10 million operations/s from 7.6, 10.4 and 10.9 ms to 3.8, 6.1 and 7.3. The pacer now derives *k* from the
-chain's length. A longer fixed interval in the generator helped only up to 6 million. Two shards were better
-than one, three or four, because each batch sends a request to every shard.
+`other-workloads.md` covers `small`, `connections` and `shared`.
