@@ -338,12 +338,12 @@ TEST(InstanceSelectionTest, ScalingInKeepsTwoDomains) {
 }
 
 TEST(ChoosePartitionsTest, RepeatedMovesToStandbysKeepTheCountsNearlyEven) {
-  constexpr std::uint32_t kPartitionCount = 12;
-  std::vector<std::uint32_t> leader_slots(kPartitionCount);
+  const std::uint32_t partition_count = 12;
+  std::vector<std::uint32_t> leader_slots(partition_count);
   std::iota(leader_slots.begin(), leader_slots.end(), 0);
   for (const std::size_t instance_count : {2, 3, 4, 6}) {
     FunctionPlacement placement{make_candidates(instance_count, 3),
-                                std::vector<InstancePair>(kPartitionCount)};
+                                std::vector<InstancePair>(partition_count)};
     place_partitions(placement, leader_slots, /*pins=*/{});
     std::map<std::uint16_t, NodeId> pins;
     for (int move = 0; move < 20; ++move) {
@@ -354,7 +354,7 @@ TEST(ChoosePartitionsTest, RepeatedMovesToStandbysKeepTheCountsNearlyEven) {
       place_partitions(placement, leader_slots, pins);
       for (const Candidate& instance : placement.instances) {
         ASSERT_LE(std::ranges::count(placement.partitions, instance.id, &InstancePair::active),
-                  kPartitionCount / instance_count + 1)
+                  partition_count / instance_count + 1)
             << instance_count << " instances, move " << move;
       }
     }
