@@ -20,6 +20,7 @@ def main() -> int:
     parser.add_argument("--packets", type=int, default=200_000)
     parser.add_argument("--partitions", type=int, default=16)
     parser.add_argument("--instances", type=int, default=2)
+    parser.add_argument("--shards", type=int, default=1, help="for each function")
     parser.add_argument("--live-flows", type=int, default=LIVE_FLOW_COUNT,
                         help="interleaved flows; a reply waits for its request's outcome, so a "
                              "longer round trip needs more of them for the same packet rate")
@@ -33,6 +34,7 @@ def main() -> int:
     if arguments.command == "generate":
         directory.mkdir(parents=True, exist_ok=True)
         Chain(partition_count=arguments.partitions, instance_count=arguments.instances,
+              shard_count=arguments.shards,
               has_live_clock=arguments.live_clock).write_config(directory)
         write_capture(directory / "input.pcap",
                       generate_mixed_traffic(arguments.seed, arguments.packets,

@@ -53,6 +53,7 @@ class Chain:
     window: str = "64MiB"
     has_live_clock: bool = False
     replica_count: int = 3
+    shard_count: int = 1
 
     def write_config(self, directory: Path) -> Path:
         (directory / "chain.rules").write_text("".join(
@@ -63,7 +64,7 @@ class Chain:
                   f'[network]\nsubscriber_prefixes = ["{DEFAULT_PLAN_RANGE}0.0/10"]\n')
         for name in self.functions:
             config += (f'\n[[function]]\ntype = "{name}"\ninstances = {self.instance_count}\n'
-                       + FUNCTION_SETTINGS[name])
+                       f'shards = {self.shard_count}\n{FUNCTION_SETTINGS[name]}')
             if name == "scan_detector":
                 # With a live clock, a fault must not delay a reply beyond the timeout.
                 seconds = 600 if self.has_live_clock else ATTEMPT_TIMEOUT_SECONDS
