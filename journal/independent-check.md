@@ -178,3 +178,51 @@ holds a partition for each reply that waits. No run had the limit and the crash 
 | 1836c48, the etcd test waits for a stamp instead of egress | As strict: the fault comes earlier, and must still precede the replay's end |
 
 The other changes add tests, or only rename and move code.
+
+## Fifth check
+
+Smaller flow rows, the port look-up across restores, limits on balancing and many fixes in the functions
+came after the fourth check. A model that wrote none of the product repeated the check at e4c2f76: seeds
+51 and 52 on 29 machines, 57 black-box tests with seed 53, and seven power losses around `save`. Each ran
+once, and no promise was violated. No node of the two runs logged an error; the log of the destroyed
+machine was not read. `docs/promise-checks.md` has the results.
+
+### New checks
+
+- **Several shards** needed no change of the models. With three, this traffic uses every shard of the scan
+  detector, two of the rate limiter, one of the NAT and none of the IDS, whose rules have no threshold.
+- **A reload** takes a stamp that no packet has, so `verify` and the check of the stamps reject its record.
+  `reload_test.py` uses that gap as the expected position of the switch: a rule that alerts on every UDP
+  packet must change its ID exactly there. The test then removes the gap, and runs the 14 checks. It failed
+  on each of three corrupted records: a stale ID, a lost alert and a wrong counter. It does not force a
+  replay across the reload's stamp.
+- **Power loss.** A script watched the state directory, and stopped `save` with SIGSTOP at three steps, on a
+  disk of 100 operations/s. A fourth `save` was still running. An unsynced control file did not survive on any
+  machine. The rename of the manifest was undone when its directory had not been synced, and the previous set
+  was still complete. After a completed second `save`, the first set's deleted snapshots reappeared,
+  because their removal is not synced. `up` ignored them, and the next save removed them. The script needs
+  a disk that discards writes, so it is not among the tests.
+
+### Faults aimed at repairs
+
+| Aim | Seed 51 | Seed 52 |
+| --- | --- | --- |
+| Kill both active instances while the standby loads | NAT: the standby was warm in no partition | IDS: the same |
+| Pause a leader during a repair | 3 of 9 groups were still degraded | Late: the repair had ended |
+| Kill that leader just after the repair | 3.0 s after the follower's crash | 2.6 s after it |
+| Kill a leader while its follower drains | 1 of 8 groups still had that follower | Not injected: the drain ended in 0.7 s, before the script looked |
+
+The repair at 50 Mbit/s was not repeated, so the fourth check's delay of 9.7 s remains unexplained.
+
+### Changes to existing tests, 1416d5e to e4c2f76
+
+| Change | Judgement |
+| --- | --- |
+| a0c1b04, the test of `recover` kills one store node before `block` instead of after it | The same assertions on **an easier case:** the survivor now always has the block. Accepted: the old test required what `docs/guarantees.md` says that `recover` may lose, and `recover_test.py` still kills two nodes together, with each survivor |
+| a0c1b04, the launcher's tests reserve 4 processors instead of 1 | The same assertions and timeouts, with less load from other tests |
+| a0c1b04, a port stays reserved, and a test's program starts with default signal actions | As strict |
+| e7923c4, a process has ended only with its last thread | Stricter |
+| a46353b, the TLS fuzzer compares the whole result | Stricter |
+| ee0b42a, the event archive's fixture has a restore point and a generation | As strict: a new format, and the same assertions |
+
+The other changes add tests or assertions, or only move code.
