@@ -115,5 +115,37 @@ the move. The backlog stopped growing about then. Why the first node had been at
 controller's CPU in those minutes, and the host was noisy.
 
 The balancer acts only on windows in which the cluster is converged, and a fault every 3 s leaves few. The stricter
-rule in `stalls.md` made them rarer, so it may have slowed the correction. Not tried: refusing a move that leaves the target above
-about 60%, and undoing a move at once when its target saturates.
+rule in `stalls.md` made them rarer, so it may have slowed the correction.
+
+## What was changed, and the same soak again
+
+I first suspected a collapse under overload, since 99 million packets had been resent. Slices offered 4 Mpps showed none:
+with the generator, one IDS instance or a store node as the limit, they still carried 1.85, 1.35 and 2.76 Mpps, the
+first two about what they carried just above saturation. The failed run's percentiles suggest that about three partitions
+were behind together. Its logs do not show why, so the cause is **not established**. Three defects that fit it were real, and
+each now has a test that failed before:
+
+| Defect | Change | Rejected |
+| --- | --- | --- |
+| A node at 82% doubled another node's rate | Below 85%, no target ends above both 1.4 times the mean rate and the source's rate | A cap of 60% on the target would stop all balancing in a busy cluster |
+| Any instance's failure discarded the load windows of every role | A role is measured while the store nodes and that role have converged | Undoing a move at once needs state that a new controller lacks |
+| `move --fraction` chose partitions without regard to their standbys, and suspends balancing. Three moves of 20% left 7 of 12 partitions on one of three instances | It chooses those that leave the counts most even | |
+
+The third also makes the soak's moves easier to bear, because they use the same choice.
+
+The soak then passed at e4c2f76, at the first attempt, with the same seed, rate and limits. The packets differ,
+because a change of the generator's random draws was reverted. Nothing else ran on the machine except a `status` every 2 s,
+and the host was quieter, so the gain cannot be credited to the changes alone.
+
+| | Before | After |
+| --- | --- | --- |
+| Faults | 555 | 589 |
+| Faults after which a packet waited over 300 ms | 149 | 11, of which 9 paused a third of the nodes |
+| Longest delay | 41.6 s | 673 ms |
+| Longest wait for a repair | 27.5 s | 8.1 s |
+| Growth of the store nodes' heaps | 11% | 0.1% |
+| Balancing moves; of them between replica sets | 25; 3 | 14; 0 |
+
+Two things remain. The NAT's heaps grew by 2% in both runs with constant tables, and were level in the last ten
+minutes of the second. And one heavy partition was swapped between two leaders ten times: the model takes its higher cost for a
+slow machine, and each of the 14 restarts of the controller reset the backoff.
