@@ -1,5 +1,50 @@
 # The runs behind docs/performance.md
 
+## Commit e4c2f76
+
+Machines G to I have 32 Zen 3 vCPUs. The columns are as in the next section, and runs in one row share their wait.
+Every run was verified and lost no packet.
+
+| Machine | Run | Seed | Wait | Mpps | Latencies |
+| --- | --- | --- | --- | --- | --- |
+| G | `baseline` | 1557 | 1.28%\* | 0.521 | 1.95, 3.80, 22.2 |
+| G | Search 1 | 829 | 0.02% | 4.492 | 1.84, 3.28, 31.9 |
+| G | `baseline` | 4889 | 0.26% | 0.783 | 2.28, 4.23, 18.8 |
+| G | Search 2 | 24992 | 0.02% | 4.456 | 1.86, 3.26, 17.5 |
+| G | `baseline` | 2662 | 0.35% | 0.783 | 2.26, 4.16, 34.6 |
+| G | Search 3 | 14043 | 0.02% | 4.638 | 2.15, 3.79, 25.3 |
+| H | `small` | 21604 | 0.27% | 6.702 | 2.06, 4.59, 26.2 |
+| H | `connections` | 5037 | 0.02% | 3.886 | 2.56, 4.78, 14.7 |
+| H | `shared` | 16529 | 0.03% | 9.286 | 1.63, 4.26, 9.0 |
+| H | Kill and move | 16933; 22678; 24033 | 0.62% | 4.426; 4.357; 4.197 | 3.64, 371, 554; 36.7, 1,032, 1,141; 21.6, 1,862, 2,100 |
+| H | Instance killed; paused; cut off | 4794; 2882; 26271 | 0.04% | 3.144 | 1.54, 2.57, 8.9; 1.64, 3.18, 60.9; 1.52, 2.69, 54.7 |
+| H | Store node killed; paused; cut off | 19015; 9247; 32190 | 0.04% | 3.144 | 1.35, 2.11, 13.9; 1.29, 2.59, 73.3; 1.22, 1.95, 69.4 |
+| H | Move | 23313; 29355; 1331 | 0.01% | 3.144 | 1.28, 2.18, 28.2; 1.22, 1.90, 5.6; 1.41, 2.05, 12.8 |
+| H | No fault; 400,000 flows; low rate | 28993; 31206; 10433 | 0.01% | 3.144; 3.144; 0.625 | 1.34, 1.92, 3.8; 1.38, 1.97, 9.7; 0.71, 1.12, 4.3 |
+| I | ET Open rules; the IDS at 0.99 µs and 94% | 31006 | 0.02% | 5.042 | 2.61, 4.85, 12.3 |
+| Zen 5 | 10 minutes | 3107 | 0.44% | 3.144 | 1.38, 6.26, 162.3 |
+
+The kill-and-move runs on H looked like a regression, so I repeated their seeds on I, alternating with c33672e. The new
+build was better in each pair. The roles' loads on H were not recorded; saturated IDS instances are my guess.
+
+| Seed | Wait | c33672e | e4c2f76 | e4c2f76, restart after 500 ms |
+| --- | --- | --- | --- | --- |
+| 16933 | 0.4 to 0.6% | 3.47, 37.2, 83.9 | 2.54, 5.54, 13.5 | 2.79, 7.27, 20.5 |
+| 22678 | Under 0.1% | 2.11, 6.29, 18.3 | 2.13, 4.46, 11.2 | 2.11, 4.33, 24.8 |
+| 24033 | Under 0.1% | 1.98, 3.97, 23.0 | 1.79, 3.05, 9.5 | 1.96, 3.65, 17.9 |
+
+The other long trials of the searches, as Mpps (seconds, p99). Only each search's last five trials were kept.
+
+| Search | Trials |
+| --- | --- |
+| 1 | 5.288 (7.6, 12.91); 4.966 (0.8, 40.63); 4.723 (9.1, 8.98); 4.606 (6.8, 7.05) |
+| 2 | 4.935 (17.1, 5.44); 4.745 (10.0, 9.50); 4.599 (7.1, 9.24) |
+| 3 | 5.064 (4.8, 7.67); 4.756 (17.5, 5.21); 4.302 (20, 2.75); 4.523 (20, 4.36) |
+| `small` | 7.318 (1.5, 20.58); 6.873 (2.2, 11.80); 6.216 (20, 3.93); 6.537 (20, 3.70) |
+| `connections` | 4.351 (3.7, 6.39); 4.087 (4.2, 6.23); 3.696 (20, 4.33); 3.985 (4.7, 6.09) |
+| `shared` | 9.659 (17.6, 5.08) |
+| ET Open rules | 5.245 (9.5, 5.60) |
+
 ## Commit c33672e
 
 The runs are in order, on fresh virtual machines with 32 Zen 3 vCPUs (CPU family 25, model 1). "Wait" is the

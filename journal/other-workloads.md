@@ -3,8 +3,8 @@
 ## The problem
 
 All three missed their targets, and in each the busiest process was a store node. The changes below
-lower the latency at a given rate. **None of the targets is shown to be met**: no search was run with the
-new layouts, and the only trial of 20 s failed.
+lower the latency at a given rate. **All three targets are still missed**: one search each then gave 6.70 Mpps,
+555,000 flows/s and 9.29 million operations/s (`final-measurements.md`).
 
 Figures are from 32 Zen 3 vCPUs, in verified runs with trials of 1 to 3 s. Latencies are p50/p99 in ms.
 An asterisk marks a host that withheld 1% of the CPU time or more.
