@@ -112,3 +112,11 @@ first 1,000 seeds, all with a planned stop, passed at once, so I planted two bug
 | --- | --- | --- |
 | A leader offers its snapshot at the pause epoch although it is not flushed | 1 | Two different results for one batch |
 | A restored shard expects each partition's first operation to have index 0 | 1 | No progress |
+
+## A timeout that ran during a fault
+
+Seed 863991 failed with "waited 30 s for the pause". The wait began at 20.505 s, while a cut of 29.752 s
+separated the operator from the controller. The cut ended at 50.010 s, the controller answered 4 ms later, and it
+accepted the pause at 50.617 s, after 47 queued changes. The check was wrong: it is documented as 30 s after the last
+fault, but the waits for a pause and for a recovery started while faults lasted. Their timeouts now start when the
+last fault ends. No random draw changed.

@@ -62,7 +62,12 @@ void Cluster::restore(const SnapshotMap& snapshots, ConfigVersion version, const
   start_traffic();
 }
 
+void Cluster::note_fault(Duration duration) {
+  fault_end_time_ = std::max(fault_end_time_, scheduler_.get_time() + duration);
+}
+
 void Cluster::heal() {
+  fault_end_time_ = {};
   network_.heal();
   control_plane_.heal();
   const auto restart = [](const std::vector<Process*>& processes, const auto& start_process) {
@@ -114,7 +119,8 @@ VerificationResult Cluster::finish() {
 
 void Cluster::wait_until(std::string_view description, const std::function<bool()>& predicate,
                          Duration check_interval) {
-  for (const Duration deadline = scheduler_.get_time() + kProgressTimeout; !predicate();) {
+  const Duration deadline = std::max(scheduler_.get_time(), fault_end_time_) + kProgressTimeout;
+  while (!predicate()) {
     if (scheduler_.get_time() >= deadline) {
       throw Violation(fmt::format("no progress: waited {} s for {}\n{}", kProgressTimeout / 1s,
                                   description, describe_state(*this, last_status_)));

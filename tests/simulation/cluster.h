@@ -34,6 +34,8 @@ class Cluster {
 
   // Ends all faults and restarts the dead processes.
   void heal();
+  // Progress is required only after the last fault, so no timeout starts within `duration`.
+  void note_fault(Duration duration);
 
   // Heals the cluster, and requires that every outstanding record gets its outcome, that full
   // redundancy returns, that new traffic passes every partition, and that every warm cache equals
@@ -131,6 +133,7 @@ class Cluster {
   Process* reader_ = nullptr;
   OperatorClient* operator_ = nullptr;
   ClusterStatus last_status_;
+  Duration fault_end_time_{};
   std::optional<HistoryCollector> collector_;
   StoreHistory saved_history_;  // As of the last restore.
 };

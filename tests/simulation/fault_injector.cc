@@ -305,7 +305,9 @@ std::string FaultInjector::kill_and_restart(Process& process, std::function<void
 
 Duration FaultInjector::draw_duration() {
   const Duration limit = random_.draw_element({10ms, 100ms, 100ms, 400ms, 1500ms});
-  return random_.draw_between(1ms, limit * time_scale_);
+  const Duration duration = random_.draw_between(1ms, limit * time_scale_);
+  cluster_.note_fault(duration);
+  return duration;
 }
 
 Process& FaultInjector::draw_process() {
