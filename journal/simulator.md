@@ -119,4 +119,5 @@ Seed 863991 failed with "waited 30 s for the pause". The wait began at 20.505 s,
 separated the operator from the controller. The cut ended at 50.010 s, the controller answered 4 ms later, and it
 accepted the pause at 50.617 s, after 47 queued changes. The check was wrong: it is documented as 30 s after the last
 fault, but the waits for a pause and for a recovery started while faults lasted. Their timeouts now start when the
-last fault ends. No random draw changed.
+last fault with a drawn duration ends. No random draw changed. A second model confirmed the cause. It noted that
+these two waits are now up to 1.5 s longer, or 30 s in the 2% of runs with long faults, even if the fault is irrelevant.

@@ -144,6 +144,7 @@ and the host was quieter, so the gain cannot be credited to the changes alone.
 | Longest delay | 41.6 s | 673 ms |
 | Longest wait for a repair | 27.5 s | 8.1 s |
 | Growth of the store nodes' heaps | 11% | 0.1% |
+| Tables, per live flow and replica | 606 B | 435 B |
 | Balancing moves; of them between replica sets | 25; 3 | 14; 0 |
 
 Two things remain. The NAT's heaps grew by 2% in both runs with constant tables, and were level in the last ten

@@ -10,9 +10,9 @@
 
 namespace chainkeeper {
 
-// A Table<FlowKey, Value> in which the row of an IPv4 flow is 24 bytes smaller. The methods are
-// those of Table. It declares two tables with one name, so among rows with equal deadlines the IPv4
-// ones expire first. TableOptions::max_row_count bounds both together.
+// A Table<FlowKey, Value> in which the row of an IPv4 flow is 24 bytes smaller. It has a subset of
+// the methods of Table. It declares two tables with one name, so among rows with equal deadlines
+// the IPv4 ones expire first. TableOptions::max_row_count bounds both together.
 template <PlainData Value>
 class FlowKeyTable {
   // Has the same byte order as FlowKey, so that IPv4 rows expire in FlowKey order.

@@ -204,7 +204,8 @@ void add_tuning_options(Command& command, BenchFlags& flags) {
   command.add_option("--partitions N", flags.partition_count, "Default: from the core count");
   command.add_option("--store-nodes N", flags.store_node_count, "Default: from the core count");
   command.add_option("--instances [FUNCTION=]N", flags.instance_counts,
-                     "Instances of every function or of one; default 4, or 20 for `shared`");
+                     "Instances of every function or of one; default 4, more for some "
+                     "functions from 32 cores, or 20 for `shared`");
   command.add_option("--shards N", flags.shard_count,
                      "Shards of the scan detector and of the rate limiter; default 1, or from the "
                      "core count for `shared`");
