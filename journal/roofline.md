@@ -94,6 +94,6 @@ df81314 has that program and the co-location, and 79b0239 the three switches.
 | Instance-to-instance forwarding | **Not built.** It saves 2 of a batch's 20 messages, which at 14 µs each is 2% of the sum | |
 | Not sending payload that the IDS skips | **Not built.** It inspects 100% of this workload | |
 | Shorter timeouts | **Not tried.** The host alone stops a vCPU for 17 ms (`stalls.md`) | |
-| Combining shared operations | **Not built.** All user time of the shards' nodes is 2% of the sum, and 6% in `shared` (`shared-operations.md`) | |
+| Combining shared operations | **Not built.** All user time of the shards' nodes is 2% of the sum. In `shared` it could gain up to 30% (`shared-operations.md`) | |
 
 `other-workloads.md` covers `small`, `connections` and `shared`.

@@ -112,3 +112,19 @@ independent check of the counts, and then takes its rate from the benchmark's ge
 number of partitions, instances and shards. With about 11 idle vCPUs, three runs of that part achieved
 2.99, 2.98 and 2.99 of the 3 million operations/s that it offers, on 7.3 to 7.9 cores, with no loss and
 no failover, and were verified. Their p99 latencies were 53, 68 and 179 ms.
+
+## An upper bound for combining
+
+With the shards alone on their nodes, a search ends at 9.29 million operations/s, and the hot shard's leader is the limit.
+To bound what combining could gain, a throwaway switch made `ShardExecutor::find_handler` return nothing, so that operations
+were still sent, logged and answered, but not executed. Its answers are wrong by design, and the control runs timed
+out during their verification. Three alternating runs of 3 s on 32 Zen 3 vCPUs gave these p99 values in ms:
+
+| Million operations/s | Executed | Not executed |
+| --- | --- | --- |
+| 10 | 9.63, 8.65, 9.11 | 4.39, 3.57, 4.98 |
+| 12 | 26.7, 37.0, 47.5 | 4.82, 4.59, 6.75 |
+
+So I was wrong to dismiss combining by its share of all CPU time: free execution gains about 30% in this workload, and
+a third of that would meet the target. **This candidate is not exhausted.** An exact version would gain much less than the bound,
+because each attempt has its own ID, time and verdict, and only the lookups and refreshes of a hot source can be shared. It is not built.
