@@ -36,10 +36,7 @@ bool is_reload_complete(const ClusterStatus& status, ConfigVersion version) {
                                  ? "a later reload has replaced this one"
                                  : "the configuration is unchanged: " + status.reload_error);
   }
-  return std::ranges::all_of(status.groups, [&](const GroupStatus& group) {
-    return !group.group.is_partition() ||
-           (group.partition && group.partition->config_version == version);
-  });
+  return status.is_active_in_all_partitions(version);
 }
 
 int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {

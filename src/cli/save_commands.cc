@@ -22,11 +22,7 @@ SavedSetId get_set_id(const ClusterStatus& status) {
 }
 
 bool has_one_config(const ClusterStatus& status) {
-  return !status.pending_version &&
-         std::ranges::all_of(status.groups, [&](const GroupStatus& group) {
-           return !group.group.is_partition() ||
-                  (group.partition && group.partition->config_version == status.config.version);
-         });
+  return !status.pending_version && status.is_active_in_all_partitions(status.config.version);
 }
 
 void check_can_save(const ClusterStatus& status, const StateDirectory& directory) {

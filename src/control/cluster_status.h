@@ -87,6 +87,7 @@ struct ClusterStatus {
 
   // Returns whether every group has all its replicas.
   bool is_redundant() const;
+  bool is_active_in_all_partitions(ConfigVersion version) const;
 
   // Returns whether all of `ids` are safe to stop.
   bool are_drained(const std::vector<NodeId>& ids) const;

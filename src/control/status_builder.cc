@@ -128,6 +128,13 @@ bool ClusterStatus::is_redundant() const {
       groups, [](const GroupStatus& group) { return group.health == GroupHealth::kRedundant; });
 }
 
+bool ClusterStatus::is_active_in_all_partitions(ConfigVersion version) const {
+  return std::ranges::all_of(groups, [&](const GroupStatus& group) {
+    return !group.group.is_partition() ||
+           (group.partition && group.partition->config_version == version);
+  });
+}
+
 bool ClusterStatus::are_drained(const std::vector<NodeId>& ids) const {
   return std::ranges::none_of(ids, [&](const NodeId& id) {
     const NodeStatus* node = find_node(id);

@@ -48,7 +48,7 @@ std::optional<Packet> Defragmenter::add_fragment(const Packet& fragment, Directi
   if (row->is_blocked) context.drop(row->block_reason);
   const BufferOwner owner{key.flow, row->allocation, key.direction};
   buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
-  if (!check_overlap(fragment, owner, row, context, counters)) return std::nullopt;
+  if (!check_overlap(fragment, owner, *row, context, counters)) return std::nullopt;
   const bool is_first = fragment.fragment_offset == 0 && !held_.contains(0);
   if (!buffers_.hold(owner, held_, fragment.fragment_offset, get_text(fragment.payload)))
     return note_limit();
@@ -87,9 +87,8 @@ Defragmenter::Row Defragmenter::find_or_create(const DatagramKey& key, Direction
 }
 
 // Returns false if the fragment was dropped.
-bool Defragmenter::check_overlap(const Packet& fragment, const BufferOwner& owner, const Row& row,
-                                 Context& context, Counters& counters) {
-  Datagram& datagram = *row;
+bool Defragmenter::check_overlap(const Packet& fragment, const BufferOwner& owner,
+                                 Datagram& datagram, Context& context, Counters& counters) {
   const Range range = get_range(fragment);
   const bool has_other_length = !fragment.has_more_fragments && !datagram.is_void &&
                                 datagram.byte_count != 0 && datagram.byte_count != range.end;

@@ -56,7 +56,7 @@ class Defragmenter {
   using Row = Table<DatagramKey, Datagram>::Row;
 
   Row find_or_create(const DatagramKey& key, Direction pool, Time now, Counters& counters);
-  bool check_overlap(const Packet& fragment, const BufferOwner& owner, const Row& row,
+  bool check_overlap(const Packet& fragment, const BufferOwner& owner, Datagram& datagram,
                      Context& context, Counters& counters);
   void release(const Row& row);
 
