@@ -90,6 +90,7 @@ void PartitionCache::discard() {
   pipeline_.reset();
   fetcher_.reset();
   results_.clear();
+  mismatched_batch_ = 0;
 }
 
 void PartitionCache::handle_pieces(const NodeId& from, Pieces& pieces) {
@@ -116,14 +117,8 @@ void PartitionCache::handle_reply(ShardReply& reply) {
   }
   if (reply.shard_generation != expected_generation) return;
   if (reply.status == ShardStatus::kMismatch) {
-    context_.transport.send_message(
-        leader_,
-        HaltPartition{
-            partition_, header_.generation,
-            fmt::format("function {} is not deterministic: batch {} issued other "
-                        "shared operations than in its first execution",
-                        context_.layout.functions[*context_.loader.get_function_index()].name,
-                        reply.id.batch)});
+    mismatched_batch_ = reply.id.batch;
+    send_halt();
   }
   pipeline_->handle_reply(reply);
 }
@@ -142,7 +137,20 @@ MonotonicTime PartitionCache::poll() {
   return fetcher_ ? fetcher_->poll(context_.now) : pipeline_->poll();
 }
 
+void PartitionCache::send_halt() {
+  context_.transport.send_message(
+      leader_,
+      HaltPartition{
+          partition_, header_.generation,
+          fmt::format("function {} is not deterministic: batch {} issued other "
+                      "shared operations than in its first execution",
+                      context_.layout.functions[*context_.loader.get_function_index()].name,
+                      mismatched_batch_)});
+}
+
 void PartitionCache::send_position(bool has_gap) {
+  // A halt is not replicated, so a new leader must receive it before it activates this instance.
+  if (mismatched_batch_ > header_.checkpoint) send_halt();
   InstancePosition position{partition_, header_.generation, header_.term, header_.epoch,
                             pipeline_ ? CacheState::kLoading : CacheState::kAbsent};
   if (is_loaded()) {

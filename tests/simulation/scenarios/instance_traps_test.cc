@@ -30,6 +30,48 @@ FunctionType make_crashing_type(const bool& is_defective) {
           }};
 }
 
+struct EchoCallCount {
+  static constexpr std::uint8_t kCode = 1;
+  using Result = int;
+  int call_count = 0;
+
+  std::uint64_t get_shard_key() const { return 0; }
+};
+
+// Issues another operation in each execution of a packet to port 13.
+class NondeterministicFunction final : public Function {
+ public:
+  explicit NondeterministicFunction(int& call_count) : call_count_(call_count) {}
+
+  void process_packet(const Packet& packet, Context& context) override {
+    if (packet.flow.remote_port == 13) context.call(EchoCallCount{++call_count_});
+  }
+
+  // The first execution crashes before its commit, so another follows.
+  void complete_packet(const Packet& /*packet*/, std::span<const OperationResult> /*results*/,
+                       Context& /*context*/) override {
+    throw ProcessCrash{};
+  }
+
+ private:
+  int& call_count_;
+};
+
+FunctionType make_nondeterministic_type(int& call_count) {
+  return {.name = "nondeterministic",
+          .load = [&](ConfigReader&, const AddressPlan&) -> FunctionFactory {
+            return [&](TableSetup&, std::uint32_t) {
+              return std::make_unique<NondeterministicFunction>(call_count);
+            };
+          },
+          .create_shared_state =
+              [](SharedSetup& setup) {
+                setup.add_operation<EchoCallCount>(
+                    [](const EchoCallCount& operation, Time) { return operation.call_count; });
+                return std::make_unique<SharedState>();
+              }};
+}
+
 // Submits a packet from the subscriber 100.64.1.1 to partition 0.
 void submit_packet(Cluster& cluster, std::uint8_t protocol, std::uint16_t remote_port) {
   cluster.get_edge(0).submit_record(
@@ -220,6 +262,34 @@ TEST_F(InstanceTrapTest, CrashingPacketSuspendsOnlyItsPartition) {
 
   is_defective = false;
   cluster.finish();
+}
+
+TEST_F(InstanceTrapTest, NewLeaderOfAHaltedPartitionNeverReportsItAsRunning) {
+  int call_count = 0;
+  settings.registry.push_back(make_nondeterministic_type(call_count));
+  settings.function_types = {"nondeterministic"};
+  Cluster& cluster = start_cluster();
+  submit_packet(cluster, kUdp, 13);
+  // By then the instance repeats its request at the longest interval.
+  cluster.run_for(5s);
+  ASSERT_THAT(get_partition_report(0).alarm, testing::HasSubstr("not deterministic"));
+
+  const HostedReplica old_leader = wait_for_leader(kFirstPartition);
+  const NodeId target = *std::ranges::find_if(old_leader.report.voters, [&](const NodeId& id) {
+    return id != old_leader.process->get_id();
+  });
+  cluster.send_command(*old_leader.process, TransferLeadership{cluster.get_layout().cluster_id,
+                                                               kFirstPartition, target});
+  int running_count = 0;
+  for (int step = 0; step < 20'000; ++step) {
+    cluster.run_for(100us);
+    const PartitionReport report = get_partition_report(0);
+    if (report.alarm.empty() && !report.stages[0].active_instance.is_empty()) ++running_count;
+  }
+  ASSERT_GT(wait_for_leader(kFirstPartition).report.term, old_leader.report.term);
+  EXPECT_EQ(running_count, 0);
+  EXPECT_THAT(get_partition_report(0).alarm, testing::HasSubstr("not deterministic"));
+  wait_for_commits(1);
 }
 
 TEST_F(InstanceTrapTest, BlockedAttemptsDoNotRenewTheBlock) {
