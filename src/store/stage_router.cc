@@ -5,20 +5,13 @@
 #include <spdlog/spdlog.h>
 
 namespace chainkeeper {
-namespace {
-
-constexpr int kSuspendingCrashCount = 2;
-constexpr Duration kMinSuspension = 100ms;
-constexpr int kMaxSuspensionDoublings = 9;
-constexpr BatchIndex kMaxSavedBatchCount = 16;
-
-}  // namespace
 
 StageRouter::StageRouter(LeaderContext& context, std::size_t function_index)
     : context_(context),
       function_index_(function_index),
       accepted_batch_(context.state.get_checkpoint().batch),
-      dispatched_batch_(context.state.get_stamped().batch) {}
+      dispatched_batch_(context.state.get_stamped().batch),
+      crashes_(context, function_index) {}
 
 BatchIndex StageRouter::get_followed_batch() const {
   BatchIndex batch = accepted_batch_;
@@ -38,19 +31,16 @@ void StageRouter::handle_result(const NodeId& from, BatchIndex batch) {
 }
 
 void StageRouter::handle_disconnect(const NodeId& peer) {
-  if (active_ == nullptr || active_->get_id() != peer || dispatched_batch_ <= accepted_batch_)
-    return;
-  if (accepted_batch_ >= suspect_batch_) {
-    crash_count_ = 0;
-    suspect_batch_ = dispatched_batch_;
+  if (active_ != nullptr && active_->get_id() == peer && dispatched_batch_ > accepted_batch_) {
+    penalize_active_link();
+    has_lost_instance_ = true;
+    switch_to(nullptr);
   }
-  if (++crash_count_ >= kSuspendingCrashCount) suspend();
-  active_->penalize();
-  has_lost_instance_ = true;
-  switch_to(nullptr);
+  crashes_.handle_disconnect(peer);
 }
 
 MonotonicTime StageRouter::poll() {
+  crashes_.poll();
   update_links();
   MonotonicTime deadline = MonotonicTime::max();
   const bool is_urgent = active_ == nullptr || active_->is_stalled();
@@ -62,7 +52,7 @@ MonotonicTime StageRouter::poll() {
 }
 
 std::optional<BatchIndex> StageRouter::get_next_batch() const {
-  if (active_ == nullptr || context_.store.now < suspension_end_) return std::nullopt;
+  if (active_ == nullptr || crashes_.is_suspended()) return std::nullopt;
   return active_->get_next_batch();
 }
 
@@ -79,11 +69,7 @@ void StageRouter::fill_report(StageReport& report, std::string& alarm) const {
     if (link->is_warm()) report.warm_instances.push_back(link->get_id());
   }
   report.pending_record_count = count_uncommitted_records();
-  if (crash_count_ >= kSuspendingCrashCount && accepted_batch_ < suspect_batch_) {
-    alarm = fmt::format("suspended: {} instances of {} crashed on batches {} to {}", crash_count_,
-                        context_.store.layout.functions[function_index_].name, accepted_batch_ + 1,
-                        suspect_batch_);
-  }
+  if (crashes_.has_alarm()) alarm = "suspended: " + crashes_.describe_crashes();
 }
 
 InstanceLink* StageRouter::find_link(const NodeId& id) const {
@@ -124,7 +110,7 @@ void StageRouter::select_active_link() {
       if (link.get() == active_ && !is_stalled) return;
       if (link.get() == active_ || !link->is_ready_to_take_over()) continue;
       if (is_stalled) {
-        active_->penalize();
+        penalize_active_link();
         note_failover(*link, "stalled");
       } else {
         ++counters.instance_move_count;
@@ -134,7 +120,7 @@ void StageRouter::select_active_link() {
     }
     return;
   }
-  if (has_failed) active_->penalize();
+  if (has_failed) penalize_active_link();
   has_lost_instance_ |= has_failed;
   InstanceLink* replacement = find_replacement();
   if (replacement != nullptr) {
@@ -145,6 +131,11 @@ void StageRouter::select_active_link() {
     }
   }
   switch_to(replacement);
+}
+
+void StageRouter::penalize_active_link() {
+  active_->penalize();
+  crashes_.note_failure(active_->get_id(), accepted_batch_ + 1, dispatched_batch_);
 }
 
 void StageRouter::note_failover(const InstanceLink& replacement, std::string_view cause) {
@@ -168,26 +159,6 @@ void StageRouter::switch_to(InstanceLink* link) {
   active_ = link;
   if (active_ != nullptr) active_->activate(accepted_batch_);
   context_.store.reports.note_change();
-}
-
-// Every partition of the crashed instances is a suspect. Each waits for a different time, so the
-// unaffected ones pass their batches before or after the failing one crashes the next instance.
-void StageRouter::suspend() {
-  const int doublings = std::min(crash_count_ - kSuspendingCrashCount, kMaxSuspensionDoublings);
-  const Duration base = kMinSuspension * (1 << doublings);
-  const Duration suspension =
-      base + base * static_cast<int>(mix_hash(context_.partition, crash_count_) % 128) / 128;
-  suspension_end_ = context_.store.now + suspension;
-  spdlog::error(
-      "partition {} is suspended for {} ms: {} instances of {} crashed on batches {} to {}",
-      context_.partition, suspension / 1ms, crash_count_,
-      context_.store.layout.functions[function_index_].name, accepted_batch_ + 1, suspect_batch_);
-  const auto& save = context_.store.options.save_suspended_batch;
-  const BatchIndex last = std::min(suspect_batch_, accepted_batch_ + kMaxSavedBatchCount);
-  for (BatchIndex batch = accepted_batch_ + 1; save && batch <= last; ++batch) {
-    save(context_.partition, batch,
-         context_.state.get_pending_batch(batch).stamp.records.get_view());
-  }
 }
 
 std::uint64_t StageRouter::count_uncommitted_records() const {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "store/crash_tracker.h"
 #include "store/instance_link.h"
 
 namespace chainkeeper {
@@ -16,7 +17,7 @@ class StageRouter {
 
   // The last batch for which the leader has this function's result.
   BatchIndex get_accepted_batch() const { return accepted_batch_; }
-  void accept_result() { ++accepted_batch_; }
+  void accept_result() { crashes_.note_result(++accepted_batch_); }
 
   // Returns the last batch whose deltas no instance needs.
   BatchIndex get_followed_batch() const;
@@ -38,9 +39,9 @@ class StageRouter {
   void update_links();
   void select_active_link();
   InstanceLink* find_replacement() const;
+  void penalize_active_link();
   void note_failover(const InstanceLink& replacement, std::string_view cause);
   void switch_to(InstanceLink* link);
-  void suspend();
   std::uint64_t count_uncommitted_records() const;
 
   LeaderContext& context_;
@@ -53,11 +54,7 @@ class StageRouter {
 
   BatchIndex accepted_batch_;
   BatchIndex dispatched_batch_;  // Starts at the last batch that an earlier leader may have sent.
-
-  // Crashes of active instances since the batches up to suspect_batch_ were dispatched.
-  int crash_count_ = 0;
-  BatchIndex suspect_batch_ = 0;
-  MonotonicTime suspension_end_;
+  CrashTracker crashes_;
 };
 
 }  // namespace chainkeeper

@@ -1,4 +1,4 @@
-"""A function that crashes or is not deterministic stops only one partition."""
+"""A function that crashes, hangs or is not deterministic stops only one partition."""
 
 from pathlib import Path
 from signal import SIGKILL
@@ -8,7 +8,7 @@ from ..blackbox.packets import UDP, Packet, encode_packet, read_capture
 from .deployment import DeploymentTest
 
 # The ports of defective_program.cc.
-CRASH_PORT, NONDETERMINISTIC_PORT = 9, 13
+CRASH_PORT, NONDETERMINISTIC_PORT, HANG_PORT = 9, 13, 17
 CONFIG = """cluster.partitions = 2
 network.subscriber_prefixes = ["100.64.0.0/10"]
 function = [{type = "defective", instances = 2}]
@@ -57,7 +57,12 @@ class DefectiveFunctionTest(DeploymentTest):
         self.run_command("status", expected_status=1)
 
     def test_crash_directory_has_the_packet_that_crashes_instances(self) -> None:
-        packet = make_packet(0, CRASH_PORT)
+        self.check_suspension(make_packet(0, CRASH_PORT))
+
+    def test_crash_directory_has_the_packet_that_hangs_instances(self) -> None:
+        self.check_suspension(make_packet(0, HANG_PORT))
+
+    def check_suspension(self, packet: Packet) -> None:
         self.send_packet(packet)
         self.wait_for_problem("partition 0: suspended: 2 instances of defective crashed")
         paths = self.crash_directory.glob("partition-0-batch-*.pcap")

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::uint16_t kCrashPort = 9;
 constexpr std::uint16_t kNondeterministicPort = 13;
+constexpr std::uint16_t kHangPort = 17;
 
 struct EchoProcessId {
   static constexpr std::uint8_t kCode = 1;
@@ -23,6 +24,7 @@ class DefectiveFunction : public Function {
  public:
   void process_packet(const Packet& packet, Context& context) override {
     if (packet.flow.remote_port == kCrashPort) std::raise(SIGKILL);
+    if (packet.flow.remote_port == kHangPort) std::raise(SIGSTOP);
     if (packet.flow.remote_port == kNondeterministicPort) context.call(EchoProcessId{getpid()});
   }
 

@@ -75,8 +75,11 @@ void Process::run_iteration() {
   for (const Scheduler::Task& task : std::exchange(tasks_, {})) task();
   try {
     for (; !inputs_.empty(); inputs_.pop_front()) network_.deliver(inputs_.front());
-  } catch (const ProcessCrash&) {
-    return network_.kill(*this);
+  } catch (const ProcessCrash& crash) {
+    if (crash.exit_delay == Duration::zero()) return network_.kill(*this);
+    network_.kill(*this, /*is_silent=*/true);
+    return network_.scheduler_.schedule_after(crash.exit_delay,
+                                              [this] { network_.close_sockets(*this); });
   }
   const MonotonicTime deadline = node_->poll(get_time());
   if (deadline == MonotonicTime::max()) return;
@@ -115,8 +118,11 @@ void Network::kill(Process& process, bool is_silent) {
   if (!process.is_alive()) return;
   process.node_.reset();
   process.inputs_.clear();
-  process.refuses_connections_ = !is_silent;
-  if (is_silent) return;
+  if (!is_silent) close_sockets(process);
+}
+
+void Network::close_sockets(Process& process) {
+  process.refuses_connections_ = true;
   for (Process* peer : latest_processes_) {
     const bool was_connected = std::exchange(get_link(process, *peer).is_connected, false) ||
                                std::exchange(get_link(*peer, process).is_connected, false);

@@ -16,7 +16,9 @@
 namespace chainkeeper::simulation {
 
 // Function code throws this to end its process, as a segmentation fault would.
-struct ProcessCrash {};
+struct ProcessCrash {
+  Duration exit_delay{};  // The process's sockets stay open for this long, as during a core dump.
+};
 
 class Network;
 class Process;
@@ -122,6 +124,8 @@ class Network {
 
   // Peers get no notification if `is_silent`, as after a power loss.
   void kill(Process& process, bool is_silent = false);
+  // Notifies the peers of a dead process.
+  void close_sockets(Process& process);
 
   // Blocks one direction. Datagrams are lost. Messages are lost too, unless `holds_messages`: then
   // they arrive after the cut, as TCP retransmissions do.

@@ -1,0 +1,100 @@
+#include "store/crash_tracker.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+namespace chainkeeper {
+namespace {
+
+constexpr int kSuspendingCrashCount = 2;
+constexpr Duration kMinSuspension = 100ms;
+constexpr int kMaxSuspensionDoublings = 9;
+constexpr BatchIndex kMaxSavedBatchCount = 16;
+// A shorter silence is common on an overloaded machine, and must raise no alarm.
+constexpr Duration kSilenceTimeout = 250ms;
+// Bounds the number of dead instances that get heartbeats.
+constexpr Duration kReturnTimeout = 60s;
+
+}  // namespace
+
+void CrashTracker::note_failure(const NodeId& instance, BatchIndex first_batch,
+                                BatchIndex last_batch) {
+  if (first_batch > last_batch) return;
+  first_batch_ = first_batch;
+  if (crash_count_ == 0) last_batch_ = last_batch;
+  failed_instances_[instance] = {context_.store.now};
+}
+
+void CrashTracker::note_result(BatchIndex batch) {
+  first_batch_ = batch + 1;
+  if (batch != last_batch_) return;
+  failed_instances_.clear();
+  crash_count_ = 0;
+  end_suspension();
+}
+
+void CrashTracker::handle_disconnect(const NodeId& peer) {
+  if (auto entry = failed_instances_.extract(peer)) count_crash(entry.mapped());
+}
+
+void CrashTracker::poll() {
+  for (auto entry = failed_instances_.begin(); entry != failed_instances_.end();) {
+    entry = check_instance(entry->first, entry->second) ? failed_instances_.erase(entry)
+                                                        : std::next(entry);
+  }
+}
+
+bool CrashTracker::has_alarm() const { return crash_count_ >= kSuspendingCrashCount; }
+
+std::string CrashTracker::describe_crashes() const {
+  return fmt::format("{} instances of {} crashed or hung on batches {} to {}", crash_count_,
+                     context_.store.layout.functions[function_index_].name, first_batch_,
+                     last_batch_);
+}
+
+bool CrashTracker::check_instance(const NodeId& id, FailedInstance& instance) {
+  const Duration elapsed = context_.store.now - instance.failure_time;
+  if (elapsed < kSilenceTimeout) return false;
+  if (!context_.store.peers.is_alive(id)) {
+    count_crash(instance);
+    return elapsed >= kReturnTimeout;
+  }
+  if (instance.is_counted) {
+    --crash_count_;
+    end_suspension();
+  }
+  return true;
+}
+
+void CrashTracker::count_crash(FailedInstance& instance) {
+  if (std::exchange(instance.is_counted, true)) return;
+  ++crash_count_;
+  if (has_alarm()) suspend();
+}
+
+// Every partition of the crashed instances is a suspect. Each waits for a different time, so the
+// unaffected ones pass their batches before or after the failing one crashes the next instance.
+void CrashTracker::suspend() {
+  const int doublings = std::min(crash_count_ - kSuspendingCrashCount, kMaxSuspensionDoublings);
+  const Duration base = kMinSuspension * (1 << doublings);
+  const Duration suspension =
+      base + base * static_cast<int>(mix_hash(context_.partition, crash_count_) % 128) / 128;
+  suspension_end_ = context_.store.now + suspension;
+  context_.store.reports.note_change();
+  spdlog::error("partition {} is suspended for {} ms: {}", context_.partition, suspension / 1ms,
+                describe_crashes());
+  const auto& save = context_.store.options.save_suspended_batch;
+  const BatchIndex last = std::min(last_batch_, first_batch_ + kMaxSavedBatchCount - 1);
+  for (BatchIndex batch = first_batch_; save && batch <= last; ++batch) {
+    save(context_.partition, batch,
+         context_.state.get_pending_batch(batch).stamp.records.get_view());
+  }
+}
+
+void CrashTracker::end_suspension() {
+  suspension_end_ = {};
+  context_.store.reports.note_change();
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,163 @@
+// Functions that crash, hang or are not deterministic.
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+// Ends its process on each packet to port 9, while `crash` has a value.
+class CrashingFunction final : public Function {
+ public:
+  explicit CrashingFunction(const std::optional<ProcessCrash>& crash) : crash_(crash) {}
+
+  void process_packet(const Packet& packet, Context& /*context*/) override {
+    if (crash_ && packet.flow.remote_port == 9) throw ProcessCrash(*crash_);
+  }
+
+ private:
+  const std::optional<ProcessCrash>& crash_;
+};
+
+FunctionType make_crashing_type(const std::optional<ProcessCrash>& crash) {
+  return {.name = "crashing", .load = [&](ConfigReader&, const AddressPlan&) -> FunctionFactory {
+            return [&](TableSetup&, std::uint32_t) {
+              return std::make_unique<CrashingFunction>(crash);
+            };
+          }};
+}
+
+struct EchoCallCount {
+  static constexpr std::uint8_t kCode = 1;
+  using Result = int;
+  int call_count = 0;
+
+  std::uint64_t get_shard_key() const { return 0; }
+};
+
+// Issues another operation in each execution of a packet to port 13.
+class NondeterministicFunction final : public Function {
+ public:
+  explicit NondeterministicFunction(int& call_count) : call_count_(call_count) {}
+
+  void process_packet(const Packet& packet, Context& context) override {
+    if (packet.flow.remote_port == 13) context.call(EchoCallCount{++call_count_});
+  }
+
+  // The first execution crashes before its commit, so another follows.
+  void complete_packet(const Packet& /*packet*/, std::span<const OperationResult> /*results*/,
+                       Context& /*context*/) override {
+    throw ProcessCrash{};
+  }
+
+ private:
+  int& call_count_;
+};
+
+FunctionType make_nondeterministic_type(int& call_count) {
+  return {.name = "nondeterministic",
+          .load = [&](ConfigReader&, const AddressPlan&) -> FunctionFactory {
+            return [&](TableSetup&, std::uint32_t) {
+              return std::make_unique<NondeterministicFunction>(call_count);
+            };
+          },
+          .create_shared_state =
+              [](SharedSetup& setup) {
+                setup.add_operation<EchoCallCount>(
+                    [](const EchoCallCount& operation, Time) { return operation.call_count; });
+                return std::make_unique<SharedState>();
+              }};
+}
+
+class DefectiveFunctionTest : public Scenario {
+ protected:
+  void expect_suspension(Duration exit_delay) {
+    crash_ = ProcessCrash{exit_delay};
+    settings.registry.push_back(make_crashing_type(crash_));
+    settings.function_types = {"crashing"};
+    settings.save_suspended_batch = [&](std::uint32_t partition, BatchIndex, ByteView) {
+      saved_partitions_.insert(partition);
+    };
+    Cluster& cluster = start_cluster();
+    submit_packet(cluster, kUdp, 9);
+    int crash_count = 0;
+    for (int step = 0; step < 200; ++step) {
+      cluster.run_for(100ms);
+      crash_count += std::ranges::count(cluster.get_instances(), false, &Process::is_alive);
+      cluster.heal();
+    }
+    ASSERT_GE(crash_count, 3);
+    EXPECT_LE(crash_count, 12) << "the suspension has no backoff";
+    EXPECT_TRUE(saved_partitions_.contains(0));
+    EXPECT_THAT(get_partition_report(0).alarm, testing::HasSubstr("suspended"));
+    wait_for_commits(1);
+    EXPECT_EQ(get_partition_report(1).alarm, "");
+
+    crash_.reset();
+    cluster.finish();
+  }
+
+ private:
+  std::optional<ProcessCrash> crash_;
+  std::set<std::uint32_t> saved_partitions_;
+};
+
+TEST_F(DefectiveFunctionTest, CrashingPacketSuspendsOnlyItsPartition) { expect_suspension(0ms); }
+
+TEST_F(DefectiveFunctionTest, ExitAfterTheFailureTimeoutCountsAsACrash) {
+  expect_suspension(100ms);
+}
+
+TEST_F(DefectiveFunctionTest, HangCountsAsACrash) { expect_suspension(3600s); }
+
+TEST_F(DefectiveFunctionTest, PausedInstanceThatResumesEndsTheSuspension) {
+  settings.spare_count = 4;
+  settings.mean_burst_interval = 1ms;
+  Cluster& cluster = start_cluster();
+  bool is_pausing = true;
+  observe<ProcessBatch>([&](const Envelope& envelope, const ProcessBatch& batch) {
+    if (is_pausing && batch.header.partition == 0) envelope.to->pause(3600s);
+  });
+  // This suspension would last at least 800 ms.
+  cluster.wait_until("the fifth pause", [&] {
+    return get_partition_report(0).alarm.starts_with("suspended: 5 instances");
+  });
+  is_pausing = false;
+  cluster.heal();
+  const Duration resume_time = cluster.get_scheduler().get_time();
+  wait_for_commits(0);
+  EXPECT_LT(cluster.get_scheduler().get_time() - resume_time, 100ms);
+  cluster.finish();
+  EXPECT_EQ(get_partition_report(0).alarm, "");
+}
+
+TEST_F(DefectiveFunctionTest, NewLeaderOfAHaltedPartitionNeverReportsItAsRunning) {
+  int call_count = 0;
+  settings.registry.push_back(make_nondeterministic_type(call_count));
+  settings.function_types = {"nondeterministic"};
+  Cluster& cluster = start_cluster();
+  submit_packet(cluster, kUdp, 13);
+  // By then the instance repeats its request at the longest interval.
+  cluster.run_for(5s);
+  ASSERT_THAT(get_partition_report(0).alarm, testing::HasSubstr("not deterministic"));
+
+  const HostedReplica old_leader = wait_for_leader(kFirstPartition);
+  const NodeId target = *std::ranges::find_if(old_leader.report.voters, [&](const NodeId& id) {
+    return id != old_leader.process->get_id();
+  });
+  cluster.send_command(*old_leader.process, TransferLeadership{cluster.get_layout().cluster_id,
+                                                               kFirstPartition, target});
+  int running_count = 0;
+  for (int step = 0; step < 20'000; ++step) {
+    cluster.run_for(100us);
+    const PartitionReport report = get_partition_report(0);
+    if (report.alarm.empty() && !report.stages[0].active_instance.is_empty()) ++running_count;
+  }
+  ASSERT_GT(wait_for_leader(kFirstPartition).report.term, old_leader.report.term);
+  EXPECT_EQ(running_count, 0);
+  EXPECT_THAT(get_partition_report(0).alarm, testing::HasSubstr("not deterministic"));
+  wait_for_commits(1);
+}
+
+}  // namespace
+}  // namespace chainkeeper::simulation
