@@ -7,6 +7,7 @@
 
 #include "control/controller_client.h"
 #include "launcher/fault_injector.h"
+#include "raft/membership.h"
 
 namespace chainkeeper::bench {
 namespace {
@@ -105,6 +106,22 @@ std::optional<FaultTarget> draw_target(Random& random, const FaultType& type,
                      processes[random.generate_below(processes.size())].spec.name};
 }
 
+// Returns whether each partition has the function's planned instances warm. The standby may be the
+// active one: after a failover, a leader keeps it for up to 32 s.
+bool has_warm_instances(const ClusterStatus& status, std::size_t function_index) {
+  const FunctionStatus& function = status.functions[function_index];
+  const auto is_warm = [&](const GroupStatus& group) {
+    if (!group.group.is_partition()) return true;
+    if (!group.partition || function_index >= group.partition->stages.size()) return false;
+    const std::vector<NodeId>& warm = group.partition->stages[function_index].warm_instances;
+    const InstancePair& plan = function.placement.partitions[group.group.index];
+    return contains_node(warm, plan.active) &&
+           (plan.standby.is_empty() || contains_node(warm, plan.standby));
+  };
+  return function.placement.instances.size() >= function.instance_count &&
+         std::ranges::all_of(status.groups, is_warm);
+}
+
 // The controller's status can be older than the last restart, so it must know the current
 // processes. A replica move that balances the load is no repair, and a restart may hit it.
 bool is_repaired(const ClusterStatus& status, const std::vector<LocalProcess>& processes) {
@@ -118,9 +135,13 @@ bool is_repaired(const ClusterStatus& status, const std::vector<LocalProcess>& p
   const auto has_current_voters = [&](const GroupStatus& group) {
     return std::ranges::all_of(group.voters, is_current);
   };
-  return status.layout && status.is_redundant() &&
-         std::ranges::all_of(status.functions, &FunctionStatus::is_converged) &&
-         std::ranges::all_of(processes, is_known) &&
+  for (std::size_t index = 0; index < status.functions.size(); ++index) {
+    const std::vector<NodeId> instances = status.functions[index].placement.list_instance_nodes();
+    if (!std::ranges::all_of(instances, is_current) || !has_warm_instances(status, index)) {
+      return false;
+    }
+  }
+  return status.layout && status.is_redundant() && std::ranges::all_of(processes, is_known) &&
          std::ranges::all_of(status.groups, has_current_voters);
 }
 
