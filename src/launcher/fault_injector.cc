@@ -2,10 +2,12 @@
 
 #include <limits>
 
+#include "launcher/fault_targets.h"
+
 namespace chainkeeper {
 namespace {
 
-constexpr Duration kMaxInjectionWait = 20ms;
+constexpr Duration kMaxLookupWait = 20ms;
 
 }  // namespace
 
@@ -27,14 +29,21 @@ void FaultInjector::finish() {
 
 void FaultInjector::start_due_faults(double sent_fraction) {
   while (tasks_.size() < schedule_.size() && schedule_[tasks_.size()].at <= sent_fraction) {
-    auto task = std::make_unique<FaultTask>(context_, schedule_[tasks_.size()], last_request_);
+    const Fault& fault = schedule_[tasks_.size()];
+    auto task = std::make_unique<FaultTask>(context_, fault, last_request_);
     const std::future<void> injection = task->get_injection();
     if (task->needs_controller()) last_request_ = task->get_request();
     tasks_.push_back(std::async(std::launch::async, [task = std::move(task)]() mutable {
       // Destroying the task releases those that wait for its steps.
       std::exchange(task, nullptr)->run_fault();
     }));
-    injection.wait_for(kMaxInjectionWait);
+    // A lookup can take seconds. Any other timeout would let later packets and faults overtake this
+    // fault whenever its thread starts late.
+    if (needs_lookup(context_.cluster, fault.target)) {
+      injection.wait_for(kMaxLookupWait);
+    } else {
+      injection.wait();
+    }
   }
   next_fraction_ = tasks_.size() < schedule_.size() ? schedule_[tasks_.size()].at
                                                     : std::numeric_limits<double>::infinity();

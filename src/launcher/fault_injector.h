@@ -18,8 +18,9 @@ class FaultInjector {
   // Abandons the faults that have not finished.
   ~FaultInjector();
 
-  // Starts each fault whose `at` is at most `sent_fraction`, and waits, for at most 20 ms each,
-  // until its signal or request has been sent. Costs one comparison otherwise.
+  // Starts each fault whose `at` is at most `sent_fraction`, and waits until its signal or request
+  // has been sent; for a leader or the elected one of several controllers, at most 20 ms. Costs one
+  // comparison otherwise.
   void report_progress(double sent_fraction) {
     if (sent_fraction >= next_fraction_) [[unlikely]] {
       start_due_faults(sent_fraction);

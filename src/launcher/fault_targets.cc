@@ -10,6 +10,10 @@ using Kind = FaultTarget::Kind;
 
 constexpr Duration kLocateTimeout = 50ms;
 
+bool names_leader(const FaultTarget& target) {
+  return target.kind == Kind::kPartitionLeader || target.kind == Kind::kShardLeader;
+}
+
 NodeId find_leader(const LocalCluster& cluster, const FaultTarget& target) {
   const ClusterAccess access = cluster.get_access();
   const GroupId group = target.kind == Kind::kPartitionLeader
@@ -50,7 +54,7 @@ LocalProcess find_active_controller(const LocalCluster& cluster) {
 std::vector<LocalProcess> find_target_processes(const LocalCluster& cluster,
                                                 const FaultTarget& target) {
   if (target.kind == Kind::kActiveController) return {find_active_controller(cluster)};
-  const bool is_leader = target.kind == Kind::kPartitionLeader || target.kind == Kind::kShardLeader;
+  const bool is_leader = names_leader(target);
   const NodeId leader = is_leader ? find_leader(cluster, target) : NodeId{};
   const auto is_target = [&](const LocalProcess& process) {
     if (is_leader) return process.kind == ProcessKind::kStore && process.id == leader;
@@ -61,6 +65,12 @@ std::vector<LocalProcess> find_target_processes(const LocalCluster& cluster,
   std::vector<LocalProcess> processes = cluster.list_processes();
   std::erase_if(processes, std::not_fn(is_target));
   return processes;
+}
+
+bool needs_lookup(const LocalCluster& cluster, const FaultTarget& target) {
+  if (target.kind != Kind::kActiveController) return names_leader(target);
+  const std::vector<LocalProcess> processes = cluster.list_processes();
+  return std::ranges::count(processes, ProcessKind::kController, &LocalProcess::kind) > 1;
 }
 
 }  // namespace chainkeeper

@@ -13,4 +13,7 @@ namespace chainkeeper {
 std::vector<LocalProcess> find_target_processes(const LocalCluster& cluster,
                                                 const FaultTarget& target);
 
+// Returns whether find_target_processes must ask the store nodes or etcd for `target`.
+bool needs_lookup(const LocalCluster& cluster, const FaultTarget& target);
+
 }  // namespace chainkeeper
