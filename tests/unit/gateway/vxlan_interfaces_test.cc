@@ -7,6 +7,7 @@
 #include "chainkeeper/config.h"
 #include "gateway/batched_udp_socket.h"
 #include "net/sockets.h"
+#include "support/loopback_address.h"
 #include "unit/packet/test_packets.h"
 
 namespace chainkeeper {
@@ -14,11 +15,15 @@ namespace {
 
 using testing::ElementsAre;
 
-constexpr std::uint32_t kLoopback = 0x7f000001;
 constexpr MacAddress kPeerMac{2, 0, 0, 0, 0, 1};
 
+// The probe has no SO_REUSEPORT, with which the kernel could choose the port of another socket.
 SocketAddress find_free_address() {
-  return get_local_address(open_shared_datagram_socket({kLoopback, 0}));
+  const FileDescriptor probe(check_system_call(socket(AF_INET, SOCK_DGRAM, 0), "socket"));
+  const sockaddr_in native = to_sockaddr({get_process_loopback_ip(), 0});
+  check_system_call(bind(probe.get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
+                    "bind");
+  return get_local_address(probe);
 }
 
 bool wait_until_readable(int descriptor) {
@@ -70,7 +75,7 @@ class VxlanInterfacesTest : public testing::Test {
   GatewayCounters counters_;
   // The outside peer is another loopback address, so frames of the test on VNI 2 are not its own.
   BySide<VxlanOptions> options_{{peer_address_, kPeerMac, 1, 1450},
-                                {{kLoopback + 1, peer_address_.port}, kPeerMac, 2}};
+                                {{peer_address_.ip + 1, peer_address_.port}, kPeerMac, 2}};
   std::unique_ptr<Interfaces> interfaces_ = open_vxlan_interfaces(address_, options_, counters_);
   std::vector<std::pair<Side, PacketBytes>> received_;
 };

@@ -10,11 +10,12 @@
 #include <gtest/gtest.h>
 
 #include "chainkeeper/config.h"
+#include "support/loopback_address.h"
 
 namespace chainkeeper {
 namespace {
 
-constexpr SocketAddress kLoopback{0x7f000001, 0};
+const SocketAddress kLoopback{get_process_loopback_ip(), 0};
 
 struct Payload {
   static constexpr std::uint8_t kType = 200;
@@ -329,8 +330,8 @@ TEST_F(ClusterKeyTest, RefusesARecordedDatagramFromAnotherAddress) {
   }
   receiver.transport.emplace(address, false, key);
   const sockaddr_in native = to_sockaddr(address);
-  ASSERT_EQ(sendto(open_shared_datagram_socket(kLoopback).get(), recorded.data(), byte_count, 0,
-                   reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
+  ASSERT_EQ(sendto(open_node_sockets(kLoopback).control_datagrams.get(), recorded.data(),
+                   byte_count, 0, reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
             byte_count);
   expect_nothing_received();
 }
