@@ -164,7 +164,11 @@ TEST_F(KeyedClusterTest, ReplayedFramesChangeNothing) {
   EXPECT_EQ(send_packet(transport, client), 1);
 
   // A new leader must recognize them too.
-  const std::string leader = get_status()["partitions"][0]["leader"];
+  Json leader;
+  ASSERT_TRUE(wait_until([&] {
+    leader = get_status()["partitions"][0]["leader"];
+    return !leader.is_null();  // It is null during an election.
+  }));
   for (const Json& process : Json::parse(read_file(get_path("cluster/processes.json")))) {
     if (process["name"] == leader) kill(process["pid"].get<pid_t>(), SIGKILL);
   }

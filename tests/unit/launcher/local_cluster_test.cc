@@ -28,6 +28,7 @@ class LocalClusterTest : public testing::Test {
         parse_fault_schedule("faults.toml", fmt::format("fault = [{}]", entries), chain.config);
     cluster.emplace(chain, LocalClusterOptions{.executable = CHAINKEEPER_PROGRAM,
                                                .processes_path = directory.get_path() / "list.json",
+                                               .log_directory = directory.get_path(),
                                                .controller_count = get_controller_count(schedule)});
     return injector.emplace(*cluster, schedule);
   }
@@ -46,12 +47,36 @@ class LocalClusterTest : public testing::Test {
                          "convergence");
   }
 
+  // Returns the last term in which a process named `store_name` has taken over `group`, or 0.
+  std::uint64_t read_leading_term(std::string store_name, std::string_view group) const {
+    std::ranges::replace(store_name, ':', '-');
+    const std::string log = read_file(directory.get_path() / (store_name + ".log"));
+    const std::string prefix = fmt::format("leading {} in term ", group);
+    const std::size_t position = log.rfind(prefix);
+    return position == std::string::npos ? 0 : std::stoull(log.substr(position + prefix.size()));
+  }
+
   FunctionRegistry registry = get_builtin_functions();
   LoadedChain chain = load_chain({"chain.toml", kConfig}, registry);
   TemporaryDirectory directory;
   std::optional<LocalCluster> cluster;
   std::optional<FaultInjector> injector;
 };
+
+TEST_F(LocalClusterTest, IsReadyWhenTheConstructorReturns) {
+  // With the default timeouts, a stall of 50 ms could degrade the cluster before the first status.
+  cluster.emplace(chain,
+                  LocalClusterOptions{.executable = CHAINKEEPER_PROGRAM,
+                                      .timeouts = {.failure_timeout = 10s, .stall_timeout = 10s}});
+  const ClusterStatus status = ControllerClient(cluster->get_etcd_endpoints(), 60s).fetch_status();
+  ASSERT_EQ(status.groups.size(), 5);
+  EXPECT_TRUE(status.is_redundant());
+  for (const GroupStatus& group : std::span(status.groups).first(4)) {
+    const StageReport& stage = group.partition.value().stages.at(0);
+    EXPECT_FALSE(stage.active_instance.is_empty());
+    EXPECT_EQ(stage.warm_instances.size(), 2);
+  }
+}
 
 TEST_F(LocalClusterTest, InjectsEachFaultAtItsFractionAndAccountsForDeadProcesses) {
   FaultInjector& faults = prepare_faults(R"(
@@ -123,19 +148,30 @@ TEST_F(LocalClusterTest, IsolatesAndRestartsTheCurrentLeaders) {
     {at = 0.1, action = "isolate", target = "store:leader:1", duration = "2s", direction = "inbound"},
     {at = 0.9, action = "restart", target = "store:shared-leader"})");
   const ClusterStatus before = wait_until_converged();
+  // A stall can change a leader at any time. Unlike a status, the logs keep every change.
+  const std::string partition_leader = before.find_node(before.groups[1].leader)->name;
+  const std::uint64_t partition_term = read_leading_term(partition_leader, "partition 1");
   faults.report_progress(0.1);
-  ControllerClient client(cluster->get_etcd_endpoints(), 60s);
-  const auto has_new_leader = [&](const ClusterStatus& status) {
-    return !status.groups[1].leader.is_empty() &&
-           status.groups[1].leader != before.groups[1].leader;
+  const auto is_successor = [&](const NodeStatus& node) {
+    return node.name != partition_leader &&
+           read_leading_term(node.name, "partition 1") > partition_term;
   };
-  client.wait_for_status(has_new_leader, "a failover");
+  ASSERT_TRUE(wait_until([&] { return std::ranges::any_of(before.nodes, is_successor); }));
+  ControllerClient client(cluster->get_etcd_endpoints(), 60s);
 
-  const NodeId shard_leader = wait_until_converged().groups.back().leader;
+  const ClusterStatus converged = wait_until_converged();
+  const std::string shard_leader = converged.find_node(converged.groups.back().leader)->name;
+  const std::uint64_t shard_term = read_leading_term(shard_leader, "scan shard 0");
+  std::vector<LocalProcess> killed = cluster->list_processes();
   faults.finish();
-  client.wait_for_status([&](auto& status) { return !status.find_node(shard_leader); },
+  std::erase_if(killed, [&](const LocalProcess& process) { return cluster->is_running(process); });
+  ASSERT_EQ(killed.size(), 1);
+  if (killed[0].spec.name != shard_leader) {
+    EXPECT_GT(read_leading_term(killed[0].spec.name, "scan shard 0"), shard_term);
+  }
+  client.wait_for_status([&](auto& status) { return !status.find_node(killed[0].id); },
                          "a restart");
-  EXPECT_THAT(wait_until_converged().groups.back().voters, Not(Contains(shard_leader)));
+  EXPECT_THAT(wait_until_converged().groups.back().voters, Not(Contains(killed[0].id)));
 }
 
 TEST_F(LocalClusterTest, KillsEveryNodeOfAHost) {

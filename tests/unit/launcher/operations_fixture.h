@@ -43,6 +43,32 @@ class OperationsTest : public testing::Test {
     return Json::parse(result.standard_output, nullptr, /*allow_exceptions=*/false);
   }
 
+  // Returns the first output of `status` in which the partitions carry traffic. A stall of 50 ms
+  // causes an election, during which `status` exits with 1.
+  Json wait_for_available_status(std::vector<std::string> flags = {}) const {
+    flags.insert(flags.begin(), {"status", "--json"});
+    ProgramResult result;
+    wait_until([&] {
+      result = run_command(flags);
+      return result.exit_status != 1;
+    });
+    EXPECT_EQ(result.exit_status, 0) << result.standard_output << result.standard_error;
+    return Json::parse(result.standard_output, nullptr, /*allow_exceptions=*/false);
+  }
+
+  bool wait_until_healthy() const {
+    return wait_until([&] { return wait_for_available_status()["health"] == "healthy"; });
+  }
+
+  // A store node logs each failover and leader change, but no planned move of an instance.
+  std::string read_store_logs() const {
+    std::string logs;
+    for (int index = 0; index < 3; ++index) {
+      logs += read_file(directory.get_path() / fmt::format("logs/store-{}.log", index));
+    }
+    return logs;
+  }
+
   void expect_refusal(const std::vector<std::string>& arguments, const std::string& cause) const {
     const ProgramResult result = run_command(arguments);
     EXPECT_EQ(result.exit_status, 2) << cause;

@@ -17,25 +17,31 @@ TEST_F(OperationsTest, ScalesMovesDrainsReloadsAndStops) {
                  "needs --state-dir");
   expect_refusal({"events", "--since=2027-01-02T00:00:00Z", "--until=2027-01-01T00:00:00Z"},
                  "earlier than --until");
-  EXPECT_EQ(run_json({"status"})["health"], "healthy");
+  EXPECT_TRUE(wait_until_healthy());
 
   EXPECT_EQ(run_json({"scale", "nat", "4"})["moved_partitions"].size(), 2);
   expect_refusal({"scale", "ids", "4"}, "it has nat, scan_detector");
   expect_refusal({"scale", "nat", "four"}, "not an integer");
+  const auto has_moved = [&] {
+    Json partition = wait_for_available_status({"--address=100.64.0.7"});
+    return partition["instances"]["nat"]["active"] == "nat:3";
+  };
+  const std::string logs = read_store_logs();
   run_json({"move", "nat", "--fraction=1", "--to=nat:3"});
-  EXPECT_EQ(run_json({"status", "--address=100.64.0.7"})["instances"]["nat"]["active"], "nat:3");
+  // Only a logged failover or leader change may take the partition from nat:3 for a while.
+  EXPECT_TRUE(has_moved() || (read_store_logs() != logs && wait_until(has_moved)));
   expect_refusal({"move", "nat", "--partition=4"}, "partition 4 does not exist");
   EXPECT_EQ(run_json({"drain", "nat:3", "nat:2"})["drained"].size(), 2);
   expect_refusal({"drain", "host:0"}, "store nodes would remain");
 
-  const Json version = run_json({"status"})["config_version"];
+  const Json version = wait_for_available_status()["config_version"];
   expect_refusal({"reload", "--config", write_config(R"("198.19.0.0/29")")}, "only be appended");
   expect_refusal({"status", "--address=198.19.0.1"}, "neither");
-  EXPECT_EQ(run_json({"status"})["config_version"], version);
+  EXPECT_EQ(wait_for_available_status()["config_version"], version);
   EXPECT_EQ(run_json({"reload", "--config",
                       write_config(R"("198.18.0.0/29", "198.19.0.0/29")")})["changed"],
             true);
-  EXPECT_EQ(run_json({"status", "--address=198.19.0.1"})["partition"], 1);
+  EXPECT_EQ(wait_for_available_status({"--address=198.19.0.1"})["partition"], 1);
 
   const std::map<std::string, pid_t> pids = read_pids();
   EXPECT_EQ(run_json({"down"})["stopped"], true);
@@ -147,7 +153,10 @@ TEST_F(OperationsTest, RollingRestartReplacesEveryProcessAndKeepsTheState) {
   const std::map<std::string, pid_t> new_pids = read_pids();
   for (const auto& [name, pid] : old_pids)
     EXPECT_EQ(new_pids.at(name) == pid, name == "etcd") << name;
-  EXPECT_EQ(run_json({"status"})["health"], "healthy");
+  const Json nodes = wait_for_available_status()["nodes"];
+  EXPECT_EQ(nodes.size(), 7);
+  for (const Json& node : nodes) EXPECT_EQ(node["state"], "in_use") << node;
+  EXPECT_TRUE(wait_until_healthy());
   run_json({"unblock", "100.64.0.7"});
 }
 
