@@ -37,6 +37,19 @@ struct Contender {
         timeout);
   }
 
+  // A slow write can outlast the lease. The next election then cancels the save, which the caller
+  // of a ControllerStorage must repeat.
+  bool save_and_wait(const ClusterSpec& spec) {
+    MessageReceiver receiver([](const NodeId&, ByteView) {});
+    const int expected_count = save_count + 1;
+    int saving_election = 0;
+    return wait_until([&] {
+      if (std::exchange(saving_election, election_count) != election_count) storage.save_spec(spec);
+      transport.run_once(receiver, 1ms);
+      return save_count == expected_count;
+    });
+  }
+
   int election_count = 0;
   int deposition_count = 0;
   int save_count = 0;
@@ -106,11 +119,18 @@ TEST_F(EtcdTest, ReportsARevokedLeaseAnOversizedValueAndADeadEndpoint) {
   EXPECT_TRUE(client.renew_lease(lease));
   client.revoke_lease(lease);
   EXPECT_FALSE(client.renew_lease(lease));
-  EXPECT_THAT(
-      [&] {
-        client.commit_transaction({.puts = {{"/key", std::string(1'700'000, 'x')}}});
-      },
-      testing::ThrowsMessage<EtcdError>(testing::HasSubstr("request is too large")));
+  // A starved etcd needs longer than EtcdClient::kRequestTimeout to parse the request.
+  std::string refusal;
+  wait_until([&] {
+    refusal.clear();
+    try {
+      client.commit_transaction({.puts = {{"/key", std::string(1'700'000, 'x')}}});
+    } catch (const EtcdError& error) {
+      refusal = error.what();
+    }
+    return refusal.find("no reply; it is overloaded") == std::string::npos;
+  });
+  EXPECT_THAT(refusal, testing::HasSubstr("request is too large"));
 
   const LocalEtcd never_started;
   EtcdClient rotating({never_started.get_address(), etcd.get_address()});
@@ -124,18 +144,18 @@ TEST_F(EtcdTest, OneContenderIsElectedAndItsSuccessorReadsABundleAboveTheReplyLi
   std::generate_n(std::back_inserter(bundle.files["rules"]), 5'500'000, random);
   Contender first(endpoints);
   ASSERT_TRUE(first.wait_for_count(first.election_count, 1));
+  ASSERT_TRUE(first.save_and_wait(make_spec(1, {"chain.toml", "replaced"})));
+  // This write precedes `second`, which could rightly win if the lease expired during it.
+  ASSERT_TRUE(first.save_and_wait(make_spec(2, bundle)));
   Contender second(endpoints);
   second.storage.save_spec(make_spec(9, {}));
-  first.storage.save_spec(make_spec(1, {"chain.toml", "replaced"}));
-  ASSERT_TRUE(first.wait_for_count(first.save_count, 1));
-  first.storage.save_spec(make_spec(2, bundle));
-  ASSERT_TRUE(first.wait_for_count(first.save_count, 2));
+  ASSERT_TRUE(first.save_and_wait(make_spec(3, bundle)));
   EXPECT_FALSE(second.wait_for_count(second.election_count, 1, 300ms));
 
   first.storage.resign();
   ASSERT_TRUE(second.wait_for_count(second.election_count, 1));
   EXPECT_EQ(second.save_count, 0);
-  EXPECT_TRUE(encode_spec(second.stored.value()) == encode_spec(make_spec(2, bundle)));
+  EXPECT_TRUE(encode_spec(second.stored.value()) == encode_spec(make_spec(3, bundle)));
   EXPECT_TRUE(fetch_config_bundle(endpoints, second.stored->config.version).files == bundle.files);
   EXPECT_EQ(client.list_keys(std::string(kBundlePrefix)).size(), 6);
 }
@@ -146,8 +166,7 @@ TEST_F(EtcdTest, StoresTheLargestSpecThatTheControllerAccepts) {
   EXPECT_NO_THROW(check_spec_size(spec));
   Contender contender(endpoints);
   ASSERT_TRUE(contender.wait_for_count(contender.election_count, 1));
-  contender.storage.save_spec(spec);
-  EXPECT_TRUE(contender.wait_for_count(contender.save_count, 1));
+  EXPECT_TRUE(contender.save_and_wait(spec));
   spec.config.plan.subscriber_prefixes.resize(100);
   EXPECT_THROW(check_spec_size(spec), InputError);
 }
