@@ -96,7 +96,10 @@ class CoordinatedSession {
     ControllerClient client(options_.etcd, options_.start_timeout);
     client.send_request(
         make_init_request(chain_, ClockMode::kCapture, generate_random_id(), model_.options.seed));
-    const ClusterStatus status = client.wait_for_status(is_ready, "the new cluster was ready");
+    const auto is_usable = [&](const ClusterStatus& status) {
+      return is_ready(status) && can_find_cluster(options_.etcd, status.layout->cluster_id);
+    };
+    const ClusterStatus status = client.wait_for_status(is_usable, "the new cluster was ready");
     result_.start_duration = get_monotonic_time() - start_time;
     spdlog::info("the cluster was ready after {:.1f} s", to_seconds(result_.start_duration));
     access_ = find_cluster(options_.etcd).access;

@@ -73,7 +73,8 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
     return status.layout && status.is_redundant() &&
            std::ranges::all_of(status.functions, &FunctionStatus::is_settled) &&
            (!restorer || std::ranges::any_of(status.functions, &FunctionStatus::lacks_instances) ||
-            is_reload_complete(status, chain.version));
+            is_reload_complete(status, chain.version)) &&
+           can_find_cluster(get_etcd_endpoints(options.cluster), status.layout->cluster_id);
   };
   const ClusterStatus status = client.wait_for_status(is_ready, "the new cluster was ready");
   print_warnings(list_problems(status));

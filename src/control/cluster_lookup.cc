@@ -67,6 +67,14 @@ RunningCluster find_cluster(const EtcdEndpoints& etcd) {
       {summary->layout, summary->store_addresses}, summary->config.version, summary->config.plan};
 }
 
+bool can_find_cluster(const EtcdEndpoints& etcd, std::uint64_t cluster_id) {
+  try {
+    return find_cluster(etcd).access.layout.cluster_id == cluster_id;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
 ConfigBundle fetch_config_bundle(const EtcdEndpoints& etcd, ConfigVersion version) {
   return unpack_bundle(read_from_any_endpoint(
       etcd, [&](EtcdClient& client) { return read_bundle(client, version); }));

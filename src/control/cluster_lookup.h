@@ -18,6 +18,10 @@ struct RunningCluster {
 
 RunningCluster find_cluster(const EtcdEndpoints& etcd);
 
+// Returns whether find_cluster finds `cluster_id`, and throws nothing. The controller writes the
+// summary asynchronously, so a new cluster can be ready before it.
+bool can_find_cluster(const EtcdEndpoints& etcd, std::uint64_t cluster_id);
+
 // `version` is the cluster's current version.
 ConfigBundle fetch_config_bundle(const EtcdEndpoints& etcd, ConfigVersion version);
 
