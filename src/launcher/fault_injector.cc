@@ -37,9 +37,10 @@ void FaultInjector::start_due_faults(double sent_fraction) {
       // Destroying the task releases those that wait for its steps.
       std::exchange(task, nullptr)->run_fault();
     }));
-    // A lookup can take seconds. Any other timeout would let later packets and faults overtake this
-    // fault whenever its thread starts late.
-    if (needs_lookup(context_.cluster, fault.target)) {
+    // A lookup, or the start of the target, can take seconds. Any other timeout would let later
+    // packets and faults overtake this fault whenever its thread starts late.
+    if (needs_lookup(context_.cluster, fault.target) ||
+        find_target_processes(context_.cluster, fault.target).empty()) {
       injection.wait_for(kMaxLookupWait);
     } else {
       injection.wait();

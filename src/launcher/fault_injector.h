@@ -19,7 +19,7 @@ class FaultInjector {
   ~FaultInjector();
 
   // Starts each fault whose `at` is at most `sent_fraction`, and waits until its signal or request
-  // has been sent; for a leader or the elected one of several controllers, at most 20 ms. Costs one
+  // has been sent; at most 20 ms for a target that needs a lookup or has not started. Costs one
   // comparison otherwise.
   void report_progress(double sent_fraction) {
     if (sent_fraction >= next_fraction_) [[unlikely]] {
