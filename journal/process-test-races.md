@@ -34,7 +34,8 @@ from at most 30.7 s to 0.58 s.
 
 **A fault could be overtaken.** The injector waited only 20 ms for a fault's thread. If that started
 late, a later `scale` reached the controller that should have been dead, or the replay ended before the
-kill. The limit now applies only where a leader or the elected controller must be looked up. Pauses of
+kill. The limit now applies only where a leader or the elected controller must be looked up, or
+the target has not started. Pauses of
 whole processes never showed this; it needs one late thread.
 
 **A new cluster can be ready before etcd has its summary,** which the controller writes asynchronously.
@@ -43,7 +44,9 @@ with a sleep of 1.2 s before that write. `init` has the same condition. With a w
 
 **A slow etcd costs the election.** One thread renews the lease of 2 s and writes bundles, and a bundle's
 write starts again after each failure. At a load average near 390, one of 10 runs lost the lease nine
-times and did not store 5.5 MB in 60 s. This is not fixed. Smaller parts, or a thread for the lease, would help.
+times and did not store 5.5 MB in 60 s. The parts are now 128 KiB instead of 1 MiB, so the lease is renewed
+eight times as often. Five runs of each build shared one CPU with ten busy loops: the old build had 13 or 14
+elections, and the new one the 2 that the test intends. Without that load the test takes about 10% longer.
 
 ## Tests that were wrong
 

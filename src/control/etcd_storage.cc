@@ -13,6 +13,8 @@ constexpr std::chrono::seconds kLeaseTimeToLive{2};  // The minimum of a default
 constexpr Duration kRenewalInterval = 250ms;
 constexpr Duration kRetryDelay = 20ms;
 constexpr int kFailureCountBeforeWarning = 50;
+// The lease is renewed between parts, so even a slow etcd must store one within kLeaseTimeToLive.
+constexpr std::size_t kBundlePartBytes = std::size_t{128} << 10U;
 
 }  // namespace
 
@@ -164,10 +166,10 @@ void EtcdStorage::write_summary(const ClusterSummary& summary) {
 void EtcdStorage::write_bundle(ConfigVersion version, const PackedBundle& bundle) {
   const std::string prefix = get_bundle_prefix(version);
   commit_fenced(etcd_, id_, {.deleted_prefixes = {prefix}});
-  for (std::size_t offset = 0; offset < bundle.size(); offset += EtcdClient::kMaxValueBytes) {
+  for (std::size_t offset = 0; offset < bundle.size(); offset += kBundlePartBytes) {
     commit_fenced(etcd_, id_,
                   {.puts = {{fmt::format("{}{:010}", prefix, offset),
-                             bundle.substr(offset, EtcdClient::kMaxValueBytes)}}});
+                             bundle.substr(offset, kBundlePartBytes)}}});
     etcd_.renew_lease(lease_);
   }
 }

@@ -157,7 +157,7 @@ TEST_F(EtcdTest, OneContenderIsElectedAndItsSuccessorReadsABundleAboveTheReplyLi
   EXPECT_EQ(second.save_count, 0);
   EXPECT_TRUE(encode_spec(second.stored.value()) == encode_spec(make_spec(3, bundle)));
   EXPECT_TRUE(fetch_config_bundle(endpoints, second.stored->config.version).files == bundle.files);
-  EXPECT_EQ(client.list_keys(std::string(kBundlePrefix)).size(), 6);
+  EXPECT_EQ(client.list_keys(std::string(kBundlePrefix)).size(), 42);
 }
 
 TEST_F(EtcdTest, StoresTheLargestSpecThatTheControllerAccepts) {
