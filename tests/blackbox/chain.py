@@ -1,6 +1,7 @@
 """The chain under test: the parameters of the models, and the configuration that has them."""
 
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from pathlib import Path
 
 ALL_FUNCTIONS = ("nat", "scan_detector", "rate_limiter", "ids")
@@ -9,7 +10,8 @@ ALL_FUNCTIONS = ("nat", "scan_detector", "rate_limiter", "ids")
 DEFAULT_PLAN_RANGE = "100.64."
 LIMITED_PLAN_RANGE = "100.65."
 AGGREGATE_PLAN_RANGE = "100.66."
-SUBSCRIBER_RANGES = (DEFAULT_PLAN_RANGE, LIMITED_PLAN_RANGE, AGGREGATE_PLAN_RANGE)
+IPV6_RANGE = "fd00:"
+SUBSCRIBER_RANGES = (DEFAULT_PLAN_RANGE, LIMITED_PLAN_RANGE, AGGREGATE_PLAN_RANGE, IPV6_RANGE)
 POOL_RANGE = "198.18."
 
 SCAN_THRESHOLD = 40
@@ -54,17 +56,22 @@ class Chain:
     has_live_clock: bool = False
     replica_count: int = 3
     shard_count: int = 1
+    has_ipv6: bool = False
+    settings: Mapping[str, str] = field(default_factory=dict)  # Overrides FUNCTION_SETTINGS.
+    extra_rules: str = ""
 
     def write_config(self, directory: Path) -> Path:
-        (directory / "chain.rules").write_text("".join(
+        (directory / "chain.rules").write_text(self.extra_rules + "".join(
             f'alert tcp any any -> any any (msg:"{sid}"; content:"{text.decode()}"; sid:{sid};)\n'
             for sid, text in SIGNATURES.items()))
+        ipv6_prefix = f', "{IPV6_RANGE}:/16"' if self.has_ipv6 else ""
+        settings = {**FUNCTION_SETTINGS, **self.settings}
         config = (f'[cluster]\npartitions = {self.partition_count}\nwindow = "{self.window}"\n'
                   f'replicas = {self.replica_count}\n\n'
-                  f'[network]\nsubscriber_prefixes = ["{DEFAULT_PLAN_RANGE}0.0/10"]\n')
+                  f'[network]\nsubscriber_prefixes = ["{DEFAULT_PLAN_RANGE}0.0/10"{ipv6_prefix}]\n')
         for name in self.functions:
             config += (f'\n[[function]]\ntype = "{name}"\ninstances = {self.instance_count}\n'
-                       f'shards = {self.shard_count}\n{FUNCTION_SETTINGS[name]}')
+                       f'shards = {self.shard_count}\n{settings[name]}')
             if name == "scan_detector":
                 # With a live clock, a fault must not delay a reply beyond the timeout.
                 seconds = 600 if self.has_live_clock else ATTEMPT_TIMEOUT_SECONDS

@@ -36,6 +36,14 @@ def compare_counters(actual: Mapping[str, Json], expected: Mapping[str, Counter[
     return compare_maps(select_counters(actual), select_counters(expected))
 
 
+def find_delivery_errors(record: Record) -> Messages:
+    if [row.input_index for row in record.rows] != list(range(len(record.inputs))):
+        yield "packets.csv does not have exactly one row per input packet"
+    indexes = sorted(row.egress_index for row in record.rows if row.verdict == FORWARD)
+    if indexes != list(range(len(record.egress))):
+        yield f"{len(indexes)} forwarded rows do not match {len(record.egress)} frames"
+
+
 class Checker:
     def __init__(self, record: Record) -> None:
         self.record = record
@@ -46,9 +54,8 @@ class Checker:
         self.forwarded_rows = [row for row in record.rows if row.verdict == FORWARD
                                and 0 <= row.egress_index < len(record.egress)]
         self.sources = record.get_table("scan_detector", "sources")
-        self.buckets = record.get_table("rate_limiter", "subscribers", "aggregate_subscribers")
-        self.mappings = {key: (value["public_ip"], value["public_port"])
-                         for key, value in record.get_table("nat", "mappings").items()}
+        self.buckets = record.get_buckets()
+        self.mappings = record.get_mappings()
 
     @cached_property
     def translations(self) -> list[tuple[Row, str, str, Endpoint]]:
@@ -90,11 +97,7 @@ class Checker:
         return compare_counters(self.buckets, self.model.limiter.counters, LIMITER_COUNTERS)
 
     def check_delivery(self) -> Messages:
-        if [row.input_index for row in self.record.rows] != list(range(len(self.record.inputs))):
-            yield "packets.csv does not have exactly one row per input packet"
-        indexes = sorted(row.egress_index for row in self.record.rows if row.verdict == FORWARD)
-        if indexes != list(range(len(self.record.egress))):
-            yield f"{len(indexes)} forwarded rows do not match {len(self.record.egress)} frames"
+        return find_delivery_errors(self.record)
 
     def check_stamp_order(self) -> Messages:
         last_sequences: dict[int, int] = {}

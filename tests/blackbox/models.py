@@ -88,10 +88,13 @@ class LimiterModel:
 
     def process_packet(self, key: str, frame: Frame) -> bool:
         passes = not key.startswith(chain.LIMITED_PLAN_RANGE) or self.take_tokens(key, frame)
+        self.count_packet(key, len(frame.data), passes)
+        return passes
+
+    def count_packet(self, key: str, byte_count: int, passes: bool) -> None:
         counters = self.counters[key]
         counters["passed_packets" if passes else "dropped_packets"] += 1
-        counters["passed_bytes" if passes else "dropped_bytes"] += len(frame.data)
-        return passes
+        counters["passed_bytes" if passes else "dropped_bytes"] += byte_count
 
     def take_tokens(self, key: str, frame: Frame) -> bool:
         tokens, time_ns = self.buckets.get(key, (self.BURST_TOKENS, frame.time_ns))

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 from .chain import ALL_FUNCTIONS
 from .models import Verdict
-from .packets import Frame, read_capture
+from .packets import Endpoint, Frame, read_capture
 
 Json = dict[str, Any]
 
@@ -38,6 +38,13 @@ class Record:
     def get_table(self, function: str, *tables: str) -> dict[str, Json]:
         return {row["key"]: row["value"] for row in self.state
                 if row["function"] == function and row["table"] in tables}
+
+    def get_mappings(self) -> dict[str, Endpoint]:
+        return {key: (value["public_ip"], value["public_port"])
+                for key, value in self.get_table("nat", "mappings").items()}
+
+    def get_buckets(self) -> dict[str, Json]:
+        return self.get_table("rate_limiter", "subscribers", "aggregate_subscribers")
 
     def get_events(self, event_type: str) -> list[Json]:
         return [event for event in self.events if event["event_type"] == event_type]
