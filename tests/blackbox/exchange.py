@@ -165,7 +165,7 @@ class ExchangeTest(ClusterTest):
     def encode_input(self, probe: Probe) -> bytes:
         packet = probe.packet
         key = format_mapping_key(packet.protocol, packet.destination)
-        destination = self.drained_mappings.get(key) or self.mappings.get(key, packet.destination)
+        destination = (self.mappings | self.drained_mappings).get(key, packet.destination)
         return probe.encode(packet._replace(destination=destination))
 
     def translate_source(self, packet: Packet, egress: bytes) -> Packet:
