@@ -226,3 +226,26 @@ The repair at 50 Mbit/s was not repeated, so the fourth check's delay of 9.7 s r
 | ee0b42a, the event archive's fixture has a restore point and a generation | As strict: a new format, and the same assertions |
 
 The other changes add tests or assertions, or only move code.
+
+## Protocols, timers and limits
+
+Ten kinds of behaviour had no independent check, among them IPv6, ICMP, fragments and expiry. The
+12 tests of `protocol_test.py` and `function_state_test.py` cover each of them, and found no defect.
+
+| Option | Judgement |
+| --- | --- |
+| Extend the models | Not built: that is a second implementation of four functions |
+| One `run`, with faults at packet positions | Not built: a capture cannot name a public port, which hairpinning needs. The replayer would translate the quotes of ICMP errors with the product's code, and `run` has no reload |
+| One replay for each step, with faults before and during it | Chosen: the test learns the public ports, and reads the state after each step. A step costs about 1.5 s on a busy machine. Only the fault before a step has a certain position |
+
+Packets of different partitions have no order. So within a step, all packets that use one shared row have
+results that hold in any order: for example, they need exactly the aggregate's tokens.
+
+**Wrong expectations,** all in the tests. A packet that a later function drops still creates a NAT mapping.
+Rate limiter counters expire with their bucket. A drained address keeps the old mapping and its block for
+inbound packets, although the table `mappings` lists only the new one. The NAT's own ICMP errors have DSCP 48.
+
+**The checks can fail.** All 22 mutations were detected, at least one for each test: 16 changed the
+configuration, such as an aggregate burst that is 1 byte smaller, and 6 corrupted a record. Six more runs used
+a product whose instances of one function ignore their snapshots. Three failed on verdicts or events, and
+three had not finished when they were interrupted after 30 s.
