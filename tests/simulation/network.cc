@@ -87,6 +87,11 @@ void Process::run_iteration() {
   wake_at(timer_time);
 }
 
+Duration Process::enqueue_message(std::size_t byte_count) {
+  send_queue_end_time_ = std::max(send_queue_end_time_, network_.scheduler_.get_time());
+  return send_queue_end_time_ += byte_duration_ * static_cast<Duration::rep>(byte_count);
+}
+
 Process& Network::add_process(const std::string& name) {
   const auto previous = std::ranges::find(latest_processes_, name, &Process::get_name);
   const auto index = static_cast<std::uint32_t>(previous - latest_processes_.begin());
@@ -160,6 +165,7 @@ void Network::heal() {
     process->is_output_discarded_ = !process->is_alive();
     process->resume_time_ = {};
     process->max_input_delay_ = kDefaultMaxInputDelay;
+    process->byte_duration_ = {};
     process->wake();
   }
 }
@@ -205,7 +211,9 @@ void Network::transmit(const Envelope& envelope) {
 
 void Network::schedule_arrival(const Envelope& envelope, Link& link) {
   const bool is_datagram = envelope.kind == InputKind::kDatagram;
-  Duration time = std::max(scheduler_.get_time(), link.cut_end) + conditions_.latency +
+  const Duration send_time =
+      is_datagram ? scheduler_.get_time() : envelope.from->enqueue_message(envelope.bytes.size());
+  Duration time = std::max(send_time, link.cut_end) + conditions_.latency +
                   random_.draw_between(0us, conditions_.jitter);
   Duration& last_time = is_datagram ? link.last_datagram_time : link.last_message_time;
   if (random_.draw_chance(conditions_.reorder_probability)) {

@@ -85,12 +85,16 @@ class Process final : public Transport {
   void pause(Duration duration);
   // Makes the process wait up to `delay` before it handles input, as an overloaded one does.
   void set_max_input_delay(Duration delay) { max_input_delay_ = delay; }
+  // Makes the process's messages to all peers share one queue of this rate. Datagrams bypass it.
+  void limit_send_rate(int mbits_per_second) { byte_duration_ = Duration{8us} / mbits_per_second; }
 
  private:
   friend Network;
 
   void wake_at(Duration time);
   void run_iteration();
+  // Returns the time at which the message's last byte leaves.
+  Duration enqueue_message(std::size_t byte_count);
 
   Network& network_;
   std::string name_;
@@ -103,6 +107,8 @@ class Process final : public Transport {
   Duration timer_time_{};
   Duration resume_time_{};
   Duration max_input_delay_ = kDefaultMaxInputDelay;
+  Duration byte_duration_{};
+  Duration send_queue_end_time_{};
   bool refuses_connections_ = false;
   bool is_output_discarded_ = false;
 };
@@ -131,8 +137,8 @@ class Network {
   // Discards the messages in flight between the two, and notifies both.
   void reset_connection(Process& first, Process& second);
 
-  // Ends all cuts, pauses, delays and losses. Discards the datagrams in flight from dead processes,
-  // so that the records of a dead edge cannot be stamped after the final state is read.
+  // Ends all cuts, pauses, delays, rate limits and losses. Discards the datagrams in flight from
+  // dead processes, so that no record of a dead edge is stamped after the final state is read.
   void heal();
 
   NetworkConditions& get_conditions() { return conditions_; }
