@@ -10,13 +10,16 @@ constexpr std::size_t kMaxReplyBytes = std::size_t{256} << 10U;
 constexpr std::size_t kMaxOverdueReplyBytes = std::size_t{4} << 20U;
 // A transfer should end when the changes reach this share of their limit.
 constexpr double kTargetLimitShare = 0.5;
-constexpr Duration kRequestTimeout = 100ms;
+constexpr Duration kUrgentRequestTimeout = 100ms;
+// A reply is lost only with its connection. On a slow link a late one is still queued, and the copy
+// that a repeated request brings would delay the next reply, and every packet, even more.
+constexpr Duration kBackgroundRequestTimeout = 1s;
 constexpr Duration kAbandonTimeout = 2s;
 // A reply that takes longer than this shows a slow or a busy link. A background fetch then pauses
 // for a multiple of the excess.
 constexpr Duration kFastTransferTime = 4ms;
 constexpr int kPauseFactor = 3;
-constexpr Duration kMaxPause = 50ms;
+constexpr Duration kMaxPause = kAbandonTimeout / 4;
 // On a fast link, a background fetch would else take all the time of both nodes.
 constexpr Duration kMinRequestInterval = 2ms;
 
@@ -123,8 +126,10 @@ bool SnapshotFetcher::has_failed(MonotonicTime now) const {
 
 void SnapshotFetcher::send_request(MonotonicTime now) {
   first_request_time_ = first_request_time_.value_or(now);
+  const Duration timeout =
+      priority_ == FetchPriority::kUrgent ? kUrgentRequestTimeout : kBackgroundRequestTimeout;
   // Each repeat brings another copy of the reply, so the timeout doubles.
-  next_request_time_ = now + (now - *first_request_time_) + kRequestTimeout;
+  next_request_time_ = now + (now - *first_request_time_) + timeout;
   transport_->send_message(source_, FetchPieces{handle_.id, next_piece_});
 }
 

@@ -47,13 +47,20 @@ TEST_F(SnapshotFetcherTest, PausesOnlyInTheBackground) {
   EXPECT_EQ(measure_pause(FetchPriority::kUrgent, 1ms), 0ms);
   EXPECT_EQ(measure_pause(FetchPriority::kUrgent, 10ms), 0ms);
   EXPECT_EQ(measure_pause(FetchPriority::kBackground, 10ms), 18ms);
-  EXPECT_EQ(measure_pause(FetchPriority::kBackground, 90ms), 50ms);
+  EXPECT_EQ(measure_pause(FetchPriority::kBackground, 90ms), 258ms);
+  EXPECT_EQ(measure_pause(FetchPriority::kBackground, 900ms), 500ms);
 }
 
 TEST_F(SnapshotFetcherTest, DoublesTheTimeoutOfARepeatedRequest) {
   SnapshotFetcher fetcher(transport, source, {1, 10}, FetchPriority::kUrgent, now);
   for (const MonotonicTime end = now + 1s; now < end;) fetcher.poll(now += 1ms);
   EXPECT_EQ(transport.request_count, 4);  // At 0, 100, 300 and 700 ms.
+}
+
+TEST_F(SnapshotFetcherTest, RepeatsABackgroundRequestOnceBeforeItFails) {
+  SnapshotFetcher fetcher(transport, source, {1, 10}, FetchPriority::kBackground, now);
+  while (!fetcher.has_failed(now)) fetcher.poll(now += 1ms);
+  EXPECT_EQ(transport.request_count, 2);
 }
 
 // Pauses alone would stretch this transfer to 17 s.

@@ -1,0 +1,94 @@
+// A repair shares each store node's slow link with the traffic.
+#include <algorithm>
+#include <array>
+#include <set>
+#include <tuple>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+// Its first packets give each partition 1.5 MB of state.
+class LargeStateFunction final : public Function {
+ public:
+  explicit LargeStateFunction(TableSetup& setup) : rows_(setup, "rows") {}
+
+  void process_packet(const Packet& packet, Context& /*context*/) override {
+    constexpr std::uint64_t kPacketCount = 200;
+    constexpr std::uint64_t kRowsPerPacket = 30;
+    if (packet.sequence >= kPacketCount) return;
+    for (std::uint64_t index = 0; index < kRowsPerPacket; ++index) {
+      rows_.find_or_insert(packet.sequence * kRowsPerPacket + index)->front() = 1;
+    }
+  }
+
+ private:
+  Table<std::uint64_t, std::array<std::uint64_t, 30>> rows_;
+};
+
+class SlowLinkTest : public Scenario {
+ protected:
+  struct RepairResult {
+    Duration duration{};
+    Duration median_delay{};
+    Duration max_delay{};
+    std::size_t repeated_part_count = 0;
+  };
+
+  SlowLinkTest() {
+    settings.registry.push_back(
+        {.name = "large_state", .load = [](ConfigReader&, const AddressPlan&) -> FunctionFactory {
+           return [](TableSetup& setup, std::uint32_t) {
+             return std::make_unique<LargeStateFunction>(setup);
+           };
+         }});
+    settings.function_types = {"large_state", "digest"};
+    settings.partition_count = 6;
+    settings.clock_mode = ClockMode::kCapture;  // An outcome then has the time of its submission.
+  }
+
+  // Replaces a store node, and measures until every group is redundant again.
+  RepairResult measure_repair(int mbits_per_second) {
+    Cluster& cluster = start_cluster();
+    cluster.run_for(4s);
+    for (Process* store : cluster.get_stores()) store->limit_send_rate(mbits_per_second);
+    observe<Pieces>([this](const Envelope& envelope, const Pieces& pieces) {
+      distinct_parts_.emplace(envelope.from->get_id(), pieces.snapshot_id, pieces.first_piece);
+      ++part_count_;
+    });
+    cluster.start_store(0);
+    cluster.wait_until("the first part of a snapshot", [&] { return part_count_ > 0; });
+
+    const Time start_time = cluster.get_wall_time();
+    cluster.get_edge(0).set_outcome_observer([&](std::uint32_t, const Outcome& outcome) {
+      delays_.push_back(cluster.get_wall_time() - outcome.time);
+    });
+    cluster.wait_until("the repair", [&] { return cluster.is_fully_redundant(); });
+    std::ranges::sort(delays_);
+    const RepairResult result{cluster.get_wall_time() - start_time, delays_.at(delays_.size() / 2),
+                              delays_.back(), part_count_ - distinct_parts_.size()};
+    cluster.finish();
+    return result;
+  }
+
+ private:
+  std::set<std::tuple<NodeId, std::uint64_t, std::uint32_t>> distinct_parts_;
+  std::size_t part_count_ = 0;
+  std::vector<Duration> delays_;
+};
+
+TEST_F(SlowLinkTest, RepairLeavesTheLinkToTraffic) {
+  const RepairResult result = measure_repair(/*mbits_per_second=*/25);
+  ASSERT_GT(result.duration / 1ms, 1000);
+  EXPECT_EQ(result.repeated_part_count, 0);
+  EXPECT_LT(result.median_delay / 1ms, 100);
+  EXPECT_LT(result.max_delay / 1ms, 1000);
+}
+
+TEST_F(SlowLinkTest, RepairEndsDespiteALongQueue) {
+  EXPECT_LT(measure_repair(/*mbits_per_second=*/10).duration / 1s, 15);
+}
+
+}  // namespace
+}  // namespace chainkeeper::simulation
