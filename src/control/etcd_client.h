@@ -61,8 +61,6 @@ struct EtcdTransaction {
 // Each method throws EtcdError. After a failure the next request goes to the next endpoint.
 class EtcdClient {
  public:
-  // A request must be smaller than 1.5 MiB.
-  static constexpr std::size_t kMaxValueBytes = std::size_t{1} << 20U;
   static constexpr Duration kRequestTimeout = 2s;
 
   // Throws InputError if a client certificate or its key is unusable.

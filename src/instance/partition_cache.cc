@@ -40,6 +40,7 @@ void PartitionCache::handle_probe(const ProbeInstance& probe) {
                                   CacheState::kUnavailable});
     return;
   }
+  if (fetcher_ && probe.is_urgent) fetcher_->end_pause(context_.now);
   send_position(is_loaded() && (pipeline_->get_finished_batch() < probe.last_followed_batch ||
                                 pipeline_->get_processed_batch() < probe.last_dispatched_batch));
 }

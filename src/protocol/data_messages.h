@@ -34,6 +34,7 @@ struct ProbeInstance {
   // What the leader has sent so far, so that the instance can tell whether it lost a message.
   BatchIndex last_followed_batch = 0;
   BatchIndex last_dispatched_batch = 0;
+  bool is_urgent = false;  // Packets wait for an instance.
 };
 
 enum class CacheState : std::uint8_t { kUnavailable, kAbsent, kLoading, kLoaded };

@@ -134,6 +134,10 @@ class SnapshotFetcher {
   void handle_pieces(const NodeId& from, Pieces& pieces, MonotonicTime now,
                      const std::function<void(SnapshotPiece&&)>& consume);
 
+  void end_pause(MonotonicTime now) {
+    if (!first_request_time_) next_request_time_ = now;
+  }
+
   // Sends a request that is due, or repeats one that got no answer. Returns the next deadline.
   MonotonicTime poll(MonotonicTime now);
 

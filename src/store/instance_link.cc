@@ -261,7 +261,7 @@ MonotonicTime InstanceLink::send_probe_if_due(BatchIndex accepted_batch) {
   if (!std::exchange(awaits_position_, true)) probe_checkpoint_ = checkpoint.batch;
   context_.store.transport.send_message(
       id_, ProbeInstance{make_header(), function_index_, checkpoint.config_version,
-                         is_warm() ? followed_ : 0, is_warm() ? dispatched_ : 0});
+                         is_warm() ? followed_ : 0, is_warm() ? dispatched_ : 0, is_urgent_});
   return now + kProbeInterval;
 }
 

@@ -90,5 +90,28 @@ TEST_F(SlowLinkTest, RepairEndsDespiteALongQueue) {
   EXPECT_LT(measure_repair(/*mbits_per_second=*/10).duration / 1s, 15);
 }
 
+TEST_F(SlowLinkTest, StandbyEndsItsPauseWhenTheActiveInstanceDies) {
+  settings.partition_count = 1;
+  Cluster& cluster = start_cluster();
+  cluster.run_for(4s);
+  for (Process* store : cluster.get_stores()) store->limit_send_rate(/*mbits_per_second=*/20);
+  const Process* standby = nullptr;
+  int request_count = 0;
+  observe<FetchPieces>([&](const Envelope& envelope, const FetchPieces&) {
+    if (envelope.from == standby) ++request_count;
+  });
+  const std::vector<Process*>& instances = cluster.get_instances();
+  standby = &cluster.start_instance(std::ranges::find(instances, &get_active_instance(0)) -
+                                    instances.begin());
+  cluster.wait_until("the first request", [&] { return request_count > 0; });
+  // The first part takes about 100 ms, and the pause after it 300 ms.
+  cluster.run_for(200ms);
+  ASSERT_EQ(request_count, 1);
+  cluster.get_network().kill(get_active_instance(0));
+  cluster.run_for(50ms);
+  EXPECT_EQ(request_count, 2);
+  cluster.finish();
+}
+
 }  // namespace
 }  // namespace chainkeeper::simulation
