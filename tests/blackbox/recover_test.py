@@ -4,6 +4,7 @@ import time
 from collections import Counter
 from dataclasses import replace
 from itertools import pairwise
+from math import inf
 from signal import SIGKILL
 
 from .chain import Chain
@@ -15,11 +16,19 @@ from .record import Record, Row, parse_json_lines
 from .traffic import generate_mixed_traffic
 
 PACKETS_PER_SECOND = 5000
-OUTAGE_SECONDS = 2  # At least; no other pause of the egress is that long.
+OUTAGE_SECONDS = 2  # At least.
 
 
 def get_outcome_seconds(row: Row) -> float:
     return row.input_index / PACKETS_PER_SECOND + row.latency_us / 1e6
+
+
+def find_recovered_outcome_seconds(record: Record) -> float:
+    """Returns the time of the first outcome that follows a lost packet of its partition."""
+    lost_indexes = {row.partition: row.input_index for row in record.rows
+                    if row.verdict.verdict == "lost"}
+    return min((get_outcome_seconds(row) for row in record.rows if row.verdict != UNSENT
+                and row.input_index > lost_indexes.get(row.partition, inf)), default=inf)
 
 
 def count_by_bucket(record: Record, rows: list[Row]) -> Counter[str]:
@@ -102,8 +111,11 @@ class RecoverTest(ClusterTest):
     def list_kept_rows(self, record: Record, first_lost_sequences: dict[int, int]) -> list[Row]:
         """Returns the rows with an outcome, except those of the batches that were lost."""
         rows = [row for row in record.rows if row.verdict.verdict not in (UNSENT.verdict, "lost")]
-        stop_seconds, restart_seconds = max(pairwise(sorted(map(get_outcome_seconds, rows))),
-                                            key=lambda pair: pair[1] - pair[0])
+        # On an overloaded machine, the egress can pause for longer while the replay catches up.
+        recovered_seconds = find_recovered_outcome_seconds(record)
+        times = sorted(seconds for seconds in map(get_outcome_seconds, rows)
+                       if seconds <= recovered_seconds)
+        stop_seconds, restart_seconds = max(pairwise(times), key=lambda pair: pair[1] - pair[0])
         self.assertGreater(restart_seconds - stop_seconds, OUTAGE_SECONDS)
         kept_rows = [row for row in rows if get_outcome_seconds(row) >= restart_seconds
                      or row.sequence < first_lost_sequences[row.partition]]
