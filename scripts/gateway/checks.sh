@@ -13,9 +13,12 @@ fetch() {
     --interface "$1" "${@:3}" "http://$server_address$2"
 }
 
-# `status` exits with 1 while the cluster is degraded.
-query_status() { { "$chainkeeper" status --json || true; } | jq --raw-output --exit-status "$1"; }
-has_status() { query_status "$1" >/dev/null; }
+# query_status QUERY: sets status_value, and fails if it is null, false or empty. `status` exits with
+# 1 while a partition has no leader, and prints nothing while the controller is unreachable.
+query_status() {
+  status_value=$({ "$chainkeeper" status --json || true; } | jq --raw-output --exit-status "$1") &&
+    [[ -n $status_value ]]
+}
 
 list_events() {
   jq --compact-output "select(.event_type == \"$1\")" "$CHAINKEEPER_CLUSTER_DIR"/events/*.jsonl
@@ -90,8 +93,8 @@ wait_for_download_progress() {
 
 # kill_node STATUS_QUERY: kills the node that the query names.
 kill_node() {
-  local name
-  name=$(query_status "$1")
+  wait_until "the status has $1" query_status "$1"
+  local name=$status_value
   kill -KILL "$(jq --arg name "$name" '.[] | select(.name == $name).pid' "$CHAINKEEPER_CLUSTER_DIR/processes.json")"
   wait_for_download_progress "the death of $name"
   killed_nodes+=("$name")
@@ -130,7 +133,7 @@ kill_and_scale() {
   kill_node "$1.leader"
   "$chainkeeper" scale nat 4 >/dev/null
   "$chainkeeper" scale ids 4 >/dev/null
-  wait_until "the cluster has scaled out and is redundant" has_status \
+  wait_until "the cluster has scaled out and is redundant" query_status \
     '.redundant and ([.functions[].instances] == [4, 2, 2, 4])'
   wait_for_download_progress "the scale-out"
 }
