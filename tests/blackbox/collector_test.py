@@ -64,7 +64,7 @@ class CollectorTest(ClusterTest):
             lambda status: get_uncollected_byte_count(status) >= MAX_UNCOLLECTED_BYTES,
             "the partition had 64 MiB of events")
         time.sleep(5)  # The rest of the capture becomes due.
-        status = self.get_status()
+        status = self.wait_for_partition_leaders()
         self.assertLess(status["partitions"][0]["packets"], packet_count)
         self.assertIn("events", str(status["problems"]))
 

@@ -27,9 +27,9 @@ class CommitTest(ClusterTest):
         for name in STORES:
             self.start_store(name, "--failure-timeout", "60s", "--stall-timeout", "60s")
         self.run_command("drain", "store:0", "store:1", "store:2")
-        self.wait_for_status(lambda status: status["converged"] and status["redundant"],
-                             "the new store nodes had every replica")
-        self.leader = self.get_status()["partitions"][0]["leader"]
+        status = self.wait_for_status(lambda status: status["converged"] and status["redundant"],
+                                      "the new store nodes had every replica")
+        self.leader = status["partitions"][0]["leader"]
         self.followers = [name for name in STORES if name != self.leader]
 
     def test_releases_no_processed_batch_without_a_majority(self) -> None:

@@ -8,6 +8,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -73,6 +74,16 @@ class ProductTest(unittest.TestCase):
         """Has no effect on a program without AddressSanitizer."""
         self.environment["ASAN_OPTIONS"] = f"{self.environment.get('ASAN_OPTIONS', '')}:{option}"
 
+    def reserve_port(self) -> int:
+        reservation = self.enterContext(socket.socket())
+        reservation.bind(("127.0.0.1", 0))
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        return int(reservation.getsockname()[1])
+
+    def reserve_udp_address(self) -> tuple[str, int]:
+        # The port is reserved only for TCP, so it needs an address that no other UDP socket has.
+        return "127.0.0.2", self.reserve_port()
+
     def write_input(self, chain: Chain, frames: Iterable[Frame]) -> None:
         self.chain = chain
         self.config_path = chain.write_config(self.directory)
@@ -113,14 +124,26 @@ class ProductTest(unittest.TestCase):
         status: Json = json.loads(self.run_command("status", "--json", expected_status=None))
         return status
 
-    def wait_for_status(self, is_expected: Callable[[Json], object], description: str) -> None:
+    def wait_for_status(self, is_expected: Callable[[Json], object], description: str) -> Json:
+        """Returns the expected status. In any later one a group may have no leader."""
+        status: Json = {}
+
         def is_done() -> object:
+            nonlocal status
             # While the controller is unreachable, `status` prints nothing.
             with suppress(json.JSONDecodeError):
-                return is_expected(self.get_status())
+                status = self.get_status()
+                return is_expected(status)
             return False
 
         wait_until(is_done, description)
+        return status
+
+    def wait_for_partition_leaders(self) -> Json:
+        """Returns the first status with each partition's counters, which only a leader reports."""
+        return self.wait_for_status(
+            lambda status: all(partition["leader"] for partition in status["partitions"]),
+            "every partition had a leader")
 
     def read_summary(self) -> Json:
         summary: Json = json.loads((self.output_directory / "summary.json").read_text())

@@ -8,6 +8,8 @@ import subprocess
 import urllib.parse
 import urllib.request
 from collections.abc import Callable
+from http import HTTPStatus
+from urllib.error import HTTPError
 
 from ..blackbox.chain import ALL_FUNCTIONS, Chain
 from ..blackbox.fixture import ROOT_DIRECTORY, SEED, ClusterTest, wait_until
@@ -41,9 +43,27 @@ class MetricsTest(ClusterTest):
             texts.append(read_url(f"http://{address}/metrics"))
         return texts
 
+    def wait_for_metrics(self, pattern: str, is_expected: Callable[[str], object],
+                         description: str) -> list[str]:
+        """Returns the texts of the first scrape whose concatenation is expected."""
+        texts: list[str] = []
+
+        def is_done() -> object:
+            try:
+                texts[:] = self.scrape_targets(pattern)
+            except HTTPError as error:
+                # An event loop was blocked for 2 s, as the collector's is by a slow fsync.
+                if error.code != HTTPStatus.SERVICE_UNAVAILABLE:
+                    raise
+                return False
+            return is_expected("".join(texts))
+
+        wait_until(is_done, description)
+        return texts
+
     def wait_for_sum(self, pattern: str, prefix: str, expected: int) -> None:
-        wait_until(lambda: sum_samples("".join(self.scrape_targets(pattern)), prefix) == expected,
-                   f"{prefix} was {expected}")
+        self.wait_for_metrics(pattern, lambda text: sum_samples(text, prefix) == expected,
+                              f"{prefix} was {expected}")
 
     def run_promtool(self, *arguments: str, text: str = "") -> None:
         result = subprocess.run(["promtool", *arguments], input=text, text=True,
@@ -54,17 +74,15 @@ class MetricsTest(ClusterTest):
         """Returns a function that sends a datagram to the gateway's VXLAN port."""
         router = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
         router.bind(("127.0.0.1", 0))
-        with socket.socket(type=socket.SOCK_DGRAM) as reservation:
-            reservation.bind(("127.0.0.1", 0))
-            address = reservation.getsockname()
+        host, port = self.reserve_udp_address()
         peer_flags = [flag for side in ("inside", "outside")
                       for flag in (f"--{side}-peer=127.0.0.1:{router.getsockname()[1]}",
                                    f"--{side}-peer-mac=02:00:00:00:00:01")]
         self.gateway = self.start_command("gateway", "gateway", "--mode=vxlan",
-                                          f"--listen=127.0.0.1:{address[1]}", *peer_flags)
+                                          f"--listen={host}:{port}", *peer_flags)
         wait_until(lambda: "forwarding" in (self.directory / "gateway.log").read_text(),
                    "the gateway started")
-        return lambda datagram: router.sendto(datagram, address)
+        return lambda datagram: router.sendto(datagram, (host, port))
 
     def start_prometheus(self) -> str:
         """Runs a server with the configuration of the manual, and returns the URL of its API."""
@@ -96,14 +114,17 @@ class MetricsTest(ClusterTest):
         self.wait_for_sum("gateway*", 'gateway_chain_dropped_packets_total{function="nat"', 1)
         self.wait_for_sum("controller*", "partition_packets_total", len(frames) + 1)
 
-        texts = self.scrape_targets()
+        # `up` does not wait for the collector, and some metrics need a leader in every group.
+        texts = self.wait_for_metrics(
+            "*", lambda text: sum_samples(text, "collector_events_total") > 0
+            and sum_samples(text, "cluster_converged"),
+            "the collector had written events and the cluster had converged")
         self.assertEqual(len(texts), len(self.pids))  # With the gateway, and without etcd.
         for text in texts:
             self.run_promtool("check", "metrics", text=text)
         output = "".join(texts)
         self.assertGreaterEqual(sum_samples(output, "store_packets_total"), len(frames))
-        for name in ("collector_events_total", "store_busy_seconds_total",
-                     "instance_busy_seconds_total"):
+        for name in ("store_busy_seconds_total", "instance_busy_seconds_total"):
             self.assertGreater(sum_samples(output, name), 0, name)
         names = set(re.findall(f"^{METRIC_NAME}", output, re.MULTILINE))
         for file_name in ("alerts.yml", "dashboard.json"):
@@ -168,5 +189,5 @@ class MetricsTest(ClusterTest):
             legend_labels = set(re.findall(r"{{(\w+)}}", target.get("legendFormat", "")))
             for series in run_query(target["expr"]):
                 self.assertLessEqual(legend_labels, set(series["metric"]), target["expr"])
-        target_count = len(self.scrape_targets())
+        target_count = len(self.wait_for_metrics("*", bool, "every target answered"))
         wait_until(lambda: len(run_query("up == 1")) == target_count, "every target was up")

@@ -25,12 +25,6 @@ class DeploymentTest(ClusterTest):
         super().setUp()
         self.pids = {}
 
-    def reserve_port(self) -> int:
-        reservation = self.enterContext(socket.socket())
-        reservation.bind(("127.0.0.1", 0))
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        return int(reservation.getsockname()[1])
-
     def reserve_etcd_urls(self, member_count: int = 1) -> list[str]:
         urls = [f"http://127.0.0.1:{self.reserve_port()}" for _ in range(member_count)]
         self.environment["CHAINKEEPER_ETCD"] = ",".join(urls)
@@ -75,8 +69,7 @@ class DeploymentTest(ClusterTest):
         self.router.bind(("127.0.0.1", 0))
         self.router.settimeout(TIMEOUT_SECONDS)
         peer = f"127.0.0.1:{self.router.getsockname()[1]}"
-        # The port is reserved only for TCP, so it needs an address that no other UDP socket has.
-        host, port = "127.0.0.2", self.reserve_port()
+        host, port = self.reserve_udp_address()
         self.gateway = self.start_command(
             "gateway", "gateway", "--mode=vxlan", f"--listen={host}:{port}", "--inside-peer", peer,
             "--outside-peer", peer, "--inside-peer-mac", ROUTER_MAC, "--outside-peer-mac",

@@ -42,8 +42,8 @@ class OverloadTest(ClusterTest):
                 partition.get("window_bytes", 0) >= MEBIBYTE for partition in status["partitions"]),
             "every window was full")
         time.sleep(3)  # The rest of the capture becomes due.
-        for partition in self.get_status()["partitions"]:
-            self.assertLess(partition.get("window_bytes", 0), 1.1 * MEBIBYTE)
+        for partition in self.wait_for_partition_leaders()["partitions"]:
+            self.assertLess(partition["window_bytes"], 1.1 * MEBIBYTE)
         for name, byte_count in self.read_peak_memory().items():
             self.assertLess(byte_count - initial_byte_counts[name], 40 * MEBIBYTE, name)
 

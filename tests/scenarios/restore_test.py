@@ -3,6 +3,7 @@
 import json
 
 from ..blackbox.chain import Chain
+from ..blackbox.record import Json
 from .deployment import DeploymentTest
 
 
@@ -30,8 +31,14 @@ class RestoreTest(DeploymentTest):
 
     def test_init_returns_after_every_partition_has_reloaded(self) -> None:
         self.restore_cluster(instance_count=1)
-        versions = [partition["config_version"] for partition in self.get_status()["partitions"]]
-        self.assertEqual(versions, [self.read_config_version()] * 2)
+
+        def have_reported(status: Json) -> bool:
+            versions = [partition["config_version"] for partition in status["partitions"]
+                        if partition["leader"]]
+            self.assertEqual(versions, [self.read_config_version()] * len(versions))
+            return len(versions) == 2
+
+        self.wait_for_status(have_reported, "both partitions had a leader")
 
     def test_init_succeeds_before_any_instance_has_started(self) -> None:
         self.restore_cluster(instance_count=0)
