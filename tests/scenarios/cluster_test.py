@@ -11,6 +11,7 @@ from signal import SIGCONT, SIGKILL
 from ..blackbox.chain import Chain
 from ..blackbox.checks import Checker
 from ..blackbox.fixture import SEED, ClusterTest, wait_until
+from ..blackbox.models import FORWARD
 from ..blackbox.packets import NANOSECONDS_PER_SECOND
 from ..blackbox.record import Json
 from ..blackbox.traffic import generate_mixed_traffic
@@ -69,11 +70,12 @@ class LiveClusterTest(ClusterTest):
             wait_until(lambda: f'"time":"{month}' in log_path.read_text(),
                        f"a log line had {month}")
             self.send_signal(SIGCONT, name)
-        self.wait_for_egress()
+        resume_seconds = time.time()
 
         # Every flow would have expired after 40 days, which the final state would show.
         times = [frame.time_ns / NANOSECONDS_PER_SECOND for frame in self.finish_replay().egress]
         self.assertGreater(min(times), start_seconds - 1)
+        self.assertGreater(max(times), resume_seconds, "the replay ended during the faults")
         self.assertLess(max(times), time.time() + 1)
 
     def test_lost_majority_restarts_only_by_recover(self) -> None:
@@ -98,11 +100,14 @@ class LiveClusterTest(ClusterTest):
         self.assertEqual(len(status["affected"]), chain.partition_count)
         self.assertEqual(self.get_egress_byte_count(), egress_byte_count)
 
+        self.assertIsNone(self.replay.poll(), "the replay ended before `recover`")
         self.run_command("recover", "--accept-data-loss")
-        self.wait_for_egress()
         self.wait_for_status(lambda status: status["redundant"], "every group had three replicas")
         self.assertEqual(self.replay.wait(), 0)
-        # Packets in flight may be lost across `recover`, but none may leave twice.
+        self.assertGreater(self.get_egress_byte_count(), egress_byte_count)
         record = self.read_record()
+        self.assertEqual({row.partition for row in record.rows[-5000:] if row.verdict == FORWARD},
+                         set(range(chain.partition_count)))
+        # Packets in flight may be lost across `recover`, but none may leave twice.
         self.assertEqual(list(Checker(record).check_delivery()), [])
         self.assertEqual(len({frame.data for frame in record.egress}), len(record.egress))
