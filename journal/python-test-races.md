@@ -46,13 +46,13 @@ For new tests:
 
 ## Defects of the product
 
-The tests that show these are unchanged.
+Both are fixed. The tests that show them are unchanged.
 
 **`run` injects a fault when its packet is queued, and not when it is stamped.** The edge queues 16 MiB
 per partition, which is the whole capture of `long-replay`. If the store nodes lag, the instance dies
 before it has received a million packets, and `test_long_replay` fails. The first 15 runs all passed, but
-one had only 1,075,065 replayed packets. Of 51 more, 4 had fewer than a million, all on 2 or 4 CPUs. A
-trial build waited, while commits are withheld, until every offered packet was stamped. In alternating
+one had only 1,075,065 replayed packets. Of 51 more, 4 had fewer than a million, all on 2 or 4 CPUs. `run`
+now waits, while commits are withheld, until every offered packet is stamped. In alternating
 runs on 2 to 4 CPUs:
 
 | `run` | Runs below a million | Fewest replayed packets |
@@ -63,7 +63,8 @@ runs on 2 to 4 CPUs:
 **`init` can return before etcd has the cluster's summary.** The controller writes it in the background,
 and no status depends on it. The next command then fails with "etcd holds no cluster; run `init` first".
 With a proxy that delayed only that write by 0.5 s, `state` failed in 5 of 5 runs. It never happened
-without the proxy. `gateway_test`, `etcd_tls_test` and `etcd_failure_test` run such a command.
+without the proxy. `gateway_test`, `etcd_tls_test` and `etcd_failure_test` run such a command. `init` now
+waits for the summary.
 
 ## Left unchanged
 

@@ -93,6 +93,8 @@ run each. They were a scratch change, and are not committed.
 - A background reply that is lost with its connection costs 1 s instead of 100 ms.
 - If packets start to wait for a background transfer, its current pause can last 500 ms instead of 50.
 - In the simulator, the repair ends at 8 Mbit/s, but not within 30 s at 7.
+- The longer pause would have added up to 500 ms to a failover whose standby is still loading. The leader's probe now
+  ends that pause: `StandbyEndsItsPauseWhenTheActiveInstanceDies`.
 - Urgent transfers, such as a client's reading of the state, keep the timeout of 100 ms, and so still repeat
   parts on a slow link.
 - `PausesOnlyInTheBackground` expected the old cap. It now expects 258 ms, and has a case for the new cap.

@@ -152,6 +152,12 @@ class Run {
     for (const Fault& fault : faults_) {
       session.send_packets(
           std::llround(fault.at * static_cast<double>(replayer.get_packet_count())));
+      // While commits are withheld, a fault must hit the packets that precede it.
+      session.wait_until([&] {
+        if (get_monotonic_time() >= withholding_end) return true;
+        const TrafficTotals totals = replayer.get_totals();
+        return totals.stamped_count == totals.offered_count;
+      });
       injector.report_progress(fault.at);
       if (fault.action != FaultAction::kWithholdCommits) continue;
       withholding_end = std::max(withholding_end, get_monotonic_time() + fault.duration);
