@@ -34,3 +34,20 @@ and an endless loop never closes them. Such a packet stopped every instance in t
 
 The cost: if both instances of a partition lose power together, the partition is suspended for 100 to 200 ms, as it already
 was when both were killed. The simulator's crashes had closed their sockets at once, so no seed could find this.
+
+## What a review found in that fix
+
+The simulator ran 4 partitions on 2 instances for 60 s. An instance exited 1 s after its crash, and restarted 1 s later.
+
+| Code | Longest time without a commit in a healthy partition, seeds 1 to 3 |
+| --- | --- |
+| Before | 18.7, 27.5 and 9.3 s |
+| The first `CrashTracker` | 19.3, 19.2 and 55.3 s |
+| A suspension restarts with the next instance, and only an instance that got a batch counts | 2.5, 2.5 and 14.5 s |
+| Chosen: the same, with the restart from the third crash on, and during an alarm a failure counts at once | 5.6, 5.6 and 5.0 s |
+
+The suspensions had ended while no instance ran, so all partitions reached the next one together, and doubled together.
+Over 6 seeds and 6 pairs of delays, a healthy partition is now suspended for at most 1.1 s at a time.
+
+With a failure timeout above 500 ms, the stall timeout fires first, and the hung instance still counted as alive. The tracker
+now requires an answer to a heartbeat that was sent after the failover.

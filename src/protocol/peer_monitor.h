@@ -34,6 +34,13 @@ class PeerMonitor {
   // Also keeps `peer` monitored for some seconds. A peer that was not monitored counts as alive.
   bool is_alive(const NodeId& peer);
 
+  std::uint64_t get_heartbeat_count() const { return heartbeat_count_; }
+  // Returns whether `peer` is alive, and has answered a heartbeat after the first
+  // `heartbeat_count`.
+  bool has_answered_after(const NodeId& peer, std::uint64_t heartbeat_count) {
+    return is_alive(peer) && peers_.at(peer.incarnation).answered_heartbeat > heartbeat_count;
+  }
+
   void handle_pong(const Pong& pong, MonotonicTime now);
   void handle_disconnect(const NodeId& peer);
 

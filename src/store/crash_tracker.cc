@@ -23,7 +23,10 @@ void CrashTracker::note_failure(const NodeId& instance, BatchIndex first_batch,
   if (first_batch > last_batch) return;
   first_batch_ = first_batch;
   if (crash_count_ == 0) last_batch_ = last_batch;
-  failed_instances_[instance] = {context_.store.now};
+  const FailedInstance entry{context_.store.now, context_.store.peers.get_heartbeat_count()};
+  FailedInstance& failed = failed_instances_.emplace(instance, entry).first->second;
+  // Otherwise the standby would get the suspected batches of all partitions at once.
+  if (has_alarm()) count_crash(failed);
 }
 
 void CrashTracker::note_result(BatchIndex batch) {
@@ -32,6 +35,12 @@ void CrashTracker::note_result(BatchIndex batch) {
   failed_instances_.clear();
   crash_count_ = 0;
   end_suspension();
+}
+
+// Suspensions that ended while there was no instance would not separate the partitions. Two crashes
+// can be a coincidence, which must not delay the replacement.
+void CrashTracker::note_replacement() {
+  if (crash_count_ > kSuspendingCrashCount) suspension_start_ = context_.store.now;
 }
 
 void CrashTracker::handle_disconnect(const NodeId& peer) {
@@ -54,17 +63,16 @@ std::string CrashTracker::describe_crashes() const {
 }
 
 bool CrashTracker::check_instance(const NodeId& id, FailedInstance& instance) {
-  const Duration elapsed = context_.store.now - instance.failure_time;
-  if (elapsed < kSilenceTimeout) return false;
-  if (!context_.store.peers.is_alive(id)) {
-    count_crash(instance);
-    return elapsed >= kReturnTimeout;
+  if (context_.store.peers.has_answered_after(id, instance.heartbeat_count)) {
+    if (instance.is_counted) {
+      --crash_count_;
+      end_suspension();
+    }
+    return true;
   }
-  if (instance.is_counted) {
-    --crash_count_;
-    end_suspension();
-  }
-  return true;
+  const Duration silence = context_.store.now - instance.failure_time;
+  if (silence >= kSilenceTimeout) count_crash(instance);
+  return silence >= kReturnTimeout;
 }
 
 void CrashTracker::count_crash(FailedInstance& instance) {
@@ -78,11 +86,11 @@ void CrashTracker::count_crash(FailedInstance& instance) {
 void CrashTracker::suspend() {
   const int doublings = std::min(crash_count_ - kSuspendingCrashCount, kMaxSuspensionDoublings);
   const Duration base = kMinSuspension * (1 << doublings);
-  const Duration suspension =
+  suspension_ =
       base + base * static_cast<int>(mix_hash(context_.partition, crash_count_) % 128) / 128;
-  suspension_end_ = context_.store.now + suspension;
+  suspension_start_ = context_.store.now;
   context_.store.reports.note_change();
-  spdlog::error("partition {} is suspended for {} ms: {}", context_.partition, suspension / 1ms,
+  spdlog::error("partition {} is suspended for {} ms: {}", context_.partition, suspension_ / 1ms,
                 describe_crashes());
   const auto& save = context_.store.options.save_suspended_batch;
   const BatchIndex last = std::min(last_batch_, first_batch_ + kMaxSavedBatchCount - 1);
@@ -93,7 +101,7 @@ void CrashTracker::suspend() {
 }
 
 void CrashTracker::end_suspension() {
-  suspension_end_ = {};
+  suspension_ = {};
   context_.store.reports.note_change();
 }
 

@@ -18,16 +18,19 @@ class CrashTracker {
   // The active `instance` failed or stalled without returning `first_batch` to `last_batch`.
   void note_failure(const NodeId& instance, BatchIndex first_batch, BatchIndex last_batch);
   void note_result(BatchIndex batch);
+  // An instance has become active after a time without one.
+  void note_replacement();
   void handle_disconnect(const NodeId& peer);
   void poll();
 
-  bool is_suspended() const { return context_.store.now < suspension_end_; }
+  bool is_suspended() const { return context_.store.now < suspension_start_ + suspension_; }
   bool has_alarm() const;
   std::string describe_crashes() const;
 
  private:
   struct FailedInstance {
     MonotonicTime failure_time;
+    std::uint64_t heartbeat_count = 0;  // At `failure_time`.
     bool is_counted = false;
   };
 
@@ -44,7 +47,8 @@ class CrashTracker {
   // The suspected batches, which have no result yet.
   BatchIndex first_batch_ = 0;
   BatchIndex last_batch_ = 0;
-  MonotonicTime suspension_end_;
+  MonotonicTime suspension_start_;
+  Duration suspension_{};
 };
 
 }  // namespace chainkeeper

@@ -42,6 +42,7 @@ class InstanceLink {
   std::optional<BatchIndex> get_next_batch() const;
   void dispatch(ProcessBatch& message);
   bool is_stalled() const;
+  bool has_unfinished_batches() const { return !unfinished_batches_.empty(); }
 
  private:
   enum class State : std::uint8_t { kUnknown, kLoading, kWarm };

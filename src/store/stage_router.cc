@@ -135,7 +135,9 @@ void StageRouter::select_active_link() {
 
 void StageRouter::penalize_active_link() {
   active_->penalize();
-  crashes_.note_failure(active_->get_id(), accepted_batch_ + 1, dispatched_batch_);
+  if (active_->has_unfinished_batches()) {
+    crashes_.note_failure(active_->get_id(), accepted_batch_ + 1, dispatched_batch_);
+  }
 }
 
 void StageRouter::note_failover(const InstanceLink& replacement, std::string_view cause) {
@@ -155,6 +157,7 @@ InstanceLink* StageRouter::find_replacement() const {
 
 void StageRouter::switch_to(InstanceLink* link) {
   if (link == active_) return;
+  if (active_ == nullptr) crashes_.note_replacement();
   if (active_ != nullptr) active_->deactivate();
   active_ = link;
   if (active_ != nullptr) active_->activate(accepted_batch_);

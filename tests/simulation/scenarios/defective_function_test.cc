@@ -71,7 +71,7 @@ FunctionType make_nondeterministic_type(int& call_count) {
 
 class DefectiveFunctionTest : public Scenario {
  protected:
-  void expect_suspension(Duration exit_delay) {
+  Cluster& start_with_crashing_packet(Duration exit_delay) {
     crash_ = ProcessCrash{exit_delay};
     settings.registry.push_back(make_crashing_type(crash_));
     settings.function_types = {"crashing"};
@@ -80,6 +80,11 @@ class DefectiveFunctionTest : public Scenario {
     };
     Cluster& cluster = start_cluster();
     submit_packet(cluster, kUdp, 9);
+    return cluster;
+  }
+
+  void expect_suspension(Duration exit_delay) {
+    Cluster& cluster = start_with_crashing_packet(exit_delay);
     int crash_count = 0;
     for (int step = 0; step < 200; ++step) {
       cluster.run_for(100ms);
@@ -109,6 +114,26 @@ TEST_F(DefectiveFunctionTest, ExitAfterTheFailureTimeoutCountsAsACrash) {
 }
 
 TEST_F(DefectiveFunctionTest, HangCountsAsACrash) { expect_suspension(3600s); }
+
+TEST_F(DefectiveFunctionTest, HangCountsAsACrashIfTheStallTimeoutExpiresFirst) {
+  settings.timeouts.failure_timeout = 1s;
+  start_with_crashing_packet(3600s).run_for(5s);
+  EXPECT_THAT(get_partition_report(0).alarm, testing::StartsWith("suspended: 2 instances"));
+}
+
+TEST_F(DefectiveFunctionTest, OtherPartitionsResumeAlthoughInstancesRestartSlowly) {
+  settings.partition_count = 4;
+  Cluster& cluster = start_with_crashing_packet(1s);
+  for (int restart_count = 0; restart_count < 4; ++restart_count) {
+    cluster.run_for(2s);
+    cluster.heal();
+  }
+  EXPECT_THAT(get_partition_report(0).alarm, testing::HasSubstr("suspended"));
+  const Time crash_time = get_partition_report(0).time;
+  for (int partition = 1; partition < settings.partition_count; ++partition) {
+    EXPECT_GT(get_partition_report(partition).time, crash_time + 1s) << partition;
+  }
+}
 
 TEST_F(DefectiveFunctionTest, PausedInstanceThatResumesEndsTheSuspension) {
   settings.spare_count = 4;
