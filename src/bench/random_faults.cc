@@ -113,10 +113,10 @@ bool has_warm_instances(const ClusterStatus& status, std::size_t function_index)
   const auto is_warm = [&](const GroupStatus& group) {
     if (!group.group.is_partition()) return true;
     if (!group.partition || function_index >= group.partition->stages.size()) return false;
-    const std::vector<NodeId>& warm = group.partition->stages[function_index].warm_instances;
+    const StageReport& stage = group.partition->stages[function_index];
     const InstancePair& plan = function.placement.partitions[group.group.index];
-    return contains_node(warm, plan.active) &&
-           (plan.standby.is_empty() || contains_node(warm, plan.standby));
+    return !stage.active_instance.is_empty() && contains_node(stage.warm_instances, plan.active) &&
+           (plan.standby.is_empty() || contains_node(stage.warm_instances, plan.standby));
   };
   return function.placement.instances.size() >= function.instance_count &&
          std::ranges::all_of(status.groups, is_warm);
@@ -182,7 +182,8 @@ RandomFaultLog RandomFaultInjector::run_faults() {
   try {
     for (Duration offset = kFaultPhase;;) {
       const RandomFault drawn = draw_fault(random_, config_, cluster_.list_processes());
-      if (drawn.fault.action == FaultAction::kRestart) wait_for_repair(log);
+      if (drawn.fault.action == FaultAction::kRestart)
+        wait_for_repair(log, /*requires_convergence=*/false);
       offset += std::chrono::seconds{random_.generate_between(kMinGapSeconds, kMaxGapSeconds)};
       while (start_time_ + offset < get_monotonic_time()) offset += 1s;
       if (offset + kQuietDuration > duration_ || is_cancelled_at(start_time_ + offset)) break;
@@ -190,7 +191,7 @@ RandomFaultLog RandomFaultInjector::run_faults() {
       log.faults.push_back({drawn, offset});
       FaultInjector(cluster_, {drawn.fault}).finish();
     }
-    wait_for_repair(log);
+    wait_for_repair(log, /*requires_convergence=*/true);
   } catch (const std::exception& error) {
     log.error = error.what();
     fmt::print(stderr, "No more faults: {}\n", error.what());
@@ -198,13 +199,17 @@ RandomFaultLog RandomFaultInjector::run_faults() {
   return log;
 }
 
-void RandomFaultInjector::wait_for_repair(RandomFaultLog& log) {
+void RandomFaultInjector::wait_for_repair(RandomFaultLog& log, bool requires_convergence) {
   ControllerClient client(cluster_.get_etcd_endpoints(), kRepairTimeout, [this] {
     if (is_cancelled_at({})) throw std::runtime_error("the run has ended");
   });
   const MonotonicTime start_time = get_monotonic_time();
   client.wait_for_status(
-      [&](const ClusterStatus& status) { return is_repaired(status, cluster_.list_processes()); },
+      [&](const ClusterStatus& status) {
+        return is_repaired(status, cluster_.list_processes()) &&
+               (!requires_convergence ||
+                std::ranges::all_of(status.functions, &FunctionStatus::is_converged));
+      },
       "the cluster was repaired");
   log.max_repair_wait = std::max(log.max_repair_wait, get_monotonic_time() - start_time);
 }

@@ -48,7 +48,8 @@ class RandomFaultInjector {
 
  private:
   RandomFaultLog run_faults();
-  void wait_for_repair(RandomFaultLog& log);
+  // With `requires_convergence`, the planned instances must also be active again.
+  void wait_for_repair(RandomFaultLog& log, bool requires_convergence);
   bool is_cancelled_at(MonotonicTime time) const;
 
   LocalCluster& cluster_;

@@ -25,6 +25,7 @@ struct UpOptions {
   ClusterOptions cluster;
   std::filesystem::path config_path;
   std::uint32_t controller_count = 1;
+  Timeouts timeouts;
   bool uses_capture_time = false;
   bool stays_in_foreground = false;
   bool discards_state = false;
@@ -112,6 +113,7 @@ int run_up(const UpOptions& options, const FunctionRegistry& registry) {
   const LocalClusterOptions cluster{
       .clock_mode = options.uses_capture_time ? ClockMode::kCapture : ClockMode::kLive,
       .random_seed = generate_random_id(),
+      .timeouts = options.timeouts,
       .controller_count = options.controller_count,
       .restorer = restorer ? &*restorer : nullptr};
   run_supervisor(chain, directory, cluster, [&](const SocketAddress& etcd) {
@@ -167,6 +169,8 @@ void add_up_and_down_commands(Command& program, const FunctionRegistry& registry
   auto& options = up.create_options<UpOptions>();
   up.add_required_option("--config FILE", options.config_path, "The chain configuration");
   up.add_option("--controllers N", options.controller_count, "Controllers to start (default: 1)");
+  up.add_option("--failure-timeout TIME", options.timeouts.failure_timeout,
+                "A peer that is silent for this long has failed (default: 50ms)");
   up.add_flag("--capture-time", options.uses_capture_time,
               "Take time from replayed captures instead of the clock");
   up.add_flag("--foreground", options.stays_in_foreground,

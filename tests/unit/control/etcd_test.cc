@@ -147,6 +147,13 @@ TEST_F(EtcdTest, OneContenderIsElectedAndItsSuccessorReadsABundleAboveTheReplyLi
   ASSERT_TRUE(first.save_and_wait(make_spec(1, {"chain.toml", "replaced"})));
   // This write precedes `second`, which could rightly win if the lease expired during it.
   ASSERT_TRUE(first.save_and_wait(make_spec(2, bundle)));
+  const httplib::Result response =
+      httplib::Client("127.0.0.1", etcd.get_address().port).Get("/metrics");
+  ASSERT_TRUE(response);
+  const std::string& metrics = response->body;
+  const std::string renewals = "\netcd_debugging_lease_renewed_total ";
+  EXPECT_GE(std::stoi(metrics.substr(metrics.find(renewals)).substr(renewals.size())), 42)
+      << "one for each part";
   Contender second(endpoints);
   second.storage.save_spec(make_spec(9, {}));
   ASSERT_TRUE(first.save_and_wait(make_spec(3, bundle)));

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include <absl/strings/match.h>
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
@@ -61,12 +62,15 @@ class OperationsTest : public testing::Test {
   }
 
   // A store node logs each failover and leader change, but no planned move of an instance.
-  std::string read_store_logs() const {
-    std::string logs;
+  std::size_t count_logged_failovers() const {
+    std::size_t count = 0;
     for (int index = 0; index < 3; ++index) {
-      logs += read_file(directory.get_path() / fmt::format("logs/store-{}.log", index));
+      std::ifstream log(directory.get_path() / fmt::format("logs/store-{}.log", index));
+      for (std::string line; std::getline(log, line);) {
+        if (absl::StrContains(line, "switching to") || absl::StrContains(line, "leading")) ++count;
+      }
     }
-    return logs;
+    return count;
   }
 
   void expect_refusal(const std::vector<std::string>& arguments, const std::string& cause) const {

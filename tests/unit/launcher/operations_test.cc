@@ -26,10 +26,10 @@ TEST_F(OperationsTest, ScalesMovesDrainsReloadsAndStops) {
     Json partition = wait_for_available_status({"--address=100.64.0.7"});
     return partition["instances"]["nat"]["active"] == "nat:3";
   };
-  const std::string logs = read_store_logs();
+  const std::size_t failover_count = count_logged_failovers();
   run_json({"move", "nat", "--fraction=1", "--to=nat:3"});
   // Only a logged failover or leader change may take the partition from nat:3 for a while.
-  EXPECT_TRUE(has_moved() || (read_store_logs() != logs && wait_until(has_moved)));
+  EXPECT_TRUE(has_moved() || (count_logged_failovers() > failover_count && wait_until(has_moved)));
   expect_refusal({"move", "nat", "--partition=4"}, "partition 4 does not exist");
   EXPECT_EQ(run_json({"drain", "nat:3", "nat:2"})["drained"].size(), 2);
   expect_refusal({"drain", "host:0"}, "store nodes would remain");
@@ -143,6 +143,14 @@ TEST_F(OperationsTest, NamesAffectedSubscribersAndRecoversOnlyOnConfirmation) {
   EXPECT_TRUE(wait_for_output({"status"}, "6 of 6 groups have 3 replicas"));
   run_json({"unblock", "100.64.0.7"});
   EXPECT_TRUE(wait_for_output({"events", "--type=partition_recovered"}, R"("partition":3)"));
+}
+
+TEST_F(OperationsTest, UpAndRestartReturnOnlyWhenTheClusterIsHealthy) {
+  // With the default timeout, a stall of 50 ms could degrade the cluster before a status.
+  run_json({"up", "--config", write_config(), "--failure-timeout=3s"});
+  EXPECT_EQ(run_json({"status"})["health"], "healthy");
+  run_json({"restart"});
+  EXPECT_EQ(run_json({"status"})["health"], "healthy");
 }
 
 TEST_F(OperationsTest, RollingRestartReplacesEveryProcessAndKeepsTheState) {
