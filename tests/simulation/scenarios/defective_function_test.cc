@@ -124,15 +124,22 @@ TEST_F(DefectiveFunctionTest, HangCountsAsACrashIfTheStallTimeoutExpiresFirst) {
 TEST_F(DefectiveFunctionTest, OtherPartitionsResumeAlthoughInstancesRestartSlowly) {
   settings.partition_count = 4;
   Cluster& cluster = start_with_crashing_packet(1s);
-  for (int restart_count = 0; restart_count < 4; ++restart_count) {
-    cluster.run_for(2s);
-    cluster.heal();
+  constexpr Duration kStep = 20ms;
+  std::map<const Process*, Duration> downtimes;
+  std::vector<Duration> alarm_durations(settings.partition_count);
+  for (Duration elapsed{}; elapsed < 30s; elapsed += kStep) {
+    cluster.run_for(kStep);
+    for (std::size_t index = 0; index < cluster.get_instances().size(); ++index) {
+      const Process* instance = cluster.get_instances()[index];
+      if (!instance->is_alive() && (downtimes[instance] += kStep) >= 2s)
+        cluster.start_instance(index);
+    }
+    for (int partition = 0; partition < settings.partition_count; ++partition) {
+      if (!get_partition_report(partition).alarm.empty()) alarm_durations[partition] += kStep;
+    }
   }
-  EXPECT_THAT(get_partition_report(0).alarm, testing::HasSubstr("suspended"));
-  const Time crash_time = get_partition_report(0).time;
-  for (int partition = 1; partition < settings.partition_count; ++partition) {
-    EXPECT_GT(get_partition_report(partition).time, crash_time + 1s) << partition;
-  }
+  EXPECT_GT(alarm_durations[0] / 1s, 25);
+  EXPECT_LT(std::ranges::max(std::span(alarm_durations).subspan(1)) / 1s, 8);
 }
 
 TEST_F(DefectiveFunctionTest, PausedInstanceThatResumesEndsTheSuspension) {
