@@ -60,6 +60,9 @@ runs on 2 to 4 CPUs:
 | Does not wait | 3 of 32 | 701,665 |
 | Waits | 0 of 32 | 1,132,481 |
 
+A review found that a full window made this wait outlast the withholding, so nothing was replayed. Only
+the first fault after `withhold_commits` now waits, and for at most half of the remaining time.
+
 **`init` can return before etcd has the cluster's summary.** The controller writes it in the background,
 and no status depends on it. The next command then fails with "etcd holds no cluster; run `init` first".
 With a proxy that delayed only that write by 0.5 s, `state` failed in 5 of 5 runs. It never happened

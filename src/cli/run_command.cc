@@ -145,21 +145,28 @@ class Run {
     print_warnings(cluster.get_crashes());
   }
 
+  // A packet that is still queued in the edge would not be replayed. A full window stamps nothing
+  // until `withholding_end`, which the fault must precede.
+  static void wait_for_stamps(ReplaySession& session, MonotonicTime withholding_end) {
+    const MonotonicTime deadline = withholding_end - (withholding_end - get_monotonic_time()) / 2;
+    session.wait_until([&] {
+      const TrafficTotals totals = session.get_totals();
+      return totals.stamped_count == totals.offered_count || get_monotonic_time() >= deadline;
+    });
+  }
+
   // Stops at the exact packet of each fault, so that it lands amid the traffic of any capture.
   void inject_faults(FaultInjector& injector, ReplaySession& session) {
     Replayer& replayer = session.get_replayer();
     MonotonicTime withholding_end;
+    bool follows_withholding = false;
     for (const Fault& fault : faults_) {
       session.send_packets(
           std::llround(fault.at * static_cast<double>(replayer.get_packet_count())));
-      // While commits are withheld, a fault must hit the packets that precede it.
-      session.wait_until([&] {
-        if (get_monotonic_time() >= withholding_end) return true;
-        const TrafficTotals totals = replayer.get_totals();
-        return totals.stamped_count == totals.offered_count;
-      });
+      if (follows_withholding) wait_for_stamps(session, withholding_end);
       injector.report_progress(fault.at);
-      if (fault.action != FaultAction::kWithholdCommits) continue;
+      follows_withholding = fault.action == FaultAction::kWithholdCommits;
+      if (!follows_withholding) continue;
       withholding_end = std::max(withholding_end, get_monotonic_time() + fault.duration);
       replayer.expect_withheld_commits(withholding_end);
     }

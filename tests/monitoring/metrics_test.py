@@ -43,16 +43,17 @@ class MetricsTest(ClusterTest):
             texts.append(read_url(f"http://{address}/metrics"))
         return texts
 
-    def wait_for_metrics(self, pattern: str, is_expected: Callable[[str], object],
-                         description: str) -> list[str]:
+    def wait_for_metrics(self, is_expected: Callable[[str], object], description: str) -> list[str]:
         """Returns the texts of the first scrape whose concatenation is expected."""
         texts: list[str] = []
 
         def is_done() -> object:
+            texts[:] = [text for role in ("controller", "store", "gateway", *self.chain.functions)
+                        for text in self.scrape_targets(f"{role}*")]
             try:
-                texts[:] = self.scrape_targets(pattern)
+                texts.extend(self.scrape_targets("collector*"))
             except HTTPError as error:
-                # An event loop was blocked for 2 s, as the collector's is by a slow fsync.
+                # A slow fsync can block the collector's event loop for 2 s.
                 if error.code != HTTPStatus.SERVICE_UNAVAILABLE:
                     raise
                 return False
@@ -62,8 +63,8 @@ class MetricsTest(ClusterTest):
         return texts
 
     def wait_for_sum(self, pattern: str, prefix: str, expected: int) -> None:
-        self.wait_for_metrics(pattern, lambda text: sum_samples(text, prefix) == expected,
-                              f"{prefix} was {expected}")
+        wait_until(lambda: sum_samples("".join(self.scrape_targets(pattern)), prefix) == expected,
+                   f"{prefix} was {expected}")
 
     def run_promtool(self, *arguments: str, text: str = "") -> None:
         result = subprocess.run(["promtool", *arguments], input=text, text=True,
@@ -116,7 +117,7 @@ class MetricsTest(ClusterTest):
 
         # `up` does not wait for the collector, and some metrics need a leader in every group.
         texts = self.wait_for_metrics(
-            "*", lambda text: sum_samples(text, "collector_events_total") > 0
+            lambda text: sum_samples(text, "collector_events_total") > 0
             and sum_samples(text, "cluster_converged"),
             "the collector had written events and the cluster had converged")
         self.assertEqual(len(texts), len(self.pids))  # With the gateway, and without etcd.
@@ -189,5 +190,5 @@ class MetricsTest(ClusterTest):
             legend_labels = set(re.findall(r"{{(\w+)}}", target.get("legendFormat", "")))
             for series in run_query(target["expr"]):
                 self.assertLessEqual(legend_labels, set(series["metric"]), target["expr"])
-        target_count = len(self.wait_for_metrics("*", bool, "every target answered"))
+        target_count = len(self.wait_for_metrics(bool, "every target answered"))
         wait_until(lambda: len(run_query("up == 1")) == target_count, "every target was up")

@@ -73,9 +73,12 @@ class LiveClusterTest(ClusterTest):
         resume_seconds = time.time()
 
         # Every flow would have expired after 40 days, which the final state would show.
-        times = [frame.time_ns / NANOSECONDS_PER_SECOND for frame in self.finish_replay().egress]
+        record = self.finish_replay()
+        times = [frame.time_ns / NANOSECONDS_PER_SECOND for frame in record.egress]
         self.assertGreater(min(times), start_seconds - 1)
-        self.assertGreater(max(times), resume_seconds, "the replay ended during the faults")
+        self.assertEqual({row.partition for row in record.rows if row.egress_index >= 0
+                          and times[row.egress_index] > resume_seconds},
+                         set(range(self.chain.partition_count)), "no traffic after the faults")
         self.assertLess(max(times), time.time() + 1)
 
     def test_lost_majority_restarts_only_by_recover(self) -> None:

@@ -63,6 +63,17 @@ class OverloadTest(ClusterTest):
         self.assertAlmostEqual(packets["stamped"] + packets["lost_before_stamp"],
                                packets_per_second, delta=packets_per_second / 100)
 
+    def test_fault_hits_withheld_commits_although_the_windows_are_full(self) -> None:
+        self.write_input(Chain(partition_count=2, instance_count=1, window="1MiB"),
+                         make_frames(generate_uploads(5000), 1000))
+        path = self.directory / "faults.toml"
+        path.write_text("""fault = [
+          {at = 0, action = "withhold_commits", target = "store", duration = "6s"},
+          {at = 0.8, action = "restart", target = "nat:0"}]""")
+        summary = self.run_capture("--faults", path)
+        self.check_record()
+        self.assertGreater(summary["replayed_packets"], 1000)
+
     def read_peak_memory(self) -> dict[str, int]:
         """Returns the peak resident bytes of each store node and instance."""
         statuses = {name: Path(f"/proc/{pid}/status").read_text()

@@ -131,8 +131,8 @@ TEST_F(DefectiveFunctionTest, OtherPartitionsResumeAlthoughInstancesRestartSlowl
     cluster.run_for(kStep);
     for (std::size_t index = 0; index < cluster.get_instances().size(); ++index) {
       const Process* instance = cluster.get_instances()[index];
-      if (!instance->is_alive() && (downtimes[instance] += kStep) >= 2s)
-        cluster.start_instance(index);
+      if (!instance->is_alive()) downtimes[instance] += kStep;
+      if (downtimes[instance] >= 2s) cluster.start_instance(index);
     }
     for (int partition = 0; partition < settings.partition_count; ++partition) {
       if (!get_partition_report(partition).alarm.empty()) alarm_durations[partition] += kStep;
