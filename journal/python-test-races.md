@@ -63,6 +63,12 @@ runs on 2 to 4 CPUs:
 A review found that a full window made this wait outlast the withholding, so nothing was replayed. Only
 the first fault after `withhold_commits` now waits, and for at most half of the remaining time.
 
+Stamps were not enough: the test then failed once at a load of 20, with 997,200 replayed packets. A leader
+sends an instance at most 512 unfinished batches of a partition, so a slow instance never got the rest. The wait now lasts
+until the last function has been sent every packet. With the instance stopped for 20 of every 23 ms, six
+runs of each build replayed 0.42 to 0.87 million packets before, and 1.35 to 1.99 million after; false failovers add
+to the 1.14 million. Only a `restart` waits, so that the other schedules still hit packets in flight.
+
 **`init` can return before etcd has the cluster's summary.** The controller writes it in the background,
 and no status depends on it. The next command then fails with "etcd holds no cluster; run `init` first".
 With a proxy that delayed only that write by 0.5 s, `state` failed in 5 of 5 runs. It never happened

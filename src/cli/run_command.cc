@@ -49,6 +49,28 @@ std::string diagnose_partition(const ChainConfig& config, const std::vector<Node
   return "";
 }
 
+// Returns whether each partition that `node` leads has sent all its packets to the last function.
+bool has_dispatched_all_packets(const NodeReport& node) {
+  return std::ranges::all_of(node.replicas, [](const ReplicaReport& replica) {
+    const std::optional<PartitionReport>& report = replica.partition;
+    return !report || report->stages.back().pending_record_count >=
+                          report->stamped_record_count - report->committed_record_count;
+  });
+}
+
+// A packet that still waits in the edge or in a leader would not be replayed. A full window stamps
+// nothing until `withholding_end`, which the restart must precede.
+void wait_for_dispatch(LocalCluster& cluster, ReplaySession& session,
+                       MonotonicTime withholding_end) {
+  const MonotonicTime deadline = withholding_end - (withholding_end - get_monotonic_time()) / 2;
+  session.wait_until([&] {
+    if (get_monotonic_time() >= deadline) return true;
+    const TrafficTotals totals = session.get_totals();
+    return totals.stamped_count == totals.offered_count &&
+           std::ranges::all_of(cluster.collect_reports(), has_dispatched_all_packets);
+  });
+}
+
 class Run {
  public:
   // Checks every input before any process starts. Throws InputError.
@@ -124,7 +146,7 @@ class Run {
     FaultInjector injector(cluster, faults_);
     std::optional<std::uint32_t> stalled_partition;
     try {
-      inject_faults(injector, session);
+      inject_faults(cluster, injector, session);
       session.finish_traffic();
       session.wait_until([&] { return injector.is_finished(); });
       injector.finish();
@@ -145,25 +167,17 @@ class Run {
     print_warnings(cluster.get_crashes());
   }
 
-  // A packet that is still queued in the edge would not be replayed. A full window stamps nothing
-  // until `withholding_end`, which the fault must precede.
-  static void wait_for_stamps(ReplaySession& session, MonotonicTime withholding_end) {
-    const MonotonicTime deadline = withholding_end - (withholding_end - get_monotonic_time()) / 2;
-    session.wait_until([&] {
-      const TrafficTotals totals = session.get_totals();
-      return totals.stamped_count == totals.offered_count || get_monotonic_time() >= deadline;
-    });
-  }
-
   // Stops at the exact packet of each fault, so that it lands amid the traffic of any capture.
-  void inject_faults(FaultInjector& injector, ReplaySession& session) {
+  void inject_faults(LocalCluster& cluster, FaultInjector& injector, ReplaySession& session) {
     Replayer& replayer = session.get_replayer();
     MonotonicTime withholding_end;
     bool follows_withholding = false;
     for (const Fault& fault : faults_) {
       session.send_packets(
           std::llround(fault.at * static_cast<double>(replayer.get_packet_count())));
-      if (follows_withholding) wait_for_stamps(session, withholding_end);
+      if (follows_withholding && fault.action == FaultAction::kRestart) {
+        wait_for_dispatch(cluster, session, withholding_end);
+      }
       injector.report_progress(fault.at);
       follows_withholding = fault.action == FaultAction::kWithholdCommits;
       if (!follows_withholding) continue;
