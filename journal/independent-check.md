@@ -249,3 +249,49 @@ inbound packets, although the table `mappings` lists only the new one. The NAT's
 configuration, such as an aggregate burst that is 1 byte smaller, and 6 corrupted a record. Six more runs used
 a product whose instances of one function ignore their snapshots. Three failed on verdicts or events, and
 three had not finished when they were interrupted after 30 s.
+
+## Sixth check
+
+`CrashTracker` and the timeouts of background snapshot transfers came after the fifth check. A model that wrote
+none of the product repeated the check at c03cc13: seeds 61 and 62 on 29 machines, 71 black-box tests with seed
+63, and seven power losses around `save`. No check failed, and no promise was violated. The nodes logged ten
+errors, all of them the suspensions below. The destroyed machine's log lacks its last 6 s.
+`docs/promise-checks.md` has the results.
+
+### Aimed faults
+
+| Aim | Seed 61 | Seed 62 |
+| --- | --- | --- |
+| Kill both active instances while the standby loads | NAT: the standby was warm in no partition | IDS: the same |
+| Pause every instance of a function for 3.5 s | IDS: 2 partitions were suspended | NAT: 5 were |
+| Power loss of both instances of 6 partitions | NAT, also cut off: 1 partition was suspended | IDS: 2 were |
+| Pause a leader during a repair | 7 of 9 groups were still degraded | 4 of 9 were |
+| Kill that leader just after the repair | 2.3 s after the follower's crash | 2.2 s after it |
+| Kill a leader while its follower drains | All 8 groups still had that follower | Not run |
+
+Each suspension was for 132 to 198 ms. After the pauses, the alarms ended within one `status` sample, 0.3 s, of
+the resumption. After the power losses they ended within 2.6 s, before either instance had restarted.
+
+### The repair at 50 Mbit/s
+
+| | Fourth check | Seed 61 | Seed 62 |
+| --- | --- | --- | --- |
+| A leader is paused for 1 s | Yes | No | Yes, 1.5 s after the crash |
+| Crash to full redundancy of the 9 groups | About 18 s | 6.2 s | 9.7 s |
+| Median delay of each 3 s of the repair | 2 to 3.5 s | 0.25 to 0.53 s | 0.10 s |
+| Longest delay | 9.7 s | 4.3 s | 3.3 s |
+
+The script missed the pause with seed 61: on a saturated machine, it chose its target only after the
+repair. With seed 62 it chose both nodes before the limit, and signalled them at fixed times. That replaced the drain.
+
+The collapse did not recur, but some packets still wait for seconds. With seed 61 the longest delay was still 2 s
+when the run ended, 22 s after the repair. Five store machines were then 99 to 100% busy. With seed 62 it fell
+below 1 s about 12 s after the repair. That fits a replayer that [holds a partition for each reply](slow-link-repair.md#cause),
+but these runs did not measure that. Each column is one run, and the fourth check had other machines.
+
+### Power loss
+
+An unsynced control file did not survive on any machine. Unlike in the fifth check, the manifest's rename survived,
+and `up` restored the second set, which is correct too. SIGSTOP probably arrived after the directory's sync had
+begun. The seven machines had one core each, and two more attempts on two cores had the same result. So this check
+did not cover a rename that is undone. The power loss before the rename leaves the same manifest in effect.
