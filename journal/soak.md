@@ -150,3 +150,10 @@ and the host was quieter, so the gain cannot be credited to the changes alone.
 Two things remain. The NAT's heaps grew by 2% in both runs with constant tables, and were level in the last ten
 minutes of the second. And one heavy partition was swapped between two leaders ten times: the model takes its higher cost for a
 slow machine, and each of the 14 restarts of the controller reset the backoff.
+
+## A third seed
+
+Seed 2111 passed at 64c98fe, at the first attempt, with the same rate and limits: 588 faults and no loss. Its tail was
+worse than that of seed 2110. A packet waited over 300 ms after 18 faults instead of 11, and at most 996 ms instead of 673. That
+delay followed the second of two restarts of store nodes, 4 s apart. The seed, the code and the host's load all differ,
+and a restart no longer waits until the planned instances are active, so one run attributes nothing.
