@@ -157,3 +157,4 @@ Seed 2111 passed at 64c98fe, at the first attempt, with the same rate and limits
 worse than that of seed 2110. A packet waited over 300 ms after 18 faults instead of 11, and at most 996 ms instead of 673. That
 delay followed the second of two restarts of store nodes, 4 s apart. The seed, the code and the host's load all differ,
 and a restart no longer waits until the planned instances are active, so one run attributes nothing.
+The balancer made no move, against 14. Earlier restarts may leave it too few converged windows; that is not checked.
