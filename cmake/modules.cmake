@@ -11,6 +11,12 @@ function(chainkeeper_add_module name directory)
   target_link_libraries(chainkeeper_${name} PUBLIC ${ARGN})
 endfunction()
 
+# Adds the .cc files in the subdirectories of `directory` to chainkeeper_<name>.
+function(chainkeeper_add_module_subdirectories name directory)
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*/*.cc)
+  target_sources(chainkeeper_${name} PRIVATE ${sources})
+endfunction()
+
 # Defines the GoogleTest executable <name>_test from the .cc files in `directory`, and links it to
 # the remaining arguments. The tests' label is the directory's top level in tests/, such as "unit".
 function(chainkeeper_add_test name directory)

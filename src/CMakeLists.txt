@@ -16,6 +16,7 @@ chainkeeper_add_module(scan_detector functions/scan_detector chainkeeper_api)
 chainkeeper_add_module(rate_limiter functions/rate_limiter chainkeeper_api)
 
 chainkeeper_add_module(ids functions/ids chainkeeper_api PkgConfig::pcre2 PkgConfig::xxhash)
+chainkeeper_add_module_subdirectories(ids functions/ids)
 
 chainkeeper_add_module(functions functions chainkeeper_nat chainkeeper_scan_detector
   chainkeeper_rate_limiter chainkeeper_ids)
@@ -42,6 +43,7 @@ chainkeeper_add_module(raft raft chainkeeper_base)
 chainkeeper_add_module(protocol protocol chainkeeper_net chainkeeper_runtime ZLIB::ZLIB)
 
 chainkeeper_add_module(store store chainkeeper_protocol chainkeeper_raft)
+chainkeeper_add_module_subdirectories(store store)
 
 chainkeeper_add_module(instance instance chainkeeper_protocol)
 

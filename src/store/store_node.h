@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 
-#include "store/replica.h"
+#include "store/replica/replica.h"
 
 namespace chainkeeper {
 

@@ -1,7 +1,7 @@
 #include "simulation/wire_monitor.h"
 
 #include "simulation/require.h"
-#include "store/replica.h"
+#include "store/replica/replica.h"
 
 namespace chainkeeper::simulation {
 

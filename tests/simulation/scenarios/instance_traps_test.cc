@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/scenarios/scenario.h"
-#include "store/replica.h"
+#include "store/replica/replica.h"
 
 namespace chainkeeper::simulation {
 namespace {

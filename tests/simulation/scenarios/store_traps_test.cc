@@ -1,7 +1,7 @@
 // Counterexamples to simpler designs of the store and the controller.
 #include "packet/parser.h"
 #include "simulation/scenarios/scenario.h"
-#include "store/replica.h"
+#include "store/replica/replica.h"
 
 namespace chainkeeper::simulation {
 namespace {

@@ -1,4 +1,4 @@
-#include "store/batch_pacer.h"
+#include "store/partition/batch_pacer.h"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "protocol/send_window.h"
-#include "store/stamper.h"
+#include "store/partition/stamper.h"
 
 namespace chainkeeper {
 

@@ -8,7 +8,7 @@
 
 #include "protocol/data_messages.h"
 #include "runtime/shard_executor.h"
-#include "store/state_machine.h"
+#include "store/replica/state_machine.h"
 
 namespace chainkeeper {
 

@@ -1,4 +1,4 @@
-#include "store/shard_state.h"
+#include "store/shard/shard_state.h"
 
 #include <xxhash.h>
 

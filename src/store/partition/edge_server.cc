@@ -1,4 +1,4 @@
-#include "store/edge_server.h"
+#include "store/partition/edge_server.h"
 
 #include <algorithm>
 #include <array>

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "store/crash_tracker.h"
-#include "store/instance_link.h"
+#include "store/dispatch/crash_tracker.h"
+#include "store/dispatch/instance_link.h"
 
 namespace chainkeeper {
 

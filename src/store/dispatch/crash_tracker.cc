@@ -1,4 +1,4 @@
-#include "store/crash_tracker.h"
+#include "store/dispatch/crash_tracker.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "store/stage_router.h"
+#include "store/dispatch/stage_router.h"
 
 #include <algorithm>
 

@@ -7,9 +7,9 @@
 
 #include "runtime/action.h"
 #include "state/replicated_tables.h"
-#include "store/event_log.h"
-#include "store/partition_entries.h"
-#include "store/state_machine.h"
+#include "store/partition/event_log.h"
+#include "store/partition/partition_entries.h"
+#include "store/replica/state_machine.h"
 
 namespace chainkeeper {
 

@@ -7,8 +7,8 @@
 
 #include "protocol/group_locator.h"
 #include "raft/raft.h"
-#include "store/partition_leader.h"
-#include "store/shard_state.h"
+#include "store/partition/partition_leader.h"
+#include "store/shard/shard_state.h"
 
 namespace chainkeeper {
 

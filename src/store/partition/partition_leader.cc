@@ -1,4 +1,4 @@
-#include "store/partition_leader.h"
+#include "store/partition/partition_leader.h"
 
 #include <algorithm>
 #include <set>

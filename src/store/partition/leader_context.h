@@ -3,8 +3,8 @@
 #include <map>
 #include <vector>
 
-#include "store/batch_description.h"
-#include "store/partition_state.h"
+#include "store/partition/batch_description.h"
+#include "store/partition/partition_state.h"
 #include "store/store_context.h"
 
 namespace chainkeeper {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "store/stage_router.h"
+#include "store/dispatch/stage_router.h"
 
 namespace chainkeeper {
 

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "store/dispatcher.h"
-#include "store/edge_server.h"
+#include "store/dispatch/dispatcher.h"
+#include "store/partition/edge_server.h"
 
 namespace chainkeeper {
 

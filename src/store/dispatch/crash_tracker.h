@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "store/leader_context.h"
+#include "store/partition/leader_context.h"
 
 namespace chainkeeper {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "store/batch_pacer.h"
-#include "store/leader_context.h"
+#include "store/partition/batch_pacer.h"
+#include "store/partition/leader_context.h"
 
 namespace chainkeeper {
 

@@ -1,4 +1,4 @@
-#include "store/replica.h"
+#include "store/replica/replica.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "store/instance_link.h"
+#include "store/dispatch/instance_link.h"
 
 #include <algorithm>
 

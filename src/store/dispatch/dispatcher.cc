@@ -1,4 +1,4 @@
-#include "store/dispatcher.h"
+#include "store/dispatch/dispatcher.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "store/partition_state.h"
+#include "store/partition/partition_state.h"
 
 #include <algorithm>
 #include <array>

@@ -1,4 +1,4 @@
-#include "store/stamper.h"
+#include "store/partition/stamper.h"
 
 #include <algorithm>
 

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "protocol/data_messages.h"
-#include "store/leader_context.h"
+#include "store/partition/leader_context.h"
 
 namespace chainkeeper {
 
