@@ -5,6 +5,7 @@
 
 #include "store/partition/batch_description.h"
 #include "store/partition/partition_state.h"
+#include "store/replica/group_clock.h"
 #include "store/store_context.h"
 
 namespace chainkeeper {
