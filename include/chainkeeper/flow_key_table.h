@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "chainkeeper/host_id.h"
 #include "chainkeeper/packet.h"
 #include "chainkeeper/table.h"
 
@@ -49,7 +50,12 @@ class FlowKeyTable {
   FlowKeyTable(TableSetup& setup, std::string_view name, TableOptions options = {})
       : ipv4_rows_(setup, name, options),
         ipv6_rows_(setup, name, options),
-        max_row_count_(options.max_row_count) {}
+        max_row_count_(options.max_row_count) {
+    ipv4_rows_.set_group_function(
+        [](const Ipv4Key& key) { return __builtin_bswap32(key.local_address); });
+    ipv6_rows_.set_group_function(
+        [](const FlowKey& key) { return get_host_id(key.local_address); });
+  }
 
   [[gnu::always_inline]] Row find(const FlowKey& key) {
     return is_ipv4(key) ? Row(ipv4_rows_.find(pack_key(key))) : Row(ipv6_rows_.find(key));
@@ -71,6 +77,15 @@ class FlowKeyTable {
 
   std::size_t get_row_count() const {
     return ipv4_rows_.get_row_count() + ipv6_rows_.get_row_count();
+  }
+
+  // Calls `void(Row)` for each flow whose local address belongs to `subscriber`, an IPv4 address or
+  // an IPv6 /64. Table::visit_group states the order and the cost.
+  template <typename Visitor>
+  void visit_subscriber_rows(const IpAddress& subscriber, Visitor visit) {
+    const auto visit_row = [&](auto row) { visit(Row(row)); };
+    subscriber.is_ipv4() ? ipv4_rows_.visit_group(subscriber.to_ipv4(), visit_row)
+                         : ipv6_rows_.visit_group(get_host_id(subscriber), visit_row);
   }
 
   template <typename Handler>

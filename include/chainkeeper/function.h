@@ -44,6 +44,16 @@ class Function {
   // the existing tables.
   virtual void process_reload(Context& /*context*/) {}
 
+  // Process phase. Runs when `subscriber`, an IPv4 address or an IPv6 /64, changes hands. The
+  // function ends its state of that address, so that the next holder inherits nothing.
+  // Table::visit_group and FlowKeyTable::visit_subscriber_rows find the rows.
+  virtual void process_release(const IpAddress& /*subscriber*/, Context& /*context*/) {}
+
+  // Complete phase. Runs for every release, with the results of the operations that it called.
+  virtual void complete_release(const IpAddress& /*subscriber*/,
+                                std::span<const OperationResult> /*results*/,
+                                Context& /*context*/) {}
+
   // The last two may call Table::prefetch and Table::peek, and affect only speed.
 
   // Runs shortly before process_packet, for a group of packets, with `round` 0. If it returns true,

@@ -57,6 +57,9 @@ class Harness {
   void send_command(std::string_view function_name, const Json& command,
                     std::uint32_t partition = 0);
 
+  // Ends the state of the subscriber that has `address` in every function.
+  void release_subscriber(const IpAddress& address);
+
   // Activates a new configuration of the same chain. Throws InputError and then changes nothing.
   void reload(std::string_view config, const Files& files = {});
 

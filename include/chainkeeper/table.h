@@ -10,6 +10,7 @@
 #include <stdexcept>
 #include <string>
 #include <string_view>
+#include <type_traits>
 #include <utility>
 
 #include <nlohmann/json_fwd.hpp>
@@ -170,6 +171,25 @@ class Table {
       prefetcher(load_unaligned<Key>(row + detail::kWordBytes),
                  load_unaligned<Value>(row + kValueOffset));
     };
+  }
+
+  // Sets `Group(const Key&)`, which assigns each row to a group, such as its subscriber's HostId.
+  // Group is an integer or an enumeration. `get_group` must capture nothing.
+  template <typename GetGroup>
+  void set_group_function(GetGroup get_group) {
+    static_assert(std::is_empty_v<GetGroup>, "a row's group must depend only on its key");
+    detail::set_group_function(table_, [get_group](const std::uint8_t* key) {
+      return static_cast<std::uint64_t>(get_group(load_unaligned<Key>(key)));
+    });
+  }
+
+  // Calls `void(Row)` for each row of `group`, in the order of the keys' bytes. `visit` may erase
+  // any row, and must insert none in this table. The first call on an instance reads every row to
+  // build an index, which is not replicated. Later calls read little more than the group.
+  template <typename Group, typename Visitor>
+  void visit_group(Group group, Visitor visit) {
+    detail::visit_group(table_, static_cast<std::uint64_t>(group),
+                        [&](detail::RawRow raw) { visit(Row(raw)); });
   }
 
   // Sets `void(const Key&, const Value&, Time now, Json& key, Json& value)`, which presents a row

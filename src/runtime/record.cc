@@ -6,6 +6,7 @@ void check_record(RecordKind kind, std::size_t body_byte_count) {
   const bool is_valid =
       is_packet(kind) || (kind == RecordKind::kTick && body_byte_count == 0) ||
       (kind == RecordKind::kCommand && body_byte_count > 1) ||
+      (kind == RecordKind::kRelease && body_byte_count == sizeof(IpAddress)) ||
       (kind == RecordKind::kReload &&
        (body_byte_count == sizeof(ConfigVersion) || body_byte_count == sizeof(ConditionalReload)));
   if (!is_valid || body_byte_count > kMaxPacketBytes) {

@@ -19,6 +19,7 @@ enum class RecordKind : std::uint8_t {
   kTick,           // Only advances the time; has no body and takes no sequence number.
   kCommand,        // The body is a function index (1 byte) and JSON text.
   kReload,         // The body is a ConfigVersion or a ConditionalReload.
+  kRelease,        // The body is a subscriber's host key, an IpAddress.
 };
 
 // A packet of this size and the frame's header fit one UDP datagram.

@@ -63,6 +63,7 @@ RawRow RawTable::insert_row(const std::uint8_t* key, std::uint32_t hash, Time de
                                 static_cast<std::uint64_t>(deadline.time_since_epoch().count()));
   std::memcpy(row.data + kWordBytes, key, key_byte_count_);
   index_.insert(hash, slot);
+  if (group_index_) group_index_->insert(hash_row_group(row.data), slot);
   slots_.mark_used(slot);
   schedule_row(slot, deadline);
   ++insertion_count_;
@@ -72,6 +73,7 @@ RawRow RawTable::insert_row(const std::uint8_t* key, std::uint32_t hash, Time de
 void RawTable::erase_row(RawRow row) {
   if (!is_used(row.data)) throw std::logic_error("Row::erase was called on an erased row");
   index_.erase(hash_row(row.data), row.slot);
+  if (group_index_) group_index_->erase(hash_row_group(row.data), row.slot);
   slots_.mark_free(row.slot);
   const std::uint64_t opened_flag = load_word(row.data) & kOpenedFlag;
   std::memset(row.data, 0, get_row_byte_count());
@@ -141,10 +143,7 @@ void RawTable::expire_rows(Time deadline, const std::function<void(RawRow)>& han
     row_deadline == deadline ? due_slots_.push_back(slot) : timers_.schedule(slot, row_deadline);
   }
   if (due_slots_.size() > 1) {
-    std::ranges::sort(due_slots_, [&](std::uint32_t left, std::uint32_t right) {
-      return std::memcmp(rows_.get_row(left) + kWordBytes, rows_.get_row(right) + kWordBytes,
-                         key_byte_count_) < 0;
-    });
+    sort_by_key(due_slots_);
     due_slots_.erase(std::unique(due_slots_.begin(), due_slots_.end()), due_slots_.end());
   }
   std::array<std::uint8_t, detail::kMaxRowBytes> key{};
@@ -262,12 +261,47 @@ void RawTable::visit_rows(const std::function<void(std::uint32_t, ByteView)>& vi
   }
 }
 
+void RawTable::set_group_function(detail::GroupFunction get_group) {
+  get_group_ = std::move(get_group);
+}
+
+void RawTable::visit_group(std::uint64_t group, const std::function<void(RawRow)>& visit) {
+  if (!get_group_) throw std::logic_error("Table::visit_group requires set_group_function");
+  if (!group_index_ || group_index_->is_overloaded(get_row_count())) {
+    GroupIndex& index = group_index_.emplace(get_row_count());
+    visit_rows(
+        [&](std::uint32_t slot, ByteView row) { index.insert(hash_row_group(row.data()), slot); });
+  }
+  std::vector<std::uint32_t> slots = group_index_->find_slots(mix_hash(hash_seed_, group));
+  std::erase_if(slots, [&](std::uint32_t slot) {
+    return get_group_(rows_.get_row(slot) + kWordBytes) != group;
+  });
+  sort_by_key(slots);
+  for (const std::uint32_t slot : slots) {
+    if (is_used(rows_.get_row(slot))) visit(open_row(slot));
+  }
+}
+
+void RawTable::sort_by_key(std::vector<std::uint32_t>& slots) const {
+  std::ranges::sort(slots, [&](std::uint32_t left, std::uint32_t right) {
+    return std::memcmp(rows_.get_row(left) + kWordBytes, rows_.get_row(right) + kWordBytes,
+                       key_byte_count_) < 0;
+  });
+}
+
+std::uint32_t RawTable::hash_row_group(const std::uint8_t* row) const {
+  return mix_hash(hash_seed_, get_group_(row + kWordBytes));
+}
+
 std::uint32_t RawTable::hash_row(const std::uint8_t* row) const {
   return detail::hash_key(get_key(row), hash_seed_);
 }
 
 void RawTable::queue_index_change(std::uint32_t slot, const std::uint8_t* row, bool is_insertion) {
   append_fields(index_changes_, hash_row(row), slot, is_insertion);
+  if (!group_index_) return;
+  is_insertion ? group_index_->insert(hash_row_group(row), slot)
+               : group_index_->erase(hash_row_group(row), slot);
 }
 
 void RawTable::apply_index_changes() {
@@ -298,6 +332,14 @@ void erase_row(RawRow row) { row.table->erase_row(row); }
 
 void reschedule_row(RawRow row, Time earlier_deadline) {
   row.table->schedule_row(row.slot, earlier_deadline);
+}
+
+void set_group_function(RawTable& table, GroupFunction get_group) {
+  table.set_group_function(std::move(get_group));
+}
+
+void visit_group(RawTable& table, std::uint64_t group, const std::function<void(RawRow)>& visit) {
+  table.visit_group(group, visit);
 }
 
 }  // namespace detail

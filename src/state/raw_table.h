@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include <absl/functional/function_ref.h>
@@ -9,6 +10,7 @@
 #include "base/byte_writer.h"
 #include "chainkeeper/detail/raw_table.h"
 #include "state/delta.h"
+#include "state/group_index.h"
 #include "state/row_store.h"
 #include "state/slot_allocator.h"
 #include "state/timer_queue.h"
@@ -65,6 +67,13 @@ class RawTable {
   // Calls `visit(slot, row)` for each row in slot order.
   void visit_rows(const std::function<void(std::uint32_t, ByteView)>& visit) const;
 
+  // Each function object that declares the table must set an equivalent `get_group`.
+  void set_group_function(detail::GroupFunction get_group);
+
+  // Calls `visit` for each row of `group` in key order. Throws std::logic_error if the table has no
+  // group function.
+  void visit_group(std::uint64_t group, const std::function<void(detail::RawRow)>& visit);
+
   ByteView get_key(const std::uint8_t* row) const {
     return {row + detail::kWordBytes, key_byte_count_};
   }
@@ -80,6 +89,8 @@ class RawTable {
   };
 
   std::uint32_t hash_row(const std::uint8_t* row) const;
+  std::uint32_t hash_row_group(const std::uint8_t* row) const;
+  void sort_by_key(std::vector<std::uint32_t>& slots) const;
   void load_next_timers(ExpiryPrefetcher prefetcher);
   void apply_change(const RowChange& change);
   void queue_index_change(std::uint32_t slot, const std::uint8_t* row, bool is_insertion);
@@ -91,6 +102,9 @@ class RawTable {
   std::uint64_t hash_seed_;
   RowStore rows_;
   detail::SlotIndex index_;
+  detail::GroupFunction get_group_;
+  // Built by the first visit_group, so that a table that is never asked does not maintain it.
+  std::optional<GroupIndex> group_index_;
   SlotAllocator slots_;
   TimerQueue timers_;
   std::vector<IndexChange> index_changes_;  // Applied together, so that their misses overlap.

@@ -243,6 +243,12 @@ void Harness::send_command(std::string_view function_name, const Json& command,
       make_command_body(implementation_->find_function(function_name), command.dump()));
 }
 
+void Harness::release_subscriber(const IpAddress& address) {
+  const IpAddress subscriber = get_host_key(address);
+  implementation_->run_control_record(implementation_->chain.config.plan.get_partition(subscriber),
+                                      RecordKind::kRelease, get_bytes(subscriber));
+}
+
 void Harness::reload(std::string_view config, const Files& files) {
   LoadedChain next = implementation_->load(config, files);
   check_reload(implementation_->chain.config, next.config);

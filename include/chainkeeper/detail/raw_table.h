@@ -6,6 +6,7 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -115,6 +116,11 @@ std::uint8_t* open_row(RawTable& table, std::uint32_t slot);
 RawRow insert_row(RawTable& table, const std::uint8_t* key, std::uint32_t hash, Time deadline);
 void erase_row(RawRow row);
 void reschedule_row(RawRow row, Time earlier_deadline);
+
+using GroupFunction = std::function<std::uint64_t(const std::uint8_t* key)>;
+
+void set_group_function(RawTable& table, GroupFunction get_group);
+void visit_group(RawTable& table, std::uint64_t group, const std::function<void(RawRow)>& visit);
 
 }  // namespace detail
 }  // namespace chainkeeper
