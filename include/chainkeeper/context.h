@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "chainkeeper/detail/stamp_delay.h"
 #include "chainkeeper/packet.h"
 #include "chainkeeper/shared.h"
 #include "chainkeeper/table.h"
@@ -29,16 +30,32 @@ class Context {
   // Allowed only in the process phase.
   template <SharedOperation Operation>
   void call(const Operation& operation) {
-    issue_operation(Operation::kCode, operation.get_shard_key(), get_bytes(operation), true);
+    issue_operation(Operation::kCode, operation.get_shard_key(), get_bytes(operation),
+                    Delivery::kCall);
   }
 
   // Executes `operation` exactly once and discards the result.
   template <SharedOperation Operation>
   void post(const Operation& operation) {
-    issue_operation(Operation::kCode, operation.get_shard_key(), get_bytes(operation), false);
+    issue_operation(Operation::kCode, operation.get_shard_key(), get_bytes(operation),
+                    Delivery::kPost);
+  }
+
+  // Passes `operation` to complete_packet or complete_timer as `call` does, but no shard executes
+  // it and it has no result. Allowed only in the process phase.
+  template <SharedOperation Operation>
+  void defer_operation(const Operation& operation) {
+    issue_operation(Operation::kCode, /*shard_key=*/0, get_bytes(operation), Delivery::kDefer);
   }
 
   // The remaining methods apply to the current packet. A packet is forwarded unless it is dropped.
+
+  // Returns an upper bound, less than twice too high, of how long earlier packets of the partition
+  // had been inside the cluster when this one was stamped. It is zero below 250 ms, and in capture
+  // time. A timeout that awaits the reply to a packet should add it.
+  Duration get_queueing_delay() const {
+    return has_live_clock_ ? detail::decode_stamp_delay(time_) : Duration::zero();
+  }
 
   // Requests complete_packet for a packet that calls no operation.
   virtual void defer() = 0;
@@ -67,15 +84,19 @@ class Context {
   virtual void emit_packet(Direction direction, ByteView ip_packet) = 0;
 
  protected:
+  enum class Delivery : std::uint8_t { kCall, kPost, kDefer };
+
+  explicit Context(bool has_live_clock = false) : has_live_clock_(has_live_clock) {}
   ~Context() = default;
 
   void set_time(Time time) { time_ = time; }
   virtual void issue_operation(std::uint8_t code, std::uint64_t shard_key, ByteView operation,
-                               bool needs_result) = 0;
+                               Delivery delivery) = 0;
   virtual void drop_packet(std::uint8_t reason, DropState state) = 0;
 
  private:
   Time time_;
+  bool has_live_clock_;
 };
 
 }  // namespace chainkeeper

@@ -26,7 +26,7 @@ BatchPipeline::BatchPipeline(InstanceContext& context, const LoadState& load,
       executor_(
           *context.function_types[function_index_],
           {partition_, function_index_, context.layout.functions[function_index_].shard_count,
-           context.layout.random_seed},
+           context.layout.random_seed, context.layout.clock_mode == ClockMode::kLive},
           [&context](ConfigVersion needed) { return context.loader.find_factory(needed); },
           load.config_version,
           /*tracks_changes=*/true),

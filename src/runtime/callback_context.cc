@@ -80,11 +80,19 @@ void CallbackContext::emit_packet(Direction direction, ByteView ip_packet) {
 }
 
 void CallbackContext::issue_operation(std::uint8_t code, std::uint64_t shard_key,
-                                      ByteView operation, bool needs_result) {
-  if (position_.shard_count == 0) throw std::logic_error("the function type has no shared state");
-  if (needs_result && phase_ == Phase::kComplete) {
-    throw std::logic_error("Context::call is not allowed in the complete phase");
+                                      ByteView operation, Delivery delivery) {
+  const bool needs_result = delivery == Delivery::kCall;
+  if (delivery != Delivery::kPost && phase_ == Phase::kComplete) {
+    throw std::logic_error(fmt::format("Context::{} is not allowed in the complete phase",
+                                       needs_result ? "call" : "defer_operation"));
   }
+  if (delivery == Delivery::kDefer) {
+    ByteWriter& operations = output_.deferred_operations;
+    append_fields(output_.calls, FunctionOutput::kNoShard,
+                  static_cast<std::uint32_t>(operations.size()));
+    return write_operation(operations, {get_time(), code, needs_result, operation});
+  }
+  if (position_.shard_count == 0) throw std::logic_error("the function type has no shared state");
   const std::uint32_t shard = position_.shard_count == 1 ? 0 : shard_key % position_.shard_count;
   ShardOperations& operations = output_.operations[to_index(phase_)][shard];
   if (needs_result)

@@ -14,13 +14,14 @@ struct FunctionPosition {
   std::uint32_t function_index = 0;
   std::uint32_t shard_count = 0;
   std::uint64_t random_seed = 0;  // The cluster's key for Context::generate_random.
+  bool has_live_clock = false;
 };
 
 // The Context of one phase of one batch. It collects what the callbacks do in a FunctionOutput.
 class CallbackContext final : public Context {
  public:
   CallbackContext(const FunctionPosition& position, Phase phase, FunctionOutput& output)
-      : position_(position), phase_(phase), output_(output) {}
+      : Context(position.has_live_clock), position_(position), phase_(phase), output_(output) {}
 
   // Starts a callback at or before the record `record_index`. `packet` is null unless it is a
   // packet callback. `salt` distinguishes the random values of callbacks with the same stamp.
@@ -60,7 +61,7 @@ class CallbackContext final : public Context {
 
  private:
   void issue_operation(std::uint8_t code, std::uint64_t shard_key, ByteView operation,
-                       bool needs_result) override;
+                       Delivery delivery) override;
   void drop_packet(std::uint8_t reason, DropState state) override;
 
   void require_packet(const char* method) const;

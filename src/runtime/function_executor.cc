@@ -24,6 +24,20 @@ void run_guarded(CallbackContext& context, Callback callback) {
   }
 }
 
+// `result_readers` has the remaining results of each shard.
+OperationResult read_call_result(const FunctionOutput& output, const FunctionOutput::Call& call,
+                                 std::span<ByteReader> result_readers) {
+  const bool is_deferred = call.shard == FunctionOutput::kNoShard;
+  const ByteWriter& operations =
+      is_deferred ? output.deferred_operations
+                  : output.operations[to_index(Phase::kProcess)][call.shard].bytes;
+  ByteReader operation_reader(operations.get_view().subspan(call.offset));
+  const EncodedOperation operation = read_operation(operation_reader);
+  if (is_deferred) return {operation.code, operation.bytes, {}};
+  ByteReader& reader = result_readers[call.shard];
+  return {operation.code, operation.bytes, reader.read_bytes(reader.read<std::uint8_t>())};
+}
+
 }  // namespace
 
 FunctionExecutor::FunctionExecutor(const FunctionType& type, const FunctionPosition& position,
@@ -120,6 +134,7 @@ void FunctionExecutor::reset_output(FunctionOutput& output) const {
   output.actions.clear();
   output.emitted_bytes.clear();
   output.events.clear();
+  output.deferred_operations.clear();
   output.calls.clear();
   output.completions.clear();
   output.functions.assign(1, current_);
@@ -198,13 +213,7 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
   const auto run_completion = [&](std::uint64_t sequence, const Packet* packet) {
     callback_results_.clear();
     for (const auto end = call + completion->call_count; call != end; ++call) {
-      ByteReader operations(
-          output.operations[to_index(Phase::kProcess)][call->shard].bytes.get_view().subspan(
-              call->offset));
-      const EncodedOperation operation = read_operation(operations);
-      ByteReader& reader = result_readers_[call->shard];
-      callback_results_.push_back(
-          {operation.code, operation.bytes, reader.read_bytes(reader.read<std::uint8_t>())});
+      callback_results_.push_back(read_call_result(output, *call, result_readers_));
     }
     const std::uint64_t salt =
         packet == nullptr ? hash_bytes(callback_results_.front().operation_bytes) : 0;

@@ -41,10 +41,13 @@ struct FunctionOutput {
 
   // The rest passes from the process phase to the complete phase.
 
-  // An operation whose result is needed.
+  static constexpr std::uint32_t kNoShard = UINT32_MAX;
+
+  // An operation that the complete phase receives.
   struct Call {
     std::uint32_t shard = 0;
-    std::uint32_t offset = 0;  // In the shard's operation bytes.
+    std::uint32_t offset =
+        0;  // In the shard's operation bytes; for kNoShard, in deferred_operations.
   };
 
   // A callback of the process phase that has a counterpart in the complete phase.
@@ -56,6 +59,7 @@ struct FunctionOutput {
     bool is_dropped = false;
   };
 
+  ByteWriter deferred_operations;
   std::vector<Call> calls;
   std::vector<Completion> completions;
   // The function object at the start of the batch, then the one after each reload.

@@ -21,7 +21,7 @@ class ShardTimerContext final : public Context {
   void emit_packet(Direction, ByteView) override { refuse(); }
 
  private:
-  void issue_operation(std::uint8_t, std::uint64_t, ByteView, bool) override { refuse(); }
+  void issue_operation(std::uint8_t, std::uint64_t, ByteView, Delivery) override { refuse(); }
   void drop_packet(std::uint8_t, DropState) override { refuse(); }
 
   [[noreturn]] static void refuse() {

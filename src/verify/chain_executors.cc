@@ -6,11 +6,9 @@
 
 namespace chainkeeper {
 
-std::unique_ptr<FunctionExecutor> make_function_executor(std::span<const LoadedChain* const> chains,
-                                                         ConfigVersion version,
-                                                         std::uint32_t partition,
-                                                         std::uint32_t function_index,
-                                                         std::uint64_t random_seed) {
+std::unique_ptr<FunctionExecutor> make_function_executor(
+    std::span<const LoadedChain* const> chains, ConfigVersion version, std::uint32_t partition,
+    std::uint32_t function_index, std::uint64_t random_seed, bool has_live_clock) {
   const auto resolve_factory = [chains, function_index](ConfigVersion requested) {
     const auto found = std::ranges::find(chains, requested, &LoadedChain::version);
     if (found == chains.end()) {
@@ -25,7 +23,8 @@ std::unique_ptr<FunctionExecutor> make_function_executor(std::span<const LoadedC
   return std::make_unique<FunctionExecutor>(
       chain.types[function_index],
       FunctionPosition{partition, function_index,
-                       chain.config.functions[function_index].shard_count, random_seed},
+                       chain.config.functions[function_index].shard_count, random_seed,
+                       has_live_clock},
       resolve_factory, version, /*tracks_changes=*/false);
 }
 

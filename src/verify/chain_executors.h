@@ -9,10 +9,8 @@ namespace chainkeeper {
 
 // Returns an executor with empty tables. `chains` must outlive it. It throws Violation if it needs
 // a configuration version that is not in `chains`.
-std::unique_ptr<FunctionExecutor> make_function_executor(std::span<const LoadedChain* const> chains,
-                                                         ConfigVersion version,
-                                                         std::uint32_t partition,
-                                                         std::uint32_t function_index,
-                                                         std::uint64_t random_seed);
+std::unique_ptr<FunctionExecutor> make_function_executor(
+    std::span<const LoadedChain* const> chains, ConfigVersion version, std::uint32_t partition,
+    std::uint32_t function_index, std::uint64_t random_seed, bool has_live_clock = false);
 
 }  // namespace chainkeeper

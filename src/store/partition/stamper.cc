@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "chainkeeper/detail/stamp_delay.h"
+
 namespace chainkeeper {
 namespace {
 
@@ -14,6 +16,17 @@ constexpr Duration kTickInterval = 100ms;
 std::size_t get_header_byte_count() {
   static const std::size_t byte_count = encode_to_bytes(PartitionEntry{StampEntry{}}).size();
   return byte_count;
+}
+
+// Returns the age of the oldest batch that is not committed, or that `edge` has not acknowledged.
+Duration get_queueing_delay(const PartitionState& state, EdgeId edge, Time now) {
+  const auto session = state.get_sessions().find(edge);
+  if (session != state.get_sessions().end() && !session->second.batches.empty()) {
+    return now - session->second.batches.front().stamp.end_time;
+  }
+  const BatchIndex checkpoint = state.get_checkpoint().batch;
+  if (state.get_stamped().batch == checkpoint) return Duration::zero();
+  return now - state.get_pending_batch(checkpoint + 1).stamp.end_time;
 }
 
 }  // namespace
@@ -117,6 +130,8 @@ void Stamper::open_batch(const StampEntry& header, std::size_t expected_byte_cou
   close_batch();
   if (context_.store.layout.clock_mode == ClockMode::kLive) {
     time_ = std::max(time_, context_.clock.get_time(context_.store.now));
+    time_ =
+        detail::encode_stamp_delay(time_, get_queueing_delay(context_.state, header.edge, time_));
   }
   open_header_ = header;
   accepted_byte_count_ += kBatchOverheadBytes;
