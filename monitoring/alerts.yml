@@ -46,6 +46,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The collector is down or slow. A partition stops at 64 MiB of events.
+      - alert: ChainkeeperClockOffset
+        expr: abs(chainkeeper_store_clock_offset_seconds) > 0.05
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Stamp time and the clock of {{ $labels.instance }} differ by {{ $value }} s. Check the hosts' time synchronization."
       - alert: ChainkeeperGatewayLosingPackets
         expr: |
           sum by (instance) (rate(chainkeeper_gateway_dropped_packets_total{

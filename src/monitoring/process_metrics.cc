@@ -22,6 +22,8 @@ void add_store_metrics(const NodeReport& report, MetricSet& metrics) {
                      counters.instance_move_count);
   metrics.add_sample("store_leader_failovers_total", "Elections won after a leader failed.",
                      counters.leader_failover_count);
+  metrics.add_sample("store_clock_offset_seconds", "Stamp time minus this host's wall clock.",
+                     to_seconds(report.clock_offset));
 
   std::uint64_t leader_count = 0;
   std::uint64_t state_byte_count = 0;

@@ -104,6 +104,8 @@ struct NodeReport {
   std::uint64_t document_revision = 0;
   std::vector<ConfigVersion> stored_versions;  // Of each StoredBundle that it keeps.
   std::vector<ReplicaReport> replicas;
+  // A group's live time minus the node's wall clock, for the group where they differ most.
+  Duration clock_offset{};
 
   // Only from an instance.
   std::string requested_function;  // The name given on its command line; empty for a spare.

@@ -186,6 +186,8 @@ enum class DatagramType : std::uint8_t {
   kPong,
   kLocateGroup,
   kGroupLocation,
+  kClockQuery,
+  kClockReply,
 
   kIngressFrame = 128,
   kEgressFrame,

@@ -10,13 +10,13 @@
 #include "protocol/snapshot.h"
 #include "runtime/batch.h"
 #include "store/bundle_store.h"
+#include "store/host_clocks.h"
 
 namespace chainkeeper {
 
 struct StoreOptions {
   NodeOptions node;
   bool allows_fault_injection = false;
-  // Read once in the life of a group, for its first time with ClockMode::kLive.
   std::function<Time()> read_wall_clock;
   // Receives the stamped records of each batch that may be crashing instances. Optional.
   std::function<void(std::uint32_t partition, BatchIndex batch, ByteView records)>
@@ -29,12 +29,14 @@ struct StoreContext {
       : transport(node_transport),
         options(std::move(node_options)),
         peers(transport, options.node.timeouts),
+        clocks(transport, options.read_wall_clock),
         snapshots(transport),
         reports(options.node.report_interval) {}
 
   Transport& transport;
   StoreOptions options;
   PeerMonitor peers;
+  HostClocks clocks;
   SnapshotServer snapshots;
   ReportSchedule reports;
   BundleStore bundles;

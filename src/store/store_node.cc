@@ -23,7 +23,11 @@ NodeReport StoreNode::make_report() const {
                     .heap_byte_count = store_.options.node.get_heap_byte_count(),
                     .document_revision = document_.revision,
                     .stored_versions = store_.bundles.list_versions()};
-  for (const auto& [group, replica] : replicas_) report.replicas.push_back(replica->make_report());
+  for (const auto& [group, replica] : replicas_) {
+    report.replicas.push_back(replica->make_report());
+    const Duration clock_offset = replica->get_clock_offset();
+    if (abs(clock_offset) > abs(report.clock_offset)) report.clock_offset = clock_offset;
+  }
   return report;
 }
 
@@ -48,6 +52,8 @@ void StoreNode::handle_datagram(const SocketAddress& from, ByteView datagram, Mo
   dispatch(
       datagram, [&](const Ping& ping) { answer_ping(store_.transport, from, ping); },
       [&](const Pong& pong) { store_.peers.handle_pong(pong, now); },
+      [&](const ClockQuery& query) { store_.clocks.handle_query(from, query, now); },
+      [&](const ClockReply& reply) { store_.clocks.handle_reply(reply); },
       [&](const LocateGroup& query) { answer_location_query(from, query); });
 }
 
@@ -60,6 +66,7 @@ void StoreNode::handle_disconnect(const NodeId& peer, MonotonicTime now) {
 MonotonicTime StoreNode::poll(MonotonicTime now) {
   store_.now = now;
   MonotonicTime deadline = store_.peers.poll(now);
+  store_.clocks.poll(now);
   store_.is_standby_turn = now >= next_standby_turn_;
   store_.has_standby_backlog = false;
   if (store_.is_standby_turn) {

@@ -195,10 +195,12 @@ Process& Cluster::start_store(std::size_t index) {
   const Duration skew = settings_.wall_clock_skew * static_cast<int>(index);
   process.start<StoreNode>(
       process, settings_.registry,
-      StoreOptions{.node = make_node_options(process, index),
-                   .allows_fault_injection = true,
-                   .read_wall_clock = [this, skew] { return get_wall_time() + skew; },
-                   .save_suspended_batch = settings_.save_suspended_batch});
+      StoreOptions{
+          .node = make_node_options(process, index),
+          .allows_fault_injection = true,
+          .read_wall_clock = [this, index,
+                              skew] { return get_wall_time() + skew + host_clock_offsets_[index]; },
+          .save_suspended_batch = settings_.save_suspended_batch});
   control_plane_.register_node<StoreNode>(process);
   return process;
 }

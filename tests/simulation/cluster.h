@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "protocol/node_options.h"
@@ -91,6 +92,8 @@ class Cluster {
   void set_sending(bool is_sending);
   // Steps the wall clock that store nodes read, or the capture clock of the edges.
   void step_wall_clock(Duration step) { wall_clock_offset_ += step; }
+  // Steps the wall clock of one store node, and of its later incarnations.
+  void step_host_clock(std::size_t index, Duration step) { host_clock_offsets_[index] += step; }
   Time get_wall_time() const { return Time{wall_clock_offset_ + scheduler_.get_time()}; }
 
   // Sends `message` from a process outside the cluster.
@@ -121,7 +124,8 @@ class Cluster {
   Settings settings_;
   std::deque<LoadedChain> chains_;  // By revision.
   Duration wall_clock_offset_ = 1'800'000'000s;
-  std::optional<Oracle> oracle_;  // Outlives the edges.
+  std::map<std::size_t, Duration> host_clock_offsets_;  // By store index.
+  std::optional<Oracle> oracle_;                        // Outlives the edges.
   Scheduler scheduler_;
   Network network_;
   ControlPlane control_plane_;

@@ -1,27 +1,41 @@
 #pragma once
 
-#include <algorithm>
+#include <cstdint>
 #include <optional>
+#include <vector>
 
-#include "base/monotonic_time.h"
+#include "store/host_clocks.h"
 
 namespace chainkeeper {
 
-// Continues a group's time with this process's monotonic clock, so that neither a new leader nor a
-// step of any wall clock makes it jump.
+// The live time of a group: the median of its voters' clocks, so that a minority of wrong clocks
+// has no effect. If the log is ahead of the median, time continues from the log, 1% slower.
 class GroupClock {
  public:
-  // Notes that the group's time was at least `time` at `now`.
-  void observe(Time time, MonotonicTime now) {
-    const Duration offset = time.time_since_epoch() - now.time_since_epoch();
-    offset_ = std::max(offset_.value_or(offset), offset);
-  }
+  // Takes new measurements of `voters` from `clocks`. `logged_time` is the latest time in the log,
+  // or zero. `now` must have been read after that entry arrived.
+  void update(HostClocks& clocks, const std::vector<NodeId>& voters, Time logged_time,
+              bool is_leader, MonotonicTime now);
 
-  bool is_set() const { return offset_.has_value(); }
-  Time get_time(MonotonicTime now) const { return Time{now.time_since_epoch() + *offset_}; }
+  // Returns whether enough clocks are measured for a leader to assign times.
+  bool is_ready() const { return is_ready_; }
+
+  // These require is_ready().
+  Time get_time(MonotonicTime now) const { return Time{now.time_since_epoch() + get_offset()}; }
+  // Returns the group's time minus the median of the voters' wall clocks, recent steps included.
+  Duration get_wall_clock_offset() const { return get_offset() - median_->wall_offset; }
 
  private:
-  std::optional<Duration> offset_;
+  Duration get_offset() const;
+  void count_votes(HostClocks& clocks, MonotonicTime now);
+
+  std::vector<NodeId> voters_;
+  MonotonicTime voters_change_time_;
+  std::uint64_t revision_ = 0;  // Of the HostClocks.
+  MonotonicTime update_time_;
+  std::optional<HostClock> median_;
+  std::optional<Duration> logged_offset_;  // As in HostClock.
+  bool is_ready_ = false;
 };
 
 }  // namespace chainkeeper

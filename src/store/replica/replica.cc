@@ -87,7 +87,6 @@ void Replica::handle_pieces(const NodeId& from, Pieces& pieces) {
     partition_leader_.reset();
     leading_term_ = 0;
     state_ = std::move(download_->state);
-    observe_time();
   }
   download_.reset();
 }
@@ -172,6 +171,12 @@ GroupLocation Replica::get_location() const {
           /*is_following=*/!raft_.is_leader() && !raft_.get_leader().is_empty()};
 }
 
+Duration Replica::get_clock_offset() const {
+  if (raft_.is_empty() || !clock_.is_ready()) return {};
+  return clock_.get_time({}).time_since_epoch() -
+         store_.clocks.find_clock(store_.transport.get_id())->wall_offset;
+}
+
 ReplicaReport Replica::make_report() const {
   const Membership& membership = raft_.get_membership();
   ReplicaReport report{.group = group_,
@@ -202,9 +207,7 @@ void Replica::send_raft_message(const NodeId& to, RaftMessage&& message) {
 }
 
 std::optional<EntryReplacement> Replica::apply_entry(LogIndex index, const SharedBytes& data) {
-  std::optional<EntryReplacement> replacement = state_->apply_entry(index, data);
-  observe_time();
-  return replacement;
+  return state_->apply_entry(index, data);
 }
 
 bool Replica::is_ready_for_snapshot() const {
@@ -240,15 +243,6 @@ std::unique_ptr<StateMachine> Replica::make_state(ConfigVersion config_version) 
 void Replica::install_saved_state(std::unique_ptr<StateMachine> state) {
   if (!raft_.bootstrap({.voters = bootstrap_.voters}, store_.now)) return;
   state_ = std::move(state);
-  observe_time();
-  // The time during which the cluster was down has passed for the functions too.
-  if (store_.layout.clock_mode == ClockMode::kLive) {
-    clock_.observe(store_.options.read_wall_clock(), store_.now);
-  }
-}
-
-void Replica::observe_time() {
-  if (state_->get_time() != Time{}) clock_.observe(state_->get_time(), store_.now);
 }
 
 void Replica::update_role() {
@@ -258,6 +252,11 @@ void Replica::update_role() {
   }
   if (raft_.is_empty()) state_.reset();
   if (!raft_.is_leader() && !raft_.get_leader().is_empty()) previous_leader_ = raft_.get_leader();
+  if (store_.layout.clock_mode == ClockMode::kLive && state_) {
+    clock_.update(store_.clocks, raft_.get_membership().voters, state_->get_time(), is_leading(),
+                  store_.now);
+    if (!clock_.is_ready()) return;
+  }
   if (is_leading() || !raft_.is_ready_leader() || !log_recovery()) return;
 
   leading_term_ = raft_.get_term();
@@ -269,9 +268,6 @@ void Replica::update_role() {
     spdlog::info("leading {} in term {}", store_.layout.format_group(group_), leading_term_);
   }
   previous_leader_ = {};
-  if (store_.layout.clock_mode == ClockMode::kLive && !clock_.is_set()) {
-    clock_.observe(store_.options.read_wall_clock(), store_.now);
-  }
   if (group_.is_partition()) {
     partition_leader_ = std::make_unique<PartitionLeader>(
         LeaderContext{store_, static_cast<PartitionState&>(*state_), clock_, group_.index,

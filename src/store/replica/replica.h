@@ -56,6 +56,8 @@ class Replica final : private RaftHost {
   MonotonicTime poll();
 
   GroupLocation get_location() const;
+  // Returns the group's live time minus this host's wall clock, or zero if it has no live time.
+  Duration get_clock_offset() const;
   ReplicaReport make_report() const;
   void append_used_versions(std::vector<ConfigVersion>& versions) const {
     if (state_) state_->append_used_versions(versions);
@@ -87,7 +89,6 @@ class Replica final : private RaftHost {
   bool is_leading() const { return raft_.is_ready_leader() && leading_term_ == raft_.get_term(); }
   std::unique_ptr<StateMachine> make_state(ConfigVersion config_version);
   void install_saved_state(std::unique_ptr<StateMachine> state);
-  void observe_time();
   void update_role();
   bool log_recovery();
   void propose_shard_entry(const NodeId& requester, const std::optional<ShardRequest>& request,

@@ -130,6 +130,7 @@ TEST_F(StoreTrapTest, NewLeaderDoesNotStampResentFrameTwice) {
 TEST_F(StoreTrapTest, PartitionClockAheadDoesNotFreezeSharedBucket) {
   settings.function_types = {"rate_limiter"};
   settings.partition_count = 3;
+  settings.replica_count = 1;  // Replicas on several hosts would agree on a median.
   settings.wall_clock_skew = 3600s;
   Cluster& cluster = start_cluster();
   const std::array times{get_partition_report(0).time, get_partition_report(1).time,

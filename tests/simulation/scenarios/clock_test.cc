@@ -1,0 +1,110 @@
+// Stamp time against the hosts' wall clocks.
+#include "simulation/planned_stop.h"
+#include "simulation/scenarios/scenario.h"
+#include "store/store_node.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+class ClockTest : public Scenario {
+ protected:
+  ClockTest() {
+    settings.partition_count = 1;
+    settings.mean_burst_interval = 100ms;
+  }
+
+  // Returns the stamp time of a new record minus the true time of its submission.
+  static Duration measure_offset(Cluster& cluster) {
+    cluster.set_sending(false);
+    cluster.run_for(500ms);
+    const Time submit_time = cluster.get_wall_time();
+    std::optional<Time> stamp_time;
+    cluster.get_edge(0).set_outcome_observer(
+        [&](std::uint32_t, const Outcome& outcome) { stamp_time = outcome.time; });
+    submit_packet(cluster, kUdp, 53);
+    cluster.wait_until("the outcome", [&] { return stamp_time.has_value(); });
+    cluster.get_edge(0).set_outcome_observer({});
+    return *stamp_time - submit_time;
+  }
+
+  // Returns the index of the new leader.
+  std::size_t restart_leader(Cluster& cluster) {
+    cluster.start_store(get_store_index(*wait_for_leader(kFirstPartition).process));
+    cluster.run_for(100ms);
+    cluster.wait_until("full redundancy", [&] { return cluster.is_fully_redundant(); });
+    return get_store_index(*wait_for_leader(kFirstPartition).process);
+  }
+
+  static Duration get_reported_offset(Cluster& cluster, std::size_t index) {
+    return cluster.get_stores()[index]->get_node<StoreNode>().make_report().clock_offset;
+  }
+};
+
+TEST_F(ClockTest, RestartsDuringAPauseLoseNoTime) {
+  Cluster& cluster = start_cluster();
+  PlannedStop stop(cluster);
+  ASSERT_TRUE(stop.finish_save());
+  cluster.run_for(6s);
+  for (std::size_t index = 0; index < 3; ++index) {
+    cluster.start_store(index);
+    cluster.run_for(100ms);
+    cluster.wait_until("full redundancy", [&] { return cluster.is_fully_redundant(); });
+  }
+  stop.resume();
+  EXPECT_LT(abs(measure_offset(cluster)), 10ms);
+  cluster.finish();
+}
+
+TEST_F(ClockTest, RollingRestartsAccumulateNoOffset) {
+  Cluster& cluster = start_cluster();
+  for (int count = 0; count < 100; ++count) restart_leader(cluster);
+  EXPECT_LT(abs(measure_offset(cluster)), 2ms);
+  cluster.finish();
+}
+
+TEST_F(ClockTest, OneWrongClockHasNoEffectAndIsReported) {
+  Cluster& cluster = start_cluster();
+  for (const Duration step : {Duration(3600s), Duration(-3600s)}) {
+    const std::size_t index = get_store_index(*wait_for_leader(kFirstPartition).process);
+    cluster.step_host_clock(index, step);
+    // The new process knows only the wrong time.
+    Process& store = cluster.start_store(index);
+    cluster.run_for(100ms);
+    cluster.wait_for_convergence();
+    cluster.get_network().kill(*cluster.get_control_plane().find_elected_controller());
+    cluster.send_command(
+        *wait_for_leader(kFirstPartition).process,
+        TransferLeadership{cluster.get_layout().cluster_id, kFirstPartition, store.get_id()});
+    EXPECT_LT(abs(measure_offset(cluster)), 10ms);
+    ASSERT_EQ(wait_for_leader(kFirstPartition).process, &store);
+    EXPECT_LT(abs(get_reported_offset(cluster, index) + step), 10ms);
+    EXPECT_LT(abs(get_reported_offset(cluster, (index + 1) % 3)), 10ms);
+    cluster.step_host_clock(index, -step);
+    cluster.heal();
+    restart_leader(cluster);
+  }
+  cluster.finish();
+}
+
+TEST_F(ClockTest, FollowsAForwardStepOfAllHostsOnlyIfItLasts) {
+  Cluster& cluster = start_cluster();
+  cluster.step_wall_clock(3600s);
+  cluster.run_for(HostClocks::kStepDelay - 2s);
+  EXPECT_LT(abs(measure_offset(cluster) + 3600s), 10ms);
+  cluster.run_for(3s);
+  EXPECT_LT(abs(measure_offset(cluster)), 10ms);
+  cluster.finish();
+}
+
+TEST_F(ClockTest, SlewsAfterABackwardStepOfAllHosts) {
+  Cluster& cluster = start_cluster();
+  cluster.step_wall_clock(-100ms);
+  cluster.run_for(HostClocks::kStepDelay + 5s);
+  EXPECT_LT(abs(measure_offset(cluster) - 50ms), 10ms);
+  cluster.run_for(6s);
+  EXPECT_LT(abs(measure_offset(cluster)), 2ms);
+  cluster.finish();
+}
+
+}  // namespace
+}  // namespace chainkeeper::simulation
