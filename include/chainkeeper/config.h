@@ -20,7 +20,7 @@ class InputError : public std::runtime_error {
 };
 
 struct ConfigFile {
-  std::string path;     // As written in the configuration.
+  std::string path;     // As written in the configuration, with any pattern expanded.
   std::string content;  // Decompressed if it was gzip; no byte-order mark.
 };
 
@@ -53,7 +53,8 @@ class ConfigReader {
   // The list getters return an empty list if `key` is absent.
   virtual std::vector<std::string> get_strings(std::string_view key) = 0;
   virtual std::vector<Prefix> get_prefixes(std::string_view key) = 0;
-  // Reads the listed files. Their content travels with the configuration to every node.
+  // Reads the listed files, each once. A pattern such as "*.rules" names at least one file, in the
+  // order of their paths. Their content travels with the configuration to every node.
   virtual std::vector<ConfigFile> get_files(std::string_view key) = 0;
 
   // Nested readers belong to this reader. An absent table reads as an empty one.
@@ -64,6 +65,9 @@ class ConfigReader {
   [[noreturn]] virtual void reject(std::string_view key, std::string_view cause) const = 0;
   // Tells the user who loads the configuration about an accepted value.
   virtual void warn(std::string_view key, std::string_view message) = 0;
+  // States how many items, such as rules, were loaded from `key`. A `reload` that loses over half
+  // of them needs `--force`.
+  virtual void record_item_count(std::string_view key, std::uint64_t count) = 0;
 };
 
 }  // namespace chainkeeper

@@ -18,6 +18,7 @@ struct ConfigOptions : OperatorOptions {
   bool uses_capture_time = false;
   std::filesystem::path state_directory;
   bool accepts_outdated_state = false;
+  bool accepts_item_loss = false;
 };
 
 int run_check(const ConfigOptions& options, const FunctionRegistry& registry) {
@@ -104,10 +105,11 @@ int run_reload(const ConfigOptions& options, const FunctionRegistry& registry) {
   const LoadedChain chain = load_chain_and_warn(options.config_path, registry);
   OperatorSession session(options);
   const ConfigVersion current_version = session.status.config.version;
-  const ChainConfig current =
-      parse_chain_config(fetch_config_bundle(session.etcd, current_version), registry);
+  const ConfigBundle current_bundle = fetch_config_bundle(session.etcd, current_version);
+  const ChainConfig current = parse_chain_config(current_bundle, registry);
   try {
     check_reload(current, chain.config);
+    if (!options.accepts_item_loss) check_item_counts(current_bundle, chain, registry);
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", options.config_path.string(), error.what()));
   }
@@ -155,6 +157,8 @@ void add_config_commands(Command& program, const FunctionRegistry& registry) {
 
   Command& reload = program.add_subcommand("reload", "Change rules, plans or the NAT pool");
   ConfigOptions& reload_options = add_config_option(reload);
+  reload.add_flag("--force", reload_options.accepts_item_loss,
+                  "Reload even if over half of a function's rules are lost");
   add_operator_options(reload, reload_options, 300s,
                        "Each partition switches at one stamp. A bad file changes nothing.");
   reload.set_action([&] { return run_reload(reload_options, registry); });

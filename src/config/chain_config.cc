@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include "config/file_pattern.h"
 #include "config/text_file.h"
 #include "config/toml_reader.h"
 
@@ -172,13 +173,7 @@ ChainConfig read_chain_config(ConfigReader& root, const FunctionRegistry& regist
 }
 
 FileLoader make_bundle_loader(const ConfigBundle& bundle) {
-  return [&bundle](const std::string& path) {
-    const auto file = bundle.files.find(path);
-    if (file == bundle.files.end()) {
-      throw InputError(fmt::format("the configuration does not include the file {}", path));
-    }
-    return file->second;
-  };
+  return [&bundle](const std::string& pattern) { return select_files(bundle.files, pattern); };
 }
 
 // Fills `chain` from `chain.bundle`, to which `load_file` may add files.
@@ -191,6 +186,7 @@ void load_functions(LoadedChain& chain, const FunctionRegistry& registry, FileLo
   }
   document.reject_unknown_keys();
   chain.warnings = document.get_warnings();
+  chain.item_counts = document.get_item_counts();
   chain.version = compute_config_version(chain.bundle);
 }
 
@@ -229,14 +225,14 @@ ConfigVersion compute_config_version(const ConfigBundle& bundle) {
 LoadedChain load_chain_file(const std::filesystem::path& path, const FunctionRegistry& registry) {
   LoadedChain chain{.bundle = {path.string(), read_text_file(path, kMaxTomlBytes)}};
   std::size_t remaining_byte_count = kMaxBundleFileBytes;
-  load_functions(chain, registry, [&](const std::string& file_path) {
-    auto file = chain.bundle.files.find(file_path);
-    if (file == chain.bundle.files.end()) {
-      std::string content = read_text_file(path.parent_path() / file_path, remaining_byte_count);
-      remaining_byte_count -= content.size();
-      file = chain.bundle.files.emplace(file_path, std::move(content)).first;
+  load_functions(chain, registry, [&](const std::string& pattern) {
+    for (const std::string& file_path : expand_file_pattern(path.parent_path(), pattern)) {
+      const auto [file, is_new] = chain.bundle.files.try_emplace(file_path);
+      if (!is_new) continue;
+      file->second = read_text_file(path.parent_path() / file_path, remaining_byte_count);
+      remaining_byte_count -= file->second.size();
     }
-    return file->second;
+    return select_files(chain.bundle.files, pattern);
   });
   return chain;
 }
@@ -279,6 +275,23 @@ void check_reload(const ChainConfig& current, const ChainConfig& next) {
     throw InputError(fmt::format(
         "public_prefixes can only be appended to in a running chain: {} must stay at index {}",
         to_string(*changed_prefix), changed_prefix - prefixes.begin()));
+  }
+}
+
+void check_item_counts(const ConfigBundle& current, const LoadedChain& next,
+                       const FunctionRegistry& registry) {
+  if (next.item_counts.empty()) return;
+  ItemCounts current_counts;
+  try {
+    current_counts = load_chain(current, registry).item_counts;
+  } catch (const InputError&) {
+    return;  // A configuration that this program refuses must be replaceable.
+  }
+  for (const auto& [key, count] : next.item_counts) {
+    if (2 * count >= current_counts[key]) continue;
+    throw InputError(fmt::format(
+        "{}: only {} items load, and the running chain has {}; pass --force if that is intended",
+        key, count, current_counts[key]));
   }
 }
 

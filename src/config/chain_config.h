@@ -14,7 +14,7 @@ namespace chainkeeper {
 struct ConfigBundle {
   std::string path;  // For messages.
   std::string text;
-  std::map<std::string, std::string> files;  // By the path as written in `text`.
+  std::map<std::string, std::string> files;  // By ConfigFile::path.
 };
 
 // Identifies the content of a ConfigBundle. Never zero.
@@ -71,6 +71,7 @@ struct LoadedChain {
   std::vector<FunctionType> types;         // Parallel to config.functions.
   std::vector<FunctionFactory> factories;  // Parallel to config.functions.
   std::vector<std::string> warnings;
+  std::map<std::string, std::uint64_t> item_counts;  // See ConfigReader::record_item_count.
 };
 
 // All functions below throw InputError.
@@ -90,6 +91,10 @@ FunctionFactory load_function(const ConfigBundle& bundle, const FunctionRegistry
 // Checks that a running chain can change from `current` to `next`: the same partitions, functions
 // and shards, and public prefixes only appended.
 void check_reload(const ChainConfig& current, const ChainConfig& next);
+
+// Checks that `next` keeps at least half of the items, such as rules, of each key of `current`.
+void check_item_counts(const ConfigBundle& current, const LoadedChain& next,
+                       const FunctionRegistry& registry);
 
 const FunctionType& get_function_type(const FunctionRegistry& registry, std::string_view name);
 

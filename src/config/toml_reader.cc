@@ -17,6 +17,7 @@ struct DocumentContext {
   std::string path;
   FileLoader load_file;
   std::vector<std::string> warnings;
+  ItemCounts item_counts;
 };
 
 std::string_view describe_type(const toml::node& node) {
@@ -145,8 +146,11 @@ class TableReader final : public ConfigReader {
 
   std::vector<ConfigFile> get_files(std::string_view key) override {
     std::vector<ConfigFile> files;
-    for (const std::string& path : get_strings(key)) {
-      files.push_back({path, convert(key, context_.load_file, path)});
+    for (const std::string& pattern : get_strings(key)) {
+      for (ConfigFile& file : convert(key, context_.load_file, pattern)) {
+        if (std::ranges::count(files, file.path, &ConfigFile::path) > 0) continue;
+        files.push_back(std::move(file));
+      }
     }
     return files;
   }
@@ -184,6 +188,10 @@ class TableReader final : public ConfigReader {
 
   void warn(std::string_view key, std::string_view message) override {
     context_.warnings.push_back(format_message(key, message));
+  }
+
+  void record_item_count(std::string_view key, std::uint64_t count) override {
+    context_.item_counts[key_prefix_ + std::string(key)] = count;
   }
 
   void reject_unknown_keys() const {
@@ -331,5 +339,7 @@ void TomlDocument::reject_unknown_keys() const { state_->root.reject_unknown_key
 const std::vector<std::string>& TomlDocument::get_warnings() const {
   return state_->context.warnings;
 }
+
+const ItemCounts& TomlDocument::get_item_counts() const { return state_->context.item_counts; }
 
 }  // namespace chainkeeper

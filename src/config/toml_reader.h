@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -12,8 +13,11 @@ namespace chainkeeper {
 
 inline constexpr std::size_t kMaxTomlBytes = std::size_t{4} << 20U;
 
-// Returns the content of a file, given its path as written in the document. Throws InputError.
-using FileLoader = std::function<std::string(const std::string& path)>;
+// Returns the files that a path or pattern of the document names. Throws InputError.
+using FileLoader = std::function<std::vector<ConfigFile>(const std::string& pattern)>;
+
+// The arguments of ConfigReader::record_item_count, by the key's full name.
+using ItemCounts = std::map<std::string, std::uint64_t>;
 
 // Usage: TomlDocument document(path, read_text_file(path, kMaxTomlBytes)); read the keys through
 // get_root(); then call reject_unknown_keys().
@@ -31,6 +35,8 @@ class TomlDocument {
 
   // The messages of ConfigReader::warn, each with its file, line and key.
   const std::vector<std::string>& get_warnings() const;
+
+  const ItemCounts& get_item_counts() const;
 
  private:
   struct State;

@@ -66,6 +66,13 @@ class ReloadTest(ClusterTest):
             for row in record.rows]
         self.assertEqual(find_violations(record), [])
 
+    def test_reload_that_loses_most_rules_needs_force(self) -> None:
+        self.start_cluster(Chain(), generate_mixed_traffic(SEED, 100))
+        (self.directory / "chain.rules").write_text("")
+        self.run_command("reload", "--config", self.config_path, expected_status=2)
+        self.assertIn("now uses",
+                      self.run_command("reload", "--config", self.config_path, "--force"))
+
     def test_reload_takes_effect_at_one_stamp_while_nodes_fail(self) -> None:
         self.start_cluster(Chain(instance_count=3), generate_mixed_traffic(SEED, 80_000))
         self.write_marker_rule(OLD_MARKER_ID)

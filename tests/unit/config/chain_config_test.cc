@@ -49,6 +49,7 @@ class ChainConfigTest : public testing::Test {
     timeout_ = config.get_duration("timeout", 3s);
     if (timeout_ < 1s) config.warn("timeout", "is short");
     files_ = config.get_files("rules");
+    config.record_item_count("rules", files_.size());
     config.get_choice("mode", {"block", "alert"});
     config.get_number("ratio", 0.5, 0, 1);
     for (ConfigReader* plan : config.get_tables("plan")) plan->get_byte_count("burst", 0);
@@ -152,6 +153,39 @@ TEST_F(ChainConfigTest, BundlesRelativeAndGzipFilesWithoutByteOrderMarks) {
   EXPECT_EQ(load_chain(chain.bundle, registry_).version, chain.version);
   chain.bundle.files["empty.rules"] = "#";
   EXPECT_NE(compute_config_version(chain.bundle), chain.version);
+}
+
+TEST_F(ChainConfigTest, ExpandsFilePatternsOnDiskAndInTheBundle) {
+  std::filesystem::create_directories(directory_ / "[x]/feed/directory.rules");
+  for (const std::string name : {"b.rules", "a.rules", ".hidden.rules", "c.txt", "[c].txt"}) {
+    write_file("[x]/feed/" + name, name);
+  }
+  const auto load_patterns = [&](const std::string& patterns) {
+    return load_chain_file(write_file("[x]/chain.toml", kFilter + "rules = " + patterns),
+                           registry_);
+  };
+  EXPECT_THAT([&] { load_patterns("['*.rules']"); },
+              ThrowsMessage<InputError>(HasSubstr("no file matches")));
+  const LoadedChain chain = load_patterns("['feed/[c].txt', 'feed/*.rules', 'feed/a.rules']");
+  std::filesystem::remove_all(directory_);
+
+  files_.clear();
+  load_function(chain.bundle, registry_, 0);
+  EXPECT_THAT(files_, ElementsAre(testing::FieldsAre("feed/[c].txt", "[c].txt"),
+                                  testing::FieldsAre("feed/a.rules", "a.rules"),
+                                  testing::FieldsAre("feed/b.rules", "b.rules")));
+}
+
+TEST_F(ChainConfigTest, RefusesTheLossOfOverHalfOfTheItems) {
+  const ConfigBundle current{
+      "chain.toml", kFilter + "rules = ['*']", {{"a", ""}, {"b", ""}, {"c", ""}, {"d", ""}}};
+  const auto check_next = [&](const std::string& patterns) {
+    const ConfigBundle next{"chain.toml", kFilter + "rules = " + patterns, current.files};
+    check_item_counts(current, load_chain(next, registry_), registry_);
+  };
+  check_next("['a', 'b']");
+  EXPECT_THAT([&] { check_next("['a']"); },
+              ThrowsMessage<InputError>(HasSubstr("function[0].rules: only 1 items load")));
 }
 
 TEST_F(ChainConfigTest, NamesTheCauseOfAnUnreadableFile) {
