@@ -17,6 +17,7 @@ namespace chainkeeper::ids {
 using NumberSet = IntervalSet<__uint128_t>;
 
 inline constexpr __uint128_t kAddressLimit = ~__uint128_t{0};
+inline constexpr Interval<__uint128_t> kIpv4Addresses{0xffff'0000'0000, 0x1'0000'0000'0000};
 inline constexpr std::uint32_t kPortLimit = 65536;
 
 // The all-ones address counts as its predecessor, so that every interval has an end.
@@ -37,6 +38,9 @@ struct EndpointSet {
   }
 };
 
+// Throws UnsupportedRule if no packet can have addresses from both sets.
+void check_address_families(const EndpointSet& source, const EndpointSet& destination);
+
 // Parses lists, ranges, negations and variables. Rules with equal text share one set.
 class EndpointParser {
  public:
@@ -45,8 +49,11 @@ class EndpointParser {
   // `variables` has names without "$". It overrides the default variables.
   EndpointParser(const std::vector<Prefix>& subscriber_prefixes, Variables variables);
 
-  // Throws RuleSyntaxError.
+  // Throws RuleSyntaxError, or UnsupportedRule if a set is empty.
   EndpointSet parse_endpoint(std::string_view addresses, std::string_view ports);
+
+  // Throws RuleSyntaxError unless the variable `name` is a set of addresses or of ports.
+  void check_variable(const std::string& name);
 
  private:
   enum class Domain : std::uint8_t { kAddress, kPort };

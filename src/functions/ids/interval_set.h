@@ -46,8 +46,9 @@ struct IntervalSet {
   bool is_empty() const { return intervals.empty(); }
 
   bool overlaps(const Interval<T>& interval) const {
-    return std::any_of(intervals.begin(), intervals.end(),
-                       [&](const auto& item) { return item.overlaps(interval); });
+    const auto next = std::partition_point(intervals.begin(), intervals.end(),
+                                           [&](auto item) { return item.end <= interval.begin; });
+    return next != intervals.end() && next->overlaps(interval);
   }
 
   T count_values() const {
@@ -83,6 +84,14 @@ struct IntervalSet {
 
   void add(const IntervalSet& other) {
     for (const auto& item : other.intervals) add(item);
+  }
+
+  // Takes O(n log n) for `items` in any order.
+  static IntervalSet make_union(std::vector<Interval<T>> items) {
+    std::ranges::sort(items, {}, &Interval<T>::begin);
+    IntervalSet set;
+    for (const auto& item : items) set.add(item);
+    return set;
   }
 
   void remove(const IntervalSet& other) {

@@ -24,23 +24,53 @@ const NumberField* find_number_field(const PayloadCheck& check) {
   return nullptr;
 }
 
-// Whether `checks` uses only the variables that it sets, and never jumps from the buffer's start.
-bool is_self_contained(const CheckList& checks) {
-  std::array<bool, kMaxVariableCount> is_set{};
-  const auto is_known = [&](const Operand& operand) {
-    return !operand.variable_index || is_set[*operand.variable_index];
+using VariableFlags = std::array<bool, kMaxVariableCount>;
+
+// Whether `checks` uses a variable that neither it nor `is_set` defines.
+bool imports_variables(const CheckList& checks, VariableFlags is_set = {}) {
+  const auto is_imported = [&](const Operand& operand) {
+    return operand.variable_index && !is_set[*operand.variable_index];
   };
   for (const PayloadCheck& check : checks) {
     const auto* content = check.get_if<Content>();
     const auto* test = check.get_if<ByteTest>();
-    const auto* jump = check.get_if<ByteJump>();
-    if (!is_known(check.offset) || (content && content->depth && !is_known(*content->depth)) ||
-        (test && !is_known(test->value)) || (jump && jump->is_from_beginning)) {
-      return false;
+    const auto* extract = check.get_if<ByteExtract>();
+    const auto* decode = check.get_if<Base64Decode>();
+    const NumberField* field = find_number_field(check);
+    // A plan that imports variables has one stage.
+    if (is_imported(check.offset) || (content && content->depth && is_imported(*content->depth)) ||
+        (test && is_imported(test->value)) || (field && is_imported(field->byte_count)) ||
+        (extract && is_imported(extract->arithmetic.right)) ||
+        (decode && decode->plan->imports_variables &&
+         imports_variables(decode->plan->chains[0].stages[0].checks, is_set))) {
+      return true;
     }
-    if (const auto* extract = check.get_if<ByteExtract>()) is_set[extract->variable_index] = true;
+    if (extract) is_set[extract->variable_index] = true;
   }
-  return true;
+  return false;
+}
+
+bool jumps_from(const PayloadCheck& check, ByteJump::Base base) {
+  const auto* jump = check.get_if<ByteJump>();
+  return jump != nullptr && jump->base == base;
+}
+
+bool jumps_from_beginning(const CheckList& checks) {
+  return std::ranges::any_of(checks, [](const PayloadCheck& check) {
+    return jumps_from(check, ByteJump::Base::kBeginning);
+  });
+}
+
+bool is_self_contained(const CheckList& checks) {
+  return !imports_variables(checks) && !jumps_from_beginning(checks);
+}
+
+// Whether `checks` starts with a content that may be anywhere, and never refers to the start.
+bool is_floating(const CheckList& checks) {
+  const PayloadCheck& lead = checks.front();
+  const auto* content = lead.get_if<Content>();
+  return content != nullptr && !lead.is_negated && !content->depth && lead.offset.constant == 0 &&
+         !lead.offset.variable_index && !jumps_from_beginning(checks);
 }
 
 std::vector<CheckList> group_relative_checks(const CheckList& checks) {
@@ -72,7 +102,8 @@ bool can_start_stage(const PayloadCheck& check) {
 
 // Whether the checks after `check` need its result or its bytes, and so belong to its stage.
 bool binds_later_checks(const PayloadCheck& check) {
-  return check.get_if<ByteExtract>() != nullptr || (check.is_negated && check.is_search());
+  return check.get_if<ByteExtract>() != nullptr || (check.is_negated && check.is_search()) ||
+         jumps_from(check, ByteJump::Base::kEnd);
 }
 
 // Sets `lookbehind`, `span` and `min_advance`. A variable or a jump counts as zero, its minimum.
@@ -91,8 +122,10 @@ void measure_stage(Stage& stage) {
       highest += is_lead || !content->depth ? size : std::max(size, content->depth->constant);
     } else if (const NumberField* field = find_number_field(check)) {
       const auto* jump = check.get_if<ByteJump>();
-      lowest += field->byte_count + (jump != nullptr ? jump->post_offset : 0);
-      highest += field->byte_count;
+      const Position size = field->byte_count.constant;
+      const bool is_variable = field->byte_count.variable_index || (field->is_text && size == 0);
+      lowest += (field->is_text ? 1 : size) + (jump != nullptr ? jump->post_offset : 0);
+      highest += is_variable ? field->get_max_byte_count() : size;
     } else if (const auto* regex = check.get_if<Regex>(); regex != nullptr && is_lead) {
       stage.lookbehind = regex->get_lookbehind();
     }
@@ -160,7 +193,8 @@ void remove_short_triggers(Chain& chain) {
   }
 }
 
-Chain make_chain(CheckList checks, bool is_whole_rule) {
+// `is_whole_rule` makes one stage, which runs from the start of the buffer.
+Chain make_chain(CheckList checks, bool is_whole_rule, bool can_split) {
   Chain chain;
   PayloadCheck& lead = checks.front();
   const auto* regex = lead.get_if<Regex>();
@@ -169,7 +203,6 @@ Chain make_chain(CheckList checks, bool is_whole_rule) {
   }
   chain.stages.push_back({.is_at_start = is_whole_rule || !lead.is_search() ||
                                          (regex != nullptr && regex->is_anchored())});
-  bool can_split = !is_whole_rule;
   for (PayloadCheck& check : checks) {
     if (can_split && &check != &lead && can_start_stage(check)) chain.stages.emplace_back();
     can_split &= !binds_later_checks(check);
@@ -192,6 +225,20 @@ void make_leading_checks_absolute(CheckList& checks) {
   }
 }
 
+// Calls `visit(check, content)` for each content that every match of `plan` contains.
+template <typename Visit>
+void visit_required_contents(const MatchPlan& plan, Visit visit) {
+  for (const Chain& chain : plan.chains) {
+    if (chain.is_negated) continue;
+    for (const Stage& stage : chain.stages) {
+      for (const PayloadCheck& check : stage.checks) {
+        const auto* content = check.get_if<Content>();
+        if (content != nullptr && !check.is_negated) visit(check, *content);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Position Chain::get_start_limit() const {
@@ -204,6 +251,13 @@ Position Chain::get_start_limit() const {
          static_cast<Position>(content->literal.bytes.size()) + 1;
 }
 
+bool Chain::is_anchored() const {
+  const PayloadCheck& lead = stages.front().checks.front();
+  const auto* regex = lead.get_if<Regex>();
+  return get_start_limit() != kUnbounded || lead.offset.constant != 0 ||
+         (regex != nullptr && regex->has_start_assertion());
+}
+
 Position MatchPlan::get_lookbehind() const {
   Position lookbehind = 0;
   for (const Chain& chain : chains) {
@@ -213,43 +267,48 @@ Position MatchPlan::get_lookbehind() const {
 }
 
 bool MatchPlan::is_anchored() const {
-  return std::ranges::any_of(chains, [](const Chain& chain) {
-    const PayloadCheck& lead = chain.stages.front().checks.front();
-    const auto* regex = lead.get_if<Regex>();
-    return !chain.is_negated &&
-           (chain.get_start_limit() != kUnbounded || lead.offset.constant != 0 ||
-            (regex != nullptr && regex->has_start_assertion()));
+  return std::ranges::any_of(
+      chains, [](const Chain& chain) { return !chain.is_negated && chain.is_anchored(); });
+}
+
+Position MatchPlan::get_min_size() const {
+  Position min_size = 0;
+  visit_required_contents(*this, [&](const PayloadCheck& check, const Content& content) {
+    const Position offset = check.is_relative ? 0 : std::max<Position>(check.offset.constant, 0);
+    min_size = std::max(min_size, offset + std::ssize(content.literal.bytes));
   });
+  return min_size;
 }
 
 const Content* MatchPlan::find_best_content() const {
-  const auto get_rank = [](const Content* content) {
-    const std::size_t size = content->literal.bytes.size();
-    return std::pair(content->is_fast_pattern && size >= kMinSelectiveBytes, size);
-  };
   const Content* best = nullptr;
-  for (const Chain& chain : chains) {
-    if (chain.is_negated) continue;
-    for (const Stage& stage : chain.stages) {
-      for (const PayloadCheck& check : stage.checks) {
-        const Content* content = check.is_negated ? nullptr : check.get_if<Content>();
-        if (content && (!best || get_rank(content) > get_rank(best))) best = content;
-      }
-    }
-  }
+  visit_required_contents(*this, [&](const PayloadCheck& /*check*/, const Content& content) {
+    if (best == nullptr || is_more_selective(content, *best)) best = &content;
+  });
   return best;
+}
+
+bool is_more_selective(const Content& content, const Content& other) {
+  const auto get_rank = [](const Content& item) {
+    const std::size_t size = item.literal.bytes.size();
+    return std::pair(item.is_fast_pattern && size >= kMinSelectiveBytes, size);
+  };
+  return get_rank(content) > get_rank(other);
 }
 
 MatchPlan make_match_plan(std::vector<PayloadCheck> checks) {
   make_leading_checks_absolute(checks);
   std::vector<CheckList> groups = group_relative_checks(checks);
-  MatchPlan plan;
+  MatchPlan plan{.imports_variables = imports_variables(checks)};
   if (std::ranges::all_of(groups, is_self_contained)) {
     for (CheckList& group : groups) {
-      plan.chains.push_back(make_chain(std::move(group), /*is_whole_rule=*/false));
+      plan.chains.push_back(
+          make_chain(std::move(group), /*is_whole_rule=*/false, /*can_split=*/true));
     }
   } else {
-    plan.chains.push_back(make_chain(std::move(checks), /*is_whole_rule=*/true));
+    // Floating groups that share variables form one stage, which starts at the first content.
+    const bool is_whole_rule = !std::ranges::all_of(groups, is_floating);
+    plan.chains.push_back(make_chain(std::move(checks), is_whole_rule, /*can_split=*/false));
   }
   propagate_lookbehind(plan);
   for (Chain& chain : plan.chains) {

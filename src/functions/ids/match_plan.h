@@ -41,10 +41,14 @@ struct Chain {
 
   // Returns an offset from the start of the buffer at or after which no match starts.
   Position get_start_limit() const;
+
+  // Whether the result depends on where the buffer starts.
+  bool is_anchored() const;
 };
 
 struct MatchPlan {
-  std::vector<Chain> chains;  // Those that fail soonest come first, and negated ones last.
+  std::vector<Chain> chains;       // Those that fail soonest come first, and negated ones last.
+  bool imports_variables = false;  // It uses a variable that another plan of the rule sets.
 
   bool has_positive_chain() const { return !chains.empty() && !chains.front().is_negated; }
   bool has_negated_chain() const { return !chains.empty() && chains.back().is_negated; }
@@ -55,9 +59,15 @@ struct MatchPlan {
   // Whether the result depends on where the buffer starts.
   bool is_anchored() const;
 
+  // Returns a lower bound of the size of a buffer that matches.
+  Position get_min_size() const;
+
   // Returns the most selective content that every match contains, or null.
   const Content* find_best_content() const;
 };
+
+// Whether `content` is the better prefilter.
+bool is_more_selective(const Content& content, const Content& other);
 
 MatchPlan make_match_plan(std::vector<PayloadCheck> checks);
 

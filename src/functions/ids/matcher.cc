@@ -28,6 +28,7 @@ void Matcher::start_packet(Inspection& inspection) {
                                      source_address_, destination_address_);
   ports_ = group_->select_ports(source_port_, destination_port_);
   matches_.clear();
+  search_state_ = {};
 }
 
 void Matcher::match_headers(bool has_new_payload) {
@@ -139,11 +140,10 @@ void Matcher::select_payload_rules(const Window& window) {
 
 void Matcher::match_name(Buffer buffer, std::string_view name, std::string_view message) {
   const RuleGroup& group = rules_.get_name_group(buffer);
-  dotted_name_.assign(1, '.').append(name);
   RuleIndexes& rule_indexes = name_selection_.packet_rules;
   rule_indexes.clear();
   const PortSelection ports = group.select_ports(source_port_, destination_port_);
-  group.scan(dotted_name_, ports, literal_indexes_, name_selection_);
+  group.scan(name, ports, literal_indexes_, name_selection_);
   ports.select_rules(&PortRules::packet_probes, {}, rule_indexes);
   filter_rules(rule_indexes);
   for (const std::uint32_t rule_index : rule_indexes) {
@@ -154,7 +154,7 @@ void Matcher::match_name(Buffer buffer, std::string_view name, std::string_view 
       continue;
     if (matches_conditions(rule, *inspection_) &&
         std::ranges::all_of(rule.name_sections,
-                            [&](const auto& section) { return matches_name(section); }) &&
+                            [&](const auto& section) { return matches_pattern(section, name); }) &&
         find_in_buffer(rule.payload_plan, {.bytes = message})) {
       matches_.push_back({.rule_index = rule_index, .source = MatchSource::kName});
     }
@@ -170,11 +170,11 @@ bool Matcher::matches_endpoints(const Rule& rule) const {
          (rule.is_bidirectional && matches_pair(rule.destination, rule.source));
 }
 
-bool Matcher::matches_name(const NameSection& section) {
-  const std::string_view name =
-      std::string_view(dotted_name_).substr(section.has_dot_prefix ? 0 : 1);
-  return passes_tests(section.size_tests, name.size()) &&
-         find_in_buffer(section.plan, {.bytes = name});
+bool Matcher::matches_pattern(const BufferPattern& pattern, std::string_view bytes, bool is_open) {
+  start_search(bytes.size());
+  const bool is_match = pattern.matches_buffer(bytes, is_open, transform_scratch_, search_state_);
+  charge_search(bytes.size());
+  return is_match;
 }
 
 bool Matcher::has_stream_match(std::uint32_t rule_index) const {
@@ -182,19 +182,26 @@ bool Matcher::has_stream_match(std::uint32_t rule_index) const {
                              [&](const Match& match) { return match.rule_index == rule_index; });
 }
 
-PlanSearch Matcher::start_search(const MatchPlan& plan, const Window& window) const {
-  return {plan, window, step_budget_.get_step_limit(inspection_->packet, window.bytes.size())};
+void Matcher::start_search(std::size_t byte_count) {
+  step_limit_ = step_budget_.get_step_limit(inspection_->packet, byte_count);
+  search_state_.step_budget = step_limit_;
+}
+
+void Matcher::charge_search(std::size_t byte_count) {
+  step_budget_.charge(inspection_->packet, byte_count,
+                      step_limit_ - std::max<std::int64_t>(search_state_.step_budget, 0));
+  if (search_state_.step_budget < 0) inspection_->note_limit(&Counters::step_limit_hits);
 }
 
 void Matcher::finish_search(const PlanSearch& search, const Window& window) {
-  step_budget_.charge(inspection_->packet, window.bytes.size(), search.get_step_count());
+  charge_search(window.bytes.size());
   is_search_undecided_ = search.awaits_message_end();
   if (is_search_undecided_) inspection_->get_stream().awaits_message_end = true;
-  if (search.has_exceeded_step_limit()) inspection_->note_limit(&Counters::step_limit_hits);
 }
 
 std::optional<Range> Matcher::find_in_buffer(const MatchPlan& plan, const Window& window) {
-  PlanSearch search = start_search(plan, window);
+  start_search(window.bytes.size());
+  PlanSearch search(plan, window, search_state_);
   const auto range = search.find_in_buffer();
   finish_search(search, window);
   return range;
@@ -235,7 +242,8 @@ Position Matcher::advance_rule(std::uint32_t rule_index, const Window& window,
                                      item.position + static_cast<Position>(item.min_end_offset)};
   }
 
-  PlanSearch search = start_search(rule.payload_plan, window);
+  start_search(window.bytes.size());
+  PlanSearch search(rule.payload_plan, window, search_state_);
   while (const auto range = search.find_in_stream(cursors_)) {
     if (matches_conditions(rule, *inspection_))
       matches_.push_back({rule_index, MatchSource::kStream, *range});

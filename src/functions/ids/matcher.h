@@ -73,11 +73,15 @@ class Matcher {
 
   void match_name(Buffer buffer, std::string_view name, std::string_view message);
 
+  // Charges the work to the subscriber. The patterns of one rule share its variables, so they must
+  // be matched one after the other, in the rule's order. See BufferPattern for `is_open`.
+  bool matches_pattern(const BufferPattern& pattern, std::string_view bytes, bool is_open = false);
+
  private:
   bool matches_endpoints(const Rule& rule) const;
-  bool matches_name(const NameSection& section);
   bool has_stream_match(std::uint32_t rule_index) const;
-  PlanSearch start_search(const MatchPlan& plan, const Window& window) const;
+  void start_search(std::size_t byte_count);
+  void charge_search(std::size_t byte_count);
   void finish_search(const PlanSearch& search, const Window& window);
   std::optional<Range> find_in_buffer(const MatchPlan& plan, const Window& window);
   void select_payload_rules(const Window& window);
@@ -103,7 +107,9 @@ class Matcher {
   std::vector<std::uint32_t> literal_indexes_;
   std::vector<ChainCursor> cursors_;
   std::vector<PartialMatch> isolated_matches_;
-  std::string dotted_name_;
+  std::int64_t step_limit_ = 0;  // Of the current search.
+  SearchState search_state_;
+  TransformScratch transform_scratch_;
 };
 
 }  // namespace chainkeeper::ids

@@ -1,166 +1,256 @@
 #include "payload_options.h"
 
 #include <algorithm>
-#include <array>
-#include <limits>
+#include <memory>
 #include <utility>
 
 #include <fmt/format.h>
 
+#include "condition_options.h"
+#include "rule_conditions.h"
 #include "rule_syntax.h"
 
 namespace chainkeeper::ids {
 namespace {
 
-constexpr std::int64_t kMaxOffset = std::numeric_limits<std::int32_t>::max();
-constexpr std::int64_t kMaxTextNumberBytes = 20;
-
 // Bounds the recursion of the matcher, and fits the chain and stage indexes of a partial match.
 constexpr std::size_t kMaxCheckCount = 255;
 
-// The arguments that byte_test, byte_jump and byte_extract have in common.
-struct NumberArguments {
-  std::vector<std::string_view> positional;
-  NumberField field;
-  bool is_relative = false;
-  bool is_from_beginning = false;
-  std::int64_t post_offset = 0;
+// "B" (rawbytes) and "O" (no match limit) change nothing. The others select a buffer.
+constexpr std::string_view kIgnoredPcreFlags = "BOUIPQHDMCSYVWZ";
+
+struct PcreValue {
+  std::string_view pattern;
+  std::string_view flags;
+  bool is_negated = false;
 };
 
-void apply_number_modifier(std::string_view keyword, std::string_view item,
-                           NumberArguments& arguments) {
-  NumberField& field = arguments.field;
-  const auto [name, value] = split_first_word(item);
-  const bool is_jump = keyword == "byte_jump";
-  if (item == "relative") {
-    arguments.is_relative = true;
-  } else if (item == "big" || item == "little") {
-    field.is_little_endian = item == "little";
-  } else if (item == "string") {
-    if (field.text_base == 0) field.text_base = 10;
-  } else if (item == "dec" || item == "hex" || item == "oct") {
-    field.text_base = item == "dec" ? 10 : (item == "hex" ? 16 : 8);
-  } else if (name == "bitmask") {
-    field.bitmask = parse_integer(value, 1, std::numeric_limits<std::uint32_t>::max());
-  } else if (name == "multiplier") {
-    field.multiplier = parse_integer(value, 1, 65535);
-  } else if (name == "align") {
-    field.alignment = value.empty() ? 4 : parse_integer(value, 1, 8);
-  } else if (is_jump && item == "from_beginning") {
-    arguments.is_from_beginning = true;
-  } else if (is_jump && name == "post_offset") {
-    arguments.post_offset = parse_integer(value, -kMaxOffset, kMaxOffset);
-  } else {
-    throw UnsupportedRule(keyword,
-                          fmt::format("the argument {} is not supported", quote_text(item)));
+// Removes a list such as ", flow:name, pkt:name", which names the captures for Suricata's logs.
+std::string_view remove_capture_names(std::string_view text) {
+  for (auto comma = text.find(','); comma != std::string_view::npos;
+       comma = text.find(',', comma + 1)) {
+    const std::string_view rest = trim_spaces(text.substr(comma + 1));
+    if (!rest.starts_with("flow:") && !rest.starts_with("pkt:") && !rest.starts_with("alert:")) {
+      continue;
+    }
+    const std::string_view head = trim_spaces(text.substr(0, comma));
+    const auto last = std::find_if(head.rbegin(), head.rend(), [](char character) {
+      return to_lower(character) == to_upper(character);
+    });
+    if (head.rend() - last > 1 && *last == '/') return head;
   }
+  return text;
 }
 
-NumberArguments parse_number_arguments(std::string_view keyword, std::string_view value,
-                                       std::size_t positional_count) {
-  NumberArguments arguments{.positional = split_items(value, ",")};
-  if (arguments.positional.size() < positional_count) {
-    throw_unexpected(fmt::format("at least {} arguments", positional_count), value);
-  }
-  for (std::size_t index = positional_count; index < arguments.positional.size(); ++index) {
-    apply_number_modifier(keyword, arguments.positional[index], arguments);
-  }
-  arguments.field.byte_count = parse_integer(
-      arguments.positional[0], 0, arguments.field.text_base != 0 ? kMaxTextNumberBytes : 8);
-  if (arguments.field.text_base != 0 && arguments.field.byte_count == 0) {
-    throw UnsupportedRule(keyword, "a byte count of 0 is not supported with 'string'");
-  }
-  return arguments;
+PcreValue split_pcre_value(std::string_view value) {
+  const bool is_negated = consume_prefix(value, "!");
+  const std::string_view text =
+      remove_capture_names(trim_spaces(value.starts_with('"') ? remove_quotes(value) : value));
+  const std::size_t end = text.rfind('/');
+  if (!text.starts_with('/') || end == 0) throw_unexpected("\"/pattern/flags\"", value);
+  return {text.substr(1, end - 1), text.substr(end + 1), is_negated};
 }
 
 }  // namespace
 
-Comparison parse_comparison(std::string_view text) {
-  constexpr std::array<std::string_view, 8> kOperators{"=", "!=", "<", "<=", ">", ">=", "&", "^"};
-  const auto* found = std::ranges::find(kOperators, text);
-  if (found == kOperators.end()) throw_unexpected("a comparison operator", text);
-  return static_cast<Comparison>(found - kOperators.begin());
+std::string_view get_pcre_flags(std::string_view value) { return split_pcre_value(value).flags; }
+
+void check_size_tests(std::string_view keyword, const std::vector<NumberTest>& tests,
+                      const MatchPlan& plan) {
+  const Position min_size = plan.get_min_size();
+  const auto is_possible = [&](Position size) {
+    return size >= min_size && passes_tests(tests, size);
+  };
+  // The smallest size that passes is `min_size`, or is at a bound of some test.
+  if (is_possible(min_size) || std::ranges::any_of(tests, [&](const NumberTest& test) {
+        return is_possible(test.value) || is_possible(test.value + 1) ||
+               is_possible(test.upper_bound);
+      })) {
+    return;
+  }
+  throw UnsupportedRule(
+      keyword, fmt::format("the rule can never match: its contents need {} bytes", min_size));
+}
+
+const std::map<std::string_view, PayloadOptions::Keyword>& PayloadOptions::get_keywords() {
+  const auto make_modifier = [](Method parse) { return Keyword{parse, true}; };
+  const auto make_flag_modifier = [](Method parse) { return Keyword{parse, true, false}; };
+  static const std::map<std::string_view, Keyword> keywords{
+      {"content", {&PayloadOptions::add_content}},
+      {"pcre", {&PayloadOptions::add_pcre}},
+      {"isdataat", {&PayloadOptions::add_isdataat}},
+      {"byte_test", {&PayloadOptions::add_number_check<parse_byte_test>}},
+      {"byte_jump", {&PayloadOptions::add_number_check<parse_byte_jump>}},
+      {"byte_extract", {&PayloadOptions::add_number_check<parse_byte_extract>}},
+      {"byte_math", {&PayloadOptions::add_number_check<parse_byte_math>}},
+      {"base64_decode", {&PayloadOptions::add_base64_decode}},
+      {"base64_data", {.parse = &PayloadOptions::select_base64_data, .allows_value = false}},
+      {"bsize", {&PayloadOptions::add_size_test}},
+      {"absent", {&PayloadOptions::set_absence}},
+      {"offset", make_modifier(&PayloadOptions::set_offset)},
+      {"depth", make_modifier(&PayloadOptions::set_depth)},
+      {"distance", make_modifier(&PayloadOptions::set_distance)},
+      {"within", make_modifier(&PayloadOptions::set_within)},
+      {"fast_pattern", make_modifier(&PayloadOptions::set_fast_pattern)},
+      {"nocase", make_flag_modifier(&PayloadOptions::set_nocase)},
+      {"startswith", make_flag_modifier(&PayloadOptions::set_startswith)},
+      {"endswith", make_flag_modifier(&PayloadOptions::set_endswith)},
+      {"rawbytes", {.allows_value = false}},
+      {"prefilter", {.allows_value = false}},
+  };
+  return keywords;
+}
+
+bool PayloadOptions::has_keyword(std::string_view keyword) {
+  return get_keywords().contains(keyword) || TransformList::has_keyword(keyword);
+}
+
+bool PayloadOptions::is_content_modifier(std::string_view keyword) {
+  const auto entry = get_keywords().find(keyword);
+  return entry != get_keywords().end() && entry->second.modifies_content;
+}
+
+void PayloadOptions::add_option(std::string_view keyword, std::string_view value) {
+  const auto entry = get_keywords().find(keyword);
+  const bool is_transform = entry == get_keywords().end();
+  if (is_transform || keyword == "bsize" || keyword == "absent") buffer_keyword_ = keyword;
+  if (is_transform) {
+    finish_part();
+    return part_.transforms.add_transform(keyword, value, *variables_);
+  }
+  if (!entry->second.allows_value && !value.empty()) throw_unexpected("no value", value);
+  if (entry->second.parse != nullptr) (this->*entry->second.parse)(value);
+}
+
+void PayloadOptions::move_last_content(PayloadOptions& destination) {
+  const auto check = checks_.begin() + (&get_content_check() - checks_.data());
+  if (&destination == this) return;
+  destination.add_check(std::move(*check));
+  destination.is_content_positioned_ = is_content_positioned_;
+  checks_.erase(check);
+}
+
+BufferPattern PayloadOptions::take_pattern() {
+  finish_part();
+  // Transforms that no check follows apply to the checks before them.
+  if (!part_.transforms.is_empty() && !pattern_.parts.empty()) {
+    TransformList& transforms = pattern_.parts.back().transforms;
+    if (!transforms.is_empty()) throw RuleSyntaxError("no keyword follows the last transform");
+    transforms = std::move(part_.transforms);
+  }
+  if (pattern_.absence == BufferPattern::Absence::kRequired && !pattern_.parts.empty()) {
+    throw UnsupportedRule("absent", "the rule can never match: it also tests that buffer");
+  }
+  return std::move(pattern_);
+}
+
+MatchPlan PayloadOptions::take_payload_plan() {
+  if (buffer_keyword_) {
+    throw UnsupportedRule(*buffer_keyword_, "supported only after the keyword of a buffer");
+  }
+  finish_part();
+  if (pattern_.parts.empty()) return {};
+  if (pattern_.parts.front().plan.imports_variables) {
+    throw UnsupportedRule("byte_extract", "the payload cannot use a variable of another buffer");
+  }
+  return std::move(pattern_.parts.front().plan);
 }
 
 void PayloadOptions::add_content(std::string_view value) {
   const bool is_negated = consume_prefix(value, "!");
   Content content{.literal = {decode_string(value, /*allows_hex=*/true)}};
   if (content.literal.bytes.empty()) throw_unexpected("at least one byte", value);
-  checks_.push_back({.condition = std::move(content), .is_negated = is_negated});
+  add_check({.condition = std::move(content), .is_negated = is_negated});
   is_content_positioned_ = false;
 }
 
 void PayloadOptions::add_pcre(std::string_view value) {
-  const bool is_negated = consume_prefix(value, "!");
-  const std::string_view text = remove_quotes(value);
-  const std::size_t end = text.rfind('/');
-  if (!text.starts_with('/') || end == 0) throw_unexpected("\"/pattern/flags\"", value);
-  std::string flags(text.substr(end + 1));
+  const PcreValue pcre = split_pcre_value(value);
+  std::string flags(pcre.flags);
+  std::erase_if(flags, [](char flag) { return std::ranges::count(kIgnoredPcreFlags, flag) > 0; });
   const bool is_relative = std::erase(flags, 'R') > 0;
-  checks_.push_back({.condition = Regex(text.substr(1, end - 1), flags),
-                     .is_relative = is_relative,
-                     .is_negated = is_negated});
+  add_check({.condition = Regex(pcre.pattern, flags),
+             .is_relative = is_relative,
+             .is_negated = pcre.is_negated});
 }
 
 void PayloadOptions::add_isdataat(std::string_view value) {
   const bool is_negated = consume_prefix(value, "!");
-  const std::vector<std::string_view> items = split_items(value, ",");
+  std::vector<std::string_view> items = split_items(value, ",");
+  const bool is_relative = std::erase(items, "relative") > 0;
+  std::erase(items, "rawbytes");
   if (items.empty()) throw_unexpected("an offset", value);
-  if (items.size() > 2 || (items.size() == 2 && items[1] != "relative")) {
-    throw UnsupportedRule("isdataat", "only the argument 'relative' is supported");
+  if (items.size() > 1) throw_unsupported_argument("isdataat", items[1]);
+  const Operand offset = variables_->parse_operand(items[0], 0);
+  // Suricata reads "isdataat:!1,relative" as `endswith`, which differs after a negated content.
+  if (is_negated && is_relative && offset.constant == 1 && !checks_.empty() &&
+      checks_.back().is_negated && checks_.back().get_if<Content>() != nullptr) {
+    return set_endswith({});
   }
-  checks_.push_back(
-      {DataAt{}, parse_operand(items[0], 0, kMaxOffset), items.size() == 2, is_negated});
+  add_check({DataAt{.is_byte_count = is_relative}, offset, is_relative, is_negated});
 }
 
-void PayloadOptions::add_byte_test(std::string_view value) {
-  NumberArguments arguments = parse_number_arguments("byte_test", value, 4);
-  std::string_view operation = arguments.positional[1];
-  const bool is_negated = consume_prefix(operation, "!");
-  const ByteTest test{
-      arguments.field, operation.empty() ? Comparison::kEqual : parse_comparison(operation),
-      parse_operand(arguments.positional[2], 0, std::numeric_limits<std::int64_t>::max())};
-  checks_.push_back(
-      {test, parse_offset(arguments.positional[3]), arguments.is_relative, is_negated});
+template <PayloadCheck (*parse)(std::string_view, VariableList&)>
+void PayloadOptions::add_number_check(std::string_view value) {
+  add_check(parse(value, *variables_));
 }
 
-void PayloadOptions::add_byte_jump(std::string_view value) {
-  NumberArguments arguments = parse_number_arguments("byte_jump", value, 2);
-  checks_.push_back({ByteJump{arguments.field, arguments.post_offset, arguments.is_from_beginning},
-                     parse_offset(arguments.positional[1]), arguments.is_relative});
-}
-
-void PayloadOptions::add_byte_extract(std::string_view value) {
-  NumberArguments arguments = parse_number_arguments("byte_extract", value, 3);
-  if (variable_names_.size() == kMaxVariableCount) {
-    throw UnsupportedRule("byte_extract", fmt::format("more than {} variables", kMaxVariableCount));
+void PayloadOptions::add_base64_decode(std::string_view value) {
+  Base64Decode decode;
+  PayloadCheck check;
+  for (std::string_view item : split_items(value, ",")) {
+    if (item == "relative") {
+      check.is_relative = true;
+    } else if (consume_prefix(item, "offset")) {
+      check.offset.constant = parse_integer(item, 0, kMaxOffset);
+    } else if (!consume_prefix(item, "bytes")) {
+      throw_unsupported_argument("base64_decode", item);
+    } else if (const Position count = parse_integer(item, 0, kMaxOffset); count > 0) {
+      decode.max_byte_count = count;
+    }
   }
-  checks_.push_back(
-      {ByteExtract{arguments.field, static_cast<std::uint8_t>(variable_names_.size())},
-       parse_offset(arguments.positional[1]), arguments.is_relative});
-  variable_names_.push_back(arguments.positional[2]);
+  check.condition = decode;
+  add_check(std::move(check));
+}
+
+void PayloadOptions::select_base64_data(std::string_view /*value*/) {
+  if (!encoded_checks_.empty()) throw UnsupportedRule("base64_data", "may occur only once");
+  if (checks_.empty() || checks_.back().get_if<Base64Decode>() == nullptr) {
+    throw RuleSyntaxError("expected directly after 'base64_decode'");
+  }
+  encoded_checks_ = std::exchange(checks_, {});
+}
+
+void PayloadOptions::add_size_test(std::string_view value) {
+  if (!encoded_checks_.empty()) throw UnsupportedRule("bsize", "not supported after base64_data");
+  part_.size_tests.push_back(parse_number_test(value));
+}
+
+void PayloadOptions::set_absence(std::string_view value) {
+  if (!value.empty() && value != "or_else") throw_unsupported_argument("absent", value);
+  pattern_.absence =
+      value.empty() ? BufferPattern::Absence::kRequired : BufferPattern::Absence::kAlsoMatches;
 }
 
 void PayloadOptions::set_nocase(std::string_view /*value*/) {
   Literal& literal = get_content().literal;
-  literal.ignores_case = true;
-  std::ranges::transform(literal.bytes, literal.bytes.begin(), to_lower);
+  literal = {to_lowercase(literal.bytes), true};
 }
 
 void PayloadOptions::set_offset(std::string_view value) {
-  position_content("offset", false).offset = parse_operand(value, 0, kMaxOffset);
+  position_content("offset", false).offset = variables_->parse_operand(value, 0);
 }
 
 void PayloadOptions::set_depth(std::string_view value) {
-  limit_content("depth", false, parse_operand(value, 0, kMaxOffset));
+  limit_content("depth", false, variables_->parse_operand(value, 0));
 }
 
 void PayloadOptions::set_distance(std::string_view value) {
-  position_content("distance", true).offset = parse_offset(value);
+  position_content("distance", true).offset = variables_->parse_operand(value);
 }
 
 void PayloadOptions::set_within(std::string_view value) {
-  limit_content("within", true, parse_operand(value, 0, kMaxOffset));
+  limit_content("within", true, variables_->parse_operand(value, 0));
 }
 
 void PayloadOptions::set_startswith(std::string_view /*value*/) {
@@ -176,11 +266,26 @@ void PayloadOptions::set_fast_pattern(std::string_view /*value*/) {
   get_content().is_fast_pattern = true;
 }
 
-std::vector<PayloadCheck> PayloadOptions::take_checks() {
-  if (checks_.size() > kMaxCheckCount) {
+void PayloadOptions::add_check(PayloadCheck check) {
+  if (checks_.size() == kMaxCheckCount) {
     throw UnsupportedRule("content", fmt::format("more than {} payload keywords", kMaxCheckCount));
   }
-  return std::move(checks_);
+  checks_.push_back(std::move(check));
+}
+
+void PayloadOptions::finish_part() {
+  if (std::ranges::any_of(checks_, &PayloadCheck::get_if<Base64Decode>)) {
+    throw UnsupportedRule("base64_decode", "the rule can never match without base64_data");
+  }
+  if (!encoded_checks_.empty()) {
+    std::get<Base64Decode>(encoded_checks_.back().condition).plan =
+        std::make_shared<MatchPlan>(make_match_plan(std::move(checks_)));
+    checks_ = std::exchange(encoded_checks_, {});
+  }
+  if (checks_.empty() && part_.size_tests.empty()) return;
+  part_.plan = make_match_plan(std::exchange(checks_, {}));
+  check_size_tests("bsize", part_.size_tests, part_.plan);
+  pattern_.parts.push_back(std::exchange(part_, {}));
 }
 
 PayloadCheck& PayloadOptions::get_content_check() {
@@ -210,17 +315,6 @@ void PayloadOptions::limit_content(std::string_view keyword, bool is_relative, O
                                                depth.constant, content.literal.bytes.size()));
   }
   content.depth = depth;
-}
-
-Operand PayloadOptions::parse_operand(std::string_view text, std::int64_t minimum,
-                                      std::int64_t maximum) const {
-  const auto name = std::ranges::find(variable_names_, text);
-  if (name == variable_names_.end()) return {.constant = parse_integer(text, minimum, maximum)};
-  return {.variable_index = static_cast<std::uint8_t>(name - variable_names_.begin())};
-}
-
-Operand PayloadOptions::parse_offset(std::string_view text) const {
-  return parse_operand(text, -kMaxOffset, kMaxOffset);
 }
 
 }  // namespace chainkeeper::ids

@@ -7,7 +7,7 @@ namespace chainkeeper::ids {
 Outcome PlanSearch::advance_chain(const Chain& chain, ChainCursor& cursor) {
   for (; cursor.stage_index < chain.stages.size(); ++cursor.stage_index) {
     const StageResult result =
-        search_stage(chain.stages[cursor.stage_index], window_, cursor.position, step_budget_);
+        search_stage(chain.stages[cursor.stage_index], window_, cursor.position, state_);
     if (!result.match) {
       if (!result.resume_position) return Outcome::kMismatch;
       resume_position_ = std::min(resume_position_, *result.resume_position);
@@ -34,7 +34,8 @@ std::optional<Range> PlanSearch::find_in_buffer() {
     can_be_refuted |= outcome == Outcome::kIncomplete;
   }
   awaits_message_end_ = can_be_refuted && window_.is_open;
-  if (awaits_message_end_) return std::nullopt;
+  // A negated chain whose search was abandoned has not been shown to be absent.
+  if (awaits_message_end_ || state_.step_budget < 0) return std::nullopt;
   return plan_.has_positive_chain() ? occurrence_ : Range{window_.begin, window_.get_end()};
 }
 
@@ -44,7 +45,35 @@ Position PlanSearch::get_decision_position() const {
   return occurrence_.end - plan_.get_lookbehind() + window_.match_span;
 }
 
+// The negated chain at `chain_index` has matched. Suricata inspects a stream in chunks, so such a
+// match hides only the occurrences near it: here those that start before the end of the next block
+// of match_span / 2 bytes. Whole blocks keep the cost of a frequent match low, whatever the cuts.
+// Returns false if the match counts from the start of the stream, and so holds for all of it.
+bool PlanSearch::skip_refuted_bytes(std::size_t chain_index, std::vector<ChainCursor>& cursors) {
+  const Chain& chain = plan_.chains[chain_index];
+  if (chain.is_anchored() || window_.match_span == kUnbounded) return false;
+  const Position block_size = window_.match_span / 2;
+  const Position offset = std::max<Position>(cursors[chain_index].position - window_.origin, 0);
+  const Position block_end = window_.origin + (offset / block_size + 1) * block_size;
+  restart_position_ = std::max(restart_position_, block_end + block_size);
+  for (std::size_t index = 0; index < cursors.size(); ++index) {
+    if (!plan_.chains[index].is_negated) cursors[index] = {.position = restart_position_};
+  }
+  cursors[chain_index] = {.position = block_end};
+  return true;
+}
+
 std::optional<Range> PlanSearch::find_in_stream(std::vector<ChainCursor>& cursors) {
+  restart_position_ = cursors.front().stage_index == 0 ? cursors.front().position : 0;
+  while (true) {
+    bool must_restart = false;
+    const auto occurrence = advance_chains(cursors, must_restart);
+    if (!must_restart) return occurrence;
+  }
+}
+
+std::optional<Range> PlanSearch::advance_chains(std::vector<ChainCursor>& cursors,
+                                                bool& must_restart) {
   resume_position_ = kUnbounded;
   occurrence_ = {kUnbounded, 0};
   bool is_complete = true;
@@ -55,18 +84,20 @@ std::optional<Range> PlanSearch::find_in_stream(std::vector<ChainCursor>& cursor
     const bool is_refuted = outcome == Outcome::kMatch &&
                             (!is_complete || cursors[index].position <= get_decision_position());
     if (chain.is_negated ? is_refuted : outcome == Outcome::kMismatch) {
+      awaits_message_end_ = false;
+      must_restart = chain.is_negated && skip_refuted_bytes(index, cursors);
+      if (must_restart) return std::nullopt;
       // The rule cannot match again in this stream. Keep only the cursors that say why.
       for (std::size_t other = 0; other < cursors.size(); ++other) {
         if (other != index) cursors[other] = {};
       }
       resume_position_ = kUnbounded;
-      awaits_message_end_ = false;
       return std::nullopt;
     }
     is_complete &= chain.is_negated || outcome == Outcome::kMatch;
     can_be_refuted |= outcome == Outcome::kIncomplete;
   }
-  if (!is_complete) return std::nullopt;
+  if (!is_complete || state_.step_budget < 0) return std::nullopt;
   if (can_be_refuted && window_.is_open && window_.get_end() < get_decision_position()) {
     resume_position_ = std::min(resume_position_, occurrence_.end - plan_.get_lookbehind());
     awaits_message_end_ = true;

@@ -1,8 +1,7 @@
 // Matches the chains of a rule against a whole buffer, or against a stream as it arrives.
 #pragma once
 
-#include <algorithm>
-#include <cstdint>
+#include <cstddef>
 #include <optional>
 #include <vector>
 
@@ -20,8 +19,8 @@ struct ChainCursor {
 // One search of one window, with a bound on its work.
 class PlanSearch {
  public:
-  PlanSearch(const MatchPlan& plan, const Window& window, std::int64_t step_limit)
-      : plan_(plan), window_(window), step_limit_(step_limit), step_budget_(step_limit) {}
+  PlanSearch(const MatchPlan& plan, const Window& window, SearchState& state)
+      : plan_(plan), window_(window), state_(state) {}
 
   // Returns the first occurrence in a window that is a whole buffer.
   std::optional<Range> find_in_buffer();
@@ -36,20 +35,17 @@ class PlanSearch {
   // After a search has returned nothing: whether it may succeed if no more bytes follow.
   bool awaits_message_end() const { return awaits_message_end_; }
 
-  std::int64_t get_step_count() const {
-    return step_limit_ - std::max<std::int64_t>(step_budget_, 0);
-  }
-  bool has_exceeded_step_limit() const { return step_budget_ < 0; }
-
  private:
   Outcome advance_chain(const Chain& chain, ChainCursor& cursor);
   Position get_decision_position() const;
+  std::optional<Range> advance_chains(std::vector<ChainCursor>& cursors, bool& must_restart);
+  bool skip_refuted_bytes(std::size_t chain_index, std::vector<ChainCursor>& cursors);
 
   const MatchPlan& plan_;
   const Window& window_;
-  const std::int64_t step_limit_;
-  std::int64_t step_budget_;
+  SearchState& state_;
   Position resume_position_ = kUnbounded;
+  Position restart_position_ = 0;  // No occurrence starts before it.
   Range occurrence_{kUnbounded, 0};
   bool awaits_message_end_ = false;
 };

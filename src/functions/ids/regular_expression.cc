@@ -118,10 +118,25 @@ struct MatchScratch {
   }
 
   std::unique_ptr<pcre2_match_data, void (*)(pcre2_match_data*)> data{
-      pcre2_match_data_create(1, nullptr), pcre2_match_data_free};
+      pcre2_match_data_create(2, nullptr), pcre2_match_data_free};
   std::unique_ptr<pcre2_match_context, void (*)(pcre2_match_context*)> context{
       pcre2_match_context_create(nullptr), pcre2_match_context_free};
 };
+
+// Returns the status of pcre2_match, and its match data, which is valid until the next call.
+std::pair<int, pcre2_match_data*> run_pcre2(const pcre2_code* code, std::string_view bytes,
+                                            std::size_t start_offset, std::uint32_t options,
+                                            std::int64_t& step_budget) {
+  thread_local const MatchScratch scratch;
+  StepCounter counter{step_budget, start_offset};
+  pcre2_set_callout(scratch.context.get(), count_step, &counter);
+  const int status = pcre2_match(code, reinterpret_cast<PCRE2_SPTR>(bytes.data()), bytes.size(),
+                                 start_offset, options, scratch.data.get(), scratch.context.get());
+  if (status == PCRE2_ERROR_NOMEMORY) throw std::bad_alloc();
+  if (status < 0 && status != PCRE2_ERROR_PARTIAL && status != PCRE2_ERROR_NOMATCH)
+    step_budget = -1;
+  return {status, scratch.data.get()};
+}
 
 }  // namespace
 
@@ -134,6 +149,7 @@ Regex::Regex(std::string_view pattern, std::string_view flags) {
                             &error, &error_offset, nullptr),
               pcre2_code_free);
   if (!code_) {
+    if (error == PCRE2_ERROR_HEAP_FAILED) throw std::bad_alloc();
     std::array<PCRE2_UCHAR, 256> buffer{};
     pcre2_get_error_message(error, buffer.data(), buffer.size());
     const char* message = reinterpret_cast<const char*>(buffer.data());
@@ -151,24 +167,29 @@ Regex::Regex(std::string_view pattern, std::string_view flags) {
 
 Regex::Result Regex::search(const Subject& subject, std::size_t start_offset,
                             std::int64_t& step_budget) const {
-  thread_local const MatchScratch scratch;
-  StepCounter counter{step_budget, start_offset};
-  pcre2_set_callout(scratch.context.get(), count_step, &counter);
   // Hard partial matching would also delay a match that more bytes can only lengthen.
   const bool is_hard = subject.prefers_partial_match || (subject.is_open && has_end_assertion_);
   const std::uint32_t options = (is_hard ? PCRE2_PARTIAL_HARD : PCRE2_PARTIAL_SOFT) |
                                 (subject.is_buffer_start ? 0 : PCRE2_NOTBOL);
-  const int status = pcre2_match(code_.get(), reinterpret_cast<PCRE2_SPTR>(subject.bytes.data()),
-                                 subject.bytes.size(), start_offset, options, scratch.data.get(),
-                                 scratch.context.get());
-  if (status < 0 && status != PCRE2_ERROR_PARTIAL) {
-    if (status != PCRE2_ERROR_NOMATCH) step_budget = -1;
-    return {};
-  }
+  const auto [status, data] =
+      run_pcre2(code_.get(), subject.bytes, start_offset, options, step_budget);
+  if (status < 0 && status != PCRE2_ERROR_PARTIAL) return {};
   // The start character, unlike the first offset, is not moved by "\K".
   return {status < 0 ? Outcome::kIncomplete : Outcome::kMatch,
-          {static_cast<Position>(pcre2_get_startchar(scratch.data.get())),
-           static_cast<Position>(pcre2_get_ovector_pointer(scratch.data.get())[1])}};
+          {static_cast<Position>(pcre2_get_startchar(data)),
+           static_cast<Position>(pcre2_get_ovector_pointer(data)[1])}};
+}
+
+std::optional<std::string_view> Regex::find_capture(std::string_view bytes,
+                                                    std::int64_t& step_budget) const {
+  const auto [status, data] = run_pcre2(code_.get(), bytes, 0, 0, step_budget);
+  if (status < 2) return std::nullopt;
+  const PCRE2_SIZE* offsets = pcre2_get_ovector_pointer(data);
+  return bytes.substr(offsets[2], offsets[3] - offsets[2]);
+}
+
+std::uint32_t Regex::count_capture_groups() const {
+  return get_pattern_info(code_.get(), PCRE2_INFO_CAPTURECOUNT);
 }
 
 }  // namespace chainkeeper::ids

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -39,6 +40,11 @@ class Regex {
 
   // Subtracts its work from `step_budget`, and gives up with a mismatch once that is negative.
   Result search(const Subject& subject, std::size_t start_offset, std::int64_t& step_budget) const;
+
+  // Returns the first capture group of the first match in `bytes`.
+  std::optional<std::string_view> find_capture(std::string_view bytes,
+                                               std::int64_t& step_budget) const;
+  std::uint32_t count_capture_groups() const;
 
   // Whether a match can start only at the start of the subject.
   bool is_anchored() const { return is_anchored_; }

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "buffer_pattern.h"
 #include "endpoint_set.h"
-#include "match_plan.h"
 
 namespace chainkeeper::ids {
 
@@ -16,13 +16,6 @@ enum class Action : std::uint8_t { kAlert, kDrop, kPass };
 enum class RuleProtocol : std::uint8_t { kTcp, kUdp, kIcmp, kIp };
 enum class Application : std::uint8_t { kAny, kDns, kTls };
 enum class Buffer : std::uint8_t { kPayload, kDnsQuery, kTlsServerName };
-
-// A comparison with a constant, or an exclusive range.
-struct NumberTest {
-  Comparison comparison = Comparison::kEqual;
-  std::int64_t value = 0;
-  std::int64_t upper_bound = kUnbounded;  // Exclusive.
-};
 
 struct FlagsTest {
   enum class Mode : std::uint8_t { kExactly, kAll, kAny, kNotAll };
@@ -55,13 +48,6 @@ struct Threshold {
   std::uint32_t seconds = 0;
 };
 
-// The checks after one dns.query or tls.sni keyword.
-struct NameSection {
-  MatchPlan plan;
-  std::vector<NumberTest> size_tests;
-  bool has_dot_prefix = false;
-};
-
 // What an alert says about its rule.
 struct Signature {
   std::uint32_t generator_id = 1;
@@ -82,6 +68,7 @@ struct Rule {
   EndpointSet source;
   EndpointSet destination;
   bool is_bidirectional = false;
+  bool is_transactional = false;  // "=>": the source is the client, and either side may be tested.
 
   std::optional<bool> is_to_server;
   std::optional<bool> is_established;
@@ -97,7 +84,7 @@ struct Rule {
   // of the server_name extension.
   MatchPlan payload_plan;
   Buffer buffer = Buffer::kPayload;
-  std::vector<NameSection> name_sections;
+  std::vector<BufferPattern> name_sections;
 
   std::vector<Flowbit> flowbits;
   std::optional<Threshold> threshold;

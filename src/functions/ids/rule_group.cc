@@ -109,8 +109,8 @@ void RuleGroup::add_packet_rule(const Rule& rule, std::uint32_t rule_index) {
 
 void RuleGroup::add_name_rule(const Rule& rule, std::uint32_t rule_index) {
   is_empty_ = false;
-  for (const NameSection& section : rule.name_sections) {
-    if (const Content* content = section.plan.find_best_content()) {
+  for (const BufferPattern& section : rule.name_sections) {
+    if (const auto content = section.find_prefilter_content()) {
       add_literal(rule, content->literal).packet_rules.push_back(rule_index);
       return;
     }

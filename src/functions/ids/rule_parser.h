@@ -8,7 +8,7 @@
 namespace chainkeeper::ids {
 
 // Parses one rule in Suricata's syntax. Throws RuleSyntaxError, or UnsupportedRule if the rule
-// cannot be matched in full, as when a stage needs more than `match_span` stream bytes.
-Rule parse_rule(std::string_view text, EndpointParser& endpoints, Position match_span);
+// cannot be matched in full.
+Rule parse_rule(std::string_view text, EndpointParser& endpoints);
 
 }  // namespace chainkeeper::ids

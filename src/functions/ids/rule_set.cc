@@ -78,12 +78,16 @@ void RuleSet::add_payload_rule(std::uint32_t index, RuleProtocol protocol, Netwo
   }
 }
 
-bool RuleSet::can_contain(const EndpointSet& endpoint, bool is_subscriber) const {
-  return std::ranges::any_of(endpoint.addresses->intervals, [&](const auto& addresses) {
-    if (is_subscriber) return subscribers_.overlaps(addresses);
-    const auto* enclosing = subscribers_.find(addresses.begin);
-    return enclosing == nullptr || enclosing->end < addresses.end;
-  });
+bool RuleSet::can_contain(const EndpointSet& endpoint, bool is_subscriber) {
+  const auto [result, is_new] =
+      can_contain_results_.try_emplace({endpoint.addresses.get(), is_subscriber});
+  if (!is_new) return result->second;
+  return result->second =
+             std::ranges::any_of(endpoint.addresses->intervals, [&](const auto& addresses) {
+               if (is_subscriber) return subscribers_.overlaps(addresses);
+               const auto* enclosing = subscribers_.find(addresses.begin);
+               return enclosing == nullptr || enclosing->end < addresses.end;
+             });
 }
 
 }  // namespace chainkeeper::ids

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <unordered_map>
 #include <vector>
@@ -41,10 +42,11 @@ class RuleSet {
   using NetworkGroups = std::array<std::array<RuleGroup, 2>, 2>;
 
   void add_payload_rule(std::uint32_t index, RuleProtocol protocol, NetworkGroups& groups);
-  bool can_contain(const EndpointSet& endpoint, bool is_subscriber) const;
+  bool can_contain(const EndpointSet& endpoint, bool is_subscriber);
 
   std::vector<Rule> rules_;
   NumberSet subscribers_;
+  std::map<std::pair<const NumberSet*, bool>, bool> can_contain_results_;  // By its arguments.
   std::array<std::array<NetworkGroups, 2>, 4> payload_groups_;  // By protocol and is_to_server.
   RuleGroup dns_query_group_;
   RuleGroup server_name_group_;

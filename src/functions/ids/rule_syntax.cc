@@ -18,7 +18,7 @@ bool is_keyword_character(char character) {
 
 RuleOption parse_option(std::string_view text) {
   const std::size_t colon = text.find(':');
-  RuleOption option{.keyword = trim_spaces(text.substr(0, colon))};
+  RuleOption option{.keyword = to_lowercase(trim_spaces(text.substr(0, colon)))};
   if (colon != std::string_view::npos) option.value = trim_spaces(text.substr(colon + 1));
   if (option.keyword.empty() || !std::ranges::all_of(option.keyword, is_keyword_character)) {
     throw_unexpected("'keyword;' or 'keyword:value;'", text);
@@ -26,28 +26,46 @@ RuleOption parse_option(std::string_view text) {
   return option;
 }
 
-void append_hex_bytes(std::string_view digits, std::string& bytes) {
-  for (digits = trim_spaces(digits); !digits.empty(); digits = trim_spaces(digits.substr(2))) {
-    if (digits.size() < 2 || get_digit_value(digits[0]) > 15 || get_digit_value(digits[1]) > 15) {
-      throw_unexpected("pairs of hexadecimal digits", digits);
-    }
-    bytes.push_back(
-        static_cast<char>(get_digit_value(digits[0]) * 16 + get_digit_value(digits[1])));
+std::int64_t parse_signed_integer(std::string_view text, std::int64_t minimum, std::int64_t maximum,
+                                  bool allows_octal) {
+  std::string_view digits = trim_spaces(text);
+  consume_prefix(digits, "+");
+  int base = consume_prefix(digits, "0x") || consume_prefix(digits, "0X") ? 16 : 10;
+  if (allows_octal && base == 10 && (digits.starts_with('0') || digits.starts_with("-0")) &&
+      digits.find_first_of("89") == std::string_view::npos) {
+    base = 8;
   }
+  std::int64_t value = 0;
+  const char* end = digits.data() + digits.size();
+  const auto result = std::from_chars(digits.data(), end, value, base);
+  if (result.ec != std::errc{} || result.ptr != end || value < minimum || value > maximum) {
+    throw_unexpected(fmt::format("an integer from {} to {}", minimum, maximum), text);
+  }
+  return value;
+}
+
+// Suricata accepts a quote inside `msg`. If it is followed by another quoted option, the semicolon
+// was forgotten, and the rule would match without that option.
+bool starts_quoted_option(std::string_view text) {
+  text = trim_spaces(text);
+  return text.starts_with("content:") || text.starts_with("pcre:");
 }
 
 }  // namespace
 
 UnsupportedRule::UnsupportedRule(std::string_view keyword, std::string_view cause)
-    : std::runtime_error(fmt::format("{}: {}", quote_text(keyword), cause)) {}
+    : std::runtime_error(fmt::format("{}: {}", quote_text(keyword), cause)),
+      keyword_size_(quote_text(keyword).size()) {}
 
 std::vector<RuleLine> split_rule_lines(std::string_view content) {
   std::vector<RuleLine> lines;
   bool is_continued = false;
+  const char line_end = content.find('\n') == std::string_view::npos ? '\r' : '\n';
   for (std::size_t line_number = 1; !content.empty(); ++line_number) {
-    const std::size_t length = std::min(content.find('\n'), content.size());
+    const std::size_t length = std::min(content.find(line_end), content.size());
     std::string_view line = content.substr(0, length);
     content.remove_prefix(std::min(length + 1, content.size()));
+    consume_prefix(line, "\xef\xbb\xbf");  // The byte-order mark of a concatenated file.
     line = line.substr(0, line.find_last_not_of(kSpaces) + 1);
     if (!is_continued) lines.push_back({.line_number = line_number});
     // A backslash at the end of a comment must not hide the rule on the next line.
@@ -60,6 +78,21 @@ std::vector<RuleLine> split_rule_lines(std::string_view content) {
     return text.empty() || text.starts_with('#');
   });
   return lines;
+}
+
+std::string_view remove_trailing_comment(std::string_view line) {
+  // Inside a quoted value or a pattern, which extend to the next semicolon, ") #" is data.
+  bool is_in_value = false;
+  for (std::size_t index = line.find('('); index < line.size(); ++index) {
+    const char character = line[index];
+    if (character == '\\') ++index;
+    is_in_value = character != ';' && (is_in_value || character == '"' || character == '/');
+    if (character != ')' || is_in_value) continue;
+    std::string_view rest = trim_spaces(line.substr(index + 1));
+    consume_prefix(rest, ";");
+    if (rest.empty() || rest.starts_with('#')) return line.substr(0, index + 1);
+  }
+  return line;
 }
 
 std::vector<RuleOption> split_options(std::string_view text) {
@@ -112,15 +145,30 @@ bool consume_prefix(std::string_view& text, std::string_view prefix) {
 }
 
 std::int64_t parse_integer(std::string_view text, std::int64_t minimum, std::int64_t maximum) {
-  std::string_view digits = trim_spaces(text);
-  const int base = consume_prefix(digits, "0x") ? 16 : 10;
-  std::int64_t value = 0;
-  const char* end = digits.data() + digits.size();
-  const auto result = std::from_chars(digits.data(), end, value, base);
-  if (result.ec != std::errc{} || result.ptr != end || value < minimum || value > maximum) {
-    throw_unexpected(fmt::format("an integer from {} to {}", minimum, maximum), text);
+  return parse_signed_integer(text, minimum, maximum, /*allows_octal=*/false);
+}
+
+std::int64_t parse_c_integer(std::string_view text, std::int64_t minimum, std::int64_t maximum) {
+  return parse_signed_integer(text, minimum, maximum, /*allows_octal=*/true);
+}
+
+std::optional<char> read_hex_byte(std::string_view text) {
+  if (text.size() < 2 || get_digit_value(text[0]) > 15 || get_digit_value(text[1]) > 15) {
+    return std::nullopt;
   }
-  return value;
+  return static_cast<char>(get_digit_value(text[0]) * 16 + get_digit_value(text[1]));
+}
+
+std::string decode_hex(std::string_view text) {
+  std::string digits(text);
+  std::erase_if(digits, [](char digit) { return is_whitespace(digit) || digit == ','; });
+  std::string bytes;
+  for (std::size_t index = 0; index < digits.size(); index += 2) {
+    const auto byte = read_hex_byte(std::string_view(digits).substr(index));
+    if (!byte) throw_unexpected("pairs of hexadecimal digits", text);
+    bytes.push_back(*byte);
+  }
+  return bytes;
 }
 
 std::string_view remove_quotes(std::string_view text) {
@@ -134,11 +182,13 @@ std::string decode_string(std::string_view text, bool allows_hex) {
   const std::string_view body = remove_quotes(text);
   std::string bytes;
   for (std::size_t index = 0; index < body.size(); ++index) {
-    if (body[index] == '"') throw_unexpected("a semicolon after the closing quote", text);
+    if (body[index] == '"' && (allows_hex || starts_quoted_option(body.substr(index + 1)))) {
+      throw_unexpected("a semicolon after the closing quote", text);
+    }
     if (body[index] == '|' && allows_hex) {
       const std::size_t end = body.find('|', index + 1);
       if (end == std::string_view::npos) throw_unexpected("a closing '|'", text);
-      append_hex_bytes(body.substr(index + 1, end - index - 1), bytes);
+      bytes += decode_hex(body.substr(index + 1, end - index - 1));
       index = end;
       continue;
     }
@@ -168,6 +218,17 @@ std::string quote_text(std::string_view text) {
 
 void throw_unexpected(std::string_view expected, std::string_view found) {
   throw RuleSyntaxError(fmt::format("expected {}, found {}", expected, quote_text(found)));
+}
+
+void throw_unsupported_argument(std::string_view keyword, std::string_view argument) {
+  throw UnsupportedRule(keyword,
+                        fmt::format("the argument {} is not supported", quote_text(argument)));
+}
+
+std::string to_lowercase(std::string_view text) {
+  std::string lowercase(text);
+  std::ranges::transform(text, lowercase.begin(), to_lower);
+  return lowercase;
 }
 
 }  // namespace chainkeeper::ids

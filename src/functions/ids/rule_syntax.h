@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -10,7 +11,7 @@
 
 namespace chainkeeper::ids {
 
-// The text is not a rule. Loading fails.
+// The text is not a rule. It is skipped and reported.
 class RuleSyntaxError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
@@ -20,6 +21,12 @@ class RuleSyntaxError : public std::runtime_error {
 class UnsupportedRule : public std::runtime_error {
  public:
   UnsupportedRule(std::string_view keyword, std::string_view cause);
+
+  // Returns the keyword in quotes, by which the summary counts the rule.
+  std::string_view get_quoted_keyword() const { return {what(), keyword_size_}; }
+
+ private:
+  std::size_t keyword_size_;
 };
 
 struct RuleLine {
@@ -28,12 +35,15 @@ struct RuleLine {
 };
 
 struct RuleOption {
-  std::string_view keyword;
+  std::string keyword;     // In lower case.
   std::string_view value;  // Empty if the option has none.
 };
 
 // Returns the lines of `content` that are neither blank nor comments.
 std::vector<RuleLine> split_rule_lines(std::string_view content);
+
+// Returns `line` without a comment after the rule's closing parenthesis.
+std::string_view remove_trailing_comment(std::string_view line);
 
 // Splits the text between a rule's parentheses.
 std::vector<RuleOption> split_options(std::string_view text);
@@ -52,6 +62,15 @@ bool consume_prefix(std::string_view& text, std::string_view prefix);
 // Accepts decimal numbers and hexadecimal ones with "0x".
 std::int64_t parse_integer(std::string_view text, std::int64_t minimum, std::int64_t maximum);
 
+// As parse_integer, but a leading 0 makes a number octal, as in Suricata's payload keywords.
+std::int64_t parse_c_integer(std::string_view text, std::int64_t minimum, std::int64_t maximum);
+
+// Returns the byte that the first two characters of `text` spell in hexadecimal.
+std::optional<char> read_hex_byte(std::string_view text);
+
+// Decodes pairs of hexadecimal digits. Ignores spaces and commas.
+std::string decode_hex(std::string_view text);
+
 // Returns the text between the double quotes that enclose `text`.
 std::string_view remove_quotes(std::string_view text);
 
@@ -65,6 +84,15 @@ int get_digit_value(char character);
 std::string quote_text(std::string_view text);
 
 [[noreturn]] void throw_unexpected(std::string_view expected, std::string_view found);
+
+[[noreturn]] void throw_unsupported_argument(std::string_view keyword, std::string_view argument);
+
+// As isspace(3) in the "C" locale.
+constexpr bool is_whitespace(char character) {
+  return character == ' ' || (character >= '\t' && character <= '\r');
+}
+
+std::string to_lowercase(std::string_view text);
 
 // Changes only ASCII letters, whatever the locale is.
 constexpr char to_lower(char character) {

@@ -1,11 +1,12 @@
 #include "stage_search.h"
 
 #include <algorithm>
-#include <array>
-#include <bit>
+#include <string>
 
 #include "literal_search.h"
-#include "rule_syntax.h"
+#include "number_field.h"
+#include "plan_search.h"
+#include "transform.h"
 
 namespace chainkeeper::ids {
 namespace {
@@ -14,34 +15,7 @@ constexpr std::size_t kNotFound = std::string_view::npos;
 
 // The bytes that a literal search covers for the cost of one step.
 constexpr Position kBytesPerStep = 32;
-
-std::optional<std::uint64_t> read_text_number(std::string_view text, int base) {
-  text = trim_spaces(text);
-  consume_prefix(text, "+");
-  if (base == 16 && !consume_prefix(text, "0x")) consume_prefix(text, "0X");
-  std::optional<std::uint64_t> value;
-  for (const char digit : text) {
-    if (get_digit_value(digit) >= base) break;
-    value = value.value_or(0) * base + get_digit_value(digit);
-  }
-  return value;
-}
-
-std::optional<std::uint64_t> read_number(std::string_view bytes, const NumberField& field) {
-  std::uint64_t value = 0;
-  if (field.text_base != 0) {
-    const auto number = read_text_number(bytes, field.text_base);
-    if (!number) return std::nullopt;
-    value = *number;
-  } else {
-    for (std::size_t index = 0; index < bytes.size(); ++index) {
-      const char byte = bytes[field.is_little_endian ? bytes.size() - 1 - index : index];
-      value = (value << 8U) | static_cast<std::uint8_t>(byte);
-    }
-  }
-  if (field.bitmask != 0) value = (value & field.bitmask) >> std::countr_zero(field.bitmask);
-  return (value * field.multiplier + field.alignment - 1) / field.alignment * field.alignment;
-}
+constexpr Position kDecodedBytesPerStep = 8;
 
 Position to_distance(std::uint64_t value) {
   return static_cast<Position>(std::min<std::uint64_t>(value, kUnbounded / 4));
@@ -50,8 +24,8 @@ Position to_distance(std::uint64_t value) {
 // A backtracking matcher.
 class StageSearch {
  public:
-  StageSearch(const Stage& stage, const Window& window, std::int64_t& step_budget)
-      : stage_(stage), window_(window), step_budget_(step_budget) {}
+  StageSearch(const Stage& stage, const Window& window, SearchState& state)
+      : stage_(stage), window_(window), state_(state) {}
 
   StageResult search(Position cursor) {
     if (stage_.is_at_start) {
@@ -63,7 +37,7 @@ class StageSearch {
     match_.begin = window_.origin;
     undecided_start_ = stage_.is_at_start ? window_.origin : window_.get_end();
     const Outcome outcome = run_checks(0, stage_.is_at_start ? window_.origin : cursor);
-    if (step_budget_ < 0) return {.resume_position = window_.get_end()};
+    if (state_.step_budget < 0) return {.resume_position = window_.get_end()};
     if (outcome == Outcome::kMatch) return {.match = match_};
     if (outcome == Outcome::kMismatch ||
         (!awaits_message_end_ && window_.get_end() - window_.origin >= stage_.decision_limit)) {
@@ -77,7 +51,7 @@ class StageSearch {
   bool is_lead(std::size_t index) const { return index == 0 && !stage_.is_at_start; }
 
   std::uint64_t get_value(const Operand& operand) const {
-    return operand.variable_index ? variables_[*operand.variable_index] : operand.constant;
+    return operand.variable_index ? state_.variables[*operand.variable_index] : operand.constant;
   }
 
   Position get_distance(const Operand& operand) const {
@@ -89,7 +63,7 @@ class StageSearch {
       match_.end = cursor;
       return Outcome::kMatch;
     }
-    if (--step_budget_ < 0) return Outcome::kMismatch;
+    if (--state_.step_budget < 0) return Outcome::kMismatch;
     const PayloadCheck& check = stage_.checks[index];
     const Position start =
         (check.is_relative ? cursor : window_.origin) + get_distance(check.offset);
@@ -121,11 +95,11 @@ class StageSearch {
   Outcome continue_after(std::size_t index, Range found, bool must_end_buffer = false) {
     if (is_lead(index)) match_.begin = found.begin;
     const Outcome outcome = continue_on_absence(must_end_buffer, index, found.end);
-    if (outcome == Outcome::kIncomplete) note_undecided(index, found.begin);
+    if (outcome == Outcome::kIncomplete) record_undecided(index, found.begin);
     return outcome;
   }
 
-  void note_undecided(std::size_t index, Position start) {
+  void record_undecided(std::size_t index, Position start) {
     if (is_lead(index)) undecided_start_ = std::min(undecided_start_, start);
   }
 
@@ -133,9 +107,9 @@ class StageSearch {
     const auto size = static_cast<Position>(content.literal.bytes.size());
     range.end = std::min(range.end, window_.get_end());
     if (content.must_end_buffer) range.begin = std::max(range.begin, window_.get_end() - size);
-    if (range.get_size() < size || step_budget_ < 0) return std::nullopt;
+    if (range.get_size() < size || state_.step_budget < 0) return std::nullopt;
     const std::size_t offset = find_literal(window_.get_bytes(range), content.literal);
-    step_budget_ -= 1 + std::min<std::size_t>(offset, range.get_size()) / kBytesPerStep;
+    state_.step_budget -= 1 + std::min<std::size_t>(offset, range.get_size()) / kBytesPerStep;
     if (offset == kNotFound) return std::nullopt;
     range.begin += static_cast<Position>(offset);
     return Range{range.begin, range.begin + size};
@@ -182,7 +156,7 @@ class StageSearch {
     }
     const auto partial_start = find_partial_literal(content.literal, range);
     if (!partial_start) return outcome;
-    note_undecided(index, *partial_start);
+    record_undecided(index, *partial_start);
     return Outcome::kIncomplete;
   }
 
@@ -204,7 +178,7 @@ class StageSearch {
   std::optional<Position> find_partial_regex(const Regex& regex, Regex::Subject subject,
                                              Position start_offset) {
     subject.prefers_partial_match = true;
-    const Regex::Result result = regex.search(subject, start_offset, step_budget_);
+    const Regex::Result result = regex.search(subject, start_offset, state_.step_budget);
     if (result.outcome != Outcome::kIncomplete) return std::nullopt;
     return result.range.begin;
   }
@@ -215,7 +189,7 @@ class StageSearch {
     const Position end = std::max(start, std::min(get_negation_limit(), window_.get_end()));
     const Regex::Subject subject{window_.get_bytes({start, end}), true,
                                  window_.is_open || is_at_limit};
-    const Outcome outcome = regex.search(subject, 0, step_budget_).outcome;
+    const Outcome outcome = regex.search(subject, 0, state_.step_budget).outcome;
     if (outcome == Outcome::kMatch) return Outcome::kMismatch;
     const bool can_match_later =
         outcome == Outcome::kIncomplete || !regex.is_anchored() || subject.bytes.empty();
@@ -235,27 +209,27 @@ class StageSearch {
     bool may_hide_partial_match =
         window_.can_grow() && !(window_.is_open && regex.has_end_assertion());
     for (Position next = is_lead(index) ? find_first_trigger() : start;
-         next <= end && step_budget_ >= 0;) {
-      const Regex::Result result = regex.search(subject, next - subject_begin, step_budget_);
+         next <= end && state_.step_budget >= 0;) {
+      const Regex::Result result = regex.search(subject, next - subject_begin, state_.step_budget);
       if (result.outcome == Outcome::kMismatch) break;
       const Range found{subject_begin + result.range.begin, subject_begin + result.range.end};
       if (result.outcome == Outcome::kIncomplete) {
         awaits_message_end_ |= window_.is_open && regex.has_end_assertion();
-        note_undecided(index, found.begin);
+        record_undecided(index, found.begin);
         return Outcome::kIncomplete;
       }
       outcome = std::max(outcome, continue_after(index, found));
       if (outcome == Outcome::kMatch) break;
       // More bytes may lengthen the match, or let a longer alternative succeed.
       if (found.end == end) {
-        note_undecided(index, found.begin);
+        record_undecided(index, found.begin);
         outcome = Outcome::kIncomplete;
       }
       // PCRE2 returned `found` even if a longer or earlier match is partial. The first such match
       // retains the bytes of all later ones.
       if (may_hide_partial_match && (is_lead(index) || outcome == Outcome::kMismatch)) {
         if (const auto offset = find_partial_regex(regex, subject, next - subject_begin)) {
-          note_undecided(index, subject_begin + *offset);
+          record_undecided(index, subject_begin + *offset);
           outcome = Outcome::kIncomplete;
           may_hide_partial_match = false;
         }
@@ -266,22 +240,34 @@ class StageSearch {
     return outcome;
   }
 
-  Outcome run_check(const DataAt& /*data_at*/, std::size_t index, Position cursor, Position start) {
-    // As in Suricata, a relative offset counts bytes, and an absolute one is an index.
-    const PayloadCheck& check = stage_.checks[index];
-    const bool has_data = start + (check.is_relative ? 0 : 1) <= window_.get_end();
+  Outcome run_check(const DataAt& data_at, std::size_t index, Position cursor, Position start) {
+    const bool has_data = start + (data_at.is_byte_count ? 0 : 1) <= window_.get_end();
     if (has_data) return continue_if(true, index, cursor);
-    return check.is_negated ? continue_on_absence(true, index, cursor) : Outcome::kIncomplete;
+    return stage_.checks[index].is_negated ? continue_on_absence(true, index, cursor)
+                                           : Outcome::kIncomplete;
+  }
+
+  // For an `outcome` that was computed from where the window ends, which more bytes would change.
+  Outcome await_buffer_end(Outcome outcome) {
+    if (outcome == Outcome::kMatch && !window_.is_open) return outcome;
+    awaits_message_end_ |= outcome == Outcome::kMatch;
+    return Outcome::kIncomplete;
   }
 
   // Reads `field` at `start` and returns `use(value, end)`.
   template <typename Use>
   Outcome use_number(const NumberField& field, Position start, Use use) {
-    const Range range{start, start + field.byte_count};
-    if (range.begin < window_.begin) return Outcome::kMismatch;
-    if (range.end > window_.get_end()) return Outcome::kIncomplete;
-    const auto value = read_number(window_.get_bytes(range), field);
-    return value ? use(*value, range.end) : Outcome::kMismatch;
+    const Position size = get_distance(field.byte_count);
+    if (start < window_.begin || size > field.get_max_byte_count()) return Outcome::kMismatch;
+    if (start + size > window_.get_end()) return Outcome::kIncomplete;
+    const bool is_delimited = field.is_text && size == 0;
+    const Range range{start, start + (is_delimited ? field.get_max_byte_count() : size)};
+    const std::string_view bytes = window_.get_bytes(range);
+    const auto number = read_number(bytes, field);
+    const Outcome outcome =
+        number ? use(number->value, start + number->byte_count) : Outcome::kMismatch;
+    const bool may_continue = range.end > window_.get_end() && can_extend_number(bytes, field);
+    return may_continue ? await_buffer_end(outcome) : outcome;
   }
 
   Outcome run_check(const ByteTest& test, std::size_t index, Position cursor, Position start) {
@@ -292,26 +278,49 @@ class StageSearch {
   }
 
   Outcome run_check(const ByteJump& jump, std::size_t index, Position /*cursor*/, Position start) {
-    return use_number(jump.field, start, [&](std::uint64_t value, Position end) {
-      const Position target =
-          (jump.is_from_beginning ? window_.origin : end) + to_distance(value) + jump.post_offset;
-      if (target < window_.begin) return Outcome::kMismatch;
-      return target > window_.get_end() ? Outcome::kIncomplete : run_checks(index + 1, target);
+    return use_number(jump.field, start, [&](std::uint64_t value, Position base) {
+      if (jump.base == ByteJump::Base::kBeginning) base = window_.origin;
+      if (jump.base == ByteJump::Base::kEnd) base = window_.get_end();
+      // As in Suricata, a jump to before the buffer ends at its start.
+      const Position target = std::max(base + to_distance(value) + jump.post_offset, window_.begin);
+      if (target > window_.get_end()) return Outcome::kIncomplete;
+      const Outcome outcome = run_checks(index + 1, target);
+      return jump.base == ByteJump::Base::kEnd ? await_buffer_end(outcome) : outcome;
     });
   }
 
   Outcome run_check(const ByteExtract& extract, std::size_t index, Position /*cursor*/,
                     Position start) {
     return use_number(extract.field, start, [&](std::uint64_t value, Position end) {
-      variables_[extract.variable_index] = value;
+      const auto result =
+          apply_arithmetic(extract.arithmetic, value, get_value(extract.arithmetic.right));
+      if (!result) return Outcome::kMismatch;
+      state_.variables[extract.variable_index] = *result;
       return run_checks(index + 1, end);
     });
   }
 
+  // This is the last check of its stage.
+  Outcome run_check(const Base64Decode& decode, std::size_t index, Position cursor,
+                    Position start) {
+    if (start < window_.begin) return Outcome::kMismatch;
+    if (start >= window_.get_end()) return Outcome::kIncomplete;
+    thread_local std::string decoded;
+    decoded.clear();
+    const std::string_view text = window_.get_bytes({start, start + decode.max_byte_count});
+    const auto size = static_cast<Position>(decode_base64(text, decoded));
+    state_.step_budget -= size / kDecodedBytesPerStep;
+    const bool may_continue = size == std::ssize(text) && size < decode.max_byte_count;
+    const Window window{.bytes = decoded, .is_open = may_continue && window_.is_open};
+    PlanSearch search(*decode.plan, window, state_);
+    if (!decoded.empty() && search.find_in_buffer()) return run_checks(index + 1, cursor);
+    awaits_message_end_ |= search.awaits_message_end();
+    return may_continue ? Outcome::kIncomplete : Outcome::kMismatch;
+  }
+
   const Stage& stage_;
   const Window& window_;
-  std::int64_t& step_budget_;
-  std::array<std::uint64_t, kMaxVariableCount> variables_{};
+  SearchState& state_;
   Position first_start_ = 0;
   Position undecided_start_ = 0;
   Range match_;
@@ -321,8 +330,8 @@ class StageSearch {
 }  // namespace
 
 StageResult search_stage(const Stage& stage, const Window& window, Position cursor,
-                         std::int64_t& step_budget) {
-  return StageSearch(stage, window, step_budget).search(cursor);
+                         SearchState& state) {
+  return StageSearch(stage, window, state).search(cursor);
 }
 
 }  // namespace chainkeeper::ids

@@ -37,10 +37,9 @@ struct StageResult {
   bool awaits_message_end = false;  // There may be a match if no more bytes follow.
 };
 
-// Searches for a match that starts at or after `cursor`. Subtracts its work from `step_budget`, and
-// gives up once that is negative.
+// Searches for a match that starts at or after `cursor`.
 StageResult search_stage(const Stage& stage, const Window& window, Position cursor,
-                         std::int64_t& step_budget);
+                         SearchState& state);
 
 template <typename Number>
 bool compare_numbers(Number left, Comparison comparison, Number right) {

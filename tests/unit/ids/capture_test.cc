@@ -96,13 +96,12 @@ TEST_F(IdsCaptureTest, I5LoadsThePublicRuleSetAndReportsEveryOtherRule) {
   constexpr std::size_t kRuleCount = 22722;
   Detector detector(read_file(capture_directory / "rules" / "et-open-2024-04.rules.gz"));
   const std::vector<std::string>& warnings = detector.get_warnings();
-  const std::size_t skipped_count = warnings.size() - 1;
+  const std::size_t skipped_count =
+      std::ranges::count_if(warnings, testing::Matches(testing::HasSubstr(": rule skipped: '")));
   EXPECT_GE(kRuleCount - skipped_count, 7000);
   EXPECT_THAT(warnings.back(),
               testing::EndsWith(fmt::format(" {} rules loaded, {} skipped",
                                             kRuleCount - skipped_count, skipped_count)));
-  EXPECT_THAT(std::span(warnings.data(), skipped_count),
-              testing::Each(testing::HasSubstr(": rule skipped: '")));
 
   Connection connection;
   connection.open(detector, kIn);

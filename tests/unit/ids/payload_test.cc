@@ -41,8 +41,9 @@ void check_cases(const std::vector<PayloadCase>& cases) {
     ASSERT_EQ(detector.get_warnings().size(), 1) << detector.get_warnings().front();
     Endpoint client = kClient;
     // Any other rule must alert before its message ends.
-    const bool has_absence_condition =
-        test.options.find(":!") != std::string_view::npos || test.options.ends_with("endswith;");
+    const bool has_absence_condition = test.options.find(":!") != std::string_view::npos ||
+                                       test.options.ends_with("endswith;") ||
+                                       test.options.find("from_end") != std::string_view::npos;
     for (const std::string_view payload : test.matching_payloads)
       check_payload(detector, payload, true, true, has_absence_condition, client);
     for (const std::string_view payload : test.other_payloads) {
@@ -159,6 +160,98 @@ TEST(IdsPayloadTest, I2MatchesNumbers) {
        {"E\x0a.x.........."}},
       {R"(byte_extract:1,0,first; byte_test:1,>,first,10;)", {"a.........b"}, {"b.........a"}},
   });
+}
+
+TEST(IdsPayloadTest, ReadsTextNumbersAsSuricataDoes) {
+  check_cases({
+      {R"(content:"L"; byte_test:4,=,8,0,relative,string;)",
+       {"L010 ", "L0x8.", "L\n 8."},
+       {"L08  "}},
+      {R"(content:"L"; byte_test:3,=,10,0,relative,string,DEC;)", {"L010"}, {"L0xa"}},
+      {R"(content:"L"; byte_test:1,=,010,0,relative;)", {"L\x08"}, {"L\x0a"}},
+      {R"(content:"L"; byte_test:2,>,1000,0,relative,string,dec;)", {"L-1"}, {"L+1"}},
+      {R"(content:"L"; byte_test:20,<,9,0,relative,string,dec;)",
+       {"L00000000000000000001"},
+       {"L18446744073709551617"}},
+      {R"(content:"J"; byte_jump:4,0,relative,string,dec; content:"x"; within:1;)",
+       {"J2..x...."},
+       {"J2.....x."}},
+      {R"(content:"E"; byte_extract:4,0,n,relative,string; content:"x"; distance:n; within:1;)",
+       {"E010..........x"},
+       {"E010........x...."}},
+  });
+}
+
+TEST(IdsPayloadTest, MatchesNumbersOfVariableSize) {
+  check_cases({
+      {R"(content:"L:"; byte_test:0,>,100,0,relative,string,dec;)",
+       {"L: 101\r", "L:1000000000000 "},
+       {"L: 100\r", "L:x101 "}},
+      {R"(content:"L:"; byte_test:0,=,1,0,relative,string;)", {"L:1 "}, {"L:12 "}},
+      {R"(content:"V"; byte_extract:1,0,n,relative; byte_test:n,=,0x0102,0,relative;)",
+       {"V\x02\x01\x02"},
+       {"V\x01\x01\x02", "V\x09........."}},
+      {R"(content:"V"; byte_extract:1,0,n,relative; byte_jump:n,0,relative; content:"x"; within:1;)",
+       {"V\x02\0\x01.x"sv},
+       {"V\x01\0\x01.x"sv}},
+      {R"(content:"V"; byte_test:8,=,0xffffffffffffffff,0,relative;)",
+       {"V\xff\xff\xff\xff\xff\xff\xff\xff"},
+       {"V........"}},
+  });
+}
+
+TEST(IdsPayloadTest, MatchesJumpsAndSizesAtTheBufferStart) {
+  check_cases({
+      {R"(content:"cd"; byte_jump:0,0,relative,post_offset -9; content:"ab"; within:2;)",
+       {"abcd"},
+       {".abcd"}},
+      {"isdataat:4,relative;", {"abcd"}, {"abc"}},
+      {R"(content:"www"; content:!".org"; isdataat:!1,relative;)",
+       {"www.org.net"},
+       {"www.net.org"}},
+      {R"(content:"J"; byte_jump:0,0,relative,from_end,post_offset -3; content:"x"; within:1;)",
+       {"J.........x.."},
+       {"J.........x..."}},
+  });
+}
+
+TEST(IdsPayloadTest, MatchesAVariableOfAnUnrelatedContentAnywhereInAStream) {
+  const std::string padding(70, '.');
+  check_cases(
+      {{R"(content:"size"; byte_extract:1,0,n,relative; content:"copy"; byte_test:1,>,n,0,relative;)",
+        {padding + "size1............copy2"},
+        {padding + "size2............copy1"}}});
+}
+
+TEST(IdsPayloadTest, MatchesArithmeticAndBase64) {
+  check_cases({
+      {R"(content:"M"; byte_math:bytes 1, offset 0, oper *, rvalue 3, result n, relative, string dec; content:"x"; distance:n; within:1;)",
+       {"M2......x"},
+       {"M2..x...."}},
+      {R"(content:"M"; byte_extract:1,0,d,relative; byte_math:result n, oper /, rvalue d, offset 0, bytes 2, relative, endian little, bitmask 0xf0; byte_test:1,=,n,0,relative;)",
+       {"M\x02\x40\0\x02"sv},
+       {"M\0\x40\0\0"sv}},
+      {R"(content:"v="; rawbytes; base64_decode:relative; base64_data; content:"an"; content:"evil"; distance:1;)",
+       {"v=AAAA v=YW4gZXZpbCBvbmU="},
+       {"v=YW4g ZXZpbCBvbmU=", "v=an evil"}},
+      {R"(content:"v="; base64_decode:bytes 8, offset 1, relative; base64_data; pcre:/evil/B;)",
+       {"v=.ZXZpbA"},
+       {"v=.YW4gZXZpbCBvbmU="}},
+  });
+}
+
+TEST(IdsPayloadTest, NegatedContentHidesOnlyTheOccurrencesNearIt) {
+  Detector detector(make_rule("tcp", R"(content:"evil"; content:!"safe";)"));
+  const std::string stream =
+      "safe" + std::string(4000, '.') + "evil" + std::string(9000, '.') + "evil";
+  Endpoint client = kClient;
+  for (const std::size_t segment_size : {3, 700, 20'000}) {
+    ++client.port;
+    Connection connection = open_connection(detector, client);
+    connection.write(detector, kOut, stream, segment_size);
+    detector.send(connection.make_next_segment(kOut, "", kTcpFin));
+    EXPECT_EQ(detector.take_alerts(), kOneAlert) << "segments of " << segment_size;
+  }
 }
 
 TEST(IdsPayloadTest, I6RetriesAtLaterOccurrences) {

@@ -20,38 +20,95 @@ std::string get_load_error(const std::string& rules, const std::string& settings
 
 TEST(IdsRuleFileTest, I5SkipsAndReportsUnsupportedRules) {
   Detector detector(
-      "# A comment.\n" + make_rule("udp", R"(content:"evil"; http.uri;)", 1) +
-      make_rule("http", R"(content:"evil";)", 2) + make_rule("udp", R"(content:"evil";)", 3) +
-      make_rule("udp", R"(pcre:"/evil/U";)", 4) + make_rule("udp", R"(content:"vil";)", 3) +
-      make_rule("tcp", R"(content:"e"; content:"l"; within:9000;)", 5) +
-      make_rule("udp", R"(content:"evil"; depth:3;)", 6) +
+      "# A comment.\n" + make_rule("udp", R"(content:"evil"; lua:a.lua;)", 1) +
+      make_rule("modbus", R"(content:"evil";)", 2) + make_rule("udp", R"(content:"evil";)", 3) +
+      make_rule("udp", R"(pcre:"/evil/z";)", 4) + make_rule("udp", R"(content:"vil";)", 3) +
+      make_rule("udp", "lua:b.lua;", 5) + make_rule("udp", R"(content:"evil"; depth:3;)", 6) +
       make_rule("udp", R"(content:"evil"; bsize:4;)", 7) +
-      "reject udp any any -> any any (content:\"evil\"; sid:8;)");
+      "config udp any any -> any any (content:\"evil\"; sid:8;)");
   EXPECT_THAT(
       detector.get_warnings(),
-      ElementsAre(HasSubstr("test.rules:2: rule skipped: 'http.uri'"),
-                  HasSubstr("test.rules:3: rule skipped: 'http'"),
-                  HasSubstr("test.rules:5: rule skipped: 'pcre': the flag 'U'"),
+      ElementsAre(HasSubstr("test.rules:2: rule skipped: 'lua'"),
+                  HasSubstr("test.rules:3: rule skipped: 'modbus'"),
+                  HasSubstr("test.rules:5: rule skipped: 'pcre': the flag 'z'"),
                   HasSubstr("test.rules:6: rule skipped: 'sid': 3 is already used at test.rules:4"),
-                  HasSubstr("test.rules:7: rule skipped: 'content': a match needs 9001"),
+                  HasSubstr("test.rules:7: rule skipped: 'lua'"),
                   HasSubstr("test.rules:8: rule skipped: 'depth'"),
                   HasSubstr("test.rules:9: rule skipped: 'bsize'"),
-                  HasSubstr("test.rules:10: rule skipped: 'reject'"),
+                  HasSubstr("test.rules:10: rule skipped: 'config'"),
+                  HasSubstr("skipped by cause: 2 'lua', 1 'bsize', 1 'config', 1 'depth', "
+                            "1 'modbus', 1 'pcre', 1 duplicate sid"),
                   HasSubstr("1 rules loaded, 8 skipped")));
   detector.send_udp("evil");
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{3, 1}}));
 }
 
-TEST(IdsRuleFileTest, I5SkipsATextNumberWithoutAByteCount) {
-  const Detector detector(make_rule("udp", "byte_test:0,>,100,0,string,dec;", 1) +
-                          make_rule("udp", "byte_jump:0,0,string,hex;", 2) +
-                          make_rule("udp", "byte_jump:0,0;", 3));
-  EXPECT_THAT(detector.get_warnings(), ElementsAre(HasSubstr("'byte_test': a byte count of 0"),
-                                                   HasSubstr("'byte_jump': a byte count of 0"),
-                                                   HasSubstr("1 rules loaded, 2 skipped")));
+TEST(IdsRuleFileTest, ReadsTheSpellingsThatSuricataReads) {
+  for (
+      const std::string rule : {
+          R"(ALERT UDP ANY Any -> any any (CONTENT:"EVIL"; NoCase; SID:1;))",
+          R"(alert udp any any => any any (content:"evil"; sid:1;))",
+          R"(alert udp 100.64.0.1/255.255.0.0 any -> !100.0.0.0/255.0.0.0 any (sid:1;))",
+          R"(alert udp $MODBUS_CLIENT any -> any !$SIP_PORTS (content:"evil"; sid:1;))",
+          R"(alert udp any any -> any any (msg:"a) # b"; content:"evil"; sid:1;) # (c); d)",
+          R"(alert udp any any -> any any (content:"evil"; sid:1)#comment)",
+          R"(alert udp any any -> any any (msg:"a "quoted" word"; content:"evil"; sid:1;))",
+          R"(alert udp any any -> any any (pcre:/ev.l/i; sid:1;))",
+          R"(alert udp any any -> any any (pcre:"/(e)(v)il/i, flow:a/b, pkt:c"; sid:1;))",
+          R"(alert udp any any -> any any(content:"|65,7 6|"; offset:+0; depth:0X2; prefilter; sid:1;))",
+          R"(alert udp any any -> any any (content:"ev"; isdataat:2,relative,rawbytes; sid:1;))",
+      }) {
+    SCOPED_TRACE(rule);
+    const std::string error = get_load_error(rule);
+    EXPECT_EQ(error, "no error");
+    if (error != "no error") continue;
+    Detector detector(rule);
+    detector.send_udp("evil");
+    EXPECT_EQ(detector.take_alerts(), kOneAlert);
+  }
 }
 
-TEST(IdsRuleFileTest, I5RejectsBrokenSyntaxWithLineAndCause) {
+TEST(IdsRuleFileTest, KeepsTheHighestRevisionOfASignature) {
+  Detector detector(make_rule("udp", R"(content:"old"; rev:1;)") +
+                    make_rule("udp", R"(content:"new"; rev:3;)") +
+                    make_rule("udp", R"(content:"old"; rev:2;)"));
+  EXPECT_THAT(detector.get_warnings()[0], HasSubstr("test.rules:1: rule skipped"));
+  detector.send_udp("old");
+  EXPECT_EQ(detector.take_alerts(), AlertCounts{});
+  detector.send_udp("new");
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+}
+
+TEST(IdsRuleFileTest, NamesARuleThatCanNeverMatch) {
+  for (const std::string rule : {
+           "alert tcp $EXTERNAL_NET any -> $HOME_NET any (sid:1;)",
+           "alert tcp any [80,!80] -> any any (sid:1;)",
+           "alert tcp 192.0.2.1 any -> 2001:db8::1 any (sid:1;)",
+           "alert icmp any any -> any 80 (sid:1;)",
+           R"(alert udp any any -> any any (content:"evil"; offset:2; dsize:<6; sid:1;))",
+           R"(alert dns any any -> any any (dns.query; content:"evil"; bsize:3; sid:1;))",
+           "alert tcp any any -> any any (flowbits:isset,unknown; sid:1;)",
+       }) {
+    const Detector detector(rule, {.settings = "variables = {HOME_NET = 'any'}"});
+    EXPECT_THAT(detector.get_warnings()[0], testing::ContainsRegex("test.rules:1: .*the rule can"))
+        << rule;
+  }
+}
+
+TEST(IdsRuleFileTest, LoadsARuleThatExceedsTheMatchSpan) {
+  Detector detector(make_rule("tcp", R"(content:"one"; content:"two"; within:9000;)"));
+  EXPECT_THAT(detector.get_warnings()[0], HasSubstr("test.rules:1: the rule reads up to 9003"));
+  open_connection(detector).write(detector, kOut, "one" + std::string(8000, '.') + "two");
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+}
+
+TEST(IdsRuleFileTest, RejectsAFileWithoutUsableRules) {
+  EXPECT_THAT(get_load_error("\n<html>404 Not Found</html>"),
+              HasSubstr("test.rules:2: expected a"));
+  EXPECT_THAT(get_load_error(make_rule("tcp", "nocase;")), HasSubstr("test.rules:1: nocase"));
+}
+
+TEST(IdsRuleFileTest, I5SkipsBrokenSyntaxWithLineAndCause) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"<html>404 Not Found</html>", "expected a rule with options in parentheses"},
       {"alert tcp any any -> any any (sid:1;", "does not end with ')'"},
@@ -80,9 +137,10 @@ TEST(IdsRuleFileTest, I5RejectsBrokenSyntaxWithLineAndCause) {
        R"(found '\x7fELF\xff\x00\x01')"},
   };
   for (const auto& [text, cause] : cases) {
-    const std::string error = get_load_error(make_rule("tcp", "", 99) + text);
-    EXPECT_THAT(error, HasSubstr("test.rules:2: ")) << text;
-    EXPECT_THAT(error, HasSubstr(cause));
+    const Detector detector(make_rule("tcp", "", 99) + text);
+    EXPECT_THAT(detector.get_warnings(),
+                ElementsAre(testing::AllOf(HasSubstr("test.rules:2: "), HasSubstr(cause)),
+                            HasSubstr("1 malformed"), HasSubstr("1 rules loaded, 1 skipped")));
   }
 }
 
@@ -102,7 +160,8 @@ TEST(IdsRuleFileTest, ReadsCarriageReturnsCommentsAndContinuedLines) {
       "  #alert udp any any -> any any (sid:2;)\r\n"
       "alert udp any any -> any any (unknown; sid:3;)\r\n");
   EXPECT_THAT(detector.get_warnings(),
-              ElementsAre(HasSubstr("test.rules:7:"), HasSubstr("1 rules loaded, 1 skipped")));
+              ElementsAre(HasSubstr("test.rules:7:"), HasSubstr("by cause"),
+                          HasSubstr("1 rules loaded, 1 skipped")));
   detector.send_udp("evil");
   const std::vector<Json> alerts = detector.take_events();
   ASSERT_EQ(alerts.size(), 1);
@@ -128,7 +187,7 @@ TEST(IdsRuleFileTest, I5ReloadKeepsFlowsAndPartialMatches) {
 
 TEST(IdsRuleFileTest, I5FailedReloadKeepsTheOldRules) {
   Detector detector(make_rule("udp", R"(content:"evil";)"));
-  EXPECT_THROW(detector.reload_rules(make_rule("udp", "", 2) + "alert udp"), InputError);
+  EXPECT_THROW(detector.reload_rules("alert udp"), InputError);
   detector.send_udp("evil");
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}}));
 }
