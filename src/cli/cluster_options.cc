@@ -7,6 +7,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include "launcher/local_credentials.h"
+
 namespace chainkeeper {
 namespace {
 
@@ -47,6 +49,9 @@ EtcdEndpoint parse_etcd_endpoint(std::string_view text, const EtcdTlsFiles& file
   if (!address) {
     throw InputError(fmt::format(
         "--etcd: \"{}\" is not [http:// or https://]HOST:PORT with an IPv4 host", text));
+  }
+  if (const auto directory = find_credentials_directory(*address)) {
+    return adopt_credentials(*directory, *address);
   }
   EtcdEndpoint endpoint(*address);
   if (uses_tls) {

@@ -33,6 +33,7 @@ std::optional<LocalEndpoints> find_local_endpoints(const ClusterOptions& options
 
 // Returns --etcd, or else the etcd of the local cluster that `up` started. Throws if there is
 // neither. Pass the result to the functions of control/cluster_lookup.h.
+// The key of a local cluster becomes the process's key, so call this before creating a transport.
 EtcdEndpoints get_etcd_endpoints(const ClusterOptions& options);
 
 }  // namespace chainkeeper

@@ -129,15 +129,14 @@ NodeOptions complete_node_options(NodeOptions node, std::string_view role, const
 
 template <typename ReportingNode>
 [[noreturn]] void serve_node(SocketTransport& transport, ReportingNode& node,
-                             const ProcessOptions& options) {
+                             const EtcdEndpoints& etcd, const ProcessOptions& options) {
   transport.set_busy_poll_duration(options.busy_poll_duration);
   const auto metrics = start_monitoring(options.monitoring, node.make_report().name);
   if constexpr (std::is_same_v<ReportingNode, StoreNode>) warn_about_small_socket_buffers();
   TaskQueue tasks(transport);
-  const ControllerWatcher watcher(
-      get_etcd_endpoints(options.cluster), [&](const NodeId& controller) {
-        tasks.post_task([&node, controller] { node.set_controller(controller); });
-      });
+  const ControllerWatcher watcher(etcd, [&](const NodeId& controller) {
+    tasks.post_task([&node, controller] { node.set_controller(controller); });
+  });
   use_prefaulted_heap();
   if (options.cpu) pin_thread({*options.cpu});
   prefault_heap(std::size_t{options.prefault_mebibytes} << 20U);
@@ -163,6 +162,7 @@ void save_batch(const std::filesystem::path& directory, std::uint32_t partition,
 }
 
 int run_store(const ProcessOptions& options, const FunctionRegistry& registry) {
+  const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
   SocketTransport transport(check_listen_address(options.address), options.allows_fault_injection);
   transport.enable_zero_copy();
   StoreOptions store{complete_node_options(options.node, "store", transport.get_id()),
@@ -172,16 +172,17 @@ int run_store(const ProcessOptions& options, const FunctionRegistry& registry) {
     store.save_suspended_batch = std::bind_front(save_batch, options.crash_directory);
   }
   StoreNode node(transport, registry, std::move(store));
-  serve_node(transport, node, options);
+  serve_node(transport, node, etcd, options);
 }
 
 int run_instance(const ProcessOptions& options, const FunctionRegistry& registry) {
+  const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
   SocketTransport transport(check_listen_address(options.address), options.allows_fault_injection);
   const std::string role = options.function.empty() ? "instance" : options.function;
   InstanceNode node(
       transport, registry,
       {complete_node_options(options.node, role, transport.get_id()), options.function});
-  serve_node(transport, node, options);
+  serve_node(transport, node, etcd, options);
 }
 
 // Asks the elected controller, so every controller reports the same. Returns null on a failure.
@@ -197,10 +198,10 @@ Json fetch_status_json(const EtcdEndpoints& etcd, const FunctionRegistry& regist
 int run_controller(const ProcessOptions& options, const FunctionRegistry& registry) {
   if (options.controller.node_timeout < 500ms)
     throw InputError("--node-timeout must be at least 500ms");
+  const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
   SocketTransport transport(check_listen_address(options.address), options.allows_fault_injection);
   const auto metrics = start_monitoring(
       options.monitoring, choose_node_name(options.node, "controller", transport.get_id()));
-  const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
   ControllerOptions controller_options = options.controller;
   controller_options.balances_load = !options.keeps_even_counts;
   EtcdController controller(transport, etcd, controller_options);

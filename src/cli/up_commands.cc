@@ -1,6 +1,7 @@
 // `up` and `down`: the long-running local cluster.
 #include <fcntl.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -107,6 +108,7 @@ int run_up(const UpOptions& options, const FunctionRegistry& registry) {
     setsid();
     prctl(PR_SET_PDEATHSIG, SIGTERM);
   }
+  umask(S_IRWXG | S_IRWXO);  // The logs and events have subscribers' addresses.
   const FileDescriptor lock = directory.acquire_lock();
   std::optional<StateRestorer> restorer =
       load_saved_state(options, StateDirectory(directory.get_state_directory()), chain, registry);

@@ -7,6 +7,7 @@
 #include <fmt/core.h>
 
 #include "control/controller_client.h"
+#include "launcher/local_credentials.h"
 #include "net/atomic_file.h"
 
 namespace chainkeeper {
@@ -56,12 +57,12 @@ std::optional<LocalEndpoints> ClusterDirectory::find_endpoints() const {
   const std::optional<SocketAddress> etcd = resolve_socket_address(etcd_text);
   const std::optional<NodeId> supervisor = parse_node_id(supervisor_text);
   if (!etcd || !supervisor) return std::nullopt;
-  return LocalEndpoints{*etcd, *supervisor};
+  return LocalEndpoints{adopt_credentials(get_credentials_directory(), *etcd), *supervisor};
 }
 
 void ClusterDirectory::write_endpoints(const LocalEndpoints& endpoints) const {
   write_file_atomically(path_ / kEndpointsFile,
-                        fmt::format("etcd {}\nsupervisor {}\n", to_string(endpoints.etcd),
+                        fmt::format("etcd {}\nsupervisor {}\n", to_string(endpoints.etcd.address),
                                     to_string(endpoints.supervisor)));
 }
 

@@ -6,12 +6,13 @@
 #include <optional>
 
 #include "base/node_id.h"
+#include "control/etcd_client.h"
 #include "net/file_descriptor.h"
 
 namespace chainkeeper {
 
 struct LocalEndpoints {
-  SocketAddress etcd;
+  EtcdEndpoint etcd;
   NodeId supervisor;  // Receives the requests of supervisor.h.
 };
 
@@ -25,6 +26,7 @@ class ClusterDirectory {
   std::filesystem::path get_log_directory() const { return path_ / "logs"; }
   std::filesystem::path get_events_directory() const { return path_ / "events"; }
   std::filesystem::path get_state_directory() const { return path_ / "state"; }
+  std::filesystem::path get_credentials_directory() const { return path_ / "credentials"; }
   std::filesystem::path get_processes_path() const { return path_ / "processes.json"; }
 
   // Makes this process the supervisor until it ends or closes the result. Throws InputError if
@@ -35,7 +37,7 @@ class ClusterDirectory {
   // itself must not call this or find_endpoints, which would release its lock.
   std::optional<pid_t> find_supervisor() const;
 
-  // Returns nothing unless a supervisor runs and its cluster is ready.
+  // Returns nothing unless a supervisor runs and its cluster is ready. Calls adopt_credentials.
   std::optional<LocalEndpoints> find_endpoints() const;
   void write_endpoints(const LocalEndpoints& endpoints) const;
   void remove_runtime_files() const;

@@ -54,9 +54,11 @@ std::string get_controller_name(std::uint32_t index) {
 LocalCluster::LocalCluster(const LoadedChain& chain, const LocalClusterOptions& options)
     : config_(chain.config),
       options_(options),
+      credentials_(options.credentials_directory.empty() ? directory_.get_path()
+                                                         : options.credentials_directory,
+                   etcd_.get_address()),
       group_(create_log_directory(options, directory_), options.processes_path) {
-  std::vector<LocalProcess> processes{
-      {ProcessKind::kEtcd, etcd_.make_process_spec(directory_.get_path() / "etcd")}};
+  std::vector<LocalProcess> processes{{ProcessKind::kEtcd, make_empty_etcd_spec()}};
   for (std::uint32_t index = 0; index < options.controller_count; ++index) {
     processes.push_back(
         make_process(ProcessKind::kController, get_controller_name(index), "controller"));
@@ -114,8 +116,7 @@ bool LocalCluster::restart_process(const std::string& name) {
     if (process.kind == ProcessKind::kEtcd) {
       // The new process needs the ports of the old one.
       group_.wait_for_exit(process.pid);
-      process.spec = etcd_.make_process_spec(directory_.get_path() /
-                                             fmt::format("etcd-{}", ++etcd_restart_count_));
+      process.spec = make_empty_etcd_spec();
     }
     start_processes({process});
     return true;
@@ -148,6 +149,12 @@ void LocalCluster::start_collector(const std::filesystem::path& events_directory
   LocalProcess process = make_process(ProcessKind::kCollector, "collector", "collector");
   process.spec.arguments.push_back("--events-dir=" + events_directory.string());
   start_processes({process});
+}
+
+ProcessSpec LocalCluster::make_empty_etcd_spec() {
+  return etcd_.make_process_spec(
+      directory_.get_path() / fmt::format("etcd-{}", etcd_start_count_++),
+      credentials_.get_etcd_endpoint().tls_files);
 }
 
 LocalProcess LocalCluster::make_process(ProcessKind kind, const std::string& name,

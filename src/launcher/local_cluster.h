@@ -12,6 +12,7 @@
 #include "control/etcd_client.h"
 #include "control/state_restorer.h"
 #include "edge/cluster_client.h"
+#include "launcher/local_credentials.h"
 #include "launcher/local_etcd.h"
 #include "launcher/process_group.h"
 #include "protocol/control_messages.h"
@@ -23,6 +24,7 @@ struct LocalClusterOptions {
   std::filesystem::path executable = "/proc/self/exe";
   std::filesystem::path processes_path;  // Of processes.json; empty if it is not needed.
   std::filesystem::path log_directory;   // One file per process; empty for a temporary directory.
+  std::filesystem::path credentials_directory;  // Empty for a temporary directory.
   ClockMode clock_mode = ClockMode::kLive;
   std::uint64_t random_seed = 0;
   Timeouts timeouts;
@@ -58,7 +60,7 @@ class LocalCluster {
   LocalCluster(const LoadedChain& chain, const LocalClusterOptions& options);
 
   ClusterAccess get_access() const;
-  EtcdEndpoints get_etcd_endpoints() const { return {etcd_.get_address()}; }
+  EtcdEndpoints get_etcd_endpoints() const { return {credentials_.get_etcd_endpoint()}; }
 
   // Returns the CPU time so far of "store", "controller", "etcd" and each function's name,
   // including that of dead processes.
@@ -93,6 +95,7 @@ class LocalCluster {
   void start_collector(const std::filesystem::path& events_directory);
 
  private:
+  ProcessSpec make_empty_etcd_spec();
   LocalProcess make_process(ProcessKind kind, const std::string& name, const std::string& command);
   LocalProcess make_node(ProcessKind kind, const std::string& role, std::uint32_t first_host);
   LocalProcess make_instance(std::size_t function_index);
@@ -105,13 +108,14 @@ class LocalCluster {
   LocalClusterOptions options_;
   TemporaryDirectory directory_;
   LocalEtcd etcd_;
+  LocalCredentials credentials_;
   ProcessGroup group_;
   ClusterAccess initial_access_;
 
   std::mutex start_mutex_;  // Serializes the methods that start processes, and guards the counts.
   std::map<std::string, std::uint32_t> name_counts_;  // By role.
   std::uint32_t pinned_count_ = 0;
-  std::uint32_t etcd_restart_count_ = 0;
+  std::uint32_t etcd_start_count_ = 0;
 
   mutable std::mutex mutex_;
   std::vector<LocalProcess> processes_;

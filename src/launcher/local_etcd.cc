@@ -25,24 +25,35 @@ LocalEtcd::LocalEtcd() : client_port_(reserve_port()), peer_port_(reserve_port()
 
 SocketAddress LocalEtcd::get_address() const { return get_local_address(client_port_); }
 
-ProcessSpec LocalEtcd::make_process_spec(const std::filesystem::path& data_directory) const {
-  const std::string client_url = "http://" + to_string(get_address());
-  const std::string peer_url = "http://" + to_string(get_local_address(peer_port_));
-  return {.name = "etcd",
-          .role = "etcd",
-          .program = "etcd",
-          .arguments =
-              {"etcd", "--name=local", "--data-dir=" + data_directory.string(),
-               "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
-               "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
-               "--initial-cluster=local=" + peer_url, "--logger=zap", "--log-level=warn",
-               "--auto-compaction-retention=1h",
-               // A single member needs the timeout only for its first election.
-               "--heartbeat-interval=10", "--election-timeout=50",
-               // A power loss ends a local cluster anyway, because all its replicas are in memory.
-               "--unsafe-no-fsync"},
-          // The user's settings are for another etcd, and may name its directories.
-          .excluded_variable_prefix = "ETCD_"};
+ProcessSpec LocalEtcd::make_process_spec(const std::filesystem::path& data_directory,
+                                         const EtcdTlsFiles& tls) const {
+  const std::string scheme = tls.certificate_path.empty() ? "http://" : "https://";
+  const std::string client_url = scheme + to_string(get_address());
+  const std::string peer_url = scheme + to_string(get_local_address(peer_port_));
+  ProcessSpec spec{
+      .name = "etcd",
+      .role = "etcd",
+      .program = "etcd",
+      .arguments =
+          {"etcd", "--name=local", "--data-dir=" + data_directory.string(),
+           "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
+           "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
+           "--initial-cluster=local=" + peer_url, "--logger=zap", "--log-level=warn",
+           "--auto-compaction-retention=1h",
+           // A single member needs the timeout only for its first election.
+           "--heartbeat-interval=10", "--election-timeout=50",
+           // A power loss ends a local cluster anyway, because all its replicas are in memory.
+           "--unsafe-no-fsync"},
+      // The user's settings are for another etcd, and may name its directories.
+      .excluded_variable_prefix = "ETCD_"};
+  if (tls.certificate_path.empty()) return spec;
+  for (const std::string prefix : {"--", "--peer-"}) {
+    spec.arguments.insert(
+        spec.arguments.end(),
+        {prefix + "client-cert-auth", prefix + "trusted-ca-file=" + tls.ca_path,
+         prefix + "cert-file=" + tls.certificate_path, prefix + "key-file=" + tls.key_path});
+  }
+  return spec;
 }
 
 }  // namespace chainkeeper

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "base/node_id.h"
+#include "control/etcd_client.h"
 #include "launcher/process_group.h"
 
 namespace chainkeeper {
@@ -18,7 +19,9 @@ class LocalEtcd {
   SocketAddress get_address() const;
 
   // Describes a process that keeps its data in `data_directory`, and starts empty if that is new.
-  ProcessSpec make_process_spec(const std::filesystem::path& data_directory) const;
+  // With `tls`, both ports admit only the holders of a certificate from its authority.
+  ProcessSpec make_process_spec(const std::filesystem::path& data_directory,
+                                const EtcdTlsFiles& tls = {}) const;
 
  private:
   FileDescriptor client_port_;

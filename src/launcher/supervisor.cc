@@ -168,6 +168,7 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
   const InterruptCleanup cleanup([&] { directory.remove_runtime_files(); });
   options.log_directory = directory.get_log_directory();
   options.processes_path = directory.get_processes_path();
+  options.credentials_directory = directory.get_credentials_directory();
   LocalCluster cluster(chain, options);
   SocketTransport transport(kAnyLoopbackPort);
   DownProcess down(options.executable, directory);
