@@ -11,6 +11,7 @@
 #include "chainkeeper/address.h"
 #include "chainkeeper/config.h"
 #include "chainkeeper/context.h"
+#include "chainkeeper/migration.h"
 #include "chainkeeper/packet.h"
 #include "chainkeeper/shared.h"
 #include "chainkeeper/table.h"
@@ -88,6 +89,10 @@ struct FunctionType {
   // Increase it when the meaning of a row's bytes changes, so that older saved state is refused.
   // A change of a table's name, position or row size is detected without it.
   std::uint32_t state_version = 0;
+
+  // If set, a restore passes it the state of any lower version, instead of refusing that. The saved
+  // tables must still come first, with their names and row sizes.
+  std::function<void(const SavedFunctionState& state)> migrate_state;
 };
 
 // The function types that a program offers.

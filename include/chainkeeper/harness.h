@@ -54,6 +54,10 @@ class Harness {
   void advance_time(Duration duration);
   Time get_time() const;
 
+  // Sets the delay behind Context::get_queueing_delay. From then on, as with a live clock, each
+  // step of the time can be up to 15 ns longer.
+  void set_queueing_delay(Duration delay);
+
   void send_command(std::string_view function_name, const Json& command,
                     std::uint32_t partition = 0);
 

@@ -22,16 +22,17 @@ inline HostId get_host_id(const IpAddress& address) {
   return HostId{std::min(network, kFirstIpv4HostId - 1)};
 }
 
-// Formats as format_host_key does.
-inline std::string to_string(HostId host) {
+inline IpAddress get_host_key(HostId host) {
   const auto value = static_cast<std::uint64_t>(host);
   if (value >= kFirstIpv4HostId) {
-    return to_string(IpAddress::from_ipv4(static_cast<std::uint32_t>(value)));
+    return IpAddress::from_ipv4(static_cast<std::uint32_t>(value));
   }
   IpAddress network;
   store_unaligned(network.bytes.data(), __builtin_bswap64(value));
-  return format_host_key(network);
+  return network;
 }
+
+inline std::string to_string(HostId host) { return format_host_key(get_host_key(host)); }
 
 // An inclusive range of hosts.
 struct HostRange {

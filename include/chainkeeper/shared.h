@@ -38,6 +38,7 @@ struct OperationResult {
   std::uint8_t code = 0;
   ByteView operation_bytes;
   ByteView result_bytes;
+  bool is_deferred = false;  // By Context::defer_operation, so it has no result.
 
   template <SharedOperation Operation>
   bool is() const {

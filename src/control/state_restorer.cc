@@ -1,8 +1,11 @@
 #include "control/state_restorer.h"
 
+#include <optional>
 #include <thread>
 
 #include <fmt/core.h>
+
+#include "control/state_migration.h"
 
 namespace chainkeeper {
 namespace {
@@ -28,11 +31,13 @@ StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
                     name));
   }
   directory_.check_can_mark_consumed();
+  std::optional<LoadedChain> saved_chain;
   try {
-    LoadedChain saved = load_chain(unpack_bundle(manifest_.bundle), registry);
+    LoadedChain& saved = saved_chain.emplace(load_chain(unpack_bundle(manifest_.bundle), registry));
     saved.config.cluster.replica_count = chain.config.cluster.replica_count;
     check_reload(saved.config, chain.config);
-    check_table_layouts(manifest_.table_layouts, describe_table_layouts(saved));
+    check_table_layouts(manifest_.table_layouts,
+                        describe_table_layouts(saved, manifest_.table_layouts));
     saved_config_ = make_config_revision(saved);
   } catch (const DecodeError& error) {
     throw InputError(fmt::format("the manifest of {} is damaged: {}", name, error.what()));
@@ -52,6 +57,11 @@ StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
       throw InputError(fmt::format("{} of {} is damaged: {}", manifest_.layout.format_group(group),
                                    name, error.what()));
     }
+  }
+  try {
+    migrate_snapshots(*saved_chain, manifest_.table_layouts, snapshots_);
+  } catch (const DecodeError& error) {
+    throw InputError(fmt::format("a table of {} is damaged: {}", name, error.what()));
   }
 }
 

@@ -11,8 +11,9 @@ namespace chainkeeper {
 
 class StateRestorer {
  public:
-  // Reads and checks the whole set, and changes nothing. Throws InputError if the set is damaged,
-  // does not fit `chain` or this program, or is consumed and `accepts_outdated_state` is false.
+  // Reads, checks and migrates the whole set, and changes no file. Throws InputError if the set is
+  // damaged, does not fit `chain` or this program, or is consumed and `accepts_outdated_state` is
+  // false.
   StateRestorer(StateDirectory directory, const LoadedChain& chain,
                 const FunctionRegistry& registry, bool accepts_outdated_state);
 

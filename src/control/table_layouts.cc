@@ -10,8 +10,16 @@
 namespace chainkeeper {
 namespace {
 
-std::vector<std::string> describe_tables(const FunctionType& type, const TableSet& tables) {
-  std::vector<std::string> lines{fmt::format("state version {}", type.state_version)};
+std::string describe_version(std::uint32_t version) {
+  return fmt::format("state version {}", version);
+}
+
+std::string describe_partitions(const FunctionConfig& function) {
+  return "the partitions of " + function.name;
+}
+
+std::vector<std::string> describe_tables(std::uint32_t version, const TableSet& tables) {
+  std::vector<std::string> lines{describe_version(version)};
   for (const TableSet::Entry& entry : tables.get_entries()) {
     lines.push_back(fmt::format("table {} (phase {}, {}-byte keys, {}-byte rows)", entry.name,
                                 to_index(entry.phase), entry.table->get_key_byte_count(),
@@ -22,19 +30,42 @@ std::vector<std::string> describe_tables(const FunctionType& type, const TableSe
 
 }  // namespace
 
-TableLayouts describe_table_layouts(const LoadedChain& chain) {
+std::unique_ptr<FunctionExecutor> make_empty_executor(const LoadedChain& chain,
+                                                      std::uint32_t function_index) {
+  return std::make_unique<FunctionExecutor>(
+      chain.types[function_index],
+      FunctionPosition{.function_index = function_index,
+                       .shard_count = chain.config.functions[function_index].shard_count},
+      [&chain, function_index](ConfigVersion) {
+        return std::make_shared<FunctionFactory>(chain.factories[function_index]);
+      },
+      chain.version, /*tracks_changes=*/false);
+}
+
+std::optional<std::uint32_t> find_version_to_migrate(const TableLayouts& saved,
+                                                     const LoadedChain& chain,
+                                                     std::uint32_t function_index) {
+  const FunctionType& type = chain.types[function_index];
+  const auto found = saved.find(describe_partitions(chain.config.functions[function_index]));
+  if (!type.migrate_state || found == saved.end() || found->second.empty()) return std::nullopt;
+  for (std::uint32_t version = 0; version < type.state_version; ++version) {
+    if (found->second.front() == describe_version(version)) return version;
+  }
+  return std::nullopt;
+}
+
+TableLayouts describe_table_layouts(const LoadedChain& chain, const TableLayouts& saved) {
   TableLayouts layouts;
   for (std::uint32_t index = 0; index < chain.types.size(); ++index) {
     const FunctionType& type = chain.types[index];
     const FunctionConfig& function = chain.config.functions[index];
-    FunctionExecutor executor(
-        type, {.function_index = index, .shard_count = function.shard_count},
-        [&](ConfigVersion) { return std::make_shared<FunctionFactory>(chain.factories[index]); },
-        chain.version, /*tracks_changes=*/false);
-    layouts["the partitions of " + function.name] = describe_tables(type, executor.get_tables());
+    const std::uint32_t version =
+        find_version_to_migrate(saved, chain, index).value_or(type.state_version);
+    layouts[describe_partitions(function)] =
+        describe_tables(version, make_empty_executor(chain, index)->get_tables());
     if (function.shard_count == 0) continue;
     layouts["the shards of " + function.name] =
-        describe_tables(type, ShardExecutor(type).get_tables());
+        describe_tables(version, ShardExecutor(type).get_tables());
   }
   return layouts;
 }

@@ -1,7 +1,10 @@
 // Describes how a program lays out its rows, so that saved state is never read in another layout.
 #pragma once
 
+#include <cstdint>
 #include <map>
+#include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,10 +12,23 @@
 
 namespace chainkeeper {
 
+class FunctionExecutor;
+
 // By owner, such as "the partitions of nat": its state version, then one line for each table.
 using TableLayouts = std::map<std::string, std::vector<std::string>>;
 
-TableLayouts describe_table_layouts(const LoadedChain& chain);
+// Returns an executor that only declares the partition tables of a function. `chain` must outlive
+// it.
+std::unique_ptr<FunctionExecutor> make_empty_executor(const LoadedChain& chain,
+                                                      std::uint32_t function_index);
+
+// A function that can migrate its state in `saved` is described with the version that it has there.
+TableLayouts describe_table_layouts(const LoadedChain& chain, const TableLayouts& saved = {});
+
+// Returns the function's state version in `saved`, if it is a lower one that it can migrate.
+std::optional<std::uint32_t> find_version_to_migrate(const TableLayouts& saved,
+                                                     const LoadedChain& chain,
+                                                     std::uint32_t function_index);
 
 // Throws InputError unless `current` equals `saved`, or only appends tables.
 void check_table_layouts(const TableLayouts& saved, const TableLayouts& current);

@@ -33,7 +33,7 @@ OperationResult read_call_result(const FunctionOutput& output, const FunctionOut
                   : output.operations[to_index(Phase::kProcess)][call.shard].bytes;
   ByteReader operation_reader(operations.get_view().subspan(call.offset));
   const EncodedOperation operation = read_operation(operation_reader);
-  if (is_deferred) return {operation.code, operation.bytes, {}};
+  if (is_deferred) return {operation.code, operation.bytes, {}, is_deferred};
   ByteReader& reader = result_readers[call.shard];
   return {operation.code, operation.bytes, reader.read_bytes(reader.read<std::uint8_t>())};
 }

@@ -1,6 +1,7 @@
 #include "chainkeeper/harness.h"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "runtime/event.h"
@@ -74,7 +75,7 @@ class Harness::Implementation {
     return std::make_unique<FunctionExecutor>(
         get_type(function),
         FunctionPosition{partition, function, chain.config.functions[function].shard_count,
-                         kRandomSeed},
+                         kRandomSeed, queueing_delay.has_value()},
         [this, function](ConfigVersion version) {
           return factories.at({version, function});
         },
@@ -130,6 +131,7 @@ class Harness::Implementation {
   std::vector<std::vector<std::unique_ptr<ShardExecutor>>> shards;  // By function.
   std::vector<Json> events;
   Time time = kStartTime;
+  std::optional<Duration> queueing_delay;  // Without one, the clock is that of a capture.
   std::size_t delta_byte_count = 0;
 
  private:
@@ -221,6 +223,9 @@ std::vector<HarnessResult> Harness::send_batch(const std::vector<HarnessInput>& 
 
 void Harness::advance_time(Duration duration) {
   implementation_->time += std::max(duration, Duration::zero());
+  if (const std::optional<Duration> delay = implementation_->queueing_delay) {
+    implementation_->time = detail::encode_stamp_delay(get_time(), *delay);
+  }
   for (std::size_t partition = 0; partition < implementation_->partitions.size(); ++partition) {
     implementation_->run_control_record(partition, RecordKind::kTick, {});
   }
@@ -230,6 +235,12 @@ void Harness::advance_time(Duration duration) {
 }
 
 Time Harness::get_time() const { return implementation_->time; }
+
+void Harness::set_queueing_delay(Duration delay) {
+  // An executor's clock is fixed at its construction.
+  if (!std::exchange(implementation_->queueing_delay, delay)) fail_over();
+  implementation_->time = detail::encode_stamp_delay(get_time(), delay);
+}
 
 void Harness::send_command(std::string_view function_name, const Json& command,
                            std::uint32_t partition) {

@@ -1,0 +1,16 @@
+// Converts the saved state of functions whose `state_version` has increased.
+#pragma once
+
+#include <map>
+
+#include "control/table_layouts.h"
+#include "protocol/snapshot.h"
+
+namespace chainkeeper {
+
+// `chain` has the saved configuration, and `snapshots` has each of its groups. Requires that
+// check_table_layouts has accepted `saved_layouts`. Throws DecodeError.
+void migrate_snapshots(const LoadedChain& chain, const TableLayouts& saved_layouts,
+                       std::map<GroupId, Snapshot>& snapshots);
+
+}  // namespace chainkeeper
