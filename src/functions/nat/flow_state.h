@@ -1,7 +1,9 @@
 // The state of one flow, which selects its idle timeout.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "chainkeeper/packet.h"
@@ -28,13 +30,37 @@ class FlowState {
   }
 
   // `is_dns_only`: the mapping of this UDP flow has sent only to port 53 (RFC 4787 REQ-5a).
-  void set_dns_only(bool is_dns_only) { bits_ = is_dns_only ? kDnsOnly : 0; }
+  void set_dns_only(bool is_dns_only) { bits_ = is_dns_only ? bits_ | kDnsOnly : 0; }
+
+  // Applies a packet of the flow.
+  void add_packet(const Packet& packet) {
+    if (packet.protocol == kTcp) return add_segment(packet.direction, packet.tcp_flags);
+    if (!has_queries(packet.protocol)) return;
+    if (packet.is_outbound() && !has_all(kPendingQueryMask)) ++bits_;
+    if (!packet.is_outbound() && has_any(kPendingQueryMask)) --bits_;
+  }
+
+  // Returns how long the flow must have been idle to give way to a new flow of its subscriber, or
+  // nothing if it is live.
+  std::optional<Duration> get_reclaim_idle_time(std::uint8_t protocol) const {
+    using namespace std::chrono_literals;
+    if (protocol != kTcp) {
+      if (has_queries(protocol) && !has_any(kPendingQueryMask)) return 0s;
+      return std::nullopt;
+    }
+    // RFC 7857 section 2.2: the RST may be forged, so traffic gets time to cancel it.
+    if (bits_ == (kOutboundAck | kInboundAck | kInboundReset)) return 2s;
+    if (is_closed()) return 0s;
+    // The remote host has no state, so a retransmitted SYN can use a new mapping.
+    if (!has_any(kInboundAck)) return 30s;
+    return std::nullopt;
+  }
 
   Duration get_timeout(std::uint8_t protocol, const IdleTimeouts& timeouts) const {
     if (protocol == kTcp) {
       return is_established() ? timeouts.tcp_established : timeouts.tcp_transitory;
     }
-    if (protocol == kUdp) return bits_ == kDnsOnly ? timeouts.dns : timeouts.udp;
+    if (protocol == kUdp) return has_any(kDnsOnly) ? timeouts.dns : timeouts.udp;
     return timeouts.icmp;
   }
 
@@ -51,9 +77,13 @@ class FlowState {
   static constexpr std::uint8_t kOutboundReset = 0x10;
   static constexpr std::uint8_t kInboundReset = 0x20;
   static constexpr std::uint8_t kDnsOnly = 0x40;
+  // If has_queries(): the number of unanswered queries, which saturates.
+  static constexpr std::uint8_t kPendingQueryMask = 0x07;
 
   bool has_all(std::uint8_t mask) const { return (bits_ & mask) == mask; }
   bool has_any(std::uint8_t mask) const { return (bits_ & mask) != 0; }
+
+  bool has_queries(std::uint8_t protocol) const { return protocol == kIcmp || has_any(kDnsOnly); }
 
   // A half-closed connection still carries data, so it counts as established.
   bool is_closed() const {

@@ -15,6 +15,13 @@ namespace {
 constexpr std::uint16_t kDnsPort = 53;
 constexpr std::uint8_t kIcmpEchoRequest = 8;
 
+// Flows are grouped by ranges of this many public ports, so that a port block's flows can be found.
+constexpr std::uint32_t kGroupPortCount = 64;
+
+std::uint64_t get_port_group(std::uint32_t public_address, std::uint16_t port) {
+  return (std::uint64_t{public_address} << 16U) | (port / kGroupPortCount);
+}
+
 TransportAddress get_local_end(const Packet& packet) {
   return {packet.flow.local_address.to_ipv4(), packet.flow.local_port, packet.flow.protocol};
 }
@@ -52,6 +59,9 @@ FlowTable::FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable
       [this](const FlowRow& flow, Context& context) { expire_flow(flow, context); });
   flows_.set_expiry_prefetcher(
       [this](const PublicFlowKey& key, const Flow& flow) { prefetch_for_expiry(key, flow); });
+  flows_.set_group_function([](const PublicFlowKey& key) {
+    return get_port_group(key.public_end.address, key.public_end.port);
+  });
   set_describers();
 }
 
@@ -180,7 +190,7 @@ void FlowTable::insert_flow(const PublicFlowKey& key, ReverseMapping& reverse_ma
   Flow flow{.inside_address = reverse_mapping.inside_address,
             .inside_port = reverse_mapping.inside_port};
   flow.state.set_dns_only(is_dns_only);
-  if (packet.protocol == kTcp) flow.state.add_segment(packet.direction, packet.tcp_flags);
+  flow.state.add_packet(packet);
   const Duration timeout = flow.state.get_timeout(packet.protocol, config_.timeouts);
   count_flow_in_peer(key, flow);
   *flows_.insert(key, get_idle_deadline(packet.time, timeout)) = flow;
@@ -197,7 +207,7 @@ inline void FlowTable::count_flow_in_peer(const PublicFlowKey& key, Flow& flow) 
 }
 
 void FlowTable::refresh_flow(const FlowRow& flow, const Packet& packet) const {
-  if (packet.protocol == kTcp) flow->state.add_segment(packet.direction, packet.tcp_flags);
+  flow->state.add_packet(packet);
   const Duration timeout = flow->state.get_timeout(packet.protocol, config_.timeouts);
   if (has_tcp_flag(packet, kTcpRst)) {
     // RFC 7857 section 2.2: a RST only shortens the timer.
@@ -205,6 +215,26 @@ void FlowTable::refresh_flow(const FlowRow& flow, const Packet& packet) const {
   } else {
     refresh_deadline(flow, packet.time, timeout);
   }
+}
+
+void FlowTable::visit_subscriber_flows(std::uint32_t subscriber_address,
+                                       const std::function<void(const FlowRow&)>& visit) {
+  for (const PortBlock& block : subscribers_.list_blocks(subscriber_address)) {
+    const std::uint64_t last_group = get_port_group(block.address, block.get_last_port());
+    for (auto group = get_port_group(block.address, block.first_port); group <= last_group;
+         ++group) {
+      flows_.visit_group(group, [&](const FlowRow& flow) {
+        const std::uint16_t port = flow.get_key().public_end.port;
+        if (port >= block.first_port && port <= block.get_last_port()) visit(flow);
+      });
+    }
+  }
+}
+
+void FlowTable::end_flow(const PublicFlowKey& key, Context& context) {
+  const FlowRow flow = flows_.find(key);
+  expire_flow(flow, context);
+  flow.erase();
 }
 
 void FlowTable::expire_flow(const FlowRow& flow, Context& context) {

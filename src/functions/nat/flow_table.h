@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "chainkeeper/context.h"
 #include "flow_state.h"
@@ -15,11 +16,35 @@ namespace chainkeeper::nat {
 // side, because most packets are inbound: those read one row, and outbound packets read two.
 class FlowTable {
  public:
+  struct PublicFlowKey {
+    TransportAddress public_end;
+    std::uint32_t remote_address = 0;
+    std::uint32_t remote_port = 0;
+
+    PublicFlowKey get_peer_key() const { return {public_end, remote_address, 0}; }
+  };
+
+  struct Flow {
+    std::uint32_t inside_address = 0;
+    std::uint16_t inside_port = 0;
+    FlowState state;
+    bool is_counted_in_peer = false;
+  };
+
+  using FlowRow = Table<PublicFlowKey, Flow>::Row;
+
   FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable& subscribers);
 
   // Both require an IPv4 packet that has ports.
   Translation translate_outbound(const Packet& packet, Context& context);
   Translation translate_inbound(const Packet& packet);
+
+  // `visit` may call end_flow.
+  void visit_subscriber_flows(std::uint32_t subscriber_address,
+                              const std::function<void(const FlowRow&)>& visit);
+
+  // Ends an existing flow as its timeout would.
+  void end_flow(const PublicFlowKey& key, Context& context);
 
   bool prefetch_rows(const Packet& packet, int round);
 
@@ -38,23 +63,6 @@ class FlowTable {
     std::uint16_t inside_port = 0;
     std::uint16_t flow_count = 0;
   };
-
-  struct PublicFlowKey {
-    TransportAddress public_end;
-    std::uint32_t remote_address = 0;
-    std::uint32_t remote_port = 0;
-
-    PublicFlowKey get_peer_key() const { return {public_end, remote_address, 0}; }
-  };
-
-  struct Flow {
-    std::uint32_t inside_address = 0;
-    std::uint16_t inside_port = 0;
-    FlowState state;
-    bool is_counted_in_peer = false;
-  };
-
-  using FlowRow = Table<PublicFlowKey, Flow>::Row;
 
   static PublicFlowKey make_inbound_key(const Packet& packet);
   static PublicFlowKey make_outbound_key(const Packet& packet, const Mapping& mapping);

@@ -8,11 +8,10 @@
 namespace chainkeeper::nat {
 namespace {
 
-// A complete datagram keeps its row only for duplicates, so that a fast sender of fragments, such
-// as a tunnel, stays within its quota.
+// A complete datagram keeps its row only for duplicates.
 constexpr Duration kCompleteDatagramTimeout = std::chrono::milliseconds(100);
 
-// The quota while the table is more than half full. A flood at many subscribers then leaves rows
+// The window while the table is more than half full. A flood at many subscribers then leaves rows
 // for the others.
 constexpr std::uint32_t kCongestedDatagramQuota = 4;
 
@@ -34,6 +33,16 @@ FragmentTable::FragmentTable(TableSetup& setup, const NatConfig& config)
       [this](const DatagramRow& datagram, Context&) { release_quota(datagram); });
 }
 
+void FragmentTable::declare_windows(TableSetup& setup) {
+  windows_.emplace(
+      setup, "fragment_windows",
+      TableOptions{.max_row_count = 2 * config_.max_fragmented_datagrams_per_partition});
+  windows_->set_expiry_handler([this](const WindowTable::Row& entry, Context& context) {
+    if (find_datagram(entry)) entry.set_deadline(context.get_time() + kCompleteDatagramTimeout);
+  });
+  windows_->set_group_function([](const WindowKey& key) { return key.owner.subscriber_address; });
+}
+
 FragmentTable::DatagramKey FragmentTable::make_datagram_key(const Packet& packet) {
   return {packet.flow.local_address.to_ipv4(), packet.flow.remote_address.to_ipv4(),
           static_cast<std::uint16_t>(packet.ip_id), packet.protocol, packet.direction};
@@ -51,12 +60,11 @@ Translation FragmentTable::add_first_fragment(const Packet& packet, Translation 
   DatagramRow datagram = datagrams_.find(key);
   if (datagram && datagram->translated_address != translation.address) {
     // The sender has reused the identification for another subscriber.
-    release_quota(datagram);
-    datagram.erase();
+    erase_datagram(datagram);
     datagram = {};
   }
   if (!datagram) {
-    if (!acquire_quota(make_quota_key(key, translation.address))) {
+    if (!add_to_window(make_quota_key(key, translation.address), key, packet.time)) {
       return Translation::from_drop(DropReason::kFragmentQuota);
     }
     datagram = datagrams_.insert(key, get_idle_deadline(packet.time, config_.fragment_timeout));
@@ -88,22 +96,52 @@ void FragmentTable::forward_fragment(const DatagramRow& datagram, const Packet& 
                                : config_.fragment_timeout);
 }
 
-bool FragmentTable::acquire_quota(const QuotaKey& key) {
-  if (datagrams_.is_full()) return false;
-  std::uint32_t quota = config_.max_fragmented_datagrams_per_subscriber;
+// If it returns true, datagrams_ has capacity for the row of `key`.
+bool FragmentTable::add_to_window(const QuotaKey& owner, const DatagramKey& key, Time now) {
+  std::uint32_t window_size = config_.max_fragmented_datagrams_per_subscriber;
   if (datagrams_.get_row_count() > config_.max_fragmented_datagrams_per_partition / 2) {
-    quota = std::min(quota, kCongestedDatagramQuota);
+    window_size = std::min(window_size, kCongestedDatagramQuota);
   }
-  std::uint32_t& datagram_count = *datagram_counts_.find_or_insert(key);
-  if (datagram_count >= quota) return false;
-  ++datagram_count;
+  const DatagramCounts* previous_counts = datagram_counts_.peek(owner);
+  const std::uint32_t index = previous_counts != nullptr ? previous_counts->started_count : 0;
+  const WindowKey window_key{owner, index % window_size};
+  WindowTable::Row entry = windows_->find(window_key);
+  if (entry) erase_datagram(find_datagram(entry));
+  if (datagrams_.is_full()) return false;
+  if (!entry) entry = windows_->insert(window_key, now + kCompleteDatagramTimeout);
+  if (!entry) return false;
+  *entry = key;
+  DatagramCounts& counts = *datagram_counts_.find_or_insert(owner);
+  counts = {counts.row_count + 1, index + 1};
   return true;
+}
+
+// Returns no row if the datagram has expired, or its key now belongs to another subscriber.
+FragmentTable::DatagramRow FragmentTable::find_datagram(const WindowTable::Row& entry) {
+  const DatagramRow datagram = datagrams_.find(*entry);
+  if (!datagram) return {};
+  const QuotaKey owner = make_quota_key(*entry, datagram->translated_address);
+  return owner.subscriber_address == entry.get_key().owner.subscriber_address ? datagram
+                                                                              : DatagramRow();
+}
+
+void FragmentTable::erase_datagram(const DatagramRow& datagram) {
+  if (!datagram) return;
+  release_quota(datagram);
+  datagram.erase();
+}
+
+void FragmentTable::release_subscriber(std::uint32_t subscriber_address) {
+  windows_->visit_group(subscriber_address, [this](const WindowTable::Row& entry) {
+    erase_datagram(find_datagram(entry));
+    entry.erase();
+  });
 }
 
 void FragmentTable::release_quota(const DatagramRow& datagram) {
   const auto datagram_count =
       datagram_counts_.find(make_quota_key(datagram.get_key(), datagram->translated_address));
-  if (--*datagram_count == 0) datagram_count.erase();
+  if (--datagram_count->row_count == 0) datagram_count.erase();
 }
 
 std::uint16_t FragmentTable::allocate_ip_id(std::uint32_t public_address, const Packet& packet,

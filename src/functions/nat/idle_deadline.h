@@ -12,6 +12,11 @@ inline Time get_idle_deadline(Time now, Duration timeout) {
   return now + timeout + timeout / kDeadlineSlackDivisor;
 }
 
+// Returns the time for which get_idle_deadline returned `deadline`.
+inline Time get_refresh_time(Time deadline, Duration timeout) {
+  return deadline - get_idle_deadline({}, timeout).time_since_epoch();
+}
+
 // Keeps `row` for `timeout` after `now`. The deadline is written only if it is outside the slack,
 // so that a train of packets changes nothing.
 template <typename Row>

@@ -16,6 +16,7 @@ constexpr Duration kIcmpInterval = std::chrono::milliseconds(100);
 
 constexpr std::uint8_t kIcmpDestinationUnreachable = 3;
 constexpr std::uint8_t kIcmpHostUnreachable = 1;
+constexpr std::uint8_t kIcmpAdministrativelyProhibited = 13;
 constexpr std::uint32_t kFirstMulticastAddress = 0xe0000000;
 
 }  // namespace
@@ -28,6 +29,7 @@ RefusalReporter::RefusalReporter(TableSetup& setup, const NatConfig& config,
       partition_episodes_(setup, "partition_refusals") {
   subscriber_episodes_.set_describer(
       [](std::uint32_t address, const Episode& episode, Time, Json& key, Json& value) {
+        if (episode.reasons == 0) return;
         key = format_ipv4(address);
         Json& reasons = value["reasons"];
         for (std::size_t index = 0; index < kDropReasonNames.size(); ++index) {
@@ -63,14 +65,29 @@ void RefusalReporter::report_refusal(const Packet& packet, DropReason reason, Co
                                      {"scope", is_partition_limit ? "partition" : "subscriber"},
                                      {"subscriber_ip", format_ipv4(subscriber_address)}});
   }
+  send_unreachable(packet, kIcmpHostUnreachable, episode, context);
+}
 
+// RFC 5508 REQ-8.
+void RefusalReporter::report_unsupported_protocol(const Packet& packet, Context& context) {
+  const auto episode =
+      continue_episode(subscriber_episodes_, packet.flow.local_address.to_ipv4(), packet.time);
+  send_unreachable(packet, kIcmpAdministrativelyProhibited, episode, context);
+}
+
+void RefusalReporter::release_subscriber(std::uint32_t subscriber_address) {
+  if (const auto episode = subscriber_episodes_.find(subscriber_address)) episode.erase();
+}
+
+void RefusalReporter::send_unreachable(const Packet& packet, std::uint8_t code,
+                                       const EpisodeTable::Row& episode, Context& context) const {
   // RFC 1812 section 4.3.2.7: no ICMP error answers a multicast or broadcast.
   if (!episode || packet.time < episode->next_icmp_time ||
       packet.flow.remote_address.to_ipv4() >= kFirstMulticastAddress) {
     return;
   }
   episode->next_icmp_time = packet.time + kIcmpInterval;
-  context.send_icmp_error(kIcmpDestinationUnreachable, kIcmpHostUnreachable, icmp_source_address_);
+  context.send_icmp_error(kIcmpDestinationUnreachable, code, icmp_source_address_);
 }
 
 }  // namespace chainkeeper::nat

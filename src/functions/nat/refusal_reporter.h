@@ -17,6 +17,11 @@ class RefusalReporter {
   // `packet` with a rate-limited ICMP host unreachable.
   void report_refusal(const Packet& packet, DropReason reason, Context& context);
 
+  // Answers an outbound `packet` of a protocol without ports with a rate-limited ICMP error.
+  void report_unsupported_protocol(const Packet& packet, Context& context);
+
+  void release_subscriber(std::uint32_t subscriber_address);
+
  private:
   // Exists while refusals continue.
   struct Episode {
@@ -28,6 +33,9 @@ class RefusalReporter {
 
   // Returns no row if the table is full.
   static EpisodeTable::Row continue_episode(EpisodeTable& table, std::uint32_t key, Time now);
+
+  void send_unreachable(const Packet& packet, std::uint8_t code, const EpisodeTable::Row& episode,
+                        Context& context) const;
 
   std::uint32_t icmp_source_address_;
   EpisodeTable subscriber_episodes_;

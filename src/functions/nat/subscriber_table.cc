@@ -136,12 +136,28 @@ void SubscriberTable::release_port(const TransportAddress& public_end, Context& 
 
 void SubscriberTable::return_block_to_pool(const BlockRow& row, Context& context) {
   const PortBlock block = row.get_key();
+  pool_.release_block(block, context);
   const auto subscriber = subscribers_.find(row->subscriber_address);
+  if (!subscriber) return;
   PortBlock* link = &subscriber->first_block;
-  while (*link != block) link = &blocks_.find(*link)->next_block;
+  while (*link && *link != block) link = &blocks_.find(*link)->next_block;
+  if (!*link) return;  // The block is that of an earlier holder of the address.
   *link = row->next_block;
   if (!subscriber->first_block) subscriber.erase();
-  pool_.release_block(block, context);
+}
+
+std::vector<PortBlock> SubscriberTable::list_blocks(std::uint32_t subscriber_address) const {
+  std::vector<PortBlock> blocks;
+  const Subscriber* subscriber = subscribers_.peek(subscriber_address);
+  if (subscriber == nullptr) return blocks;
+  for (PortBlock block = subscriber->first_block; block; block = blocks_.peek(block)->next_block) {
+    blocks.push_back(block);
+  }
+  return blocks;
+}
+
+void SubscriberTable::release_subscriber(std::uint32_t subscriber_address) {
+  if (const auto subscriber = subscribers_.find(subscriber_address)) subscriber.erase();
 }
 
 bool SubscriberTable::is_at_flow_quota(std::uint32_t subscriber_address) const {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 #include "address_pool.h"
 #include "chainkeeper/context.h"
@@ -23,6 +24,12 @@ class SubscriberTable {
   Translation allocate_port(const TransportAddress& inside, Context& context);
 
   void release_port(const TransportAddress& public_end, Context& context);
+
+  std::vector<PortBlock> list_blocks(std::uint32_t subscriber_address) const;
+
+  // Leaves the subscriber's blocks in no list for the rest of their delay, so that the next holder
+  // of its address cannot take them. Requires that it has no flow.
+  void release_subscriber(std::uint32_t subscriber_address);
 
   bool is_at_flow_quota(std::uint32_t subscriber_address) const;
 

@@ -10,7 +10,10 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
       subscribers_(setup, config, pool_),
       flows_(setup, config, subscribers_),
       fragments_(setup, config),
-      refusal_reporter_(setup, config, pool_.get_first_address()) {}
+      refusal_reporter_(setup, config, pool_.get_first_address()),
+      reclaimer_(setup, config, flows_) {
+  fragments_.declare_windows(setup);
+}
 
 void Translator::process_packet(const Packet& packet, Context& context) {
   if (has_spoofed_source(packet)) return context.drop(DropReason::kSpoofedSource);
@@ -28,6 +31,9 @@ void Translator::process_packet(const Packet& packet, Context& context) {
                  is_unreachable ? DropState::kUnreachable : DropState::kRefused);
     if (translation.is_refused_at_limit()) {
       refusal_reporter_.report_refusal(packet, translation.drop_reason, context);
+    } else if (translation.drop_reason == DropReason::kUnsupportedProtocol &&
+               packet.is_outbound() && packet.protocol != kIcmp) {
+      refusal_reporter_.report_unsupported_protocol(packet, context);
     }
     return;
   }
@@ -73,8 +79,12 @@ Translation Translator::find_translation(const Packet& packet, Context& context)
   if (packet.has_bad_icmp_checksum) return Translation::from_drop(DropReason::kBadIcmpChecksum);
   if (!packet.has_ports) return Translation::from_drop(DropReason::kUnsupportedProtocol);
 
-  const Translation translation = packet.is_outbound() ? flows_.translate_outbound(packet, context)
-                                                       : flows_.translate_inbound(packet);
+  Translation translation = packet.is_outbound() ? flows_.translate_outbound(packet, context)
+                                                 : flows_.translate_inbound(packet);
+  if (translation.is_refused_at_limit() &&
+      reclaimer_.reclaim_flows(packet, translation.drop_reason, context)) [[unlikely]] {
+    translation = flows_.translate_outbound(packet, context);
+  }
   if (translation.is_dropped() || !packet.has_more_fragments) return translation;
   return fragments_.add_first_fragment(packet, translation, context);
 }
@@ -89,6 +99,17 @@ void Translator::complete_timer(std::span<const OperationResult> results, Contex
 }
 
 void Translator::process_reload(Context& context) { pool_.recount_usage(context); }
+
+void Translator::process_release(const IpAddress& subscriber, Context& context) {
+  if (!subscriber.is_ipv4()) return;
+  const std::uint32_t address = subscriber.to_ipv4();
+  flows_.visit_subscriber_flows(
+      address, [&](const FlowTable::FlowRow& flow) { flows_.end_flow(flow.get_key(), context); });
+  subscribers_.release_subscriber(address);
+  fragments_.release_subscriber(address);
+  refusal_reporter_.release_subscriber(address);
+  reclaimer_.release_subscriber(address);
+}
 
 bool Translator::prefetch_rows(const Packet& packet, int round) {
   return packet.is_ipv4() && flows_.prefetch_rows(packet, round);

@@ -6,6 +6,7 @@
 
 #include "address_pool.h"
 #include "chainkeeper/function.h"
+#include "flow_reclaimer.h"
 #include "flow_table.h"
 #include "fragment_table.h"
 #include "nat_config.h"
@@ -24,6 +25,7 @@ class Translator final : public Function {
                        Context& context) override;
   void complete_timer(std::span<const OperationResult> results, Context& context) override;
   void process_reload(Context& context) override;
+  void process_release(const IpAddress& subscriber, Context& context) override;
   bool prefetch_rows(const Packet& packet, int round) override;
 
  private:
@@ -38,6 +40,7 @@ class Translator final : public Function {
   FlowTable flows_;
   FragmentTable fragments_;
   RefusalReporter refusal_reporter_;
+  FlowReclaimer reclaimer_;
 };
 
 }  // namespace chainkeeper::nat

@@ -23,11 +23,11 @@ Json describe_counters(const Plan& plan, const Counters& counters) {
 }  // namespace
 
 void describe_subscriber(const SubscriberKey& subscriber, const Counters& counters,
-                         const Settings& settings, Json& key, Json& value) {
+                         const Plan& plan, Json& key, Json& value) {
   if (counters.is_zero()) return;
   key = fmt::format("{} {}", to_string(subscriber.get_id()),
                     get_direction_name(subscriber.get_direction()));
-  value = describe_counters(settings.get_plan(subscriber.get_id()), counters);
+  value = describe_counters(plan, counters);
 }
 
 PlanTable::PlanTable(TableSetup& setup, std::string_view name, Phase phase,

@@ -42,7 +42,7 @@ struct Counters {
 
 // Presents a subscriber's counters in a state listing, unless they are zero.
 void describe_subscriber(const SubscriberKey& subscriber, const Counters& counters,
-                         const Settings& settings, Json& key, Json& value);
+                         const Plan& plan, Json& key, Json& value);
 
 // One partition's share of each plan's totals.
 class PlanTable {

@@ -13,10 +13,15 @@ constexpr std::size_t kMaxSegmentCount = 250'000;
 PlanHistory::PlanHistory(TableSetup& setup)
     : generation_(setup, "generation"), reloads_(setup, "reloads"), segments_(setup, "segments") {}
 
+void PlanHistory::declare_plan_limits(TableSetup& setup) {
+  plan_limits_.emplace(setup, "plan_limits");
+}
+
 std::uint32_t PlanHistory::record_reload(const Settings& settings, Time now) {
   const std::uint32_t generation = ++*generation_.find_or_insert(0);
   const bool has_capacity =
-      segments_.get_row_count() + settings.segments.size() <= kMaxSegmentCount;
+      segments_.get_row_count() + settings.segments.size() <= kMaxSegmentCount &&
+      plan_limits_->get_row_count() + settings.plans.size() <= kMaxSegmentCount;
   const std::size_t segment_count = has_capacity ? settings.segments.size() : 0;
   *reloads_.insert(generation, now + kRetention) = {now, segment_count};
   for (std::uint32_t index = 0; index < segment_count; ++index) {
@@ -24,13 +29,20 @@ std::uint32_t PlanHistory::record_reload(const Settings& settings, Time now) {
     *segments_.insert({generation, index}, now + kRetention) = {
         segment.first_host, settings.plans[segment.plan_index].limit};
   }
+  if (!has_capacity) return generation;
+  for (const Plan& plan : settings.plans) {
+    *plan_limits_->insert({generation, get_plan_tag(plan.id)}, now + kRetention) = plan.limit;
+  }
   return generation;
 }
 
-void PlanHistory::apply_reload(std::uint32_t generation, HostId subscriber,
+void PlanHistory::apply_reload(std::uint32_t generation, HostId subscriber, PlanTag assigned_plan,
                                const RateLimit& fallback, TokenBucket& bucket) const {
   const Reload* reload = reloads_.peek(generation);
   if (reload == nullptr) return;
+  if (const RateLimit* limit = plan_limits_->peek({generation, assigned_plan})) {
+    return bucket.set_limit(*limit, reload->time);
+  }
   // Binary search for the last segment that starts at or before `subscriber`.
   RateLimit limit = fallback;
   std::uint32_t begin = 0;

@@ -15,13 +15,16 @@ class PlanHistory {
  public:
   explicit PlanHistory(TableSetup& setup);
 
+  // Must be called once. Saved state requires this table to follow that of ErrorPolicer.
+  void declare_plan_limits(TableSetup& setup);
+
   // Returns the new generation.
   std::uint32_t record_reload(const Settings& settings, Time now);
 
   // Applies to `bucket` the limit that `generation` gave `subscriber`, at the time of that reload.
   // Uses `fallback` if the history was full.
-  void apply_reload(std::uint32_t generation, HostId subscriber, const RateLimit& fallback,
-                    TokenBucket& bucket) const;
+  void apply_reload(std::uint32_t generation, HostId subscriber, PlanTag assigned_plan,
+                    const RateLimit& fallback, TokenBucket& bucket) const;
 
  private:
   struct Reload {
@@ -39,9 +42,15 @@ class PlanHistory {
     RateLimit limit;
   };
 
+  struct PlanLimitKey {
+    std::uint32_t generation = 0;
+    PlanTag plan{};
+  };
+
   Table<std::uint8_t, std::uint32_t> generation_;  // One row, from the first reload on.
   Table<std::uint32_t, Reload> reloads_;
   Table<SegmentKey, Segment> segments_;
+  std::optional<Table<PlanLimitKey, RateLimit>> plan_limits_;
 };
 
 }  // namespace chainkeeper::rate_limiter

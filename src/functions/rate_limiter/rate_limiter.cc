@@ -1,11 +1,13 @@
 #include "rate_limiter.h"
 
 #include <algorithm>
+#include <array>
 #include <memory>
 
 #include "aggregate_policer.h"
 #include "counters.h"
 #include "error_policer.h"
+#include "plan_assignments.h"
 #include "plan_history.h"
 
 namespace chainkeeper {
@@ -14,8 +16,11 @@ namespace {
 
 enum class DropReason : std::uint8_t { kOverSubscriberRate, kOverAggregateRate };
 
+constexpr std::array kDirections{Direction::kOutbound, Direction::kInbound};
+
 struct Subscriber {
-  std::uint64_t generation = 0;
+  std::uint32_t generation = 0;
+  PlanTag assigned_plan{};  // A copy from PlanAssignments, so that a packet reads no other row.
   // Under an aggregate plan the shard has the subscriber's bucket, and this one is charged for
   // every packet, passed or not. It therefore never has more tokens than the shard's, and either
   // side can continue from it without granting a burst.
@@ -33,17 +38,22 @@ class RateLimiter final : public Function {
         history_(setup),
         aggregate_subscribers_(setup, "aggregate_subscribers", {.phase = Phase::kComplete}),
         aggregate_plans_(setup, "aggregate_plans", Phase::kComplete, settings, partition),
-        error_policer_(setup, settings) {
+        error_policer_(setup, settings),
+        assignments_(setup, settings, partition) {
+    history_.declare_plan_limits(setup);
     subscribers_.set_expiry_handler([this](SubscriberRow row, Context& context) {
       expire_subscriber(row, context.get_time());
     });
     subscribers_.set_describer(
         [this](const SubscriberKey& row_key, const Subscriber& row, Time, Json& key, Json& value) {
-          describe_subscriber(row_key, row.counters, settings_, key, value);
+          describe_subscriber(row_key, row.counters,
+                              settings_.get_plan(row_key.get_id(), row.assigned_plan), key, value);
         });
     aggregate_subscribers_.set_describer(
         [this](const SubscriberKey& row_key, const Counters& row, Time, Json& key, Json& value) {
-          describe_subscriber(row_key, row, settings_, key, value);
+          const HostId host = row_key.get_id();
+          describe_subscriber(row_key, row, settings_.get_plan(host, assignments_.get_plan(host)),
+                              key, value);
         });
   }
 
@@ -62,11 +72,12 @@ class RateLimiter final : public Function {
     }
     const Time now = context.get_time();
     const SubscriberKey key = get_subscriber_key(packet);
-    const Plan& plan = settings_.get_plan(key.get_id());
+    const SubscriberRow row =
+        find_or_add_row(subscribers_, key, now, [&] { return make_subscriber(key, now); });
+    const PlanTag assigned_plan = row ? row->assigned_plan : assignments_.get_plan(key.get_id());
+    const Plan& plan = settings_.get_plan(key.get_id(), assigned_plan);
     PlanTable::Value& plan_row = plans_.get_value({plan.id, key.get_direction()}, now);
-    if (const SubscriberRow row = find_or_add_row(subscribers_, key, now, [&] {
-          return Subscriber{plan_row.generation, TokenBucket(plan.limit, now)};
-        })) {
+    if (row) {
       apply_reloads(key.get_id(), *row, plan, plan_row.generation, now);
       police_packet(packet, *row, plan, plan_row, context);
       return;
@@ -101,7 +112,7 @@ class RateLimiter final : public Function {
     const Time now = context.get_time();
     const std::uint32_t generation = history_.record_reload(settings_, now);
     for (const Plan& plan : settings_.plans) {
-      for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
+      for (const Direction direction : kDirections) {
         const PlanKey key{plan.id, direction};
         plans_.get_value(key, now).generation = generation;
         // An idle aggregate must not continue to refill at its previous rate.
@@ -110,12 +121,51 @@ class RateLimiter final : public Function {
     }
   }
 
+  void process_command(const Json& command, Context& context) override {
+    const Time now = context.get_time();
+    const HostId host = assignments_.execute_command(command);
+    for (const Direction direction : kDirections) {
+      const SubscriberRow row = subscribers_.find({host, direction});
+      if (!row) continue;
+      // The earlier reloads apply under the previous plan, and the new limit from now on.
+      update_limit(row, now);
+      row->assigned_plan = assignments_.get_plan(host);
+      update_limit(row, now);
+    }
+  }
+
+  // The shard's bucket needs no operation: the first packet of a new row replaces it.
+  void process_release(const IpAddress& subscriber, Context& /*context*/) override {
+    erase_rows(subscribers_, subscriber);
+    assignments_.erase_assignment(get_host_id(subscriber));
+  }
+
+  void complete_release(const IpAddress& subscriber, std::span<const OperationResult> /*results*/,
+                        Context& /*context*/) override {
+    erase_rows(aggregate_subscribers_, subscriber);
+  }
+
  private:
   using SubscriberRow = Table<SubscriberKey, Subscriber>::Row;
 
+  template <typename Value>
+  static void erase_rows(Table<SubscriberKey, Value>& table, const IpAddress& subscriber) {
+    for (const Direction direction : kDirections) {
+      if (const auto row = table.find({get_host_id(subscriber), direction})) row.erase();
+    }
+  }
+
+  Subscriber make_subscriber(const SubscriberKey& key, Time now) {
+    const PlanTag assigned_plan = assignments_.get_plan(key.get_id());
+    const Plan& plan = settings_.get_plan(key.get_id(), assigned_plan);
+    const std::uint64_t generation =
+        plans_.get_value({plan.id, key.get_direction()}, now).generation;
+    return {static_cast<std::uint32_t>(generation), assigned_plan, TokenBucket(plan.limit, now)};
+  }
+
   void process_foreign_error(const Packet& packet, Context& context) {
     const Time now = context.get_time();
-    const Plan& plan = settings_.get_plan(get_host_id(packet.icmp_error_source));
+    const Plan& plan = settings_.get_plan(get_host_id(packet.icmp_error_source), PlanTag::kNone);
     const bool has_passed = error_policer_.police_error(packet, plan, now);
     plans_.get_value({plan.id, packet.direction}, now).counters.add_packet(packet, has_passed);
     if (!has_passed) context.drop(DropReason::kOverSubscriberRate);
@@ -154,7 +204,7 @@ class RateLimiter final : public Function {
     if (subscriber.generation == generation && subscriber.bucket.get_limit() == plan.limit) return;
     while (subscriber.generation < generation) {
       const RateLimit previous_limit = subscriber.bucket.get_limit();
-      history_.apply_reload(static_cast<std::uint32_t>(++subscriber.generation), host, plan.limit,
+      history_.apply_reload(++subscriber.generation, host, subscriber.assigned_plan, plan.limit,
                             subscriber.bucket);
       if (subscriber.bucket.get_limit() != previous_limit) subscriber.shared_plan = {};
     }
@@ -186,12 +236,16 @@ class RateLimiter final : public Function {
     if (!has_passed) context.drop(DropReason::kOverSubscriberRate);
   }
 
-  // A new row starts full, so a row expires only once it is full under the current plan.
-  void expire_subscriber(SubscriberRow row, Time now) {
+  void update_limit(SubscriberRow row, Time now) {
     const SubscriberKey key = row.get_key();
-    const Plan& plan = settings_.get_plan(key.get_id());
+    const Plan& plan = settings_.get_plan(key.get_id(), row->assigned_plan);
     apply_reloads(key.get_id(), *row, plan,
                   plans_.get_value({plan.id, key.get_direction()}, now).generation, now);
+  }
+
+  // A new row starts full, so a row expires only once it is full under the current plan.
+  void expire_subscriber(SubscriberRow row, Time now) {
+    update_limit(row, now);
     row.set_deadline(std::min<Time>(row->bucket.get_full_time(now), now + kMaxIdleTimeout));
   }
 
@@ -203,6 +257,7 @@ class RateLimiter final : public Function {
   Table<SubscriberKey, Counters> aggregate_subscribers_;
   PlanTable aggregate_plans_;
   ErrorPolicer error_policer_;
+  PlanAssignments assignments_;
 };
 
 FunctionFactory load_limiter(ConfigReader& config, const AddressPlan& plan) {

@@ -65,7 +65,9 @@ PlanId get_plan_id(std::string_view name) {
 
 void read_plan(ConfigReader& config, Settings& settings, PlanPrefixes& plan_prefixes) {
   const std::vector<Prefix> prefixes = config.get_prefixes("prefixes");
-  if (prefixes.empty()) config.reject("prefixes", "expected at least one prefix");
+  if (prefixes.empty() && !config.has_key("name")) {
+    config.reject("prefixes", "expected at least one prefix, or a name for `subscriber set-plan`");
+  }
   const std::size_t plan_index = settings.plans.size();
   for (const Prefix& prefix : prefixes) {
     if (!prefix.address.is_ipv4() && prefix.length > 64) {
@@ -78,10 +80,15 @@ void read_plan(ConfigReader& config, Settings& settings, PlanPrefixes& plan_pref
       config.reject("prefixes", fmt::format("{} is also in an earlier plan", to_string(prefix)));
     }
   }
-  Plan plan{.name = config.get_string("name", to_string(prefixes.front()))};
+  Plan plan{.name = config.get_string("name", prefixes.empty() ? "" : to_string(prefixes.front()))};
   plan.id = get_plan_id(plan.name);
   if (settings.find_plan(plan.id) != nullptr) {
     config.reject("name", fmt::format("another plan is named \"{}\"", plan.name));
+  }
+  const auto [entry, is_new] = settings.plan_indexes.emplace(get_plan_tag(plan.id), plan_index);
+  if (!is_new) {
+    config.reject("name", fmt::format("\"{}\" has the same hash as \"{}\"; rename one of the plans",
+                                      plan.name, settings.plans[entry->second].name));
   }
   plan.limit = read_subscriber_limit(config, settings.plans.front().limit);
   plan.aggregate_limit = read_aggregate_limit(config, plan.limit);
@@ -124,6 +131,7 @@ Settings read_settings(ConfigReader& config, const AddressPlan& address_plan) {
   if (settings.idle_timeout < 1s || settings.idle_timeout > kMaxIdleTimeout) {
     config.reject("idle_timeout", "expected a duration from 1s to 1h");
   }
+  settings.plan_indexes.emplace(get_plan_tag(settings.plans.front().id), 0);
   PlanPrefixes plan_prefixes;
   for (ConfigReader* plan : config.get_tables("plan")) read_plan(*plan, settings, plan_prefixes);
   settings.segments = build_segments(plan_prefixes);

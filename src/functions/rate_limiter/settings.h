@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "chainkeeper/config.h"
@@ -20,6 +21,11 @@ inline constexpr std::uint64_t kMtuByteCount = 1500;  // The smallest burst.
 // The hash of a plan's name. It identifies the plan's counters and aggregate buckets across
 // reloads.
 enum class PlanId : std::uint64_t {};
+
+// A shorter form of a PlanId, which fits in a subscriber's row. Unique in one configuration.
+enum class PlanTag : std::uint32_t { kNone };
+
+inline PlanTag get_plan_tag(PlanId id) { return PlanTag{static_cast<std::uint32_t>(id) | 1U}; }
 
 struct Plan {
   std::string name;
@@ -37,12 +43,18 @@ struct PlanSegment {
 struct Settings {
   std::vector<Plan> plans;            // The default plan first.
   std::vector<PlanSegment> segments;  // Sorted. The first starts at host 0.
+  std::unordered_map<PlanTag, std::size_t> plan_indexes;
   Duration idle_timeout{};
   std::uint32_t partition_count = 1;
   std::uint32_t max_bucket_count = 0;  // Per partition.
 
-  // Returns the plan with the longest prefix that contains `subscriber`.
-  const Plan& get_plan(HostId subscriber) const {
+  // Returns `assigned_plan` if that exists, and otherwise the plan with the longest prefix that
+  // contains `subscriber`.
+  const Plan& get_plan(HostId subscriber, PlanTag assigned_plan) const {
+    if (assigned_plan != PlanTag::kNone) {
+      const auto index = plan_indexes.find(assigned_plan);
+      if (index != plan_indexes.end()) return plans[index->second];
+    }
     const auto next = std::ranges::upper_bound(segments, subscriber, {}, &PlanSegment::first_host);
     return plans[std::prev(next)->plan_index];
   }

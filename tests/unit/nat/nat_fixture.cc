@@ -120,7 +120,7 @@ void NatTest::expect_empty_tables() {
   for (const std::string_view table :
        {"flows", "mappings", "reverse_mappings", "peers", "subscribers", "blocks", "port_bitmaps",
         "block_bitmaps", "addresses", "fragmented_datagrams", "fragmented_datagram_counts",
-        "ip_id_counters", "refusals", "partition_refusals"}) {
+        "ip_id_counters", "refusals", "partition_refusals", "reclaim_delays", "fragment_windows"}) {
     EXPECT_EQ(count_rows(table), 0U) << table;
   }
 }

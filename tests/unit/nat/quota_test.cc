@@ -94,6 +94,22 @@ TEST_F(NatTest, N12AnswersARefusalWithARateLimitedHostUnreachable) {
               testing::ElementsAreArray(ByteView(expected_error).subspan(kIpSourceOffset)));
 }
 
+TEST_F(NatTest, N13AnswersOutboundGreAndEspWithARateLimitedIcmpError) {
+  const Endpoint public_end = open_flow(kUdp);
+  for (const std::uint8_t protocol : {47, 50}) {
+    const PacketBytes packet = build_packet({kClient, kServer, protocol, "12345678"});
+    const std::vector<GeneratedPacket> errors = send_outbound(packet).generated_packets;
+    ASSERT_EQ(errors.size(), 1U);
+    const PacketBytes expected_error = build_icmp_error(public_end, kClient, 3, 13, packet);
+    EXPECT_THAT(ByteView(errors[0].bytes).subspan(12),
+                testing::ElementsAreArray(ByteView(expected_error).subspan(12)));
+    EXPECT_TRUE(send_outbound(packet).generated_packets.empty());
+    advance_time(100ms);
+    EXPECT_TRUE(
+        send_inbound(build_packet({kServer, public_end, protocol})).generated_packets.empty());
+  }
+}
+
 TEST_F(NatTest, N12ReportsALimitAgainOnlyAfterAMinuteWithoutRefusals) {
   start_chain({"max_flows_per_subscriber = 1"});
   open_connection();

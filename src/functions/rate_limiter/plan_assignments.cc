@@ -1,0 +1,58 @@
+#include "plan_assignments.h"
+
+#include <algorithm>
+#include <optional>
+#include <string>
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+namespace chainkeeper::rate_limiter {
+
+PlanAssignments::PlanAssignments(TableSetup& setup, const Settings& settings,
+                                 std::uint32_t partition)
+    : settings_(settings),
+      partition_(partition),
+      plans_(setup, "assigned_plans", {.max_row_count = settings.max_bucket_count}) {
+  plans_.set_describer([this](HostId subscriber, PlanTag plan, Time, Json& key, Json& value) {
+    key = to_string(subscriber);
+    value = {{"plan", settings_.get_plan(subscriber, plan).name}};
+  });
+}
+
+HostId PlanAssignments::execute_command(const Json& command) {
+  const auto get_field = [&](const char* key) {
+    const auto field = command.find(key);
+    return field != command.end() && field->is_string() ? field->get<std::string>() : "";
+  };
+  const std::optional<Prefix> address = parse_prefix(get_field("address"));
+  if (get_field("action") != "set_plan" || !address) {
+    throw InputError(R"(expected {"action": "set_plan", "address": ADDRESS, "plan": NAME})");
+  }
+  if (AddressPlan{settings_.partition_count}.get_partition(address->address) != partition_) {
+    throw InputError(fmt::format("{} is not in partition {}", get_field("address"), partition_));
+  }
+  const auto plan = std::ranges::find(settings_.plans, get_field("plan"), &Plan::name);
+  if (plan == settings_.plans.end()) {
+    throw InputError(fmt::format("no plan is named \"{}\"", get_field("plan")));
+  }
+  const HostId subscriber = get_host_id(address->address);
+  const auto row = plans_.find_or_insert(subscriber);
+  if (!row) {
+    throw InputError(fmt::format("the partition has {} assigned plans, the limit of max_buckets",
+                                 plans_.get_row_count()));
+  }
+  *row = get_plan_tag(plan->id);
+  return subscriber;
+}
+
+PlanTag PlanAssignments::get_plan(HostId subscriber) const {
+  const PlanTag* plan = plans_.peek(subscriber);
+  return plan != nullptr ? *plan : PlanTag::kNone;
+}
+
+void PlanAssignments::erase_assignment(HostId subscriber) {
+  if (const auto row = plans_.find(subscriber)) row.erase();
+}
+
+}  // namespace chainkeeper::rate_limiter

@@ -1,0 +1,27 @@
+// The plans that an operator has given to single subscribers.
+#pragma once
+
+#include "chainkeeper/table.h"
+#include "settings.h"
+
+namespace chainkeeper::rate_limiter {
+
+// An assignment lasts until the next one, or until the subscriber's release.
+class PlanAssignments {
+ public:
+  PlanAssignments(TableSetup& setup, const Settings& settings, std::uint32_t partition);
+
+  // Executes {"action": "set_plan", "address": ..., "plan": NAME} and returns its subscriber.
+  // Throws, and then changes nothing.
+  HostId execute_command(const Json& command);
+
+  PlanTag get_plan(HostId subscriber) const;
+  void erase_assignment(HostId subscriber);
+
+ private:
+  const Settings& settings_;
+  std::uint32_t partition_;
+  Table<HostId, PlanTag> plans_;
+};
+
+}  // namespace chainkeeper::rate_limiter
