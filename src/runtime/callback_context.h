@@ -46,10 +46,14 @@ class CallbackContext final : public Context {
                   is_timer, is_dropped_);
   }
 
+  void mark_deferred() { is_deferred_ = true; }
   void mark_dropped() { is_dropped_ = true; }
 
   // Drops the current packet, if there is one, and reports the exception in an event.
   void handle_exception(const std::exception& exception);
+
+  // Makes the outcome of the current command or release tell its sender that the callback threw.
+  void reject_record() { add_action(ActionKind::kDrop, kExceptionReason, 0, 0); }
 
   std::uint64_t generate_random() override;
   void emit_event(std::string_view event_type, const Json& fields) override;

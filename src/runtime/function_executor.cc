@@ -189,12 +189,25 @@ void FunctionExecutor::run_timers(Phase phase, const BoundFunction& bound, std::
 void FunctionExecutor::process_control_record(const ParsedRecord& record, CallbackContext& context,
                                               FunctionOutput& output) {
   const ByteView body = record.packet.bytes;
+  const auto run_for_sender = [&](auto callback) {
+    bool has_returned = false;
+    run_guarded(context, [&] {
+      callback();
+      has_returned = true;
+    });
+    if (!has_returned) context.reject_record();
+  };
   if (record.kind == RecordKind::kReload) {
     select_config(get_reload_version(body));
     output.functions.push_back(current_);
     run_guarded(context, [&] { current_->function->process_reload(context); });
+  } else if (record.kind == RecordKind::kRelease) {
+    context.mark_deferred();
+    run_for_sender([&] {
+      current_->function->process_release(load_unaligned<IpAddress>(body.data()), context);
+    });
   } else if (record.kind == RecordKind::kCommand && body[0] == position_.function_index) {
-    run_guarded(context, [&] {
+    run_for_sender([&] {
       current_->function->process_command(Json::parse(get_text(body.subspan(1))), context);
     });
   }
@@ -210,18 +223,23 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
   auto call = output.calls.begin();
   auto completion = output.completions.begin();
 
-  const auto run_completion = [&](std::uint64_t sequence, const Packet* packet) {
+  const auto run_completion = [&](std::uint64_t sequence, const ParsedRecord* record) {
+    const Packet* packet = record != nullptr && is_packet(record->kind) ? &record->packet : nullptr;
     callback_results_.clear();
     for (const auto end = call + completion->call_count; call != end; ++call) {
       callback_results_.push_back(read_call_result(output, *call, result_readers_));
     }
-    const std::uint64_t salt =
-        packet == nullptr ? hash_bytes(callback_results_.front().operation_bytes) : 0;
+    const std::uint64_t salt = packet == nullptr && !callback_results_.empty()
+                                   ? hash_bytes(callback_results_.front().operation_bytes)
+                                   : 0;
     context.begin_callback(completion->record_index, sequence, completion->time, packet, salt);
     if (completion->is_dropped) context.mark_dropped();
     run_guarded(context, [&] {
       if (packet != nullptr) {
         (*bound)->function->complete_packet(*packet, callback_results_, context);
+      } else if (record != nullptr && record->kind == RecordKind::kRelease) {
+        (*bound)->function->complete_release(load_unaligned<IpAddress>(record->packet.bytes.data()),
+                                             callback_results_, context);
       } else {
         (*bound)->function->complete_timer(callback_results_, context);
       }
@@ -252,9 +270,7 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
     }
     if (is_end) return;
     if (records[index].kind == RecordKind::kReload) ++bound;
-    if (has_completion()) {
-      run_completion(sequence, is_packet(records[index].kind) ? &records[index].packet : nullptr);
-    }
+    if (has_completion()) run_completion(sequence, &records[index]);
   }
 }
 
