@@ -35,7 +35,7 @@ class FlowState {
   // Applies a packet of the flow.
   void add_packet(const Packet& packet) {
     if (packet.protocol == kTcp) return add_segment(packet.direction, packet.tcp_flags);
-    if (!has_queries(packet.protocol)) return;
+    if (!has_any(kDnsOnly)) return;
     if (packet.is_outbound() && !has_all(kPendingQueryMask)) ++bits_;
     if (!packet.is_outbound() && has_any(kPendingQueryMask)) --bits_;
   }
@@ -45,7 +45,7 @@ class FlowState {
   std::optional<Duration> get_reclaim_idle_time(std::uint8_t protocol) const {
     using namespace std::chrono_literals;
     if (protocol != kTcp) {
-      if (has_queries(protocol) && !has_any(kPendingQueryMask)) return 0s;
+      if (has_any(kDnsOnly) && !has_any(kPendingQueryMask)) return 0s;
       return std::nullopt;
     }
     // RFC 7857 section 2.2: the RST may be forged, so traffic gets time to cancel it.
@@ -77,13 +77,11 @@ class FlowState {
   static constexpr std::uint8_t kOutboundReset = 0x10;
   static constexpr std::uint8_t kInboundReset = 0x20;
   static constexpr std::uint8_t kDnsOnly = 0x40;
-  // If has_queries(): the number of unanswered queries, which saturates.
+  // With kDnsOnly: the number of unanswered queries, which saturates.
   static constexpr std::uint8_t kPendingQueryMask = 0x07;
 
   bool has_all(std::uint8_t mask) const { return (bits_ & mask) == mask; }
   bool has_any(std::uint8_t mask) const { return (bits_ & mask) != 0; }
-
-  bool has_queries(std::uint8_t protocol) const { return protocol == kIcmp || has_any(kDnsOnly); }
 
   // A half-closed connection still carries data, so it counts as established.
   bool is_closed() const {

@@ -125,7 +125,10 @@ TEST_F(NatTest, N9LeavesOthersUnharmedByAFragmentFlood) {
     }
   }
   EXPECT_EQ(count_rows("fragmented_datagrams"), 4 * 50 + 16 * 4U);
-  EXPECT_EQ(quota_drop_count + count_rows("fragmented_datagrams"), 2000U);
+  EXPECT_EQ(quota_drop_count, 0U);
+  for (const PacketBytes& fragment : build_fragments(kServer, open_flow(kUdp, kNeighbor), 1)) {
+    EXPECT_EQ(get_verdict(send_inbound(fragment)), kForwarded) << "to a victim of the flood";
+  }
 
   for (const PacketBytes& fragment : build_fragments(kServer, open_flow(kUdp), 1)) {
     EXPECT_EQ(get_verdict(send_inbound(fragment)), kForwarded);

@@ -32,8 +32,7 @@ std::vector<Exchange> list_exchanges() {
       {"ResetAfterFin", kTcp, 443, {syn_ack, ack, {kOutbound, kFin}, {kInbound, kTcpRst}}, 100us},
       {"Refused", kTcp, 443, {{kInbound, kTcpRst | kTcpAck}}, 100us},
       {"Unanswered", kTcp, 443, {}, 20ms},
-      {"DnsLookup", kUdp, 53, {{kInbound, 0}}, 100us},
-      {"Ping", kIcmp, 0, {{kInbound, 0}}, 100us}};
+      {"DnsLookup", kUdp, 53, {{kInbound, 0}}, 100us}};
 }
 
 class NatExchangeTest : public NatTest, public testing::WithParamInterface<Exchange> {};
