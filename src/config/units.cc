@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include <fmt/format.h>
@@ -51,6 +52,17 @@ constexpr auto kByteUnits = std::to_array<Unit>({{"", 1},
 constexpr auto kRateUnits = std::to_array<Unit>(
     {{"bit/s", 1}, {"kbit/s", kKilo}, {"Mbit/s", kMega}, {"Gbit/s", kGiga}, {"Tbit/s", kTera}});
 
+// Other common spellings. None confuses bits with bytes, or milli with mega.
+constexpr auto kUnitAliases = std::to_array<std::pair<std::string_view, std::string_view>>(
+    {{"\u00b5s", "us"},  {"\u03bcs", "us"},  {"msec", "ms"},       {"sec", "s"},
+     {"second", "s"},    {"seconds", "s"},   {"min", "m"},         {"minute", "m"},
+     {"minutes", "m"},   {"hr", "h"},        {"hour", "h"},        {"hours", "h"},
+     {"day", "d"},       {"days", "d"},      {"bytes", "B"},       {"KB", "kB"},
+     {"bps", "bit/s"},   {"b/s", "bit/s"},   {"kbps", "kbit/s"},   {"Kbps", "kbit/s"},
+     {"kb/s", "kbit/s"}, {"Kb/s", "kbit/s"}, {"Kbit/s", "kbit/s"}, {"kbit", "kbit/s"},
+     {"Mbps", "Mbit/s"}, {"Mb/s", "Mbit/s"}, {"Mbit", "Mbit/s"},   {"Gbps", "Gbit/s"},
+     {"Gb/s", "Gbit/s"}, {"Gbit", "Gbit/s"}, {"Tbps", "Tbit/s"},   {"Tb/s", "Tbit/s"}});
+
 [[noreturn]] void reject_syntax(std::string_view text, const Quantity& quantity) {
   std::vector<std::string_view> symbols;
   for (const Unit& unit : quantity.units) {
@@ -67,6 +79,9 @@ std::uint64_t parse_quantity(std::string_view text, const Quantity& quantity) {
   const std::string_view number = text.substr(0, text.find_first_not_of("0123456789."));
   std::string_view symbol = text.substr(number.size());
   if (symbol.starts_with(' ')) symbol.remove_prefix(1);
+  for (const auto& [alias, standard_symbol] : kUnitAliases) {
+    if (symbol == alias) symbol = standard_symbol;
+  }
   const auto unit = std::ranges::find(quantity.units, symbol, &Unit::symbol);
   if (number.empty() || number.size() > kMaxNumberLength || number.starts_with('.') ||
       number.ends_with('.') || std::ranges::count(number, '.') > 1 ||
