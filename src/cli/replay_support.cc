@@ -20,6 +20,13 @@ bool has_subscriber_packet(const Capture& capture, const AddressPlan& plan) {
   });
 }
 
+void print_frame_counts(const std::string& path, std::string_view action,
+                        const FrameCounts& counts) {
+  for (const auto& [cause, count] : counts) {
+    print_warnings({fmt::format("{}: {} frames ({}): {}", path, action, cause, count)});
+  }
+}
+
 }  // namespace
 
 void add_replay_options(Command& command, ReplayArguments& arguments) {
@@ -48,6 +55,8 @@ Capture load_input(const ReplayArguments& arguments, const LoadedChain& chain) {
   } else if (!has_subscriber_packet(capture, chain.config.plan)) {
     print_warnings({path + ": no packet has a source in subscriber_prefixes"});
   }
+  print_frame_counts(path, "skipped", capture.skipped_frames);
+  print_frame_counts(path, "repaired", capture.repaired_frames);
   if (capture.stepped_back_frame_count > 0) {
     print_warnings({fmt::format("{}: {} frames are older than an earlier frame, and get its time",
                                 path, capture.stepped_back_frame_count)});
@@ -66,6 +75,12 @@ void add_capture_counts(const Replayer& replayer, Json& summary) {
   packets["unsent"] = replayer.get_packet_count() - packets["offered"].get<std::uint64_t>();
   packets["hairpinned"] = replayer.get_hairpinned_count();
   summary["skipped_frames"] = replayer.get_capture().skipped_frame_count;
+  for (const auto& [cause, count] : replayer.get_capture().skipped_frames) {
+    summary["skipped_frame_causes"][std::string(cause)] = count;
+  }
+  for (const auto& [cause, count] : replayer.get_capture().repaired_frames) {
+    summary["repaired_frame_causes"][std::string(cause)] = count;
+  }
   if (const std::optional<Duration> skew = replayer.get_max_skew()) {
     summary["max_skew_seconds"] = to_seconds(*skew);
   }

@@ -3,129 +3,108 @@
 #include <pcap/pcap.h>
 
 #include <optional>
+#include <utility>
 
-#include "packet/headers.h"
 #include "runtime/record.h"
 #include "traffic/capture_formats.h"
+#include "traffic/gzip.h"
+#include "traffic/link_layer.h"
+#include "traffic/packet_repair.h"
 
 namespace chainkeeper {
 namespace {
 
-// The values in files, which differ from libpcap's DLT_ values on some systems.
-enum class LinkType : std::uint16_t {
-  kBsdLoopback = 0,
-  kEthernet = 1,
-  kOldRawIp = 12,
-  kRawIp = 101,
-  kOpenBsdLoopback = 108,
-  kLinuxCooked = 113,
-  kIpv4 = 228,
-  kIpv6 = 229,
-  kLinuxCooked2 = 276,
-};
-
-constexpr std::uint16_t kIpv4EtherType = 0x0800;
-constexpr std::uint16_t kIpv6EtherType = 0x86dd;
-constexpr std::size_t kVlanTagBytes = 4;
-
 constexpr std::uint32_t kMaxFrameCount = UINT32_MAX;
+// Bounds a decompressed file, and separately all repaired packets.
+constexpr std::size_t kMaxCaptureBufferBytes = std::size_t{4} << 30U;
+constexpr std::size_t kMaxOffloadBytes = std::size_t{512} << 10U;  // Linux's GSO_MAX_SIZE.
 
-// IEEE 802.1Q, 802.1ad, and the value for stacked tags from before 802.1ad.
-bool is_vlan(std::uint16_t ether_type) {
-  return ether_type == 0x8100 || ether_type == 0x88a8 || ether_type == 0x9100;
-}
+class CaptureBuilder {
+ public:
+  explicit CaptureBuilder(Capture& capture) : capture_(capture) {}
 
-std::optional<ByteView> find_ip_by_ether_type(ByteView frame, std::size_t type_offset,
-                                              std::size_t header_byte_count) {
-  if (frame.size() < header_byte_count) return std::nullopt;
-  std::uint16_t ether_type = load_big_endian16(&frame[type_offset]);
-  ByteView payload = frame.subspan(header_byte_count);
-  for (; is_vlan(ether_type) && payload.size() >= kVlanTagBytes;
-       payload = payload.subspan(kVlanTagBytes)) {
-    ether_type = load_big_endian16(&payload[2]);
-  }
-  if (ether_type != kIpv4EtherType && ether_type != kIpv6EtherType) return std::nullopt;
-  return payload;
-}
+  std::uint32_t get_frame_count() const { return frame_count_; }
 
-// Returns the bytes from the IP header on, or nothing if the frame is not IP.
-std::optional<ByteView> find_ip_packet(const Frame& frame) {
-  switch (static_cast<LinkType>(frame.link_type)) {
-    case LinkType::kEthernet:
-      return find_ip_by_ether_type(frame.bytes, 12, 14);
-    case LinkType::kLinuxCooked:
-      return find_ip_by_ether_type(frame.bytes, 14, 16);
-    case LinkType::kLinuxCooked2:
-      return find_ip_by_ether_type(frame.bytes, 0, 20);
-    case LinkType::kOldRawIp:
-    case LinkType::kRawIp:
-    case LinkType::kIpv4:
-    case LinkType::kIpv6:
-      return frame.bytes;
-    case LinkType::kBsdLoopback:
-    case LinkType::kOpenBsdLoopback:
-      // The address family before the packet has a different value on each system.
-      if (frame.bytes.size() <= 4 || (frame.bytes[4] >> 4U != 4 && frame.bytes[4] >> 4U != 6)) {
-        return std::nullopt;
-      }
-      return frame.bytes.subspan(4);
+  void add_frame(const Frame& frame) {
+    if (frame_count_ == kMaxFrameCount) throw DecodeError("the file has too many frames");
+    advance_time(frame);
+    if (const std::optional<ByteView> packet = find_ip_packet(frame.link_type, frame.bytes)) {
+      add_ip_packet(*packet, std::max<std::size_t>(frame.original_byte_count, frame.bytes.size()) -
+                                 frame.bytes.size());
+    } else if (is_link_type_supported(frame.link_type)) {
+      skip_frame("not_ip");
+    } else {
+      skip_frame("unsupported_link_type");
+      unsupported_link_type_ = frame.link_type;
+    }
+    ++frame_count_;
   }
-  throw DecodeError(
-      fmt::format("link type {} ({}) is not supported; use Ethernet, raw IP or Linux cooked",
-                  frame.link_type, pcap_datalink_val_to_description_or_dlt(frame.link_type)));
-}
 
-// Returns nothing if `packet` states no plausible length.
-std::optional<std::size_t> find_ip_length(ByteView packet) {
-  if (packet.size() >= ipv6::kHeaderBytes && packet[0] >> 4U == 6) {
-    return ipv6::kHeaderBytes + load_big_endian16(&packet[ipv6::kPayloadLengthOffset]);
+  void skip_frame(std::string_view cause) {
+    ++capture_.skipped_frame_count;
+    ++capture_.skipped_frames[cause];
   }
-  if (packet.size() < ipv4::kMinHeaderBytes || packet[0] >> 4U != 4) return std::nullopt;
-  const std::size_t byte_count = load_big_endian16(&packet[ipv4::kLengthOffset]);
-  return byte_count >= ipv4::kMinHeaderBytes ? std::optional(byte_count) : std::nullopt;
-}
 
-ByteView trim_packet(const Frame& frame, ByteView packet) {
-  const std::optional<std::size_t> ip_length = find_ip_length(packet);
-  if (ip_length && *ip_length <= packet.size()) {
-    packet = packet.first(*ip_length);
-  } else if (frame.bytes.size() < frame.original_byte_count) {
-    throw DecodeError(fmt::format(
-        "the snap length truncated it to {} of its {} bytes; capture whole packets (tcpdump -s 0)",
-        frame.bytes.size(), frame.original_byte_count));
+  // Returns the link type that is the likely reason why the capture has no packet.
+  std::optional<std::uint16_t> find_rejected_link_type() const {
+    return capture_.packets.empty() ? unsupported_link_type_ : std::nullopt;
   }
-  if (packet.size() > kMaxPacketBytes) {
-    throw DecodeError(fmt::format(
-        "the IP packet has {} bytes, and the limit is {}; capture with segmentation and receive "
-        "offload turned off",
-        packet.size(), kMaxPacketBytes));
-  }
-  return packet;
-}
 
-std::uint32_t count_frames(const Capture& capture) {
-  return capture.packets.size() + capture.skipped_frame_count;
-}
+ private:
+  void advance_time(const Frame& frame) {
+    // Deadlines lie up to a year after a stamp, and must stay before kNever.
+    constexpr Time kLastTime = kNever - std::chrono::years(2);
+    if (frame.nanoseconds < 0 || frame.nanoseconds > kLastTime.time_since_epoch().count()) {
+      throw DecodeError("the timestamp is outside the years 1970 to 2113");
+    }
+    const Time time{Duration{static_cast<std::int64_t>(frame.nanoseconds)}};
+    capture_.stepped_back_frame_count += time < capture_.end_time ? 1 : 0;
+    capture_.has_nanosecond_times |= time.time_since_epoch().count() % 1000 != 0;
+    capture_.end_time = std::max(capture_.end_time, time);
+  }
 
-void add_frame(const Frame& frame, Capture& capture) {
-  // Deadlines lie up to a year after a stamp, and must stay before kNever.
-  constexpr Time kLastTime = kNever - std::chrono::years(2);
-  if (frame.nanoseconds < 0 || frame.nanoseconds > kLastTime.time_since_epoch().count()) {
-    throw DecodeError("the timestamp is outside the years 1970 to 2113");
+  // The snap length has removed `missing_byte_count` bytes after `packet`.
+  void add_ip_packet(ByteView packet, std::size_t missing_byte_count) {
+    const bool is_offloaded = has_offloaded_length(packet);
+    std::size_t byte_count = packet.size() + missing_byte_count;
+    if (!is_offloaded) byte_count = std::min(byte_count, find_ip_length(packet).value_or(SIZE_MAX));
+    if (byte_count > kMaxOffloadBytes) return skip_frame("oversized");
+    std::optional<PacketBytes> padded;
+    if (byte_count > packet.size()) {
+      padded = pad_packet(packet, byte_count);
+      if (!padded) return skip_frame("snapped_header");
+    }
+    packet = padded ? ByteView(*padded) : packet.first(byte_count);
+    if (is_offloaded || byte_count > kMaxPacketBytes) {
+      const std::vector<PacketBytes> segments = segment_packet(packet, kMaxPacketBytes);
+      if (segments.empty()) return skip_frame("oversized");
+      ++capture_.repaired_frames[segments.size() > 1 ? "oversized" : "zero_length"];
+      for (const PacketBytes& segment : segments) append_packet(copy_packet(segment));
+    } else {
+      append_packet(padded ? copy_packet(packet) : packet);
+    }
+    if (padded) ++capture_.repaired_frames["snapped_payload"];
   }
-  if (count_frames(capture) == kMaxFrameCount) throw DecodeError("the file has too many frames");
-  const Time time{Duration{static_cast<std::int64_t>(frame.nanoseconds)}};
-  capture.stepped_back_frame_count += time < capture.end_time ? 1 : 0;
-  capture.has_nanosecond_times |= time.time_since_epoch().count() % 1000 != 0;
-  capture.end_time = std::max(capture.end_time, time);
-  if (const std::optional<ByteView> found = find_ip_packet(frame)) {
-    const ByteView packet = trim_packet(frame, *found);
-    capture.packets.push_back({packet.data(), capture.end_time, count_frames(capture),
-                               static_cast<std::uint16_t>(packet.size())});
-  } else {
-    ++capture.skipped_frame_count;
+
+  ByteView copy_packet(ByteView packet) {
+    copied_byte_count_ += packet.size();
+    if (copied_byte_count_ > kMaxCaptureBufferBytes) {
+      throw DecodeError(fmt::format("snapped and offloaded packets exceed {} bytes; split the file",
+                                    kMaxCaptureBufferBytes));
+    }
+    return capture_.buffers.emplace_back(SharedBytes::copy_from(packet)).get_view();
   }
-}
+
+  void append_packet(ByteView packet) {
+    capture_.packets.push_back({packet.data(), capture_.end_time, frame_count_,
+                                static_cast<std::uint16_t>(packet.size())});
+  }
+
+  Capture& capture_;
+  std::uint32_t frame_count_ = 0;
+  std::size_t copied_byte_count_ = 0;
+  std::optional<std::uint16_t> unsupported_link_type_;
+};
 
 // The position of a header is known only from the one before, so each would be a cache miss.
 void prefetch_following_frames(ByteView file, const Frame& frame) {
@@ -147,8 +126,11 @@ void reserve_packets(ByteView file, const Frame& frame, std::vector<CapturedPack
 
 std::string_view describe_unknown_format(ByteView bytes) {
   if (bytes.empty()) return "the file is empty";
-  if (get_text(bytes).starts_with("\x1f\x8b")) {
-    return "the file is compressed with gzip; decompress it, or pass <(zcat FILE)";
+  // The magic numbers of Zstandard, xz, bzip2 and LZ4.
+  for (const std::string_view magic : {"\x28\xb5\x2f\xfd", "\3757zXZ", "BZh", "\x04\x22\x4d\x18"}) {
+    if (get_text(bytes).starts_with(magic)) {
+      return "the file is compressed, and not with gzip; decompress it first";
+    }
   }
   return "the file is not in pcap or pcapng format";
 }
@@ -163,21 +145,40 @@ Capture load_capture(const std::filesystem::path& path) {
 }
 
 Capture parse_capture(const std::string& path, ByteView bytes) {
-  if (!is_pcap(bytes) && !is_pcapng(bytes)) {
-    throw InputError(fmt::format("{}: {}", path, describe_unknown_format(bytes)));
-  }
   Capture capture;
+  bool is_truncated = false;
+  if (is_gzip(bytes)) {
+    try {
+      GzipContent content = decompress_gzip(bytes, kMaxCaptureBufferBytes);
+      is_truncated = content.is_truncated;
+      bytes = capture.buffers.emplace_back(std::move(content.bytes)).get_view();
+    } catch (const DecodeError& error) {
+      throw InputError(fmt::format("{}: {}", path, error.what()));
+    }
+  }
+  if (!is_pcap(bytes) && !is_pcapng(bytes)) {
+    throw InputError(
+        fmt::format("{}: {}", path,
+                    is_truncated ? "the gzip data is cut off" : describe_unknown_format(bytes)));
+  }
+  CaptureBuilder builder(capture);
   try {
-    (is_pcap(bytes) ? visit_pcap_frames : visit_pcapng_frames)(bytes, [&](const Frame& frame) {
+    const auto visit_frames = is_pcap(bytes) ? visit_pcap_frames : visit_pcapng_frames;
+    is_truncated |= !visit_frames(bytes, [&](const Frame& frame) {
       prefetch_following_frames(bytes, frame);
       if (capture.packets.size() == capture.packets.capacity()) {
         reserve_packets(bytes, frame, capture.packets);
       }
-      add_frame(frame, capture);
+      builder.add_frame(frame);
     });
   } catch (const DecodeError& error) {
     throw InputError(
-        fmt::format("{}: frame {}: {}", path, count_frames(capture) + 1, error.what()));
+        fmt::format("{}: frame {}: {}", path, builder.get_frame_count() + 1, error.what()));
+  }
+  if (is_truncated) builder.skip_frame("truncated_file");
+  if (const std::optional<std::uint16_t> link_type = builder.find_rejected_link_type()) {
+    throw InputError(fmt::format("{}: link type {} ({}) is not supported", path, *link_type,
+                                 pcap_datalink_val_to_description_or_dlt(*link_type)));
   }
   return capture;
 }

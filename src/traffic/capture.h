@@ -5,9 +5,12 @@
 #include <algorithm>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <string>
+#include <string_view>
 #include <vector>
 
+#include "base/shared_bytes.h"
 #include "chainkeeper/time.h"
 #include "traffic/mapped_file.h"
 
@@ -55,11 +58,17 @@ void prefetch_scattered_packets(std::span<const CapturedPacket> packets,
   packets[get_index(kDistance)].prefetch_bytes(max_byte_count);
 }
 
+// Frame counts by cause. A cause is a string literal.
+using FrameCounts = std::map<std::string_view, std::uint64_t>;
+
 struct Capture {
   MappedFile file;
+  std::vector<SharedBytes> buffers;  // The decompressed file, and the repaired packets.
   std::vector<CapturedPacket> packets;
-  Time end_time;                               // The latest timestamp of any frame.
-  std::uint64_t skipped_frame_count = 0;       // Frames that are not IP.
+  Time end_time;  // The latest timestamp of any frame.
+  std::uint64_t skipped_frame_count = 0;
+  FrameCounts skipped_frames;
+  FrameCounts repaired_frames;
   std::uint64_t stepped_back_frame_count = 0;  // Frames that got the time of an earlier one.
   bool has_nanosecond_times = false;
 };

@@ -1,5 +1,6 @@
 #include "traffic/capture_formats.h"
 
+#include <optional>
 #include <vector>
 
 #include <boost/endian/conversion.hpp>
@@ -13,6 +14,9 @@ constexpr std::int64_t kNanosecondsPerSecond = 1'000'000'000;
 
 constexpr std::size_t kPcapHeaderBytes = 24;
 constexpr std::size_t kPcapRecordHeaderBytes = 16;
+// A variant of pcap that some routers write. Each record header has eight more bytes.
+constexpr std::uint32_t kModifiedPcapMagic = 0xa1b2cd34;
+constexpr std::size_t kMaxTruncatedRecordBytes = std::size_t{1} << 20U;
 
 constexpr std::uint32_t kSectionHeaderBlock = 0x0a0d0d0a;
 constexpr std::uint32_t kInterfaceBlock = 1;
@@ -39,23 +43,25 @@ class FieldReader : public ByteReader {
   bool is_swapped_;
 };
 
-void require_bytes(ByteView rest, std::size_t byte_count, std::string_view part) {
-  if (rest.size() >= byte_count) return;
-  throw DecodeError(fmt::format("the file is cut off: {} needs {} bytes, and {} remain", part,
+// A damaged length must not pass for the end of the file, which would hide all later records.
+bool is_record_complete(ByteView rest, std::size_t byte_count) {
+  if (rest.size() >= byte_count) return true;
+  if (byte_count <= kMaxTruncatedRecordBytes) return false;
+  throw DecodeError(fmt::format("a record has the invalid length {}, and {} bytes remain",
                                 byte_count, rest.size()));
 }
 
 bool is_pcap_magic(std::uint32_t magic) {
-  return magic == kMicrosecondMagic || magic == kNanosecondMagic;
+  return magic == kMicrosecondMagic || magic == kNanosecondMagic || magic == kModifiedPcapMagic;
 }
 
 class PcapngReader {
  public:
   explicit PcapngReader(const FrameVisitor& visit) : visit_(visit) {}
 
-  // Returns the size of the block at the start of `rest`.
-  std::size_t read_block(ByteView rest) {
-    require_bytes(rest, kBlockOverheadBytes, "a block header");
+  // Returns the size of the block at the start of `rest`, or nothing if it is incomplete.
+  std::optional<std::size_t> read_block(ByteView rest) {
+    if (rest.size() < kBlockOverheadBytes) return std::nullopt;
     if (is_pcapng(rest)) start_section(rest);
     FieldReader header(rest, is_swapped_);
     const auto type = header.read_field<std::uint32_t>();
@@ -63,7 +69,7 @@ class PcapngReader {
     if (byte_count < kBlockOverheadBytes || byte_count % 4 != 0) {
       throw DecodeError(fmt::format("a block has the invalid length {}", byte_count));
     }
-    require_bytes(rest, byte_count, "a block");
+    if (!is_record_complete(rest, byte_count)) return std::nullopt;
     FieldReader body(header.read_bytes(byte_count - kBlockOverheadBytes), is_swapped_);
     if (header.read_field<std::uint32_t>() != byte_count) {
       throw DecodeError("the two length fields of a block differ");
@@ -166,28 +172,39 @@ bool is_pcapng(ByteView file) {
   return file.size() >= 4 && load_unaligned<std::uint32_t>(file.data()) == kSectionHeaderBlock;
 }
 
-void visit_pcap_frames(ByteView file, const FrameVisitor& visit) {
-  require_bytes(file, kPcapHeaderBytes, "the file header");
+bool visit_pcap_frames(ByteView file, const FrameVisitor& visit) {
+  if (file.size() < kPcapHeaderBytes) {
+    throw DecodeError("the file is cut off: the file header is incomplete");
+  }
   FieldReader reader(file, is_pcap_magic(load_big_endian32(file.data())));
-  const std::int64_t unit = reader.read_field<std::uint32_t>() == kNanosecondMagic ? 1 : 1000;
+  const auto magic = reader.read_field<std::uint32_t>();
+  const std::size_t extra_byte_count = magic == kModifiedPcapMagic ? 8 : 0;
+  const std::int64_t unit = magic == kNanosecondMagic ? 1 : 1000;
   reader.read_bytes(16);  // The version, two reserved fields and the snap length.
   // The upper half describes the frame check sequence, which is trimmed like padding.
   Frame frame{.link_type = static_cast<std::uint16_t>(reader.read_field<std::uint32_t>())};
   while (!reader.is_at_end()) {
-    require_bytes(reader.get_remaining(), kPcapRecordHeaderBytes, "the frame's header");
+    if (reader.get_remaining().size() < kPcapRecordHeaderBytes + extra_byte_count) return false;
     frame.nanoseconds = reader.read_field<std::uint32_t>() * kNanosecondsPerSecond;
     frame.nanoseconds += reader.read_field<std::uint32_t>() * unit;
     const auto captured_byte_count = reader.read_field<std::uint32_t>();
     frame.original_byte_count = reader.read_field<std::uint32_t>();
-    require_bytes(reader.get_remaining(), captured_byte_count, "the frame");
+    reader.read_bytes(extra_byte_count);
+    if (!is_record_complete(reader.get_remaining(), captured_byte_count)) return false;
     frame.bytes = reader.read_bytes(captured_byte_count);
     visit(frame);
   }
+  return true;
 }
 
-void visit_pcapng_frames(ByteView file, const FrameVisitor& visit) {
+bool visit_pcapng_frames(ByteView file, const FrameVisitor& visit) {
   PcapngReader reader(visit);
-  while (!file.empty()) file = file.subspan(reader.read_block(file));
+  while (!file.empty()) {
+    const std::optional<std::size_t> byte_count = reader.read_block(file);
+    if (!byte_count) return false;
+    file = file.subspan(*byte_count);
+  }
+  return true;
 }
 
 }  // namespace chainkeeper

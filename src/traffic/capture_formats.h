@@ -24,8 +24,9 @@ using FrameVisitor = std::function<void(const Frame& frame)>;
 bool is_pcap(ByteView file);
 bool is_pcapng(ByteView file);
 
-// Both throw DecodeError at the first frame that they cannot read.
-void visit_pcap_frames(ByteView file, const FrameVisitor& visit);
-void visit_pcapng_frames(ByteView file, const FrameVisitor& visit);
+// Both return false if the file ends within a record, as it does when its writer is killed. They
+// throw DecodeError at a damaged record.
+bool visit_pcap_frames(ByteView file, const FrameVisitor& visit);
+bool visit_pcapng_frames(ByteView file, const FrameVisitor& visit);
 
 }  // namespace chainkeeper

@@ -159,7 +159,7 @@ void Replayer::write_body(const SentPacket& packet, MutableByteView body) const 
 
 std::vector<PacketResult> Replayer::take_results() {
   if (!std::ranges::is_sorted(results_, {}, &PacketResult::frame_index)) {
-    std::ranges::sort(results_, {}, &PacketResult::frame_index);
+    std::ranges::stable_sort(results_, {}, &PacketResult::frame_index);
   }
   return std::move(results_);
 }

@@ -231,9 +231,8 @@ TEST_F(BadInputTest, RejectsABadConfiguration) {
 
 TEST_F(BadInputTest, RejectsABadCapture) {
   const std::string content = read_file(input_path_);
-  expect_rejection(
-      run_chain(kConfig, write_file("cut.pcap", content.substr(0, content.size() - 1))),
-      {"cut.pcap", "frame 1000", "cut off"});
+  expect_rejection(run_chain(kConfig, write_file("cut.pcap", content.substr(0, 20))),
+                   {"cut.pcap", "cut off"});
   expect_rejection(run_chain(kConfig, write_file("empty.pcap", "")), {"empty.pcap", "empty"});
   expect_rejection(run_chain(kConfig, get_path("absent.pcap")), {"absent.pcap"});
 }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <pcap/pcap.h>
+#include <zlib.h>
 
 #include <boost/endian/conversion.hpp>
 
@@ -9,6 +10,7 @@
 #include "chainkeeper/config.h"
 #include "chainkeeper/packet_builder.h"
 #include "launcher/interrupt.h"
+#include "packet/parser.h"
 #include "traffic/capture_writer.h"
 
 namespace chainkeeper {
@@ -113,6 +115,8 @@ std::string get_error(const std::string& file) {
 
 TEST(CaptureTest, FindsThePacketBehindEachLinkHeader) {
   const std::string packet = make_ip_packet();
+  const std::string ethernet_frame = make_ethernet_frame("\x08\0"s, packet);
+  const std::string llc_frame = "\xaa\xaa\3\0\0\0\x08\0"s + packet;
   const std::vector<std::pair<std::uint32_t, std::string>> frames{
       {kEthernet, make_ethernet_frame("\x08\0"s, packet + std::string(14, '\0'))},
       {kEthernet | 0x24000000U, make_ethernet_frame("\x08\0"s, packet + "CRC!")},
@@ -122,6 +126,23 @@ TEST(CaptureTest, FindsThePacketBehindEachLinkHeader) {
       {113, std::string(14, '\0') + "\x81\0\0\1\x08\0"s + packet},
       {276, "\x08\0"s + std::string(18, '\0') + packet},
       {0, "\2\0\0\0"s + packet},
+      {kEthernet, make_ethernet_frame("\x81\0\0\1\x88\x64\x11\0\0\1\0\x22\0\x21"s, packet)},
+      {kEthernet, make_ethernet_frame("\x88\x47\0\1\0\x40\0\2\1\x40"s, packet)},
+      {kEthernet, make_ethernet_frame("\x88\x47\0\1\1\x40\0\0\0\0"s, ethernet_frame)},
+      {kEthernet, make_ethernet_frame("\x88\xe7\0\0\0\1"s, ethernet_frame)},
+      {kEthernet, make_ethernet_frame("\0\x28"s, llc_frame)},
+      {9, "\xff\3\0\x21"s + packet},
+      {9, "!" + packet},
+      {50, "\x0f\0\x08\0"s + packet},
+      {51, "\x11\0\0\1\0\x22\0\x21"s + packet},
+      {104, "\x0f\0\x08\0"s + packet},
+      {10, std::string(13, '\0') + llc_frame},
+      {105, "\x08\1" + std::string(22, '\0') + llc_frame},
+      {127, "\0\0\x08\0\0\0\0\0\x88\1"s + std::string(24, '\0') + llc_frame + "CRC!"},
+      {117, "=" + std::string(63, '\0') + packet},
+      {192, "\0\0\x08\0\1\0\0\0"s + ethernet_frame},
+      {239, "\2\0\0\0\5\0\x0a\0\0\0\0\0\x24\0\x09\0"s + packet},
+      {239, "\2\0\0\0\0\5\0\x0a\0\0\0\0\0\x24\0\x09"s + packet},
       {kRawIp, packet},
       {228, packet}};
   for (const auto& [link_type, frame] : frames) {
@@ -191,6 +212,101 @@ TEST(CaptureTest, KeepsAPacketThatWasMalformedOnTheWire) {
       std::vector<TimedPacket>({{1'000'000'000, packet}}));
 }
 
+TEST(CaptureTest, ReadsTheCompleteRecordsOfATruncatedFile) {
+  const FileBuilder builder;
+  const std::string packet = make_ip_packet();
+  const std::vector<std::pair<std::string, std::string>> headers_and_records{
+      {builder.make_pcap_header(kRawIp), builder.make_pcap_frame(packet)},
+      {builder.make_pcap_header(kRawIp, 0xa1b2cd34),
+       builder.make_pcap_frame(packet).insert(16, 8, 0)},
+      {builder.make_section() + builder.make_interface(kRawIp),
+       builder.make_packet_block(0, 1'000'000, packet)}};
+  for (const auto& [header, record] : headers_and_records) {
+    for (std::size_t byte_count = 1; byte_count < record.size(); ++byte_count) {
+      const std::string file = header + record + record.substr(0, byte_count);
+      const Capture capture = parse_file(file);
+      EXPECT_EQ(list_packets(capture), std::vector<TimedPacket>({{1'000'000'000, packet}}));
+      EXPECT_EQ(capture.skipped_frames, FrameCounts({{"truncated_file", 1}}));
+    }
+  }
+}
+
+TEST(CaptureTest, CountsTheFramesOfAnUnsupportedInterface) {
+  const FileBuilder builder;
+  const Capture capture = parse_file(
+      builder.make_section() + builder.make_interface(187) + builder.make_interface(kRawIp) +
+      builder.make_packet_block(0, 0, "x") + builder.make_packet_block(1, 0, make_ip_packet()));
+  EXPECT_EQ(capture.packets.at(0).frame_index, 1);
+  EXPECT_EQ(capture.skipped_frames, FrameCounts({{"unsupported_link_type", 1}}));
+}
+
+TEST(CaptureTest, PadsASnappedPayloadAndSkipsASnappedHeader) {
+  const FileBuilder builder;
+  for (std::string packet : {make_ip_packet(100), make_ip_packet(100, "2001:db8::1")}) {
+    std::string file = builder.make_pcap_header(kRawIp);
+    for (std::size_t cut_byte_count = 100; cut_byte_count <= packet.size(); ++cut_byte_count) {
+      file += builder.make_pcap_frame(packet, 1, 0, cut_byte_count);
+    }
+    const Capture capture = parse_file(file);
+    std::fill(packet.end() - 100, packet.end(), '\0');
+    EXPECT_EQ(list_packets(capture), std::vector<TimedPacket>({{1'000'000'000, packet}}));
+    EXPECT_EQ(capture.repaired_frames, FrameCounts({{"snapped_payload", 1}}));
+    EXPECT_EQ(capture.skipped_frames, FrameCounts({{"snapped_header", packet.size() - 100}}));
+  }
+}
+
+TEST(CaptureTest, RestoresOffloadedLengthsAndSplitsOversizedSegments) {
+  const FileBuilder builder;
+  for (const char* address : {"10.0.0.1", "2001:db8::1"}) {
+    for (const std::size_t byte_count : {2000, 65'483, 190'000}) {
+      std::string payload;
+      while (payload.size() < byte_count) payload += static_cast<char>(payload.size() % 251);
+      const Endpoint endpoint = make_endpoint(address, 1);
+      std::string frame(get_text(build_packet({endpoint, endpoint, kTcp, "", kTcpAck | kTcpFin})));
+      frame.replace(endpoint.address.is_ipv4() ? 2 : 4, 2, 2, '\0');
+      const Capture capture =
+          parse_file(builder.make_pcap_header(kRawIp) + builder.make_pcap_frame(frame + payload));
+      std::string stream;
+      for (const CapturedPacket& captured : capture.packets) {
+        Packet packet;
+        ASSERT_EQ(parse_packet(captured.get_bytes(), Direction::kOutbound, packet),
+                  ParseError::kNone);
+        EXPECT_EQ(packet.tcp_sequence, stream.size());
+        stream += get_text(packet.payload);
+        EXPECT_EQ((packet.tcp_flags & kTcpFin) != 0, stream.size() == byte_count);
+      }
+      EXPECT_TRUE(stream == payload) << address << " " << byte_count;
+    }
+  }
+  EXPECT_EQ(
+      parse_file(builder.make_pcap_header(kRawIp) + builder.make_pcap_frame(make_ip_packet(65400)))
+          .skipped_frames,
+      FrameCounts({{"oversized", 1}}));
+}
+
+TEST(CaptureTest, ReadsGzipWithSeveralMembersOrWithoutItsEnd) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "in.pcap.gz";
+  const FileBuilder builder;
+  const std::string record = builder.make_pcap_frame(make_ip_packet(60'000));
+  std::string records;
+  for (int index = 0; index < 10; ++index) records += record;
+  const std::string header = builder.make_pcap_header(kRawIp);
+  for (const std::string& member : {header, records}) {
+    gzFile file = gzopen(path.c_str(), "ab");
+    gzwrite(file, member.data(), member.size());
+    gzclose(file);
+  }
+  EXPECT_TRUE(list_packets(load_capture(path)) == list_packets(parse_file(header + records)));
+
+  std::string compressed(get_text(MappedFile(path).get_view()));
+  const Capture truncated = parse_file(compressed.substr(0, compressed.size() - 20));
+  EXPECT_EQ(truncated.packets.size(), 9);
+  EXPECT_EQ(truncated.skipped_frames, FrameCounts({{"truncated_file", 1}}));
+  ++compressed[compressed.size() - 6];
+  EXPECT_EQ(get_error(compressed), "in.pcap: the gzip data is damaged");
+}
+
 TEST(CaptureTest, NamesFileFrameAndCauseOfEachError) {
   const FileBuilder builder;
   const std::string frame = builder.make_pcap_frame(make_ip_packet(100));
@@ -201,14 +317,11 @@ TEST(CaptureTest, NamesFileFrameAndCauseOfEachError) {
       {"GET / HTTP/1.1", "in.pcap: the file is not in pcap"},
       {"\x1f\x8b\x08", "gzip"},
       {pcap.substr(0, 10), "cut off: the file header"},
-      {pcap + frame.substr(0, 7), "in.pcap: frame 2: the file is cut off"},
-      {pcap + frame.substr(0, 70), "in.pcap: frame 2: the file is cut off"},
-      {pcap + builder.make_pcap_frame(make_ip_packet(100), 1, 0, 32), "frame 2: the snap length"},
-      {pcap + builder.make_pcap_frame(make_ip_packet(65400)), "frame 2: the IP packet has 65428"},
-      {builder.make_pcap_header(105) + frame, "frame 1: link type 105 (802.11)"},
+      {"BZh91AY", "compressed, and not with gzip"},
+      {pcap + builder.encode(1U, 0U, 1U << 30U, 60U) + frame, "frame 2: a record has the invalid"},
+      {builder.make_pcap_header(187) + frame, "link type 187 (Bluetooth HCI UART transport layer)"},
       {pcapng + builder.make_packet_block(1, 0, "x"), "frame 1: interface 1 is not described"},
       {pcapng + builder.make_packet_block(0, UINT64_MAX, "x"), "frame 1: the timestamp"},
-      {pcapng + builder.make_packet_block(0, 0, "x").substr(0, 20), "frame 1: the file is cut off"},
       {pcapng + builder.encode(6U, 0U, 0U), "invalid length 0"}};
   for (const auto& [file, expected] : cases) EXPECT_THAT(get_error(file), HasSubstr(expected));
 }
