@@ -11,7 +11,8 @@ namespace {
 // Sends each message on a new connection, followed by a reply.
 class MessageSender {
  public:
-  explicit MessageSender(const std::string& rules) : detector_(rules) {}
+  explicit MessageSender(const std::string& rules, const ChainOptions& options = {})
+      : detector_(rules, options) {}
 
   // The first segment has `first_size` bytes, and the others have `segment_size`.
   AlertCounts collect_alerts(std::string_view message, std::size_t first_size,
@@ -111,13 +112,24 @@ std::string draw_variable_length_options(std::mt19937& random) {
          fmt::format(R"(content:"{}"; within:{};)", words[2], words[2].size());
 }
 
+std::string draw_negation_options(std::mt19937& random) {
+  std::string options = fmt::format("content:\"{}\";", draw_word(random));
+  if (random() % 2 == 0) options += fmt::format("content:\"{}\"; distance:0;", draw_word(random));
+  for (std::size_t count = 1 + random() % 2; count > 0; --count) {
+    const std::array words{draw_word(random), draw_word(random)};
+    options += fmt::format("content:!\"{}{}\";", words[0], words[1]);
+  }
+  return options;
+}
+
 // Each rule has its own detector, because bytes that another rule retains would hide a defect.
-void compare_random_cuts(std::string (*draw_options)(std::mt19937&), bool compares_counts) {
+void compare_random_cuts(std::string (*draw_options)(std::mt19937&), bool compares_counts,
+                         const ChainOptions& options = {}) {
   std::size_t matching_message_count = 0;
   for (int seed = 1; seed <= 200; ++seed) {
     std::mt19937 random(seed);
     const std::string rule = make_rule("tcp", draw_options(random));
-    MessageSender sender(rule);
+    MessageSender sender(rule, options);
     for (int message_count = 0; message_count < 20; ++message_count) {
       std::string message;
       for (std::size_t count = 3 + random() % 40; count > 0; --count) message += draw_word(random);
@@ -138,6 +150,11 @@ void compare_random_cuts(std::string (*draw_options)(std::mt19937&), bool compar
 
 TEST(IdsSegmentCutTest, I7RandomNegativeDistancesAlertEquallyInAnyCut) {
   compare_random_cuts(draw_negative_distance_options, /*compares_counts=*/true);
+}
+
+TEST(IdsSegmentCutTest, RandomNegationsExpireEquallyInAnyCut) {
+  compare_random_cuts(draw_negation_options, /*compares_counts=*/true,
+                      {.settings = "match_span = 64"});
 }
 
 // A greedy pattern may also match at the end of a segment, so the counts can differ.
