@@ -2,7 +2,7 @@
 #include <cstdlib>
 
 #include "chainkeeper/bytes.h"
-#include "functions/ids/name_parser.h"
+#include "functions/ids/application/dns_parser.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   chainkeeper::ids::DnsQuestionReader reader(chainkeeper::get_text({data, size}));

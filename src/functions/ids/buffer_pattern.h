@@ -1,6 +1,7 @@
 // What a rule requires of one buffer of an application protocol.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -27,6 +28,10 @@ struct BufferPattern {
   Absence absence = Absence::kMismatches;
 
   bool matches_absent_buffer() const { return absence != Absence::kMismatches; }
+
+  bool imports_variables() const {
+    return std::ranges::any_of(parts, [](const Part& part) { return part.plan.imports_variables; });
+  }
 
   // Returns the most selective literal that the untransformed buffer has in every match.
   std::optional<Content> find_prefilter_content() const;

@@ -14,11 +14,11 @@ BufferStore::BufferStore(TableSetup& setup, QuotaTable& quotas)
     : quotas_(quotas), blobs_(setup, "blobs"), pages_(setup, "pages") {}
 
 template <typename Visit>
-void BufferStore::visit_pages(const BufferOwner& owner, Range range, Visit visit) {
+void BufferStore::visit_pages(PageKey first_page, Range range, Visit visit) {
   if (range.is_empty()) return;
   for (Position index = range.begin / kPageBytes; index * kPageBytes < range.end; ++index) {
     const Range part = range.intersect({index * kPageBytes, (index + 1) * kPageBytes});
-    visit(PageKey{make_key(owner, BlobKind::kHeldRanges), index}, part.begin % kPageBytes, part);
+    visit(PageKey{first_page.owner_key, first_page.index + index}, part.begin % kPageBytes, part);
   }
 }
 
@@ -30,7 +30,7 @@ std::int64_t BufferStore::count_page_bytes(const RangeSet& ranges) {
     page_count += end_index - std::max(next_index, range.begin / kPageBytes);
     next_index = end_index;
   }
-  return page_count * static_cast<Position>(sizeof(std::uint64_t) + sizeof(PageKey) + sizeof(Page));
+  return page_count * kPageRowBytes;
 }
 
 bool BufferStore::charge(const BufferOwner& owner, std::int64_t byte_count) {
@@ -57,9 +57,45 @@ void BufferStore::erase_all(const BufferOwner& owner) {
   RangeSet held;
   load(owner, BlobKind::kHeldRanges, held.intervals);
   release_held(owner, held, kUnbounded);
+  if (owner.has_blob(BlobKind::kParserState)) {
+    for (std::uint32_t index = 0; index < Log::kIndexCount; ++index) erase_log_pages(owner, index);
+  }
   for (int kind = 0; kind <= static_cast<int>(BlobKind::kFlowbits); ++kind) {
     erase(owner, static_cast<BlobKind>(kind));
   }
+}
+
+bool BufferStore::append_log(const BufferOwner& owner, Log& log, std::string_view bytes) {
+  const Range range{log.size, log.size + std::ssize(bytes)};
+  const auto count_pages = [](Position size) { return (size + kPageBytes - 1) / kPageBytes; };
+  const Position page_count = count_pages(range.end) - count_pages(range.begin);
+  if (page_count > 0 && !charge(owner, page_count * kPageRowBytes)) return false;
+  write_pages(get_log_page(owner, log.index), range.begin, bytes);
+  log.size = range.end;
+  return true;
+}
+
+void BufferStore::read_log(const BufferOwner& owner, const Log& log, Range range,
+                           std::string& output) const {
+  visit_pages(get_log_page(owner, log.index), range,
+              [&](const PageKey& key, Position offset, Range part) {
+                output.append(pages_.peek(key)->data() + offset, part.get_size());
+              });
+}
+
+void BufferStore::erase_log_pages(const BufferOwner& owner, std::uint32_t log_index) {
+  const PageKey first_page = get_log_page(owner, log_index);
+  PageKey key = first_page;
+  for (; const auto page = pages_.find(key); ++key.index) page.erase();
+  charge(owner, (first_page.index - key.index) * kPageRowBytes);
+}
+
+void BufferStore::write_pages(PageKey first_page, Position begin, std::string_view bytes) {
+  visit_pages(first_page, {begin, begin + std::ssize(bytes)},
+              [&](const PageKey& key, Position offset, Range part) {
+                std::memcpy(pages_.find_or_insert(key)->data() + offset, &bytes[part.begin - begin],
+                            part.get_size());
+              });
 }
 
 bool BufferStore::hold(const BufferOwner& owner, RangeSet& held, Position begin,
@@ -76,10 +112,7 @@ bool BufferStore::hold(const BufferOwner& owner, RangeSet& held, Position begin,
   }
   scratch_bytes_ = bytes;
   copy_held(owner, held, range, scratch_bytes_.data());
-  visit_pages(owner, range, [&](const PageKey& key, Position offset, Range part) {
-    std::memcpy(pages_.find_or_insert(key)->data() + offset, &scratch_bytes_[part.begin - begin],
-                part.get_size());
-  });
+  write_pages(get_held_page(owner), begin, scratch_bytes_);
   std::swap(held, merged);
   return true;
 }
@@ -87,7 +120,7 @@ bool BufferStore::hold(const BufferOwner& owner, RangeSet& held, Position begin,
 void BufferStore::copy_held(const BufferOwner& owner, const RangeSet& held, Range range,
                             char* destination) const {
   for (const Range& held_range : held.intervals) {
-    visit_pages(owner, held_range.intersect(range),
+    visit_pages(get_held_page(owner), held_range.intersect(range),
                 [&](const PageKey& key, Position offset, Range part) {
                   std::memcpy(destination + (part.begin - range.begin),
                               pages_.peek(key)->data() + offset, part.get_size());
@@ -111,10 +144,11 @@ void BufferStore::release_held(const BufferOwner& owner, RangeSet& held, Positio
   const Position first_kept_index =
       kept == held.intervals.end() ? kUnbounded : kept->begin / kPageBytes;
   for (const Range& range : std::span(held.intervals.begin(), kept)) {
-    visit_pages(owner, range, [&](const PageKey& key, Position /*offset*/, Range /*part*/) {
-      if (key.index >= first_kept_index) return;
-      if (const auto page = pages_.find(key)) page.erase();
-    });
+    visit_pages(get_held_page(owner), range,
+                [&](const PageKey& key, Position /*offset*/, Range /*part*/) {
+                  if (key.index >= first_kept_index) return;
+                  if (const auto page = pages_.find(key)) page.erase();
+                });
   }
   const std::int64_t old_byte_count = count_page_bytes(held);
   held.intervals.erase(held.intervals.begin(), kept);

@@ -21,7 +21,7 @@ enum class BlobKind : std::uint8_t {
   kSkippedRanges,    // Gaps that reassembly has passed.
   kReportedMatches,  // Matches in held bytes.
   kAcknowledgement,  // The receiver's highest acknowledgement, while bytes are held.
-  kMessageBytes,     // An incomplete DNS message or TLS ClientHello.
+  kParserState,      // The state of a protocol parser. Its owner may have logs.
   kFlowbits,         // Stored under the outbound direction.
   // For an alert at expiry. Stored under the inbound direction, which kFlowbits leaves free.
   kPublicEndpoint = kFlowbits,
@@ -58,6 +58,16 @@ struct BufferOwner {
   }
 };
 
+// An append-only byte string in pages. An owner has logs only while it has a kParserState blob.
+struct Log {
+  static constexpr std::uint32_t kIndexCount = 35;
+
+  std::uint32_t index : 8 = 0;
+  std::uint32_t size : 24 = 0;
+
+  friend bool operator==(const Log&, const Log&) = default;
+};
+
 // A method that returns false has changed nothing, because a quota has no room.
 class BufferStore {
  public:
@@ -81,6 +91,15 @@ class BufferStore {
 
   // Frees everything in the owner's direction.
   void erase_all(const BufferOwner& owner);
+
+  bool append_log(const BufferOwner& owner, Log& log, std::string_view bytes);
+  void erase_log(const BufferOwner& owner, Log& log) {
+    if (log.size != 0) erase_log_pages(owner, log.index);
+    log.size = 0;
+  }
+
+  // Appends the bytes in `range` of `log` to `output`.
+  void read_log(const BufferOwner& owner, const Log& log, Range range, std::string& output) const;
 
   // The next methods take `held`, the owner's kHeldRanges, and keep it equal to the stored one.
 
@@ -106,17 +125,26 @@ class BufferStore {
     Position index = 0;
   };
   using Page = std::array<char, kPageBytes>;
+  static constexpr Position kPageRowBytes = sizeof(std::uint64_t) + sizeof(PageKey) + sizeof(Page);
   using Blobs = BlobTable<std::uint64_t>;
 
   static std::uint64_t make_key(const BufferOwner& owner, BlobKind kind) {
     return (std::uint64_t{owner.allocation.id} << 4U) | owner.get_slot(kind);
   }
+  static PageKey get_held_page(const BufferOwner& owner) {
+    return {make_key(owner, BlobKind::kHeldRanges)};
+  }
+  static PageKey get_log_page(const BufferOwner& owner, std::uint32_t log_index) {
+    return {make_key(owner, BlobKind::kParserState), Position{log_index} << 32U};
+  }
   static std::int64_t count_page_bytes(const RangeSet& ranges);
 
   // Calls `visit(PageKey, offset_in_page, part)` for each page that `range` touches.
   template <typename Visit>
-  static void visit_pages(const BufferOwner& owner, Range range, Visit visit);
+  static void visit_pages(PageKey first_page, Range range, Visit visit);
 
+  void write_pages(PageKey first_page, Position begin, std::string_view bytes);
+  void erase_log_pages(const BufferOwner& owner, std::uint32_t log_index);
   bool charge(const BufferOwner& owner, std::int64_t byte_count);
   bool store_bytes(const BufferOwner& owner, BlobKind kind, ByteView bytes);
 

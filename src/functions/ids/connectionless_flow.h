@@ -12,33 +12,41 @@ namespace chainkeeper::ids {
 struct ConnectionlessFlow {
   static constexpr unsigned kFlowbitsSlot =
       get_blob_slot(BlobKind::kFlowbits, Direction::kOutbound);
+  static constexpr unsigned kParserSlot =
+      get_blob_slot(BlobKind::kParserState, Direction::kOutbound);
 
   std::uint64_t id : Allocation::kIdBitCount = 0;
   std::uint64_t is_inbound_pool : 1 = 0;
-  std::uint64_t has_flowbits : 1 = 0;  // Every other blob belongs to a TCP stream.
+  std::uint64_t has_flowbits : 1 = 0;
   std::uint64_t is_client_remote : 1 = 0;
   std::uint64_t has_sent_outbound : 1 = 0;
   std::uint64_t has_sent_inbound : 1 = 0;
   std::uint64_t is_blocked : 1 = 0;
   std::uint64_t may_be_blocked : 1 = 0;
-  std::uint64_t reserved : 10 = 0;
+  std::uint64_t reserved : 8 = 0;
+  std::uint64_t is_quic : 1 = 0;
+  std::uint64_t has_parser_state : 1 = 0;
 
   static ConnectionlessFlow from_flow(const Flow& flow) {
     return {.id = flow.allocation.id,
             .is_inbound_pool = flow.allocation.is_inbound_pool,
-            .has_flowbits = flow.allocation.blob_mask != 0,
+            .has_flowbits = (flow.allocation.blob_mask >> kFlowbitsSlot) & 1U,
             .is_client_remote = flow.client_direction == Direction::kInbound,
             .has_sent_outbound = flow.get_stream(Direction::kOutbound).has_sent,
             .has_sent_inbound = flow.get_stream(Direction::kInbound).has_sent,
             .is_blocked = flow.is_blocked,
-            .may_be_blocked = flow.may_be_blocked};
+            .may_be_blocked = flow.may_be_blocked,
+            .is_quic = flow.application == Application::kQuic,
+            .has_parser_state = (flow.allocation.blob_mask >> kParserSlot) & 1U};
   }
 
   Flow to_flow() const {
     Flow flow{.allocation = {.id = id,
                              .is_inbound_pool = is_inbound_pool,
-                             .blob_mask = std::uint64_t{has_flowbits} << kFlowbitsSlot},
+                             .blob_mask = (std::uint64_t{has_flowbits} << kFlowbitsSlot) |
+                                          (std::uint64_t{has_parser_state} << kParserSlot)},
               .client_direction = is_client_remote ? Direction::kInbound : Direction::kOutbound,
+              .application = is_quic ? Application::kQuic : Application::kUnknown,
               .is_blocked = is_blocked != 0,
               .may_be_blocked = may_be_blocked != 0};
     flow.get_stream(Direction::kOutbound).has_sent = has_sent_outbound;

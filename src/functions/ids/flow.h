@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 
+#include "application/protocols.h"
 #include "buffer_store.h"
 #include "chainkeeper/context.h"
 #include "counters.h"
@@ -20,7 +21,9 @@ inline constexpr std::uint16_t kDnsPort = 53;
 // One direction of a flow. An in-order segment changes only the first two words.
 struct Stream {
   std::array<char, kTailBytes> tail{};  // The bytes before the next position.
-  std::uint8_t tail_size = 0;
+  std::uint8_t tail_size : 3 = 0;
+  std::uint8_t parser : 4 = 0;               // A Parser (application/parser_stream.h).
+  std::uint8_t has_partial_message : 1 = 0;  // The parser must learn that the stream has closed.
 
   std::uint32_t next_position_low = 0;
   // Describe the latest in-order segment, to detect a retransmission with other bytes.
@@ -34,7 +37,7 @@ struct Stream {
   std::uint16_t has_fin : 1 = 0;
   // The partial matches must be examined on the next segment even if it contains no trigger.
   std::uint16_t needs_polling : 1 = 0;
-  std::uint16_t has_finished_names : 1 = 0;
+  std::uint16_t is_unparsed : 1 = 0;  // No protocol parser reads the next bytes.
   // The sender has used several initial sequence numbers, and the receiver has not answered since.
   std::uint16_t is_origin_disputed : 1 = 0;
   // The stream was joined midway, and delivery began at once with the first segment seen.
@@ -51,6 +54,9 @@ struct Stream {
   // A SYN of the sender has proposed a new connection on this tuple.
   std::uint16_t is_reopening : 1 = 0;
   std::uint16_t reserved : 3 = 0;
+
+  // Whether the end of the sender's message or stream may cause a match.
+  bool is_undecided() const { return awaits_message_end || has_partial_message; }
 
   // The position of the first byte that was not delivered in order.
   Position get_next_position() const {
@@ -77,7 +83,7 @@ struct Flow {
   Direction client_direction = Direction::kOutbound;
   bool is_established = false;
   bool is_reset = false;
-  bool is_tls = false;
+  Application application = Application::kUnknown;
   bool is_blocked = false;
   bool is_passed = false;
   bool may_be_blocked = false;  // A drop rule with a detection_filter has matched.
@@ -130,6 +136,16 @@ struct Inspection {
 
   bool has_row() const { return flow.allocation.id != 0; }
   bool is_to_server() const { return packet.direction == flow.client_direction; }
+
+  // DNS is known by its port, on which TLS may be detected as well.
+  bool is_dns() const { return is_dns_flow(packet.flow) && !packet.is_icmp_error; }
+
+  Application get_application() const {
+    const bool is_detected =
+        flow.application != Application::kUnknown && flow.application != Application::kFailed;
+    return !is_detected && is_dns() ? Application::kDns : flow.application;
+  }
+
   Stream& get_stream() const { return flow.get_stream(packet.direction); }
   BufferOwner get_owner() const { return get_owner(packet.direction); }
   BufferOwner get_owner(Direction direction) const {

@@ -1,6 +1,6 @@
 #include "flow_table.h"
 
-#include "name_parser.h"
+#include "application/application_inspector.h"
 
 namespace chainkeeper::ids {
 namespace {
@@ -31,10 +31,10 @@ bool is_near_stream(const Stream& stream, std::uint32_t sequence) {
 }
 
 // The first segment seen of a stream may have overtaken earlier ones, so it is held like any other
-// out-of-order segment. A DNS or TLS message is not: its name must be read before it is forwarded.
-void join_stream(Stream& stream, const Packet& packet) {
+// out-of-order segment. One that starts a message is not: it must be parsed before it is forwarded.
+void join_stream(Stream& stream, const Packet& packet, bool is_to_server) {
   set_origin(stream, packet.tcp_sequence);
-  stream.has_unseen_start = is_dns_flow(packet.flow) || packet.payload[0] == kTlsHandshakeRecord;
+  stream.has_unseen_start = starts_application_message(packet, is_to_server);
   if (!stream.has_unseen_start) stream.set_next_position(0);
 }
 
@@ -161,7 +161,9 @@ void FlowTable::update_state(Flow& flow, const Packet& packet, Counters& counter
     flow.is_established |= has_flags(packet, kTcpAck) || !packet.payload.empty();
     // An endpoint that still sends data has not accepted the RST.
     if (!packet.payload.empty()) flow.is_reset = false;
-    if (!stream.has_origin && !packet.payload.empty()) join_stream(stream, packet);
+    if (!stream.has_origin && !packet.payload.empty()) {
+      join_stream(stream, packet, packet.direction == flow.client_direction);
+    }
   }
   if (has_flags(packet, kTcpAck) && !has_flags(packet, kTcpRst))
     resolve_disputed_origin(flow, packet);

@@ -37,8 +37,8 @@ class IntrusionDetector : public Function {
                std::bind_front(&IntrusionDetector::finish_flow, this)),
         defragmenter_(setup, settings_, quotas_, buffers_, counters_),
         matcher_(setup, rules),
-        names_(rules, buffers_, matcher_),
-        reassembler_(settings_, buffers_, matcher_, names_),
+        applications_(setup, settings_, rules, buffers_, matcher_),
+        reassembler_(settings_, buffers_, matcher_, applications_),
         actions_(settings_, rules, buffers_) {}
 
   bool prefetch_rows(const Packet& packet, int round) override {
@@ -119,7 +119,11 @@ class IntrusionDetector : public Function {
     Flow temporary_flow = *flow;
     temporary_flow.allocation = {};
     temporary_flow.may_be_blocked = false;
-    for (Stream& stream : temporary_flow.streams) stream.awaits_message_end = false;
+    for (Stream& stream : temporary_flow.streams) {
+      stream.awaits_message_end = false;
+      stream.has_partial_message = false;
+      stream.is_unparsed = true;
+    }
     if (!actions_.enforce_block(packet, *flow, context)) {
       inspect_packet({packet, context, counters, temporary_flow});
     }
@@ -137,10 +141,10 @@ class IntrusionDetector : public Function {
     matcher_.match_headers(packet.protocol == kTcp ? reassembler_.inspect_segment(inspection)
                                                    : inspect_payload(inspection));
     if (!matcher_.get_matches().empty()) actions_.apply_matches(inspection, matcher_.get_matches());
-    if (inspection.get_stream().awaits_message_end) [[unlikely]] {
+    if (inspection.get_stream().is_undecided()) [[unlikely]] {
       if (closes_stream(packet)) {
         finish_message(inspection, packet.direction,
-                       get_payload_sequence(packet) + packet.payload.size());
+                       get_payload_sequence(packet) + packet.payload.size(), /*is_closed=*/true);
       } else {
         update_public_endpoint(inspection);
       }
@@ -161,11 +165,11 @@ class IntrusionDetector : public Function {
     reassembler_.note_acknowledgement(inspection);
     const Direction direction = reverse_direction(inspection.packet.direction);
     const Stream& peer = inspection.flow.get_stream(direction);
-    if (!peer.awaits_message_end) [[likely]] {
+    if (!peer.is_undecided()) [[likely]] {
       return;
     }
     if (const auto sequence = find_replied_sequence(inspection.packet, peer)) {
-      finish_message(inspection, direction, *sequence);
+      finish_message(inspection, direction, *sequence, peer.has_fin);
     }
   }
 
@@ -176,7 +180,7 @@ class IntrusionDetector : public Function {
     if (!packet.is_translated) return;
     const BufferOwner owner = inspection.get_owner(Direction::kInbound);
     const auto& streams = inspection.flow.streams;
-    if (streams[0].awaits_message_end || streams[1].awaits_message_end) {
+    if (streams[0].is_undecided() || streams[1].is_undecided()) {
       buffers_.store(owner, BlobKind::kPublicEndpoint,
                      std::array{PublicEndpoint{packet.public_address, packet.public_port}});
     } else {
@@ -187,7 +191,7 @@ class IntrusionDetector : public Function {
   void finish_flow(const FlowKey& key, Flow& flow, Context& context) {
     for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
       const Stream& stream = flow.get_stream(direction);
-      if (!stream.awaits_message_end) continue;
+      if (!stream.is_undecided()) continue;
       Packet packet{.flow = key, .time = context.get_time()};
       buffers_.load({key, flow.allocation, Direction::kInbound}, BlobKind::kPublicEndpoint,
                     public_endpoint_);
@@ -197,17 +201,22 @@ class IntrusionDetector : public Function {
         packet.public_port = public_endpoint_[0].port;
       }
       Inspection inspection{packet, context, counters_.get_counters(), flow, /*has_packet=*/false};
-      finish_message(inspection, direction, stream.get_next_sequence());
+      finish_message(inspection, direction, stream.get_next_sequence(), /*is_closed=*/true);
     }
   }
 
   // Applies the matches that hold if the message in `direction` ends before `sequence`.
-  void finish_message(Inspection& cause, Direction direction, std::uint32_t sequence) {
+  void finish_message(Inspection& cause, Direction direction, std::uint32_t sequence,
+                      bool is_closed) {
     if (cause.flow.is_blocked || cause.flow.is_passed) return;
     const Packet segment = make_empty_segment(cause.packet, direction, sequence);
     Inspection inspection{segment, cause.context, cause.counters, cause.flow, cause.has_packet};
     matcher_.start_packet(inspection);
-    reassembler_.finish_message(inspection, sequence);
+    const Stream& stream = inspection.get_stream();
+    if (stream.awaits_message_end) reassembler_.finish_message(inspection, sequence);
+    if (is_closed && stream.has_partial_message && stream.get_next_sequence() == sequence) {
+      applications_.close_stream(inspection);
+    }
     if (!matcher_.get_matches().empty()) actions_.apply_matches(inspection, matcher_.get_matches());
     update_public_endpoint(inspection);
     cause.is_over_limit |= inspection.is_over_limit;
@@ -220,7 +229,7 @@ class IntrusionDetector : public Function {
     inspection.counters.inspected_bytes += window.bytes.size();
     matcher_.select_rules(window);
     matcher_.match_payload(window, {0, window.get_end()});
-    names_.inspect_datagram(inspection);
+    applications_.inspect_datagram(inspection);
     return true;
   }
 
@@ -231,7 +240,7 @@ class IntrusionDetector : public Function {
   FlowTable flows_;
   Defragmenter defragmenter_;
   Matcher matcher_;
-  NameInspector names_;
+  ApplicationInspector applications_;
   Reassembler reassembler_;
   RuleActions actions_;
   std::vector<PublicEndpoint> public_endpoint_;  // Of the expiring flow. At most one element.

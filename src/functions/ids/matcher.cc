@@ -1,6 +1,7 @@
 #include "matcher.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "rule_conditions.h"
 
@@ -28,6 +29,7 @@ void Matcher::start_packet(Inspection& inspection) {
                                      source_address_, destination_address_);
   ports_ = group_->select_ports(source_port_, destination_port_);
   matches_.clear();
+  parser_step_count_ = 0;
   search_state_ = {};
 }
 
@@ -138,27 +140,19 @@ void Matcher::select_payload_rules(const Window& window) {
   filter_rules(selection_.packet_rules);
 }
 
-void Matcher::match_name(Buffer buffer, std::string_view name, std::string_view message) {
-  const RuleGroup& group = rules_.get_name_group(buffer);
-  RuleIndexes& rule_indexes = name_selection_.packet_rules;
-  rule_indexes.clear();
-  const PortSelection ports = group.select_ports(source_port_, destination_port_);
-  group.scan(name, ports, literal_indexes_, name_selection_);
-  ports.select_rules(&PortRules::packet_probes, {}, rule_indexes);
-  filter_rules(rule_indexes);
-  for (const std::uint32_t rule_index : rule_indexes) {
-    const Rule& rule = rules_.get_rule(rule_index);
-    const bool is_tcp = inspection_->packet.protocol == kTcp;
-    if (rule.protocol != RuleProtocol::kIp &&
-        rule.protocol != (is_tcp ? RuleProtocol::kTcp : RuleProtocol::kUdp))
-      continue;
-    if (matches_conditions(rule, *inspection_) &&
-        std::ranges::all_of(rule.name_sections,
-                            [&](const auto& section) { return matches_pattern(section, name); }) &&
-        find_in_buffer(rule.payload_plan, {.bytes = message})) {
-      matches_.push_back({.rule_index = rule_index, .source = MatchSource::kName});
-    }
-  }
+StageResult Matcher::find_stage(const Stage& stage, const Window& window, Position cursor) {
+  start_search(window.bytes.size());
+  const StageResult result = search_stage(stage, window, cursor, search_state_);
+  charge_search(window.bytes.size());
+  return result;
+}
+
+bool Matcher::charge_steps(std::int64_t step_count) {
+  const Packet& packet = inspection_->packet;
+  const std::int64_t old_count = std::exchange(parser_step_count_, parser_step_count_ + step_count);
+  if (step_budget_.charge_total(packet, old_count, parser_step_count_)) return true;
+  inspection_->note_limit(&Counters::step_limit_hits);
+  return false;
 }
 
 bool Matcher::matches_endpoints(const Rule& rule) const {
@@ -207,7 +201,6 @@ std::optional<Range> Matcher::find_in_buffer(const MatchPlan& plan, const Window
   return range;
 }
 
-// Sorts the indexes, and removes repeats and the rules for other endpoints.
 void Matcher::filter_rules(RuleIndexes& rule_indexes) const {
   if (rule_indexes.empty()) return;
   std::erase_if(rule_indexes,

@@ -13,13 +13,14 @@
 
 namespace chainkeeper::ids {
 
-enum class MatchSource : std::uint8_t { kStream, kPacket, kName };
+enum class MatchSource : std::uint8_t { kStream, kPacket, kTransaction };
 
 // A rule whose conditions hold, apart from its flowbits and threshold.
 struct Match {
   std::uint32_t rule_index = 0;
   MatchSource source = MatchSource::kPacket;
-  Range range;  // Stream positions, unless the source is a name or not TCP.
+  Range range;          // Stream positions, unless the packet is not TCP.
+  std::string details;  // Of a transaction: see application/alert_details.h.
 };
 
 // The stored form of a ChainCursor. A list of these is sorted by rule_key.
@@ -40,6 +41,7 @@ class Matcher {
   // `inspection` must outlive the calls for this packet.
   void start_packet(Inspection& inspection);
 
+  Inspection& get_inspection() const { return *inspection_; }
   std::vector<Match>& get_matches() { return matches_; }
   const Rule& get_rule(const Match& match) const { return rules_.get_rule(match.rule_index); }
 
@@ -71,7 +73,14 @@ class Matcher {
   // Adds the matches that match_payload left undecided, now that `payload` has ended its message.
   void match_final_payload(const Window& payload);
 
-  void match_name(Buffer buffer, std::string_view name, std::string_view message);
+  // Sorts the indexes, and removes repeats and the rules for other endpoints.
+  void filter_rules(RuleIndexes& rule_indexes) const;
+
+  // Calls search_stage, and charges the work to the subscriber.
+  StageResult find_stage(const Stage& stage, const Window& window, Position cursor);
+
+  // Charges the work of a protocol parser. Returns false if the subscriber's budget is exhausted.
+  bool charge_steps(std::int64_t step_count);
 
   // Charges the work to the subscriber. The patterns of one rule share its variables, so they must
   // be matched one after the other, in the rule's order. See BufferPattern for `is_open`.
@@ -85,7 +94,6 @@ class Matcher {
   void finish_search(const PlanSearch& search, const Window& window);
   std::optional<Range> find_in_buffer(const MatchPlan& plan, const Window& window);
   void select_payload_rules(const Window& window);
-  void filter_rules(RuleIndexes& rule_indexes) const;
   std::optional<std::uint32_t> find_polled_rule(const PartialMatch& partial_match) const;
   Position advance_rule(std::uint32_t rule_index, const Window& window,
                         std::vector<PartialMatch>& partial_matches);
@@ -102,12 +110,12 @@ class Matcher {
   bool is_search_undecided_ = false;  // PlanSearch::awaits_message_end of the latest search.
   std::vector<Match> matches_;
   RuleGroup::Selection selection_;
-  RuleGroup::Selection name_selection_;
   RuleIndexes header_rules_;
   std::vector<std::uint32_t> literal_indexes_;
   std::vector<ChainCursor> cursors_;
   std::vector<PartialMatch> isolated_matches_;
-  std::int64_t step_limit_ = 0;  // Of the current search.
+  std::int64_t step_limit_ = 0;         // Of the current search.
+  std::int64_t parser_step_count_ = 0;  // For this packet.
   SearchState search_state_;
   TransformScratch transform_scratch_;
 };

@@ -4,7 +4,6 @@
 #include <tuple>
 
 #include "events.h"
-#include "name_parser.h"
 
 namespace chainkeeper::ids {
 namespace {
@@ -91,10 +90,7 @@ void Reassembler::note_acknowledgement(const Inspection& inspection) {
 void Reassembler::inspect_alone(Inspection& inspection) {
   const Window window{
       .bytes = get_text(inspection.packet.payload), .begin = kOrigin, .origin = kOrigin};
-  if (!inspection.has_row()) {
-    inspection.flow.is_tls = starts_with_tls_record(window.bytes);
-    names_.inspect_stream(inspection, window.bytes);
-  }
+  if (!inspection.has_row()) applications_.inspect_stream(inspection, window.bytes);
   matcher_.match_isolated(window);
   matcher_.match_payload(window, get_range(window));
   inspection.counters.inspected_bytes += window.bytes.size();

@@ -18,12 +18,12 @@ namespace chainkeeper::ids {
 class Reassembler {
  public:
   Reassembler(const Settings& settings, BufferStore& buffers, Matcher& matcher,
-              NameInspector& names)
+              ApplicationInspector& applications)
       : settings_(settings),
         buffers_(buffers),
         matcher_(matcher),
-        names_(names),
-        streams_(settings, buffers, matcher, names) {}
+        applications_(applications),
+        streams_(settings, buffers, matcher, applications) {}
 
   // Records the packet's acknowledgement for the gaps of the opposite stream.
   void note_acknowledgement(const Inspection& inspection);
@@ -62,7 +62,7 @@ class Reassembler {
   const Settings& settings_;
   BufferStore& buffers_;
   Matcher& matcher_;
-  NameInspector& names_;
+  ApplicationInspector& applications_;
   StreamInspector streams_;
 
   // The state of the current stream, while a segment takes the out-of-order path.

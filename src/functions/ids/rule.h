@@ -3,19 +3,21 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "application/buffers.h"
+#include "application/protocols.h"
 #include "buffer_pattern.h"
+#include "chainkeeper/time.h"
 #include "endpoint_set.h"
 
 namespace chainkeeper::ids {
 
 enum class Action : std::uint8_t { kAlert, kDrop, kPass };
 enum class RuleProtocol : std::uint8_t { kTcp, kUdp, kIcmp, kIp };
-enum class Application : std::uint8_t { kAny, kDns, kTls };
-enum class Buffer : std::uint8_t { kPayload, kDnsQuery, kTlsServerName };
 
 struct FlagsTest {
   enum class Mode : std::uint8_t { kExactly, kAll, kAny, kNotAll };
@@ -48,6 +50,15 @@ struct Threshold {
   std::uint32_t seconds = 0;
 };
 
+using ValueTest = std::function<bool(std::string_view value, Time now)>;
+
+// What a rule requires of some value of one buffer.
+struct BufferSection {
+  Buffer buffer = Buffer::kPayload;
+  BufferPattern pattern;
+  ValueTest test_value;  // If set, it replaces `pattern`.
+};
+
 // What an alert says about its rule.
 struct Signature {
   std::uint32_t generator_id = 1;
@@ -64,7 +75,7 @@ struct Rule {
   std::uint64_t text_hash = 0;  // Names the rule in partial matches, which outlive a reload.
   Action action = Action::kAlert;
   RuleProtocol protocol = RuleProtocol::kIp;
-  Application application = Application::kAny;
+  ApplicationSet applications = kAllApplications;
   EndpointSet source;
   EndpointSet destination;
   bool is_bidirectional = false;
@@ -80,11 +91,11 @@ struct Rule {
   std::vector<FlagsTest> flags_tests;
   std::vector<StreamSizeTest> stream_size_tests;
 
-  // In a rule with name sections, the payload is the DNS message, or the TLS stream up to the end
-  // of the server_name extension.
-  MatchPlan payload_plan;
-  Buffer buffer = Buffer::kPayload;
-  std::vector<BufferPattern> name_sections;
+  MatchPlan payload_plan;  // Empty in a rule with sections.
+  // A rule with sections is matched once for each application message, when that reaches
+  // `progress`.
+  std::vector<BufferSection> sections;
+  Progress progress = Progress::kStart;
 
   std::vector<Flowbit> flowbits;
   std::optional<Threshold> threshold;
@@ -93,7 +104,7 @@ struct Rule {
 
   bool matches_streams() const {
     return (protocol == RuleProtocol::kTcp || protocol == RuleProtocol::kIp) &&
-           buffer == Buffer::kPayload && !sees_only_packets && payload_plan.has_positive_chain();
+           !sees_only_packets && payload_plan.has_positive_chain();
   }
 
   // `set_bits` holds the name hashes of the flow's flowbits.

@@ -70,11 +70,16 @@ bool RuleActions::apply_results(std::span<const OperationResult> results, Contex
 }
 
 // Stream matches take effect in stream order, which does not depend on how the stream was cut. Any
-// other match comes first if it changes flowbits, and last if it does not.
+// other match comes first if it changes flowbits, and last if it does not: within its part of a
+// transaction, or else within the packet.
 void RuleActions::sort_matches(std::vector<Match>& matches) const {
   std::ranges::sort(matches, {}, [&](const Match& match) {
     if (match.source == MatchSource::kStream) return std::pair(match.range.end, match.rule_index);
-    return std::pair(rules_.get_rule(match.rule_index).changes_flowbits() ? 0 : kUnbounded,
+    const bool is_ordered = match.source == MatchSource::kTransaction && match.range.end != 0;
+    const Range range = is_ordered ? match.range : Range{0, kUnbounded};
+    return std::pair(rules_.get_rule(match.rule_index).changes_flowbits()
+                         ? std::min(range.begin + 1, range.end)
+                         : range.end,
                      match.rule_index);
   });
 }
@@ -87,8 +92,10 @@ bool RuleActions::apply_pass_rules(Inspection& inspection, const std::vector<Mat
     change_flowbits(rule);
     is_passed = true;
     // One DNS flow may carry queries for unrelated names.
-    inspection.flow.is_passed |= inspection.packet.protocol == kTcp &&
-                                 (rule.matches_streams() || rule.buffer == Buffer::kTlsServerName);
+    inspection.flow.is_passed |=
+        inspection.packet.protocol == kTcp &&
+        (rule.matches_streams() ||
+         (!rule.sections.empty() && !has_application(rule.applications, Application::kDns)));
   }
   return is_passed;
 }

@@ -56,10 +56,10 @@ bool passes_stream_size_test(const StreamSizeTest& test, const Inspection& inspe
   return false;
 }
 
-bool matches_application(Application application, const Inspection& inspection) {
-  if (application == Application::kTls) return inspection.flow.is_tls;
-  return application == Application::kAny ||
-         (is_dns_flow(inspection.packet.flow) && !inspection.packet.is_icmp_error);
+bool matches_application(ApplicationSet applications, const Inspection& inspection) {
+  if (!inspection.is_dns()) return has_application(applications, inspection.flow.application);
+  return has_application(applications, Application::kDns) ||
+         has_application(applications, inspection.get_application());
 }
 
 }  // namespace
@@ -73,7 +73,7 @@ bool matches_conditions(const Rule& rule, const Inspection& inspection) {
   const Packet& packet = inspection.packet;
   return rule.is_to_server != !inspection.is_to_server() &&
          rule.is_established != !inspection.flow.is_established &&
-         matches_application(rule.application, inspection) &&
+         matches_application(rule.applications, inspection) &&
          passes_tests(rule.payload_size_tests, packet.payload.size()) &&
          passes_tests(rule.icmp_type_tests, packet.icmp_type) &&
          passes_tests(rule.icmp_code_tests, packet.icmp_code) &&

@@ -107,17 +107,6 @@ void RuleGroup::add_packet_rule(const Rule& rule, std::uint32_t rule_index) {
   add_literal(rule, content->literal).packet_rules.push_back(rule_index);
 }
 
-void RuleGroup::add_name_rule(const Rule& rule, std::uint32_t rule_index) {
-  is_empty_ = false;
-  for (const BufferPattern& section : rule.name_sections) {
-    if (const auto content = section.find_prefilter_content()) {
-      add_literal(rule, content->literal).packet_rules.push_back(rule_index);
-      return;
-    }
-  }
-  add_probe(rule, &PortRules::packet_probes, {.rule_index = rule_index});
-}
-
 void RuleGroup::compile(ScannerCache& cache) {
   if (pending_literals_.empty()) return;
   std::vector<Literal> literals;

@@ -45,7 +45,7 @@ class PortSelection {
   std::size_t count_ = 0;
 };
 
-// The rules for one buffer, or for one protocol, role and pair of networks.
+// The rules for one protocol, role and pair of networks.
 class RuleGroup {
  public:
   // The rules that one literal selects.
@@ -56,7 +56,6 @@ class RuleGroup {
 
   void add_stream_rule(const Rule& rule, std::uint32_t rule_index);
   void add_packet_rule(const Rule& rule, std::uint32_t rule_index);
-  void add_name_rule(const Rule& rule, std::uint32_t rule_index);
 
   // Call once, after the last rule was added.
   void compile(ScannerCache& cache);

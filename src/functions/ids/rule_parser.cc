@@ -8,6 +8,7 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include "application/section_options.h"
 #include "classification.h"
 #include "condition_options.h"
 #include "payload_options.h"
@@ -19,23 +20,8 @@ namespace {
 // A rule whose options are being read.
 struct Draft {
   Rule rule;
-  VariableList variables;
-  PayloadOptions payload_options{variables};
-  std::vector<PayloadOptions> name_options;  // One for each of rule.name_sections.
+  SectionOptions sections;
   std::optional<std::uint32_t> priority;
-
-  PayloadOptions& get_current_options() {
-    return name_options.empty() ? payload_options : name_options.back();
-  }
-
-  void select_buffer(std::string_view keyword, Buffer buffer, Application application) {
-    if (rule.application != Application::kAny && rule.application != application) {
-      throw UnsupportedRule(keyword, "the rule is for another protocol");
-    }
-    rule.buffer = buffer;
-    rule.application = application;
-    name_options.emplace_back(variables);
-  }
 };
 
 struct Keyword {
@@ -75,12 +61,6 @@ void parse_payload_size(std::string_view value, Rule& rule) {
 
 const std::map<std::string_view, Keyword>& get_keywords() {
   const auto ignore = [](std::string_view /*value*/, Draft& /*draft*/) {};
-  const auto select_query = [](Draft& draft) {
-    draft.select_buffer("dns.query", Buffer::kDnsQuery, Application::kDns);
-  };
-  const auto select_server_name = [](Draft& draft) {
-    draft.select_buffer("tls.sni", Buffer::kTlsServerName, Application::kTls);
-  };
   static const std::map<std::string_view, Keyword> keywords{
       {"flow", make_condition_keyword(parse_flow)},
       {"flags", make_condition_keyword(parse_flags)},
@@ -98,10 +78,6 @@ const std::map<std::string_view, Keyword>& get_keywords() {
          draft.rule.icmp_code_tests.push_back(parse_number_test(value));
        }}},
       {"noalert", make_flag_keyword([](Draft& draft) { draft.rule.is_silent = true; })},
-      {"dns.query", make_flag_keyword(select_query)},
-      {"dns_query", make_flag_keyword(select_query)},
-      {"tls.sni", make_flag_keyword(select_server_name)},
-      {"tls_sni", make_flag_keyword(select_server_name)},
       {"sid", make_identifier_keyword(&Signature::id, 1)},
       {"gid", make_identifier_keyword(&Signature::generator_id, 0)},
       {"rev", make_identifier_keyword(&Signature::revision, 0)},
@@ -125,25 +101,23 @@ Action parse_action(std::string_view text) {
 }
 
 void parse_protocol(std::string_view text, Rule& rule) {
-  if (text == "tcp" || text == "tcp-pkt" || text == "tcp-stream" || text == "tls") {
+  if (text == "tcp" || text == "tcp-pkt" || text == "tcp-stream") {
     rule.protocol = RuleProtocol::kTcp;
   } else if (text == "udp") {
     rule.protocol = RuleProtocol::kUdp;
   } else if (text == "icmp") {
     rule.protocol = RuleProtocol::kIcmp;
-  } else if (text != "ip" && text != "dns") {
+  } else if (text != "ip" && !parse_application(text, rule)) {
     throw UnsupportedRule(text, "the protocol is not supported");
   }
   rule.sees_only_packets = text == "tcp-pkt";
   rule.sees_only_stream = text == "tcp-stream";
-  if (text == "dns") rule.application = Application::kDns;
-  if (text == "tls") rule.application = Application::kTls;
 }
 
 void parse_option(const RuleOption& option, Draft& draft) {
   try {
-    if (PayloadOptions::has_keyword(option.keyword)) {
-      return draft.get_current_options().add_option(option.keyword, option.value);
+    if (SectionOptions::has_keyword(option.keyword)) {
+      return draft.sections.add_option(option.keyword, option.value);
     }
     const Keyword& keyword = get_keywords().at(option.keyword);
     if (!keyword.allows_value && !option.value.empty()) throw_unexpected("no value", option.value);
@@ -160,11 +134,8 @@ Rule finish_rule(Draft& draft) {
     throw UnsupportedRule("flow", "the rule needs both the stream and single packets");
   }
   if (draft.priority) rule.signature.severity = *draft.priority;
-  rule.payload_plan = draft.payload_options.take_payload_plan();
+  draft.sections.finish_rule(rule);
   check_size_tests("dsize", rule.payload_size_tests, rule.payload_plan);
-  for (PayloadOptions& options : draft.name_options) {
-    rule.name_sections.push_back(options.take_pattern());
-  }
   return std::move(rule);
 }
 
@@ -199,7 +170,7 @@ Rule parse_rule(std::string_view text, EndpointParser& endpoints) {
   draft.rule.action = parse_action(to_lowercase(header[0]));
   // An unsupported keyword may change the meaning of the others, so they are not parsed.
   for (const RuleOption& option : options) {
-    if (!get_keywords().contains(option.keyword) && !PayloadOptions::has_keyword(option.keyword)) {
+    if (!get_keywords().contains(option.keyword) && !SectionOptions::has_keyword(option.keyword)) {
       throw UnsupportedRule(option.keyword, "the keyword is not supported");
     }
   }

@@ -25,13 +25,13 @@ RuleSet::RuleSet(std::vector<Rule> rules, const std::vector<Prefix>& subscriber_
   for (std::uint32_t index = 0; index < rules_.size(); ++index) {
     const Rule& rule = rules_[index];
     signature_indexes_.emplace(rule.signature.get_key(), index);
-    if (rule.matches_streams()) stream_rule_indexes_.emplace(rule.text_hash & kRuleKeyMask, index);
-    if (rule.buffer == Buffer::kDnsQuery) dns_query_group_.add_name_rule(rule, index);
-    if (rule.buffer == Buffer::kTlsServerName) server_name_group_.add_name_rule(rule, index);
+    if (rule.matches_streams() || rule.progress >= Progress::kBody) {
+      stream_rule_indexes_.emplace(rule.text_hash & kRuleKeyMask, index);
+    }
+    if (!rule.sections.empty()) buffer_index_.add_rule(rule, index);
   }
+  buffer_index_.compile();
   ScannerCache cache;
-  dns_query_group_.compile(cache);
-  server_name_group_.compile(cache);
   for (const RuleProtocol protocol : kProtocols) {
     for (const bool is_to_server : {false, true}) {
       NetworkGroups& groups = payload_groups_[static_cast<int>(protocol)][is_to_server];
@@ -57,7 +57,7 @@ const Signature* RuleSet::find_signature(std::uint64_t signature_key) const {
 
 void RuleSet::add_payload_rule(std::uint32_t index, RuleProtocol protocol, NetworkGroups& groups) {
   const Rule& rule = rules_[index];
-  if (rule.buffer != Buffer::kPayload || !applies_to(rule, protocol)) return;
+  if (!rule.sections.empty() || !applies_to(rule, protocol)) return;
   const bool sees_stream = protocol == RuleProtocol::kTcp && rule.matches_streams();
   const bool sees_packets =
       !sees_stream || (rule.payload_plan.is_anchored() && !rule.sees_only_stream);

@@ -8,6 +8,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "application/buffer_index.h"
 #include "rule.h"
 #include "rule_group.h"
 
@@ -33,9 +34,7 @@ class RuleSet {
                           [subscribers_.contains(destination)];
   }
 
-  const RuleGroup& get_name_group(Buffer buffer) const {
-    return buffer == Buffer::kDnsQuery ? dns_query_group_ : server_name_group_;
-  }
+  const BufferIndex& get_buffer_index() const { return buffer_index_; }
 
  private:
   // Indexed by whether the source, then the destination, is a subscriber.
@@ -48,8 +47,7 @@ class RuleSet {
   NumberSet subscribers_;
   std::map<std::pair<const NumberSet*, bool>, bool> can_contain_results_;  // By its arguments.
   std::array<std::array<NetworkGroups, 2>, 4> payload_groups_;  // By protocol and is_to_server.
-  RuleGroup dns_query_group_;
-  RuleGroup server_name_group_;
+  BufferIndex buffer_index_;
   std::unordered_map<std::uint64_t, std::uint32_t> stream_rule_indexes_;
   std::unordered_map<std::uint64_t, std::uint32_t> signature_indexes_;
 };

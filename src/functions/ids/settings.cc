@@ -40,6 +40,7 @@ Settings read_settings(ConfigReader& config) {
   read_byte_count(config, "stream_depth", 0, kUnbounded, settings.stream_depth);
   if (settings.stream_depth == 0) settings.stream_depth = kUnbounded;
   read_byte_count(config, "match_span", 64, 1 << 20, settings.match_span);
+  read_byte_count(config, "body_depth", 1 << 10, 4 << 20, settings.body_depth);
   read_byte_count(config, "max_out_of_order_bytes", 0, 16 << 20, settings.max_out_of_order_bytes);
   read_flow_count(config, "max_flows", settings.flow_limit.per_partition);
   read_flow_count(config, "max_flows_per_host", settings.flow_limit.per_host);

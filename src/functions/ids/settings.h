@@ -26,6 +26,7 @@ enum class ChecksumPolicy : std::uint8_t {
 struct Settings {
   Position stream_depth = 1 << 20;  // kUnbounded if there is no limit.
   Position match_span = 8 << 10;
+  Position body_depth = 100 << 10;
   Position max_out_of_order_bytes = 256 << 10;
   Limit flow_limit{2'000'000, 65'536};
   Limit buffer_limit{256U << 20U, 4U << 20U};

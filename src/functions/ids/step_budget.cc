@@ -40,6 +40,16 @@ std::int64_t StepBudget::get_step_limit(const Packet& packet, std::size_t window
                   count_max_steps(window_size));
 }
 
+bool StepBudget::charge_total(const Packet& packet, std::int64_t old_count,
+                              std::int64_t new_count) {
+  const std::size_t size = packet.payload.size();
+  const std::int64_t free_count = count_free_steps(size);
+  if (new_count <= free_count) return true;
+  if (get_step_limit(packet, size) <= free_count) return false;
+  charge(packet, size, free_count + new_count - std::max(old_count, free_count));
+  return true;
+}
+
 void StepBudget::charge(const Packet& packet, std::size_t window_size, std::int64_t step_count) {
   const std::int64_t charged_count = step_count - count_free_steps(window_size);
   if (charged_count <= 0) return;

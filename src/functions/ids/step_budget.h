@@ -20,6 +20,10 @@ class StepBudget {
 
   void charge(const Packet& packet, std::size_t window_size, std::int64_t step_count);
 
+  // Charges what the packet's parsers have taken since their total was `old_count`, beyond the free
+  // steps of one search. Returns false if the bucket was empty.
+  bool charge_total(const Packet& packet, std::int64_t old_count, std::int64_t new_count);
+
  private:
   // The time at which a subscriber's bucket is full again, which is also the row's deadline.
   Table<IpAddress, std::int64_t> refill_times_;

@@ -9,8 +9,6 @@
 #include <xxh_x86dispatch.h>
 #endif
 
-#include "name_parser.h"
-
 namespace chainkeeper::ids {
 namespace {
 
@@ -27,7 +25,7 @@ void StreamInspector::deliver(Inspection& inspection, std::string_view bytes, bo
   const std::size_t context_size = window_bytes_.size();
   window_bytes_.insert(window_bytes_.end(), bytes.begin(), bytes.end());
   const Window window = make_window(position, context_size);
-  if (window.begin == kOrigin) inspection.flow.is_tls |= starts_with_tls_record(window.bytes);
+  applications_.inspect_stream(inspection, bytes);
 
   stream.awaits_message_end = false;
   const bool has_stream_rules = matcher_.select_rules(window) || stream.needs_polling;
@@ -41,7 +39,6 @@ void StreamInspector::deliver(Inspection& inspection, std::string_view bytes, bo
   }
   stream.is_last_segment_undecided = is_payload_undecided;
   if (has_stream_rules || is_payload_undecided) retain_bytes(inspection, window, resume_position);
-  if (!stream.has_finished_names) names_.inspect_stream(inspection, bytes);
 
   stream.tail_size = std::min(kTailBytes, window.bytes.size());
   std::copy_n(window.bytes.end() - stream.tail_size, stream.tail_size, stream.tail.begin());
@@ -67,11 +64,11 @@ void StreamInspector::finish_message(Inspection& inspection) {
   stream.is_last_segment_undecided = false;
 }
 
-void StreamInspector::skip_to(const Inspection& inspection, Position position) {
+void StreamInspector::skip_to(Inspection& inspection, Position position) {
   Stream& stream = inspection.get_stream();
   buffers_.erase(inspection.get_owner(), BlobKind::kRetainedBytes);
   buffers_.erase(inspection.get_owner(), BlobKind::kPartialMatches);
-  names_.finish_stream(inspection);
+  applications_.interrupt_stream(inspection);
   stream.needs_polling = false;
   stream.awaits_message_end = false;
   stream.tail_size = 0;

@@ -4,8 +4,8 @@
 #include <string_view>
 #include <vector>
 
+#include "application/application_inspector.h"
 #include "matcher.h"
-#include "name_inspector.h"
 #include "settings.h"
 
 namespace chainkeeper::ids {
@@ -14,8 +14,8 @@ namespace chainkeeper::ids {
 class StreamInspector {
  public:
   StreamInspector(const Settings& settings, BufferStore& buffers, Matcher& matcher,
-                  NameInspector& names)
-      : settings_(settings), buffers_(buffers), matcher_(matcher), names_(names) {}
+                  ApplicationInspector& applications)
+      : settings_(settings), buffers_(buffers), matcher_(matcher), applications_(applications) {}
 
   // Inspects `bytes`, which start at the next position, and advances that position. If
   // `is_payload`, they are the packet's payload, and the packet rules are matched too.
@@ -25,7 +25,7 @@ class StreamInspector {
   void finish_message(Inspection& inspection);
 
   // Continues at `position`. No match joins bytes from both sides of the gap.
-  void skip_to(const Inspection& inspection, Position position);
+  void skip_to(Inspection& inspection, Position position);
 
   // Returns whether `bytes` differs from what is still known about the delivered bytes.
   bool conflicts_with_delivered(const Inspection& inspection, Position begin,
@@ -41,7 +41,7 @@ class StreamInspector {
   const Settings& settings_;
   BufferStore& buffers_;
   Matcher& matcher_;
-  NameInspector& names_;
+  ApplicationInspector& applications_;
   std::vector<char> window_bytes_;
   std::vector<PartialMatch> partial_matches_;
 };

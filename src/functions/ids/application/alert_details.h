@@ -1,0 +1,51 @@
+// The application fields of an alert, as a byte string that rows and shared operations can hold.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "chainkeeper/table.h"
+
+namespace chainkeeper::ids {
+
+// Rows store these values, so new ones are appended. A zero byte ends a list of details.
+enum class Detail : std::uint8_t {
+  kHttpMethod = 1,
+  kHttpHost,
+  kHttpUrl,
+  kHttpUserAgent,
+  kHttpReferer,
+  kHttpProtocol,
+  kHttpStatus,
+  kHttpContentType,
+  kDnsName,
+  kTlsServerName,
+  kTlsSubject,
+  kTlsIssuer,
+  kTlsSerial,
+  kTlsFingerprint,
+  kTlsNotBefore,
+  kTlsNotAfter,
+  kTlsJa3,
+  kTlsJa3s,
+  kQuicServerName,
+  kQuicJa3,
+  kSshClientSoftware,
+  kSshServerSoftware,
+  kFileName,
+};
+
+// Appends the first 2,048 bytes of `value`, unless it is empty.
+void add_detail(std::string& details, Detail detail, std::string_view value);
+
+// Returns no bytes if `details` lacks `detail`.
+std::string_view find_detail(std::string_view details, Detail detail);
+
+// Keeps the first details that fit in `max_size` bytes. The last one may be cut short.
+void truncate_details(std::string& details, std::size_t max_size);
+
+// Sets the EVE fields of `details` in `event`. Bytes other than printable ASCII become "\xNN".
+void describe_details(std::string_view details, Json& event);
+
+}  // namespace chainkeeper::ids

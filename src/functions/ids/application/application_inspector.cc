@@ -1,0 +1,211 @@
+#include "application_inspector.h"
+
+#include <array>
+#include <string>
+
+#include "dns_parser.h"
+#include "http2_parser.h"
+#include "http_parser.h"
+#include "protocol_detection.h"
+#include "quic_parser.h"
+#include "smb_parser.h"
+#include "smtp_parser.h"
+#include "ssh_parser.h"
+#include "tls_parser.h"
+
+namespace chainkeeper::ids {
+namespace {
+
+// ParserState::phase of Parser::kDetection, for StreamStart::is_midway.
+constexpr std::uint8_t kMidwayDetection = 1;
+
+StreamStart make_stream_start(const Packet& packet, bool is_to_server, std::string_view bytes,
+                              bool is_midway) {
+  return {bytes, is_to_server,
+          is_to_server ? packet.get_destination_port() : packet.get_source_port(), is_midway};
+}
+
+// After STARTTLS any plaintext protocol may turn into TLS. No other protocol replaces a known one.
+bool can_follow_midway(Application previous, Application next) {
+  return next == previous || previous == Application::kUnknown ||
+         previous == Application::kFailed ||
+         (next == Application::kTls && previous != Application::kSsh) ||
+         (next == Application::kHttp2 && previous == Application::kHttp);
+}
+
+Parser get_parser_for(Application application) {
+  switch (application) {
+    case Application::kTls:
+      return Parser::kTls;
+    case Application::kHttp:
+      return Parser::kHttp;
+    case Application::kHttp2:
+      return Parser::kHttp2;
+    case Application::kSsh:
+      return Parser::kSsh;
+    case Application::kSmtp:
+      return Parser::kSmtp;
+    case Application::kSmb:
+      return Parser::kSmb;
+    default:
+      return Parser::kNone;
+  }
+}
+
+}  // namespace
+
+struct ApplicationInspector::Parsers {
+  Parsers(TableSetup& setup, const Settings& settings, const RuleSet& rules, BufferStore& buffers,
+          Matcher& matcher)
+      : counters(setup),
+        transactions(rules, matcher),
+        stream(buffers, matcher, counters),
+        http_inspector(settings, rules, matcher, transactions, stream),
+        dns(matcher, transactions, counters),
+        quic(buffers, matcher, transactions, counters),
+        smtp(settings, stream, transactions),
+        smb(settings, stream, transactions) {}
+
+  StreamParser* find_stream_parser() {
+    const std::array<StreamParser*, 9> by_parser{nullptr, nullptr, nullptr, &tls, &http,
+                                                 &http2,  &ssh,    &smtp,   &smb};
+    return by_parser.at(static_cast<std::size_t>(stream.get_parser()));
+  }
+
+  bool has_rules(Application application) const {
+    // The framing of an HTTP response depends on its request.
+    return transactions.get_rules(application).last_progress ||
+           (has_application(kHttpVersions, application) &&
+            transactions.get_rules(application, /*is_to_server=*/false).last_progress);
+  }
+
+  ProtocolCounters counters;
+  TransactionMatcher transactions;
+  ParserStream stream;
+  HttpInspector http_inspector;
+  DnsParser dns;
+  QuicParser quic;
+  SmtpParser smtp;
+  SmbParser smb;
+  TlsParser tls{stream, transactions};
+  SshParser ssh{stream, transactions};
+  HttpParser http{stream, http_inspector};
+  Http2Parser http2{stream, http_inspector};
+  std::string joined_bytes;  // The bytes that detection has saved, and the new ones.
+};
+
+ApplicationInspector::ApplicationInspector(TableSetup& setup, const Settings& settings,
+                                           const RuleSet& rules, BufferStore& buffers,
+                                           Matcher& matcher)
+    : parsers_(std::make_unique<Parsers>(setup, settings, rules, buffers, matcher)) {}
+
+ApplicationInspector::~ApplicationInspector() = default;
+
+void ApplicationInspector::inspect_datagram(Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  if (packet.protocol != kUdp) return;
+  if (packet.get_destination_port() == kDnsPort) {
+    parsers_->dns.inspect_message(get_text(packet.payload), {});
+  }
+  parsers_->quic.inspect_datagram(inspection, get_text(packet.payload));
+}
+
+void ApplicationInspector::parse_stream(Inspection& inspection, std::string_view bytes) {
+  const Packet& packet = inspection.packet;
+  const Stream& row = inspection.get_stream();
+  // The start of a TLS record is also a valid length of a DNS message, so on the DNS port both
+  // parsers run.
+  const bool is_dns = packet.get_destination_port() == kDnsPort &&
+                      parsers_->transactions.get_rules(Application::kDns).last_progress;
+  if (row.is_unparsed && !(is_dns && starts_with_dns_query(bytes)) &&
+      detect_application(make_stream_start(packet, inspection.is_to_server(), bytes,
+                                           /*is_midway=*/true)) == Application::kFailed) {
+    return;
+  }
+  ParserStream& stream = parsers_->stream;
+  stream.load_state(inspection, packet.direction, bytes.size());
+  if (row.is_unparsed) {
+    stream.start_parser(Parser::kDetection);
+    stream.state.phase = kMidwayDetection;
+  } else if (static_cast<Parser>(row.parser) == Parser::kNone) {
+    restore_saved_bytes(bytes);
+  }
+  if (is_dns) parsers_->dns.inspect_stream(stream, bytes);
+  run_parsers(bytes);
+  if (is_dns && stream.get_parser() == Parser::kNone) stream.start_parser(Parser::kDns);
+  stream.store_state();
+}
+
+void ApplicationInspector::run_parsers(std::string_view bytes) {
+  const ParserStream& stream = parsers_->stream;
+  while (!bytes.empty() && !stream.has_failed()) {
+    if (StreamParser* const parser = parsers_->find_stream_parser()) {
+      parser->parse_bytes(bytes);
+    } else if (stream.get_parser() == Parser::kDetection) {
+      detect_protocol(bytes);
+    } else {
+      return;
+    }
+  }
+}
+
+// Moves the saved bytes to the start of `bytes`.
+void ApplicationInspector::restore_saved_bytes(std::string_view& bytes) {
+  std::string& saved_bytes = parsers_->stream.saved_bytes;
+  if (saved_bytes.empty()) return;
+  parsers_->joined_bytes = saved_bytes.append(bytes);
+  bytes = parsers_->joined_bytes;
+  saved_bytes.clear();
+}
+
+void ApplicationInspector::detect_protocol(std::string_view& bytes) {
+  ParserStream& stream = parsers_->stream;
+  const Inspection& inspection = stream.get_inspection();
+  restore_saved_bytes(bytes);
+  // HTTP servers ignore empty lines before a request.
+  take_bytes(bytes, bytes.find_first_not_of("\r\n"));
+  const bool is_midway = stream.state.phase == kMidwayDetection;
+  StreamStart start = make_stream_start(inspection.packet, stream.is_to_server(), bytes, is_midway);
+  start.accepts_any_method = !is_midway && parsers_->has_rules(Application::kHttp);
+  const Application detected = detect_application(start);
+  Application& application = inspection.flow.application;
+  if (detected == Application::kUnknown) {
+    stream.saved_bytes = take_bytes(bytes, bytes.size());
+    return;
+  }
+  const bool is_accepted =
+      detected != Application::kFailed && (!is_midway || can_follow_midway(application, detected));
+  // A server's greeting seldom identifies its protocol, so only the client's stream can fail.
+  if (is_accepted || (application == Application::kUnknown && stream.is_to_server())) {
+    application = detected;
+  }
+  const bool has_rules = is_accepted && parsers_->has_rules(detected);
+  stream.start_parser(has_rules ? get_parser_for(detected) : Parser::kNone);
+}
+
+void ApplicationInspector::close_stream(Inspection& inspection) {
+  stop_parsers(inspection, /*is_closed=*/true);
+}
+
+void ApplicationInspector::interrupt_stream(Inspection& inspection) {
+  if (!inspection.get_stream().is_unparsed) stop_parsers(inspection, /*is_closed=*/false);
+}
+
+void ApplicationInspector::stop_parsers(Inspection& inspection, bool is_closed) {
+  ParserStream& stream = parsers_->stream;
+  stream.load_state(inspection, inspection.packet.direction);
+  StreamParser* const parser = parsers_->find_stream_parser();
+  if (is_closed && parser != nullptr) parser->finish_stream();
+  stream.start_parser(Parser::kNone);
+  stream.stop_dns_parser();
+  stream.store_state();
+}
+
+bool starts_application_message(const Packet& packet, bool is_to_server) {
+  if (is_dns_flow(packet.flow) || packet.payload[0] == kTlsHandshakeRecord) return true;
+  const Application application = detect_application(
+      make_stream_start(packet, is_to_server, get_text(packet.payload), /*is_midway=*/true));
+  return application != Application::kFailed && application != Application::kUnknown;
+}
+
+}  // namespace chainkeeper::ids

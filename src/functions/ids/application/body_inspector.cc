@@ -1,0 +1,279 @@
+#include "body_inspector.h"
+
+#include <algorithm>
+
+#include "request_list.h"
+
+namespace chainkeeper::ids {
+namespace {
+
+constexpr std::size_t kMaxPendingRuleCount = 128;  // In one stream.
+constexpr Position kOverlapBytes = BufferPrefilter::kMaxLiteralBytes - 1;
+constexpr std::int64_t kDecodedBytesPerStep = 4;
+constexpr std::int64_t kDecoderSetupStepCount = 500;
+
+bool grows_with_body(Buffer buffer) {
+  return buffer == Buffer::kPayload || get_progress(buffer) >= Progress::kBody;
+}
+
+ContentCoding get_body_coding(const HeaderList& headers) {
+  const auto coding = parse_content_coding(headers.find_value("transfer-encoding").value_or(""));
+  if (coding != ContentCoding::kIdentity) return coding;
+  return parse_content_coding(headers.find_value("content-encoding").value_or(""));
+}
+
+}  // namespace
+
+void BodyInspector::start_body(std::uint32_t stream_id, HttpMessage& message,
+                               const BodyPart& part) {
+  if (!transactions_.get_rules(Application::kHttp).needs_progress(Progress::kBody)) return;
+  Log log{.index = kFirstBodyLogIndex};
+  while (std::ranges::any_of(stream_.bodies,
+                             [&](const BodyState& body) { return body.log.index == log.index; })) {
+    ++log.index;
+  }
+  if (log.index == Log::kIndexCount && !part.is_last) {
+    return stream_.get_counters().record_message_limit(stream_.get_inspection());
+  }
+  body_ = &stream_.bodies.emplace_back(
+      BodyState{.stream_id = stream_id,
+                .log = log,
+                .head_size = static_cast<std::uint32_t>(message.get_head().size()),
+                .coding = get_body_coding(message.get_headers()),
+                .is_multipart = message.is_multipart_request()});
+  message_ = &message;
+  inspect_part(part);
+}
+
+void BodyInspector::continue_body(std::uint32_t stream_id, const BodyPart& part) {
+  const auto body = std::ranges::find(stream_.bodies, stream_id, &BodyState::stream_id);
+  if (body == stream_.bodies.end() || (part.bytes.empty() && !part.is_last)) return;
+  body_ = &*body;
+  message_ = nullptr;
+  transactions_.clear_candidates();
+  inspect_part(part);
+}
+
+void BodyInspector::inspect_part(BodyPart part) {
+  old_end_ = get_text_end();
+  if (!decode_part(part)) return;
+  is_last_ = part.is_last;
+  range_ = part.range;
+  has_whole_text_ = false;
+  select_rules();
+  const auto is_own = [&](const PendingRule& rule) { return rule.log_index == body_->log.index; };
+  for (PendingRule& pending : stream_.pending_rules) {
+    if (is_own(pending)) advance_rule(pending);
+  }
+  if (is_last_) {
+    std::erase_if(stream_.pending_rules, is_own);
+    stream_.erase_log(body_->log);
+    stream_.bodies.erase(stream_.bodies.begin() + (body_ - stream_.bodies.data()));
+    return;
+  }
+  if (body_->log.size == 0) stream_.append_log(body_->log, message_->get_head());
+  stream_.append_log(body_->log, part.bytes);
+}
+
+// Extends the text, and sets text_suffix_. The body ends early at its limit or a decoding error.
+bool BodyInspector::decode_part(BodyPart& part) {
+  const Range stored{body_->head_size, std::max<Position>(body_->log.size, body_->head_size)};
+  // A reload may have lowered the limit.
+  const std::size_t limit =
+      std::max({settings_.body_depth, stored.get_size(), Position{body_->decoded_size}});
+  part.bytes = part.bytes.substr(0, limit - stored.get_size());
+  part.is_last |= stored.get_size() + part.bytes.size() == limit;
+  if (body_->coding == ContentCoding::kIdentity) {
+    text_suffix_ = part.bytes;
+    body_->decoded_size += part.bytes.size();
+    return true;
+  }
+  encoded_bytes_.clear();
+  if (!stream_.charge_steps(stored.is_empty() ? kDecoderSetupStepCount : 0) ||
+      !stream_.read_log(body_->log, stored, encoded_bytes_)) {
+    return false;
+  }
+  const DecodedContent decoded =
+      decode_content({body_->coding, encoded_bytes_, part.bytes, limit},
+                     hash_value(stream_.get_inspection().packet.flow, body_->stream_id));
+  if (decoded.is_malformed) stream_.get_counters().record_malformed_message();
+  part.is_last |= decoded.is_malformed || decoded.bytes.size() == limit;
+  const Position new_size = static_cast<Position>(decoded.produced_size) - body_->decoded_size;
+  text_suffix_ = decoded.bytes;
+  body_->decoded_size = decoded.bytes.size();
+  return stream_.charge_steps(new_size / kDecodedBytesPerStep);
+}
+
+// Lists the candidates as pending rules.
+void BodyInspector::select_rules() {
+  const MessageRules& rules = transactions_.get_rules(Application::kHttp);
+  Position begin = get_text_end() > old_end_ ? old_end_ - kOverlapBytes : get_text_end();
+  if (is_last_ && (body_->has_unlisted_rules || rules.needs_progress(Progress::kEnd))) {
+    HttpMessage* const message = load_whole_message();
+    if (message != nullptr) transactions_.select_rules(*message, Progress::kEnd);
+    if (body_->has_unlisted_rules) begin = 0;
+  }
+  transactions_.select_body_rules(load_text(std::max<Position>(begin, 0)).value_or(""));
+  std::vector<PendingRule>& list = stream_.pending_rules;
+  const auto old_count = std::ssize(list);
+  for (const std::uint32_t rule_index : transactions_.get_candidates()) {
+    const Rule& rule = rules_.get_rule(rule_index);
+    const PendingRule added{.rule_key = rule.text_hash & kRuleKeyMask,
+                            .log_index = body_->log.index};
+    if (rule.progress < Progress::kBody ||
+        std::any_of(list.begin(), list.begin() + old_count, [&](const PendingRule& listed) {
+          return listed.rule_key == added.rule_key && listed.log_index == added.log_index;
+        })) {
+      continue;
+    }
+    if (is_last_ || (list.size() < kMaxPendingRuleCount && !body_->has_unlisted_rules)) {
+      list.push_back(added);
+    } else {
+      body_->has_unlisted_rules = true;
+    }
+  }
+}
+
+void BodyInspector::advance_rule(PendingRule& pending) {
+  if (pending.status == PendingRule::kAwaitingEnd && is_last_) {
+    pending.status = PendingRule::kUntried;
+  }
+  if (pending.status > PendingRule::kSearching) return;
+  // A reload may have removed the rule.
+  const std::optional<std::uint32_t> rule_index = rules_.find_stream_rule(pending.rule_key);
+  if (!rule_index) return;
+  const Rule& rule = rules_.get_rule(*rule_index);
+  if (pending.status == PendingRule::kSearching) resume_rule(rule, pending);
+  if (pending.status == PendingRule::kUntried && try_rule(rule, pending)) {
+    transactions_.add_match(*rule_index, *message_, range_);
+  }
+}
+
+// Continues the undecided chain. If its outcome allows a match, the rule is to be tried again.
+void BodyInspector::resume_rule(const Rule& rule, PendingRule& pending) {
+  const Position begin = old_end_ - static_cast<Position>(pending.resume_distance);
+  if (search_chain(rule.sections.at(pending.section_index), begin, pending)) {
+    pending.status = PendingRule::kUntried;
+  }
+}
+
+// Matches `rule` from the start of the message, and sets the status of `pending`.
+bool BodyInspector::try_rule(const Rule& rule, PendingRule& pending) {
+  pending.status = PendingRule::kDecided;
+  const auto matches_sections = [&](bool is_growing, HttpMessage* message) {
+    return message != nullptr && std::ranges::all_of(rule.sections, [&](const auto& section) {
+             return grows_with_body(section.buffer) != is_growing ||
+                    transactions_.matches_section(section, *message);
+           });
+  };
+  if (!matches_sections(/*is_growing=*/false, load_message())) return false;
+  return is_last_ ? matches_sections(/*is_growing=*/true, load_whole_message())
+                  : try_open_sections(rule, pending);
+}
+
+// Returns whether the sections on the body match, whatever bytes follow.
+bool BodyInspector::try_open_sections(const Rule& rule, PendingRule& pending) {
+  bool needs_end = false;
+  for (std::size_t section_index = 0; section_index < rule.sections.size(); ++section_index) {
+    const BufferSection& section = rule.sections[section_index];
+    if (!grows_with_body(section.buffer)) continue;
+    if (!is_searchable(section)) {
+      needs_end = true;
+      continue;
+    }
+    for (std::size_t index = 0; index < section.pattern.parts[0].plan.chains.size(); ++index) {
+      pending.section_index = section_index;
+      pending.chain_index = index;
+      pending.stage_index = 0;
+      pending.cursor = 0;
+      if (!search_chain(section, 0, pending)) return false;
+    }
+  }
+  pending.status = needs_end ? PendingRule::kAwaitingEnd : PendingRule::kDecided;
+  return !needs_end;
+}
+
+// Searches the text from `begin` for the chain that `pending` names. Returns whether the chain is
+// decided in favour of the rule, and otherwise sets the status of `pending`.
+bool BodyInspector::search_chain(const BufferSection& section, Position begin,
+                                 PendingRule& pending) {
+  const Chain& chain = section.pattern.parts[0].plan.chains.at(pending.chain_index);
+  const Position origin = section.buffer == Buffer::kPayload ? 0 : body_->head_size;
+  begin = std::clamp(begin, origin, get_text_end());
+  pending.status = PendingRule::kDecided;
+  const std::optional<std::string_view> text = load_text(begin);
+  if (!text) return false;
+  const Window window{.bytes = *text,
+                      .begin = begin,
+                      .origin = origin,
+                      .is_continuation = begin > origin,
+                      .is_open = !is_last_};
+  for (; pending.stage_index < chain.stages.size(); ++pending.stage_index) {
+    const Stage& stage = chain.stages[pending.stage_index];
+    const StageResult result =
+        matcher_.find_stage(stage, window, std::max(static_cast<Position>(pending.cursor), origin));
+    if (result.match) {
+      pending.cursor = result.match->end;
+      continue;
+    }
+    if (is_last_) return chain.is_negated;
+    if (result.resume_position) {
+      pending.status = PendingRule::kSearching;
+      pending.resume_distance =
+          std::max(get_text_end() - std::max(*result.resume_position, origin), kOverlapBytes);
+    } else if (stage.decision_limit != kUnbounded) {
+      pending.status = PendingRule::kAwaitingEnd;
+    }
+    return chain.is_negated && pending.status == PendingRule::kDecided;
+  }
+  return !chain.is_negated;
+}
+
+// Whether a part of the body can decide `section`.
+bool BodyInspector::is_searchable(const BufferSection& section) const {
+  const BufferPattern& pattern = section.pattern;
+  if (section.buffer == Buffer::kFileName ||
+      (section.buffer == Buffer::kFileData && body_->is_multipart) || pattern.parts.size() != 1 ||
+      pattern.matches_absent_buffer()) {
+    return false;
+  }
+  const auto& [transforms, plan, size_tests] = pattern.parts[0];
+  return transforms.is_empty() && size_tests.empty() && plan.has_positive_chain() &&
+         !plan.imports_variables;
+}
+
+// Returns the text from `begin` on. Earlier results become invalid if `begin` is lower than theirs.
+std::optional<std::string_view> BodyInspector::load_text(Position begin) {
+  const Position suffix_begin = get_text_end() - std::ssize(text_suffix_);
+  if (begin >= suffix_begin) return text_suffix_.substr(begin - suffix_begin);
+  longer_text_.clear();
+  if (body_->log.size == 0) {
+    longer_text_ = message_->get_head().substr(begin, suffix_begin - begin);
+  } else if (!stream_.read_log(body_->log, {begin, suffix_begin}, longer_text_)) {
+    return std::nullopt;
+  }
+  loaded_text_.swap(longer_text_.append(text_suffix_));
+  text_suffix_ = loaded_text_;
+  return text_suffix_;
+}
+
+HttpMessage* BodyInspector::load_message() {
+  if (message_ != nullptr) return message_;
+  stored_head_.clear();
+  if (!stream_.read_log(body_->log, {0, body_->head_size}, stored_head_)) return nullptr;
+  message_ = &stored_message_;
+  message_->parse_head(stored_head_, stream_.is_to_server());
+  message_->set_request_details(RequestList(stream_.requests).find_details(body_->stream_id));
+  return message_;
+}
+
+HttpMessage* BodyInspector::load_whole_message() {
+  if (has_whole_text_) return message_;
+  const std::optional<std::string_view> text = load_text(0);
+  if (!text || load_message() == nullptr) return nullptr;
+  message_->set_whole_text(*text);
+  has_whole_text_ = true;
+  return message_;
+}
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,79 @@
+// Matches the rules that need the body of an HTTP message, as that body arrives.
+//
+// Only new bytes are scanned for prefilter literals. A rule whose literal occurs is tried once on
+// the stored message. If it is undecided, it becomes a PendingRule, and one of its chains is
+// searched in later bytes until that chain is decided.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "../settings.h"
+#include "http_message.h"
+#include "parser_stream.h"
+#include "transaction_matcher.h"
+
+namespace chainkeeper::ids {
+
+struct BodyPart {
+  std::string_view bytes;  // Without the transfer coding.
+  bool is_last = false;
+  Range range;  // Its stream positions.
+};
+
+// Offsets count in the *text* of a message: its head, followed by its decoded body.
+class BodyInspector {
+ public:
+  BodyInspector(const Settings& settings, const RuleSet& rules, Matcher& matcher,
+                TransactionMatcher& transactions, ParserStream& stream)
+      : settings_(settings),
+        rules_(rules),
+        matcher_(matcher),
+        transactions_(transactions),
+        stream_(stream) {}
+
+  // Call right after TransactionMatcher has matched the head of `message`.
+  void start_body(std::uint32_t stream_id, HttpMessage& message, const BodyPart& part);
+
+  // Does nothing if the body is no longer inspected.
+  void continue_body(std::uint32_t stream_id, const BodyPart& part);
+
+ private:
+  void inspect_part(BodyPart part);
+  bool decode_part(BodyPart& part);
+  void select_rules();
+  void advance_rule(PendingRule& pending);
+  void resume_rule(const Rule& rule, PendingRule& pending);
+  bool try_rule(const Rule& rule, PendingRule& pending);
+  bool try_open_sections(const Rule& rule, PendingRule& pending);
+  bool search_chain(const BufferSection& section, Position begin, PendingRule& pending);
+  bool is_searchable(const BufferSection& section) const;
+  Position get_text_end() const { return Position{body_->head_size} + body_->decoded_size; }
+  std::optional<std::string_view> load_text(Position begin);
+  HttpMessage* load_message();
+  HttpMessage* load_whole_message();
+
+  const Settings& settings_;
+  const RuleSet& rules_;
+  Matcher& matcher_;
+  TransactionMatcher& transactions_;
+  ParserStream& stream_;
+
+  // The remaining members describe the current part.
+  BodyState* body_ = nullptr;
+  HttpMessage* message_ = nullptr;  // Null until the stored head is parsed.
+  bool has_whole_text_ = false;     // Whether message_ has.
+  bool is_last_ = false;
+  Range range_;
+  Position old_end_ = 0;          // Of the text before this part.
+  std::string_view text_suffix_;  // As much of the text as has been loaded.
+  std::string loaded_text_;
+  std::string longer_text_;
+  std::string encoded_bytes_;
+  std::string stored_head_;
+  HttpMessage stored_message_;
+};
+
+}  // namespace chainkeeper::ids

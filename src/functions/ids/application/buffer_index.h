@@ -1,0 +1,62 @@
+// Selects the few rules with buffer keywords that a message may match.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "../literal_scanner.h"
+#include "../rule.h"
+
+namespace chainkeeper::ids {
+
+// The rules whose prefilter literal is in one buffer.
+class BufferPrefilter {
+ public:
+  static constexpr std::size_t kMaxLiteralBytes = 32;
+
+  void add_rule(Literal literal, std::uint32_t rule_index);
+  void compile();
+
+  // Appends the rules whose literal occurs in `bytes`. `scratch` is overwritten.
+  void select_rules(std::string_view bytes, std::vector<std::uint32_t>& scratch,
+                    std::vector<std::uint32_t>& rule_indexes) const;
+
+ private:
+  std::map<Literal, std::vector<std::uint32_t>> pending_literals_;  // Empty after compile().
+  std::optional<LiteralScanner> scanner_;
+  std::optional<NibbleMatcher> matcher_;
+  std::vector<std::vector<std::uint32_t>> rule_indexes_;  // By literal index.
+};
+
+// The rules for the messages of one protocol in one direction.
+struct MessageRules {
+  std::map<Buffer, BufferPrefilter> prefilters;
+  BufferPrefilter body_prefilter;  // For all buffers that are parts of an HTTP body.
+  std::vector<std::uint32_t> unfiltered_rules;
+  std::optional<Progress> last_progress;  // The latest that a rule needs. Nothing without rules.
+
+  bool needs_progress(Progress progress) const { return last_progress >= progress; }
+};
+
+class BufferIndex {
+ public:
+  // `rule` has sections.
+  void add_rule(const Rule& rule, std::uint32_t rule_index);
+
+  // Call once, after the last rule was added.
+  void compile();
+
+  const MessageRules& get_rules(Application application, bool is_to_server) const {
+    if (application == Application::kHttp2) application = Application::kHttp;
+    return rules_[static_cast<std::size_t>(application)][is_to_server];
+  }
+
+ private:
+  std::array<std::array<MessageRules, 2>, kApplicationNames.size()> rules_;
+};
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,211 @@
+#include "content_decoder.h"
+
+#include <algorithm>
+#include <array>
+#include <memory>
+#include <new>
+#include <string>
+#include <vector>
+
+#include <brotli/decode.h>
+#include <zlib.h>
+#include <zstd.h>
+#include <zstd_errors.h>
+
+#include "chainkeeper/bytes.h"
+#include "protocol_text.h"
+
+namespace chainkeeper::ids {
+namespace {
+
+constexpr std::size_t kCachedDecoderCount = 128;
+constexpr char kGzipFirstByte = 0x1f;
+
+using DecoderBlock = std::array<char, 16 << 10>;
+
+class Decompressor {
+ public:
+  struct Step {
+    std::string_view output;
+    bool is_malformed = false;
+  };
+
+  Decompressor() = default;
+  Decompressor(const Decompressor&) = delete;
+  Decompressor& operator=(const Decompressor&) = delete;
+  virtual ~Decompressor() = default;
+
+  // Consumes some of `input`. The output may be in `block`.
+  virtual Step decompress_block(std::string_view& input, DecoderBlock& block) = 0;
+};
+
+// Some senders declare gzip and do not compress.
+class CopyingDecompressor : public Decompressor {
+  Step decompress_block(std::string_view& input, DecoderBlock& /*block*/) override {
+    return {take_bytes(input, input.size())};
+  }
+};
+
+class ZlibDecompressor : public Decompressor {
+ public:
+  // Senders use the name "deflate" both with and without the zlib header.
+  explicit ZlibDecompressor(char first_byte) {
+    constexpr int kDetectHeader = 32;
+    const bool has_header =
+        first_byte == kGzipFirstByte || (static_cast<unsigned>(first_byte) & 0xfU) == Z_DEFLATED;
+    if (inflateInit2(&stream_, has_header ? MAX_WBITS + kDetectHeader : -MAX_WBITS) != Z_OK) {
+      throw std::bad_alloc();
+    }
+  }
+  ~ZlibDecompressor() override { inflateEnd(&stream_); }
+
+ private:
+  Step decompress_block(std::string_view& input, DecoderBlock& block) override {
+    stream_.next_in = const_cast<Bytef*>(get_text_bytes(input).data());
+    stream_.avail_in = input.size();
+    stream_.next_out = reinterpret_cast<Bytef*>(block.data());
+    stream_.avail_out = block.size();
+    const int status = inflate(&stream_, Z_SYNC_FLUSH);
+    if (status == Z_MEM_ERROR) throw std::bad_alloc();
+    input.remove_prefix(input.size() - stream_.avail_in);
+    // RFC 1952 section 2.2: another member may follow.
+    if (status == Z_STREAM_END) inflateReset(&stream_);
+    return {{block.data(), block.size() - stream_.avail_out},
+            status == Z_DATA_ERROR || status == Z_NEED_DICT};
+  }
+
+  z_stream stream_{};
+};
+
+class BrotliDecompressor : public Decompressor {
+ public:
+  BrotliDecompressor() {
+    if (state_ == nullptr) throw std::bad_alloc();
+  }
+  ~BrotliDecompressor() override { BrotliDecoderDestroyInstance(state_); }
+
+ private:
+  // The library decodes into its window, and all of that work is returned as output.
+  Step decompress_block(std::string_view& input, DecoderBlock& /*block*/) override {
+    std::size_t input_size = input.size();
+    const std::uint8_t* next_input = get_text_bytes(input).data();
+    std::size_t output_size = 0;
+    const BrotliDecoderResult result = BrotliDecoderDecompressStream(
+        state_, &input_size, &next_input, &output_size, nullptr, nullptr);
+    const BrotliDecoderErrorCode error = BrotliDecoderGetErrorCode(state_);
+    if (error <= BROTLI_DECODER_ERROR_ALLOC_CONTEXT_MODES &&
+        error >= BROTLI_DECODER_ERROR_ALLOC_BLOCK_TYPE_TREES) {
+      throw std::bad_alloc();
+    }
+    if (result == BROTLI_DECODER_RESULT_ERROR) return {.is_malformed = true};
+    input.remove_prefix(input.size() - input_size);
+    const std::uint8_t* output = BrotliDecoderTakeOutput(state_, &output_size);
+    return {get_text({output, output_size})};
+  }
+
+  BrotliDecoderState* state_ = BrotliDecoderCreateInstance(nullptr, nullptr, nullptr);
+};
+
+class ZstandardDecompressor : public Decompressor {
+ public:
+  ZstandardDecompressor() {
+    constexpr int kMaxWindowBits = 23;  // RFC 9659 section 3.
+    if (context_ == nullptr) throw std::bad_alloc();
+    ZSTD_DCtx_setParameter(context_, ZSTD_d_windowLogMax, kMaxWindowBits);
+  }
+  ~ZstandardDecompressor() override { ZSTD_freeDCtx(context_); }
+
+ private:
+  Step decompress_block(std::string_view& input, DecoderBlock& block) override {
+    ZSTD_inBuffer source{input.data(), input.size(), 0};
+    ZSTD_outBuffer destination{block.data(), block.size(), 0};
+    const std::size_t result = ZSTD_decompressStream(context_, &destination, &source);
+    if (ZSTD_getErrorCode(result) == ZSTD_error_memory_allocation) throw std::bad_alloc();
+    input.remove_prefix(source.pos);
+    return {{block.data(), destination.pos}, ZSTD_isError(result) != 0};
+  }
+
+  ZSTD_DCtx* context_ = ZSTD_createDCtx();
+};
+
+std::unique_ptr<Decompressor> make_decompressor(ContentCoding coding, char first_byte) {
+  if (coding == ContentCoding::kBrotli) return std::make_unique<BrotliDecompressor>();
+  if (coding == ContentCoding::kZstandard) return std::make_unique<ZstandardDecompressor>();
+  if (coding == ContentCoding::kDeflate || first_byte == kGzipFirstByte) {
+    return std::make_unique<ZlibDecompressor>(first_byte);
+  }
+  return std::make_unique<CopyingDecompressor>();
+}
+
+class CachedDecoder {
+ public:
+  DecodedContent decode_content(const EncodedContent& content) {
+    if (!decompressor_ || coding_ != content.coding || max_size_ != content.max_decoded_size ||
+        input_ != content.earlier_bytes) {
+      restart_decoding(content);
+      add_input(content.earlier_bytes);
+    }
+    add_input(content.new_bytes);
+    if (has_ended()) decompressor_.reset();
+    return {output_, produced_size_, is_malformed_};
+  }
+
+ private:
+  bool has_ended() const { return is_malformed_ || output_.size() >= max_size_; }
+
+  void restart_decoding(const EncodedContent& content) {
+    decompressor_.reset();
+    coding_ = content.coding;
+    max_size_ = content.max_decoded_size;
+    input_.clear();
+    output_.clear();
+    produced_size_ = 0;
+    is_malformed_ = false;
+  }
+
+  void add_input(std::string_view bytes) {
+    if (bytes.empty()) return;
+    if (!decompressor_) decompressor_ = make_decompressor(coding_, bytes.front());
+    input_ += bytes;
+    DecoderBlock block;
+    while (!has_ended()) {
+      const std::size_t input_size = bytes.size();
+      const Decompressor::Step step = decompressor_->decompress_block(bytes, block);
+      output_ += step.output.substr(0, max_size_ - output_.size());
+      produced_size_ += step.output.size();
+      is_malformed_ = step.is_malformed;
+      if (step.output.empty() && bytes.size() == input_size) return;
+    }
+  }
+
+  std::unique_ptr<Decompressor> decompressor_;
+  ContentCoding coding_ = ContentCoding::kIdentity;
+  std::size_t max_size_ = 0;
+  std::string input_;
+  std::string output_;
+  std::size_t produced_size_ = 0;
+  bool is_malformed_ = false;
+};
+
+}  // namespace
+
+ContentCoding parse_content_coding(std::string_view codings) {
+  // The last coding is the outermost one.
+  ContentCoding coding = ContentCoding::kIdentity;
+  while (!codings.empty()) {
+    std::string_view name = trim_whitespace(take_until(codings, ','));
+    if (starts_ignoring_case(name, "x-")) name.remove_prefix(2);
+    if (equals_ignoring_case(name, "gzip")) coding = ContentCoding::kGzip;
+    if (equals_ignoring_case(name, "deflate")) coding = ContentCoding::kDeflate;
+    if (equals_ignoring_case(name, "br")) coding = ContentCoding::kBrotli;
+    if (equals_ignoring_case(name, "zstd")) coding = ContentCoding::kZstandard;
+  }
+  return coding;
+}
+
+DecodedContent decode_content(const EncodedContent& content, std::uint64_t cache_hint) {
+  thread_local std::vector<CachedDecoder> decoders(kCachedDecoderCount);
+  return decoders[cache_hint % kCachedDecoderCount].decode_content(content);
+}
+
+}  // namespace chainkeeper::ids

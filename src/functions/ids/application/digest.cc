@@ -1,0 +1,40 @@
+#include "digest.h"
+
+#include <array>
+#include <iterator>
+#include <new>
+#include <span>
+
+#include <fmt/format.h>
+#include <openssl/evp.h>
+
+namespace chainkeeper::ids {
+namespace {
+
+void append_digest_text(const EVP_MD* algorithm, std::string_view bytes, std::string_view separator,
+                        std::string& text) {
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  unsigned size = 0;
+  require_openssl_success(
+      EVP_Digest(bytes.data(), bytes.size(), digest.data(), &size, algorithm, nullptr) == 1);
+  fmt::format_to(std::back_inserter(text), "{:02x}",
+                 fmt::join(std::span(digest.data(), size), separator));
+}
+
+}  // namespace
+
+void append_md5_text(std::string_view bytes, std::string& text) {
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "MD5", nullptr);
+  append_digest_text(algorithm, bytes, "", text);
+}
+
+void append_sha1_fingerprint(std::string_view bytes, std::string& text) {
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA1", nullptr);
+  append_digest_text(algorithm, bytes, ":", text);
+}
+
+void require_openssl_success(bool is_successful) {
+  if (!is_successful) throw std::bad_alloc();
+}
+
+}  // namespace chainkeeper::ids

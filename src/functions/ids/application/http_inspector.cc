@@ -1,0 +1,72 @@
+#include "http_inspector.h"
+
+#include "alert_details.h"
+#include "request_list.h"
+
+namespace chainkeeper::ids {
+namespace {
+
+constexpr std::int64_t kStepsPerHttpHead = 100;
+constexpr std::int64_t kHttpHeadBytesPerStep = 4;
+
+}  // namespace
+
+HttpMessage* HttpInspector::inspect_head(std::uint32_t stream_id, std::string_view head,
+                                         Range range, Progress first, Progress last) {
+  if (!stream_.charge_steps(kStepsPerHttpHead + std::ssize(head) / kHttpHeadBytesPerStep)) {
+    return nullptr;
+  }
+  if (!message_.parse_head(head, stream_.is_to_server())) {
+    stream_.stop_at_malformed_data();
+    return nullptr;
+  }
+  message_.set_request_details(RequestList(stream_.requests).find_details(stream_id));
+  transactions_.match_transaction(message_, range, first, last);
+  return &message_;
+}
+
+void HttpInspector::start_body(std::uint32_t stream_id, const BodyPart& part) {
+  // An interim response has no body, and its request still awaits the final one.
+  if (message_.is_interim_response()) {
+    return bodies_.start_body(stream_id, message_, {.is_last = true, .range = part.range});
+  }
+  bodies_.start_body(stream_id, message_, part);
+  if (!stream_.is_to_server()) {
+    finish_part(stream_id, part);
+  } else if (transactions_.get_rules(Application::kHttp, /*is_to_server=*/false).last_progress) {
+    load_peer();
+    // A server's stream that has lost its message boundaries finds them again in this response.
+    if (peer_.get_parser() == Parser::kNone) peer_.start_parser(Parser::kDetection);
+    RequestList(peer_.requests).add_request(stream_id, message_);
+    peer_.store_state();
+  }
+}
+
+void HttpInspector::continue_body(std::uint32_t stream_id, const BodyPart& part) {
+  bodies_.continue_body(stream_id, part);
+  finish_part(stream_id, part);
+}
+
+std::string_view HttpInspector::find_request_method(std::uint32_t stream_id) const {
+  return find_detail(RequestList(stream_.requests).find_details(stream_id), Detail::kHttpMethod);
+}
+
+void HttpInspector::switch_protocols() {
+  stream_.requests.clear();
+  stream_.start_parser(Parser::kDetection);
+  load_peer();
+  if (peer_.get_parser() != Parser::kHttp || peer_.state != ParserState{}) return;
+  peer_.start_parser(Parser::kDetection);
+  peer_.store_state();
+}
+
+void HttpInspector::load_peer() {
+  Inspection& inspection = stream_.get_inspection();
+  peer_.load_state(inspection, reverse_direction(inspection.packet.direction));
+}
+
+void HttpInspector::finish_part(std::uint32_t stream_id, const BodyPart& part) {
+  if (part.is_last) RequestList(stream_.requests).erase_request(stream_id);
+}
+
+}  // namespace chainkeeper::ids

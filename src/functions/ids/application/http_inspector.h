@@ -1,0 +1,47 @@
+// Inspects HTTP messages, whichever version of the protocol has framed them.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "body_inspector.h"
+
+namespace chainkeeper::ids {
+
+// `stream_id` is 0 in HTTP/1.
+class HttpInspector {
+ public:
+  HttpInspector(const Settings& settings, const RuleSet& rules, Matcher& matcher,
+                TransactionMatcher& transactions, ParserStream& stream)
+      : transactions_(transactions),
+        stream_(stream),
+        peer_(stream),
+        bodies_(settings, rules, matcher, transactions, stream) {}
+
+  // Parses `head` and matches the rules from `first` to `last`. Returns null if the parser has
+  // stopped instead.
+  HttpMessage* inspect_head(std::uint32_t stream_id, std::string_view head, Range range,
+                            Progress first, Progress last);
+
+  // Call once after inspect_head has received a whole head, even if the message has no body.
+  void start_body(std::uint32_t stream_id, const BodyPart& part);
+  void continue_body(std::uint32_t stream_id, const BodyPart& part);
+
+  // Returns the method of the request that the next response answers, or no bytes.
+  std::string_view find_request_method(std::uint32_t stream_id) const;
+
+  // Detects the protocol of both streams anew.
+  void switch_protocols();
+
+ private:
+  void load_peer();
+  void finish_part(std::uint32_t stream_id, const BodyPart& part);
+
+  TransactionMatcher& transactions_;
+  ParserStream& stream_;
+  ParserStream peer_;
+  BodyInspector bodies_;
+  HttpMessage message_;
+};
+
+}  // namespace chainkeeper::ids

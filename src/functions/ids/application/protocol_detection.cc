@@ -1,0 +1,105 @@
+#include "protocol_detection.h"
+
+#include <algorithm>
+#include <array>
+
+#include "protocol_text.h"
+
+namespace chainkeeper::ids {
+namespace {
+
+using namespace std::string_view_literals;
+
+enum class SignatureSender : std::uint8_t { kClient, kServer, kEither };
+
+struct ProtocolSignature {
+  std::string_view prefix;  // '?' is any byte. The case of letters is ignored.
+  Application application = Application::kFailed;
+  SignatureSender sender = SignatureSender::kClient;
+  bool applies_midway = false;
+  std::uint16_t server_port = 0;  // 0 for any.
+};
+
+constexpr ProtocolSignature make_method_signature(std::string_view prefix) {
+  return {prefix, Application::kHttp, SignatureSender::kClient, true};
+}
+
+// The first that fits decides.
+constexpr auto kProtocolSignatures = [] {
+  using enum Application;
+  using enum SignatureSender;
+  return std::to_array<ProtocolSignature>({
+      {"\x16\3", kTls, kEither},
+      {"\x16\3???\1\0"sv, kTls, kClient, true},
+      {"\x16\3???\2\0"sv, kTls, kServer, true},
+      {"HTTP/", kHttp, kServer, true},
+      make_method_signature("GET "),
+      make_method_signature("POST "),
+      make_method_signature("HEAD "),
+      make_method_signature("PUT "),
+      make_method_signature("PATCH "),
+      make_method_signature("DELETE "),
+      make_method_signature("CONNECT "),
+      {"OPTIONS sip:", kFailed, kClient, true},
+      {"OPTIONS rtsp:", kFailed, kClient, true},
+      make_method_signature("OPTIONS "),
+      {kHttp2Preface, kHttp2, kClient, true},
+      {"\0\0?\4\0\0\0\0\0"sv, kHttp2, kServer},
+      {"SSH-", kSsh, kEither},
+      {"\0???\xffSMB"sv, kSmb, kEither, true},
+      {"\0???\xfeSMB"sv, kSmb, kEither, true},
+      {"\0???\xfdSMB"sv, kSmb, kEither, true},
+      {"\5\0??\x10\0\0\0"sv, kDcerpc, kEither},
+      {"EHLO", kSmtp},
+      {"HELO", kSmtp},
+      {"220", kSmtp, kServer, false, 25},
+      {"220", kSmtp, kServer, false, 587},
+      {"220", kFtp, kServer, false, 21},
+      {"220 (", kFtp, kServer},
+      {"USER ", kFailed, kClient, false, 110},  // POP3.
+      {"USER ", kFtp},
+      {"PASS ", kFtp},
+      {"PORT ", kFtp},
+      {"FEAT", kFtp},
+      {"AUTH TLS", kFtp},
+  });
+}();
+
+// An unknown method is a token that a path follows.
+Application detect_extension_method(std::string_view bytes) {
+  constexpr std::size_t kMaxMethodBytes = 32;
+  const auto is_method_byte = [](char byte) {
+    return is_ascii_letter(byte) || byte == '-' || byte == '_';
+  };
+  const std::string_view method =
+      take_bytes(bytes, std::ranges::find_if_not(bytes, is_method_byte) - bytes.begin());
+  if (method.empty() || !is_ascii_letter(method[0]) || method.size() > kMaxMethodBytes ||
+      (!bytes.empty() && bytes[0] != ' ' && bytes[0] != '\t')) {
+    return Application::kFailed;
+  }
+  if (bytes.size() < 2) return Application::kUnknown;
+  return bytes[1] == '/' ? Application::kHttp : Application::kFailed;
+}
+
+}  // namespace
+
+Application detect_application(const StreamStart& start) {
+  const auto other_sender =
+      start.is_to_server ? SignatureSender::kServer : SignatureSender::kClient;
+  for (const ProtocolSignature& signature : kProtocolSignatures) {
+    if (signature.sender == other_sender || (start.is_midway && !signature.applies_midway) ||
+        (signature.server_port != 0 && signature.server_port != start.server_port)) {
+      continue;
+    }
+    const auto [prefix_end, bytes_end] =
+        std::ranges::mismatch(signature.prefix, start.bytes, [](char expected, char actual) {
+          return expected == '?' || expected == to_upper(actual) || expected == actual;
+        });
+    if (prefix_end == signature.prefix.end()) return signature.application;
+    if (bytes_end == start.bytes.end()) return Application::kUnknown;
+  }
+  return start.is_to_server && start.accepts_any_method ? detect_extension_method(start.bytes)
+                                                        : Application::kFailed;
+}
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,27 @@
+// Recognizes a protocol by the first bytes of a stream.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "protocols.h"
+
+namespace chainkeeper::ids {
+
+inline constexpr char kTlsHandshakeRecord = 22;
+inline constexpr std::string_view kHttp2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+
+struct StreamStart {
+  std::string_view bytes;
+  bool is_to_server = false;
+  std::uint16_t server_port = 0;
+  // The bytes start an arbitrary segment, so only signatures that chance does not produce count.
+  bool is_midway = false;
+  bool accepts_any_method = false;  // Of HTTP. Any word then leaves the protocol undecided.
+};
+
+// Returns kUnknown if more bytes are needed, and kFailed if no protocol fits. More bytes change no
+// other result.
+Application detect_application(const StreamStart& start);
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,126 @@
+#include "quic_parser.h"
+
+#include <algorithm>
+
+namespace chainkeeper::ids {
+namespace {
+
+constexpr std::size_t kMaxQuicHelloBytes = 16 << 10;
+constexpr std::int64_t kStepsPerQuicDecryption = 500;
+constexpr std::int64_t kQuicStateBytesPerStep = 4;
+
+// RFC 9000 section 12.4 allows these in an Initial packet.
+constexpr std::uint64_t kPingFrame = 1;
+constexpr std::uint64_t kAckFrame = 2;
+constexpr std::uint64_t kAckWithEcnFrame = 3;
+constexpr std::uint64_t kCryptoFrame = 6;
+constexpr std::uint64_t kCloseFrame = 0x1c;
+
+// RFC 9000 section 19.3.
+void skip_ack_frame(FieldReader& reader, bool has_ecn_counts) {
+  read_quic_integer(reader);
+  read_quic_integer(reader);
+  std::uint64_t field_count = 2 * read_quic_integer(reader) + (has_ecn_counts ? 4 : 1);
+  for (; field_count > 0 && !reader.is_truncated(); --field_count) read_quic_integer(reader);
+}
+
+}  // namespace
+
+void QuicParser::inspect_datagram(Inspection& inspection, std::string_view datagram) {
+  while (const auto packet = read_initial_packet(datagram)) {
+    inspection.flow.application = Application::kQuic;
+    if (!inspection.is_to_server() || !transactions_.get_rules(Application::kQuic).last_progress) {
+      return;
+    }
+    inspect_packet(inspection, *packet);
+    datagram.remove_prefix(packet->bytes.size());
+  }
+}
+
+void QuicParser::inspect_packet(Inspection& inspection, const InitialPacket& packet) {
+  const BufferOwner owner = inspection.get_owner(Direction::kOutbound);
+  buffers_.load(owner, BlobKind::kParserState, loaded_state_);
+  state_.assign(loaded_state_.begin(), loaded_state_.end());
+  if (!matcher_.charge_steps(kStepsPerQuicDecryption +
+                             std::ssize(state_) / kQuicStateBytesPerStep)) {
+    return;
+  }
+  const std::optional<std::string_view> frames = decrypt_packet(packet);
+  // After the server's answer, a client's packets carry another ID than that of their keys.
+  if (frames ? !add_crypto_frames(*frames) : !inspection.flow.is_answered()) {
+    counters_.record_malformed_message();
+  }
+  if (!frames) return;
+  join_crypto_frames();
+  const TlsHandshake::Layout layout = handshake_.parse_messages(hello_bytes_, /*is_client=*/true);
+  if (layout.is_malformed) counters_.record_malformed_message();
+  if (layout.hello_end != 0) {
+    handshake_.set_payload(packet.bytes, packet.version);
+    handshake_.set_progress(kHelloProgress);
+    transactions_.match_transaction(handshake_, {}, Progress::kStart, kHelloProgress);
+  }
+  if (layout.hello_end != 0 || layout.has_ended || received_.is_empty()) state_.clear();
+  if (state_.size() > kMaxQuicHelloBytes) {
+    counters_.record_message_limit(inspection);
+  } else if (!buffers_.store(owner, BlobKind::kParserState, state_)) {
+    inspection.note_limit(&Counters::buffer_limit_hits);
+  }
+}
+
+// A packet with keys of its own connection ID follows a Retry, or opens another connection.
+std::optional<std::string_view> QuicParser::decrypt_packet(const InitialPacket& packet) {
+  thread_local InitialDecryptor decryptor;
+  if (!state_.empty()) {
+    const auto frames = decryptor.decrypt_packet(packet, FieldReader(state_).read_vector(1));
+    if (frames) return frames;
+  }
+  state_.clear();
+  append_vector(state_, 1, packet.connection_id);
+  return decryptor.decrypt_packet(packet, packet.connection_id);
+}
+
+// Appends the offset and the data of each CRYPTO frame to state_. Returns false at a malformed one.
+bool QuicParser::add_crypto_frames(std::string_view frames) {
+  FieldReader reader(frames);
+  while (reader.has_bytes()) {
+    // A PADDING frame is one zero byte.
+    const std::string_view rest = reader.get_rest();
+    reader.read_bytes(std::min(rest.find_first_not_of('\0'), rest.size() - 1));
+    const std::uint64_t type = read_quic_integer(reader);
+    if (type == kCryptoFrame) {
+      const std::uint64_t offset = read_quic_integer(reader);
+      const std::string_view data = reader.read_bytes(read_quic_integer(reader));
+      if (offset + data.size() > kMaxQuicHelloBytes) return false;
+      state_ += {static_cast<char>(offset >> 8U), static_cast<char>(offset)};
+      append_vector(state_, 2, data);
+    } else if (type == kAckFrame || type == kAckWithEcnFrame) {
+      skip_ack_frame(reader, type == kAckWithEcnFrame);
+    } else if (type > kPingFrame) {
+      return type == kCloseFrame;
+    }
+  }
+  return !reader.is_truncated();
+}
+
+// Sets hello_bytes_ to the bytes before the first gap. Where frames overlap, the first bytes win.
+void QuicParser::join_crypto_frames() {
+  FieldReader reader(state_);
+  reader.read_vector(1);
+  received_.intervals.clear();
+  hello_bytes_.clear();
+  while (reader.has_bytes()) {
+    const auto offset = static_cast<Position>(reader.read_number(2));
+    const Window frame{.bytes = reader.read_vector(2), .begin = offset};
+    hello_bytes_.resize(std::max(std::ssize(hello_bytes_), frame.get_end()));
+    new_ranges_.assign({offset, frame.get_end()});
+    if (received_.overlaps({offset, frame.get_end()})) new_ranges_.remove(received_);
+    for (const Range& range : new_ranges_.intervals) {
+      std::ranges::copy(frame.get_bytes(range), hello_bytes_.begin() + range.begin);
+      received_.add(range);
+    }
+  }
+  const Range* const first = received_.find(0);
+  hello_bytes_.resize(first == nullptr ? 0 : first->end);
+}
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,45 @@
+// Joins the ClientHello in a QUIC client's Initial packets, and passes it to the matcher.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol_counters.h"
+#include "quic_initial.h"
+#include "tls_handshake.h"
+#include "transaction_matcher.h"
+
+namespace chainkeeper::ids {
+
+// While a ClientHello is incomplete, the outbound kParserState blob holds the connection ID of its
+// keys and the CRYPTO frames so far. Afterwards the flow has no blob, so a ClientHello that is sent
+// again, or that opens another connection from the same port, is matched again.
+class QuicParser {
+ public:
+  QuicParser(BufferStore& buffers, Matcher& matcher, TransactionMatcher& transactions,
+             ProtocolCounters& counters)
+      : buffers_(buffers), matcher_(matcher), transactions_(transactions), counters_(counters) {}
+
+  // Sets the flow's application if `datagram` starts with an Initial packet.
+  void inspect_datagram(Inspection& inspection, std::string_view datagram);
+
+ private:
+  void inspect_packet(Inspection& inspection, const InitialPacket& packet);
+  std::optional<std::string_view> decrypt_packet(const InitialPacket& packet);
+  bool add_crypto_frames(std::string_view frames);
+  void join_crypto_frames();
+
+  BufferStore& buffers_;
+  Matcher& matcher_;
+  TransactionMatcher& transactions_;
+  ProtocolCounters& counters_;
+  TlsHandshake handshake_{Application::kQuic};
+  std::vector<char> loaded_state_;
+  std::string state_;
+  std::string hello_bytes_;
+  RangeSet received_;
+  RangeSet new_ranges_;
+};
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,31 @@
+// Finds the file data that SMB reads and writes ([MS-CIFS], [MS-SMB2]).
+#pragma once
+
+#include <string_view>
+
+#include "../settings.h"
+#include "listed_transaction.h"
+#include "parser_stream.h"
+#include "transaction_matcher.h"
+
+namespace chainkeeper::ids {
+
+// ParserState::number is the size of the part of a message that is being collected, or 0 between
+// messages. The message ends at `end_position`.
+class SmbParser : public StreamParser {
+ public:
+  SmbParser(const Settings& settings, ParserStream& stream, TransactionMatcher& transactions)
+      : settings_(settings), stream_(stream), transactions_(transactions) {}
+
+  void parse_bytes(std::string_view& bytes) override;
+
+ private:
+  void inspect_message(std::string_view message, Position end);
+
+  const Settings& settings_;
+  ParserStream& stream_;
+  TransactionMatcher& transactions_;
+  ListedTransaction transfer_{Application::kSmb};
+};
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,61 @@
+#include "transaction_matcher.h"
+
+#include <algorithm>
+
+#include "../rule_conditions.h"
+
+namespace chainkeeper::ids {
+
+void TransactionMatcher::match_transaction(Transaction& transaction, Range range, Progress first,
+                                           Progress last) {
+  select_rules(transaction, last);
+  for (const std::uint32_t rule_index : candidates_) {
+    const Rule& rule = rules_.get_rule(rule_index);
+    if (rule.progress >= first && rule.progress <= last &&
+        std::ranges::all_of(rule.sections, [&](const BufferSection& section) {
+          return matches_section(section, transaction);
+        })) {
+      add_match(rule_index, transaction, range);
+    }
+  }
+}
+
+void TransactionMatcher::select_rules(Transaction& transaction, Progress last) {
+  const MessageRules& rules = get_rules(transaction.get_application());
+  candidates_ = rules.unfiltered_rules;
+  for (const auto& [buffer, prefilter] : rules.prefilters) {
+    if (get_progress(buffer) > last) break;
+    for (const std::string_view value : transaction.get_values(buffer)) {
+      prefilter.select_rules(value, literal_indexes_, candidates_);
+    }
+  }
+  matcher_.filter_rules(candidates_);
+}
+
+void TransactionMatcher::select_body_rules(std::string_view bytes) {
+  get_rules(Application::kHttp).body_prefilter.select_rules(bytes, literal_indexes_, candidates_);
+  matcher_.filter_rules(candidates_);
+}
+
+bool TransactionMatcher::matches_section(const BufferSection& section, Transaction& transaction) {
+  const auto values = transaction.get_values(section.buffer);
+  if (values.empty()) return section.pattern.matches_absent_buffer();
+  return std::ranges::any_of(values, [&](std::string_view value) {
+    return section.test_value ? section.test_value(value, matcher_.get_inspection().packet.time)
+                              : matcher_.matches_pattern(section.pattern, value);
+  });
+}
+
+void TransactionMatcher::add_match(std::uint32_t rule_index, Transaction& transaction,
+                                   Range range) {
+  const Rule& rule = rules_.get_rule(rule_index);
+  const Inspection& inspection = matcher_.get_inspection();
+  const auto other_protocol =
+      inspection.packet.protocol == kTcp ? RuleProtocol::kUdp : RuleProtocol::kTcp;
+  if (rule.protocol == other_protocol || !matches_conditions(rule, inspection)) return;
+  Match& match =
+      matcher_.get_matches().emplace_back(Match{rule_index, MatchSource::kTransaction, range});
+  if (!rule.is_silent) transaction.add_details(match.details);
+}
+
+}  // namespace chainkeeper::ids
