@@ -12,6 +12,7 @@
 #include "classification.h"
 #include "condition_options.h"
 #include "payload_options.h"
+#include "rule_requirements.h"
 #include "rule_syntax.h"
 
 namespace chainkeeper::ids {
@@ -83,6 +84,7 @@ const std::map<std::string_view, Keyword>& get_keywords() {
       {"rev", make_identifier_keyword(&Signature::revision, 0)},
       {"priority",
        {[](auto value, Draft& draft) { draft.priority = parse_integer(value, 1, 255); }}},
+      {"requires", {[](auto value, Draft& /*draft*/) { check_requirements(value); }}},
       {"reference", {ignore}},
       {"metadata", {ignore}},
       {"target", {ignore}},

@@ -9,6 +9,7 @@
 #include <fmt/format.h>
 #include <zlib.h>
 
+#include "application/digest.h"
 #include "rule_syntax.h"
 
 namespace chainkeeper::ids {
@@ -69,6 +70,18 @@ void decode_form_encoding(std::string_view input, std::string& output) {
   }
 }
 
+void hash_with_md5(std::string_view input, std::string& output) {
+  append_digest("MD5", input, output);
+}
+
+void hash_with_sha1(std::string_view input, std::string& output) {
+  append_digest("SHA1", input, output);
+}
+
+void hash_with_sha256(std::string_view input, std::string& output) {
+  append_digest("SHA256", input, output);
+}
+
 template <void (*apply)(std::string_view, std::string&)>
 Transform parse_plain_transform(std::string_view value, const VariableList& /*variables*/) {
   if (!value.empty()) throw_unexpected("no value", value);
@@ -110,7 +123,7 @@ XorKeySource parse_xor_key(std::string_view text, const VariableList& variables)
       return key;
     };
   }
-  const std::string key = decode_hex(remove_quotes(text));
+  std::string key = decode_hex(remove_quotes(text));
   if (key.empty()) throw_unexpected("a key of at least one byte", text);
   return [key](std::string_view /*input*/, const SearchState& /*state*/) { return key; };
 }
@@ -217,6 +230,9 @@ const std::map<std::string_view, TransformKeyword>& get_transform_keywords() {
       {"compress_whitespace", {parse_plain_transform<compress_whitespace>}},
       {"strip_pseudo_headers", {parse_plain_transform<strip_pseudo_headers>}},
       {"url_decode", {parse_plain_transform<decode_form_encoding>}},
+      {"to_md5", {parse_plain_transform<hash_with_md5>}},
+      {"to_sha1", {parse_plain_transform<hash_with_sha1>}},
+      {"to_sha256", {parse_plain_transform<hash_with_sha256>}},
       {"pcrexform", {parse_pcrexform, kSame}},
       {"subslice", {parse_subslice, kSame}},
       {"xor", {parse_xor}},

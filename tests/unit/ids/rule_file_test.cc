@@ -54,6 +54,7 @@ TEST(IdsRuleFileTest, ReadsTheSpellingsThatSuricataReads) {
           R"(alert udp any any -> any any (content:"evil"; sid:1)#comment)",
           R"(alert udp any any -> any any (msg:"a "quoted" word"; content:"evil"; sid:1;))",
           R"(alert udp any any -> any any (pcre:/ev.l/i; sid:1;))",
+          R"(alert udp any any -> any any (requires:version >= 9 | >= 7.0.3 < 8; sid:1;))",
           R"(alert udp any any -> any any (pcre:"/(e)(v)il/i, flow:a/b, pkt:c"; sid:1;))",
           R"(alert udp any any -> any any(content:"|65,7 6|"; offset:+0; depth:0X2; prefilter; sid:1;))",
           R"(alert udp any any -> any any (content:"ev"; isdataat:2,relative,rawbytes; sid:1;))",
@@ -71,7 +72,8 @@ TEST(IdsRuleFileTest, ReadsTheSpellingsThatSuricataReads) {
 TEST(IdsRuleFileTest, KeepsTheHighestRevisionOfASignature) {
   Detector detector(make_rule("udp", R"(content:"old"; rev:1;)") +
                     make_rule("udp", R"(content:"new"; rev:3;)") +
-                    make_rule("udp", R"(content:"old"; rev:2;)"));
+                    make_rule("udp", R"(content:"old"; rev:2;)") +
+                    make_rule("udp", R"(requires:version >= 8; content:"old"; rev:4;)"));
   EXPECT_THAT(detector.get_warnings()[0], HasSubstr("test.rules:1: rule skipped"));
   detector.send_udp("old");
   EXPECT_EQ(detector.take_alerts(), AlertCounts{});

@@ -23,6 +23,14 @@ void append_digest_text(const EVP_MD* algorithm, std::string_view bytes, std::st
 
 }  // namespace
 
+void append_digest(const char* algorithm, std::string_view bytes, std::string& output) {
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  std::size_t size = 0;
+  require_openssl_success(EVP_Q_digest(nullptr, algorithm, nullptr, bytes.data(), bytes.size(),
+                                       digest.data(), &size) == 1);
+  output.append(digest.begin(), digest.begin() + size);
+}
+
 void append_md5_text(std::string_view bytes, std::string& text) {
   static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "MD5", nullptr);
   append_digest_text(algorithm, bytes, "", text);

@@ -6,6 +6,9 @@
 
 namespace chainkeeper::ids {
 
+// Appends the raw hash. `algorithm` is a name of OpenSSL's, such as "SHA256".
+void append_digest(const char* algorithm, std::string_view bytes, std::string& output);
+
 // As "d41d8c...".
 void append_md5_text(std::string_view bytes, std::string& text);
 
