@@ -47,8 +47,8 @@ std::string execute_command(ClusterSession& session, std::uint32_t partition, By
                             Duration timeout) {
   // Only the events of `partition` matter, and the collector may acknowledge them first.
   std::vector<EventReader::Cursor> cursors(session.cluster.plan.partition_count,
-                                           {.index = std::numeric_limits<std::int64_t>::max()});
-  cursors[partition].index = 0;
+                                           EventPosition{std::numeric_limits<Generation>::max()});
+  cursors[partition] = EventPosition{};
   std::map<std::uint64_t, std::string> errors;  // By sequence.
   EventReader& reader = session.client.get_event_reader();
   reader.start(

@@ -67,6 +67,7 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
   add_restart_command(program);
   add_state_command(program, registry);
   add_event_commands(program);
+  add_collector_command(program);
   add_block_commands(program);
 
   add_key_option(program);

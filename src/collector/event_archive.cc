@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <charconv>
 #include <fstream>
+#include <random>
 
 #include <fmt/format.h>
 
@@ -14,21 +15,53 @@
 namespace chainkeeper {
 namespace {
 
-constexpr std::string_view kFilePrefix = "events-";
 constexpr const char* kCheckpointFile = "checkpoint";
 
-std::filesystem::path get_file_path(const std::filesystem::path& directory, std::uint32_t number) {
-  return directory / fmt::format("{}{:08}.jsonl", kFilePrefix, number);
+// The names of one kind of numbered files.
+struct FileNames {
+  std::string_view prefix;
+  std::string_view suffix;
+
+  std::filesystem::path get_path(const std::filesystem::path& directory,
+                                 std::uint32_t number) const {
+    return directory / fmt::format("{}{:08}{}", prefix, number, suffix);
+  }
+
+  // Returns 0 for a file of another kind.
+  std::uint32_t get_number(const std::filesystem::path& path) const {
+    const std::string name = path.filename();
+    std::uint32_t number = 0;
+    if (name.starts_with(prefix)) {
+      std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number);
+    }
+    return number;
+  }
+
+  std::vector<std::filesystem::path> list_files(const std::filesystem::path& directory) const {
+    if (!std::filesystem::is_directory(directory)) {
+      throw InputError(fmt::format("{}: no collector has written events here", directory.string()));
+    }
+    std::vector<std::filesystem::path> paths;
+    for (const std::filesystem::path& path : std::filesystem::directory_iterator(directory)) {
+      if (path == get_path(directory, get_number(path))) paths.push_back(path);
+    }
+    std::ranges::sort(paths);
+    return paths;
+  }
+};
+
+constexpr FileNames kEventFiles{"events-", ".jsonl"};
+constexpr FileNames kCoverageFiles{"coverage-", ".json"};
+
+CollectorId generate_collector_id() {
+  std::random_device random;
+  return std::uniform_int_distribution<CollectorId>(1)(random);
 }
 
-// Returns 0 for a file that the archive did not create.
-std::uint32_t get_file_number(const std::filesystem::path& path) {
-  const std::string name = path.filename();
-  std::uint32_t number = 0;
-  if (name.starts_with(kFilePrefix)) {
-    std::from_chars(name.data() + kFilePrefix.size(), name.data() + name.size(), number);
-  }
-  return number;
+// A recovery also starts a file, so that the coverage of the previous one shows how far the lost
+// generation was collected.
+bool can_extend(const EventPosition& end, const EventRange& range) {
+  return range.start <= end && range.end.generation == end.generation;
 }
 
 std::string format_restore_fields(const ClusterLayout& layout) {
@@ -50,12 +83,11 @@ std::string format_restore_fields(const ClusterLayout& layout) {
 }  // namespace
 
 std::vector<std::filesystem::path> list_event_files(const std::filesystem::path& directory) {
-  std::vector<std::filesystem::path> paths;
-  for (const std::filesystem::path& path : std::filesystem::directory_iterator(directory)) {
-    if (path == get_file_path(directory, get_file_number(path))) paths.push_back(path);
-  }
-  std::ranges::sort(paths);
-  return paths;
+  return kEventFiles.list_files(directory);
+}
+
+std::vector<std::filesystem::path> list_coverage_files(const std::filesystem::path& directory) {
+  return kCoverageFiles.list_files(directory);
 }
 
 EventArchive::EventArchive(std::filesystem::path directory, const ClusterLayout& layout, Time now,
@@ -67,36 +99,62 @@ EventArchive::EventArchive(std::filesystem::path directory, const ClusterLayout&
   if (flock(directory_descriptor_.get(), LOCK_EX | LOCK_NB) != 0) {
     throw InputError(fmt::format("another collector is writing to {}", directory_.string()));
   }
-  if (load_checkpoint()) write_lines();
+  progress_.collector_id = generate_collector_id();
+  if (load_checkpoint(now)) write_files();
+  progress_.cursors.resize(layout.partition_count);
   const std::uint64_t previous_id = std::exchange(checkpoint_.cluster_id, layout.cluster_id);
   if (previous_id == layout.cluster_id) return;
   start_next_file();
   checkpoint_.clock_mode = layout.clock_mode;
-  checkpoint_.cursors.clear();
+  progress_.cursors.assign(layout.partition_count, std::nullopt);
   const std::string previous_field =
       previous_id == 0 ? "" : fmt::format(R"(,"previous_cluster_id":"{:016x}")", previous_id);
   checkpoint_.lines =
       format_header(kClusterStartEvent, now, previous_field + format_restore_fields(layout));
   save_checkpoint();
-  write_lines();
+  write_files();
 }
 
-void EventArchive::append_lines(std::string lines, std::vector<EventReader::Cursor> cursors) {
-  checkpoint_.offset += checkpoint_.lines.size();
-  // An operator may have moved or truncated the file.
-  const bool is_intact = get_file_size() == checkpoint_.offset;
-  if (!is_intact || checkpoint_.offset >= max_file_byte_count_) {
-    start_next_file();
-    lines.insert(0, format_file_start());
+void EventArchive::add_events(std::uint32_t partition, const EventRange& range,
+                              std::string_view lines, Time now) {
+  // A live partition has no start time before its first batch.
+  if (checkpoint_.clock_mode == ClockMode::kLive && range.end.batch == 0) return;
+  if (const auto added = added_ranges_.find(partition);
+      added != added_ranges_.end() && !can_extend(added->second.end, range)) {
+    commit_events(now);
   }
-  checkpoint_.lines = std::move(lines);
-  checkpoint_.cursors = std::move(cursors);
-  save_checkpoint();
-  write_lines();
+  added_ranges_.try_emplace(partition, range).first->second.end = range.end;
+  added_lines_ += lines;
 }
 
-// The file is a hash of the rest, and the encoded Checkpoint.
-bool EventArchive::load_checkpoint() {
+void EventArchive::commit_events(Time now) {
+  if (added_ranges_.empty()) return;
+  checkpoint_.offset += checkpoint_.lines.size();
+  checkpoint_.lines.clear();
+  // An operator may have moved or truncated the file.
+  bool needs_file =
+      get_file_size() != checkpoint_.offset || checkpoint_.offset >= max_file_byte_count_;
+  bool follows_gap = false;
+  for (const auto& [partition, range] : added_ranges_) {
+    const EventReader::Cursor& cursor = progress_.cursors.at(partition);
+    needs_file |= cursor && !can_extend(*cursor, range);
+    follows_gap |= cursor && range.start > *cursor;
+  }
+  if (needs_file) {
+    start_next_file();
+    checkpoint_.lines = format_file_start(now, follows_gap);
+  }
+  checkpoint_.lines += std::exchange(added_lines_, {});
+  for (const auto& [partition, range] : std::exchange(added_ranges_, {})) {
+    progress_.cursors[partition] = range.end;
+    progress_.file_ranges.try_emplace(partition, range).first->second.end = range.end;
+  }
+  save_checkpoint();
+  write_files();
+}
+
+// The file is a hash of the rest, the encoded Checkpoint and the encoded Progress.
+bool EventArchive::load_checkpoint(Time now) {
   const std::filesystem::path path = directory_ / kCheckpointFile;
   if (!std::filesystem::exists(path)) return false;
   std::ifstream file(path, std::ios::binary);
@@ -109,43 +167,56 @@ bool EventArchive::load_checkpoint() {
         path.string()));
   }
   checkpoint_ = decode<Checkpoint>(reader);
+  checkpoint_.format_1_cursors.clear();
+  if (!reader.is_at_end()) progress_ = decode<Progress>(reader);
   // If an operator has moved the file, the last lines may be repeated, but are never lost.
   if (get_file_size() < checkpoint_.offset) {
     std::string lines = std::move(checkpoint_.lines);
     start_next_file();
-    checkpoint_.lines = format_file_start() + lines;
+    checkpoint_.lines = format_file_start(now, /*follows_gap=*/false) + lines;
     save_checkpoint();
   }
   return true;
 }
 
 void EventArchive::save_checkpoint() const {
-  const SharedBytes encoded = encode_to_bytes(checkpoint_);
+  const SharedBytes encoded =
+      encode_to_bytes(std::pair<const Checkpoint&, const Progress&>(checkpoint_, progress_));
   ByteWriter content;
   content.write(hash_bytes(encoded.get_view()));
   content.write_bytes(encoded.get_view());
   replace_file_durably(directory_ / kCheckpointFile, content.get_view());
 }
 
-void EventArchive::write_lines() const {
-  if (checkpoint_.lines.empty()) return;
-  write_durably(get_file_path(directory_, checkpoint_.file_number), 0, checkpoint_.offset,
-                get_text_bytes(checkpoint_.lines));
-  if (checkpoint_.offset == 0) sync_directory(directory_);
+void EventArchive::write_files() const {
+  if (!checkpoint_.lines.empty()) {
+    write_durably(kEventFiles.get_path(directory_, checkpoint_.file_number), 0, checkpoint_.offset,
+                  get_text_bytes(checkpoint_.lines));
+    if (checkpoint_.offset == 0) sync_directory(directory_);
+  }
+  if (progress_.file_ranges.empty()) return;
+  const Coverage coverage{fmt::format("{:016x}", progress_.collector_id), checkpoint_.file_number,
+                          checkpoint_.offset + checkpoint_.lines.size(), progress_.file_ranges};
+  replace_file_durably(kCoverageFiles.get_path(directory_, checkpoint_.file_number),
+                       get_text_bytes(format_coverage(coverage)));
 }
 
 // Returns 0 if the current file does not exist.
 std::uint64_t EventArchive::get_file_size() const {
   std::error_code error;
   const std::uint64_t size =
-      std::filesystem::file_size(get_file_path(directory_, checkpoint_.file_number), error);
+      std::filesystem::file_size(kEventFiles.get_path(directory_, checkpoint_.file_number), error);
   return error ? 0 : size;
 }
 
 void EventArchive::start_next_file() {
-  const std::vector<std::filesystem::path> paths = list_event_files(directory_);
-  const std::uint32_t last_number = paths.empty() ? 0 : get_file_number(paths.back());
-  checkpoint_.file_number = std::max(checkpoint_.file_number, last_number) + 1;
+  for (const FileNames& names : {kEventFiles, kCoverageFiles}) {
+    for (const std::filesystem::path& path : names.list_files(directory_)) {
+      checkpoint_.file_number = std::max(checkpoint_.file_number, names.get_number(path));
+    }
+  }
+  ++checkpoint_.file_number;
+  progress_.file_ranges.clear();
   checkpoint_.offset = 0;
   checkpoint_.lines.clear();
 }
@@ -154,17 +225,23 @@ void EventArchive::start_next_file() {
 std::string EventArchive::format_header(std::string_view event_type, Time time,
                                         std::string_view fields) const {
   return fmt::format(
-      R"({{"timestamp":"{}","event_type":"{}","file":{},"cluster_id":"{:016x}","clock":"{}"{}}}{})",
+      R"({{"timestamp":"{}","event_type":"{}","file":{},"cluster_id":"{:016x}","clock":"{}",)"
+      R"("partitions":{},"collector_id":"{:016x}"{}}}{})",
       format_time(time), event_type, checkpoint_.file_number, checkpoint_.cluster_id,
-      checkpoint_.clock_mode == ClockMode::kLive ? "live" : "capture", fields, '\n');
+      checkpoint_.clock_mode == ClockMode::kLive ? "live" : "capture", progress_.cursors.size(),
+      progress_.collector_id, fields, '\n');
 }
 
-std::string EventArchive::format_file_start() const {
-  std::vector<Generation> generations(checkpoint_.cursors.size());
-  std::ranges::transform(checkpoint_.cursors, generations.begin(),
-                         &EventReader::Cursor::generation);
-  return format_header(kFileStartEvent, std::chrono::system_clock::now(),
-                       fmt::format(R"(,"generations":[{}])", fmt::join(generations, ",")));
+std::string EventArchive::format_file_start(Time now, bool follows_gap) const {
+  std::vector<Generation> generations(progress_.cursors.size());
+  std::ranges::transform(progress_.cursors, generations.begin(),
+                         [](const auto& cursor) { return cursor ? cursor->generation : 0; });
+  for (const auto& [partition, range] : added_ranges_) {
+    generations[partition] = range.start.generation;
+  }
+  return format_header(kFileStartEvent, now,
+                       fmt::format(R"(,"generations":[{}],"follows_gap":{})",
+                                   fmt::join(generations, ","), follows_gap));
 }
 
 }  // namespace chainkeeper

@@ -3,9 +3,12 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
+#include "collector/coverage.h"
 #include "edge/event_reader.h"
 #include "net/file_descriptor.h"
 
@@ -16,51 +19,69 @@ inline constexpr std::string_view kClusterStartEvent = "cluster_start";
 // The event_type of the first line of each file that does not start with a kClusterStartEvent.
 inline constexpr std::string_view kFileStartEvent = "file_start";
 
-// Returns the event files in `directory`, oldest first.
+// These return files of `directory`, oldest first. They throw InputError if it does not exist.
 std::vector<std::filesystem::path> list_event_files(const std::filesystem::path& directory);
+std::vector<std::filesystem::path> list_coverage_files(const std::filesystem::path& directory);
 
 // Appends each event exactly once, whenever the process or the machine stops.
 //
 // New lines first go into the checkpoint, together with their file offset and the new cursors, and
 // only then into the file. Opening the archive repeats that last write. A file therefore only ever
 // grows, and a program that follows it never sees a line that is taken back.
+//
+// A file has one range of each partition's log, without a gap.
 class EventArchive {
  public:
   static constexpr std::uint64_t kDefaultMaxFileBytes = std::uint64_t{256} << 20U;
 
-  // Throws InputError if another process has the directory or its checkpoint is damaged, and
-  // otherwise std::system_error. `now` is the timestamp of a kClusterStartEvent.
+  // Throws InputError if another process has the directory or its checkpoint is damaged. Every
+  // method throws std::system_error, and takes `now` as the timestamp of a file's first line.
   EventArchive(std::filesystem::path directory, const ClusterLayout& layout, Time now,
                std::uint64_t max_file_byte_count = kDefaultMaxFileBytes);
 
-  // Empty for a cluster of which nothing has been read.
-  const std::vector<EventReader::Cursor>& get_cursors() const { return checkpoint_.cursors; }
+  CollectorId get_collector_id() const { return progress_.collector_id; }
+  // Of the committed events, by partition.
+  const std::vector<EventReader::Cursor>& get_cursors() const { return progress_.cursors; }
 
-  // Returns once `lines` and the `cursors` after them are durable. Throws std::system_error.
-  void append_lines(std::string lines, std::vector<EventReader::Cursor> cursors);
+  // Adds the `lines` of all events of `range`.
+  void add_events(std::uint32_t partition, const EventRange& range, std::string_view lines,
+                  Time now);
+
+  // Returns once the added events are durable.
+  void commit_events(Time now);
 
  private:
   struct Checkpoint {
     std::uint64_t cluster_id = 0;
     ClockMode clock_mode = ClockMode::kLive;
-    std::vector<EventReader::Cursor> cursors;
+    std::vector<std::pair<Generation, std::optional<std::uint64_t>>> format_1_cursors;
     std::uint32_t file_number = 0;
     std::uint64_t offset = 0;  // Of `lines` in that file.
     std::string lines;
   };
 
-  bool load_checkpoint();
+  // Follows the Checkpoint in its file, except in format 1.
+  struct Progress {
+    CollectorId collector_id = 0;
+    std::vector<EventReader::Cursor> cursors;
+    PartitionRanges file_ranges;  // Of the current file.
+  };
+
+  bool load_checkpoint(Time now);
   void save_checkpoint() const;
-  void write_lines() const;
+  void write_files() const;
   std::uint64_t get_file_size() const;
   void start_next_file();
   std::string format_header(std::string_view event_type, Time time, std::string_view fields) const;
-  std::string format_file_start() const;
+  std::string format_file_start(Time now, bool follows_gap) const;
 
   std::filesystem::path directory_;
   std::uint64_t max_file_byte_count_;
   FileDescriptor directory_descriptor_;
   Checkpoint checkpoint_;
+  Progress progress_;
+  std::string added_lines_;
+  PartitionRanges added_ranges_;
 };
 
 }  // namespace chainkeeper

@@ -1,7 +1,7 @@
 #include "collector/event_query.h"
 
 #include <cctype>
-#include <cstring>
+#include <unordered_map>
 
 #include <absl/time/time.h>
 #include <fmt/core.h>
@@ -12,11 +12,6 @@
 
 namespace chainkeeper {
 namespace {
-
-// Faster than std::string_view::find for JSON, in which the first character of `part` is frequent.
-bool contains_text(std::string_view text, std::string_view part) {
-  return memmem(text.data(), text.size(), part.data(), part.size()) != nullptr;
-}
 
 // Returns the time of a line that starts as the collector's lines do, without parsing the rest.
 std::optional<Time> peek_timestamp(std::string_view line) {
@@ -65,7 +60,7 @@ bool AddressMatcher::is_mentioned(std::string_view text) const {
          (!is_ipv4 && contains_token(text, host_text_, is_ipv4));
 }
 
-void visit_events(const std::filesystem::path& directory, const EventFilter& filter,
+void visit_events(const std::vector<std::filesystem::path>& directories, const EventFilter& filter,
                   const std::function<void(std::string_view line)>& visit) {
   const std::optional<AddressMatcher> address(filter.address);
   const auto is_in_range = [&](Time time) {
@@ -83,25 +78,20 @@ void visit_events(const std::filesystem::path& directory, const EventFilter& fil
     return (time || is_in_range(parse_time_field(event, "timestamp"))) &&
            (!filter.event_type || event.at("event_type") == *filter.event_type);
   };
-  scan_event_lines(directory, is_selected, visit);
-}
-
-PortHistory find_port_history(const std::filesystem::path& directory,
-                              const IpAddress& public_address, std::uint16_t port) {
-  const std::string field = fmt::format(R"("public_ip":"{}")", to_string(public_address));
-  const auto is_selected = [&](std::string_view line) {
-    return contains_text(line, field) || contains_text(line, kClusterStartEvent) ||
-           contains_text(line, kFileStartEvent) || contains_text(line, kPartitionRecoveredEvent);
-  };
-  LeaseHistory history(port);
-  scan_event_lines(directory, is_selected, [&](std::string_view line) {
-    const Json event = Json::parse(line);
-    const Json& type = event.at("event_type");
-    if (type == kClusterStartEvent || type == kFileStartEvent) history.handle_file_header(event);
-    if (type == kPartitionRecoveredEvent) history.handle_recovery(event);
-    if (type == "nat_block" && contains_text(line, field)) history.handle_block(event);
-  });
-  return history.make_history();
+  // Equal lines of one batch are in one directory, and a takeover repeats them in another.
+  std::unordered_map<std::uint64_t, const std::filesystem::path*> first_directories;  // By hash.
+  for (const std::filesystem::path& directory : directories) {
+    const auto visit_once = [&](std::string_view line) {
+      if (directories.size() == 1 ||
+          first_directories.try_emplace(hash_bytes(get_text_bytes(line)), &directory)
+                  .first->second == &directory) {
+        visit(line);
+      }
+    };
+    for (const std::filesystem::path& path : list_event_files(directory)) {
+      scan_event_lines(path, is_selected, visit_once);
+    }
+  }
 }
 
 }  // namespace chainkeeper

@@ -6,10 +6,11 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "chainkeeper/address.h"
+#include "chainkeeper/table.h"
 #include "chainkeeper/time.h"
-#include "collector/lease_history.h"
 
 namespace chainkeeper {
 
@@ -37,14 +38,9 @@ struct EventFilter {
   std::optional<Time> until;  // Exclusive.
 };
 
-// Both functions throw InputError for a missing directory or a damaged line.
-
-// Calls `visit` with each matching line, without its newline, in the order of collection.
-void visit_events(const std::filesystem::path& directory, const EventFilter& filter,
+// Calls `visit` once with each matching event, without its newline: directory by directory, in the
+// order of collection. Throws InputError for a missing directory or a damaged line.
+void visit_events(const std::vector<std::filesystem::path>& directories, const EventFilter& filter,
                   const std::function<void(std::string_view line)>& visit);
-
-// Returns who had a public address and port, and when the files do not determine that.
-PortHistory find_port_history(const std::filesystem::path& directory,
-                              const IpAddress& public_address, std::uint16_t port);
 
 }  // namespace chainkeeper

@@ -5,7 +5,8 @@
 #include <fmt/core.h>
 
 #include "base/parallel.h"
-#include "collector/event_archive.h"
+#include "chainkeeper/config.h"
+#include "net/file_descriptor.h"
 
 namespace chainkeeper {
 namespace {
@@ -59,42 +60,36 @@ std::vector<char> read_lines(std::istream& file, std::vector<char>& partial_line
 
 }  // namespace
 
-void scan_event_lines(const std::filesystem::path& directory,
+void scan_event_lines(const std::filesystem::path& path,
                       const std::function<bool(std::string_view)>& is_selected,
                       const std::function<void(std::string_view)>& visit) {
-  if (!std::filesystem::is_directory(directory)) {
-    throw InputError(fmt::format("{}: no collector has written events here", directory.string()));
-  }
-  for (const std::filesystem::path& path : list_event_files(directory)) {
-    std::size_t first_number = 1;
-    OrderedPipeline<LineBlock> pipeline([&](const LineBlock& block) {
-      std::size_t index = 0;
-      try {
-        for (const LineBlock::Line& line : block.selected_lines) {
-          index = line.index;
-          visit(line.text);
-        }
-        index = block.line_count;
-        if (block.error) std::rethrow_exception(block.error);
-      } catch (const std::system_error&) {
-        throw;  // From `visit`, and no fault of the line.
-      } catch (const std::exception& error) {
-        throw InputError(
-            fmt::format("{}:{}: {}", path.string(), first_number + index, error.what()));
+  std::size_t first_number = 1;
+  OrderedPipeline<LineBlock> pipeline([&](const LineBlock& block) {
+    std::size_t index = 0;
+    try {
+      for (const LineBlock::Line& line : block.selected_lines) {
+        index = line.index;
+        visit(line.text);
       }
-      first_number += block.line_count;
-    });
-    std::ifstream file(path);
-    check_system_call(file ? 0 : -1, "cannot read " + path.string());
-    std::vector<char> partial_line;
-    for (std::vector<char> bytes; !(bytes = read_lines(file, partial_line)).empty();) {
-      pipeline.submit_task([&is_selected, lines = std::exchange(bytes, {})]() mutable {
-        return select_lines(std::move(lines), is_selected);
-      });
+      index = block.line_count;
+      if (block.error) std::rethrow_exception(block.error);
+    } catch (const std::system_error&) {
+      throw;  // From `visit`, and no fault of the line.
+    } catch (const std::exception& error) {
+      throw InputError(fmt::format("{}:{}: {}", path.string(), first_number + index, error.what()));
     }
-    check_system_call(file.bad() ? -1 : 0, "cannot read " + path.string());
-    pipeline.drain_results();
+    first_number += block.line_count;
+  });
+  std::ifstream file(path);
+  check_system_call(file ? 0 : -1, "cannot read " + path.string());
+  std::vector<char> partial_line;
+  for (std::vector<char> bytes; !(bytes = read_lines(file, partial_line)).empty();) {
+    pipeline.submit_task([&is_selected, lines = std::exchange(bytes, {})]() mutable {
+      return select_lines(std::move(lines), is_selected);
+    });
   }
+  check_system_call(file.bad() ? -1 : 0, "cannot read " + path.string());
+  pipeline.drain_results();
 }
 
 }  // namespace chainkeeper

@@ -9,6 +9,7 @@ constexpr Duration kMinReadInterval = 25ms;
 // Bounds the requests of one reader, whatever the size of the cluster.
 constexpr Duration kReadIntervalPerPartition = 800us;
 constexpr int kReplyTimeoutFactor = 4;
+constexpr Duration kActivityTimeout = 2s;
 
 }  // namespace
 
@@ -19,48 +20,56 @@ void EventReader::start(EventHandler handler, const std::vector<Cursor>& cursors
   }
 }
 
-std::vector<EventReader::Cursor> EventReader::get_cursors() const {
-  std::vector<Cursor> cursors;
-  cursors.reserve(logs_.size());
-  for (const Log& log : logs_) cursors.push_back(log.cursor);
-  return cursors;
+void EventReader::set_collector(CollectorId collector, EventRangeHandler handler) {
+  collector_ = collector;
+  handle_range_ = std::move(handler);
+}
+
+std::size_t EventReader::count_active_partitions() const {
+  return std::ranges::count_if(logs_, &Log::is_active);
 }
 
 void EventReader::acknowledge_events() {
-  for (Log& log : logs_) log.acknowledged_index = log.cursor.index.value_or(0);
+  for (Log& log : logs_) log.acknowledged = log.cursor.value_or(EventPosition{});
 }
 
 bool EventReader::has_read_up_to(std::uint32_t partition, std::uint64_t next_sequence,
                                  Time time) const {
+  const std::optional<EventPosition>& checkpoint = logs_[partition].checkpoint;
+  return checkpoint && checkpoint->next_sequence >= next_sequence && checkpoint->time >= time;
+}
+
+std::optional<Time> EventReader::get_end_time(std::uint32_t partition) const {
   const Log& log = logs_[partition];
-  return log.has_checkpoint && log.next_sequence >= next_sequence && log.time >= time;
+  if (!log.checkpoint || log.checkpoint != log.cursor) return std::nullopt;
+  return log.checkpoint->time;
 }
 
 void EventReader::handle_chunk(const EventChunk& chunk, MonotonicTime now) {
   if (!handle_event_ || chunk.partition >= logs_.size()) return;
   Log& log = logs_[chunk.partition];
-  if (chunk.generation < log.cursor.generation) return;
-  if (chunk.generation > log.cursor.generation) log = {.cursor = {chunk.generation}};
   log.awaits_reply = false;
-  std::uint64_t next_index = log.cursor.index.value_or(chunk.first_index);
-  if (chunk.first_index > next_index) missed_count_ += chunk.first_index - next_index;
-  next_index = std::max(next_index, chunk.first_index);
-  const bool has_new_entries = next_index - chunk.first_index < chunk.entries.size();
-  for (; next_index - chunk.first_index < chunk.entries.size(); ++next_index) {
-    visit_logged_events(
-        chunk.entries[next_index - chunk.first_index].get_view(),
-        [&](LoggedEvent&& event) { handle_event_(chunk.partition, std::move(event)); });
+  log.reply_time = now;
+  log.is_active = chunk.range.has_value();
+  if (!chunk.range) return;
+  EventRange range = *chunk.range;
+  if (!chunk.has_more) log.checkpoint = std::max(log.checkpoint.value_or(range.end), range.end);
+  if (log.cursor) {
+    if (range.end <= *log.cursor) return;
+    if (range.start > *log.cursor) {
+      missed_count_ += range.start.batch - std::min(range.start.batch - 1, log.cursor->batch);
+    }
+    range.start = std::max(range.start, *log.cursor);
   }
-  log.cursor.index = next_index;
-  if (!chunk.has_more) {
-    log.has_checkpoint = true;
-    log.ends_at_checkpoint |= next_index == chunk.first_index + chunk.entries.size();
-    log.next_sequence = std::max(log.next_sequence, chunk.next_sequence);
-    log.time = std::max(log.time, chunk.time);
-  } else if (has_new_entries) {
-    log.ends_at_checkpoint = false;
-    send_request(chunk.partition, now);
+  for (const EventBatch& batch : chunk.batches) {
+    if (batch.position <= range.start) continue;
+    visit_logged_events(batch.events.get_view(), [&](LoggedEvent&& event) {
+      handle_event_(chunk.partition, std::move(event));
+    });
   }
+  log.cursor = range.end;
+  if (handle_range_) handle_range_(chunk.partition, range);
+  if (chunk.has_more) send_request(chunk.partition, now);
 }
 
 MonotonicTime EventReader::poll(MonotonicTime now) {
@@ -70,7 +79,8 @@ MonotonicTime EventReader::poll(MonotonicTime now) {
       std::max(kMinReadInterval, static_cast<int>(logs_.size()) * kReadIntervalPerPartition);
   next_poll_time_ = now + interval;
   for (std::size_t partition = 0; partition < logs_.size(); ++partition) {
-    const Log& log = logs_[partition];
+    Log& log = logs_[partition];
+    log.is_active &= now - log.reply_time < kActivityTimeout + interval;
     const GroupId group = GroupId::for_partition(partition);
     const bool has_leader = !locator_.get_location(group).leader.is_empty();
     if (log.awaits_reply || !has_leader) locator_.refresh(group, now);
@@ -86,9 +96,9 @@ void EventReader::send_request(std::uint32_t partition, MonotonicTime now) {
   Log& log = logs_[partition];
   log.awaits_reply = true;
   log.request_time = now;
-  transport_.send_message(locator_.get_location(GroupId::for_partition(partition)).leader,
-                          ReadEvents{static_cast<std::uint16_t>(partition), log.cursor.generation,
-                                     log.cursor.index, log.acknowledged_index});
+  transport_.send_message(
+      locator_.get_location(GroupId::for_partition(partition)).leader,
+      ReadEvents{static_cast<std::uint16_t>(partition), log.cursor, log.acknowledged, collector_});
 }
 
 }  // namespace chainkeeper

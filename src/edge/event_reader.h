@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/data_messages.h"
+#include "protocol/event_messages.h"
 #include "protocol/group_locator.h"
 #include "runtime/event.h"
 
@@ -13,28 +13,28 @@ namespace chainkeeper {
 
 // Receives each event once, in log order within its partition.
 using EventHandler = std::function<void(std::uint32_t partition, LoggedEvent&& event)>;
+// Follows the events of `range`.
+using EventRangeHandler = std::function<void(std::uint32_t partition, const EventRange& range)>;
 
 // Reads the event logs of all partitions. Use it through ClusterClient.
 //
-// A cluster needs one reader that acknowledges: a partition stops stamping while its log is full of
-// unacknowledged events. Other readers see every event if they keep up.
+// A cluster needs a reader that acknowledges, or its logs fill. Other readers see every event if
+// they keep up.
 class EventReader {
  public:
-  // The index of the next entry of a partition's log.
-  struct Cursor {
-    Generation generation = 0;
-    std::optional<std::uint64_t> index;  // Absent: the first unacknowledged entry.
-
-    friend bool operator==(const Cursor&, const Cursor&) = default;
-  };
+  // Where a partition's log has been read up to. Absent: its last acknowledged position.
+  using Cursor = std::optional<EventPosition>;
 
   EventReader(Transport& transport, GroupLocator& locator, const ClusterLayout& layout)
       : transport_(transport), locator_(locator), logs_(layout.partition_count) {}
 
-  // Starts reading. `cursors` is empty, or continues from an earlier get_cursors().
+  // Starts reading. `cursors` is empty, or has one for each partition.
   void start(EventHandler handler, const std::vector<Cursor>& cursors = {});
 
-  std::vector<Cursor> get_cursors() const;
+  // Makes this reader a collector: it gets a partition's events only while no other collector does.
+  void set_collector(CollectorId collector, EventRangeHandler handler);
+  // Returns the number of partitions whose leaders answer with their events.
+  std::size_t count_active_partitions() const;
 
   // Lets the partitions discard every event that the handler has received so far.
   void acknowledge_events();
@@ -45,12 +45,9 @@ class EventReader {
 
   // Returns the time of the checkpoint at which the received events end, or nothing while the
   // reader is between checkpoints.
-  std::optional<Time> get_end_time(std::uint32_t partition) const {
-    const Log& log = logs_[partition];
-    return log.ends_at_checkpoint ? std::optional(log.time) : std::nullopt;
-  }
+  std::optional<Time> get_end_time(std::uint32_t partition) const;
 
-  // Returns the number of log entries that were discarded before this reader got them.
+  // Returns the number of batches whose events were taken by another reader before this one.
   std::uint64_t get_missed_count() const { return missed_count_; }
 
   void handle_chunk(const EventChunk& chunk, MonotonicTime now);
@@ -59,13 +56,12 @@ class EventReader {
  private:
   struct Log {
     Cursor cursor;
-    std::uint64_t acknowledged_index = 0;
-    std::uint64_t next_sequence = 0;
-    Time time;
-    bool has_checkpoint = false;
-    bool ends_at_checkpoint = false;
+    EventPosition acknowledged;
+    std::optional<EventPosition> checkpoint;  // The latest that the cursor has reached.
+    bool is_active = false;
     bool awaits_reply = false;
     MonotonicTime request_time;
+    MonotonicTime reply_time;
   };
 
   void send_request(std::uint32_t partition, MonotonicTime now);
@@ -74,6 +70,8 @@ class EventReader {
   GroupLocator& locator_;
   std::vector<Log> logs_;  // By partition.
   EventHandler handle_event_;
+  EventRangeHandler handle_range_;
+  CollectorId collector_ = 0;
   std::uint64_t missed_count_ = 0;
   MonotonicTime next_poll_time_;
 };

@@ -162,26 +162,4 @@ struct ShardReply {
   Generation shard_generation = 0;
 };
 
-// Asks the leader of a partition for its event log, whose entries are numbered from 0.
-struct ReadEvents {
-  static constexpr MessageType kType = MessageType::kReadEvents;
-  std::uint16_t partition = 0;
-  Generation generation = 0;
-  // Absent: start at the first entry that is not acknowledged.
-  std::optional<std::uint64_t> first_index;
-  std::uint64_t acknowledged_index = 0;  // The entries before this one may be discarded.
-};
-
-struct EventChunk {
-  static constexpr MessageType kType = MessageType::kEventChunk;
-  std::uint16_t partition = 0;
-  Generation generation = 0;
-  std::uint64_t first_index = 0;     // Above the requested one if entries were discarded.
-  std::vector<SharedBytes> entries;  // Each has the encoded LoggedEvent values of one batch.
-  bool has_more = false;
-  // The checkpoint that the log is complete up to.
-  std::uint64_t next_sequence = 0;
-  Time time;
-};
-
 }  // namespace chainkeeper

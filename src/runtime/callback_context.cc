@@ -7,7 +7,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/json_text.h"
 #include "runtime/event.h"
 #include "runtime/operation.h"
 
@@ -37,10 +36,7 @@ void CallbackContext::emit_event(std::string_view event_type, const Json& fields
   if (!fields.is_object() && !fields.is_null()) {
     throw std::logic_error("Context::emit_event requires an object as `fields`");
   }
-  std::string json = fmt::format(
-      R"({{"timestamp":"{}","event_type":{},"partition":{},"sequence":{})", format_time(get_time()),
-      format_json_line(event_type), position_.partition, sequence_);
-  json += fields.empty() ? "}" : format_json_line(fields).replace(0, 1, ",");
+  std::string json = format_event(get_time(), event_type, position_.partition, sequence_, fields);
   encode(output_.events,
          LoggedEvent{FunctionEvent{static_cast<std::uint8_t>(position_.function_index), phase_,
                                    std::move(json)}});

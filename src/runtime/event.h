@@ -13,6 +13,16 @@ namespace chainkeeper {
 // The event_type with which the store reports that the stamps from `sequence` on were lost.
 inline constexpr std::string_view kPartitionRecoveredEvent = "partition_recovered";
 
+// The event_type with which the store reports that stamp time and the hosts' wall clocks differ by
+// more than kMaxClockOffset. It is repeated at least every kClockOffsetInterval.
+inline constexpr std::string_view kClockOffsetEvent = "clock_offset";
+inline constexpr Duration kMaxClockOffset = std::chrono::milliseconds(50);
+inline constexpr Duration kClockOffsetInterval = std::chrono::seconds(10);
+
+// Returns one EVE object. `fields` is an object or null.
+std::string format_event(Time time, std::string_view event_type, std::uint32_t partition,
+                         std::uint64_t sequence, const Json& fields);
+
 // Events of one partition, function and phase are in stamp order.
 struct FunctionEvent {
   std::uint8_t function_index = 0;
@@ -41,6 +51,9 @@ struct StoreEvent {
 };
 
 using LoggedEvent = std::variant<FunctionEvent, SharedOrder, StoreEvent>;
+
+// Returns null for an entry that is not for users.
+const std::string* find_event_json(const LoggedEvent& event);
 
 // Calls `visit(LoggedEvent&&)` for each encoded event. Throws DecodeError.
 template <typename Visitor>

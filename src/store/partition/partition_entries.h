@@ -7,6 +7,7 @@
 
 #include "protocol/control_messages.h"
 #include "protocol/edge_frames.h"
+#include "protocol/event_messages.h"
 
 namespace chainkeeper {
 
@@ -45,7 +46,8 @@ struct AcknowledgeEntry {
 };
 
 struct AcknowledgeEventsEntry {
-  std::uint64_t index = 0;
+  EventPosition position;
+  CollectorId collector = 0;
 };
 
 struct AssignEntry {
@@ -68,8 +70,14 @@ struct ShardRecoveryEntry {
   Generation generation = 0;
 };
 
+// Gives the next batch a kClockOffsetEvent.
+struct ClockOffsetEntry {
+  std::uint16_t partition = 0;
+  Duration offset{};
+};
+
 using PartitionEntry =
     std::variant<StampEntry, CommitEntry, AcknowledgeEntry, AcknowledgeEventsEntry, AssignEntry,
-                 PauseEntry, RecoveryEntry, ShardRecoveryEntry>;
+                 PauseEntry, RecoveryEntry, ShardRecoveryEntry, ClockOffsetEntry>;
 
 }  // namespace chainkeeper

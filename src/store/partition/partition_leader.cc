@@ -6,40 +6,12 @@
 #include <spdlog/spdlog.h>
 
 namespace chainkeeper {
-namespace {
-
-constexpr std::size_t kMaxChunkBytes = std::size_t{256} << 10U;
-
-}  // namespace
 
 PartitionLeader::PartitionLeader(LeaderContext context)
-    : context_(std::move(context)), edges_(context_), dispatcher_(std::in_place, context_) {}
-
-void PartitionLeader::handle_read_events(const NodeId& from, const ReadEvents& request) {
-  const EventLog& log = context_.state.get_event_log();
-  std::uint64_t index = log.acknowledged_index;
-  if (request.generation == context_.generation) {
-    index = std::clamp(request.first_index.value_or(index), log.first_index, log.get_end_index());
-    const std::uint64_t acknowledged_index =
-        std::min(request.acknowledged_index, log.get_end_index());
-    if (acknowledged_index > std::max(log.acknowledged_index, proposed_event_index_)) {
-      proposed_event_index_ = acknowledged_index;
-      context_.propose(AcknowledgeEventsEntry{acknowledged_index});
-    }
-  }
-  const PartitionSummary& checkpoint = context_.state.get_checkpoint();
-  EventChunk chunk{.partition = context_.partition,
-                   .generation = context_.generation,
-                   .first_index = index,
-                   .next_sequence = checkpoint.next_sequence,
-                   .time = checkpoint.time};
-  for (std::size_t byte_count = 0; index < log.get_end_index() && byte_count < kMaxChunkBytes;
-       ++index) {
-    byte_count += chunk.entries.emplace_back(log.entries[index - log.first_index]).size();
-  }
-  chunk.has_more = index < log.get_end_index();
-  context_.store.transport.send_message(from, chunk);
-}
+    : context_(std::move(context)),
+      edges_(context_),
+      events_(context_),
+      dispatcher_(std::in_place, context_) {}
 
 void PartitionLeader::handle_assignment(const InstanceAssignment& assignment) {
   if (assignment.size() != context_.store.layout.functions.size()) return;

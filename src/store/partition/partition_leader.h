@@ -4,6 +4,7 @@
 
 #include "store/dispatch/dispatcher.h"
 #include "store/partition/edge_server.h"
+#include "store/partition/event_server.h"
 
 namespace chainkeeper {
 
@@ -20,7 +21,9 @@ class PartitionLeader {
   Dispatcher& get_dispatcher() { return *dispatcher_; }
   std::vector<SharedBytes>& get_proposals() { return context_.proposals; }
 
-  void handle_read_events(const NodeId& from, const ReadEvents& request);
+  void handle_read_events(const NodeId& from, const ReadEvents& request) {
+    events_.handle_request(from, request);
+  }
   void handle_assignment(const InstanceAssignment& assignment);
   void handle_shard_recovery(const ShardRecovered& report);
   MonotonicTime poll();
@@ -29,11 +32,11 @@ class PartitionLeader {
  private:
   LeaderContext context_;
   EdgeServer edges_;
+  EventServer events_;
   std::optional<Dispatcher> dispatcher_;  // Never empty; replaced in each recovery epoch.
   // Not empty from the proposal of a ShardRecoveryEntry until the dispatcher is replaced. It then
   // has the state's generations after all proposals.
   ShardGenerations proposed_shard_generations_;
-  std::uint64_t proposed_event_index_ = 0;
 };
 
 }  // namespace chainkeeper

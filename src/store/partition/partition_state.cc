@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include <nlohmann/json.hpp>
+
 #include "protocol/data_messages.h"
 #include "runtime/event.h"
 
@@ -38,6 +40,13 @@ PartitionSummary PartitionState::get_stamped() const {
   return core_.pending_batches.empty() ? checkpoint_ : core_.pending_batches.back().get_end();
 }
 
+// A look-up continues a lease across a restore only if a collector's files reach the save.
+bool PartitionState::is_flushed() const {
+  const EventLog& log = core_.event_log;
+  return core_.pending_batches.empty() && log.unacknowledged_byte_count == 0 &&
+         (log.collector == 0 || log.acknowledged == get_event_position());
+}
+
 std::optional<EntryReplacement> PartitionState::apply_entry(LogIndex index,
                                                             const SharedBytes& entry) {
   auto decoded = decode_from_bytes<PartitionEntry>(entry);
@@ -58,7 +67,6 @@ std::optional<EntryReplacement> PartitionState::apply_entry(LogIndex index,
 void PartitionState::apply_stamp(LogIndex index, StampEntry& entry) {
   const PartitionSummary start = get_stamped();
   CHECK_INVARIANT(entry.end_time >= start.time, "batch {} goes back in time", start.batch + 1);
-  if (!core_.is_recovery_reported) report_recovery(start.next_sequence, entry.end_time);
   if (entry.edge != 0) {
     if (!core_.sessions.contains(entry.edge)) evict_idle_session();
     EdgeSession& session = core_.sessions[entry.edge];
@@ -87,7 +95,7 @@ EntryReplacement PartitionState::apply_commit(CommitEntry& entry) {
   StampedBatch batch = std::move(core_.pending_batches.front());
   core_.pending_batches.pop_front();
   checkpoint_ = batch.get_end();
-  apply_results(entry);
+  apply_results(batch, entry);
   retain_deltas(entry);
   batch.stamp.records = {};
   EntryReplacement replacement{batch.log_index, encode_to_bytes(PartitionEntry{batch.stamp})};
@@ -114,10 +122,18 @@ void PartitionState::apply(const AcknowledgeEntry& entry) {
   }
 }
 
+void PartitionState::apply(const AcknowledgeEventsEntry& entry) {
+  core_.event_log.collector = entry.collector;
+  core_.event_log.acknowledge(std::min(entry.position, get_event_position()));
+}
+
 void PartitionState::apply(const RecoveryEntry& entry) {
-  core_.recovery = entry;
-  core_.is_recovery_reported = false;
   discard_incomplete_batches();
+  const BatchIndex first_batch = get_stamped().batch + 1;
+  core_.recoveries.erase(core_.recoveries.lower_bound(first_batch), core_.recoveries.end());
+  core_.recoveries[first_batch] = entry;
+  core_.clock_offsets.erase(core_.clock_offsets.lower_bound(first_batch),
+                            core_.clock_offsets.end());
 }
 
 // The survivor was sent these stamps without their records, and the commit entries are lost. It
@@ -136,18 +152,27 @@ void PartitionState::apply(const ShardRecoveryEntry& entry) {
   ++core_.recovery_epoch;
 }
 
-// The event waits for the next stamp, because a partition that restarts empty has no time before
-// it.
-void PartitionState::report_recovery(std::uint64_t next_sequence, Time time) {
-  std::string json = fmt::format(
-      R"({{"timestamp":"{}","event_type":"{}","partition":{},"sequence":{},"generation":{}}})",
-      format_time(time), kPartitionRecoveredEvent, core_.recovery.partition, next_sequence,
-      core_.recovery.generation);
-  core_.event_log.append(encode_to_bytes(LoggedEvent{StoreEvent{std::move(json)}}));
-  core_.is_recovery_reported = true;
+// A recovery's event waits for the generation's first batch, because a partition that restarts
+// empty has no time before it.
+void PartitionState::write_store_events(const StampedBatch& batch, ByteWriter& events) {
+  const auto write_event = [&](std::string_view event_type, std::uint16_t partition,
+                               const Json& fields) {
+    encode(events, LoggedEvent{StoreEvent{format_event(batch.stamp.end_time, event_type, partition,
+                                                       batch.start.next_sequence, fields)}});
+  };
+  if (const auto recovery = core_.recoveries.extract(batch.get_index())) {
+    core_.checkpoint_generation = recovery.mapped().generation;
+    Json fields{{"generation", core_.checkpoint_generation}};
+    if (batch.start.batch > 0) fields["kept_until"] = format_time(batch.start.time);
+    write_event(kPartitionRecoveredEvent, recovery.mapped().partition, fields);
+  }
+  if (const auto clock = core_.clock_offsets.extract(batch.get_index())) {
+    write_event(kClockOffsetEvent, clock.mapped().partition,
+                {{"offset_seconds", to_seconds(clock.mapped().offset)}});
+  }
 }
 
-void PartitionState::apply_results(const CommitEntry& entry) {
+void PartitionState::apply_results(const StampedBatch& batch, const CommitEntry& entry) {
   std::array<FunctionResult, kMaxFunctionCount> storage;
   const std::span results = std::span(storage).first(tables_.size());
   std::size_t event_byte_count = 0;
@@ -156,11 +181,13 @@ void PartitionState::apply_results(const CommitEntry& entry) {
     for (const ByteView delta : results[function].deltas) tables_[function].prefetch_delta(delta);
     event_byte_count += results[function].events.size();
   }
-  if (event_byte_count > 0) {
-    ByteWriter events(event_byte_count);
-    for (const FunctionResult& result : results) events.write_bytes(result.events);
-    core_.event_log.append(events.release());
-  }
+  ByteWriter events;
+  events.reserve(event_byte_count);
+  write_store_events(batch, events);
+  for (const FunctionResult& result : results) events.write_bytes(result.events);
+  EventLog& log = core_.event_log;
+  if (log.start.time == Time{}) log.start.time = checkpoint_.time;
+  if (!events.empty()) log.append({get_event_position(), events.release()});
   count_drops(kParserStage, {entry.parser_actions.get_view(), {}});
   for (std::size_t function = 0; function < results.size(); ++function) {
     count_drops(function + 1, results[function].get_action_list());
@@ -222,7 +249,7 @@ std::vector<SharedBytes*> PartitionState::list_buffers(Core& core) {
   };
   add_batches(core.pending_batches);
   for (auto& [edge, session] : core.sessions) add_batches(session.batches);
-  for (SharedBytes& entry : core.event_log.entries) buffers.push_back(&entry);
+  for (LoggedBatch& batch : core.event_log.batches) buffers.push_back(&batch.events);
   return buffers;
 }
 

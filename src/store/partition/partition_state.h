@@ -56,9 +56,7 @@ class PartitionState final : public StateMachine {
   }
   Time get_time() const override { return get_stamped().time; }
   PauseEpoch get_pause_epoch() const override { return core_.pause_epoch; }
-  bool is_flushed() const override {
-    return core_.pending_batches.empty() && core_.event_log.unacknowledged_byte_count == 0;
-  }
+  bool is_flushed() const override;
   Snapshot take_snapshot(bool is_for_replica) override;
   void load_piece(SnapshotPiece&& piece) override;
   void fill_report(ReplicaReport& report) const override;
@@ -87,7 +85,15 @@ class PartitionState final : public StateMachine {
 
   const std::map<EdgeId, EdgeSession>& get_sessions() const { return core_.sessions; }
   const EventLog& get_event_log() const { return core_.event_log; }
-  Generation get_generation() const { return core_.recovery.generation; }
+  // Returns the position of the checkpoint.
+  EventPosition get_event_position() const {
+    return {core_.checkpoint_generation, checkpoint_.batch, checkpoint_.next_sequence,
+            checkpoint_.time};
+  }
+  Generation get_generation() const {
+    return core_.recoveries.empty() ? core_.checkpoint_generation
+                                    : core_.recoveries.rbegin()->second.generation;
+  }
   RecoveryEpoch get_recovery_epoch() const { return core_.recovery_epoch; }
   const ShardGenerations& get_shard_generations() const { return core_.shard_generations; }
   const InstanceAssignment& get_assignment() const { return core_.assignment; }
@@ -115,8 +121,10 @@ class PartitionState final : public StateMachine {
     std::uint64_t stamped_byte_count = 0;
     std::uint64_t freed_byte_count = 0;
     PauseEpoch pause_epoch = 0;
-    RecoveryEntry recovery;  // The latest.
-    bool is_recovery_reported = true;
+    Generation checkpoint_generation = 0;  // That stamped the checkpoint's batch.
+    // The later generations, by their first batch.
+    std::map<BatchIndex, RecoveryEntry> recoveries;
+    std::map<BatchIndex, ClockOffsetEntry> clock_offsets;  // Of uncommitted batches.
     std::uint64_t reload_end_sequence = 0;
     RecoveryEpoch recovery_epoch = 0;
     ShardGenerations shard_generations;
@@ -127,15 +135,18 @@ class PartitionState final : public StateMachine {
   void apply_stamp(LogIndex index, StampEntry& entry);
   EntryReplacement apply_commit(CommitEntry& entry);
   void apply(const AcknowledgeEntry& entry);
-  void apply(const AcknowledgeEventsEntry& entry) { core_.event_log.acknowledge(entry.index); }
+  void apply(const AcknowledgeEventsEntry& entry);
   void apply(AssignEntry& entry) { core_.assignment = std::move(entry.assignment); }
   void apply(const PauseEntry& entry) { core_.pause_epoch = entry.epoch; }
   void apply(const RecoveryEntry& entry);
   void apply(const ShardRecoveryEntry& entry);
+  void apply(const ClockOffsetEntry& entry) {
+    core_.clock_offsets[get_stamped().batch + 1] = entry;
+  }
 
   void discard_incomplete_batches();
-  void report_recovery(std::uint64_t next_sequence, Time time);
-  void apply_results(const CommitEntry& entry);
+  void write_store_events(const StampedBatch& batch, ByteWriter& events);
+  void apply_results(const StampedBatch& batch, const CommitEntry& entry);
   void count_drops(std::size_t stage, ActionList actions);
   void retain_deltas(const CommitEntry& entry);
   void evict_idle_session();

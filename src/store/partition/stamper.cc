@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/event.h"
+
 #include "chainkeeper/detail/stamp_delay.h"
 
 namespace chainkeeper {
@@ -130,6 +132,7 @@ void Stamper::open_batch(const StampEntry& header, std::size_t expected_byte_cou
   close_batch();
   if (context_.store.layout.clock_mode == ClockMode::kLive) {
     time_ = std::max(time_, context_.clock.get_time(context_.store.now));
+    report_clock_offset();
     time_ =
         detail::encode_stamp_delay(time_, get_queueing_delay(context_.state, header.edge, time_));
   }
@@ -138,6 +141,17 @@ void Stamper::open_batch(const StampEntry& header, std::size_t expected_byte_cou
   open_time_ = context_.store.now;
   open_entry_.reserve(get_header_byte_count() + expected_byte_count);
   open_entry_.extend(get_header_byte_count());
+}
+
+void Stamper::report_clock_offset() {
+  const Duration offset = context_.clock.get_wall_clock_offset();
+  if (abs(offset) <= kMaxClockOffset || (abs(offset - reported_clock_offset_) <= kMaxClockOffset &&
+                                         time_ - clock_report_time_ < kClockOffsetInterval)) {
+    return;
+  }
+  reported_clock_offset_ = offset;
+  clock_report_time_ = time_;
+  context_.propose(ClockOffsetEntry{context_.partition, offset});
 }
 
 // The header is written in front of the records, so that they are copied only once.

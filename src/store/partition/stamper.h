@@ -31,6 +31,7 @@ class Stamper {
  private:
   std::uint64_t get_window_byte_count() const;
   void open_batch(const StampEntry& header, std::size_t expected_byte_count);
+  void report_clock_offset();
   void close_batch();
   void stamp_reload(MutableByteView body);
 
@@ -42,6 +43,8 @@ class Stamper {
   MonotonicTime open_time_;
   bool awaits_more_ = false;
   Time time_;
+  Time clock_report_time_;
+  Duration reported_clock_offset_{};
   std::uint64_t accepted_byte_count_;
   MonotonicTime last_batch_time_;
   BatchIndex last_batch_;  // Proposed.

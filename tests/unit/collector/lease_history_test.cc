@@ -1,10 +1,14 @@
 #include <gmock/gmock.h>
 
+#include <array>
 #include <random>
 #include <set>
 
+#include <nlohmann/json.hpp>
+
 #include "collector/event_archive.h"
 #include "collector/event_query.h"
+#include "collector/port_lookup.h"
 #include "launcher/interrupt.h"
 
 namespace chainkeeper {
@@ -13,18 +17,20 @@ namespace {
 constexpr const char* kNobody = "nobody";
 constexpr const char* kUnknown = "unknown";
 
-// One port block in partition 1 of successive clusters, and their collector. Each operation takes
-// one second.
+// One port block in partition 1 of successive clusters, and their two collectors. Each
+// operation takes one second, and is one batch.
 class BlockModel {
  public:
   struct State {
     std::uint64_t cluster_id = 0;
     SavedPartition position;
     std::string holder = kNobody;
+    BatchIndex batch = 0;
   };
 
   explicit BlockModel(ClockMode clock_mode = ClockMode::kLive) {
     layout_.clock_mode = clock_mode;
+    layout_.partition_count = 2;
     start_empty_cluster();
   }
 
@@ -36,16 +42,20 @@ class BlockModel {
   void start_empty_cluster() { restore_cluster(State(), /*is_outdated=*/false); }
 
   void restore_cluster(State saved, bool is_outdated = true, Duration collector_delay = 0s) {
-    flush_events();
+    if (layout_.cluster_id != 0) flush_events();
     wall_time_ += 1s;
     layout_.restored_cluster_id = saved.cluster_id;
-    layout_.restore_point = {wall_time_, is_outdated, {{}, saved.position}};
+    layout_.restore_point = {
+        wall_time_, is_outdated, {{.time = saved.position.time}, saved.position}};
     state_ = std::move(saved);
     state_.cluster_id = ++layout_.cluster_id;
     state_.position.generation = 0;
     if (layout_.clock_mode == ClockMode::kLive) state_.position.time = wall_time_;
     set_holder(state_.holder);
-    const EventArchive archive(directory_.get_path(), layout_, wall_time_ + collector_delay);
+    ++state_.batch;
+    acknowledged_ = {.time = get_time()};
+    batches_.clear();
+    const EventArchive archive(get_directory(), layout_, wall_time_ + collector_delay);
   }
 
   void advance_time() { change_holder(state_.holder); }
@@ -72,40 +82,71 @@ class BlockModel {
     emit_block_event("allocate", "other", state_.position.next_sequence++, get_time(), 2048);
   }
 
-  void recover_partition(bool has_survivor) {
-    change_holder(has_survivor ? state_.holder : kNobody);
-    if (!has_survivor) state_.position.next_sequence = 0;
-    lines_ += fmt::format(
-        R"({{"timestamp":"{}","event_type":"partition_recovered","partition":1,"sequence":{},)"
-        R"("generation":{}}}{})",
-        format_time(get_time()), state_.position.next_sequence, ++state_.position.generation, '\n');
+  void recover_partition(bool has_survivor) { recover_partition(has_survivor ? state_ : State()); }
+
+  // `kept` is an earlier state of this generation. The collector has the batches after it.
+  void recover_partition(State kept) {
+    change_holder(kept.holder);
+    state_.position.next_sequence = kept.position.next_sequence;
+    state_.batch = kept.batch + 1;
+    Json fields{{"generation", ++state_.position.generation}};
+    if (kept.batch > 0) fields["kept_until"] = format_time(kept.position.time);
+    lines_ += format_event(get_time(), kPartitionRecoveredEvent, 1, state_.position.next_sequence,
+                           fields) +
+              '\n';
+  }
+
+  // The other collector repeats the events since the previous flush.
+  void fail_over() {
+    const EventPosition acknowledged = acknowledged_;
+    flush_events();
+    acknowledged_ = acknowledged;
+    collector_index_ = 1 - collector_index_;
+  }
+
+  void move_collector() {
+    flush_events();
+    fail_over();
+  }
+
+  const std::filesystem::path& get_directory() const {
+    return directories_[collector_index_].get_path();
+  }
+
+  std::vector<std::filesystem::path> list_directories() const {
+    return {directories_[0].get_path(), directories_[1].get_path()};
   }
 
   void start_next_file() {
     flush_events();
+    advance_time();
     flush_events(/*max_file_byte_count=*/0);
   }
 
   void lose_checkpoint() {
     flush_events();
-    std::filesystem::remove(directory_.get_path() / "checkpoint");
+    std::filesystem::remove(get_directory() / "checkpoint");
     advance_time();
     flush_events();
   }
 
   std::vector<std::filesystem::path> list_files() {
-    if (!lines_.empty()) flush_events();
-    return list_event_files(directory_.get_path());
+    flush_events();
+    return list_event_files(get_directory());
   }
 
-  PortHistory read_history() {
-    if (!lines_.empty()) flush_events();
-    return find_port_history(directory_.get_path(), *parse_address("198.18.0.1"), 1024);
+  PortHistory read_history() { return read_history(list_directories()); }
+
+  PortHistory read_history(const std::vector<std::filesystem::path>& directories) {
+    flush_events();
+    return find_port_history(directories, *parse_address("198.18.0.1"), 1024);
   }
 
  private:
   // Returns the previous holder.
   std::string change_holder(const std::string& holder) {
+    close_batch();
+    ++state_.batch;
     wall_time_ += 1s;
     state_.position.time += 1s;
     std::string previous = state_.holder;
@@ -127,16 +168,40 @@ class BlockModel {
         format_time(time), sequence, action, first_port, first_port + 511, subscriber, '\n');
   }
 
-  void flush_events(std::uint64_t max_file_byte_count = EventArchive::kDefaultMaxFileBytes) {
-    EventArchive(directory_.get_path(), layout_, wall_time_, max_file_byte_count)
-        .append_lines(std::exchange(lines_, {}), {{}, {state_.position.generation}});
+  EventPosition get_position() const {
+    return {state_.position.generation, state_.batch, state_.position.next_sequence, get_time()};
   }
 
-  TemporaryDirectory directory_;
+  void close_batch() { batches_[get_position()] += std::exchange(lines_, {}); }
+
+  // Partition 0 has the same batches, without events or recoveries.
+  void flush_events(std::uint64_t max_file_byte_count = EventArchive::kDefaultMaxFileBytes) {
+    close_batch();
+    if (acknowledged_ == get_position()) return;
+    EventArchive archive(get_directory(), layout_, wall_time_, max_file_byte_count);
+    const auto get_idle_position = [](const EventPosition& position) {
+      return EventPosition{0, position.generation * BatchIndex{1000} + position.batch, 0,
+                           position.time};
+    };
+    EventPosition start = std::max(acknowledged_, archive.get_cursors()[1].value_or(acknowledged_));
+    for (const auto& [end, lines] : batches_) {
+      if (end <= start) continue;
+      archive.add_events(1, {start, end}, lines, wall_time_);
+      archive.add_events(0, {get_idle_position(start), get_idle_position(end)}, "", wall_time_);
+      start = end;
+    }
+    archive.commit_events(wall_time_);
+    acknowledged_ = get_position();
+  }
+
+  std::array<TemporaryDirectory, 2> directories_;
+  std::size_t collector_index_ = 0;
   ClusterLayout layout_;
   State state_;
   Time wall_time_{1000s};
-  std::string lines_;
+  std::string lines_;  // Of the current batch.
+  std::map<EventPosition, std::string> batches_;
+  EventPosition acknowledged_;
   std::map<Time, std::set<std::string>> holders_;
 };
 
@@ -215,10 +280,9 @@ TEST(LeaseHistoryTest, RestoreNeedsOnlyTheFilesFromTheAllocationToTheSave) {
   model.start_next_file();
   model.restore_cluster(saved);
   const std::vector<std::filesystem::path> paths = model.list_files();
-  std::filesystem::remove(paths.at(0));
-  std::filesystem::remove(paths.at(2));
+  for (const int index : {0, 1, 3}) std::filesystem::remove(paths.at(index));
   EXPECT_EQ(find_current_holder(model), "first");
-  std::filesystem::remove(paths.at(1));
+  std::filesystem::remove(paths.at(2));
   EXPECT_EQ(find_current_holder(model), kUnknown);
 }
 
@@ -234,8 +298,8 @@ TEST(LeaseHistoryTest, MissingFileMakesTheHolderUnknownUntilTheNextEventOfTheBlo
   std::filesystem::remove(model.list_files().at(1));
   EXPECT_EQ(find_holder(model.read_history(), allocation_time), "first");
   EXPECT_EQ(find_current_holder(model), kUnknown);
-  EXPECT_TRUE(model.read_history().leases.at(0).is_end_missing);
-  EXPECT_EQ(model.read_history().unknown_intervals.at(0).cause, "event file 2 is missing");
+  EXPECT_FALSE(model.read_history().leases.at(0).has_release);
+  EXPECT_EQ(model.read_history().unknown_intervals.at(1).cause, "event file 2 is missing");
   model.expire_block();
   EXPECT_EQ(find_current_holder(model), kNobody);
 }
@@ -253,7 +317,7 @@ TEST(LeaseHistoryTest, OrdersEventsByTimeIfNoFileHasTheirGeneration) {
   std::filesystem::remove(model.list_files().at(1));
   EXPECT_EQ(find_current_holder(model), "second");
   model.restore_cluster(saved);
-  EXPECT_EQ(find_current_holder(model), kUnknown);
+  EXPECT_EQ(find_current_holder(model), "first");
 }
 
 TEST(LeaseHistoryTest, ReleaseAtThePositionOfTheSaveMakesTheRestoredHolderUnknown) {
@@ -261,6 +325,77 @@ TEST(LeaseHistoryTest, ReleaseAtThePositionOfTheSaveMakesTheRestoredHolderUnknow
   model.allocate_block("first");
   model.expire_block();
   model.restore_cluster(model.get_state());
+  EXPECT_EQ(find_current_holder(model), kUnknown);
+}
+
+TEST(LeaseHistoryTest, AnswersOnlyForTimesThatTheDirectoriesCover) {
+  BlockModel model;
+  const Time start_time = model.get_time();
+  const std::vector<std::filesystem::path> directories = model.list_directories();
+  model.allocate_block("first");
+  model.move_collector();
+  model.expire_block();
+  model.allocate_block("second");
+  const Time second_time = model.get_time();
+  model.expire_block();
+  model.allocate_block("third");
+  model.move_collector();
+  model.expire_block();
+
+  const PortHistory both = model.read_history();
+  EXPECT_EQ(both.leases.size(), 3);
+  EXPECT_EQ(find_holder(both, start_time - 1us), kUnknown);
+  EXPECT_EQ(find_holder(both, start_time), kNobody);
+  EXPECT_EQ(find_holder(both, second_time), "second");
+  EXPECT_EQ(find_holder(both, model.get_time()), kNobody);
+  EXPECT_EQ(find_holder(both, model.get_time() + 1us), kUnknown);
+  EXPECT_EQ(find_holder(model.read_history({directories[0]}), start_time + 1s), "first");
+  EXPECT_EQ(find_holder(model.read_history({directories[0]}), second_time), kUnknown);
+  EXPECT_EQ(find_holder(model.read_history({directories[1]}), start_time + 1s), kUnknown);
+  EXPECT_EQ(find_holder(model.read_history({directories[1]}), second_time), "second");
+  EXPECT_EQ(find_holder(model.read_history({directories[1]}), model.get_time()), kUnknown);
+}
+
+TEST(LeaseHistoryTest, EventsThatATakeoverRepeatsCountOnce) {
+  BlockModel model;
+  model.allocate_block("first");
+  model.expire_block();
+  model.allocate_block("second");
+  model.fail_over();
+  model.advance_time();
+  EXPECT_EQ(model.read_history().leases.size(), 2);
+  EXPECT_EQ(find_current_holder(model), "second");
+  int event_count = 0;
+  visit_events(model.list_directories(), {.event_type = "nat_block"},
+               [&](std::string_view) { ++event_count; });
+  EXPECT_EQ(event_count, 3);
+}
+
+TEST(LeaseHistoryTest, RecoveryThatLosesAReleaseReturnsTheBlock) {
+  BlockModel model;
+  model.allocate_block("first");
+  const BlockModel::State kept = model.get_state();
+  model.expire_block();
+  model.allocate_block("second");
+  const Time lost_time = model.get_time();
+  model.recover_partition(kept);
+  EXPECT_EQ(find_holder(model.read_history(), lost_time), "second");
+  EXPECT_EQ(find_holder(model.read_history(), lost_time + 1ms), kUnknown);
+  EXPECT_EQ(find_current_holder(model), "first");
+}
+
+TEST(LeaseHistoryTest, MovedFileIsFoundAndTruncatedFileIsAGap) {
+  BlockModel model;
+  model.allocate_block("first");
+  const std::filesystem::path path = model.list_files().at(0);
+  const std::uint64_t byte_count = file_size(path);
+  model.expire_block();
+  model.allocate_block("second");
+  model.start_next_file();
+  const std::filesystem::path moved_path = model.list_directories()[1] / path.filename();
+  rename(path, moved_path);
+  EXPECT_EQ(find_current_holder(model), "second");
+  resize_file(moved_path, byte_count);
   EXPECT_EQ(find_current_holder(model), kUnknown);
 }
 
@@ -272,7 +407,7 @@ void run_random_operations(BlockModel& model, std::mt19937& random) {
   };
   save_state();
   for (int step = 0; step < 50; ++step) {
-    const std::uint32_t choice = random() % 20;
+    const std::uint32_t choice = random() % 23;
     if (choice < 3) {
       save_state();
     } else if (choice < 5) {
@@ -283,11 +418,18 @@ void run_random_operations(BlockModel& model, std::mt19937& random) {
     } else if (choice == 6) {
       random() % 2 == 0 ? model.start_empty_cluster() : model.lose_checkpoint();
     } else if (choice == 7) {
+      model.advance_time();  // As for a save, a release must not have the kept position.
       model.recover_partition(/*has_survivor=*/random() % 3 == 0);
     } else if (choice < 10) {
       model.start_next_file();
     } else if (choice < 12) {
       model.allocate_other_block();
+    } else if (choice < 14) {
+      choice == 12 ? model.fail_over() : model.move_collector();
+    } else if (choice == 14) {
+      const BlockModel::State kept = save_state();
+      kept.holder == kNobody ? model.allocate_block("lost") : model.expire_block();
+      model.recover_partition(kept);
     } else if (model.get_state().holder == kNobody) {
       model.allocate_block(fmt::format("subscriber {}", random() % 4));
     } else {
@@ -302,15 +444,21 @@ TEST(LeaseHistoryTest, AgreesWithAModelOrReportsAnUnknownHolder) {
     const bool is_live = seed % 4 != 0;
     BlockModel model(is_live ? ClockMode::kLive : ClockMode::kCapture);
     run_random_operations(model, random);
-    std::vector<std::filesystem::path> paths = model.list_files();
-    std::shuffle(paths.begin(), paths.end() - 1, random);  // The newest file must stay.
+    model.move_collector();
+    std::vector<std::filesystem::path> paths;
+    for (const std::filesystem::path& directory : model.list_directories()) {
+      std::ranges::copy(list_event_files(directory), std::back_inserter(paths));
+      // Nothing shows that the newest file is missing, and it may cover any capture time.
+      if (!is_live && !list_event_files(directory).empty()) paths.pop_back();
+      if (is_live && seed % 3 == 0)
+        std::ranges::copy(list_coverage_files(directory), std::back_inserter(paths));
+    }
+    std::ranges::shuffle(paths, random);
     for (std::size_t removed_count = 0; removed_count < paths.size(); ++removed_count) {
       const PortHistory history = model.read_history();
       for (const auto& [time, holders] : model.get_holders()) {
         const std::string actual = find_holder(history, time);
         if (actual == kUnknown && (removed_count > 0 || !is_live)) continue;
-        // No event records the last capture time of a cluster, so its last lease has no end.
-        if (holders.empty() && !is_live) continue;
         ASSERT_EQ(actual == kNobody ? std::set<std::string>() : std::set{actual}, holders)
             << "seed " << seed << ", removed_count " << removed_count << ", " << format_time(time);
       }

@@ -1,0 +1,138 @@
+// `collector` writes a cluster's events to disk.
+#include <future>
+#include <thread>
+
+#include <spdlog/spdlog.h>
+
+#include "cli/cluster_options.h"
+#include "cli/cluster_session.h"
+#include "cli/commands.h"
+#include "cli/monitoring_options.h"
+#include "collector/event_archive.h"
+
+namespace chainkeeper {
+namespace {
+
+// Each commit costs five disk flushes, however many events it has.
+constexpr Duration kCommitInterval = 200ms;
+constexpr int kCommitsPerLookup = 5;
+constexpr Duration kStartRetryInterval = 500ms;
+
+struct CollectorOptions {
+  ClusterOptions cluster;
+  MonitoringOptions monitoring;
+  std::filesystem::path directory;
+};
+
+// Retries until etcd answers and holds a cluster. Throws InputError, as for a wrong key.
+RunningCluster wait_for_cluster(const EtcdEndpoints& etcd) {
+  std::string logged_cause;
+  while (true) {
+    try {
+      return find_cluster(etcd);
+    } catch (const InputError&) {
+      throw;
+    } catch (const std::runtime_error& error) {
+      if (std::exchange(logged_cause, error.what()) != error.what()) {
+        spdlog::warn("cannot find the cluster, and keeps trying: {}", logged_cause);
+      }
+    }
+    std::this_thread::sleep_for(kStartRetryInterval);
+  }
+}
+
+// Learns of new store nodes. Collection continues while etcd is down.
+void apply_lookup(std::future<RunningCluster>& lookup, ClusterSession& session) {
+  ClusterAccess access;
+  try {
+    access = lookup.get().access;
+  } catch (const std::runtime_error&) {
+    return;
+  }
+  if (access.layout.cluster_id != session.cluster.access.layout.cluster_id) {
+    throw std::runtime_error("etcd now holds another cluster; start the collector again");
+  }
+  session.client.get_locator().add_seeds(access.store_addresses);
+}
+
+struct CollectorCounters {
+  std::uint64_t event_count = 0;
+  std::uint64_t missed_batch_count = 0;
+  std::size_t active_partition_count = 0;
+};
+
+void add_collector_metrics(const CollectorCounters& counters, MetricSet& metrics) {
+  metrics.add_sample("collector_events_total", "Events written to disk.", counters.event_count);
+  metrics.add_sample("collector_missed_batches_total",
+                     "Batches whose events another collector took.", counters.missed_batch_count);
+  metrics.add_sample("collector_active_partitions",
+                     "Partitions whose events this collector takes; 0 for a standby.",
+                     counters.active_partition_count);
+}
+
+int run_collector(const CollectorOptions& options) {
+  const auto metrics = start_monitoring(options.monitoring, "collector");
+  const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
+  ClusterSession session(wait_for_cluster(etcd));
+  const ClusterLayout& layout = session.cluster.access.layout;
+  EventArchive archive(options.directory.empty()
+                           ? get_cluster_directory(options.cluster).get_events_directory()
+                           : options.directory,
+                       layout, std::chrono::system_clock::now());
+  EventReader& reader = session.client.get_event_reader();
+  std::string lines;
+  CollectorCounters counters;
+  reader.start(
+      [&](std::uint32_t /*partition*/, const LoggedEvent& event) {
+        if (const std::string* json = find_event_json(event)) {
+          lines.append(*json).push_back('\n');
+          ++counters.event_count;
+        }
+      },
+      archive.get_cursors());
+  reader.set_collector(
+      archive.get_collector_id(), [&](std::uint32_t partition, const EventRange& range) {
+        archive.add_events(partition, range, lines, std::chrono::system_clock::now());
+        lines.clear();
+      });
+
+  std::future<RunningCluster> lookup;
+  std::optional<std::size_t> logged_partition_count;
+  for (std::uint64_t round = 1;; ++round) {
+    reader.acknowledge_events();
+    session.run_for(kCommitInterval);
+    archive.commit_events(std::chrono::system_clock::now());
+    counters.missed_batch_count = reader.get_missed_count();
+    counters.active_partition_count = reader.count_active_partitions();
+    if (metrics && metrics->is_snapshot_requested()) {
+      metrics->publish_snapshot(std::bind_front(add_collector_metrics, counters));
+    }
+    if (lookup.valid() && lookup.wait_for(0s) == std::future_status::ready) {
+      apply_lookup(lookup, session);
+    }
+    if (round % kCommitsPerLookup != 0) continue;
+    if (!lookup.valid()) lookup = std::async(std::launch::async, find_cluster, etcd);
+    if (logged_partition_count != counters.active_partition_count) {
+      logged_partition_count = counters.active_partition_count;
+      spdlog::info("collecting {} of {} partitions", counters.active_partition_count,
+                   layout.partition_count);
+    }
+  }
+}
+
+}  // namespace
+
+void add_collector_command(Command& program) {
+  Command& collector = program.add_subcommand("collector", "Write a cluster's events to disk");
+  auto& options = collector.create_options<CollectorOptions>();
+  add_cluster_options(collector, options.cluster);
+  add_monitoring_options(collector, options.monitoring);
+  collector.add_option("--events-dir DIR", options.directory,
+                       "The event files (default: events/ in the local cluster's directory)");
+  collector.set_footer(
+      "A cluster needs one, and `up` starts it. Any further one, with a directory of its own, is a "
+      "standby.");
+  collector.set_action([&] { return run_collector(options); });
+}
+
+}  // namespace chainkeeper

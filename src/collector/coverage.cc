@@ -1,0 +1,54 @@
+#include "collector/coverage.h"
+
+#include <fstream>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "collector/event_query.h"
+#include "net/file_descriptor.h"
+
+namespace chainkeeper {
+namespace {
+
+Json format_position(const EventPosition& position) {
+  return {position.generation, position.batch, position.next_sequence, format_time(position.time)};
+}
+
+EventPosition parse_position(const Json& fields) {
+  return {fields.at(0), fields.at(1), fields.at(2), parse_time(fields.at(3).get<std::string>())};
+}
+
+}  // namespace
+
+std::string format_coverage(const Coverage& coverage) {
+  Json partitions = Json::array();
+  for (const auto& [partition, range] : coverage.ranges) {
+    partitions.push_back({{"partition", partition},
+                          {"from", format_position(range.start)},
+                          {"until", format_position(range.end)}});
+  }
+  const Json document{{"collector_id", coverage.collector_id},
+                      {"file", coverage.file_number},
+                      {"bytes", coverage.byte_count},
+                      {"partitions", std::move(partitions)}};
+  return document.dump() + '\n';
+}
+
+Coverage read_coverage(const std::filesystem::path& path) {
+  try {
+    std::ifstream file(path);
+    check_system_call(file ? 0 : -1, "cannot read the file");
+    const Json document = Json::parse(file);
+    Coverage coverage{document.at("collector_id"), document.at("file"), document.at("bytes")};
+    for (const Json& range : document.at("partitions")) {
+      coverage.ranges[range.at("partition")] = {parse_position(range.at("from")),
+                                                parse_position(range.at("until"))};
+    }
+    return coverage;
+  } catch (const std::exception& error) {
+    throw InputError(fmt::format("{}: {}", path.string(), error.what()));
+  }
+}
+
+}  // namespace chainkeeper

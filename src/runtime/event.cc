@@ -1,0 +1,25 @@
+#include "runtime/event.h"
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "base/json_text.h"
+
+namespace chainkeeper {
+
+std::string format_event(Time time, std::string_view event_type, std::uint32_t partition,
+                         std::uint64_t sequence, const Json& fields) {
+  std::string json =
+      fmt::format(R"({{"timestamp":"{}","event_type":{},"partition":{},"sequence":{})",
+                  format_time(time), format_json_line(event_type), partition, sequence);
+  json += fields.empty() ? "}" : format_json_line(fields).replace(0, 1, ",");
+  return json;
+}
+
+const std::string* find_event_json(const LoggedEvent& event) {
+  if (const auto* emitted = std::get_if<FunctionEvent>(&event)) return &emitted->json;
+  const auto* reported = std::get_if<StoreEvent>(&event);
+  return reported == nullptr ? nullptr : &reported->json;
+}
+
+}  // namespace chainkeeper
