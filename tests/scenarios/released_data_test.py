@@ -1,0 +1,52 @@
+"""The data that released commits stored, in the directory CHAINKEEPER_RELEASED, opens whole."""
+
+import json
+import os
+import shutil
+import unittest
+from collections import defaultdict
+
+from ..blackbox.fixture import ProductTest
+from ..blackbox.record import Json
+
+RELEASED_DIRECTORY = os.environ.get("CHAINKEEPER_RELEASED")
+
+
+def parse_lines(text: str) -> list[Json]:
+    return [json.loads(line) for line in text.splitlines()]
+
+
+def group_values(rows: list[Json]) -> dict[str, list[Json]]:
+    """A key has several values if each partition has a row for it."""
+    values = defaultdict(list)
+    for row in rows:
+        values[json.dumps([row["function"], row["table"], row["key"]])].append(row["value"])
+    return values
+
+
+@unittest.skipUnless(RELEASED_DIRECTORY, "CHAINKEEPER_RELEASED is not set")
+class ReleasedDataTest(ProductTest):
+    def expect_rows(self, expected_rows: list[Json]) -> None:
+        """A later version may add fields to a row."""
+        actual = group_values(parse_lines(self.run_command("state", "--json")))
+        expected = group_values(expected_rows)
+        self.assertEqual(set(actual), set(expected))
+        for key, values in expected.items():
+            self.assertCountEqual(
+                [{name: value[name] for name in values[0]} for value in actual[key]], values, key)
+
+    def test_restores_the_state_and_events_of_8ec9552(self) -> None:
+        shutil.unpack_archive(f"{RELEASED_DIRECTORY}/8ec9552.tar.gz", self.directory)
+        rows = parse_lines((self.directory / "rows.jsonl").read_text())
+        events = parse_lines((self.cluster_directory / "events/events-00000001.jsonl").read_text())
+        self.assertTrue(rows and events)
+        self.addCleanup(self.run_command, "down", "--discard-state")
+        # The second round restores what this version has saved.
+        for _ in range(2):
+            self.run_command("up", "--config", self.directory / "chain.toml", "--capture-time")
+            self.expect_rows(rows)
+            archived = parse_lines(self.run_command("events", "--json"))
+            self.assertEqual(archived[:len(events)], events)
+            self.assertLessEqual({event["event_type"] for event in archived[len(events):]},
+                                 {"cluster_start"})
+            self.run_command("down")
