@@ -67,3 +67,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Failovers repeat. Look for a crashing node, a lossy link or an overloaded host.
+      - alert: ChainkeeperReplicasDiverged
+        expr: increase(chainkeeper_store_divergences_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The log of {{ $labels.instance }} names a replica whose state was wrong."

@@ -41,7 +41,8 @@ Json make_node_json(const ClusterStatus& status, const NodeStatus& node) {
                  {"replayed_packets", counters.replayed_record_count},
                  {"instance_failovers", counters.instance_failover_count},
                  {"instance_moves", counters.instance_move_count},
-                 {"leader_failovers", counters.leader_failover_count}});
+                 {"leader_failovers", counters.leader_failover_count},
+                 {"divergences", counters.divergence_count}});
   } else {
     json["function"] =
         node.function_index ? Json(status.layout->functions.at(*node.function_index).name) : Json();

@@ -22,6 +22,9 @@ void add_store_metrics(const NodeReport& report, MetricSet& metrics) {
                      counters.instance_move_count);
   metrics.add_sample("store_leader_failovers_total", "Elections won after a leader failed.",
                      counters.leader_failover_count);
+  metrics.add_sample("store_divergences_total",
+                     "Comparisons in which the replicas of a group differed.",
+                     counters.divergence_count);
   metrics.add_sample("store_clock_offset_seconds", "Stamp time minus this host's wall clock.",
                      to_seconds(report.clock_offset));
 

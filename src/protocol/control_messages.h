@@ -84,6 +84,7 @@ struct NodeCounters {
   std::uint64_t instance_move_count = 0;      // Planned switches.
   std::uint64_t moved_record_count = 0;  // In flight at the old instance during planned switches.
   std::uint64_t leader_failover_count = 0;  // Elections won after a leader failed.
+  std::uint64_t divergence_count = 0;  // Comparisons in which the replicas of a group differed.
 };
 
 // A node sends this to its controller regularly and soon after a change, and answers

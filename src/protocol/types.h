@@ -144,6 +144,8 @@ enum class MessageType : std::uint8_t {
   kSnapshotOffer,
   kReadEvents,
   kEventChunk,
+  kStateDigest,
+  kDivergenceVerdict,
 
   kProbeInstance = 16,
   kInstancePosition,

@@ -10,7 +10,7 @@
 
 namespace chainkeeper {
 
-enum class RaftEntryKind : std::uint8_t { kCommand, kNoOp, kMembership };
+enum class RaftEntryKind : std::uint8_t { kCommand, kNoOp, kMembership, kInspection };
 
 struct RaftEntry {
   Term term = 0;

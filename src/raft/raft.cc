@@ -52,6 +52,13 @@ bool Raft::clear(LogIndex removal_index, Term leader_term) {
   return true;
 }
 
+void Raft::discard_state() {
+  CHECK_INVARIANT(!is_leader(), "{} leads term {}", to_string(self_), term_);
+  min_snapshot_index_ = std::max(min_snapshot_index_, get_last_index());
+  become_follower({});
+  reset_log({});
+}
+
 void Raft::handle_message(const NodeId& from, RaftMessage&& message, MonotonicTime now) {
   std::visit([&](auto& alternative) { handle(from, alternative, now); }, message);
 }
@@ -183,6 +190,7 @@ LogIndex Raft::get_follower_apply_limit(bool has_acknowledged) const {
 void Raft::apply_entries(LogIndex last_index) {
   while (applied_index_ < last_index) {
     const RaftEntry& entry = log_.get_entry(++applied_index_);
+    if (entry.kind == RaftEntryKind::kInspection) host_.inspect_state(applied_index_, entry.data);
     if (entry.kind != RaftEntryKind::kCommand) continue;
     if (auto replacement = host_.apply_entry(applied_index_, entry.data)) {
       log_.replace_data(replacement->index, std::move(replacement->data));

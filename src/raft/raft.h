@@ -66,6 +66,9 @@ class RaftHost {
   // entries are omitted, so the indexes have gaps.
   virtual std::optional<EntryReplacement> apply_entry(LogIndex index, const SharedBytes& data) = 0;
 
+  // Receives a committed entry of the kind kInspection, which must not change the state.
+  virtual void inspect_state(LogIndex /*index*/, const SharedBytes& /*data*/) {}
+
   // Returns the first applied entry that the host still expects to replace, or any later index.
   virtual LogIndex get_first_replaceable_index() const = 0;
 
@@ -101,6 +104,10 @@ class Raft {
   // object may join the group again.
   bool clear(LogIndex removal_index, Term leader_term);
 
+  // Empties a follower whose state is wrong. It remains a member. Every entry that it has
+  // acknowledged may be committed, so it votes again only after a snapshot that is past them.
+  void discard_state();
+
   void handle_message(const NodeId& from, RaftMessage&& message, MonotonicTime now);
 
   // Messages in flight to `peer` may be lost.
@@ -111,7 +118,7 @@ class Raft {
   MonotonicTime poll(MonotonicTime now);
 
   // Requires can_propose(). Returns the index of the entry.
-  LogIndex propose(SharedBytes data);
+  LogIndex propose(SharedBytes data, RaftEntryKind kind = RaftEntryKind::kCommand);
 
   // Makes the leader add the missing nodes as learners, wait until they catch up, and swap the
   // voters by joint consensus. A leader that is not in `voters` hands over before the last step.

@@ -7,9 +7,9 @@
 
 namespace chainkeeper {
 
-LogIndex Raft::propose(SharedBytes data) {
+LogIndex Raft::propose(SharedBytes data, RaftEntryKind kind) {
   CHECK_INVARIANT(can_propose(), "{} cannot propose in term {}", to_string(self_), term_);
-  log_.append({term_, RaftEntryKind::kCommand, std::move(data)});
+  log_.append({term_, kind, std::move(data)});
   return get_last_index();
 }
 

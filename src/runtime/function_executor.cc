@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "runtime/guarded_call.h"
 #include "runtime/operation.h"
 
 namespace chainkeeper {
@@ -15,13 +16,7 @@ constexpr int kMaxPrefetchRoundCount = 3;
 
 template <typename Callback>
 void run_guarded(CallbackContext& context, Callback callback) {
-  try {
-    callback();
-  } catch (const std::bad_alloc&) {
-    throw;  // Not deterministic, so it must not become a verdict.
-  } catch (const std::exception& exception) {
-    context.handle_exception(exception);
-  }
+  call_guarded(callback, [&](const std::exception& error) { context.handle_exception(error); });
 }
 
 // `result_readers` has the remaining results of each shard.

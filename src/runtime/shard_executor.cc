@@ -2,6 +2,8 @@
 
 #include <stdexcept>
 
+#include "runtime/guarded_call.h"
+
 namespace chainkeeper {
 namespace {
 
@@ -59,11 +61,8 @@ void ShardExecutor::advance_time(Time time) {
       const ExpiryHandler& handler = declarations_[table_index].expiry_handler;
       if (!handler) return;
       ShardTimerContext context(time_);
-      try {
-        handler(row, context);
-      } catch (const std::exception&) {
-        // Every replica throws alike, and the row expires as if it had no handler.
-      }
+      // After an exception the row expires as if it had no handler.
+      call_guarded([&] { handler(row, context); }, [](const std::exception&) {});
     });
   }
   time_ = time;
@@ -78,11 +77,9 @@ void ShardExecutor::execute_operation(const EncodedOperation& operation, ByteWri
   std::uint8_t* output = results.extend(1 + kMaxOperationBytes);
   output[0] = 0;
   if (const Handler* handler = find_handler(operation)) {
-    try {
-      output[0] = handler->execute(operation.bytes.data(), time_, output + 1);
-    } catch (const std::exception&) {
-      // Every replica throws alike, and the caller sees an empty result.
-    }
+    // After an exception the caller sees an empty result.
+    call_guarded([&] { output[0] = handler->execute(operation.bytes.data(), time_, output + 1); },
+                 [](const std::exception&) {});
   }
   results.truncate(operation.needs_result ? offset + 1 + output[0] : offset);
 }

@@ -62,6 +62,7 @@ class RawTable {
   void apply_changes(const DeltaSection& section, ByteView changes);
 
   void append_page(SharedBytes page);
+  const RowStore& get_rows() const { return rows_; }
   const std::vector<SharedBytes>& share_pages() { return rows_.share_pages(); }
 
   // Calls `visit(slot, row)` for each row in slot order.

@@ -136,6 +136,14 @@ bool StoreNode::handle_snapshot_message(const NodeId& from, ByteView message) {
         if (Replica* replica = find_replica(offer.group))
           replica->handle_saved_state_offer(from, offer.snapshot);
       },
+      [&](const StateDigest& digest) {
+        if (Replica* replica = find_replica(digest.group, digest.generation))
+          replica->get_divergence_detector().handle_digest(from, digest);
+      },
+      [&](const DivergenceVerdict& verdict) {
+        if (Replica* replica = find_replica(verdict.group, verdict.generation))
+          replica->get_divergence_detector().handle_verdict(verdict);
+      },
       [&](const RequestSnapshot& request) {
         if (Replica* replica = find_replica(request.group))
           replica->handle_snapshot_request(from, request);

@@ -16,6 +16,7 @@ class StoreNode final : public Node {
 
   void set_controller(const NodeId& controller) { store_.reports.set_controller(controller); }
   NodeReport make_report() const;
+  Replica* find_replica(const GroupId& group);
   // Returns null unless this node is the ready leader of `partition`.
   PartitionLeader* find_leader(std::uint16_t partition);
 
@@ -35,7 +36,6 @@ class StoreNode final : public Node {
   bool is_own_cluster(std::uint64_t cluster_id) const {
     return cluster_id != 0 && cluster_id == store_.layout.cluster_id;
   }
-  Replica* find_replica(const GroupId& group);
   Replica* find_replica(const GroupId& group, Generation generation);
   // Creates an empty replica if there is none, or only one of an older generation.
   Replica* find_or_add_replica(const GroupId& group, Generation generation);

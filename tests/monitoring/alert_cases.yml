@@ -22,6 +22,7 @@ tests:
       - {series: 'chainkeeper_gateway_dropped_packets_total{reason="malformed"}', values: 0+9x40}
       - {series: chainkeeper_store_leader_failovers_total, values: 0+0x5 64+0x4 65+1x30}
       - {series: chainkeeper_store_instance_failovers_total, values: 0+0x10 1+1x30}
+      - {series: chainkeeper_store_divergences_total, values: 0+0x10 1+0x30}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -29,6 +30,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="ChainkeeperPartitionsStopped"}', value: 1}
           - {labels: '{alertname="ChainkeeperRedundancyLost"}', value: 1}
+          - {labels: '{alertname="ChainkeeperReplicasDiverged"}', value: 1}
           - {labels: '{alertname="ChainkeeperControlPlaneDown"}', value: 1}
           - {labels: '{alertname="ChainkeeperProcessDown"}', value: 1}
           - {labels: '{alertname="ChainkeeperInstancesMissing"}', value: 1}

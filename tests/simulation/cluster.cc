@@ -108,6 +108,11 @@ void Cluster::require_progress() {
 
 VerificationResult Cluster::finish() {
   require_progress();
+  for (const Process* store : stores_) {
+    require(settings_.allows_divergence ||
+                store->get_node<StoreNode>().make_report().counters.divergence_count == 0,
+            "P2: {} found that the replicas of a group differ", store->get_name());
+  }
   collector_->read_final_state(oracle_->get_positions());
   reader_->wake();
   wait_until("the history", [&] { return collector_->poll(); });

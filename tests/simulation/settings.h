@@ -33,6 +33,7 @@ struct Settings {
   std::function<void(std::uint32_t, BatchIndex, ByteView)> save_suspended_batch;
   bool waits_for_convergence = true;  // Before the traffic starts.
   bool allows_lost_outcomes = false;  // For runs in which edges expire.
+  bool allows_divergence = false;     // For runs that corrupt a replica.
 
   std::size_t max_datagram_byte_count = 1472;
   Duration mean_burst_interval = 5ms;  // Of each edge.

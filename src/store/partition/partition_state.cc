@@ -293,6 +293,20 @@ void PartitionState::load_piece(SnapshotPiece&& piece) {
   }
 }
 
+bool PartitionState::add_to_digest(PageDigest& digest) {
+  if (has_deferred_deltas()) return false;
+  digest.add_bytes(encode_to_bytes(std::pair(checkpoint_, get_stamped())).get_view());
+  digest.add_bytes(encode_to_bytes(std::pair(core_.assignment, core_.drop_counts)).get_view());
+  digest.add_bytes(get_bytes(std::array{core_.stamped_byte_count, core_.freed_byte_count}));
+  for (const auto& [edge, session] : core_.sessions) {
+    digest.add_bytes(get_bytes(std::array{edge, session.stamped, session.acknowledged}));
+  }
+  for (ReplicatedTables& tables : tables_) {
+    for (const RowStore& rows : tables.get_tables()) digest.add_table(rows);
+  }
+  return true;
+}
+
 void PartitionState::fill_report(ReplicaReport& report) const {
   for (const ReplicatedTables& tables : tables_) report.state_byte_count += tables.count_bytes();
   if (!report.is_leader) return;

@@ -59,6 +59,7 @@ class PartitionState final : public StateMachine {
   bool is_flushed() const override;
   Snapshot take_snapshot(bool is_for_replica) override;
   void load_piece(SnapshotPiece&& piece) override;
+  bool add_to_digest(PageDigest& digest) override;
   void fill_report(ReplicaReport& report) const override;
   void append_used_versions(std::vector<ConfigVersion>& versions) const override {
     versions.insert(versions.end(), {checkpoint_.config_version, get_stamped().config_version});

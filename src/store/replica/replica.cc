@@ -87,6 +87,7 @@ void Replica::handle_pieces(const NodeId& from, Pieces& pieces) {
     partition_leader_.reset();
     leading_term_ = 0;
     state_ = std::move(download_->state);
+    divergence_detector_.forget_state();
   }
   download_.reset();
 }
@@ -122,7 +123,8 @@ MonotonicTime Replica::poll() {
   std::erase_if(offers_, [&](const auto& offer) {
     return !store_.snapshots.is_offered(offer.second.message.snapshot);
   });
-  MonotonicTime deadline = raft_.poll(store_.now);
+  MonotonicTime deadline = divergence_detector_.poll(generation_);
+  deadline = std::min(deadline, raft_.poll(store_.now));
   const LogIndex last_index = raft_.get_last_index();
   update_role();
   if (partition_leader_) {

@@ -8,6 +8,7 @@
 #include "protocol/group_locator.h"
 #include "raft/raft.h"
 #include "store/partition/partition_leader.h"
+#include "store/replica/divergence_detector.h"
 #include "store/shard/shard_state.h"
 
 namespace chainkeeper {
@@ -36,6 +37,8 @@ class Replica final : private RaftHost {
 
   Generation get_generation() const { return generation_; }
   Raft& get_raft() { return raft_; }
+  StateMachine* get_state() { return state_.get(); }
+  DivergenceDetector& get_divergence_detector() { return divergence_detector_; }
   // Null unless this is the ready leader of a partition.
   PartitionLeader* get_partition_leader() {
     return is_leading() ? partition_leader_.get() : nullptr;
@@ -78,6 +81,9 @@ class Replica final : private RaftHost {
 
   void send_raft_message(const NodeId& to, RaftMessage&& message) override;
   std::optional<EntryReplacement> apply_entry(LogIndex index, const SharedBytes& data) override;
+  void inspect_state(LogIndex index, const SharedBytes& data) override {
+    divergence_detector_.inspect_state(*state_, generation_, index, data);
+  }
   LogIndex get_first_replaceable_index() const override {
     return state_->get_first_replaceable_index();
   }
@@ -100,6 +106,7 @@ class Replica final : private RaftHost {
   GroupId group_;
   Generation generation_;
   Raft raft_;
+  DivergenceDetector divergence_detector_{store_, raft_, group_};
   std::unique_ptr<StateMachine> state_;  // Null while the replica is empty.
   GroupClock clock_;
 

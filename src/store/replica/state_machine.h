@@ -6,6 +6,7 @@
 #include "protocol/control_messages.h"
 #include "protocol/snapshot.h"
 #include "raft/raft.h"
+#include "state/page_digest.h"
 
 namespace chainkeeper {
 
@@ -31,6 +32,9 @@ class StateMachine {
 
   // Loads the next piece of a replica's snapshot into a new object. Throws DecodeError.
   virtual void load_piece(SnapshotPiece&& piece) = 0;
+
+  // Adds what must be equal in all replicas. Returns false if that would take long now.
+  virtual bool add_to_digest(PageDigest& digest) = 0;
 
   virtual void fill_report(ReplicaReport& report) const = 0;
 

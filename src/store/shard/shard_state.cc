@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 
 namespace chainkeeper {
 
@@ -110,6 +111,18 @@ void ShardState::load_piece(SnapshotPiece&& piece) {
   } else {
     executor_.get_tables().append_page(piece.table_index, std::move(piece.bytes));
   }
+}
+
+bool ShardState::add_to_digest(PageDigest& digest) {
+  summary_.time = executor_.get_time();
+  digest.add_bytes(encode_to_bytes(summary_).get_view());
+  for (const auto& [key, origin] : origins_) {
+    digest.add_bytes(get_bytes(std::array{origin.next_index.value_or(0), origin.checkpoint}));
+  }
+  for (const TableSet::Entry& entry : executor_.get_tables().get_entries()) {
+    digest.add_table(entry.table->get_rows());
+  }
+  return true;
 }
 
 void ShardState::fill_report(ReplicaReport& report) const {

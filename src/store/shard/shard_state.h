@@ -35,6 +35,7 @@ class ShardState final : public StateMachine {
   bool is_flushed() const override { return true; }
   Snapshot take_snapshot(bool is_for_replica) override;
   void load_piece(SnapshotPiece&& piece) override;
+  bool add_to_digest(PageDigest& digest) override;
   void fill_report(ReplicaReport& report) const override;
 
  private:

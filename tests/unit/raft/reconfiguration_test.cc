@@ -68,6 +68,19 @@ TEST_F(RaftReconfigurationTest, ClearedReplicaRefusesOldSnapshotAndJoinsAgain) {
   EXPECT_FALSE(removed.clear(removal_index, term));
 }
 
+TEST_F(RaftReconfigurationTest, DiscardedStateIsReplacedOnlyPastTheAcknowledgedEntries) {
+  Raft& follower = cluster.get_raft(1);
+  cluster.propose_values(0, 2);
+  ASSERT_TRUE(
+      cluster.run_until([&] { return follower.get_last_index() > follower.get_commit_index(); }));
+  const SnapshotMetadata old_snapshot{follower.get_commit_index(), follower.get_term(),
+                                      follower.get_membership()};
+  follower.discard_state();
+  EXPECT_FALSE(follower.restore(old_snapshot, cluster.now));
+  ASSERT_TRUE(cluster.run_until([&] { return !follower.is_empty(); }));
+  EXPECT_EQ(cluster.get_replica(1).values, cluster.get_replica(0).values);
+}
+
 TEST_F(RaftReconfigurationTest, ClearsLearnerWhoseMembershipNeverCommitted) {
   cluster.has_failure_detector = false;
   cluster.cut_links = {{0, 1}, {0, 2}};

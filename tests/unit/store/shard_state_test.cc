@@ -5,6 +5,9 @@
 namespace chainkeeper {
 namespace {
 
+constexpr std::uint64_t kAllocationFailure = 1001;
+constexpr std::uint64_t kInvalidAmount = 1002;
+
 struct Add {
   static constexpr std::uint8_t kCode = 1;
   using Result = std::uint64_t;
@@ -15,8 +18,11 @@ struct Add {
 class Sum : public SharedState {
  public:
   explicit Sum(SharedSetup& setup) : sums_(setup, "sums") {
-    setup.add_operation<Add>(
-        [this](const Add& add, Time) { return *sums_.find_or_insert(0) += add.amount; });
+    setup.add_operation<Add>([this](const Add& add, Time) {
+      if (add.amount == kAllocationFailure) throw std::bad_alloc();
+      if (add.amount == kInvalidAmount) throw std::invalid_argument("amount");
+      return *sums_.find_or_insert(0) += add.amount;
+    });
   }
 
  private:
@@ -54,6 +60,13 @@ class ShardStateTest : public testing::Test {
   RecoveryEpoch recovery_epoch = 0;
   bool is_oldest = false;
 };
+
+TEST_F(ShardStateTest, OnlyADeterministicExceptionBecomesAResult) {
+  EXPECT_EQ(add(1, kInvalidAmount), ShardStatus::kExecuted);
+  EXPECT_EQ(reply.results.size(), 1);
+  EXPECT_THROW(add(2, kAllocationFailure), std::bad_alloc);
+  EXPECT_EQ(reply.id.batch, 1);
+}
 
 TEST_F(ShardStateTest, AnswersARepeatWithItsFirstResult) {
   add(1, 5);
