@@ -61,6 +61,10 @@ class RecoverTest(ClusterTest):
     def test_third_replica_survives_under_load(self) -> None:
         self.check_recovery_under_load("store:0", "store:1")
 
+    def check_events_are_unique(self) -> None:
+        counts = Counter(self.run_command("events", "--type", "nat_block").splitlines())
+        self.assertEqual(set(counts.values()), {1})
+
     def recover_without(self, *names: str) -> None:
         """Kills the store nodes 5 ms apart, and replaces each NAME with NAME+."""
         for name in names:
@@ -90,6 +94,7 @@ class RecoverTest(ClusterTest):
         self.assertEqual(len({frame.data for frame in record.egress}), len(record.egress))
 
         kept_rows = self.list_kept_rows(record, self.read_first_lost_sequences())
+        self.check_events_are_unique()
         checker = Checker(replace(record, rows=kept_rows))
         self.assertEqual([*checker.check_released_mappings(),
                           *checker.check_stable_translations()], [])
