@@ -50,6 +50,13 @@ void Command::add_parser(const std::string& name, const std::string& help, bool 
   if (is_repeatable && !flag.starts_with('-')) option->expected(-1)->allow_extra_args();
 }
 
+const Command& Command::find_selected_command() const {
+  for (const Command& subcommand : subcommands_) {
+    if (subcommand.app_.parsed()) return subcommand.find_selected_command();
+  }
+  return *this;
+}
+
 int Command::run(int argc, const char* const* argv) {
   const auto report_error = [&](const std::exception& error, int exit_status) {
     fmt::print(stderr, "{}: {}\n", app_.get_name(), error.what());
@@ -57,13 +64,13 @@ int Command::run(int argc, const char* const* argv) {
   };
   try {
     app_.parse(argc, argv);
-    for (const Command& subcommand : subcommands_) {
-      if (!subcommand.app_.parsed()) continue;
-      const int status = action_ ? action_() : kExitSuccess;
-      return status == kExitSuccess ? subcommand.action_() : status;
+    const Command& selected = find_selected_command();
+    if (!selected.subcommands_.empty()) {
+      fmt::print(stderr, "{}", app_.help());
+      return kExitBadInput;
     }
-    fmt::print(stderr, "{}", app_.help());
-    return kExitBadInput;
+    const int status = action_ ? action_() : kExitSuccess;
+    return status == kExitSuccess ? selected.action_() : status;
   } catch (const CLI::ParseError& error) {
     return app_.exit(error) == 0 ? kExitSuccess : kExitBadInput;
   } catch (const InputError& error) {

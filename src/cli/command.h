@@ -87,7 +87,10 @@ class Command {
   // Adds an option to every subcommand that exists so far.
   template <typename T>
   void add_common_option(const std::string& name, T& value, const std::string& help) {
-    for (Command& subcommand : subcommands_) subcommand.add_option(name, value, help);
+    for (Command& subcommand : subcommands_) {
+      subcommand.subcommands_.empty() ? subcommand.add_option(name, value, help)
+                                      : subcommand.add_common_option(name, value, help);
+    }
   }
 
   void add_flag(const std::string& name, bool& value, const std::string& help);
@@ -115,6 +118,8 @@ class Command {
 
   void add_parser(const std::string& name, const std::string& help, bool is_required,
                   bool is_repeatable, Parser parse);
+
+  const Command& find_selected_command() const;
 
   std::unique_ptr<CLI::App> root_app_;
   CLI::App& app_;
