@@ -4,9 +4,11 @@
 #include <array>
 #include <compare>
 #include <cstdint>
+#include <initializer_list>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "chainkeeper/bytes.h"
@@ -33,6 +35,12 @@ struct IpAddress {
   // Returns the address in host byte order. Requires is_ipv4().
   std::uint32_t to_ipv4() const { return load_big_endian32(bytes.data() + 12); }
 
+  __uint128_t to_integer() const {
+    const auto high = __builtin_bswap64(load_unaligned<std::uint64_t>(bytes.data()));
+    const auto low = __builtin_bswap64(load_unaligned<std::uint64_t>(bytes.data() + 8));
+    return (static_cast<__uint128_t>(high) << 64U) | low;
+  }
+
   friend bool operator==(const IpAddress& left, const IpAddress& right) {
     return std::memcmp(left.bytes.data(), right.bytes.data(), 16) == 0;
   }
@@ -45,16 +53,53 @@ struct Prefix {
 
   // An IPv6 prefix, even ::/0, contains no IPv4 address.
   bool contains(const IpAddress& candidate) const {
-    const auto load_bits = [](const IpAddress& value) {
-      const auto high = __builtin_bswap64(load_unaligned<std::uint64_t>(value.bytes.data()));
-      const auto low = __builtin_bswap64(load_unaligned<std::uint64_t>(value.bytes.data() + 8));
-      return (static_cast<__uint128_t>(high) << 64U) | low;
-    };
     if (length < 96 && candidate.is_ipv4()) return false;
-    return length == 0 || ((load_bits(address) ^ load_bits(candidate)) >> (128U - length)) == 0;
+    return length == 0 || ((address.to_integer() ^ candidate.to_integer()) >> (128U - length)) == 0;
   }
 
   friend auto operator<=>(const Prefix&, const Prefix&) = default;
+};
+
+// A list of prefixes whose lookups take logarithmic time.
+class PrefixSet {
+ public:
+  using Source = std::vector<Prefix>;
+
+  PrefixSet() = default;
+  PrefixSet(std::vector<Prefix> prefixes);  // NOLINT(google-explicit-constructor)
+  PrefixSet(std::initializer_list<Prefix> prefixes) : PrefixSet(std::vector(prefixes)) {}
+
+  bool contains(const IpAddress& address) const;
+  // `ipv4_address` is in host byte order.
+  bool contains(std::uint32_t ipv4_address) const { return has_value(ipv4_ranges_, ipv4_address); }
+
+  // The prefixes in their original order.
+  operator const std::vector<Prefix>&() const { return prefixes_; }  // NOLINT(google-explicit-*)
+  auto begin() const { return prefixes_.begin(); }
+  auto end() const { return prefixes_.end(); }
+  std::size_t size() const { return prefixes_.size(); }
+  bool empty() const { return prefixes_.empty(); }
+  const Prefix& front() const { return prefixes_.front(); }
+  const Prefix& operator[](std::size_t index) const { return prefixes_[index]; }
+
+ private:
+  // Inclusive, disjoint and sorted.
+  template <typename Integer>
+  using Ranges = std::vector<std::pair<Integer, Integer>>;
+
+  template <typename Integer>
+  static bool has_value(const Ranges<Integer>& ranges, Integer value) {
+    if (ranges.empty()) return false;
+    const auto* range = ranges.data();
+    for (std::size_t count = ranges.size(); count > 1; count -= count / 2) {
+      range += range[count / 2].first <= value ? count / 2 : 0;
+    }
+    return value - range->first <= range->second - range->first;
+  }
+
+  std::vector<Prefix> prefixes_;
+  Ranges<std::uint32_t> ipv4_ranges_;
+  Ranges<__uint128_t> ipv6_ranges_;
 };
 
 std::optional<IpAddress> parse_address(std::string_view text);
@@ -77,12 +122,14 @@ std::string format_host_key(const IpAddress& host_key);
 // The addresses of a chain, and the partition that owns each.
 struct AddressPlan {
   std::uint32_t partition_count = 1;
-  std::vector<Prefix> subscriber_prefixes;
+  PrefixSet subscriber_prefixes;
   // Disjoint IPv4 prefixes. Pool address i, counted in list order, belongs to partition
   // i % partition_count, so appending a prefix moves no address.
   std::vector<Prefix> public_prefixes;
 
-  bool is_subscriber(const IpAddress& address) const;
+  bool is_subscriber(const IpAddress& address) const {
+    return subscriber_prefixes.contains(address);
+  }
 
   // Returns the index of `address` in the public pool, or nothing if it is not a pool address.
   std::optional<std::uint32_t> find_public_index(const IpAddress& address) const;

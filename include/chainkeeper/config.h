@@ -65,6 +65,8 @@ class ConfigReader {
   [[noreturn]] virtual void reject(std::string_view key, std::string_view cause) const = 0;
   // Tells the user who loads the configuration about an accepted value.
   virtual void warn(std::string_view key, std::string_view message) = 0;
+  // Gives `check` and `init` a consequence of a correct value to print, such as a capacity.
+  virtual void inform(std::string_view key, std::string_view message) = 0;
   // States how many items, such as rules, were loaded from `key`. A `reload` that loses over half
   // of them needs `--force`.
   virtual void record_item_count(std::string_view key, std::uint64_t count) = 0;

@@ -65,9 +65,27 @@ std::string format_host_key(const IpAddress& host_key) {
   return host_key.is_ipv4() ? to_string(host_key) : to_string(Prefix{host_key, 64});
 }
 
-bool AddressPlan::is_subscriber(const IpAddress& address) const {
-  return std::ranges::any_of(subscriber_prefixes,
-                             [&](const Prefix& prefix) { return prefix.contains(address); });
+PrefixSet::PrefixSet(std::vector<Prefix> prefixes) : prefixes_(prefixes) {
+  // In this order, a prefix follows those that contain it.
+  std::ranges::sort(prefixes);
+  const auto add_range = [](auto& ranges, auto first, auto last) {
+    if (ranges.empty() || first > ranges.back().second) ranges.emplace_back(first, last);
+  };
+  for (const Prefix& prefix : prefixes) {
+    const __uint128_t first = prefix.address.to_integer();
+    const __uint128_t last =
+        prefix.length == 128 ? first : first | (~__uint128_t{0} >> prefix.length);
+    if (prefix.address.is_ipv4()) {
+      add_range(ipv4_ranges_, static_cast<std::uint32_t>(first), static_cast<std::uint32_t>(last));
+    } else {
+      add_range(ipv6_ranges_, first, last);
+    }
+  }
+}
+
+bool PrefixSet::contains(const IpAddress& address) const {
+  return address.is_ipv4() ? contains(address.to_ipv4())
+                           : has_value(ipv6_ranges_, address.to_integer());
 }
 
 std::optional<std::uint32_t> AddressPlan::find_public_index(const IpAddress& address) const {

@@ -40,6 +40,10 @@ concept Container = requires(T& container) { container.clear(), container.begin(
 template <typename T>
 concept Array = requires(T& array) { array.fill(array[0]); };
 
+// A class that derives its members from one value, and converts to and from it.
+template <typename T>
+concept Derived = requires { typename T::Source; };
+
 }  // namespace detail
 
 // `Writer` is ByteWriter, or a type that also has write_shared_bytes and keeps references.
@@ -70,6 +74,8 @@ void encode(Writer& writer, const T& value) {
   } else if constexpr (detail::kIsInstanceOf<T, std::pair>) {
     encode(writer, value.first);
     encode(writer, value.second);
+  } else if constexpr (detail::Derived<T>) {
+    encode(writer, static_cast<const typename T::Source&>(value));
   } else if constexpr (detail::Container<T> || detail::Array<T>) {
     if constexpr (detail::Container<T>) writer.write(static_cast<std::uint32_t>(value.size()));
     for (const auto& element : value) encode(writer, element);
@@ -104,6 +110,10 @@ void decode_into(ByteReader& reader, T& value) {
   } else if constexpr (detail::kIsInstanceOf<T, std::pair>) {
     decode_into(reader, value.first);
     decode_into(reader, value.second);
+  } else if constexpr (detail::Derived<T>) {
+    typename T::Source source;
+    decode_into(reader, source);
+    value = std::move(source);
   } else if constexpr (detail::Container<T>) {
     value.clear();
     // Each element has at least one byte, so a false count ends at the end of the input.

@@ -21,13 +21,22 @@ struct ConfigOptions : OperatorOptions {
   bool accepts_item_loss = false;
 };
 
+std::string format_notices(const LoadedChain& chain) {
+  std::string text;
+  for (const std::string& notice : chain.notices) text += notice + "\n";
+  return text;
+}
+
 int run_check(const ConfigOptions& options, const FunctionRegistry& registry) {
   const LoadedChain chain = load_chain_file(options.config_path, registry);
   std::string text;
   for (const std::string& warning : chain.warnings) text += fmt::format("warning: {}\n", warning);
-  text += fmt::format("{} is valid.", options.config_path.string());
-  return print_result(
-      options, {{"version", format_version(chain.version)}, {"warnings", chain.warnings}}, text);
+  text += format_notices(chain) + fmt::format("{} is valid.", options.config_path.string());
+  return print_result(options,
+                      {{"version", format_version(chain.version)},
+                       {"warnings", chain.warnings},
+                       {"notices", chain.notices}},
+                      text);
 }
 
 bool is_reload_complete(const ClusterStatus& status, ConfigVersion version) {
@@ -80,9 +89,10 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
   const ClusterStatus status = client.wait_for_status(is_ready, "the new cluster was ready");
   print_warnings(list_problems(status));
   const std::string id = fmt::format("{:016x}", request.layout.cluster_id);
-  return print_result(options, {{"cluster_id", id}},
-                      fmt::format("Initialized cluster {} with {} partitions.", id,
-                                  request.layout.partition_count));
+  return print_result(
+      options, {{"cluster_id", id}, {"notices", chain.notices}},
+      format_notices(chain) + fmt::format("Initialized cluster {} with {} partitions.", id,
+                                          request.layout.partition_count));
 }
 
 std::vector<std::string> list_ignored_changes(const ChainConfig& current, const ChainConfig& next) {

@@ -186,6 +186,7 @@ void load_functions(LoadedChain& chain, const FunctionRegistry& registry, FileLo
   }
   document.reject_unknown_keys();
   chain.warnings = document.get_warnings();
+  chain.notices = document.get_notices();
   chain.item_counts = document.get_item_counts();
   chain.version = compute_config_version(chain.bundle);
 }

@@ -71,6 +71,7 @@ struct LoadedChain {
   std::vector<FunctionType> types;         // Parallel to config.functions.
   std::vector<FunctionFactory> factories;  // Parallel to config.functions.
   std::vector<std::string> warnings;
+  std::vector<std::string> notices;                  // See ConfigReader::inform.
   std::map<std::string, std::uint64_t> item_counts;  // See ConfigReader::record_item_count.
 };
 

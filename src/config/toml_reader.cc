@@ -17,6 +17,7 @@ struct DocumentContext {
   std::string path;
   FileLoader load_file;
   std::vector<std::string> warnings;
+  std::vector<std::string> notices;
   ItemCounts item_counts;
 };
 
@@ -190,6 +191,10 @@ class TableReader final : public ConfigReader {
     context_.warnings.push_back(format_message(key, message));
   }
 
+  void inform(std::string_view key, std::string_view message) override {
+    context_.notices.push_back(format_message(key, message));
+  }
+
   void record_item_count(std::string_view key, std::uint64_t count) override {
     context_.item_counts[key_prefix_ + std::string(key)] = count;
   }
@@ -338,6 +343,10 @@ void TomlDocument::reject_unknown_keys() const { state_->root.reject_unknown_key
 
 const std::vector<std::string>& TomlDocument::get_warnings() const {
   return state_->context.warnings;
+}
+
+const std::vector<std::string>& TomlDocument::get_notices() const {
+  return state_->context.notices;
 }
 
 const ItemCounts& TomlDocument::get_item_counts() const { return state_->context.item_counts; }

@@ -35,6 +35,8 @@ class TomlDocument {
 
   // The messages of ConfigReader::warn, each with its file, line and key.
   const std::vector<std::string>& get_warnings() const;
+  // The same for ConfigReader::inform.
+  const std::vector<std::string>& get_notices() const;
 
   const ItemCounts& get_item_counts() const;
 

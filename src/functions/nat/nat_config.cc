@@ -1,8 +1,11 @@
 #include "nat_config.h"
 
+#include <algorithm>
 #include <chrono>
 
 #include <fmt/format.h>
+
+#include "pool_capacity.h"
 
 namespace chainkeeper::nat {
 namespace {
@@ -84,7 +87,7 @@ void read_bypass_prefixes(ConfigReader& reader, NatConfig& config) {
       reader.reject(kKey, fmt::format("{} overlaps public_prefixes", to_string(prefix)));
     }
   }
-  config.bypass_addresses.add_prefixes(prefixes);
+  config.bypass_addresses = prefixes;
 }
 
 void read_drained_prefixes(ConfigReader& reader, NatConfig& config) {
@@ -95,7 +98,7 @@ void read_drained_prefixes(ConfigReader& reader, NatConfig& config) {
       reader.reject(kKey, fmt::format("{} has no address of public_prefixes", to_string(prefix)));
     }
   }
-  config.drained_addresses.add_prefixes(prefixes);
+  config.drained_addresses = prefixes;
   for (std::uint32_t partition = 0; partition < config.plan.partition_count; ++partition) {
     const std::size_t address_count = config.get_usable_addresses(partition).size();
     if (address_count == 0) {
@@ -110,14 +113,6 @@ void read_drained_prefixes(ConfigReader& reader, NatConfig& config) {
 
 }  // namespace
 
-void Ipv4PrefixSet::add_prefixes(std::span<const Prefix> prefixes) {
-  for (const Prefix& prefix : prefixes) {
-    if (!prefix.address.is_ipv4()) continue;
-    const auto mask = static_cast<std::uint32_t>(~std::uint64_t{0} << (128U - prefix.length));
-    networks_.push_back({prefix.address.to_ipv4(), mask});
-  }
-}
-
 std::vector<std::uint32_t> NatConfig::get_usable_addresses(std::uint32_t partition) const {
   std::vector<std::uint32_t> addresses = plan.get_public_addresses(partition);
   std::erase_if(addresses,
@@ -128,14 +123,14 @@ std::vector<std::uint32_t> NatConfig::get_usable_addresses(std::uint32_t partiti
 NatConfig load_config(ConfigReader& reader, const AddressPlan& plan) {
   NatConfig config;
   config.plan = plan;
-  config.subscriber_addresses.add_prefixes(plan.subscriber_prefixes);
-  config.public_addresses.add_prefixes(plan.public_prefixes);
+  config.public_addresses = plan.public_prefixes;
   config.has_address_dependent_filtering =
       reader.get_choice("filtering", {"endpoint_independent", "address_dependent"}) == 1;
   read_durations(reader, config);
   read_limits(reader, config);
   read_bypass_prefixes(reader, config);
   read_drained_prefixes(reader, config);
+  report_pool_capacity(reader, config);
   return config;
 }
 

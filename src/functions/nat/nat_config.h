@@ -1,9 +1,7 @@
 // The configuration of the NAT.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
-#include <span>
 #include <vector>
 
 #include "chainkeeper/config.h"
@@ -12,26 +10,6 @@ namespace chainkeeper::nat {
 
 inline constexpr std::uint32_t kFirstPublicPort = 1024;
 inline constexpr std::uint32_t kPublicPortCount = 65536 - kFirstPublicPort;
-
-// The IPv4 members of a prefix list, in a form that is cheap to test for each packet.
-class Ipv4PrefixSet {
- public:
-  void add_prefixes(std::span<const Prefix> prefixes);
-
-  bool contains(std::uint32_t address) const {
-    return std::ranges::any_of(networks_, [address](const Network& network) {
-      return (address & network.mask) == network.address;
-    });
-  }
-
- private:
-  struct Network {
-    std::uint32_t address = 0;
-    std::uint32_t mask = 0;
-  };
-
-  std::vector<Network> networks_;
-};
 
 struct IdleTimeouts {
   Duration udp{};
@@ -43,10 +21,9 @@ struct IdleTimeouts {
 
 struct NatConfig {
   AddressPlan plan;
-  Ipv4PrefixSet subscriber_addresses;
-  Ipv4PrefixSet public_addresses;
-  Ipv4PrefixSet bypass_addresses;
-  Ipv4PrefixSet drained_addresses;
+  PrefixSet public_addresses;
+  PrefixSet bypass_addresses;
+  PrefixSet drained_addresses;
   std::uint64_t usable_address_count = 0;  // Of the whole pool, without drained addresses.
 
   IdleTimeouts timeouts;

@@ -48,19 +48,19 @@ void Translator::process_packet(const Packet& packet, Context& context) {
 bool Translator::has_spoofed_source(const Packet& packet) const {
   if (packet.is_outbound()) {
     return packet.is_ipv4() &&
-           !config_.subscriber_addresses.contains(packet.flow.local_address.to_ipv4());
+           !config_.plan.subscriber_prefixes.contains(packet.flow.local_address.to_ipv4());
   }
   if (packet.is_hairpin) return false;
   const IpAddress& source = packet.get_source_address();
   if (!source.is_ipv4()) return config_.plan.is_subscriber(source);
-  return config_.subscriber_addresses.contains(source.to_ipv4()) ||
+  return config_.plan.subscriber_prefixes.contains(source.to_ipv4()) ||
          config_.public_addresses.contains(source.to_ipv4());
 }
 
 // RFC 6888 REQ-6. The replies of a listed destination are addressed to the subscriber itself.
 bool Translator::is_bypassed(const Packet& packet) const {
   return config_.bypass_addresses.contains(packet.flow.remote_address.to_ipv4()) &&
-         config_.subscriber_addresses.contains(packet.flow.local_address.to_ipv4());
+         config_.plan.subscriber_prefixes.contains(packet.flow.local_address.to_ipv4());
 }
 
 // A listed destination with a subscriber address is itself the local end of its replies, and of the
@@ -72,7 +72,7 @@ bool Translator::has_listed_local_end(const Packet& packet) const {
 
 Translation Translator::find_translation(const Packet& packet, Context& context) {
   const std::uint32_t destination = packet.get_destination_address().to_ipv4();
-  if (config_.subscriber_addresses.contains(destination)) {
+  if (config_.plan.subscriber_prefixes.contains(destination)) {
     return Translation::from_drop(DropReason::kPrivateDestination);
   }
   if (packet.fragment_offset != 0) return fragments_.translate_later_fragment(packet, context);

@@ -2,6 +2,9 @@
 
 #include <set>
 
+#include <algorithm>
+#include <random>
+
 #include <gtest/gtest.h>
 
 #include "chainkeeper/time.h"
@@ -24,6 +27,31 @@ TEST(AddressTest, PrefixContainsOnlyAddressesOfItsVersion) {
   EXPECT_TRUE(parse_prefix("::/0")->contains(*parse_address("2001:db8::1")));
   EXPECT_FALSE(parse_prefix("::/0")->contains(*parse_address("192.0.2.1")));
   EXPECT_FALSE(parse_prefix("0.0.0.0/0")->contains(*parse_address("::1")));
+}
+
+TEST(PrefixSetTest, ContainsWhatAnyOfItsPrefixesContains) {
+  std::mt19937 random(1);
+  const auto generate_address = [&] {
+    IpAddress address = IpAddress::from_ipv4(random() & 0xc1000083U);
+    if (random() % 2 == 0) address.bytes[0] = random() & 0xc1U;
+    return address;
+  };
+  for (int round = 0; round < 2000; ++round) {
+    std::vector<Prefix> prefixes(random() % 12);
+    for (Prefix& prefix : prefixes) {
+      const IpAddress address = generate_address();
+      const std::size_t length = random() % (address.is_ipv4() ? 33 : 129);
+      prefix = parse_prefix(to_string(address) + "/" + std::to_string(length)).value();
+    }
+    const PrefixSet set(prefixes);
+    for (int probe = 0; probe < 20; ++probe) {
+      const IpAddress address = generate_address();
+      ASSERT_EQ(set.contains(address),
+                std::ranges::any_of(prefixes,
+                                    [&](const Prefix& prefix) { return prefix.contains(address); }))
+          << "round " << round << ": " << to_string(address);
+    }
+  }
 }
 
 TEST(AddressPlanTest, GivesAnIpv6SubscriberOnePartition) {

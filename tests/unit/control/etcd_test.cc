@@ -174,7 +174,7 @@ TEST_F(EtcdTest, StoresTheLargestSpecThatTheControllerAccepts) {
   Contender contender(endpoints);
   ASSERT_TRUE(contender.wait_for_count(contender.election_count, 1));
   EXPECT_TRUE(contender.save_and_wait(spec));
-  spec.config.plan.subscriber_prefixes.resize(100);
+  spec.config.plan.subscriber_prefixes = std::vector<Prefix>(100);
   EXPECT_THROW(check_spec_size(spec), InputError);
 }
 

@@ -59,9 +59,10 @@ class IdsCaptureTest : public testing::Test {
   void replay_capture(const CaptureCase& test, Detector& detector, bool fails_over) const {
     const std::filesystem::path path = capture_directory / test.name / "input.pcap";
     const Capture capture = load_capture(exists(path) ? path.string() : path.string() + "ng");
-    AddressPlan plan;
-    for (const std::string& client : test.clients)
-      plan.subscriber_prefixes.push_back(*parse_prefix(client));
+    std::vector<Prefix> clients;
+    clients.reserve(test.clients.size());
+    for (const std::string& client : test.clients) clients.push_back(*parse_prefix(client));
+    const AddressPlan plan{.subscriber_prefixes = clients};
     Time time = capture.packets.at(0).time;
     for (const CapturedPacket& captured : capture.packets) {
       detector.advance_time(captured.time - std::exchange(time, captured.time));
