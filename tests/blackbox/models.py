@@ -20,6 +20,8 @@ class Verdict(NamedTuple):
     reason: str = ""
 
 
+FAILURE_RATIO = 4
+
 FORWARD = Verdict("forward")
 UNSENT = Verdict("unsent")
 NO_MAPPING = Verdict("drop", "nat", "no_mapping")
@@ -35,6 +37,8 @@ def get_flow(packet: Packet) -> tuple[Flow, bool]:
 
 
 class ScanModel:
+    """Expects no late answer and no outage."""
+
     def __init__(self) -> None:
         self.counters: defaultdict[str, Counter[str]] = defaultdict(Counter)
         self.failed_targets: defaultdict[str, set[Endpoint]] = defaultdict(set)
@@ -67,7 +71,8 @@ class ScanModel:
         self.counters[source]["failed"] += 1
         self.failed_targets[source].add(target)
         target_count = len(self.failed_targets[source])
-        if target_count >= max(chain.SCAN_THRESHOLD, self.counters[source]["answered"] + 1):
+        if target_count >= max(chain.SCAN_THRESHOLD,
+                               FAILURE_RATIO * self.counters[source]["answered"] + 1):
             self.blocked_sources.add(source)
 
     def expire_attempts(self, time_ns: int) -> None:

@@ -150,7 +150,7 @@ TEST_F(PublicCaptureFixture, CountsTheAttemptsOfALanScan) {
     EXPECT_THAT(result.read_events("scan"), testing::IsEmpty());
 
     const RunResult strict =
-        run_case(capture, R"({type = "scan_detector", threshold = 4})", faults);
+        run_case(capture, R"({type = "scan_detector", threshold = 4, failure_ratio = 1})", faults);
     ASSERT_TRUE(is_verified(strict));
     EXPECT_EQ(strict.read_events("scan").size(), 1);
   }

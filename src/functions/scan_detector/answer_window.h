@@ -17,7 +17,7 @@ class AnswerWindow {
  public:
   void add_answer(Time now, Duration window) {
     advance_slices(now, window);
-    // Saturation changes no decision, because no source has more targets.
+    // No source has more targets, so saturation changes no decision at a ratio of 1 or more.
     if (counts_[0] < kMaxTargetsPerSource) ++counts_[0];
   }
 

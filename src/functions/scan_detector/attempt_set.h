@@ -1,8 +1,7 @@
-// A replicated set of attempts.
+// The refused attempts whose outcome is still to come.
 #pragma once
 
 #include <cstdint>
-#include <string_view>
 
 #include "chainkeeper/table.h"
 #include "operations.h"
@@ -13,7 +12,8 @@ namespace chainkeeper::scan_detector {
 // uses them in order.
 class AttemptSet {
  public:
-  AttemptSet(TableSetup& setup, std::string_view table_name) : bitmaps_(setup, table_name) {}
+  explicit AttemptSet(TableSetup& setup)
+      : bitmaps_(setup, "refused_attempts", {.phase = Phase::kComplete}) {}
 
   void insert(AttemptId attempt) { *bitmaps_.find_or_insert(get_key(attempt)) |= get_bit(attempt); }
 

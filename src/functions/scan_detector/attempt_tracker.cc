@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <limits>
 
 namespace chainkeeper::scan_detector {
 namespace {
@@ -14,13 +15,12 @@ std::uint32_t get_second(Time time) {
 
 }  // namespace
 
-AttemptTracker::AttemptTracker(TableSetup& setup, const Settings& settings, std::uint32_t partition,
-                               Direction direction)
+AttemptTracker::AttemptTracker(TableSetup& setup, const Settings& settings, Direction direction,
+                               const Dependencies& dependencies)
     : settings_(settings),
-      partition_(static_cast<std::uint16_t>(partition)),
+      dependencies_(dependencies),
       direction_(direction),
-      max_flow_count_(direction == Direction::kOutbound ? settings.max_subscriber_flow_count
-                                                        : settings.max_remote_flow_count),
+      max_flow_count_(settings.get_max_flow_count(direction)),
       flows_(setup, direction == Direction::kOutbound ? "subscriber_flows" : "remote_flows",
              {.max_row_count = max_flow_count_}),
       untracked_subscribers_(
@@ -41,21 +41,27 @@ bool AttemptTracker::update_flow(const Packet& packet, PacketKind kind, Context&
   }
   const FlowRow flow = flows_.find(packet.flow);
   if (!flow) return false;
+  if (direction_ == Direction::kOutbound && flow->state != State::kPending) {
+    dependencies_.late_replies.record_flow(packet);
+  }
   const bool is_from_source = packet.direction == direction_;
   if (kind == PacketKind::kOpen && is_from_source) {
     // Another initial sequence number is a new connection on the same ports (RFC 9293
     // section 3.4.1).
-    if (flow->state != State::kPending && flow->tcp_initial_sequence != packet.tcp_sequence) {
+    if (flow->state == State::kReleased ||
+        (flow->state != State::kPending && flow->tcp_initial_sequence != packet.tcp_sequence)) {
       flow.erase();
       return false;
     }
     handle_repeated_open(flow, packet, context);
   } else if (kind == PacketKind::kOpen || kind == PacketKind::kAnswer) {
-    if (!is_from_source) handle_answer(flow, context);
+    if (!is_from_source) handle_answer(flow, packet, context);
   } else if (flow->state == State::kAnswered) {
     if (packet.protocol == kTcp) flow.erase();
   } else if (flow->state == State::kPending && kind == PacketKind::kRejection && !is_from_source) {
-    report_failure(flow, context);
+    report_failure(
+        flow, is_rejection_by_target(packet) ? FailureCause::kRejection : FailureCause::kNoRoute,
+        context);
     set_state(flow, State::kUnanswered, context.get_time());
   }
   return true;
@@ -67,20 +73,15 @@ void AttemptTracker::start_flow(const Packet& packet, bool may_be_reply, Context
   const bool is_counted = !may_be_reply && is_attempt(packet);
   // The row of an uncounted flow keeps its first UDP reply from counting as an attempt.
   if (!is_counted && (is_dropped || packet.protocol != kUdp)) return;
+  if (direction_ == Direction::kOutbound) dependencies_.late_replies.record_flow(packet);
   const FlowRow flow = insert_flow(packet, now);
   if (!is_counted) {
     if (flow) set_state(flow, State::kAnswered, now);
   } else if (is_dropped) {
     if (flow) set_state(flow, State::kDropped, now);
-    report_dropped_attempt(packet, context);
+    dependencies_.reporter.report_dropped_attempt(packet, context);
   } else {
-    const HostId source = get_source(packet.flow);
-    context.call(BeginAttempt{{source},
-                              settings_.get_source_parameters(direction_),
-                              static_cast<std::uint32_t>(packet.sequence),
-                              partition_,
-                              settings_.get_enforcement(source),
-                              static_cast<bool>(flow)});
+    dependencies_.reporter.report_attempt(packet, static_cast<bool>(flow), context);
   }
 }
 
@@ -90,16 +91,21 @@ bool AttemptTracker::may_have_untracked_flow(const Packet& packet) const {
           untracked_subscribers_.is_full());
 }
 
+void AttemptTracker::release_subscriber(const IpAddress& subscriber, Context& context) {
+  flows_.visit_subscriber_rows(subscriber, [&](FlowRow flow) {
+    if (flow->state == State::kPending) {
+      dependencies_.reporter.discard_attempt(flow.get_key(), flow->attempt_sequence, context);
+    }
+    set_state(flow, State::kReleased, context.get_time());
+  });
+}
+
 // A packet between two subscribers passes the chain twice, and counts on its outbound pass. Any
 // other packet with an address from the wrong side is forged, and is not held against that address.
 bool AttemptTracker::is_attempt(const Packet& packet) const {
   const IpAddress& source = packet.get_source_address();
   if (settings_.plan.is_subscriber(source)) return packet.is_outbound();
   return !packet.is_outbound() && !settings_.plan.find_public_index(source);
-}
-
-HostId AttemptTracker::get_source(const FlowKey& key) const {
-  return get_host_id(direction_ == Direction::kOutbound ? key.local_address : key.remote_address);
 }
 
 // Returns no row if the table has no capacity.
@@ -131,22 +137,31 @@ void AttemptTracker::handle_repeated_open(FlowRow flow, const Packet& packet, Co
   const bool is_new_flow = flow->state == State::kDropped && !is_dropped;
   if (!is_new_flow && packet.protocol != kTcp && get_second(now) < flow->refresh_second) return;
   if (flow->state != State::kAnswered && !is_dropped) {
-    const HostId source = get_source(packet.flow);
-    context.call(QueryBlock{{source}, settings_.get_enforcement(source), is_new_flow});
+    dependencies_.reporter.report_retransmission(packet.flow, is_new_flow, context);
   }
   set_state(flow, is_new_flow ? State::kUnanswered : flow->state, now);
 }
 
-void AttemptTracker::handle_answer(FlowRow flow, Context& context) {
+void AttemptTracker::handle_answer(FlowRow flow, const Packet& packet, Context& context) {
   if (flow->state == State::kPending) {
-    context.post(RecordAnswer{{get_source(flow.get_key())}, {flow->attempt_sequence, partition_}});
+    dependencies_.reporter.report_answer(packet, flow->attempt_sequence, context);
+  } else if (flow->state == State::kUnanswered) {
+    dependencies_.reporter.report_late_answer(packet.flow, context);
   }
   set_state(flow, State::kAnswered, context.get_time());
 }
 
-// The row stays in order to recognize retransmissions, unless pending attempts may need the space.
 void AttemptTracker::handle_timeout(FlowRow flow, Context& context) {
-  report_failure(flow, context);
+  // The time that the attempt or its answer waits inside the cluster does not count.
+  const Duration extension = settings_.get_grace_period();
+  if (flow->extension_count * extension < dependencies_.queueing_delay.get_round_trip() &&
+      flow->extension_count < std::numeric_limits<std::uint16_t>::max()) {
+    ++flow->extension_count;
+    return flow.set_deadline(context.get_time() + extension);
+  }
+  report_failure(flow, FailureCause::kTimeout, context);
+  // The row stays for retransmissions and a late answer, unless pending attempts may need the
+  // space.
   if (flows_.get_row_count() <= max_flow_count_ / 4 * 3) {
     set_state(flow, State::kUnanswered, context.get_time());
   }
@@ -163,34 +178,11 @@ void AttemptTracker::set_state(FlowRow flow, State state, Time now) const {
   if (state != State::kPending) flow.set_deadline(now + refresh_interval + idle_timeout);
 }
 
-void AttemptTracker::report_dropped_attempt(const Packet& packet, Context& context) const {
-  if (packet.drop_state == DropState::kRefused) {
-    context.post(
-        RecordRefusal{{get_source(packet.flow)}, settings_.get_source_parameters(direction_)});
-    return;
-  }
-  RecordFailure failure = make_failure(packet.flow);
-  failure.is_new_attempt = 1;
-  context.call(failure);
-}
-
-void AttemptTracker::report_failure(FlowRow flow, Context& context) const {
-  RecordFailure failure = make_failure(flow.get_key());
-  failure.attempt = {flow->attempt_sequence, partition_};
-  context.call(failure);
-}
-
-RecordFailure AttemptTracker::make_failure(const FlowKey& key) const {
-  RecordFailure failure;
-  failure.source = get_source(key);
-  failure.parameters = settings_.get_source_parameters(direction_);
-  failure.block_duration = settings_.block_duration;
-  failure.max_target_row_count = settings_.get_max_target_row_count(direction_);
-  failure.target = direction_ == Direction::kOutbound ? Target{key.remote_address, key.remote_port}
-                                                      : Target{key.local_address, key.local_port};
-  failure.threshold = settings_.threshold;
-  failure.block_kind = settings_.get_block_kind(failure.source);
-  return failure;
+void AttemptTracker::report_failure(FlowRow flow, FailureCause cause, Context& context) const {
+  const Time attempt_time = flow.get_deadline() - settings_.attempt_timeout -
+                            flow->extension_count * settings_.get_grace_period();
+  dependencies_.reporter.report_failure(flow.get_key(), flow->attempt_sequence, attempt_time, cause,
+                                        context);
 }
 
 }  // namespace chainkeeper::scan_detector

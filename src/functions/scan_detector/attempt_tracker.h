@@ -1,12 +1,14 @@
 // The process phase of the scan detector: finds attempts and their first outcomes.
 #pragma once
 
-#include <array>
 #include <cstdint>
 
+#include "attempt_reporter.h"
 #include "chainkeeper/context.h"
 #include "chainkeeper/flow_key_table.h"
+#include "late_reply_filter.h"
 #include "packet_kind.h"
+#include "queueing_delay.h"
 #include "settings.h"
 
 namespace chainkeeper::scan_detector {
@@ -17,8 +19,33 @@ namespace chainkeeper::scan_detector {
 // A TCP flow has a row only while its SYN can be retransmitted: its data needs no lookup.
 class AttemptTracker {
  public:
-  AttemptTracker(TableSetup& setup, const Settings& settings, std::uint32_t partition,
-                 Direction direction);
+  enum class State : std::uint8_t {
+    kPending,     // The row's deadline is the attempt's timeout.
+    kAnswered,    // Also the state of a flow that is not an attempt.
+    kUnanswered,  // The attempt has an outcome, and the destination has not answered.
+    kDropped,     // As kUnanswered, and an earlier function dropped every packet.
+    kReleased,    // Of a previous holder of the address. The row only recognizes replies.
+  };
+
+  struct Flow {
+    std::uint32_t attempt_sequence = 0;
+    std::uint32_t tcp_initial_sequence = 0;
+    // Packets before this second of stamp time do not write to the row.
+    std::uint32_t refresh_second = 0;
+    State state = State::kPending;
+    std::uint8_t reserved = 0;
+    std::uint16_t extension_count = 0;  // Of a pending attempt's timeout, by one grace period each.
+  };
+
+  // The constructor only stores these, so their tables can follow its own.
+  struct Dependencies {
+    AttemptReporter& reporter;
+    LateReplyFilter& late_replies;
+    const QueueingDelay& queueing_delay;
+  };
+
+  AttemptTracker(TableSetup& setup, const Settings& settings, Direction direction,
+                 const Dependencies& dependencies);
 
   void prefetch_flow(const FlowKey& key) { flows_.prefetch(key); }
 
@@ -32,40 +59,24 @@ class AttemptTracker {
   // Returns whether `packet` may belong to a UDP flow for which the table had no capacity.
   bool may_have_untracked_flow(const Packet& packet) const;
 
+  // Requires the outbound direction.
+  void release_subscriber(const IpAddress& subscriber, Context& context);
+
  private:
-  enum class State : std::uint8_t {
-    kPending,     // The shard awaits the outcome. The row's deadline is the attempt's timeout.
-    kAnswered,    // Also the state of a flow that is not an attempt.
-    kUnanswered,  // The attempt has an outcome, and the destination has not answered.
-    kDropped,     // As kUnanswered, and an earlier function dropped every packet.
-  };
-
-  struct Flow {
-    std::uint32_t attempt_sequence = 0;
-    std::uint32_t tcp_initial_sequence = 0;
-    // Packets before this second of stamp time do not write to the row.
-    std::uint32_t refresh_second = 0;
-    State state = State::kPending;
-    std::array<std::uint8_t, 3> reserved{};
-  };
-
   using FlowRow = FlowKeyTable<Flow>::Row;
 
   bool is_attempt(const Packet& packet) const;
-  HostId get_source(const FlowKey& key) const;
 
   FlowRow insert_flow(const Packet& packet, Time now);
   void handle_repeated_open(FlowRow flow, const Packet& packet, Context& context);
-  void handle_answer(FlowRow flow, Context& context);
+  void handle_answer(FlowRow flow, const Packet& packet, Context& context);
   void handle_timeout(FlowRow flow, Context& context);
   void set_state(FlowRow flow, State state, Time now) const;
 
-  void report_dropped_attempt(const Packet& packet, Context& context) const;
-  void report_failure(FlowRow flow, Context& context) const;
-  RecordFailure make_failure(const FlowKey& key) const;
+  void report_failure(FlowRow flow, FailureCause cause, Context& context) const;
 
   const Settings& settings_;
-  std::uint16_t partition_;
+  Dependencies dependencies_;
   Direction direction_;
   std::uint32_t max_flow_count_;
   FlowKeyTable<Flow> flows_;

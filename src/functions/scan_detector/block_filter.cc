@@ -10,23 +10,26 @@ namespace chainkeeper::scan_detector {
 BlockFilter::BlockFilter(TableSetup& setup, const Settings& settings)
     : settings_(settings),
       refused_flows_(setup, "refused_flows", {.phase = Phase::kComplete}),
-      affected_subscribers_(setup, "affected_subscribers", {.phase = Phase::kComplete}) {}
-
-bool BlockFilter::filter_attempt(const Packet& packet, std::optional<BlockStatus> block, Time now) {
-  if (const FlowRow previous = find_flow(packet.flow)) previous.erase();
-  if (block && has_capacity(packet.direction)) {
-    const FlowRow flow = refused_flows_.insert(packet.flow);
-    *flow = {now + block->remaining_time, packet.direction};
-    refresh_flow(flow, now);
-  }
-  return block.has_value();
+      affected_subscribers_(setup, "affected_subscribers", {.phase = Phase::kComplete}) {
+  refused_flows_.set_group_function(
+      [](const FlowKey& key) { return get_host_id(key.local_address); });
 }
 
-bool BlockFilter::filter_retransmission(const Packet& packet, std::optional<BlockStatus> block,
-                                        Time now) {
+bool BlockFilter::filter_attempt(const Packet& packet, Duration block_time, Time now) {
+  if (const FlowRow previous = find_flow(packet.flow)) previous.erase();
+  const bool is_blocked = block_time > Duration::zero();
+  if (is_blocked && has_capacity(packet.direction)) {
+    const FlowRow flow = refused_flows_.insert(packet.flow);
+    *flow = {now + block_time, packet.direction};
+    refresh_flow(flow, now);
+  }
+  return is_blocked;
+}
+
+bool BlockFilter::filter_retransmission(const Packet& packet, Duration block_time, Time now) {
   // A flow without a row is older than the block, unless the table had no capacity for it.
   if (!find_flow(packet.flow) && has_capacity(packet.direction)) return false;
-  return filter_attempt(packet, block, now);
+  return filter_attempt(packet, block_time, now);
 }
 
 bool BlockFilter::filter_packet(const Packet& packet, Time now) {
@@ -40,6 +43,12 @@ bool BlockFilter::filter_packet(const Packet& packet, Time now) {
   }
   refresh_flow(flow, now);
   return true;
+}
+
+void BlockFilter::forget_subscriber(HostId subscriber) {
+  refused_flows_.visit_group(subscriber, [](FlowRow flow) {
+    if (flow->direction == Direction::kOutbound) flow.erase();
+  });
 }
 
 BlockFilter::FlowRow BlockFilter::find_flow(const FlowKey& key) {

@@ -1,9 +1,8 @@
-// The complete phase of the scan detector: drops the packets of flows that a block refused.
+// Drops the packets of flows that a block refused, in the complete phase.
 #pragma once
 
 #include <array>
 #include <cstdint>
-#include <optional>
 
 #include "chainkeeper/context.h"
 #include "settings.h"
@@ -14,10 +13,14 @@ class BlockFilter {
  public:
   BlockFilter(TableSetup& setup, const Settings& settings);
 
-  // Each of these returns whether `packet` must be dropped. `block` is the operation's result.
-  bool filter_attempt(const Packet& packet, std::optional<BlockStatus> block, Time now);
-  bool filter_retransmission(const Packet& packet, std::optional<BlockStatus> block, Time now);
+  // Each of these returns whether `packet` must be dropped. `block_time` is what remains of the
+  // source's block.
+  bool filter_attempt(const Packet& packet, Duration block_time, Time now);
+  bool filter_retransmission(const Packet& packet, Duration block_time, Time now);
   bool filter_packet(const Packet& packet, Time now);
+
+  // Removes the refused flows that `subscriber` has started.
+  void forget_subscriber(HostId subscriber);
 
  private:
   struct RefusedFlow {

@@ -28,26 +28,30 @@ void emit_command_event(std::string_view action, std::string_view address, const
 
 // Returns null if the command is valid.
 const char* find_command_error(std::string_view action, const std::optional<Prefix>& prefix,
-                               const Settings& settings) {
+                               const Settings& settings, std::uint32_t partition) {
   if (action != "block" && action != "unblock") return R"(action must be "block" or "unblock")";
   if (!prefix) return "address is not an IP address";
   const HostRange hosts = get_host_range(*prefix);
   if (hosts.first != hosts.last) return "address must be one IPv4 address or one IPv6 /64";
+  if (find_subscriber_partition(settings.plan, hosts.first).value_or(partition) != partition) {
+    return "address is a subscriber of another partition";
+  }
   if (action == "unblock") return nullptr;
   if (settings.plan.find_public_index(prefix->address)) return "address is in the public pool";
   return settings.is_allowlisted(hosts.first) ? "address is on the allowlist" : nullptr;
 }
 
-void emit_scan_event(const RecordFailure& failure, const Detection& detection, Context& context) {
+void emit_scan_event(HostId source, const Detection& detection, Context& context) {
   Json samples = Json::array();
   for (const Target& target : detection.samples) {
     if (target == Target{}) continue;
     samples.push_back({{"dest_ip", to_string(target.address)}, {"dest_port", target.port}});
   }
-  const Json scan = {{"action", failure.block_kind == BlockKind::kAlert ? "allowed" : "blocked"},
-                     {"threshold", failure.threshold},
-                     {"window_seconds", get_seconds(failure.parameters.window)},
-                     {"block_seconds", get_seconds(failure.block_duration)},
+  const DetectionRule& rule = detection.rule;
+  const Json scan = {{"action", rule.block_kind == BlockKind::kAlert ? "allowed" : "blocked"},
+                     {"threshold", rule.threshold},
+                     {"window_seconds", get_seconds(detection.window)},
+                     {"block_seconds", get_seconds(rule.block_duration)},
                      {"failed_targets_in_window", detection.window_target_count},
                      {"answered_in_window", detection.window_answer_count},
                      {"attempts", detection.attempt_count},
@@ -55,35 +59,41 @@ void emit_scan_event(const RecordFailure& failure, const Detection& detection, C
                      {"failed", detection.failed_count},
                      {"refused", detection.refused_count},
                      {"sample_targets", samples}};
-  context.emit_event("scan", {{"src_ip", to_string(failure.source)}, {"scan", scan}});
+  context.emit_event("scan", {{"src_ip", to_string(source)}, {"scan", scan}});
 }
 
 }  // namespace
 
-void execute_command(const Json& command, const Settings& settings, Context& context) {
+void execute_command(const Json& command, const Settings& settings, std::uint32_t partition,
+                     Context& context) {
   const std::string action = get_string_field(command, "action");
   const std::string address = get_string_field(command, "address");
   const std::optional<Prefix> prefix = parse_prefix(address);
-  if (const char* error = find_command_error(action, prefix, settings)) {
+  if (const char* error = find_command_error(action, prefix, settings, partition)) {
     emit_command_event(action, address, error, context);
     return;
   }
   // An operator's block does not depend on free capacity, which a flood can exhaust.
-  context.call(SetBlock{{get_host_id(prefix->address)},
-                        {settings.window, std::numeric_limits<std::uint32_t>::max()},
-                        action == "block" ? settings.block_duration : Milliseconds::zero()});
+  const SetBlock operation{{get_host_id(prefix->address)},
+                           {settings.window, std::numeric_limits<std::uint32_t>::max()},
+                           action == "block" ? settings.block_duration : Milliseconds::zero()};
+  find_subscriber_partition(settings.plan, operation.source) ? context.defer_operation(operation)
+                                                             : context.call(operation);
 }
 
-void emit_result_event(const OperationResult& result, Context& context) {
-  if (const auto detection = result.get_result<RecordFailure>()) {
-    emit_scan_event(result.get_operation<RecordFailure>(), *detection, context);
-  } else if (const auto has_succeeded = result.get_result<SetBlock>()) {
-    const auto operation = result.get_operation<SetBlock>();
-    const bool is_unblock = operation.duration == Milliseconds::zero();
-    const char* error = is_unblock ? "address is not blocked" : "source table is full";
-    emit_command_event(is_unblock ? "unblock" : "block", to_string(operation.source),
-                       *has_succeeded ? nullptr : error, context);
-  }
+void emit_command_result(const SetBlock& operation, bool has_succeeded, Context& context) {
+  const bool is_unblock = operation.duration == Milliseconds::zero();
+  const char* error = is_unblock ? "address is not blocked" : "source table is full";
+  emit_command_event(is_unblock ? "unblock" : "block", to_string(operation.source),
+                     has_succeeded ? nullptr : error, context);
+}
+
+void emit_detection_event(HostId source, const Detection& detection, Context& context) {
+  if (detection.event_kind == EventKind::kNone) return;
+  if (detection.event_kind == EventKind::kScan) return emit_scan_event(source, detection, context);
+  const bool is_outage = detection.event_kind == EventKind::kWithdrawnByOutage;
+  context.emit_event("scan_withdrawn", {{"src_ip", to_string(source)},
+                                        {"reason", is_outage ? "outage" : "late_answers"}});
 }
 
 }  // namespace chainkeeper::scan_detector

@@ -1,6 +1,8 @@
 // The events and operator commands of the scan detector.
 #pragma once
 
+#include <cstdint>
+
 #include "chainkeeper/context.h"
 #include "settings.h"
 
@@ -8,9 +10,11 @@ namespace chainkeeper::scan_detector {
 
 // Executes {"action": "block" or "unblock", "address": ...}. Each command ends in one
 // `scan_command` event, which has an `error` if the command changed nothing.
-void execute_command(const Json& command, const Settings& settings, Context& context);
+void execute_command(const Json& command, const Settings& settings, std::uint32_t partition,
+                     Context& context);
+void emit_command_result(const SetBlock& operation, bool has_succeeded, Context& context);
 
-// Emits the event, if any, that the result of a RecordFailure or SetBlock calls for.
-void emit_result_event(const OperationResult& result, Context& context);
+// Emits the event, if any, that `detection` calls for.
+void emit_detection_event(HostId source, const Detection& detection, Context& context);
 
 }  // namespace chainkeeper::scan_detector

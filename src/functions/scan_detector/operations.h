@@ -1,8 +1,9 @@
-// The shared operations of the scan detector.
+// The operations on a source's state. A shard executes those of a remote source, and the complete
+// phase of its own partition those of a subscriber.
 //
 // A partition sends BeginAttempt for each attempt that reaches it undropped. If the attempt is
-// tracked, exactly one RecordAnswer or RecordFailure follows, even if the shard refused it: the
-// process phase, which sees the outcome, never learns of the refusal.
+// tracked, exactly one RecordAnswer, RecordFailure or DiscardAttempt follows, even if a block
+// refused it: the process phase, which sees the outcome, never learns of the refusal.
 #pragma once
 
 #include <array>
@@ -47,10 +48,56 @@ struct Target {
   friend bool operator==(const Target&, const Target&) = default;
 };
 
-// What the shard needs to add a source.
+// The attempts that began in this interval had no working path.
+struct Outage {
+  Time start;
+  Time end;
+
+  bool contains(Time attempt_time) const {
+    return attempt_time != Time{} && start <= attempt_time && attempt_time < end;
+  }
+};
+
+// What an operation needs to add a source.
 struct SourceParameters {
   Milliseconds window{};
-  std::uint32_t max_row_count = 0;  // The source gets no row if the shard has this many sources.
+  std::uint32_t max_row_count = 0;  // The source gets no row if the table has this many.
+};
+
+// When failures start a block.
+struct DetectionRule {
+  Milliseconds block_duration{};
+  std::uint32_t failure_ratio_thousandths = 0;
+  std::uint16_t threshold = 0;
+  BlockKind block_kind = BlockKind::kNone;  // With kNone, a failure changes only the totals.
+  std::uint8_t reserved = 0;
+
+  bool exceeds_ratio(std::uint64_t target_count, std::uint64_t answer_count) const {
+    return target_count * 1000 > answer_count * failure_ratio_thousandths;
+  }
+};
+
+enum class EventKind : std::uint8_t { kNone, kScan, kWithdrawnByAnswers, kWithdrawnByOutage };
+
+// The evidence for a block, and the event to emit for it.
+struct Detection {
+  std::uint64_t attempt_count = 0;
+  std::uint64_t answered_count = 0;
+  std::uint64_t failed_count = 0;
+  std::uint64_t refused_count = 0;
+  DetectionRule rule;
+  Milliseconds window{};
+  std::uint32_t window_answer_count = 0;
+  std::uint16_t window_target_count = 0;
+  std::array<Target, kSampleTargetCount> samples{};  // The newest first; unused entries are zero.
+  EventKind event_kind = EventKind::kNone;
+  std::array<std::uint8_t, 7> reserved{};
+};
+
+struct Refusal {
+  // Relative, because a shard and a partition have different clocks. Zero if no block applies.
+  Duration remaining_block_time{};
+  Detection detection;  // Has an event if this is the first use of the block.
 };
 
 struct SourceOperation {
@@ -59,14 +106,10 @@ struct SourceOperation {
   std::uint64_t get_shard_key() const { return hash_value(source); }
 };
 
-struct BlockStatus {
-  Duration remaining_time{};  // Relative, because a shard and a partition have different clocks.
-};
-
-// Counts an attempt. Has a result only if a block refuses it.
+// Counts an attempt.
 struct BeginAttempt : SourceOperation {
   static constexpr std::uint8_t kCode = 1;
-  using Result = BlockStatus;
+  using Result = Refusal;
 
   SourceParameters parameters;
   std::uint32_t sequence = 0;
@@ -83,31 +126,21 @@ struct RecordAnswer : SourceOperation {
   AttemptId attempt;
 };
 
-// The evidence for a block.
-struct Detection {
-  std::uint64_t attempt_count = 0;
-  std::uint64_t answered_count = 0;
-  std::uint64_t failed_count = 0;
-  std::uint64_t refused_count = 0;
-  std::uint32_t window_answer_count = 0;
-  std::uint16_t window_target_count = 0;
-  std::array<Target, kSampleTargetCount> samples{};  // The newest first; unused entries are zero.
-};
-
-// Has a result only if this failure starts a block.
 struct RecordFailure : SourceOperation {
   static constexpr std::uint8_t kCode = 3;
   using Result = Detection;
 
   AttemptId attempt;  // Unused if is_new_attempt.
+  Time attempt_time;  // Zero unless an outage can have caused the failure.
+  // Unless it is zero, the event of a block that this failure starts waits for a ReviewBlock of
+  // this time, or for the source's next attempt.
+  Time report_time;
   SourceParameters parameters;
-  Milliseconds block_duration{};
+  DetectionRule rule;
   std::uint32_t max_target_row_count = 0;
   Target target;
-  std::uint16_t threshold = 0;
-  BlockKind block_kind = BlockKind::kNone;  // kNone for a source on the allowlist.
-  std::uint8_t is_new_attempt = 0;          // If not 0, the attempt failed on its first packet.
-  std::array<std::uint8_t, 2> reserved{};
+  std::uint8_t is_new_attempt = 0;  // If not 0, the attempt failed on its first packet.
+  std::array<std::uint8_t, 5> reserved{};
 };
 
 // Counts an attempt that an earlier function refused.
@@ -118,10 +151,10 @@ struct RecordRefusal : SourceOperation {
   SourceParameters parameters;
 };
 
-// Counts nothing. Has a result only if the source is blocked.
+// Asks whether a block applies to a retransmission. Counts nothing.
 struct QueryBlock : SourceOperation {
   static constexpr std::uint8_t kCode = 5;
-  using Result = BlockStatus;
+  using Result = Duration;  // As Refusal::remaining_block_time.
 
   Enforcement enforcement = Enforcement::kNone;
   // If not 0, an earlier function dropped all previous packets of the flow, so it is still new.
@@ -139,5 +172,33 @@ struct SetBlock : SourceOperation {
   Milliseconds duration{};
   std::uint32_t reserved = 0;
 };
+
+// Removes a target that has answered after its attempt failed.
+struct WithdrawTarget : SourceOperation {
+  static constexpr std::uint8_t kCode = 7;
+  using Result = Detection;
+
+  Target target;
+  std::array<std::uint8_t, 6> reserved{};
+};
+
+// Withdraws a recent block that one of `outages` caused, or else reports it if that is due.
+struct ReviewBlock : SourceOperation {
+  static constexpr std::uint8_t kCode = 8;
+  using Result = Detection;
+
+  Time partition_time;
+  std::array<Outage, 2> outages{};  // Of the source's public address, and of its IP version.
+};
+
+// Ends an attempt that was pending when its subscriber was released.
+struct DiscardAttempt : SourceOperation {
+  static constexpr std::uint8_t kCode = 9;
+  using Result = bool;  // Never returned.
+
+  AttemptId attempt;
+};
+
+inline bool is_ipv4(HostId host) { return static_cast<std::uint64_t>(host) >= kFirstIpv4HostId; }
 
 }  // namespace chainkeeper::scan_detector

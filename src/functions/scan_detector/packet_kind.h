@@ -40,6 +40,14 @@ inline PacketKind classify_icmp_message(const Packet& packet) {
   return is_unreachable ? PacketKind::kRejection : PacketKind::kOther;
 }
 
+// Requires a packet of kind kRejection. Returns whether the target itself has sent it: a RST, or
+// Protocol or Port Unreachable.
+inline bool is_rejection_by_target(const Packet& packet) {
+  if (packet.protocol == kTcp) return true;
+  return packet.protocol == kIcmp ? packet.icmp_code == 2 || packet.icmp_code == 3
+                                  : packet.icmp_code == 4;
+}
+
 inline PacketKind classify_packet(const Packet& packet) {
   if (!packet.has_ports) return PacketKind::kOther;
   if (packet.protocol == kTcp) return classify_segment(packet.tcp_flags);

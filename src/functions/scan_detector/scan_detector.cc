@@ -4,8 +4,10 @@
 
 #include "attempt_tracker.h"
 #include "block_filter.h"
+#include "completion_handler.h"
 #include "events.h"
-#include "source_tracker.h"
+#include "migration.h"
+#include "shared_tables.h"
 
 namespace chainkeeper {
 namespace scan_detector {
@@ -17,12 +19,25 @@ class ScanDetector final : public Function {
  public:
   ScanDetector(TableSetup& setup, const Settings& settings, std::uint32_t partition)
       : settings_(settings),
-        subscriber_attempts_(setup, settings, partition, Direction::kOutbound),
-        remote_attempts_(setup, settings, partition, Direction::kInbound),
-        block_filter_(setup, settings) {}
+        partition_(partition),
+        subscriber_attempts_(setup, settings, Direction::kOutbound,
+                             get_dependencies(Direction::kOutbound)),
+        remote_attempts_(setup, settings, Direction::kInbound,
+                         get_dependencies(Direction::kInbound)),
+        block_filter_(setup, settings),
+        completion_handler_(setup, block_filter_),
+        outage_monitor_(setup, settings),
+        subscriber_reporter_(setup, settings, partition, Direction::kOutbound, outage_monitor_),
+        remote_reporter_(setup, settings, partition, Direction::kInbound, outage_monitor_),
+        late_replies_(setup, settings),
+        queueing_delay_(setup, settings) {}
 
   bool prefetch_rows(const Packet& packet, int /*round*/) override {
-    if (classify_packet(packet) == PacketKind::kOther) return false;
+    const PacketKind kind = classify_packet(packet);
+    if (kind == PacketKind::kOther) return false;
+    if (kind == PacketKind::kAnswer && !packet.is_outbound()) {
+      outage_monitor_.prefetch_subscriber(get_host_id(packet.flow.local_address));
+    }
     subscriber_attempts_.prefetch_flow(packet.flow);
     // Behind a NAT, only the probes that it dropped start remote flows.
     if (packet.drop_state == DropState::kUnreachable || !packet.is_translated)
@@ -30,7 +45,12 @@ class ScanDetector final : public Function {
     return false;
   }
 
+  void prefetch_completion_rows(const Packet& packet) override {
+    completion_handler_.prefetch_subscriber(get_host_id(packet.flow.local_address));
+  }
+
   void process_packet(const Packet& packet, Context& context) override {
+    queueing_delay_.record_delay(context);
     // Only the complete phase knows the refused flows. Its table is small, so a lookup there costs
     // less than a row for every flow in this phase.
     if (packet.has_ports && packet.drop_state == DropState::kNone) context.defer();
@@ -42,47 +62,58 @@ class ScanDetector final : public Function {
     AttemptTracker& tracker = packet.is_outbound() ? subscriber_attempts_ : remote_attempts_;
     const AttemptTracker& opposite = packet.is_outbound() ? remote_attempts_ : subscriber_attempts_;
     // Counting the replies of untracked flows would let a flood get its victims blocked.
-    tracker.start_flow(packet, opposite.may_have_untracked_flow(packet), context);
+    const bool may_be_reply =
+        opposite.may_have_untracked_flow(packet) || late_replies_.match_reply(packet);
+    tracker.start_flow(packet, may_be_reply, context);
   }
 
   // A packet calls at most one operation.
   void complete_packet(const Packet& packet, std::span<const OperationResult> results,
                        Context& context) override {
-    const bool is_refused = results.empty()
-                                ? block_filter_.filter_packet(packet, context.get_time())
-                                : apply_result(packet, results.front(), context);
+    const bool is_refused =
+        results.empty() ? block_filter_.filter_packet(packet, context.get_time())
+                        : completion_handler_.complete_packet(packet, results.front(), context);
     if (is_refused) context.drop(DropReason::kBlocked);
   }
 
   void complete_timer(std::span<const OperationResult> results, Context& context) override {
-    for (const OperationResult& result : results) emit_result_event(result, context);
+    for (const OperationResult& result : results) {
+      completion_handler_.complete_operation(result, context);
+    }
   }
 
   void process_command(const Json& command, Context& context) override {
-    execute_command(command, settings_, context);
+    execute_command(command, settings_, partition_, context);
+  }
+
+  void process_release(const IpAddress& subscriber, Context& context) override {
+    subscriber_attempts_.release_subscriber(subscriber, context);
+    outage_monitor_.forget_subscriber(get_host_id(subscriber));
+  }
+
+  void complete_release(const IpAddress& subscriber, std::span<const OperationResult> results,
+                        Context& context) override {
+    completion_handler_.complete_release(get_host_id(subscriber), results, context.get_time());
   }
 
  private:
-  // Returns whether `packet` must be dropped.
-  bool apply_result(const Packet& packet, const OperationResult& result, Context& context) {
-    const Time now = context.get_time();
-    if (result.is<BeginAttempt>()) {
-      return block_filter_.filter_attempt(packet, result.get_result<BeginAttempt>(), now);
-    }
-    if (result.is<QueryBlock>()) {
-      const std::optional<BlockStatus> block = result.get_result<QueryBlock>();
-      return result.get_operation<QueryBlock>().is_new_flow != 0
-                 ? block_filter_.filter_attempt(packet, block, now)
-                 : block_filter_.filter_retransmission(packet, block, now);
-    }
-    emit_result_event(result, context);
-    return block_filter_.filter_packet(packet, now);
+  AttemptTracker::Dependencies get_dependencies(Direction direction) {
+    return {direction == Direction::kOutbound ? subscriber_reporter_ : remote_reporter_,
+            late_replies_, queueing_delay_};
   }
 
   const Settings& settings_;
+  std::uint32_t partition_;
+  // Saved state fixes the order of the members that have tables.
   AttemptTracker subscriber_attempts_;
   AttemptTracker remote_attempts_;
   BlockFilter block_filter_;
+  CompletionHandler completion_handler_;
+  OutageMonitor outage_monitor_;
+  AttemptReporter subscriber_reporter_;
+  AttemptReporter remote_reporter_;
+  LateReplyFilter late_replies_;
+  QueueingDelay queueing_delay_;
 };
 
 FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
@@ -96,13 +127,15 @@ FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
 }  // namespace scan_detector
 
 FunctionType make_scan_detector_type() {
-  return {.name = "scan_detector",
-          .drop_reasons = {"source_blocked"},
-          .sees_dropped_packets = true,
-          .load = scan_detector::load_detector,
-          .create_shared_state = [](SharedSetup& setup) {
-            return std::make_unique<scan_detector::SourceTracker>(setup);
-          }};
+  return {
+      .name = "scan_detector",
+      .drop_reasons = {"source_blocked"},
+      .sees_dropped_packets = true,
+      .load = scan_detector::load_detector,
+      .create_shared_state =
+          [](SharedSetup& setup) { return std::make_unique<scan_detector::SharedTables>(setup); },
+      .state_version = 1,
+      .migrate_state = scan_detector::migrate_state};
 }
 
 }  // namespace chainkeeper

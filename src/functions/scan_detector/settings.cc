@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cmath>
 
 #include <fmt/format.h>
 
@@ -9,14 +10,6 @@ namespace chainkeeper::scan_detector {
 namespace {
 
 using namespace std::chrono_literals;
-
-constexpr std::uint16_t kDnsPort = 53;
-
-// Remote addresses can be forged, so they are added to a shared table only while it is less than
-// half full. The other half is always available to subscribers.
-std::uint32_t get_row_limit(std::uint32_t max_row_count, Direction direction) {
-  return direction == Direction::kOutbound ? max_row_count : max_row_count / 2;
-}
 
 Milliseconds read_duration(ConfigReader& config, std::string_view key, Duration fallback,
                            std::chrono::seconds maximum) {
@@ -44,21 +37,23 @@ Enforcement Settings::get_enforcement(HostId source) const {
   return is_alert_only ? Enforcement::kManualBlocks : Enforcement::kAllBlocks;
 }
 
-BlockKind Settings::get_block_kind(HostId source) const {
-  if (is_allowlisted(source)) return BlockKind::kNone;
-  return is_alert_only ? BlockKind::kAlert : BlockKind::kAutomatic;
-}
-
-SourceParameters Settings::get_source_parameters(Direction direction) const {
-  return {.window = window, .max_row_count = get_row_limit(max_source_count, direction)};
-}
-
-std::uint32_t Settings::get_max_target_row_count(Direction direction) const {
-  return get_row_limit(max_target_count, direction);
+DetectionRule Settings::get_detection_rule(HostId source) const {
+  const BlockKind kind = is_alert_only ? BlockKind::kAlert : BlockKind::kAutomatic;
+  return {block_duration, failure_ratio_thousandths, threshold,
+          is_allowlisted(source) ? BlockKind::kNone : kind};
 }
 
 Duration Settings::get_idle_timeout(const FlowKey& flow) const {
   return flow.protocol == kUdp && flow.remote_port != kDnsPort ? udp_timeout : short_flow_timeout;
+}
+
+// A subscriber prefix may be longer than a /64, and then need not contain its host key.
+std::optional<std::uint32_t> find_subscriber_partition(const AddressPlan& plan, HostId source) {
+  const auto has_source = [source](const Prefix& prefix) {
+    return get_host_range(prefix).contains(source);
+  };
+  if (std::ranges::none_of(plan.subscriber_prefixes, has_source)) return std::nullopt;
+  return plan.get_partition(get_host_key(source));
 }
 
 Settings read_settings(ConfigReader& config, const AddressPlan& plan) {
@@ -67,6 +62,9 @@ Settings read_settings(ConfigReader& config, const AddressPlan& plan) {
       .plan = plan,
       .threshold =
           static_cast<std::uint16_t>(config.get_integer("threshold", 100, 1, kMaxTargetsPerSource)),
+      // Threshold Random Walk assumes that 20% of a scanner's attempts succeed.
+      .failure_ratio_thousandths = static_cast<std::uint32_t>(
+          std::lround(1000 * config.get_number("failure_ratio", 4, 0, 1000))),
       .window = read_duration(config, "window", 60s, kMaxDuration),
       // The maximum keeps the 32-bit sequences of pending attempts distinct.
       .attempt_timeout = read_duration(config, "attempt_timeout", 3s, 10min),
@@ -76,8 +74,8 @@ Settings read_settings(ConfigReader& config, const AddressPlan& plan) {
       .is_alert_only = config.get_choice("mode", {"block", "alert"}) == 1,
       .max_subscriber_flow_count = read_row_count(config, "max_subscriber_flows", 2'000'000),
       .max_remote_flow_count = read_row_count(config, "max_remote_flows", 250'000),
-      .max_source_count = read_row_count(config, "max_sources", 2'000'000),
-      .max_target_count = read_row_count(config, "max_targets", 4'000'000),
+      .max_source_count = read_row_count(config, "max_sources", 1'000'000),
+      .max_target_count = read_row_count(config, "max_targets", 2'000'000),
   };
   for (const Prefix& prefix : config.get_prefixes("allowlist")) {
     settings.allowlist.push_back(get_host_range(prefix));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "chainkeeper/config.h"
@@ -10,9 +11,12 @@
 
 namespace chainkeeper::scan_detector {
 
+inline constexpr std::uint16_t kDnsPort = 53;
+
 struct Settings {
   AddressPlan plan;
   std::uint16_t threshold = 0;
+  std::uint32_t failure_ratio_thousandths = 0;
   Milliseconds window{};
   Milliseconds attempt_timeout{};
   Milliseconds block_duration{};
@@ -22,20 +26,29 @@ struct Settings {
   std::vector<HostRange> allowlist;
   std::uint32_t max_subscriber_flow_count = 0;  // Per partition.
   std::uint32_t max_remote_flow_count = 0;      // Per partition.
-  std::uint32_t max_source_count = 0;           // Per shard.
-  std::uint32_t max_target_count = 0;           // Per shard.
+  std::uint32_t max_source_count = 0;           // Per partition, and per shard.
+  std::uint32_t max_target_count = 0;           // Per partition, and per shard.
 
   bool is_allowlisted(HostId source) const;
   Enforcement get_enforcement(HostId source) const;
-  BlockKind get_block_kind(HostId source) const;
+  DetectionRule get_detection_rule(HostId source) const;
+  SourceParameters get_source_parameters() const { return {window, max_source_count}; }
 
-  // `direction` is that of the source's attempts.
-  SourceParameters get_source_parameters(Direction direction) const;
-  std::uint32_t get_max_target_row_count(Direction direction) const;
+  // `direction` is that of the flows' first packets.
+  std::uint32_t get_max_flow_count(Direction direction) const {
+    return direction == Direction::kOutbound ? max_subscriber_flow_count : max_remote_flow_count;
+  }
+
+  // Returns how long the event of a block by timeouts waits for late answers. By default it covers
+  // the round trip of the SYN that TCP retransmits after 3 s (RFC 6298 sections 2.1 and 5.5).
+  Duration get_grace_period() const { return Duration{attempt_timeout} / 4; }
 
   // Returns how long `flow` is remembered after its last packet.
   Duration get_idle_timeout(const FlowKey& flow) const;
 };
+
+// Returns the partition that holds the state of `source`, or nothing for a remote source.
+std::optional<std::uint32_t> find_subscriber_partition(const AddressPlan& plan, HostId source);
 
 // Throws InputError.
 Settings read_settings(ConfigReader& config, const AddressPlan& plan);

@@ -1,6 +1,7 @@
 #include "source_tracker.h"
 
 #include <algorithm>
+#include <utility>
 
 #include <nlohmann/json.hpp>
 
@@ -8,6 +9,9 @@
 
 namespace chainkeeper::scan_detector {
 namespace {
+
+// A shard ignores the phase.
+constexpr TableOptions kSourceTableOptions{.phase = Phase::kComplete};
 
 const char* get_kind_name(BlockKind kind) {
   if (kind == BlockKind::kAlert) return "alert";
@@ -18,7 +22,7 @@ const char* get_kind_name(BlockKind kind) {
 // threshold, so that a flood of other sources cannot stop their detection.
 std::size_t get_target_row_limit(const RecordFailure& operation, std::uint32_t target_count) {
   const std::size_t limit = operation.max_target_row_count;
-  return 2 * target_count >= operation.threshold ? limit : limit - limit / 4;
+  return 2 * target_count >= operation.rule.threshold ? limit : limit - limit / 4;
 }
 
 // Spreads the removal of sources that appeared together over a sixteenth of the window. Removing
@@ -32,54 +36,24 @@ Duration get_removal_delay(HostId host, Duration window) {
 
 }  // namespace
 
-std::optional<BlockStatus> SourceTracker::Source::find_enforced_block(Enforcement enforcement,
-                                                                      Time now) const {
+Duration SourceTracker::Source::get_remaining_block_time(Enforcement enforcement, Time now) const {
   const BlockKind kind = get_block_kind(now);
   const bool is_enforced =
       (kind == BlockKind::kManual && enforcement != Enforcement::kNone) ||
       (kind == BlockKind::kAutomatic && enforcement == Enforcement::kAllBlocks);
-  if (!is_enforced) return std::nullopt;
-  return BlockStatus{block_end - now};
+  return is_enforced ? block_end - now : Duration::zero();
 }
 
-SourceTracker::SourceTracker(SharedSetup& setup)
-    : sources_(setup, "sources"),
-      targets_(setup, "targets"),
-      samples_(setup, "samples"),
-      blocks_(setup, "blocks"),
-      refused_attempts_(setup, "refused_attempts") {
-  add_operations(setup);
-  add_prefetchers(setup);
+SourceTracker::SourceTracker(TableSetup& setup)
+    : sources_(setup, "sources", kSourceTableOptions),
+      targets_(setup, "targets", kSourceTableOptions),
+      samples_(setup, "samples", kSourceTableOptions),
+      blocks_(setup, "blocks", kSourceTableOptions),
+      refused_attempts_(setup),
+      recent_detections_(setup, "recent_detections", kSourceTableOptions) {
+  targets_.set_group_function([](const TargetKey& key) { return key.source; });
   set_expiry_handlers();
   set_describers();
-}
-
-void SourceTracker::add_operations(SharedSetup& setup) {
-  const auto handler = [this](const auto& operation, Time now) { return execute(operation, now); };
-  setup.add_operation<BeginAttempt>(handler);
-  setup.add_operation<RecordAnswer>(handler);
-  setup.add_operation<RecordFailure>(handler);
-  setup.add_operation<RecordRefusal>(handler);
-  setup.add_operation<QueryBlock>(handler);
-  setup.add_operation<SetBlock>(handler);
-}
-
-void SourceTracker::add_prefetchers(SharedSetup& setup) {
-  const auto prefetch_source = [this](const SourceOperation& operation) {
-    sources_.prefetch(operation.source);
-  };
-  setup.add_prefetcher<BeginAttempt>(prefetch_source);
-  setup.add_prefetcher<RecordRefusal>(prefetch_source);
-  setup.add_prefetcher<QueryBlock>(prefetch_source);
-  setup.add_prefetcher<RecordAnswer>([this](const RecordAnswer& operation) {
-    sources_.prefetch(operation.source);
-    refused_attempts_.prefetch(operation.attempt);
-  });
-  setup.add_prefetcher<RecordFailure>([this](const RecordFailure& operation) {
-    sources_.prefetch(operation.source);
-    targets_.prefetch({operation.source, operation.target});
-    refused_attempts_.prefetch(operation.attempt);
-  });
 }
 
 void SourceTracker::set_expiry_handlers() {
@@ -103,7 +77,8 @@ void SourceTracker::set_describers() {
              {"refused", source.refused_count},
              {"blocked", source.get_block_kind(now) >= BlockKind::kAutomatic}};
   });
-  blocks_.set_describer([](HostId host, const Block& block, Time, Json& key, Json& value) {
+  blocks_.set_describer([](HostId host, const Block& block, Time now, Json& key, Json& value) {
+    if (now >= block.end) return;
     key = to_string(host);
     value = {{"kind", get_kind_name(block.kind)},
              {"start", format_time(block.start)},
@@ -111,17 +86,20 @@ void SourceTracker::set_describers() {
   });
 }
 
-std::optional<BlockStatus> SourceTracker::execute(const BeginAttempt& operation, Time now) {
+std::optional<Refusal> SourceTracker::execute(const BeginAttempt& operation, Time now) {
   const bool is_tracked = operation.is_tracked != 0;
   const SourceRow source = is_tracked
                                ? find_or_add_source(operation.source, operation.parameters, now)
                                : sources_.find(operation.source);
   if (!source) return std::nullopt;
-  const std::optional<BlockStatus> block = source->find_enforced_block(operation.enforcement, now);
-  if (is_tracked || block) ++source->attempt_count;
-  if (block) ++source->refused_count;
-  if (is_tracked && block) refused_attempts_.insert({operation.sequence, operation.partition});
-  return block;
+  const Duration block_time = source->get_remaining_block_time(operation.enforcement, now);
+  const bool is_refused = block_time > Duration::zero();
+  if (is_tracked || is_refused) ++source->attempt_count;
+  if (is_refused) ++source->refused_count;
+  if (is_tracked && is_refused) refused_attempts_.insert({operation.sequence, operation.partition});
+  if (source->get_block_kind(now) == BlockKind::kNone) return std::nullopt;
+  const DetectionRow recent = recent_detections_.find(operation.source);
+  return Refusal{block_time, report_detection(recent, now).value_or(Detection{})};
 }
 
 std::optional<bool> SourceTracker::execute(const RecordAnswer& operation, Time now) {
@@ -140,14 +118,18 @@ std::optional<Detection> SourceTracker::execute(const RecordFailure& operation, 
   if (!source) return std::nullopt;
   if (is_new_attempt) ++source->attempt_count;
   ++source->failed_count;
-  // A failure never extends a block. It matters only if its target outlasts the block.
-  const bool is_blocked = source->get_block_kind(now) >= operation.block_kind;
-  if (operation.block_kind == BlockKind::kNone ||
-      (is_blocked && now + source->window <= source->block_end)) {
-    return std::nullopt;
+  if (operation.rule.block_kind == BlockKind::kNone) return std::nullopt;
+  if (source->get_block_kind(now) < operation.rule.block_kind) {
+    record_target(source, operation, now);
+    return detect_scan(source, operation, now);
   }
-  record_target(source, operation, now);
-  return is_blocked ? std::nullopt : detect_scan(source, operation, now);
+  // A failure never extends a block. It matters only if a late answer can follow it, or if its
+  // target outlasts the block.
+  const DetectionRow recent =
+      is_new_attempt ? DetectionRow{} : recent_detections_.find(operation.source);
+  if (!recent && now + source->window <= source->block_end) return std::nullopt;
+  if (record_target(source, operation, now) && recent) ++recent->target_count;
+  return std::nullopt;
 }
 
 std::optional<bool> SourceTracker::execute(const RecordRefusal& operation, Time now) {
@@ -158,9 +140,10 @@ std::optional<bool> SourceTracker::execute(const RecordRefusal& operation, Time 
   return std::nullopt;
 }
 
-std::optional<BlockStatus> SourceTracker::execute(const QueryBlock& operation, Time now) {
+std::optional<Duration> SourceTracker::execute(const QueryBlock& operation, Time now) {
   const Source* source = sources_.peek(operation.source);
-  return source == nullptr ? std::nullopt : source->find_enforced_block(operation.enforcement, now);
+  if (source == nullptr) return std::nullopt;
+  return source->get_remaining_block_time(operation.enforcement, now);
 }
 
 std::optional<bool> SourceTracker::execute(const SetBlock& operation, Time now) {
@@ -168,6 +151,46 @@ std::optional<bool> SourceTracker::execute(const SetBlock& operation, Time now) 
   const SourceRow source = find_or_add_source(operation.source, operation.parameters, now);
   if (source) start_block(source, BlockKind::kManual, operation.duration, now);
   return static_cast<bool>(source);
+}
+
+// Once the event is out, only the ratio ends the block: a scan's few slow targets must not.
+std::optional<Detection> SourceTracker::execute(const WithdrawTarget& operation, Time now) {
+  const SourceRow source = sources_.find(operation.source);
+  const auto target = targets_.find({operation.source, operation.target});
+  if (!source || !target || *target != source->generation) return std::nullopt;
+  target.erase();
+  --source->target_count;
+  const DetectionRow recent = recent_detections_.find(operation.source);
+  if (!recent) return std::nullopt;
+  const DetectionRule& rule = recent->detection.rule;
+  const bool is_reported = recent->detection.event_kind == EventKind::kNone;
+  if (rule.exceeds_ratio(--recent->target_count, ++recent->answer_count) &&
+      (is_reported || recent->target_count >= rule.threshold)) {
+    return std::nullopt;
+  }
+  return withdraw_detection(recent, EventKind::kWithdrawnByAnswers, now);
+}
+
+std::optional<Detection> SourceTracker::execute(const ReviewBlock& operation, Time now) {
+  const DetectionRow recent = recent_detections_.find(operation.source);
+  if (!recent) return std::nullopt;
+  const auto has_caused_block = [&](const Outage& outage) {
+    return outage.contains(recent->attempt_time);
+  };
+  if (std::ranges::any_of(operation.outages, has_caused_block)) {
+    return withdraw_detection(recent, EventKind::kWithdrawnByOutage, now);
+  }
+  if (operation.partition_time < recent->report_time) return std::nullopt;
+  return report_detection(recent, now);
+}
+
+void SourceTracker::forget_source(HostId host, Time now) {
+  const SourceRow source = sources_.find(host);
+  if (!source) return;
+  end_block(source, now);
+  discard_targets(source);
+  targets_.visit_group(host, [](const auto& target) { target.erase(); });
+  source.erase();
 }
 
 SourceTracker::SourceRow SourceTracker::find_or_add_source(HostId host,
@@ -200,20 +223,23 @@ void SourceTracker::refresh_source(SourceRow source, Time now) {
   source.set_deadline(source->get_end() + get_removal_delay(source.get_key(), source->window));
 }
 
-void SourceTracker::record_target(SourceRow source, const RecordFailure& operation, Time now) {
+bool SourceTracker::record_target(SourceRow source, const RecordFailure& operation, Time now) {
   const TargetKey key{operation.source, operation.target};
   const Time deadline = now + source->window;
   auto target = targets_.find(key);
-  if (!target || *target != source->generation) {
-    if (source->target_count == kMaxTargetsPerSource) return;
+  const bool is_new = !target || *target != source->generation;
+  if (is_new) {
+    if (source->target_count == kMaxTargetsPerSource) return false;
     if (!target) {
-      if (targets_.get_row_count() >= get_target_row_limit(operation, source->target_count)) return;
+      if (targets_.get_row_count() >= get_target_row_limit(operation, source->target_count))
+        return false;
       target = targets_.insert(key, deadline);
     }
     *target = source->generation;
     ++source->target_count;
   }
   target.set_deadline(deadline);
+  return is_new;
 }
 
 SourceTracker::Samples SourceTracker::record_sample(SourceRow source, const Target& target,
@@ -229,19 +255,52 @@ SourceTracker::Samples SourceTracker::record_sample(SourceRow source, const Targ
 
 std::optional<Detection> SourceTracker::detect_scan(SourceRow source,
                                                     const RecordFailure& operation, Time now) {
-  if (source->target_count + kSampleTargetCount <= operation.threshold) return std::nullopt;
+  if (source->target_count + kSampleTargetCount <= operation.rule.threshold) return std::nullopt;
   const Samples samples = record_sample(source, operation.target, now);
-  if (source->target_count < operation.threshold) return std::nullopt;
+  if (source->target_count < operation.rule.threshold) return std::nullopt;
   const std::uint32_t answer_count = source->answers.count_answers(now, source->window);
-  if (source->target_count <= answer_count) return std::nullopt;
-  start_block(source, operation.block_kind, operation.block_duration, now);
-  return Detection{.attempt_count = source->attempt_count,
-                   .answered_count = source->answered_count,
-                   .failed_count = source->failed_count,
-                   .refused_count = source->refused_count,
-                   .window_answer_count = answer_count,
-                   .window_target_count = source->target_count,
-                   .samples = samples};
+  if (!operation.rule.exceeds_ratio(source->target_count, answer_count)) return std::nullopt;
+  start_block(source, operation.rule.block_kind, operation.rule.block_duration, now);
+  const DetectionRow recent = recent_detections_.find_or_insert(source.get_key());
+  recent.set_deadline(source->get_end());
+  *recent = {.detection = {.attempt_count = source->attempt_count,
+                           .answered_count = source->answered_count,
+                           .failed_count = source->failed_count,
+                           .refused_count = source->refused_count,
+                           .rule = operation.rule,
+                           .window = operation.parameters.window,
+                           .window_answer_count = answer_count,
+                           .window_target_count = source->target_count,
+                           .samples = samples,
+                           .event_kind = EventKind::kScan},
+             .attempt_time = operation.attempt_time,
+             .report_time = operation.report_time,
+             .target_count = source->target_count,
+             .answer_count = answer_count};
+  return operation.report_time == Time{} ? report_detection(recent, now) : std::nullopt;
+}
+
+// Returns each detection once. `recent` may be no row.
+std::optional<Detection> SourceTracker::report_detection(DetectionRow recent, Time now) {
+  if (!recent || recent->detection.event_kind == EventKind::kNone) return std::nullopt;
+  const Detection detection = recent->detection;
+  recent->detection.event_kind = EventKind::kNone;
+  recent.set_deadline(std::min<Time>(recent.get_deadline(), now + detection.window));
+  return detection;
+}
+
+// Returns the detection if its `scan` event needs a correction.
+std::optional<Detection> SourceTracker::withdraw_detection(DetectionRow recent,
+                                                           EventKind event_kind, Time now) {
+  Detection detection = recent->detection;
+  const bool is_reported = std::exchange(detection.event_kind, event_kind) == EventKind::kNone;
+  const SourceRow source = sources_.find(recent.get_key());
+  recent.erase();
+  // The block may have expired, or a manual one may have replaced it.
+  if (!source || source->get_block_kind(now) != detection.rule.block_kind) return std::nullopt;
+  end_block(source, now);
+  if (is_reported || event_kind == EventKind::kWithdrawnByOutage) discard_targets(source);
+  return is_reported ? std::optional(detection) : std::nullopt;
 }
 
 void SourceTracker::start_block(SourceRow source, BlockKind kind, Duration duration, Time now) {
@@ -256,14 +315,23 @@ void SourceTracker::start_block(SourceRow source, BlockKind kind, Duration durat
 bool SourceTracker::lift_block(HostId host, Time now) {
   const SourceRow source = sources_.find(host);
   if (!source || source->get_block_kind(now) == BlockKind::kNone) return false;
+  end_block(source, now);
+  discard_targets(source);
+  return true;
+}
+
+void SourceTracker::end_block(SourceRow source, Time now) {
   source->block_end = now;
-  // With the old targets, the next failure would start a block again.
+  refresh_source(source, now);
+  if (const auto block = blocks_.find(source.get_key())) block.erase();
+  if (const DetectionRow recent = recent_detections_.find(source.get_key())) recent.erase();
+}
+
+// With the old targets, the next failure would start a block again.
+void SourceTracker::discard_targets(SourceRow source) {
   ++source->generation;
   source->target_count = 0;
-  refresh_source(source, now);
-  if (const auto samples = samples_.find(host)) samples.erase();
-  if (const auto block = blocks_.find(host)) block.erase();
-  return true;
+  if (const auto samples = samples_.find(source.get_key())) samples.erase();
 }
 
 }  // namespace chainkeeper::scan_detector

@@ -1,4 +1,5 @@
-// The shared state of the scan detector: counters, evidence and blocks for each source.
+// Counters, evidence and blocks: of the remote sources in a shard, or of the subscribers in the
+// complete phase of a partition.
 #pragma once
 
 #include <algorithm>
@@ -8,16 +9,37 @@
 
 #include "answer_window.h"
 #include "attempt_set.h"
-#include "chainkeeper/shared.h"
+#include "chainkeeper/table.h"
 #include "operations.h"
 
 namespace chainkeeper::scan_detector {
 
 // Nothing is evicted: at a bound, new sources or targets are not recorded. Each operation uses a
 // constant number of rows.
-class SourceTracker final : public SharedState {
+class SourceTracker {
  public:
-  explicit SourceTracker(SharedSetup& setup);
+  explicit SourceTracker(TableSetup& setup);
+
+  std::optional<Refusal> execute(const BeginAttempt& operation, Time now);
+  std::optional<bool> execute(const RecordAnswer& operation, Time now);
+  std::optional<Detection> execute(const RecordFailure& operation, Time now);
+  std::optional<bool> execute(const RecordRefusal& operation, Time now);
+  std::optional<Duration> execute(const QueryBlock& operation, Time now);
+  std::optional<bool> execute(const SetBlock& operation, Time now);
+  std::optional<Detection> execute(const WithdrawTarget& operation, Time now);
+  std::optional<Detection> execute(const ReviewBlock& operation, Time now);
+
+  // Requires a discard_attempt for each attempt of `host` that has no outcome.
+  void forget_source(HostId host, Time now);
+  void discard_attempt(AttemptId attempt) { refused_attempts_.erase(attempt); }
+
+  template <typename Operation>
+  void prefetch_rows(const Operation& operation) {
+    sources_.prefetch(operation.source);
+    if constexpr (requires { operation.target; })
+      targets_.prefetch({operation.source, operation.target});
+    if constexpr (requires { operation.attempt; }) refused_attempts_.prefetch(operation.attempt);
+  }
 
  private:
   struct Source {
@@ -43,7 +65,7 @@ class SourceTracker final : public SharedState {
     BlockKind get_block_kind(Time now) const {
       return now < block_end ? block_kind : BlockKind::kNone;
     }
-    std::optional<BlockStatus> find_enforced_block(Enforcement enforcement, Time now) const;
+    Duration get_remaining_block_time(Enforcement enforcement, Time now) const;
   };
 
   struct TargetKey {
@@ -59,39 +81,45 @@ class SourceTracker final : public SharedState {
     std::array<std::uint8_t, 7> reserved{};
   };
 
+  // A detection that late answers or an outage can still withdraw.
+  struct RecentDetection {
+    Detection detection;  // Its event_kind is kScan until that event is emitted, and then kNone.
+    Time attempt_time;    // These two are those of the RecordFailure that started the block.
+    Time report_time;
+    std::uint32_t target_count = 0;  // With the failures and withdrawals since then.
+    std::uint32_t answer_count = 0;  // With the late answers since then.
+  };
+
+  using DetectionRow = Table<HostId, RecentDetection>::Row;
   using SourceRow = Table<HostId, Source>::Row;
   using Samples = std::array<Target, kSampleTargetCount>;
 
-  void add_operations(SharedSetup& setup);
-  void add_prefetchers(SharedSetup& setup);
   void set_expiry_handlers();
   void set_describers();
-
-  std::optional<BlockStatus> execute(const BeginAttempt& operation, Time now);
-  std::optional<bool> execute(const RecordAnswer& operation, Time now);
-  std::optional<Detection> execute(const RecordFailure& operation, Time now);
-  std::optional<bool> execute(const RecordRefusal& operation, Time now);
-  std::optional<BlockStatus> execute(const QueryBlock& operation, Time now);
-  std::optional<bool> execute(const SetBlock& operation, Time now);
 
   SourceRow find_or_add_source(HostId host, const SourceParameters& parameters, Time now);
   // Returns no row if the outcome of `attempt` does not count.
   SourceRow find_pending_source(HostId host, AttemptId attempt, Time now);
   static void refresh_source(SourceRow source, Time now);
 
-  void record_target(SourceRow source, const RecordFailure& operation, Time now);
+  // Returns whether the target is new.
+  bool record_target(SourceRow source, const RecordFailure& operation, Time now);
   Samples record_sample(SourceRow source, const Target& target, Time now);
   std::optional<Detection> detect_scan(SourceRow source, const RecordFailure& operation, Time now);
   void start_block(SourceRow source, BlockKind kind, Duration duration, Time now);
   bool lift_block(HostId host, Time now);
+  void end_block(SourceRow source, Time now);
+  void discard_targets(SourceRow source);
+  static std::optional<Detection> report_detection(DetectionRow recent, Time now);
+  std::optional<Detection> withdraw_detection(DetectionRow recent, EventKind event_kind, Time now);
 
   Table<HostId, Source> sources_;
   Table<TargetKey, std::uint64_t> targets_;  // The value is Source::generation.
-  // These two have rows only for current or just expired sources, which bounds them.
+  // These have rows only for current or just expired sources, which bounds them.
   Table<HostId, Samples> samples_;  // Only for sources that are near the threshold.
   Table<HostId, Block> blocks_;     // Only for state listings.
-  // Refused attempts whose outcome is still to come. Each has a row in a partition's bounded table.
-  AttemptSet refused_attempts_;
+  AttemptSet refused_attempts_;     // Each has a row in a partition's bounded table.
+  Table<HostId, RecentDetection> recent_detections_;
 };
 
 }  // namespace chainkeeper::scan_detector

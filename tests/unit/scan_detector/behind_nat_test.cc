@@ -20,7 +20,7 @@ TEST(ScanBehindNatTest, S1OneScannerAmongHundredSubscribersBlocksOnlyItself) {
   for (int index = 1; index < 100; ++index) {
     chain.send_syns(offset_endpoint(kSubscriber, index), offset_endpoint(kServer, index), 1);
   }
-  chain.advance_time(3s);
+  chain.advance_time(kReportDelay);
   const std::vector<Json> events = chain.take_scan_events();
   ASSERT_THAT(events, SizeIs(1));
   EXPECT_EQ(events[0].at("src_ip"), "100.64.0.7");

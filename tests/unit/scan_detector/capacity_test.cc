@@ -21,7 +21,7 @@ void send_forged_syns(ScanChain& chain, const Endpoint& first_target, std::uint3
 }
 
 TEST(ScanCapacityTest, S8MillionForgedSourcesDisplaceNobody) {
-  ScanChain chain({.detector_keys = "max_sources = 20000\nmax_targets = 8000\n"
+  ScanChain chain({.detector_keys = "max_sources = 10000\nmax_targets = 4000\n"
                                     "max_remote_flows = 1000",
                    .earlier_functions = make_nat_config()});
   chain.send_syns(kRemoteScanner, kFirstPoolAddress, 99);
@@ -34,7 +34,7 @@ TEST(ScanCapacityTest, S8MillionForgedSourcesDisplaceNobody) {
   chain.send_syns(kRemoteScanner, offset_endpoint(kFirstPoolAddress, 99), 1);
   EXPECT_EQ(chain.take_scan_events().at(0).at("src_ip"), "192.0.2.66");
   EXPECT_EQ(chain.send_syns(kSubscriber, kServer, 100), 100);
-  chain.advance_time(3s);
+  chain.advance_time(kReportDelay);
   EXPECT_EQ(chain.take_scan_events().at(0).at("src_ip"), "100.64.0.7");
   EXPECT_FALSE(chain.run_command("block", "192.0.2.99").contains("error"));
 }
@@ -100,7 +100,8 @@ TEST(ScanCapacityTest, AllRowsExpire) {
   chain.advance_time(400s);
   for (const char* table :
        {"subscriber_flows", "remote_flows", "refused_flows", "sources", "targets", "samples",
-        "blocks", "refused_attempts", "affected_subscribers"}) {
+        "blocks", "refused_attempts", "affected_subscribers", "recent_detections", "reputations",
+        "outcome_report", "subscriber_reviews", "remote_reviews"}) {
     EXPECT_EQ(chain.count_rows("scan_detector", table), 0U) << table;
   }
 }

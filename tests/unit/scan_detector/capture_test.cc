@@ -36,9 +36,10 @@ TEST(ScanCaptureTest, LanScanHasFourFailedTargetsWithAndWithoutANat) {
   const Capture capture = load_capture(std::filesystem::path(directory) / "lan-scan/input.pcap");
   for (const std::string& earlier_functions : {std::string(), make_nat_config()}) {
     for (const int threshold : {100, 5, 4}) {
-      ScanChain chain({.detector_keys = "threshold = " + std::to_string(threshold),
-                       .earlier_functions = earlier_functions,
-                       .subscriber_prefixes = "'192.168.1.71'"});
+      ScanChain chain(
+          {.detector_keys = "failure_ratio = 1\nthreshold = " + std::to_string(threshold),
+           .earlier_functions = earlier_functions,
+           .subscriber_prefixes = "'192.168.1.71'"});
       replay_capture(capture, chain);
       const bool is_scan = threshold == 4;
       EXPECT_EQ(chain.take_scan_events().size(), is_scan ? 1U : 0U);

@@ -18,18 +18,21 @@ TEST(ScanDetectionTest, S2SweepsOfAddressesPortsAndBothAreScans) {
       chain.send(index % 2 == 0 ? make_segment(kSubscriber, target, kTcpSyn)
                                 : make_datagram(kSubscriber, target));
     }
-    chain.advance_time(3s);
+    chain.advance_time(kReportDelay);
     EXPECT_THAT(chain.take_scan_events(), SizeIs(1)) << host_count << " hosts";
   }
 }
 
-TEST(ScanDetectionTest, S2TargetsMustOutnumberAnswers) {
-  ScanChain chain;
-  chain.send_exchanges(kSubscriber, make_endpoint("192.0.2.0", 80), 150, kTcpSyn);
-  chain.send_exchanges(kSubscriber, kServer, 150, kTcpRst);
-  EXPECT_THAT(chain.take_scan_events(), IsEmpty());
-  chain.send_exchanges(kSubscriber, offset_endpoint(kServer, 150), 1, kTcpRst);
-  EXPECT_THAT(chain.take_scan_events(), SizeIs(1));
+TEST(ScanDetectionTest, S2TargetsMustExceedTheFailureRatioTimesTheAnswers) {
+  for (const auto& [keys, limit] :
+       {std::pair{"", 600}, {"failure_ratio = 1", 150}, {"failure_ratio = 1.5", 225}}) {
+    ScanChain chain({.detector_keys = keys});
+    chain.send_exchanges(kSubscriber, make_endpoint("192.0.2.0", 80), 150, kTcpSyn);
+    chain.send_exchanges(kSubscriber, kServer, limit, kTcpRst);
+    EXPECT_THAT(chain.take_scan_events(), IsEmpty()) << keys;
+    chain.send_exchanges(kSubscriber, offset_endpoint(kServer, limit), 1, kTcpRst);
+    EXPECT_THAT(chain.take_scan_events(), SizeIs(1)) << keys;
+  }
 }
 
 TEST(ScanDetectionTest, S2WindowOfTargetsSlides) {
@@ -68,7 +71,7 @@ TEST(ScanDetectionTest, S3ThresholdIsExactAcrossPartitionsAndFailovers) {
   EXPECT_THAT(chain.take_scan_events(), IsEmpty());
 
   chain.send_syns(kRemoteScanner, offset_endpoint(kSubscriber, 99), 1);
-  chain.advance_time(3s);
+  chain.advance_time(kReportDelay);
   EXPECT_THAT(chain.take_scan_events(), SizeIs(1));
   EXPECT_EQ(chain.send_syns(kRemoteScanner, offset_endpoint(kSubscriber, 100), 50), 0);
   chain.advance_time(3s);
@@ -136,7 +139,7 @@ TEST(ScanDetectionTest, S5FlowsThatARateLimiterDroppedAreRefused) {
 }
 
 TEST(ScanDetectionTest, S7EventHasCountsWindowAndSampleTargets) {
-  ScanChain chain({.detector_keys = "threshold = 2"});
+  ScanChain chain({.detector_keys = "threshold = 2\nfailure_ratio = 1"});
   chain.send_exchanges(kSubscriber, offset_endpoint(kServer, 9), 1, kTcpSyn);
   chain.send_exchanges(kSubscriber, kServer, 2, kTcpRst);
   const Json event = chain.take_scan_events().at(0);
@@ -150,8 +153,9 @@ TEST(ScanDetectionTest, S7EventHasCountsWindowAndSampleTargets) {
 }
 
 TEST(ScanDetectionTest, RejectsInvalidKeys) {
-  for (const std::string key : {"threshold = 0", "window = '0s'", "attempt_timeout = '2h'",
-                                "mode = 'log'", "allowlist = ['x']", "max_targets = 100"}) {
+  for (const std::string key :
+       {"threshold = 0", "failure_ratio = -1", "window = '0s'", "attempt_timeout = '2h'",
+        "mode = 'log'", "allowlist = ['x']", "max_targets = 100"}) {
     EXPECT_THAT([&] { ScanChain chain({.detector_keys = key}); },
                 testing::ThrowsMessage<InputError>(HasSubstr(key.substr(0, key.find(' ')))));
   }

@@ -1,6 +1,7 @@
 // Seeded random traffic, compared with a sequential model of the documented semantics.
 #include <random>
 #include <set>
+#include <utility>
 
 #include <gtest/gtest.h>
 
@@ -10,6 +11,7 @@ namespace chainkeeper::scan_detector {
 namespace {
 
 constexpr int kThreshold = 6;
+constexpr int kFailureRatio = 4;
 constexpr int kWindowSeconds = 12;
 constexpr int kTimeoutSeconds = 3;
 
@@ -47,13 +49,20 @@ class ScanModel {
       attempt.is_pending = now_ >= source.block_end;
       attempt.refusal_end = source.block_end;
       if (!attempt.is_pending) ++source.counters.refused;
+      report_block(source);
     } else if (attempt.is_pending && (step == Step::kSynAck || step == Step::kRst)) {
       record_outcome(connection, attempt, step == Step::kSynAck);
+    } else if (step == Step::kSynAck && !attempt.is_answered) {
+      if (now_ >= attempt.start + kTimeoutSeconds) withdraw_target(source, connection.target);
+    } else if (step == Step::kSyn && !attempt.is_answered && now_ < attempt.refusal_end) {
+      attempt.refusal_end = source.block_end;
     }
+    if (step == Step::kSynAck) attempt.is_answered = true;
     return now_ >= attempt.refusal_end;
   }
 
   void advance_one_second() {
+    for (auto& [address, source] : sources_) report_block(source);
     ++now_;
     std::erase_if(sources_, [&](const auto& entry) {
       const Source& source = entry.second;
@@ -82,6 +91,7 @@ class ScanModel {
     int start = 0;
     int refusal_end = 0;
     bool is_pending = false;
+    bool is_answered = false;
   };
 
   struct Source {
@@ -90,7 +100,33 @@ class ScanModel {
     std::vector<int> answer_times;
     int last_activity = 0;
     int block_end = 0;
+    // The evidence for the latest block, which late answers can withdraw until withdrawal_end.
+    int withdrawal_end = 0;
+    std::int64_t block_target_count = 0;
+    std::int64_t block_answer_count = 0;
+    bool has_unreported_block = false;
   };
+
+  bool has_target(const Source& source, const Endpoint& target) const {
+    const auto found = source.failure_times.find(target);
+    return found != source.failure_times.end() && now_ < found->second + kWindowSeconds;
+  }
+
+  void report_block(Source& source) {
+    if (std::exchange(source.has_unreported_block, false)) ++event_count_;
+  }
+
+  void withdraw_target(Source& source, const Endpoint& target) {
+    if (!has_target(source, target)) return;
+    source.failure_times.erase(target);
+    if (now_ >= std::min(source.withdrawal_end, source.block_end)) return;
+    if (--source.block_target_count > kFailureRatio * ++source.block_answer_count &&
+        (!source.has_unreported_block || source.block_target_count >= kThreshold)) {
+      return;
+    }
+    source.block_end = now_;
+    if (!std::exchange(source.has_unreported_block, false)) source.failure_times.clear();
+  }
 
   void record_outcome(const Connection& connection, Attempt& attempt, bool is_answer) {
     Source& source = sources_[connection.source.address];
@@ -101,15 +137,21 @@ class ScanModel {
       source.answer_times.push_back(now_);
       return;
     }
+    if (!has_target(source, connection.target)) ++source.block_target_count;
     source.failure_times[connection.target] = now_;
     const auto target_count = std::ranges::count_if(source.failure_times, [&](const auto& entry) {
       return now_ < entry.second + kWindowSeconds;
     });
     const auto answer_count = std::ranges::count_if(
         source.answer_times, [&](int time) { return now_ <= time + kWindowSeconds; });
-    if (now_ >= source.block_end && target_count >= kThreshold && target_count > answer_count) {
+    if (now_ >= source.block_end && target_count >= kThreshold &&
+        target_count > kFailureRatio * answer_count) {
       source.block_end = now_ + block_seconds_;
-      ++event_count_;
+      source.withdrawal_end = now_ + kWindowSeconds;
+      source.block_target_count = target_count;
+      source.block_answer_count = answer_count;
+      source.has_unreported_block = true;
+      if (now_ < attempt.start + kTimeoutSeconds) report_block(source);
     }
   }
 

@@ -168,6 +168,7 @@ TEST(ScanOutcomeTest, SteadyTrafficReplicatesNothing) {
   chain.send_exchanges(kSubscriber, kServer, 1, kTcpSyn);
   chain.send(make_datagram(kSubscriber, kServer));
   chain.send(make_datagram(kServer, kSubscriber));
+  chain.advance_time(1s);  // The partition reports the answers.
   const auto count_delta_bytes = [&](const PacketBytes& packet) {
     const std::size_t previous_count = chain.count_delta_bytes();
     chain.advance_time(1s);

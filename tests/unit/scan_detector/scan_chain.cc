@@ -67,7 +67,8 @@ std::string make_nat_config(std::string_view public_prefix) {
 }
 
 ScanChain::ScanChain(const ChainOptions& options)
-    : Harness(get_builtin_functions(), make_config(options)) {}
+    : Harness(get_builtin_functions(), make_config(options)),
+      plan_{.partition_count = static_cast<std::uint32_t>(options.partition_count)} {}
 
 HarnessResult ScanChain::send(PacketBytes packet) {
   const HarnessInput input = make_input(std::move(packet));
@@ -100,7 +101,8 @@ void ScanChain::send_exchanges(const Endpoint& source, const Endpoint& first_tar
 }
 
 Json ScanChain::run_command(std::string_view action, std::string_view address) {
-  send_command("scan_detector", {{"action", action}, {"address", address}});
+  send_command("scan_detector", {{"action", action}, {"address", address}},
+               plan_.get_partition(parse_prefix(address).value_or(Prefix{}).address));
   return take_events().back();
 }
 

@@ -17,6 +17,9 @@ inline const Endpoint kServer = make_endpoint("203.0.113.1", 443);
 inline const Endpoint kRemoteScanner = make_endpoint("192.0.2.66", 50000);
 inline const Endpoint kFirstPoolAddress = make_endpoint("198.18.0.0", 23);
 
+// From an unanswered attempt to the event of the block that it starts, if no attempt follows.
+inline constexpr Duration kReportDelay = 3750ms;
+
 // Adds the offsets to the low 32 bits of the address, and to the port.
 Endpoint offset_endpoint(Endpoint endpoint, std::uint32_t address_offset, int port_offset = 0);
 
@@ -77,6 +80,9 @@ class ScanChain : public Harness {
   SourceCounters get_counters(const Endpoint& source);
   std::vector<Json> get_rows(std::string_view table_name);
   std::vector<Json> take_scan_events();
+
+ private:
+  AddressPlan plan_;  // Has only the partition count.
 };
 
 }  // namespace chainkeeper::scan_detector

@@ -1,0 +1,128 @@
+#include "attempt_reporter.h"
+
+namespace chainkeeper::scan_detector {
+
+AttemptReporter::AttemptReporter(TableSetup& setup, const Settings& settings,
+                                 std::uint32_t partition, Direction direction,
+                                 OutageMonitor& outage_monitor)
+    : settings_(settings),
+      partition_(static_cast<std::uint16_t>(partition)),
+      direction_(direction),
+      outage_monitor_(outage_monitor),
+      reviews_(setup, has_subscriber_sources() ? "subscriber_reviews" : "remote_reviews",
+               {.max_row_count = settings.get_max_flow_count(direction)}) {
+  reviews_.set_expiry_handler(
+      [this](ReviewTable::Row review, Context& context) { review_source(review, context); });
+}
+
+void AttemptReporter::report_attempt(const Packet& packet, bool is_tracked,
+                                     Context& context) const {
+  const HostId source = get_source(packet.flow);
+  call_source(direction_,
+              BeginAttempt{{source},
+                           settings_.get_source_parameters(),
+                           static_cast<std::uint32_t>(packet.sequence),
+                           partition_,
+                           settings_.get_enforcement(source),
+                           is_tracked},
+              context);
+}
+
+void AttemptReporter::report_dropped_attempt(const Packet& packet, Context& context) const {
+  if (packet.drop_state == DropState::kRefused) {
+    const RecordRefusal refusal{{get_source(packet.flow)}, settings_.get_source_parameters()};
+    return has_subscriber_sources() ? context.defer_operation(refusal) : context.post(refusal);
+  }
+  // The verdict is fixed, but only the result can tell that this failure needs an event.
+  RecordFailure failure = make_failure(packet.flow);
+  failure.is_new_attempt = 1;
+  call_source(direction_, failure, context);
+}
+
+void AttemptReporter::report_retransmission(const FlowKey& flow, bool is_new_flow,
+                                            Context& context) const {
+  const HostId source = get_source(flow);
+  call_source(direction_, QueryBlock{{source}, settings_.get_enforcement(source), is_new_flow},
+              context);
+}
+
+void AttemptReporter::report_answer(const Packet& packet, std::uint32_t sequence,
+                                    Context& context) {
+  const RecordAnswer answer{{get_source(packet.flow)}, {sequence, partition_}};
+  if (!has_subscriber_sources()) return context.post(answer);
+  context.defer_operation(answer);
+  outage_monitor_.record_answer(packet, context.get_time());
+}
+
+void AttemptReporter::report_late_answer(const FlowKey& flow, Context& context) const {
+  if (has_subscriber_sources())
+    outage_monitor_.record_late_answer(get_source(flow), context.get_time());
+  call_source(direction_, WithdrawTarget{{get_source(flow)}, get_target(flow)}, context);
+}
+
+void AttemptReporter::report_failure(const FlowKey& flow, std::uint32_t sequence, Time attempt_time,
+                                     FailureCause cause, Context& context) {
+  const Time now = context.get_time();
+  RecordFailure failure = make_failure(flow);
+  failure.attempt = {sequence, partition_};
+  if (cause == FailureCause::kRejection) return call_source(direction_, failure, context);
+
+  if (has_subscriber_sources()) {
+    failure.attempt_time = attempt_time;
+    outage_monitor_.record_failure(failure.source, attempt_time, now);
+    if (outage_monitor_.find_address_outage(failure.source).contains(attempt_time)) {
+      failure.rule.block_kind = BlockKind::kNone;
+    }
+  }
+  const bool defers_event =
+      cause == FailureCause::kTimeout && settings_.get_grace_period() < settings_.block_duration;
+  if ((defers_event || has_subscriber_sources()) && schedule_review(failure.source, now) &&
+      defers_event) {
+    failure.report_time = now + settings_.get_grace_period();
+  }
+  call_source(direction_, failure, context);
+}
+
+void AttemptReporter::discard_attempt(const FlowKey& flow, std::uint32_t sequence,
+                                      Context& context) const {
+  context.defer_operation(DiscardAttempt{{get_source(flow)}, {sequence, partition_}});
+}
+
+HostId AttemptReporter::get_source(const FlowKey& flow) const {
+  return get_host_id(has_subscriber_sources() ? flow.local_address : flow.remote_address);
+}
+
+Target AttemptReporter::get_target(const FlowKey& flow) const {
+  return has_subscriber_sources() ? Target{flow.remote_address, flow.remote_port}
+                                  : Target{flow.local_address, flow.local_port};
+}
+
+RecordFailure AttemptReporter::make_failure(const FlowKey& flow) const {
+  RecordFailure failure;
+  failure.source = get_source(flow);
+  failure.parameters = settings_.get_source_parameters();
+  failure.rule = settings_.get_detection_rule(failure.source);
+  failure.max_target_row_count = settings_.max_target_count;
+  failure.target = get_target(flow);
+  return failure;
+}
+
+bool AttemptReporter::schedule_review(HostId source, Time now) {
+  const auto review = reviews_.find_or_insert(source, now + settings_.get_grace_period());
+  if (review) *review = now;
+  return static_cast<bool>(review);
+}
+
+// A subscriber gets a last review when an outage that began with its last failure must be known.
+void AttemptReporter::review_source(ReviewTable::Row review, Context& context) const {
+  const Time now = context.get_time();
+  const HostId source = review.get_key();
+  call_source(direction_, ReviewBlock{{source}, now, {outage_monitor_.find_address_outage(source)}},
+              context);
+  const Time grace_end = *review + settings_.get_grace_period();
+  review.set_deadline(now < grace_end || !has_subscriber_sources()
+                          ? grace_end
+                          : *review + settings_.attempt_timeout);
+}
+
+}  // namespace chainkeeper::scan_detector

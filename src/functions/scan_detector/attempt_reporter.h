@@ -1,0 +1,61 @@
+// Turns the attempts of one direction and their outcomes into operations on their sources.
+#pragma once
+
+#include <cstdint>
+
+#include "chainkeeper/context.h"
+#include "outage_monitor.h"
+#include "settings.h"
+
+namespace chainkeeper::scan_detector {
+
+enum class FailureCause : std::uint8_t {
+  kRejection,  // By the target, so the path works.
+  kNoRoute,    // An ICMP error from the path.
+  kTimeout,
+};
+
+// `direction` is that of the source's attempts.
+template <typename Operation>
+void call_source(Direction direction, const Operation& operation, Context& context) {
+  direction == Direction::kOutbound ? context.defer_operation(operation) : context.call(operation);
+}
+
+// `sequence` is always that of an attempt's first packet.
+class AttemptReporter {
+ public:
+  AttemptReporter(TableSetup& setup, const Settings& settings, std::uint32_t partition,
+                  Direction direction, OutageMonitor& outage_monitor);
+
+  void report_attempt(const Packet& packet, bool is_tracked, Context& context) const;
+  void report_dropped_attempt(const Packet& packet, Context& context) const;
+  void report_retransmission(const FlowKey& flow, bool is_new_flow, Context& context) const;
+  void report_answer(const Packet& packet, std::uint32_t sequence, Context& context);
+  void report_late_answer(const FlowKey& flow, Context& context) const;
+  void report_failure(const FlowKey& flow, std::uint32_t sequence, Time attempt_time,
+                      FailureCause cause, Context& context);
+  void discard_attempt(const FlowKey& flow, std::uint32_t sequence, Context& context) const;
+
+ private:
+  // The value is the time of the last failure.
+  using ReviewTable = Table<HostId, Time>;
+
+  bool has_subscriber_sources() const { return direction_ == Direction::kOutbound; }
+  HostId get_source(const FlowKey& flow) const;
+  Target get_target(const FlowKey& flow) const;
+  RecordFailure make_failure(const FlowKey& flow) const;
+
+  // Returns false if the table is full.
+  bool schedule_review(HostId source, Time now);
+  void review_source(ReviewTable::Row review, Context& context) const;
+
+  const Settings& settings_;
+  std::uint16_t partition_;
+  Direction direction_;
+  OutageMonitor& outage_monitor_;
+  // The sources that a recent failure may have blocked wrongly. This phase cannot know whether it
+  // did.
+  ReviewTable reviews_;
+};
+
+}  // namespace chainkeeper::scan_detector

@@ -1,0 +1,89 @@
+#include "completion_handler.h"
+
+#include <type_traits>
+
+#include "events.h"
+
+namespace chainkeeper::scan_detector {
+
+CompletionHandler::CompletionHandler(TableSetup& setup, BlockFilter& block_filter)
+    : block_filter_(block_filter),
+      subscribers_(setup),
+      network_outages_(setup, "known_outages", {.phase = Phase::kComplete}) {}
+
+template <typename Operation>
+std::optional<typename Operation::Result> CompletionHandler::resolve_result(
+    const OperationResult& result, Time now) {
+  if (!result.is_deferred) return result.get_result<Operation>();
+  auto operation = result.get_operation<Operation>();
+  if constexpr (std::is_same_v<Operation, RecordFailure>) {
+    if (get_network_outage(operation.source).contains(operation.attempt_time)) {
+      operation.rule.block_kind = BlockKind::kNone;
+    }
+  } else if constexpr (std::is_same_v<Operation, ReviewBlock>) {
+    operation.outages.back() = get_network_outage(operation.source);
+  }
+  return subscribers_.execute(operation, now);
+}
+
+template <typename Operation>
+void CompletionHandler::emit_detection(const OperationResult& result, Context& context) {
+  if (const auto detection = resolve_result<Operation>(result, context.get_time())) {
+    emit_detection_event(result.get_operation<Operation>().source, *detection, context);
+  }
+}
+
+bool CompletionHandler::complete_packet(const Packet& packet, const OperationResult& result,
+                                        Context& context) {
+  const Time now = context.get_time();
+  if (result.is<BeginAttempt>()) {
+    const std::optional<Refusal> refusal = resolve_result<BeginAttempt>(result, now);
+    if (!refusal) return block_filter_.filter_attempt(packet, Duration::zero(), now);
+    emit_detection_event(result.get_operation<BeginAttempt>().source, refusal->detection, context);
+    return block_filter_.filter_attempt(packet, refusal->remaining_block_time, now);
+  }
+  if (result.is<QueryBlock>()) {
+    const Duration block_time = resolve_result<QueryBlock>(result, now).value_or(Duration::zero());
+    return result.get_operation<QueryBlock>().is_new_flow != 0
+               ? block_filter_.filter_attempt(packet, block_time, now)
+               : block_filter_.filter_retransmission(packet, block_time, now);
+  }
+  complete_operation(result, context);
+  return block_filter_.filter_packet(packet, now);
+}
+
+void CompletionHandler::complete_operation(const OperationResult& result, Context& context) {
+  const Time now = context.get_time();
+  if (result.is<RecordAnswer>()) {
+    resolve_result<RecordAnswer>(result, now);
+  } else if (result.is<RecordFailure>()) {
+    emit_detection<RecordFailure>(result, context);
+  } else if (result.is<RecordRefusal>()) {
+    resolve_result<RecordRefusal>(result, now);
+  } else if (result.is<WithdrawTarget>()) {
+    emit_detection<WithdrawTarget>(result, context);
+  } else if (result.is<ReviewBlock>()) {
+    emit_detection<ReviewBlock>(result, context);
+  } else if (result.is<SetBlock>()) {
+    emit_command_result(result.get_operation<SetBlock>(),
+                        resolve_result<SetBlock>(result, now).value_or(false), context);
+  } else if (const auto outages = result.get_result<ReportOutcomes>()) {
+    *network_outages_.find_or_insert({}) = *outages;
+  }
+}
+
+void CompletionHandler::complete_release(HostId subscriber,
+                                         std::span<const OperationResult> results, Time now) {
+  for (const OperationResult& result : results) {
+    subscribers_.discard_attempt(result.get_operation<DiscardAttempt>().attempt);
+  }
+  subscribers_.forget_source(subscriber, now);
+  block_filter_.forget_subscriber(subscriber);
+}
+
+Outage CompletionHandler::get_network_outage(HostId subscriber) const {
+  const ByIpVersion<Outage>* outages = network_outages_.peek({});
+  return outages == nullptr ? Outage{} : (*outages)[get_ip_version_index(subscriber)];
+}
+
+}  // namespace chainkeeper::scan_detector

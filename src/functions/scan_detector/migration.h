@@ -1,0 +1,10 @@
+#pragma once
+
+#include "chainkeeper/migration.h"
+
+namespace chainkeeper::scan_detector {
+
+// State version 0 kept the subscribers' sources in the shards. Moves them to their partitions.
+void migrate_state(const SavedFunctionState& state);
+
+}  // namespace chainkeeper::scan_detector

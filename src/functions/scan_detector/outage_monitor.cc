@@ -1,0 +1,123 @@
+#include "outage_monitor.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+namespace chainkeeper::scan_detector {
+namespace {
+
+// A few subscribers cannot raise the baseline, and then feign its collapse.
+constexpr std::uint8_t kMaxAnswersPerSlice = 32;
+constexpr int kMaxCredit = 32;
+// Failures with no answer in their timeout cost at most this much credit together, so that a
+// reputation survives an outage.
+constexpr std::uint32_t kMaxChargePerAnswer = 4;
+constexpr std::chrono::minutes kReputationTimeout{5};
+constexpr int kReportsPerSlice = 4;
+constexpr int kReportedSlicesAfterFailure = 20;
+
+}  // namespace
+
+void OutageMonitor::Reputation::enter_slice(Time now, Duration slice_duration) {
+  const auto index = static_cast<std::uint32_t>(now.time_since_epoch() / slice_duration);
+  if (std::exchange(slice_index, index) != index) slice_answer_count = has_failed_in_slice = 0;
+}
+
+void OutageMonitor::Reputation::add_credit(int amount) {
+  credit = static_cast<std::int8_t>(std::clamp(credit + amount, -kMaxCredit, kMaxCredit));
+}
+
+OutageMonitor::OutageMonitor(TableSetup& setup, const Settings& settings)
+    : settings_(settings),
+      slice_duration_(get_slice_duration(settings.attempt_timeout)),
+      reputations_(setup, "reputations", {.max_row_count = settings.max_source_count}),
+      address_estimators_(setup, "address_outages"),
+      pending_report_(setup, "outcome_report") {
+  pending_report_.set_expiry_handler([this](const auto& report, Context& context) {
+    const Time now = context.get_time();
+    context.call(ReportOutcomes{std::exchange(report->samples, {}), now - Duration{1},
+                                settings_.attempt_timeout});
+    if (now < report->last_report_time) report.set_deadline(get_next_report_time(now));
+  });
+}
+
+void OutageMonitor::record_answer(const Packet& packet, Time now) {
+  const ReputationRow subscriber =
+      reputations_.find_or_insert(get_host_id(packet.flow.local_address), now + kReputationTimeout);
+  if (!subscriber) return;
+  if (subscriber->first_answer_time == Time{}) subscriber->first_answer_time = now;
+  subscriber->last_answer_time = now;
+  if (packet.is_translated) subscriber->public_address = packet.public_address;
+  subscriber->add_credit(1 - static_cast<int>(std::exchange(subscriber->uncharged_count, 0)));
+  subscriber->enter_slice(now, slice_duration_);
+
+  // The carrier's resolvers and other subscribers still answer during an upstream outage.
+  if (packet.flow.remote_port == kDnsPort || packet.is_hairpin) return;
+  const bool has_failed = std::exchange(subscriber->has_failed_since_answer, 0) != 0;
+  if (subscriber->slice_answer_count == kMaxAnswersPerSlice) return;
+  const bool is_served = ++subscriber->slice_answer_count == 1 && !has_failed;
+  add_sample(subscriber,
+             {.first_answer_time = now, .answer_count = 1, .served_source_count = is_served}, now);
+}
+
+void OutageMonitor::record_late_answer(HostId subscriber_id, Time now) {
+  if (const ReputationRow subscriber = reputations_.find(subscriber_id)) {
+    add_sample(subscriber, {.late_answer_count = 1}, now);
+  }
+}
+
+void OutageMonitor::record_failure(HostId subscriber_id, Time attempt_time, Time now) {
+  open_report(now).last_report_time = now + kReportedSlicesAfterFailure * slice_duration_;
+  const ReputationRow subscriber = reputations_.find(subscriber_id);
+  if (!subscriber) return;
+  subscriber->has_failed_since_answer = 1;
+  if (attempt_time < subscriber->last_answer_time) {
+    subscriber->add_credit(-1);
+  } else if (subscriber->uncharged_count < kMaxChargePerAnswer) {
+    ++subscriber->uncharged_count;
+  }
+  subscriber->enter_slice(now, slice_duration_);
+  const bool is_first = std::exchange(subscriber->has_failed_in_slice, 1) == 0;
+  // The first answers of a scan arrive before its first timeouts, and are no reputation.
+  const bool is_reputable =
+      subscriber->credit > 0 && attempt_time >= subscriber->first_answer_time + slice_duration_;
+  add_sample(subscriber,
+             {.last_failed_attempt_time = attempt_time,
+              .failure_count = 1,
+              .failing_source_count = is_first,
+              .reputable_source_count = is_first && is_reputable},
+             now);
+}
+
+void OutageMonitor::forget_subscriber(HostId subscriber) {
+  if (const ReputationRow row = reputations_.find(subscriber)) row.erase();
+}
+
+Outage OutageMonitor::find_address_outage(HostId subscriber) const {
+  const Reputation* reputation = reputations_.peek(subscriber);
+  if (reputation == nullptr) return {};
+  const OutageEstimator* estimator = address_estimators_.peek(reputation->public_address);
+  return estimator == nullptr ? Outage{} : estimator->get_outage();
+}
+
+void OutageMonitor::add_sample(ReputationRow subscriber, const OutcomeSample& sample, Time now) {
+  subscriber.set_deadline(now + kReputationTimeout);
+  if (subscriber->public_address != 0) {
+    const auto estimator = address_estimators_.find_or_insert(subscriber->public_address);
+    estimator->add_sample(sample, now, slice_duration_);
+    estimator.set_deadline(estimator->get_deadline(slice_duration_));
+  }
+  open_report(now).samples[get_ip_version_index(subscriber.get_key())] += sample;
+}
+
+OutageMonitor::PendingReport& OutageMonitor::open_report(Time now) {
+  return *pending_report_.find_or_insert({}, get_next_report_time(now));
+}
+
+Time OutageMonitor::get_next_report_time(Time now) const {
+  const Duration interval = slice_duration_ / kReportsPerSlice;
+  return now - now.time_since_epoch() % interval + interval;
+}
+
+}  // namespace chainkeeper::scan_detector

@@ -1,0 +1,76 @@
+"""What the scan detector needs from a real cluster: queueing delays, and migrated state."""
+
+import json
+import os
+import shutil
+import unittest
+from signal import SIGCONT
+
+from ..blackbox.fixture import SEED, ClusterTest, read_pids
+from ..blackbox.packets import ACK, NANOSECONDS_PER_SECOND, SYN, Frame, encode_packet, write_capture
+from ..blackbox.record import Json
+from ..blackbox.traffic import Traffic, make_frames
+
+RELEASED_DIRECTORY = os.environ.get("CHAINKEEPER_RELEASED")
+RELEASED_START_SECONDS = 1_767_225_600
+
+LIVE_CONFIG = """cluster.partitions = 1
+network.subscriber_prefixes = ["100.64.0.0/10"]
+function = [{type = "scan_detector", instances = 1, threshold = 20, attempt_timeout = "1s"}]
+"""
+
+
+class ScanDetectorTest(ClusterTest):
+    def start_chain(self, *options: str) -> None:
+        self.run_command("up", "--config", self.directory / "chain.toml", *options)
+        self.addCleanup(self.run_command, "down", "--discard-state")
+        self.pids = read_pids(self.cluster_directory)
+
+    def get_counters(self, address: str) -> Json:
+        row: dict[str, Json] = json.loads(
+            self.run_command("state", "--json", "--table", "sources", "--address", address))
+        return row["value"]
+
+    def test_stalled_instance_causes_no_timeout(self) -> None:
+        (self.directory / "chain.toml").write_text(LIVE_CONFIG)
+        self.start_chain()
+        traffic = Traffic(SEED)
+        connections = [traffic.make_connection("100.64.0.7") for _ in range(200)]
+        # The attempts take 4 s. The replayer holds each answer until its attempt has left.
+        write_capture(self.input_path, make_frames(
+            [*(connection.make_segment(0, SYN) for connection in connections),
+             *(connection.make_segment(1, SYN | ACK) for connection in connections)], 1))
+        self.start_replay(50)
+        self.wait_for_status(lambda status: status["partitions"][0].get("packets"),
+                             "the replay had begun")
+        self.pause_processes("scan_detector:0")
+        self.wait_for_status(lambda status: status["partitions"][0].get("lag_packets", 0) >= 150,
+                             "the packets of three attempt timeouts were stamped")
+        self.send_signal(SIGCONT, "scan_detector:0")
+        self.assertEqual(self.replay.wait(), 0, (self.directory / "replay.log").read_text())
+
+        self.run_command("verify", self.output_directory)
+        self.assertEqual(self.get_counters("100.64.0.7"), {
+            "attempts": 200, "answered": 200, "failed": 0, "refused": 0, "blocked": False})
+
+    @unittest.skipUnless(RELEASED_DIRECTORY, "CHAINKEEPER_RELEASED is not set")
+    def test_block_and_counters_of_8ec9552_continue(self) -> None:
+        scanner = "100.121.172.105"
+        shutil.unpack_archive(f"{RELEASED_DIRECTORY}/8ec9552.tar.gz", self.directory)
+        self.start_chain("--capture-time")
+        traffic = Traffic(SEED)
+
+        def send_attempt(seconds: int) -> None:
+            packet = traffic.make_connection(scanner).make_segment(0, SYN)
+            time_ns = (RELEASED_START_SECONDS + seconds) * NANOSECONDS_PER_SECOND
+            write_capture(self.input_path, [Frame(time_ns, encode_packet(packet))])
+            self.run_command("replay", "--input", self.input_path,
+                             "--output-dir", self.directory / f"output-{seconds}")
+
+        send_attempt(20)
+        self.assertEqual(self.get_counters(scanner), {
+            "attempts": 13, "answered": 0, "failed": 8, "refused": 5, "blocked": True})
+        self.run_command("unblock", scanner)
+        send_attempt(21)
+        self.assertEqual(self.get_counters(scanner), {
+            "attempts": 14, "answered": 0, "failed": 8, "refused": 5, "blocked": False})

@@ -1,0 +1,105 @@
+#include "control/state_migration.h"
+
+#include <gmock/gmock.h>
+
+#include "chainkeeper/flow_key_table.h"
+#include "chainkeeper/program.h"
+#include "functions/scan_detector/attempt_tracker.h"
+#include "functions/scan_detector/source_tracker.h"
+
+namespace chainkeeper::scan_detector {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class StateMigrationTest : public testing::Test {
+ protected:
+  StateMigrationTest() {
+    for (auto& [owner, lines] : saved_layouts) lines.front() = "state version 0";
+    for (const std::uint16_t index : {0, 1}) {
+      snapshots[GroupId::for_partition(index)];
+      snapshots[GroupId::for_shard(0, index)];
+    }
+  }
+
+  void access_snapshots(const std::function<void(const SavedFunctionState&)>& access) {
+    LoadedChain accessor = chain;
+    accessor.types[0].migrate_state = access;
+    migrate_snapshots(accessor, saved_layouts, snapshots);
+  }
+
+  // Returns the counts of partition 0, partition 1 and shard 1.
+  std::vector<int> count_rows(std::string_view table_name) {
+    std::vector<int> counts;
+    access_snapshots([&](const SavedFunctionState& state) {
+      for (SavedTables* tables :
+           {state.partitions.at(0), state.partitions.at(1), state.shards.at(1)}) {
+        counts.push_back(0);
+        tables->visit_rows(table_name, [&](ByteView, ByteView) { ++counts.back(); });
+      }
+    });
+    return counts;
+  }
+
+  LoadedChain chain = load_chain({"chain.toml", R"(cluster.partitions = 2
+      network.subscriber_prefixes = ["100.64.0.0/10"]
+      function = [{type = "scan_detector", shards = 2}])"},
+                                 get_builtin_functions());
+  TableLayouts saved_layouts = describe_table_layouts(chain);
+  std::map<GroupId, Snapshot> snapshots;
+};
+
+TEST_F(StateMigrationTest, AcceptsOnlyALowerVersionOfAFunctionThatCanMigrate) {
+  const auto check_layouts = [&] {
+    check_table_layouts(saved_layouts, describe_table_layouts(chain, saved_layouts));
+  };
+  EXPECT_NO_THROW(check_layouts());
+  const auto migrate_state = std::exchange(chain.types[0].migrate_state, nullptr);
+  EXPECT_THAT(check_layouts, ThrowsMessage<InputError>(HasSubstr("saved with state version 0")));
+  chain.types[0].migrate_state = migrate_state;
+  for (auto& [owner, lines] : saved_layouts) lines.front() = "state version 9";
+  EXPECT_THAT(check_layouts, ThrowsMessage<InputError>(HasSubstr("saved with state version 9")));
+}
+
+TEST_F(StateMigrationTest, MovesOnlyTheScanStateOfSubscribersToTheirPartitions) {
+  const IpAddress address = parse_address("100.64.0.7").value();
+  const auto partition = static_cast<std::uint16_t>(chain.config.plan.get_partition(address));
+  const HostId subscriber = get_host_id(address);
+  const HostId remote = get_host_id(parse_address("192.0.2.1").value());
+  const Time now{std::chrono::hours{1}};
+  const SourceParameters parameters{Milliseconds{60'000}, 10};
+  access_snapshots([&](const SavedFunctionState& state) {
+    SourceTracker shard(*state.shards[1]);
+    std::uint32_t sequence = 0;
+    for (const HostId source : {subscriber, remote}) {
+      RecordFailure failure{
+          {source}, {}, {}, {}, parameters, {Milliseconds{9000}, 0, 1, BlockKind::kAutomatic}, 10};
+      failure.is_new_attempt = 1;
+      shard.execute(failure, now);
+      shard.execute(
+          BeginAttempt{{source}, parameters, sequence++, partition, Enforcement::kAllBlocks, 1},
+          now);
+    }
+    // The subscriber's refused attempt has the sequence 0.
+    FlowKeyTable<AttemptTracker::Flow>(*state.partitions[partition], "subscriber_flows")
+        .insert({address, address});
+  });
+
+  migrate_snapshots(chain, saved_layouts, snapshots);
+
+  for (const char* table : {"sources", "targets", "samples", "blocks", "refused_attempts"}) {
+    EXPECT_THAT(count_rows(table), testing::ElementsAre(1 - partition, partition, 1)) << table;
+  }
+  access_snapshots([&](const SavedFunctionState& state) {
+    SourceTracker subscribers(*state.partitions[partition]);
+    EXPECT_EQ(subscribers.execute(QueryBlock{{subscriber}, Enforcement::kAllBlocks}, now),
+              std::chrono::seconds{9});
+    subscribers.discard_attempt({0, partition});
+    SourceTracker(*state.shards[1]).discard_attempt({1, partition});
+  });
+  EXPECT_THAT(count_rows("refused_attempts"), testing::ElementsAre(0, 0, 0));
+}
+
+}  // namespace
+}  // namespace chainkeeper::scan_detector
