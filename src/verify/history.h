@@ -72,6 +72,7 @@ struct StoreHistory {
   std::vector<PartitionEvents> partitions;
   SnapshotMap final_snapshots;    // Of every group, after the last record.
   SnapshotMap initial_snapshots;  // One cut before the first record; empty for a new cluster.
+  bool has_live_clock = false;    // The stamp times then store queueing delays.
 };
 
 // Returns the PartitionSummary or ShardSummary of `snapshot`. Throws DecodeError.

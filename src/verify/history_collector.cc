@@ -8,6 +8,7 @@ HistoryCollector::HistoryCollector(ClusterClient& client, const ClusterLayout& l
       layout_(layout),
       groups_(layout.list_groups()),
       acknowledges_events_(acknowledges_events) {
+  history_.has_live_clock = layout.clock_mode == ClockMode::kLive;
   history_.partitions.resize(layout.partition_count);
   client.get_event_reader().start([this](std::uint32_t partition, LoggedEvent&& event) {
     handle_event(partition, std::move(event));

@@ -45,7 +45,7 @@ PartitionReexecutor::PartitionReexecutor(ReexecutionContext& context, std::uint3
   for (std::size_t function = 0; function < context.layout.functions.size(); ++function) {
     executors_.push_back(make_function_executor(context.chains, config_version_, partition,
                                                 function, context.layout.random_seed,
-                                                context.layout.clock_mode == ClockMode::kLive));
+                                                context.history.has_live_clock));
     if (initial != nullptr) load_pages(initial_pages, function, executors_.back()->get_tables());
   }
 
