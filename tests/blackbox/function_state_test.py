@@ -11,7 +11,8 @@ from .packets import (ACK, FIN, ICMP, IP_HEADER, RST, TCP, UDP, UDP_HEADER, Icmp
                       decode_packet, read_capture, reverse_packet)
 
 DROP_RULE_ID = 9101
-DROP_RULE = f'drop udp any any -> any any (content:"forbidden"; sid:{DROP_RULE_ID};)\n'
+DROP_RULE = f'drop dns any any -> any any (dns.query; content:"forbidden"; sid:{DROP_RULE_ID};)\n'
+FORBIDDEN_QUERY = bytes.fromhex("0001 0100 0001 0000 0000 0000") + b"\x09forbidden\0\0\1\0\1"
 DROPPED_BY_RULE = Verdict("drop", "ids", "drop_rule")
 OVER_AGGREGATE = Verdict("drop", "rate_limiter", "over_aggregate_rate")
 MIN_DATAGRAM_BYTES = IP_HEADER.size + UDP_HEADER.size
@@ -22,7 +23,7 @@ def make_replies(requests: list[Packet], verdict: Verdict = FORWARD) -> list[Pro
 
 
 def make_rule_matches(requests: list[Packet]) -> list[Probe]:
-    return make_probes((request._replace(payload=b"forbidden") for request in requests),
+    return make_probes((request._replace(payload=FORBIDDEN_QUERY) for request in requests),
                        DROPPED_BY_RULE, (DROP_RULE_ID,))
 
 
@@ -64,7 +65,7 @@ class FunctionStateTest(ExchangeTest):
         self.start_chain(DROP_RULE, scan_detector='threshold = 1\nblock_duration = "120s"\n')
         scanners = self.allocate_subscribers(20)
         # Remote hosts start these flows, which the IDS forgets after 120 s without an answer.
-        flows = [Packet(UDP, (f"2001:db8:{number}::1", 4000), (address, 4000))
+        flows = [Packet(UDP, (f"2001:db8:{number}::1", 4000), (address, 53))
                  for number, address in enumerate(self.allocate_subscribers(40, IPV6_RANGE), 1)]
         self.run_step(0, make_rule_matches(flows) + make_probes(self.make_requests(TCP, scanners)))
         self.run_step(4, make_probes(self.make_requests(TCP, scanners), SOURCE_BLOCKED))
@@ -107,7 +108,9 @@ class FunctionStateTest(ExchangeTest):
         self.start_chain(DROP_RULE, scan_detector="max_subscriber_flows = 30\n",
                          ids=FUNCTION_SETTINGS["ids"] + "max_flows = 20\n")
         addresses = self.allocate_subscribers(1)
-        tracked, untracked = (self.make_requests(UDP, addresses * 20) for _ in range(2))
+        queries = [request._replace(destination=(request.destination[0], 53))
+                   for request in self.make_requests(UDP, addresses * 40)]
+        tracked, untracked = queries[:20], queries[20:]
         self.run_step(0, make_rule_matches(tracked))
         self.run_step(1, make_rule_matches(untracked))
         # Only a flow with a row stays blocked.

@@ -35,24 +35,36 @@ std::int64_t BufferStore::count_page_bytes(const RangeSet& ranges) {
 
 bool BufferStore::charge(const BufferOwner& owner, std::int64_t byte_count) {
   return owner.allocation.id != 0 &&
-         quotas_.charge(owner.key, owner.allocation.get_pool(), Resource::kBufferBytes, byte_count);
+         quotas_.charge(owner.key, owner.allocation.get_pool(), owner.resource, byte_count);
+}
+
+bool BufferStore::write_blob(const BufferOwner& owner, std::uint64_t key,
+                             std::size_t old_byte_count, ByteView bytes) {
+  return charge(owner, static_cast<std::int64_t>(Blobs::count_storage_bytes(bytes.size()) -
+                                                 Blobs::count_storage_bytes(old_byte_count))) &&
+         blobs_.write(key, bytes);
 }
 
 bool BufferStore::store_bytes(const BufferOwner& owner, BlobKind kind, ByteView bytes) {
   if (bytes.empty() && !owner.has_blob(kind)) return true;
   const std::uint64_t key = make_key(owner, kind);
   const std::size_t old_byte_count = owner.has_blob(kind) ? blobs_.get_byte_count(key) : 0;
-  if (!charge(owner, static_cast<std::int64_t>(Blobs::count_storage_bytes(bytes.size()) -
-                                               Blobs::count_storage_bytes(old_byte_count)))) {
-    return false;
-  }
-  blobs_.write(key, bytes);
+  if (!write_blob(owner, key, old_byte_count, bytes)) return false;
   if (bytes.empty() == owner.has_blob(kind))
     owner.allocation.blob_mask ^= 1U << owner.get_slot(kind);
   return true;
 }
 
-void BufferStore::erase_all(const BufferOwner& owner) {
+bool BufferStore::store_bytes(const BufferOwner& owner, RareBlobKind kind, ByteView bytes) {
+  const std::uint64_t key = make_key(owner, kind);
+  return write_blob(owner, key, blobs_.get_byte_count(key), bytes);
+}
+
+void BufferStore::erase_all(const BufferOwner& owner, bool has_rare_blobs) {
+  for (int kind = 0; has_rare_blobs && kind <= static_cast<int>(RareBlobKind::kUrgentPosition);
+       ++kind) {
+    erase(owner, static_cast<RareBlobKind>(kind));
+  }
   if (owner.allocation.blob_mask == 0) return;
   RangeSet held;
   load(owner, BlobKind::kHeldRanges, held.intervals);

@@ -27,6 +27,14 @@ enum class BlobKind : std::uint8_t {
   kPublicEndpoint = kFlowbits,
 };
 
+// Blobs that have no bit in Allocation::blob_mask, so that each load is a lookup.
+enum class RareBlobKind : std::uint8_t {
+  kUnconfirmedBegin,
+  kUnconfirmedBytes,
+  kUnconfirmedMatches,
+  kUrgentPosition,
+};
+
 // Returns the index of a blob's bit in Allocation::blob_mask.
 constexpr std::uint8_t get_blob_slot(BlobKind kind, Direction direction) {
   return static_cast<int>(kind) * 2 + static_cast<int>(direction);
@@ -51,6 +59,7 @@ struct BufferOwner {
   const FlowKey& key;
   Allocation& allocation;
   Direction direction;
+  Resource resource = Resource::kBufferBytes;
 
   std::uint8_t get_slot(BlobKind kind) const { return get_blob_slot(kind, direction); }
   bool has_blob(BlobKind kind) const {
@@ -79,8 +88,13 @@ class BufferStore {
     if (owner.has_blob(kind)) blobs_.read(make_key(owner, kind), elements);
   }
 
-  template <typename Container>
-  bool store(const BufferOwner& owner, BlobKind kind, const Container& elements) {
+  template <PlainData Element>
+  void load(const BufferOwner& owner, RareBlobKind kind, std::vector<Element>& elements) const {
+    blobs_.read(make_key(owner, kind), elements);
+  }
+
+  template <typename Kind, typename Container>
+  bool store(const BufferOwner& owner, Kind kind, const Container& elements) {
     static_assert(PlainData<typename Container::value_type>);
     return store_bytes(owner, kind,
                        {reinterpret_cast<const std::uint8_t*>(elements.data()),
@@ -88,9 +102,10 @@ class BufferStore {
   }
 
   void erase(const BufferOwner& owner, BlobKind kind) { store_bytes(owner, kind, {}); }
+  void erase(const BufferOwner& owner, RareBlobKind kind) { store_bytes(owner, kind, {}); }
 
   // Frees everything in the owner's direction.
-  void erase_all(const BufferOwner& owner);
+  void erase_all(const BufferOwner& owner, bool has_rare_blobs = false);
 
   bool append_log(const BufferOwner& owner, Log& log, std::string_view bytes);
   void erase_log(const BufferOwner& owner, Log& log) {
@@ -137,6 +152,9 @@ class BufferStore {
   static PageKey get_log_page(const BufferOwner& owner, std::uint32_t log_index) {
     return {make_key(owner, BlobKind::kParserState), Position{log_index} << 32U};
   }
+  static std::uint64_t make_key(const BufferOwner& owner, RareBlobKind kind) {
+    return make_key(owner, static_cast<BlobKind>(kind)) | std::uint64_t{1} << 63U;
+  }
   static std::int64_t count_page_bytes(const RangeSet& ranges);
 
   // Calls `visit(PageKey, offset_in_page, part)` for each page that `range` touches.
@@ -147,6 +165,9 @@ class BufferStore {
   void erase_log_pages(const BufferOwner& owner, std::uint32_t log_index);
   bool charge(const BufferOwner& owner, std::int64_t byte_count);
   bool store_bytes(const BufferOwner& owner, BlobKind kind, ByteView bytes);
+  bool store_bytes(const BufferOwner& owner, RareBlobKind kind, ByteView bytes);
+  bool write_blob(const BufferOwner& owner, std::uint64_t key, std::size_t old_byte_count,
+                  ByteView bytes);
 
   QuotaTable& quotas_;
   Blobs blobs_;

@@ -1,5 +1,5 @@
-// Parses the options of a rule that test a packet's headers or the state of its flow. Each function
-// takes the value of one option, and throws RuleSyntaxError or UnsupportedRule.
+// Parses the options of a rule that test a packet's headers or the state of its connection. Every
+// parser throws RuleSyntaxError or UnsupportedRule.
 #pragma once
 
 #include <string_view>
@@ -8,14 +8,16 @@
 
 namespace chainkeeper::ids {
 
-// Accepts "5", "<5", ">=5", "!5" and the exclusive range "1<>5".
+// Accepts "5", "<5", ">=5kb", "!5", and the exclusive ranges "1<>5" and "1-5".
 NumberTest parse_number_test(std::string_view value);
 
-void parse_flow(std::string_view value, Rule& rule);
-void parse_flags(std::string_view value, Rule& rule);
-void parse_stream_size(std::string_view value, Rule& rule);
-void parse_flowbits(std::string_view value, Rule& rule);
-void parse_threshold(std::string_view value, Rule& rule);
-void parse_detection_filter(std::string_view value, Rule& rule);
+using ConditionParser = void (*)(std::string_view value, Rule& rule);
+
+// Returns null for any other kind of keyword. It also covers those of state_options.h.
+ConditionParser find_condition_parser(std::string_view keyword);
+
+// Sets the members of `rule` that say when it is matched and what its action covers. All options
+// must have been parsed.
+void classify_rule(Rule& rule, bool has_negated_address);
 
 }  // namespace chainkeeper::ids

@@ -23,7 +23,9 @@ struct ConnectionlessFlow {
   std::uint64_t has_sent_inbound : 1 = 0;
   std::uint64_t is_blocked : 1 = 0;
   std::uint64_t may_be_blocked : 1 = 0;
-  std::uint64_t reserved : 8 = 0;
+  std::uint64_t is_passed : 1 = 0;
+  std::uint64_t has_passed_packet : 1 = 0;
+  std::uint64_t reserved : 6 = 0;
   std::uint64_t is_quic : 1 = 0;
   std::uint64_t has_parser_state : 1 = 0;
 
@@ -36,6 +38,8 @@ struct ConnectionlessFlow {
             .has_sent_inbound = flow.get_stream(Direction::kInbound).has_sent,
             .is_blocked = flow.is_blocked,
             .may_be_blocked = flow.may_be_blocked,
+            .is_passed = flow.is_passed,
+            .has_passed_packet = flow.has_passed_packet,
             .is_quic = flow.application == Application::kQuic,
             .has_parser_state = (flow.allocation.blob_mask >> kParserSlot) & 1U};
   }
@@ -48,7 +52,9 @@ struct ConnectionlessFlow {
               .client_direction = is_client_remote ? Direction::kInbound : Direction::kOutbound,
               .application = is_quic ? Application::kQuic : Application::kUnknown,
               .is_blocked = is_blocked != 0,
-              .may_be_blocked = may_be_blocked != 0};
+              .is_passed = is_passed != 0,
+              .may_be_blocked = may_be_blocked != 0,
+              .has_passed_packet = has_passed_packet != 0};
     flow.get_stream(Direction::kOutbound).has_sent = has_sent_outbound;
     flow.get_stream(Direction::kInbound).has_sent = has_sent_inbound;
     flow.is_established = flow.is_answered();

@@ -1,13 +1,22 @@
 #include "defragmenter.h"
 
-#include "events.h"
-#include "flow.h"
+#include <algorithm>
+#include <chrono>
+#include <span>
+#include <utility>
 
 namespace chainkeeper::ids {
 namespace {
 
 // A datagram counts against the buffer quota even while it holds no bytes.
 constexpr std::int64_t kDatagramRowBytes = 80;
+
+// A sender emits the fragments of a datagram together. After this long, a receiver may have
+// discarded those that it has, and the sender may have used the identification again.
+constexpr std::chrono::seconds kStaleFragmentAge{2};
+
+// The IDs of two versions of a datagram differ in this bit, which the counters never reach.
+constexpr std::uint64_t kVersionIdBit = std::uint64_t{1} << (Allocation::kIdBitCount - 1);
 
 Range get_range(const Packet& fragment) {
   return {fragment.fragment_offset,
@@ -17,41 +26,77 @@ Range get_range(const Packet& fragment) {
 }  // namespace
 
 Defragmenter::Defragmenter(TableSetup& setup, const Settings& settings, QuotaTable& quotas,
-                           BufferStore& buffers, CounterTable& counters)
-    : settings_(settings), quotas_(quotas), buffers_(buffers), datagrams_(setup, "datagrams") {
+                           BufferStore& buffers, CounterTable& counters,
+                           ConflictHandler handle_conflict)
+    : settings_(settings),
+      quotas_(quotas),
+      buffers_(buffers),
+      handle_conflict_(std::move(handle_conflict)),
+      datagrams_(setup, "datagrams") {
+  datagrams_.set_group_function(
+      [](const DatagramKey& key) { return get_group(key.flow.local_address, key.direction); });
   datagrams_.set_expiry_handler([this, &counters](Row row, Context& /*context*/) {
-    ++counters.get_counters().fragment_timeouts;
-    release(row);
+    if (!row->is_later_version) ++counters.get_counters().fragment_timeouts;
+    erase_datagram(row);
   });
 }
 
-std::optional<Packet> Defragmenter::add_fragment(const Packet& fragment, Direction pool,
-                                                 std::optional<DropReason> block_reason,
-                                                 Context& context, Counters& counters) {
-  const DatagramKey key{
-      .flow = {.local_address = fragment.flow.local_address,
-               .remote_address = fragment.flow.remote_address,
-               .protocol = fragment.is_ipv4() ? fragment.protocol : std::uint8_t{0}},
-      .ip_id = fragment.ip_id,
-      .direction = fragment.direction};
-  const auto note_limit = [&] {
-    ++counters.buffer_limit_hits;
-    if (settings_.drops_at_limit) context.drop(DropReason::kInspectionLimit);
-    return std::nullopt;
-  };
-  const Row row = find_or_create(key, pool, fragment.time, counters);
-  if (!row) return note_limit();
-  if (block_reason) {
-    row->is_blocked = true;
-    row->block_reason = *block_reason;
+// A fragment that finds only stale ones is reassembled both with and without them.
+void Defragmenter::add_fragment(const Arrival& arrival, const DatagramHandler& inspect) {
+  const Packet& fragment = arrival.fragment;
+  DatagramKey key{.flow = {.local_address = fragment.flow.local_address,
+                           .remote_address = fragment.flow.remote_address,
+                           .protocol = fragment.is_ipv4() ? fragment.protocol : std::uint8_t{0}},
+                  .ip_id = fragment.ip_id,
+                  .direction = fragment.direction};
+  Row newer = datagrams_.find(key);
+  key.version = 1;
+  Row older = datagrams_.find(key);
+  if (older && (!newer || newer.get_deadline() < older.get_deadline())) std::swap(newer, older);
+  if (!newer || is_stale(newer, fragment.time)) {
+    if (older) {
+      erase_datagram(newer);
+    } else {
+      older = newer;
+    }
+    key.version = older ? 1 - older.get_key().version : 0;
+    newer = create_row(key, older, arrival);
   }
-  if (row->is_blocked) context.drop(row->block_reason);
-  const BufferOwner owner{key.flow, row->allocation, key.direction};
+
+  previous_data_.clear();
+  for (const Row& row : {newer, older}) {
+    if (!row) continue;
+    const bool may_mix_datagrams = is_stale(row, fragment.time);
+    const std::optional<Packet> datagram = join_fragment(row, arrival);
+    if (!datagram ||
+        (may_mix_datagrams && (data_ == previous_data_ || has_bad_checksum(*datagram)))) {
+      continue;
+    }
+    const ByteView message = get_text_bytes(data_).subspan(transport_offset_);
+    inspect(*datagram, {find_headers(fragment).network,
+                        message.first(datagram->payload.data() - message.data()),
+                        /*is_reassembled=*/true});
+    std::swap(data_, previous_data_);
+  }
+}
+
+// Returns the datagram if the fragment completes it.
+std::optional<Packet> Defragmenter::join_fragment(const Row& row, const Arrival& arrival) {
+  const Packet& fragment = arrival.fragment;
+  if (arrival.block_reason) {
+    row->is_blocked = true;
+    row->block_reason = *arrival.block_reason;
+  }
+  if (row->is_blocked) arrival.context.drop(row->block_reason);
+  const DatagramKey key = row.get_key();
+  const BufferOwner owner = get_owner(key, *row);
   buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
-  if (!check_overlap(fragment, owner, *row, context, counters)) return std::nullopt;
+  if (!check_overlap(arrival, owner, *row)) return std::nullopt;
   const bool is_first = fragment.fragment_offset == 0 && !held_.contains(0);
-  if (!buffers_.hold(owner, held_, fragment.fragment_offset, get_text(fragment.payload)))
-    return note_limit();
+  const auto hold_bytes = [&] {
+    return buffers_.hold(owner, held_, fragment.fragment_offset, get_text(fragment.payload));
+  };
+  if (!allocate_or_evict(key, arrival, hold_bytes)) return std::nullopt;
   if (is_first) {
     row->local_port = fragment.flow.local_port;
     row->public_port = fragment.public_port;
@@ -71,24 +116,56 @@ std::optional<Packet> Defragmenter::add_fragment(const Packet& fragment, Directi
   first_fragment.public_port = row->public_port;
   first_fragment.fragment_transport_offset = row->transport_offset;
   first_fragment.flow.protocol = first_fragment.protocol = row->protocol;
-  release(row);
-  row.erase();
+  erase_datagram(row);
   return parse_reassembled(first_fragment, get_text_bytes(data_));
 }
 
-Defragmenter::Row Defragmenter::find_or_create(const DatagramKey& key, Direction pool, Time now,
-                                               Counters& counters) {
-  if (const Row row = datagrams_.find(key)) return row;
-  if (!quotas_.charge(key.flow, pool, Resource::kBufferBytes, kDatagramRowBytes)) return {};
-  const Row row = datagrams_.insert(key, now + settings_.fragment_timeout);
-  row->allocation = {.id = counters.flows + ++counters.datagrams,
-                     .is_inbound_pool = pool == Direction::kInbound};
+Defragmenter::Row Defragmenter::create_row(const DatagramKey& key, const Row& older,
+                                           const Arrival& arrival) {
+  const auto charge_row = [&] {
+    return quotas_.charge(key.flow, arrival.pool, Resource::kFragmentBytes, kDatagramRowBytes);
+  };
+  if (!allocate_or_evict(key, arrival, charge_row)) return {};
+  const Row row = datagrams_.insert(key, arrival.fragment.time + settings_.fragment_timeout);
+  row->is_later_version = static_cast<bool>(older);
+  row->allocation = {.id = older ? older->allocation.id ^ kVersionIdBit
+                                 : arrival.counters.flows + ++arrival.counters.datagrams,
+                     .is_inbound_pool = arrival.pool == Direction::kInbound};
+  row->uses_fragment_quota = true;
   return row;
 }
 
+// Calls `allocate` until it returns true. After each failure, discards the older half of the
+// subscriber's other datagrams in that direction. A datagram that loses its first fragments passes
+// uninspected, so limit_action = "drop" discards none.
+template <typename Allocate>
+bool Defragmenter::allocate_or_evict(const DatagramKey& key, const Arrival& arrival,
+                                     Allocate allocate) {
+  if (allocate()) return true;
+  ++arrival.counters.buffer_limit_hits;
+  if (settings_.drops_at_limit) {
+    arrival.context.drop(DropReason::kInspectionLimit);
+    return false;
+  }
+  evictable_rows_.clear();
+  datagrams_.visit_group(get_group(key.flow.local_address, key.direction), [&](const Row& row) {
+    const DatagramKey other = row.get_key();
+    if (other.flow != key.flow || other.ip_id != key.ip_id) evictable_rows_.push_back(row);
+  });
+  std::ranges::sort(evictable_rows_, {}, [](const Row& row) {
+    return std::pair<Time, std::uint64_t>(row.get_deadline(), +row->allocation.id);
+  });
+  for (std::span rows(evictable_rows_); !rows.empty(); rows = rows.last(rows.size() / 2)) {
+    for (const Row& row : rows.first(rows.size() - rows.size() / 2)) erase_datagram(row);
+    if (allocate()) return true;
+  }
+  return false;
+}
+
 // Returns false if the fragment was dropped.
-bool Defragmenter::check_overlap(const Packet& fragment, const BufferOwner& owner,
-                                 Datagram& datagram, Context& context, Counters& counters) {
+bool Defragmenter::check_overlap(const Arrival& arrival, const BufferOwner& owner,
+                                 Datagram& datagram) {
+  const Packet& fragment = arrival.fragment;
   const Range range = get_range(fragment);
   const bool has_other_length = !fragment.has_more_fragments && !datagram.is_void &&
                                 datagram.byte_count != 0 && datagram.byte_count != range.end;
@@ -100,34 +177,69 @@ bool Defragmenter::check_overlap(const Packet& fragment, const BufferOwner& owne
     const bool is_duplicate = !differs && enclosing != nullptr && enclosing->end >= range.end;
     // RFC 5722 section 4. RFC 8200 section 4.5 exempts a duplicate.
     datagram.is_void = !fragment.is_ipv4() && !is_duplicate;
-    if (differs || datagram.is_void)
-      report_overlap_conflict(fragment, context, counters, "fragment.overlap");
+    if (differs || datagram.is_void) handle_conflict_(fragment, arrival.context);
     if (datagram.is_void) buffers_.erase_all(owner);
   }
-  if (datagram.is_void) context.drop(DropReason::kFragmentOverlap);
+  if (datagram.is_void) arrival.context.drop(DropReason::kFragmentOverlap);
   return !datagram.is_void;
 }
 
-void Defragmenter::release(const Row& row) {
-  const DatagramKey key = row.get_key();
-  buffers_.erase_all({key.flow, row->allocation, key.direction});
-  quotas_.charge(key.flow, row->allocation.get_pool(), Resource::kBufferBytes, -kDatagramRowBytes);
+void Defragmenter::release_subscriber(const IpAddress& subscriber) {
+  for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
+    datagrams_.visit_group(get_group(subscriber, direction),
+                           [&](const Row& row) { erase_datagram(row); });
+  }
 }
 
-// RFC 9293 section 3.1. The checksum covers the addresses that the fragments arrived with.
-bool Defragmenter::has_valid_checksum(const Packet& datagram) const {
-  const bool has_public_address = datagram.is_translated && !datagram.is_outbound();
-  const IpAddress local_address = has_public_address ? IpAddress::from_ipv4(datagram.public_address)
-                                                     : datagram.flow.local_address;
-  const ByteView segment = get_text_bytes(data_).subspan(transport_offset_);
-  // The prefix of an IPv4-mapped address adds 0xffff, which is zero in this arithmetic.
-  std::uint64_t sum = kTcp + segment.size();
-  for (const ByteView bytes :
-       {get_bytes(local_address), get_bytes(datagram.flow.remote_address), segment}) {
+void Defragmenter::erase_datagram(const Row& row) {
+  const DatagramKey key = row.get_key();
+  const BufferOwner owner = get_owner(key, *row);
+  buffers_.erase_all(owner);
+  quotas_.charge(key.flow, row->allocation.get_pool(), owner.resource, -kDatagramRowBytes);
+  row.erase();
+}
+
+std::uint64_t Defragmenter::get_group(const IpAddress& subscriber, Direction direction) {
+  return hash_value(get_host_id(subscriber), static_cast<std::uint64_t>(direction));
+}
+
+BufferOwner Defragmenter::get_owner(const DatagramKey& key, Datagram& datagram) {
+  return {key.flow, datagram.allocation, key.direction,
+          datagram.uses_fragment_quota ? Resource::kFragmentBytes : Resource::kBufferBytes};
+}
+
+bool Defragmenter::is_stale(const Row& row, Time now) const {
+  return now > row.get_deadline() - settings_.fragment_timeout + kStaleFragmentAge;
+}
+
+// RFC 1071. The checksum covers the addresses that the fragments arrived with.
+bool Defragmenter::has_bad_checksum(const Packet& datagram) const {
+  constexpr std::size_t kUdpChecksumOffset = 6;
+  const ByteView message = get_text_bytes(data_).subspan(transport_offset_);
+  const std::uint8_t protocol = datagram.protocol;
+  if (protocol == kUdp ? load_big_endian16(&message[kUdpChecksumOffset]) == 0
+                       : protocol != kTcp && protocol != kIcmp && protocol != kIcmpV6) {
+    return false;
+  }
+  std::uint64_t sum = 0;
+  const auto add_bytes = [&](ByteView bytes) {
     for (std::size_t index = 0; index < bytes.size(); ++index)
       sum += bytes[index] << (index % 2 == 0 ? 8U : 0U);
+  };
+  // The length in a UDP header may be less than that of the data.
+  const std::size_t byte_count = datagram.payload.data() + datagram.payload.size() - message.data();
+  add_bytes(message.first(byte_count));
+  if (protocol != kIcmp) {
+    const bool has_public_address = datagram.is_translated && !datagram.is_outbound();
+    const IpAddress local_address = has_public_address
+                                        ? IpAddress::from_ipv4(datagram.public_address)
+                                        : datagram.flow.local_address;
+    // The prefix of an IPv4-mapped address adds 0xffff, which is zero in this arithmetic.
+    add_bytes(get_bytes(local_address));
+    add_bytes(get_bytes(datagram.flow.remote_address));
+    sum += protocol + byte_count;
   }
-  return sum % 0xffff == 0;
+  return sum % 0xffff != 0;
 }
 
 }  // namespace chainkeeper::ids

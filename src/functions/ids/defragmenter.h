@@ -4,8 +4,10 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "buffer_store.h"
 #include "chainkeeper/context.h"
@@ -17,18 +19,29 @@ namespace chainkeeper::ids {
 
 class Defragmenter {
  public:
+  struct Arrival {
+    const Packet& fragment;
+    Context& context;
+    Counters& counters;
+    Direction pool;  // For the memory of a new datagram.
+    // Drops this fragment and the datagram's later ones. They are still reassembled, so that the
+    // last one frees the memory.
+    std::optional<DropReason> block_reason;
+  };
+
+  using ConflictHandler = std::function<void(const Packet& fragment, Context&)>;
+  using DatagramHandler = std::function<void(const Packet& datagram, const PacketHeaders&)>;
+
   Defragmenter(TableSetup& setup, const Settings& settings, QuotaTable& quotas,
-               BufferStore& buffers, CounterTable& counters);
+               BufferStore& buffers, CounterTable& counters, ConflictHandler handle_conflict);
 
-  // Returns the datagram if `fragment` completes it. Its payload is valid until the next call. If
-  // the datagram is new, its memory comes from `pool`. A `block_reason` drops this fragment and the
-  // datagram's later ones. They are still reassembled, so that the last one frees the memory.
-  std::optional<Packet> add_fragment(const Packet& fragment, Direction pool,
-                                     std::optional<DropReason> block_reason, Context& context,
-                                     Counters& counters);
+  // Calls `inspect` for each datagram that the fragment completes.
+  void add_fragment(const Arrival& arrival, const DatagramHandler& inspect);
 
-  // Returns whether the TCP checksum of the latest result of add_fragment is valid.
-  bool has_valid_checksum(const Packet& datagram) const;
+  // `datagram` is being passed to a DatagramHandler. A checksum that is absent is not bad.
+  bool has_bad_checksum(const Packet& datagram) const;
+
+  void release_subscriber(const IpAddress& subscriber);
 
  private:
   // RFC 791 section 3.2 and RFC 8200 section 4.5. The ports of `flow` are zero.
@@ -36,7 +49,8 @@ class Defragmenter {
     FlowKey flow;
     std::uint32_t ip_id = 0;
     Direction direction = Direction::kOutbound;
-    std::array<std::uint8_t, 3> reserved{};
+    std::uint8_t version = 0;  // Distinguishes two reassemblies that began at different times.
+    std::array<std::uint8_t, 2> reserved{};
   };
 
   struct Datagram {
@@ -50,22 +64,31 @@ class Defragmenter {
     bool is_void = false;
     bool is_blocked = false;
     DropReason block_reason = DropReason::kDropRule;
-    std::uint16_t reserved = 0;
+    bool uses_fragment_quota = false;  // False only in a row that an older program saved.
+    bool is_later_version = false;     // It is not counted as a datagram.
   };
 
   using Row = Table<DatagramKey, Datagram>::Row;
 
-  Row find_or_create(const DatagramKey& key, Direction pool, Time now, Counters& counters);
-  bool check_overlap(const Packet& fragment, const BufferOwner& owner, Datagram& datagram,
-                     Context& context, Counters& counters);
-  void release(const Row& row);
+  static std::uint64_t get_group(const IpAddress& subscriber, Direction direction);
+  static BufferOwner get_owner(const DatagramKey& key, Datagram& datagram);
+  bool is_stale(const Row& row, Time now) const;
+  Row create_row(const DatagramKey& key, const Row& older, const Arrival& arrival);
+  std::optional<Packet> join_fragment(const Row& row, const Arrival& arrival);
+  bool check_overlap(const Arrival& arrival, const BufferOwner& owner, Datagram& datagram);
+  template <typename Allocate>
+  bool allocate_or_evict(const DatagramKey& key, const Arrival& arrival, Allocate allocate);
+  void erase_datagram(const Row& row);
 
   const Settings& settings_;
   QuotaTable& quotas_;
   BufferStore& buffers_;
+  ConflictHandler handle_conflict_;
   Table<DatagramKey, Datagram> datagrams_;
+  std::vector<Row> evictable_rows_;
   RangeSet held_;
   std::string data_;  // Of the latest datagram.
+  std::string previous_data_;
   std::size_t transport_offset_ = 0;
 };
 

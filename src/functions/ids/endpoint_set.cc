@@ -130,6 +130,19 @@ EndpointSet EndpointParser::parse_endpoint(std::string_view addresses, std::stri
   return {parse_set(addresses, Domain::kAddress), parse_set(ports, Domain::kPort)};
 }
 
+bool EndpointParser::has_negation(std::string_view text) {
+  text = trim_spaces(text);
+  if (text.starts_with('[')) {
+    return std::ranges::any_of(split_list(text), [&](auto item) { return has_negation(item); });
+  }
+  if (!text.starts_with('$')) return text.starts_with('!');
+  auto cached = has_negation_by_variable_.find(text);
+  if (cached == has_negation_by_variable_.end()) {
+    cached = has_negation_by_variable_.emplace(text, has_negation(expand_variable(text))).first;
+  }
+  return cached->second;
+}
+
 void EndpointParser::check_variable(const std::string& name) {
   try {
     parse_cached("$" + name, Domain::kAddress, 0);

@@ -52,6 +52,9 @@ class EndpointParser {
   // Throws RuleSyntaxError, or UnsupportedRule if a set is empty.
   EndpointSet parse_endpoint(std::string_view addresses, std::string_view ports);
 
+  // Returns whether `text`, which has been parsed, or one of its variables contains a "!".
+  bool has_negation(std::string_view text);
+
   // Throws RuleSyntaxError unless the variable `name` is a set of addresses or of ports.
   void check_variable(const std::string& name);
 
@@ -64,6 +67,7 @@ class EndpointParser {
   std::string_view expand_variable(std::string_view text) const;
 
   Variables variables_;
+  std::map<std::string, bool, std::less<>> has_negation_by_variable_;
   std::map<std::pair<Domain, std::string>, std::shared_ptr<const NumberSet>> cache_;
 };
 

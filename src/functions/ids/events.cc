@@ -73,10 +73,8 @@ void emit_alert(Context& context, const EventSubject& subject, const Signature& 
   context.emit_event("alert", fields);
 }
 
-void report_overlap_conflict(const Packet& packet, Context& context, Counters& counters,
-                             std::string_view event_name) {
-  ++counters.overlap_conflicts;
-  Json fields = describe_subject(make_event_subject(packet, 0));
+void emit_anomaly(Context& context, const EventSubject& subject, std::string_view event_name) {
+  Json fields = describe_subject(subject);
   fields["anomaly"] = {{"event", event_name}};
   context.emit_event("anomaly", fields);
 }

@@ -6,7 +6,6 @@
 #include <string_view>
 
 #include "chainkeeper/context.h"
-#include "counters.h"
 #include "rule.h"
 
 namespace chainkeeper::ids {
@@ -32,8 +31,6 @@ EventSubject make_event_subject(const Packet& packet, std::uint64_t allocation_i
 void emit_alert(Context& context, const EventSubject& subject, const Signature& signature,
                 bool is_blocked);
 
-// Counts and reports a segment or fragment that differs from the earlier bytes at its position.
-void report_overlap_conflict(const Packet& packet, Context& context, Counters& counters,
-                             std::string_view event_name);
+void emit_anomaly(Context& context, const EventSubject& subject, std::string_view event_name);
 
 }  // namespace chainkeeper::ids

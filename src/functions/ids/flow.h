@@ -9,6 +9,7 @@
 #include "chainkeeper/context.h"
 #include "counters.h"
 #include "match_plan.h"
+#include "packet_headers.h"
 
 namespace chainkeeper::ids {
 
@@ -53,7 +54,11 @@ struct Stream {
   std::uint16_t is_blocked_by_limit : 1 = 0;
   // A SYN of the sender has proposed a new connection on this tuple.
   std::uint16_t is_reopening : 1 = 0;
-  std::uint16_t reserved : 3 = 0;
+  std::uint16_t sends_timestamps : 1 = 0;  // The latest in-order segment had the option.
+  // The stream's UnconfirmedBytes, if it has any, are from segments with bad checksums.
+  std::uint16_t has_unconfirmed_checksums : 1 = 0;
+  // The receiver has acknowledged a segment whose checksum is bad here.
+  std::uint16_t has_offloaded_checksums : 1 = 0;
 
   // Whether the end of the sender's message or stream may cause a match.
   bool is_undecided() const { return awaits_message_end || has_partial_message; }
@@ -86,8 +91,13 @@ struct Flow {
   Application application = Application::kUnknown;
   bool is_blocked = false;
   bool is_passed = false;
-  bool may_be_blocked = false;  // A drop rule with a detection_filter has matched.
-  std::uint8_t reserved = 0;
+  bool may_be_blocked = false;  // The shared state knows whether a drop rule has applied.
+  std::uint8_t has_passed_packet : 1 = 0;
+  std::uint8_t has_dropped_packet : 1 = 0;  // Or it may have, as above.
+  std::uint8_t is_hairpin : 1 = 0;
+  std::uint8_t has_timestamp_row : 1 = 0;
+  std::uint8_t has_rare_blobs : 1 = 0;  // It has had a blob of a RareBlobKind.
+  std::uint8_t reserved : 3 = 0;
 
   Stream& get_stream(Direction direction) { return streams[static_cast<int>(direction)]; }
   const Stream& get_stream(Direction direction) const {
@@ -95,6 +105,17 @@ struct Flow {
   }
   bool is_answered() const { return streams[0].has_sent && streams[1].has_sent; }
   bool is_closed() const { return is_reset || (streams[0].has_fin && streams[1].has_fin); }
+
+  // Held bytes count too, since the protocol parsers have not read them.
+  bool is_undecided(Direction direction) const {
+    return get_stream(direction).is_undecided() ||
+           ((allocation.blob_mask >> get_blob_slot(BlobKind::kHeldRanges, direction)) & 1U) != 0;
+  }
+
+  bool may_match_at_expiry() const {
+    return is_undecided(Direction::kOutbound) || is_undecided(Direction::kInbound) ||
+           has_rare_blobs;
+  }
 };
 
 inline Direction reverse_direction(Direction direction) {
@@ -104,6 +125,12 @@ inline Direction reverse_direction(Direction direction) {
 // A SYN takes the sequence number before its data (RFC 7413 section 3).
 inline std::uint32_t get_payload_sequence(const Packet& packet) {
   return packet.tcp_sequence + ((packet.tcp_flags & kTcpSyn) != 0 ? 1 : 0);
+}
+
+// The sender of an outbound ICMP error may differ from the local end of the quoted flow.
+inline IpAddress get_subscriber(const Packet& packet) {
+  return get_host_key(packet.is_outbound() ? packet.get_source_address()
+                                           : packet.flow.local_address);
 }
 
 inline bool is_dns_flow(const FlowKey& key) {
@@ -116,7 +143,8 @@ enum class DropReason : std::uint8_t {
   kDropRule,
   kFragmentOverlap,
   kInspectionLimit,
-  kStreamDepth
+  kStreamDepth,
+  kAmbiguousTimestamp
 };
 
 // `flow` is blocked.
@@ -130,10 +158,20 @@ struct Inspection {
   const Packet& packet;
   Context& context;
   Counters& counters;
-  Flow& flow;              // A temporary if the packet has no row.
+  Flow& flow;  // A temporary if the packet has no row.
+  PacketHeaders headers;
   bool has_packet = true;  // False when the flow expires: `packet` then only names the stream.
+  bool is_first_in_direction = false;
+  bool ends_handshake = false;  // The packet has no data, and made the flow established.
+  bool has_overlap_conflict = false;
   bool is_over_limit = false;
 
+  // Returns the inspection of `segment`, which stands for earlier bytes of the same flow.
+  Inspection derive(const Packet& segment) const {
+    return {segment, context, counters, flow, {}, has_packet};
+  }
+
+  bool is_established() const { return flow.is_established && !ends_handshake; }
   bool has_row() const { return flow.allocation.id != 0; }
   bool is_to_server() const { return packet.direction == flow.client_direction; }
 

@@ -1,6 +1,10 @@
 #include "flow_table.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "application/application_inspector.h"
+#include "message_end.h"
 
 namespace chainkeeper::ids {
 namespace {
@@ -57,6 +61,17 @@ bool is_valid_fin(const Stream& stream, const Packet& packet) {
              stream.get_next_position();
 }
 
+// A SYN that gets its answer has arrived with a valid checksum, whatever checksum it had here.
+void detect_checksum_offload(Flow& flow, const Packet& packet) {
+  Stream& peer = flow.get_stream(reverse_direction(packet.direction));
+  const bool is_answer = packet.direction == flow.client_direction
+                             ? flow.get_stream(packet.direction).has_sent
+                             : has_flags(packet, kTcpSyn);
+  peer.has_offloaded_checksums |= is_answer && has_flags(packet, kTcpAck) && peer.has_sent &&
+                                  peer.has_origin && !peer.has_sent_valid_checksum &&
+                                  packet.tcp_acknowledgement == peer.origin_sequence;
+}
+
 std::uint64_t allocate_flow_id(Counters& counters) { return ++counters.flows + counters.datagrams; }
 
 Flow make_tracked_flow(const Packet& packet, Counters& counters) {
@@ -73,23 +88,20 @@ Flow make_flow(const Packet& packet) {
 }
 
 FlowTable::FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& quotas,
-                     BufferStore& buffers, const ExpiryHandler& handle_expiry)
+                     BufferStore& buffers, ExpiryHandler handle_expiry)
     : settings_(settings),
       quotas_(quotas),
       buffers_(buffers),
+      handle_expiry_(std::move(handle_expiry)),
       tcp_flows_(setup, "flows"),
       connectionless_flows_(setup, "flows") {
-  tcp_flows_.set_expiry_handler([this, handle_expiry](const TcpRow& row, Context& context) {
-    const FlowKey key = row.get_key();
-    handle_expiry(key, *row, context);
-    release_flow(key, *row);
-  });
+  tcp_flows_.set_expiry_handler(
+      [this](const TcpRow& row, Context& context) { release_flow(row.get_key(), *row, context); });
   tcp_flows_.set_expiry_prefetcher([this](const FlowKey& key, const Flow& flow) {
     quotas_.prefetch_accounts(key, flow.allocation.get_pool());
   });
-  connectionless_flows_.set_expiry_handler([this](const ConnectionlessRow& row, Context&) {
-    Flow flow = row->to_flow();
-    release_flow(row.get_key(), flow);
+  connectionless_flows_.set_expiry_handler([this](const ConnectionlessRow& row, Context& context) {
+    release_flow(row.get_key(), row->to_flow(), context);
   });
   connectionless_flows_.set_expiry_prefetcher([this](const FlowKey& key, ConnectionlessFlow flow) {
     quotas_.prefetch_accounts(key, flow.to_flow().allocation.get_pool());
@@ -119,6 +131,22 @@ std::optional<Flow> FlowTable::read_flow(const FlowKey& key) const {
   return std::nullopt;
 }
 
+Flow* FlowTable::find_tcp_flow(const FlowKey& key) {
+  const TcpRow row = tcp_flows_.find(key);
+  return row ? &*row : nullptr;
+}
+
+void FlowTable::release_subscriber(const IpAddress& subscriber, Context& context) {
+  tcp_flows_.visit_subscriber_rows(subscriber, [&](const TcpRow& row) {
+    release_flow(row.get_key(), *row, context);
+    row.erase();
+  });
+  connectionless_flows_.visit_subscriber_rows(subscriber, [&](const ConnectionlessRow& row) {
+    release_flow(row.get_key(), row->to_flow(), context);
+    row.erase();
+  });
+}
+
 FlowTable::TcpRow FlowTable::find_or_create_tcp_row(const Packet& packet, Counters& counters) {
   if (const TcpRow row = tcp_flows_.find(packet.flow)) return row;
   if (!quotas_.charge(packet.flow, packet.direction, Resource::kFlows, 1)) return {};
@@ -137,27 +165,35 @@ FlowTable::ConnectionlessRow FlowTable::find_or_create_connectionless_row(const 
   return row;
 }
 
-void FlowTable::release_flow(const FlowKey& key, Flow& flow) {
+void FlowTable::release_flow(const FlowKey& key, Flow flow, Context& context) {
+  handle_expiry_(key, flow, context);
   erase_buffers(key, flow);
   quotas_.charge(key, flow.allocation.get_pool(), Resource::kFlows, -1);
 }
 
 void FlowTable::accept_valid_checksum(Flow& flow, const Packet& packet) {
   Stream& stream = flow.get_stream(packet.direction);
-  if (stream.has_sent && !flow.is_blocked) restart_flow(flow, packet);
+  if (stream.has_sent && !stream.has_offloaded_checksums && !flow.is_blocked) {
+    restart_flow(flow, packet);
+  }
   stream.has_sent_valid_checksum = true;
 }
 
-void FlowTable::update_state(Flow& flow, const Packet& packet, Counters& counters) {
-  Stream& stream = flow.get_stream(packet.direction);
+void FlowTable::update_state(Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  Flow& flow = inspection.flow;
+  Stream& stream = inspection.get_stream();
+  inspection.is_first_in_direction = !stream.has_sent;
   if (packet.protocol != kTcp) {
     stream.has_sent = true;
     flow.is_established = flow.is_answered();
     return;
   }
+  if (!flow.is_established) detect_checksum_offload(flow, packet);
   if (has_flags(packet, kTcpSyn)) {
-    handle_syn(flow, packet, counters);
+    handle_syn(inspection);
   } else if (!has_flags(packet, kTcpRst)) {
+    inspection.ends_handshake = !flow.is_established && packet.payload.empty();
     flow.is_established |= has_flags(packet, kTcpAck) || !packet.payload.empty();
     // An endpoint that still sends data has not accepted the RST.
     if (!packet.payload.empty()) flow.is_reset = false;
@@ -168,11 +204,22 @@ void FlowTable::update_state(Flow& flow, const Packet& packet, Counters& counter
   if (has_flags(packet, kTcpAck) && !has_flags(packet, kTcpRst))
     resolve_disputed_origin(flow, packet);
   stream.has_sent = true;
+  flow.is_hairpin |= packet.is_hairpin;
+}
+
+void FlowTable::skip_payload(Flow& flow, const Packet& packet) {
+  erase_buffers(packet.flow, flow);
+  Stream& stream = flow.get_stream(packet.direction);
+  if (!stream.has_origin || packet.payload.empty()) return;
+  stream.set_next_position(
+      std::max(stream.get_next_position(), stream.get_position(get_end_sequence(packet))));
 }
 
 // Only a new connection changes the roles, so after a split handshake the sender of the first SYN
 // is still the client.
-void FlowTable::handle_syn(Flow& flow, const Packet& packet, Counters& counters) {
+void FlowTable::handle_syn(Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  Flow& flow = inspection.flow;
   if (has_flags(packet, kTcpRst) || flow.is_blocked) return;
   Stream& stream = flow.get_stream(packet.direction);
   Stream& peer = flow.get_stream(reverse_direction(packet.direction));
@@ -189,7 +236,8 @@ void FlowTable::handle_syn(Flow& flow, const Packet& packet, Counters& counters)
     const bool needs_new_id =
         flow.is_established && !flow.may_be_blocked && flow.allocation.id != 0;
     if (flow.is_established || !has_ack) restart_flow(flow, packet);
-    if (needs_new_id) flow.allocation.id = allocate_flow_id(counters);
+    if (needs_new_id) flow.allocation.id = allocate_flow_id(inspection.counters);
+    inspection.is_first_in_direction = !stream.has_sent;
     restart_stream(flow, packet.flow, packet.direction, origin_sequence);
     stream.is_origin_disputed = true;
   }
@@ -215,7 +263,7 @@ void FlowTable::resolve_disputed_origin(Flow& flow, const Packet& packet) {
 
 void FlowTable::restart_stream(Flow& flow, const FlowKey& key, Direction direction,
                                std::uint32_t origin_sequence) {
-  buffers_.erase_all({key, flow.allocation, direction});
+  buffers_.erase_all({key, flow.allocation, direction}, flow.has_rare_blobs);
   Stream& stream = flow.get_stream(direction);
   stream = {.has_sent = true,
             .has_sent_valid_checksum = stream.has_sent_valid_checksum,
@@ -228,6 +276,7 @@ void FlowTable::restart_flow(Flow& flow, const Packet& packet) {
   Flow new_flow = make_flow(packet);
   new_flow.allocation = flow.allocation;
   new_flow.may_be_blocked = flow.may_be_blocked;
+  new_flow.has_timestamp_row = flow.has_timestamp_row;
   for (std::size_t index = 0; index < flow.streams.size(); ++index) {
     new_flow.streams[index].has_sent_valid_checksum = flow.streams[index].has_sent_valid_checksum;
   }
@@ -252,8 +301,9 @@ void FlowTable::finish_packet(const RowHandle& row, Flow& flow, const Packet& pa
 }
 
 void FlowTable::erase_buffers(const FlowKey& key, Flow& flow) {
-  buffers_.erase_all({key, flow.allocation, Direction::kOutbound});
-  buffers_.erase_all({key, flow.allocation, Direction::kInbound});
+  buffers_.erase_all({key, flow.allocation, Direction::kOutbound}, flow.has_rare_blobs);
+  buffers_.erase_all({key, flow.allocation, Direction::kInbound}, flow.has_rare_blobs);
+  flow.has_rare_blobs = false;
 }
 
 Duration FlowTable::get_timeout(const Flow& flow, const FlowKey& key) const {

@@ -15,12 +15,14 @@ class FlowTable {
  public:
   using ExpiryHandler = std::function<void(const FlowKey&, Flow&, Context&)>;
 
-  // `handle_expiry` runs before the buffers of an expired TCP flow are freed.
+  // `handle_expiry` runs before the buffers of an expired or released flow are freed.
   FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& quotas, BufferStore& buffers,
-            const ExpiryHandler& handle_expiry);
+            ExpiryHandler handle_expiry);
 
   bool prefetch_rows(const Packet& packet, int round);
   std::optional<Flow> read_flow(const FlowKey& key) const;
+  Flow* find_tcp_flow(const FlowKey& key);
+  void release_subscriber(const IpAddress& subscriber, Context& context);
 
   // Calls `inspect(Flow&)` for the flow of `packet`, which is created if necessary. Then applies a
   // FIN or a RST, and sets the flow's timeout. Returns false, without a call, if the flow is new
@@ -43,12 +45,15 @@ class FlowTable {
     return true;
   }
 
-  // Notes that the sender of `packet` computes checksums. Whatever its earlier segments did to the
-  // flow is undone, since their receiver has discarded them.
+  // Records that the sender of `packet` computes checksums. Whatever its earlier segments did to
+  // the flow is undone, since their receiver has discarded them.
   void accept_valid_checksum(Flow& flow, const Packet& packet);
 
-  // Applies `packet` to the state of its connection, before its payload is inspected.
-  void update_state(Flow& flow, const Packet& packet, Counters& counters);
+  // Applies the packet to the state of its connection, before its payload is inspected.
+  void update_state(Inspection& inspection);
+
+  // For a packet of a passed flow, which needs only the position that validates a RST.
+  void skip_payload(Flow& flow, const Packet& packet);
 
  private:
   using TcpRow = FlowKeyTable<Flow>::Row;
@@ -57,8 +62,8 @@ class FlowTable {
   TcpRow find_or_create_tcp_row(const Packet& packet, Counters& counters);
   ConnectionlessRow find_or_create_connectionless_row(const Packet& packet, Counters& counters);
   void finish_packet(const RowHandle& row, Flow& flow, const Packet& packet);
-  void release_flow(const FlowKey& key, Flow& flow);
-  void handle_syn(Flow& flow, const Packet& packet, Counters& counters);
+  void release_flow(const FlowKey& key, Flow flow, Context& context);
+  void handle_syn(Inspection& inspection);
   void resolve_disputed_origin(Flow& flow, const Packet& packet);
   void restart_stream(Flow& flow, const FlowKey& key, Direction direction,
                       std::uint32_t origin_sequence);
@@ -69,6 +74,7 @@ class FlowTable {
   const Settings& settings_;
   QuotaTable& quotas_;
   BufferStore& buffers_;
+  ExpiryHandler handle_expiry_;
   FlowKeyTable<Flow> tcp_flows_;
   FlowKeyTable<ConnectionlessFlow> connectionless_flows_;
 };

@@ -40,8 +40,10 @@ void Matcher::match_headers(bool has_new_payload) {
   const bool is_repeat = !has_new_payload && !inspection_->packet.payload.empty();
   for (const std::uint32_t rule_index : header_rules_) {
     const Rule& rule = rules_.get_rule(rule_index);
-    if (is_repeat && !rule.payload_size_tests.empty()) continue;
-    if (matches_conditions(rule, *inspection_)) matches_.push_back({.rule_index = rule_index});
+    if (!matches_conditions(rule, *inspection_)) continue;
+    Match& match = matches_.emplace_back(Match{.rule_index = rule_index});
+    if (is_repeat && !rule.payload_size_tests.empty())
+      match.repetition = Repetition::kRetransmitted;
   }
 }
 
@@ -91,7 +93,7 @@ void Matcher::match_isolated(const Window& window, bool defers_flowbit_rules) {
   // A pass rule is never deferred, because it must cancel the other matches of this packet.
   const auto needs_stream_order = [&](std::uint32_t rule_index) {
     const Rule& rule = rules_.get_rule(rule_index);
-    return !rule.flowbits.empty() && rule.action != Action::kPass;
+    return rule.uses_flow_variables() && rule.action != Action::kPass;
   };
   if (defers_flowbit_rules && std::erase_if(selection_.stream_rules, needs_stream_order) > 0) {
     inspection_->get_stream().has_deferred_rules = true;

@@ -15,12 +15,19 @@ namespace chainkeeper::ids {
 
 enum class MatchSource : std::uint8_t { kStream, kPacket, kTransaction };
 
+enum class Repetition : std::uint8_t {
+  kNone,
+  kRetransmitted,  // The match has taken effect, and only its verdict applies again.
+  kReported,       // It has had its alert, but has not changed the flow.
+};
+
 // A rule whose conditions hold, apart from its flowbits and threshold.
 struct Match {
   std::uint32_t rule_index = 0;
   MatchSource source = MatchSource::kPacket;
   Range range;          // Stream positions, unless the packet is not TCP.
   std::string details;  // Of a transaction: see application/alert_details.h.
+  Repetition repetition = Repetition::kNone;
 };
 
 // The stored form of a ChainCursor. A list of these is sorted by rule_key.
@@ -42,6 +49,8 @@ class Matcher {
   void start_packet(Inspection& inspection);
 
   Inspection& get_inspection() const { return *inspection_; }
+  void release_subscriber(const IpAddress& subscriber) { step_budget_.refill(subscriber); }
+
   std::vector<Match>& get_matches() { return matches_; }
   const Rule& get_rule(const Match& match) const { return rules_.get_rule(match.rule_index); }
 

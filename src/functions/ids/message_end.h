@@ -13,6 +13,12 @@ inline bool closes_stream(const Packet& packet) {
   return (packet.tcp_flags & (kTcpFin | kTcpRst)) != 0;
 }
 
+// The data of a RST is not part of the stream (RFC 9293 section 3.5.3).
+inline std::uint32_t get_end_sequence(const Packet& packet) {
+  return get_payload_sequence(packet) +
+         ((packet.tcp_flags & kTcpRst) != 0 ? 0 : packet.payload.size());
+}
+
 // Returns the sequence number after the message of `peer` that `packet` replies to, if any.
 inline std::optional<std::uint32_t> find_replied_sequence(const Packet& packet,
                                                           const Stream& peer) {
@@ -28,6 +34,7 @@ inline std::optional<std::uint32_t> find_replied_sequence(const Packet& packet,
 // Returns an empty segment at `sequence` of the stream in `direction`, with the flow and the
 // translation of `packet`. The matches that the end of a message decides are attributed to it.
 inline Packet make_empty_segment(Packet packet, Direction direction, std::uint32_t sequence) {
+  if (direction != packet.direction) packet.tcp_acknowledgement = packet.tcp_sequence;
   packet.protocol = kTcp;
   packet.direction = direction;
   packet.tcp_flags = kTcpAck;

@@ -1,8 +1,17 @@
 #include "quota_table.h"
 
+#include <algorithm>
 #include <span>
 
 namespace chainkeeper::ids {
+namespace {
+
+// A host's fragments may take this share of what the pool has left, so that the incomplete
+// datagrams of a few hosts cannot fill it. Two datagrams of the largest size always fit.
+constexpr std::uint32_t kFragmentShareDivisor = 16;
+constexpr std::uint32_t kMinFragmentShareBytes = 160 << 10;
+
+}  // namespace
 
 QuotaTable::QuotaTable(TableSetup& setup, const Settings& settings)
     : settings_(settings), accounts_(setup, "quotas") {}
@@ -10,11 +19,11 @@ QuotaTable::QuotaTable(TableSetup& setup, const Settings& settings)
 bool QuotaTable::charge(const FlowKey& key, Direction pool, Resource resource,
                         std::int64_t amount) {
   if (amount == 0) return true;
-  const std::array<AccountKey, 3> keys = make_keys(key, pool);
+  const std::array<AccountKey, 3> keys = make_keys(key, pool, resource);
   // A remote host cannot make subscribers open flows, so those are not charged to it.
-  const bool charges_remote = pool == Direction::kInbound || resource == Resource::kBufferBytes;
+  const bool charges_remote = pool == Direction::kInbound || resource != Resource::kFlows;
   const std::span accounts(keys.data(), charges_remote ? 3 : 2);
-  const auto index = static_cast<std::size_t>(resource);
+  const std::size_t index = resource == Resource::kFlows ? 0 : 1;
   if (amount > 0) {
     for (const AccountKey& account : accounts) {
       const Usage* usage = accounts_.peek(account);
@@ -31,16 +40,18 @@ bool QuotaTable::charge(const FlowKey& key, Direction pool, Resource resource,
 }
 
 void QuotaTable::prefetch_accounts(const FlowKey& key, Direction pool) {
-  const std::array<AccountKey, 3> keys = make_keys(key, pool);
+  const std::array<AccountKey, 3> keys = make_keys(key, pool, Resource::kFlows);
   accounts_.prefetch(keys[1]);
   if (pool == Direction::kInbound) accounts_.prefetch(keys[2]);
 }
 
-std::array<QuotaTable::AccountKey, 3> QuotaTable::make_keys(const FlowKey& key, Direction pool) {
-  const auto pool_index = static_cast<std::uint32_t>(pool);
-  return {{{{}, Scope::kPartition, pool_index},
-           {get_host_id(key.local_address), Scope::kSubscriber, pool_index},
-           {get_host_id(key.remote_address), Scope::kRemote, pool_index}}};
+std::array<QuotaTable::AccountKey, 3> QuotaTable::make_keys(const FlowKey& key, Direction pool,
+                                                            Resource resource) {
+  const auto pool_index = static_cast<std::uint16_t>(pool);
+  const bool is_for_fragments = resource == Resource::kFragmentBytes;
+  return {{{{}, Scope::kPartition, pool_index, is_for_fragments},
+           {get_host_id(key.local_address), Scope::kSubscriber, pool_index, is_for_fragments},
+           {get_host_id(key.remote_address), Scope::kRemote, pool_index, is_for_fragments}}};
 }
 
 std::uint32_t QuotaTable::get_limit(const AccountKey& account, Resource resource) const {
@@ -49,7 +60,15 @@ std::uint32_t QuotaTable::get_limit(const AccountKey& account, Resource resource
   const bool is_inbound = static_cast<Direction>(account.pool) == Direction::kInbound;
   if (account.scope == Scope::kPartition) return is_inbound ? quarter : limit.per_partition;
   // A popular server sends to many subscribers at once.
-  return account.scope == Scope::kRemote && !is_inbound ? quarter : limit.per_host;
+  if (account.scope == Scope::kRemote && !is_inbound) return quarter;
+  if (resource != Resource::kFragmentBytes) return limit.per_host;
+  const AccountKey pool{{}, Scope::kPartition, account.pool, account.is_for_fragments};
+  const Usage* usage = accounts_.peek(pool);
+  const std::uint32_t pool_limit = get_limit(pool, resource);
+  const std::uint32_t free_byte_count =
+      pool_limit - std::min(pool_limit, usage != nullptr ? (*usage)[1] : 0);
+  return std::min(limit.per_host,
+                  std::max(free_byte_count / kFragmentShareDivisor, kMinFragmentShareBytes));
 }
 
 }  // namespace chainkeeper::ids

@@ -11,7 +11,7 @@
 
 namespace chainkeeper::ids {
 
-enum class Resource : std::uint8_t { kFlows, kBufferBytes };
+enum class Resource : std::uint8_t { kFlows, kBufferBytes, kFragmentBytes };
 
 // State that an inbound packet creates comes from a separate pool, a quarter of the size of the
 // outbound one. Forged packets therefore cannot displace the flows that subscribers take part in.
@@ -32,12 +32,13 @@ class QuotaTable {
   struct AccountKey {
     HostId host{};
     Scope scope = Scope::kPartition;
-    std::uint32_t pool = 0;  // A Direction.
+    std::uint16_t pool = 0;  // A Direction.
+    std::uint16_t is_for_fragments = 0;
   };
 
-  using Usage = std::array<std::uint32_t, 2>;  // By Resource. A row with no usage is erased.
+  using Usage = std::array<std::uint32_t, 2>;  // Flows and bytes. A row with no usage is erased.
 
-  static std::array<AccountKey, 3> make_keys(const FlowKey& key, Direction pool);
+  static std::array<AccountKey, 3> make_keys(const FlowKey& key, Direction pool, Resource resource);
   std::uint32_t get_limit(const AccountKey& account, Resource resource) const;
 
   const Settings& settings_;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "events.h"
-
 namespace chainkeeper::ids {
 namespace {
 
@@ -18,9 +16,8 @@ constexpr std::size_t kMaxReportedMatchCount = 1024;
 Range get_range(const Window& window) { return {window.begin, window.get_end()}; }
 
 bool belongs_to_stream(const Packet& packet, const Stream& stream, const Window& segment) {
-  // A receiver discards the data of a RST, and that of a SYN for another connection.
-  if (!stream.has_origin || (packet.tcp_flags & kTcpRst) != 0 ||
-      ((packet.tcp_flags & kTcpSyn) != 0 && segment.begin != kOrigin)) {
+  // A receiver discards the data of a SYN for another connection.
+  if (!stream.has_origin || ((packet.tcp_flags & kTcpSyn) != 0 && segment.begin != kOrigin)) {
     return false;
   }
   if (stream.is_origin_disputed)
@@ -38,10 +35,15 @@ bool Reassembler::inspect_segment(Inspection& inspection) {
                  .begin = stream.get_position(get_payload_sequence(packet)),
                  .origin = kOrigin,
                  .is_open = true};
+  if ((packet.tcp_flags & kTcpRst) != 0) [[unlikely]] {
+    match_packet_rules(segment);
+    return true;
+  }
   if (!inspection.has_row() || !belongs_to_stream(packet, stream, segment)) [[unlikely]] {
     inspect_alone(inspection);
     return true;
   }
+  if ((packet.tcp_flags & kTcpUrg) != 0) urgent_filter_.record_pointer(inspection);
 
   const Window whole_segment = segment;
   const Position depth_end = kOrigin + settings_.stream_depth;
@@ -49,7 +51,7 @@ bool Reassembler::inspect_segment(Inspection& inspection) {
   bool has_new_bytes = !segment.bytes.empty();
   if (has_new_bytes && segment.begin == stream.get_next_position() &&
       !inspection.get_owner().has_blob(BlobKind::kHeldRanges)) [[likely]] {
-    streams_.deliver(inspection, segment.bytes, /*is_payload=*/true);
+    urgent_filter_.deliver(inspection, segment.bytes, /*is_payload=*/true, held_);
     inspection.counters.inspected_bytes += segment.bytes.size();
   } else if (has_new_bytes) {
     has_new_bytes = inspect_unordered(inspection, segment);
@@ -63,7 +65,7 @@ void Reassembler::finish_message(Inspection& inspection, std::uint32_t end_seque
   const Position end = stream.get_position(end_sequence);
   if (inspection.get_owner().has_blob(BlobKind::kHeldRanges)) {
     load_state(inspection);
-    if (!inspection.has_packet && stream.has_deferred_rules) {
+    if (!inspection.has_packet) {
       skip_all_gaps(inspection);
     } else if (held_.intervals.back().end == end) {
       skip_acknowledged_gaps(inspection, 0);
@@ -72,10 +74,12 @@ void Reassembler::finish_message(Inspection& inspection, std::uint32_t end_seque
     }
     store_state(inspection);
   }
-  if (stream.get_next_position() == end) streams_.finish_message(inspection);
+  if (stream.awaits_message_end && (!inspection.has_packet || stream.get_next_position() == end)) {
+    streams_.finish_message(inspection);
+  }
 }
 
-void Reassembler::note_acknowledgement(const Inspection& inspection) {
+void Reassembler::record_acknowledgement(const Inspection& inspection) {
   const BufferOwner peer = inspection.get_owner(reverse_direction(inspection.packet.direction));
   if (!peer.has_blob(BlobKind::kHeldRanges) || (inspection.packet.tcp_flags & kTcpAck) == 0) return;
   const Position position = inspection.flow.get_stream(peer.direction)
@@ -96,11 +100,32 @@ void Reassembler::inspect_alone(Inspection& inspection) {
   inspection.counters.inspected_bytes += window.bytes.size();
 }
 
+void Reassembler::match_packet_rules(const Window& segment) {
+  matcher_.select_rules(segment);
+  matcher_.match_payload({.bytes = segment.bytes, .begin = segment.begin}, /*new_bytes=*/{});
+}
+
+// A rule's verdict on a single packet must hold for the retransmission too.
+void Reassembler::inspect_retransmission(const Inspection& inspection, const Window& segment) {
+  match_packet_rules(segment);
+  // The receiver may lack the inspected bytes, and would then accept other ones.
+  if (inspection.flow.has_dropped_packet) {
+    if (inspection.has_overlap_conflict) inspection.context.drop(DropReason::kDropRule);
+    Window window = segment;
+    window.match_span = settings_.match_span;
+    matcher_.match_isolated(window);
+  }
+  if (inspection.has_overlap_conflict) return;
+  for (Match& match : matcher_.get_matches()) match.repetition = Repetition::kRetransmitted;
+}
+
 void Reassembler::pass_depth(Inspection& inspection, const Window& segment) {
   const Position depth_end = kOrigin + settings_.stream_depth;
   const Stream& stream = inspection.get_stream();
   inspection.counters.beyond_depth_bytes += segment.get_end() - std::max(segment.begin, depth_end);
-  if (settings_.drops_beyond_depth) inspection.context.drop(DropReason::kStreamDepth);
+  if (settings_.drops_beyond_depth && inspection.has_packet) {
+    inspection.context.drop(DropReason::kStreamDepth);
+  }
   if (inspection.get_owner().has_blob(BlobKind::kHeldRanges)) {
     load_state(inspection);
     skip_acknowledged_gaps(inspection, 0);
@@ -117,13 +142,16 @@ bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segmen
   const Stream& stream = inspection.get_stream();
   load_state(inspection);
   if (is_keepalive(inspection, segment)) return false;
-  if (streams_.conflicts_with_delivered(inspection, segment.begin, segment.bytes) ||
-      buffers_.conflicts_with_held(inspection.get_owner(), held_, segment.begin, segment.bytes)) {
-    report_overlap_conflict(inspection.packet, inspection.context, inspection.counters,
-                            "stream.overlap_different_data");
-  }
+  // Positions before a removed urgent byte no longer correspond to sequence numbers.
+  inspection.has_overlap_conflict =
+      ((inspection.packet.tcp_flags & kTcpUrg) == 0 &&
+       streams_.conflicts_with_delivered(inspection, segment.begin, segment.bytes)) ||
+      buffers_.conflicts_with_held(inspection.get_owner(), held_, segment.begin, segment.bytes);
   find_new_bytes(inspection, segment);
-  if (new_bytes_.is_empty()) return false;
+  if (new_bytes_.is_empty()) {
+    inspect_retransmission(inspection, segment);
+    return false;
+  }
   const Range new_range{new_bytes_.intervals.front().begin, new_bytes_.intervals.back().end};
 
   const Position first_undelivered = stream.get_next_position();
@@ -234,7 +262,7 @@ void Reassembler::deliver_run(Inspection& inspection, const Window& segment) {
   run_bytes_.resize(run.get_size());
   buffers_.copy_held(inspection.get_owner(), held_, run, run_bytes_.data());
   buffers_.release_held(inspection.get_owner(), held_, run.end);
-  if (!run.is_empty()) streams_.deliver(inspection, run_bytes_, /*is_payload=*/false);
+  if (!run.is_empty()) urgent_filter_.deliver(inspection, run_bytes_, /*is_payload=*/false, held_);
 }
 
 // Continues at `position`, and delivers the held bytes that start there.
@@ -272,7 +300,7 @@ void Reassembler::remove_reported_matches(const Inspection& inspection, std::siz
                                           bool is_in_order) {
   std::vector<Match>& matches = matcher_.get_matches();
   new_reports_.clear();
-  buffers_.load(inspection.get_owner(Direction::kOutbound), BlobKind::kFlowbits, flowbits_);
+  variables_.load(buffers_, inspection);
   const auto is_reported = [&](const Match& match) {
     const Rule& rule = matcher_.get_rule(match);
     if (!rule.matches_streams()) return false;
@@ -281,7 +309,7 @@ void Reassembler::remove_reported_matches(const Inspection& inspection, std::siz
     });
     const bool is_repeat = report != reported_.end();
     if (is_repeat) reported_.erase(report);
-    if (!is_in_order && (is_repeat || rule.test_flowbits(flowbits_))) {
+    if (!is_in_order && (is_repeat || variables_.passes_tests(rule))) {
       new_reports_.push_back({match.range, rule.text_hash});
     }
     return is_repeat;

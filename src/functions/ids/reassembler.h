@@ -9,9 +9,11 @@
 #include <string_view>
 #include <vector>
 
+#include "flow_variables.h"
 #include "matcher.h"
 #include "settings.h"
 #include "stream_inspector.h"
+#include "urgent_filter.h"
 
 namespace chainkeeper::ids {
 
@@ -23,16 +25,17 @@ class Reassembler {
         buffers_(buffers),
         matcher_(matcher),
         applications_(applications),
-        streams_(settings, buffers, matcher, applications) {}
+        streams_(settings, buffers, matcher, applications),
+        urgent_filter_(settings, buffers, matcher, streams_) {}
 
   // Records the packet's acknowledgement for the gaps of the opposite stream.
-  void note_acknowledgement(const Inspection& inspection);
+  void record_acknowledgement(const Inspection& inspection);
 
   // Returns whether the segment has payload bytes that were not inspected before.
   bool inspect_segment(Inspection& inspection);
 
   // Decides the conditions on absent bytes if the stream has no gap and ends before `end_sequence`.
-  // Acknowledged gaps are skipped first. At expiry, deferred rules cause all gaps to be skipped.
+  // Acknowledged gaps are skipped first. At expiry, all gaps are.
   void finish_message(Inspection& inspection, std::uint32_t end_sequence);
 
  private:
@@ -42,6 +45,8 @@ class Reassembler {
   };
 
   void inspect_alone(Inspection& inspection);
+  void match_packet_rules(const Window& segment);
+  void inspect_retransmission(const Inspection& inspection, const Window& segment);
   void pass_depth(Inspection& inspection, const Window& segment);
   bool inspect_unordered(Inspection& inspection, const Window& segment);
   bool is_keepalive(const Inspection& inspection, const Window& segment);
@@ -64,6 +69,7 @@ class Reassembler {
   Matcher& matcher_;
   ApplicationInspector& applications_;
   StreamInspector streams_;
+  UrgentFilter urgent_filter_;
 
   // The state of the current stream, while a segment takes the out-of-order path.
   RangeSet held_;
@@ -74,7 +80,7 @@ class Reassembler {
   RangeSet new_bytes_;
   RangeSet peer_held_;
   std::vector<Position> acknowledgement_;
-  std::vector<std::uint64_t> flowbits_;
+  FlowVariables variables_;
   std::string run_bytes_;
 };
 

@@ -12,43 +12,13 @@
 #include "application/protocols.h"
 #include "buffer_pattern.h"
 #include "chainkeeper/time.h"
+#include "condition_types.h"
 #include "endpoint_set.h"
 
 namespace chainkeeper::ids {
 
 enum class Action : std::uint8_t { kAlert, kDrop, kPass };
 enum class RuleProtocol : std::uint8_t { kTcp, kUdp, kIcmp, kIp };
-
-struct FlagsTest {
-  enum class Mode : std::uint8_t { kExactly, kAll, kAny, kNotAll };
-  Mode mode = Mode::kExactly;
-  std::uint8_t flags = 0;
-  std::uint8_t ignored_flags = 0;
-};
-
-struct StreamSizeTest {
-  enum class Streams : std::uint8_t { kClient, kServer, kBoth, kEither };
-  Streams streams = Streams::kClient;
-  NumberTest test;
-};
-
-struct Flowbit {
-  enum class Operation : std::uint8_t { kIsSet, kIsNotSet, kSet, kUnset, kToggle };
-  Operation operation = Operation::kIsSet;
-  // Hashes, so that a flow's bits survive a reload. A test with several names passes if any does.
-  std::vector<std::uint64_t> name_hashes;
-
-  bool is_test() const { return operation <= Operation::kIsNotSet; }
-};
-
-struct Threshold {
-  enum class Type : std::uint8_t { kLimit, kThreshold, kBoth, kDetectionFilter };
-  enum class Track : std::uint8_t { kBySource, kByDestination, kByRule, kByBoth, kByFlow };
-  Type type = Type::kLimit;
-  Track track = Track::kBySource;
-  std::uint32_t count = 0;
-  std::uint32_t seconds = 0;
-};
 
 using ValueTest = std::function<bool(std::string_view value, Time now)>;
 
@@ -74,6 +44,8 @@ struct Signature {
 struct Rule {
   std::uint64_t text_hash = 0;  // Names the rule in partial matches, which outlive a reload.
   Action action = Action::kAlert;
+  bool rejects_source = false;  // Both imply Action::kDrop.
+  bool rejects_destination = false;
   RuleProtocol protocol = RuleProtocol::kIp;
   ApplicationSet applications = kAllApplications;
   EndpointSet source;
@@ -83,12 +55,16 @@ struct Rule {
 
   std::optional<bool> is_to_server;
   std::optional<bool> is_established;
+  bool has_flow_state_option = false;  // `flow` has an argument other than a direction.
+  bool sees_fragments = false;
   bool sees_only_packets = false;
   bool sees_only_stream = false;
   std::vector<NumberTest> payload_size_tests;
   std::vector<NumberTest> icmp_type_tests;
   std::vector<NumberTest> icmp_code_tests;
   std::vector<FlagsTest> flags_tests;
+  std::vector<FlagsTest> fragment_flags_tests;
+  std::vector<HeaderTest> header_tests;
   std::vector<StreamSizeTest> stream_size_tests;
 
   MatchPlan payload_plan;  // Empty in a rule with sections.
@@ -98,28 +74,50 @@ struct Rule {
   Progress progress = Progress::kStart;
 
   std::vector<Flowbit> flowbits;
+  std::vector<FlowInteger> flow_integers;
+  std::vector<HostBit> host_bits;
   std::optional<Threshold> threshold;
+  std::vector<Suppression> suppressions;
   bool is_silent = false;
   Signature signature;
+
+  bool acts_on_flow = false;     // Even when it matches a single packet.
+  bool is_address_only = false;  // It matches only the first packet in each direction.
 
   bool matches_streams() const {
     return (protocol == RuleProtocol::kTcp || protocol == RuleProtocol::kIp) &&
            !sees_only_packets && payload_plan.has_positive_chain();
   }
 
-  // `set_bits` holds the name hashes of the flow's flowbits.
-  bool test_flowbits(const std::vector<std::uint64_t>& set_bits) const {
-    return std::ranges::all_of(flowbits, [&](const Flowbit& flowbit) {
-      return !flowbit.is_test() ||
-             std::ranges::any_of(flowbit.name_hashes, [&](std::uint64_t name_hash) {
-               return (std::ranges::count(set_bits, name_hash) > 0) ==
-                      (flowbit.operation == Flowbit::Operation::kIsSet);
-             });
-    });
+  bool uses_flow_variables() const { return !flowbits.empty() || !flow_integers.empty(); }
+  bool tests_flow_variables() const { return has_test(flowbits) || has_test(flow_integers); }
+  bool changes_flow_variables() const { return has_change(flowbits) || has_change(flow_integers); }
+  bool tests_host_bits() const { return has_test(host_bits); }
+  bool changes_host_bits() const { return has_change(host_bits); }
+
+  // Returns whether the shared state decides if the action applies.
+  bool has_shared_condition() const {
+    return tests_host_bits() ||
+           (threshold && (threshold->type == Threshold::Type::kDetectionFilter ||
+                          (threshold->type != Threshold::Type::kLimit && threshold->count > 1)));
   }
 
-  bool changes_flowbits() const {
-    return std::ranges::any_of(flowbits, [](const Flowbit& bit) { return !bit.is_test(); });
+  // Returns the longest lifetime of the rule's counts and host bits.
+  std::uint32_t get_state_seconds() const {
+    std::uint32_t seconds = threshold ? threshold->seconds : 0;
+    for (const HostBit& bit : host_bits) seconds = std::max(seconds, bit.lifetime_seconds);
+    return seconds;
+  }
+
+ private:
+  template <typename Option>
+  static bool has_test(const std::vector<Option>& options) {
+    return std::ranges::any_of(options, &Option::is_test);
+  }
+
+  template <typename Option>
+  static bool has_change(const std::vector<Option>& options) {
+    return !std::ranges::all_of(options, &Option::is_test);
   }
 };
 

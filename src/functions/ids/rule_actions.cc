@@ -1,153 +1,129 @@
 #include "rule_actions.h"
 
 #include <algorithm>
-#include <utility>
-
-#include "events.h"
-#include "thresholds.h"
 
 namespace chainkeeper::ids {
 namespace {
 
-// Bounds the events that one packet can cause.
-constexpr std::size_t kMaxMatchesPerRule = 256;
-
-}  // namespace
-
-bool RuleActions::enforce_block(const Packet& packet, const Flow& flow, Context& context) const {
-  if (flow.is_blocked) {
-    context.drop(get_block_reason(flow));
-  } else if (flow.may_be_blocked) [[unlikely]] {
-    context.call(
-        TestFlowBlock{make_event_subject(packet, flow.allocation.id).flow_id, get_block_seconds()});
-  }
-  return flow.is_blocked;
+bool acts_on_flow(const Rule& rule, const Match& match, const Packet& packet) {
+  return rule.acts_on_flow || match.source != MatchSource::kPacket ||
+         (packet.protocol == kTcp && rule.matches_streams());
 }
 
-void RuleActions::apply_matches(Inspection& inspection, std::vector<Match>& matches) {
-  const BufferOwner owner = inspection.get_owner(Direction::kOutbound);
-  buffers_.load(owner, BlobKind::kFlowbits, flowbits_);
-  match_counts_.clear();
-  sort_matches(matches);
-  if (!apply_pass_rules(inspection, matches)) {
-    for (const Match& match : matches) {
-      const Rule& rule = rules_.get_rule(match.rule_index);
-      if (rule.action == Action::kPass || !rule.test_flowbits(flowbits_)) continue;
-      change_flowbits(rule);
-      if (count_match(rule) <= kMaxMatchesPerRule) {
-        apply_rule(inspection, rule);
-      } else {
-        ++inspection.counters.suppressed_matches;
-      }
-    }
-  }
-  if (inspection.has_row() && !buffers_.store(owner, BlobKind::kFlowbits, flowbits_)) {
-    inspection.note_limit(&Counters::buffer_limit_hits);
-  }
-}
-
-bool RuleActions::apply_results(std::span<const OperationResult> results, Context& context) const {
-  bool was_blocked = false;
-  bool must_drop = false;
-  for (const OperationResult& result : results) {
-    was_blocked |= result.get_result<TestFlowBlock>().value_or(0) != 0;
-    if (result.get_result<CountMatch>().value_or(0) == 0) continue;
-    const auto operation = result.get_operation<CountMatch>();
-    must_drop |= operation.block_seconds != 0;
-    if (operation.is_silent != 0) continue;
-    // A threshold has already spent one of its alerts on this match, so the alert is emitted even
-    // in a blocked flow. A detection_filter has no such limit.
-    if (was_blocked && operation.type == Threshold::Type::kDetectionFilter) continue;
-    // A reload between the two phases may have removed the rule.
-    const Signature removed{
-        .generator_id = static_cast<std::uint32_t>(operation.key.signature_key >> 32U),
-        .id = static_cast<std::uint32_t>(operation.key.signature_key)};
-    const Signature* signature = rules_.find_signature(operation.key.signature_key);
-    emit_alert(context, operation.subject, signature != nullptr ? *signature : removed,
-               operation.is_drop_rule != 0);
-  }
-  return was_blocked || must_drop;
-}
-
-// Stream matches take effect in stream order, which does not depend on how the stream was cut. Any
-// other match comes first if it changes flowbits, and last if it does not: within its part of a
-// transaction, or else within the packet.
-void RuleActions::sort_matches(std::vector<Match>& matches) const {
-  std::ranges::sort(matches, {}, [&](const Match& match) {
-    if (match.source == MatchSource::kStream) return std::pair(match.range.end, match.rule_index);
-    const bool is_ordered = match.source == MatchSource::kTransaction && match.range.end != 0;
-    const Range range = is_ordered ? match.range : Range{0, kUnbounded};
-    return std::pair(rules_.get_rule(match.rule_index).changes_flowbits()
-                         ? std::min(range.begin + 1, range.end)
-                         : range.end,
-                     match.rule_index);
+bool contains_ipv4_part(const NumberSet& set, const NumberSet& subset) {
+  return std::ranges::all_of(subset.intervals, [&](const auto& addresses) {
+    if (!addresses.overlaps(kIpv4Addresses)) return true;
+    const auto* enclosing = set.find(addresses.begin);
+    return enclosing != nullptr && enclosing->end >= addresses.end;
   });
 }
 
-bool RuleActions::apply_pass_rules(Inspection& inspection, const std::vector<Match>& matches) {
-  bool is_passed = false;
+}  // namespace
+
+void RuleActions::apply_matches(Inspection& inspection, std::vector<Match>& matches) {
+  collect_runs(inspection, matches);
+  const bool is_passed = apply_pass_rules(inspection);
+  for (const auto& [match, count] : runs_) {
+    const Rule& rule = rules_.get_rule(match->rule_index);
+    if ((rule.action == Action::kPass) != is_passed || has_matched_outbound(inspection, rule)) {
+      continue;
+    }
+    const bool is_flow_action = acts_on_flow(rule, *match, inspection.packet);
+    const bool is_new = match->repetition == Repetition::kNone;
+    // A repeated match needs only a verdict, and the shared state remembers that of a flow.
+    if (!is_new &&
+        (rule.action != Action::kDrop || (is_flow_action && rule.has_shared_condition()))) {
+      continue;
+    }
+    if (is_new && !is_passed) inspection.counters.matches += count;
+    reporter_.report_matches(inspection, {rule, count, is_flow_action, !is_new});
+  }
+}
+
+void RuleActions::append_rule_hashes(std::vector<std::uint64_t>& rule_hashes) const {
+  for (const auto& [match, count] : runs_) {
+    rule_hashes.insert(rule_hashes.end(), count, rules_.get_rule(match->rule_index).text_hash);
+  }
+}
+
+// Stream matches take effect in stream order, which does not depend on how the stream was cut. Any
+// other match comes first or last: within its part of a transaction, or else within the packet.
+// Within one position the order is Suricata's: by action, then writers of variables before their
+// readers, then by priority.
+RuleActions::OrderKey RuleActions::get_order_key(const Match& match) const {
+  const Rule& rule = rules_.get_rule(match.rule_index);
+  const bool is_reader = rule.tests_flow_variables() || rule.tests_host_bits();
+  const bool is_writer = rule.changes_flow_variables() || rule.changes_host_bits();
+  Position position = match.range.end;
+  if (match.source != MatchSource::kStream) {
+    const bool is_packet_match = match.source == MatchSource::kPacket;
+    const Range range =
+        is_packet_match || match.range.end == 0 ? Range{0, kUnbounded} : match.range;
+    const bool is_early = is_writer || (is_packet_match && rule.action != Action::kAlert);
+    position = is_early ? std::min(range.begin + 1, range.end) : range.end;
+  }
+  return {position, -static_cast<int>(rule.action), is_writer ? static_cast<int>(is_reader) : 2,
+          rule.signature.severity, match.rule_index};
+}
+
+// Sets runs_ to the matches whose tests of flow variables pass, and applies their changes.
+void RuleActions::collect_runs(Inspection& inspection, std::vector<Match>& matches) {
+  const bool uses_variables = std::ranges::any_of(matches, [&](const Match& match) {
+    return rules_.get_rule(match.rule_index).uses_flow_variables();
+  });
+  if (uses_variables) {
+    std::ranges::stable_sort(matches, {}, [&](const Match& match) { return get_order_key(match); });
+    variables_.load(buffers_, inspection);
+  }
+  runs_.clear();
   for (const Match& match : matches) {
-    const Rule& rule = rules_.get_rule(match.rule_index);
-    if (rule.action != Action::kPass || !rule.test_flowbits(flowbits_)) continue;
-    change_flowbits(rule);
+    if (uses_variables) {
+      const Rule& rule = rules_.get_rule(match.rule_index);
+      if (!variables_.passes_tests(rule)) continue;
+      if (match.repetition != Repetition::kRetransmitted) variables_.apply_changes(rule);
+    }
+    // Each transaction has its own alert fields.
+    const auto first = match.source == MatchSource::kTransaction ? runs_.rend() : runs_.rbegin();
+    const auto run = std::find_if(first, runs_.rend(), [&](const MatchRun& item) {
+      return item.first->rule_index == match.rule_index &&
+             item.first->repetition == match.repetition;
+    });
+    ++(run == runs_.rend() ? runs_.emplace_back(MatchRun{&match}) : *run).count;
+  }
+  if (uses_variables) variables_.store(buffers_, inspection);
+  std::ranges::sort(runs_, {}, [&](const MatchRun& run) {
+    return std::tuple(get_order_key(*run.first), run.first);
+  });
+}
+
+bool RuleActions::apply_pass_rules(const Inspection& inspection) const {
+  bool is_passed = false;
+  for (const MatchRun& run : runs_) {
+    const Rule& rule = rules_.get_rule(run.first->rule_index);
+    if (rule.action != Action::kPass) continue;
     is_passed = true;
-    // One DNS flow may carry queries for unrelated names.
-    inspection.flow.is_passed |=
-        inspection.packet.protocol == kTcp &&
-        (rule.matches_streams() ||
-         (!rule.sections.empty() && !has_application(rule.applications, Application::kDns)));
+    inspection.flow.has_passed_packet = true;
+    inspection.flow.is_passed |= acts_on_flow(rule, *run.first, inspection.packet);
   }
   return is_passed;
 }
 
-// Returns the number of the rule's matches in this packet so far.
-std::size_t RuleActions::count_match(const Rule& rule) {
-  for (auto& [counted_rule, count] : match_counts_) {
-    if (counted_rule == &rule) return ++count;
-  }
-  return match_counts_.emplace_back(&rule, 1).second;
-}
-
-void RuleActions::apply_rule(Inspection& inspection, const Rule& rule) const {
-  ++inspection.counters.matches;
-  const bool is_drop_rule = rule.action == Action::kDrop;
-  // A threshold limits only the alerts of a rule. A detection_filter also limits its drops.
-  const bool is_filtered_drop =
-      is_drop_rule && rule.threshold && rule.threshold->type == Threshold::Type::kDetectionFilter;
-  if (is_drop_rule && !is_filtered_drop) {
-    inspection.flow.is_blocked = true;
-    if (inspection.has_packet) inspection.context.drop(DropReason::kDropRule);
-  }
-  if (rule.is_silent && !is_filtered_drop) return;
-  const EventSubject subject = make_event_subject(inspection.packet, inspection.flow.allocation.id);
-  if (!rule.threshold) return emit_alert(inspection.context, subject, rule.signature, is_drop_rule);
-  CountMatch operation = make_count_match(rule, subject, inspection.packet.time);
-  if (is_filtered_drop) {
-    inspection.flow.may_be_blocked = true;
-    operation.block_seconds = get_block_seconds();
-  }
-  inspection.context.call(operation);
-}
-
-void RuleActions::change_flowbits(const Rule& rule) {
-  for (const Flowbit& flowbit : rule.flowbits) {
-    if (flowbit.is_test()) continue;
-    for (const std::uint64_t name_hash : flowbit.name_hashes) {
-      const auto found = std::ranges::find(flowbits_, name_hash);
-      if (found == flowbits_.end()) {
-        if (flowbit.operation != Flowbit::Operation::kUnset) flowbits_.push_back(name_hash);
-      } else if (flowbit.operation != Flowbit::Operation::kSet) {
-        flowbits_.erase(found);
-      }
-    }
-  }
-}
-
-// A block lasts at least as long as the row of its flow.
-std::uint32_t RuleActions::get_block_seconds() const {
-  const Duration timeout =
-      std::max({settings_.tcp_timeout, settings_.udp_timeout, settings_.unanswered_timeout});
-  return 2 * std::chrono::ceil<std::chrono::seconds>(timeout).count();
+// A packet between two subscribers is inspected twice, so that both of their rows follow the whole
+// flow. A rule acts on the inbound pass only if a NAT has kept its endpoints from matching on the
+// outbound one, which had the sender's own address and the receiver's public one.
+bool RuleActions::has_matched_outbound(const Inspection& inspection, const Rule& rule) const {
+  const Packet& packet = inspection.packet;
+  if (packet.is_outbound() || !(packet.is_hairpin || inspection.flow.is_hairpin)) return false;
+  if (!packet.is_translated) return true;
+  const bool has_ports = packet.protocol == kTcp || packet.protocol == kUdp;
+  const auto has_matched = [&](const EndpointSet& source, const EndpointSet& destination) {
+    return destination.contains(to_number(IpAddress::from_ipv4(packet.public_address)),
+                                has_ports ? packet.public_port : 0) &&
+           source.ports->contains(has_ports ? packet.get_source_port() : 0) &&
+           contains_ipv4_part(*source.addresses, *settings_.subscribers);
+  };
+  return has_matched(rule.source, rule.destination) ||
+         (rule.is_bidirectional && has_matched(rule.destination, rule.source));
 }
 
 }  // namespace chainkeeper::ids

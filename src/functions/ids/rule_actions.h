@@ -1,44 +1,50 @@
-// Turns the matches of a packet into flowbit changes, verdicts and alerts.
+// Decides which matches of a packet take effect: it orders them, and applies the flow's variables
+// and the pass rules.
 #pragma once
 
 #include <cstdint>
-#include <span>
-#include <utility>
+#include <tuple>
 #include <vector>
 
+#include "flow_variables.h"
 #include "matcher.h"
-#include "settings.h"
+#include "reporter.h"
 
 namespace chainkeeper::ids {
 
 class RuleActions {
  public:
-  RuleActions(const Settings& settings, const RuleSet& rules, BufferStore& buffers)
-      : settings_(settings), rules_(rules), buffers_(buffers) {}
+  RuleActions(const Settings& settings, const RuleSet& rules, BufferStore& buffers,
+              Reporter& reporter)
+      : settings_(settings), rules_(rules), buffers_(buffers), reporter_(reporter) {}
 
-  // Process phase. Drops a packet of a blocked flow, and returns whether it did. If only the shared
-  // state knows, the packet is dropped in the complete phase.
-  bool enforce_block(const Packet& packet, const Flow& flow, Context& context) const;
-
-  // Process phase. Reorders `matches`.
+  // Reorders `matches`.
   void apply_matches(Inspection& inspection, std::vector<Match>& matches);
 
-  // Complete phase. Emits the alerts, and returns whether the packet must be dropped.
-  bool apply_results(std::span<const OperationResult> results, Context& context) const;
+  // Appends Rule::text_hash for each match that took effect in the latest apply_matches.
+  void append_rule_hashes(std::vector<std::uint64_t>& rule_hashes) const;
 
  private:
-  void sort_matches(std::vector<Match>& matches) const;
-  bool apply_pass_rules(Inspection& inspection, const std::vector<Match>& matches);
-  std::size_t count_match(const Rule& rule);
-  void apply_rule(Inspection& inspection, const Rule& rule) const;
-  void change_flowbits(const Rule& rule);
-  std::uint32_t get_block_seconds() const;
+  // Matches that differ only in their positions.
+  struct MatchRun {
+    const Match* first = nullptr;
+    std::uint32_t count = 0;
+  };
+
+  using OrderKey = std::tuple<Position, int, int, std::uint32_t, std::uint32_t>;
+
+  OrderKey get_order_key(const Match& match) const;
+  void collect_runs(Inspection& inspection, std::vector<Match>& matches);
+  bool apply_pass_rules(const Inspection& inspection) const;
+  bool has_matched_outbound(const Inspection& inspection, const Rule& rule) const;
 
   const Settings& settings_;
   const RuleSet& rules_;
   BufferStore& buffers_;
-  std::vector<std::pair<const Rule*, std::size_t>> match_counts_;  // For the current packet.
-  std::vector<std::uint64_t> flowbits_;                            // Those of the current flow.
+  Reporter& reporter_;
+  // For the current packet.
+  FlowVariables variables_;
+  std::vector<MatchRun> runs_;
 };
 
 }  // namespace chainkeeper::ids

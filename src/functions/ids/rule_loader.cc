@@ -13,6 +13,7 @@
 
 #include "rule_parser.h"
 #include "rule_syntax.h"
+#include "threshold_config.h"
 
 namespace chainkeeper::ids {
 namespace {
@@ -91,6 +92,7 @@ class RuleLoader {
     if (rules_.empty() && first_syntax_error_) {
       config_.reject("rules", *first_syntax_error_ + "; no rule could be loaded");
     }
+    apply_threshold_files(config_, endpoints_, rules_);
     warn_about_unset_flowbits();
     const std::size_t skipped_count = summarize_skips();
     config_.warn("rules", fmt::format("{} rules loaded, {} skipped", rules_.size(), skipped_count));

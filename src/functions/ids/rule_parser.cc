@@ -55,29 +55,11 @@ void parse_class_type(std::string_view value, Rule& rule) {
   rule.signature.severity = classification.severity;
 }
 
-void parse_payload_size(std::string_view value, Rule& rule) {
-  rule.payload_size_tests.push_back(parse_number_test(value));
-  rule.sees_only_packets = true;
-}
-
 const std::map<std::string_view, Keyword>& get_keywords() {
   const auto ignore = [](std::string_view /*value*/, Draft& /*draft*/) {};
   static const std::map<std::string_view, Keyword> keywords{
-      {"flow", make_condition_keyword(parse_flow)},
-      {"flags", make_condition_keyword(parse_flags)},
-      {"dsize", make_condition_keyword(parse_payload_size)},
-      {"stream_size", make_condition_keyword(parse_stream_size)},
-      {"flowbits", make_condition_keyword(parse_flowbits)},
-      {"threshold", make_condition_keyword(parse_threshold)},
-      {"detection_filter", make_condition_keyword(parse_detection_filter)},
       {"msg", make_condition_keyword(parse_message)},
       {"classtype", make_condition_keyword(parse_class_type)},
-      {"itype", {[](auto value, Draft& draft) {
-         draft.rule.icmp_type_tests.push_back(parse_number_test(value));
-       }}},
-      {"icode", {[](auto value, Draft& draft) {
-         draft.rule.icmp_code_tests.push_back(parse_number_test(value));
-       }}},
       {"noalert", make_flag_keyword([](Draft& draft) { draft.rule.is_silent = true; })},
       {"sid", make_identifier_keyword(&Signature::id, 1)},
       {"gid", make_identifier_keyword(&Signature::generator_id, 0)},
@@ -92,14 +74,16 @@ const std::map<std::string_view, Keyword>& get_keywords() {
   return keywords;
 }
 
-Action parse_action(std::string_view text) {
+Action parse_action(std::string_view text, Rule& rule) {
+  rule.rejects_source = text == "reject" || text == "rejectsrc" || text == "rejectboth";
+  rule.rejects_destination = text == "rejectdst" || text == "rejectboth";
   if (text == "alert") return Action::kAlert;
-  if (text == "drop") return Action::kDrop;
+  if (text == "drop" || rule.rejects_source || rule.rejects_destination) return Action::kDrop;
   if (text == "pass") return Action::kPass;
-  if (text.starts_with("reject") || text == "log" || text == "sdrop" || text == "config") {
+  if (text == "log" || text == "sdrop" || text == "config") {
     throw UnsupportedRule(text, "the action is not supported");
   }
-  throw_unexpected("the action alert, drop or pass", text);
+  throw_unexpected("the action alert, drop, reject or pass", text);
 }
 
 void parse_protocol(std::string_view text, Rule& rule) {
@@ -120,6 +104,9 @@ void parse_option(const RuleOption& option, Draft& draft) {
   try {
     if (SectionOptions::has_keyword(option.keyword)) {
       return draft.sections.add_option(option.keyword, option.value);
+    }
+    if (const ConditionParser parse = find_condition_parser(option.keyword)) {
+      return parse(option.value, draft.rule);
     }
     const Keyword& keyword = get_keywords().at(option.keyword);
     if (!keyword.allows_value && !option.value.empty()) throw_unexpected("no value", option.value);
@@ -169,10 +156,12 @@ Rule parse_rule(std::string_view text, EndpointParser& endpoints) {
       split_options(text.substr(open + 1, text.size() - open - 2));
 
   Draft draft;
-  draft.rule.action = parse_action(to_lowercase(header[0]));
+  draft.rule.action = parse_action(to_lowercase(header[0]), draft.rule);
   // An unsupported keyword may change the meaning of the others, so they are not parsed.
   for (const RuleOption& option : options) {
-    if (!get_keywords().contains(option.keyword) && !SectionOptions::has_keyword(option.keyword)) {
+    if (!get_keywords().contains(option.keyword) &&
+        find_condition_parser(option.keyword) == nullptr &&
+        !SectionOptions::has_keyword(option.keyword)) {
       throw UnsupportedRule(option.keyword, "the keyword is not supported");
     }
   }
@@ -180,7 +169,9 @@ Rule parse_rule(std::string_view text, EndpointParser& endpoints) {
   parse_endpoints(header, endpoints, draft.rule);
   draft.rule.text_hash = XXH3_64bits(text.data(), text.size());
   for (const RuleOption& option : options) parse_option(option, draft);
-  return finish_rule(draft);
+  Rule rule = finish_rule(draft);
+  classify_rule(rule, endpoints.has_negation(header[2]) || endpoints.has_negation(header[5]));
+  return rule;
 }
 
 }  // namespace chainkeeper::ids

@@ -21,7 +21,6 @@ bool applies_to(const Rule& rule, RuleProtocol protocol) {
 
 RuleSet::RuleSet(std::vector<Rule> rules, const std::vector<Prefix>& subscriber_prefixes)
     : rules_(std::move(rules)), subscribers_(make_address_set(subscriber_prefixes)) {
-  std::ranges::stable_partition(rules_, &Rule::changes_flowbits);
   for (std::uint32_t index = 0; index < rules_.size(); ++index) {
     const Rule& rule = rules_[index];
     signature_indexes_.emplace(rule.signature.get_key(), index);

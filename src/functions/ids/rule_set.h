@@ -21,7 +21,6 @@ class RuleSet {
  public:
   RuleSet(std::vector<Rule> rules, const std::vector<Prefix>& subscriber_prefixes);
 
-  // Rules that change flowbits have lower indexes than those that only test them.
   const Rule& get_rule(std::uint32_t index) const { return rules_[index]; }
 
   std::optional<std::uint32_t> find_stream_rule(std::uint64_t rule_key) const;

@@ -18,7 +18,7 @@ void read_byte_count(ConfigReader& config, std::string_view key, std::uint64_t m
   value = static_cast<Number>(byte_count);
 }
 
-void read_flow_count(ConfigReader& config, std::string_view key, std::uint32_t& value) {
+void read_count(ConfigReader& config, std::string_view key, std::uint32_t& value) {
   value = config.get_integer(key, value, 1, kMaxLimit);
 }
 
@@ -42,11 +42,13 @@ Settings read_settings(ConfigReader& config) {
   read_byte_count(config, "match_span", 64, 1 << 20, settings.match_span);
   read_byte_count(config, "body_depth", 1 << 10, 4 << 20, settings.body_depth);
   read_byte_count(config, "max_out_of_order_bytes", 0, 16 << 20, settings.max_out_of_order_bytes);
-  read_flow_count(config, "max_flows", settings.flow_limit.per_partition);
-  read_flow_count(config, "max_flows_per_host", settings.flow_limit.per_host);
+  read_count(config, "max_flows", settings.flow_limit.per_partition);
+  read_count(config, "max_flows_per_host", settings.flow_limit.per_host);
   read_byte_count(config, "max_buffer_bytes", 0, kMaxLimit, settings.buffer_limit.per_partition);
   read_byte_count(config, "max_buffer_bytes_per_host", 0, kMaxLimit,
                   settings.buffer_limit.per_host);
+  read_count(config, "max_alerts_per_flow", settings.alert_limit.per_flow);
+  read_count(config, "max_alerts_per_host", settings.alert_limit.per_host);
   read_timeout(config, "tcp_timeout", settings.tcp_timeout);
   read_timeout(config, "udp_timeout", settings.udp_timeout);
   read_timeout(config, "unanswered_timeout", settings.unanswered_timeout);

@@ -2,9 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "chainkeeper/config.h"
-#include "interval_set.h"
+#include "endpoint_set.h"
 
 namespace chainkeeper::ids {
 
@@ -13,11 +14,16 @@ struct Limit {
   std::uint32_t per_host = 0;
 };
 
+// For one minute. `per_flow` applies to each signature.
+struct AlertLimit {
+  std::uint32_t per_flow = 0;
+  std::uint32_t per_host = 0;
+};
+
 // What a TCP segment with a bad checksum does.
 enum class ChecksumPolicy : std::uint8_t {
-  // It joins the stream only until its sender has sent a valid segment, and is otherwise inspected
-  // by itself. A receiver accepts no stream without a valid segment, and a capture from a host with
-  // checksum offload has none.
+  // It joins the stream until its sender has sent a valid segment, and afterwards only if it is
+  // acknowledged. Both happen in a capture from a host with checksum offload.
   kAdaptive,
   kVerify,  // It is not inspected.
   kIgnore,  // It joins the stream.
@@ -30,6 +36,7 @@ struct Settings {
   Position max_out_of_order_bytes = 256 << 10;
   Limit flow_limit{2'000'000, 65'536};
   Limit buffer_limit{256U << 20U, 4U << 20U};
+  AlertLimit alert_limit{1024, 4096};
   Duration tcp_timeout = std::chrono::seconds(7440);
   Duration udp_timeout = std::chrono::seconds(300);  // For every protocol other than TCP.
   Duration unanswered_timeout = std::chrono::seconds(120);
@@ -38,6 +45,11 @@ struct Settings {
   ChecksumPolicy checksum_policy = ChecksumPolicy::kAdaptive;
   bool drops_at_limit = false;
   bool drops_beyond_depth = false;
+
+  // These follow from the rules and the address plan.
+  bool has_fragment_rules = false;
+  std::uint32_t host_state_seconds = 0;  // The greatest Rule::get_state_seconds.
+  std::shared_ptr<const NumberSet> subscribers;
 };
 
 Settings read_settings(ConfigReader& config);

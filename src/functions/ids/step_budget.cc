@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "flow.h"
+
 namespace chainkeeper::ids {
 namespace {
 
@@ -9,12 +11,6 @@ namespace {
 constexpr Duration kRefillTimePerStep = std::chrono::microseconds(1);
 constexpr std::int64_t kBucketStepCount = 10'000'000;
 constexpr std::uint32_t kMaxBucketCount = 100'000;
-
-// The sender of an outbound ICMP error may differ from the local end of the quoted flow.
-IpAddress get_subscriber(const Packet& packet) {
-  return get_host_key(packet.is_outbound() ? packet.get_source_address()
-                                           : packet.flow.local_address);
-}
 
 std::int64_t count_free_steps(std::size_t window_size) {
   return 2000 + static_cast<std::int64_t>(window_size);
@@ -48,6 +44,10 @@ bool StepBudget::charge_total(const Packet& packet, std::int64_t old_count,
   if (get_step_limit(packet, size) <= free_count) return false;
   charge(packet, size, free_count + new_count - std::max(old_count, free_count));
   return true;
+}
+
+void StepBudget::refill(const IpAddress& subscriber) {
+  if (const auto row = refill_times_.find(subscriber)) row.erase();
 }
 
 void StepBudget::charge(const Packet& packet, std::size_t window_size, std::int64_t step_count) {

@@ -23,6 +23,7 @@ class StepBudget {
   // Charges what the packet's parsers have taken since their total was `old_count`, beyond the free
   // steps of one search. Returns false if the bucket was empty.
   bool charge_total(const Packet& packet, std::int64_t old_count, std::int64_t new_count);
+  void refill(const IpAddress& subscriber);
 
  private:
   // The time at which a subscriber's bucket is full again, which is also the row's deadline.

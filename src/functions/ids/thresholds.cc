@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <span>
 
 namespace chainkeeper::ids {
 namespace {
@@ -9,9 +10,16 @@ namespace {
 using std::chrono::seconds;
 
 constexpr std::uint32_t kMaxRowCount = 1'000'000;
+constexpr std::uint32_t kMaxReleasedHostCount = 1 << 22;  // The shared address space of RFC 6598.
 
 // A row outlives its window by this much, for the matches of a partition that lags.
 constexpr seconds kWindowGrace{60};
+
+struct TrackedKey {
+  std::uint64_t name = 0;              // A signature's key, or the hash of a bit's name.
+  std::array<IpAddress, 2> addresses;  // Zero where the rule does not track them.
+  std::uint64_t owner_id = 0;          // The flow's ID, or the generation of the addresses.
+};
 
 struct MatchWindow {
   std::int64_t start_nanoseconds = 0;
@@ -23,98 +31,187 @@ Time add_seconds(Time time, std::uint32_t second_count) {
          std::min<Duration>(seconds(second_count), kNever.time_since_epoch());
 }
 
-// Counts one match, and returns whether the rule acts on it.
-bool count_in_window(const CountMatch& operation, MatchWindow& window) {
-  ++window.match_count;
-  switch (operation.type) {
+Time get_match_time(const CountMatches& operation) {
+  return std::clamp(Time{Duration{operation.time_nanoseconds}}, Time{}, kNever);
+}
+
+std::array<IpAddress, 2> sort_addresses(const CountMatches& operation) {
+  const auto [first, second] = std::minmax(operation.source_address, operation.destination_address);
+  return {first, second};
+}
+
+TrackedKey make_window_key(const CountMatches& operation) {
+  using enum Threshold::Track;
+  const Threshold::Track track = operation.threshold.track;
+  TrackedKey key{.name = operation.signature_key};
+  if (track == kBySource) key.addresses[0] = operation.source_address;
+  if (track == kByDestination) key.addresses[1] = operation.destination_address;
+  if (track == kByBoth) key.addresses = sort_addresses(operation);
+  if (track == kByFlow) key.owner_id = operation.flow_id;
+  return key;
+}
+
+// A bit belongs to its host, whether that is the source or the destination of a packet.
+TrackedKey make_bit_key(const CountMatches& operation, const HostBit& bit) {
+  if (bit.track == HostBit::Track::kByBoth) return {bit.name_hash, sort_addresses(operation)};
+  const bool is_source = bit.track == HostBit::Track::kBySource;
+  return {bit.name_hash, {is_source ? operation.source_address : operation.destination_address}};
+}
+
+CountMatches::Result count_in_window(const Threshold& threshold, std::uint32_t match_count,
+                                     MatchWindow& window) {
+  const std::uint64_t count = threshold.count;
+  const std::uint64_t before = window.match_count;
+  const std::uint64_t after = window.match_count += match_count;
+  const auto make_result = [&](std::uint64_t alert_count, bool applies_action) {
+    return CountMatches::Result{
+        static_cast<std::uint32_t>(std::min<std::uint64_t>(alert_count, match_count)),
+        applies_action};
+  };
+  switch (threshold.type) {
     case Threshold::Type::kLimit:
-      return window.match_count <= operation.count;
-    case Threshold::Type::kBoth:
-      return window.match_count == operation.count;
-    case Threshold::Type::kDetectionFilter:
-      return window.match_count > operation.count;
+      return make_result(std::min(after, count) - std::min(before, count), true);
     case Threshold::Type::kThreshold:
-      if (window.match_count < operation.count) return false;
-      window.match_count = 0;
-      return true;
+      window.match_count %= count;
+      return make_result(after / count, after >= count);
+    case Threshold::Type::kBoth:
+      return make_result(before < count && after >= count ? 1 : 0, after >= count);
+    case Threshold::Type::kBackoff: {
+      std::uint64_t alert_count = 0;
+      for (__uint128_t next = count; next <= after; next *= std::max(threshold.multiplier, 2U)) {
+        alert_count += next > before ? 1 : 0;
+      }
+      return make_result(alert_count, after >= count);
+    }
+    case Threshold::Type::kDetectionFilter:
+      return make_result(std::max(after, count) - std::max(before, count), after > count);
   }
-  return false;
+  return {};
 }
 
 class ThresholdState : public SharedState {
  public:
   explicit ThresholdState(SharedSetup& setup)
       : windows_(setup, "thresholds", {.max_row_count = kMaxRowCount}),
-        blocked_flows_(setup, "blocked_flows", {.max_row_count = kMaxRowCount}) {
-    setup.add_operation<CountMatch>([this](const CountMatch& operation, Time now) -> std::uint8_t {
-      if (!count_match(operation, now)) return 0;
-      if (operation.block_seconds != 0) {
-        blocked_flows_.find_or_insert(operation.subject.flow_id,
-                                      add_seconds(now, operation.block_seconds));
-      }
-      return 1;
-    });
+        blocked_flows_(setup, "blocked_flows", {.max_row_count = kMaxRowCount}),
+        bit_expiries_(setup, "host_bits", {.max_row_count = kMaxRowCount}),
+        generations_(setup, "released_hosts", {.max_row_count = kMaxReleasedHostCount}) {
+    setup.add_operation<CountMatches>(
+        [this](const CountMatches& operation, Time now) { return apply_matches(operation, now); });
     setup.add_operation<TestFlowBlock>(
         [this](const TestFlowBlock& operation, Time now) -> std::uint8_t {
           const auto row = blocked_flows_.find(operation.flow_id);
-          if (row) row.set_deadline(add_seconds(now, operation.block_seconds));
+          if (row) row.set_deadline(add_seconds(now, operation.flow_seconds));
           return row ? 1 : 0;
+        });
+    setup.add_operation<ReleaseHost>(
+        [this](const ReleaseHost& operation, Time now) -> std::uint8_t {
+          if (const auto row = generations_.find_or_insert(operation.host, now)) {
+            ++*row;
+            extend_deadline(row, add_seconds(now, operation.state_seconds) + kWindowGrace);
+          }
+          return 0;
         });
   }
 
  private:
-  bool count_match(const CountMatch& operation, Time now) {
-    const Time time = std::clamp(Time{Duration{operation.time_nanoseconds}}, Time{}, kNever);
-    const auto row = windows_.find_or_insert(operation.key);
+  static void extend_deadline(const RowHandle& row, Time deadline) {
+    row.set_deadline(std::max(row.get_deadline(), deadline));
+  }
+
+  CountMatches::Result apply_matches(const CountMatches& operation, Time now) {
+    if (operation.decides_verdict != 0 && blocked_flows_.peek(operation.flow_id) != nullptr) {
+      return {};
+    }
+    const std::span bits(operation.host_bits.data(),
+                         std::min<std::size_t>(operation.host_bit_count, kMaxHostBitCount));
+    for (const HostBit& bit : bits) {
+      if (bit.is_test() && is_set(operation, bit) != (bit.operation == BitOperation::kIsSet)) {
+        return {};
+      }
+    }
+    for (const HostBit& bit : bits) {
+      if (!bit.is_test()) change_bit(operation, bit, now);
+    }
+    const CountMatches::Result result = operation.threshold.count == 0
+                                            ? CountMatches::Result{operation.match_count, 1}
+                                            : count_matches(operation, now);
+    if (result.applies_action != 0 && operation.blocks_flow != 0) {
+      blocked_flows_.find_or_insert(operation.flow_id, add_seconds(now, operation.flow_seconds));
+    }
+    return result;
+  }
+
+  CountMatches::Result count_matches(const CountMatches& operation, Time now) {
+    const Threshold& threshold = operation.threshold;
+    const Time time = get_match_time(operation);
+    const TrackedKey key = add_generation(make_window_key(operation));
+    const bool is_new = windows_.peek(key) == nullptr;
+    const auto row = windows_.find_or_insert(key);
     // In a full table, each match is the first of its window.
     MatchWindow untracked;
     MatchWindow& window = row ? *row : untracked;
-    if (window.match_count == 0 ||
-        time >= add_seconds(Time{Duration{window.start_nanoseconds}}, operation.window_seconds)) {
+    if (threshold.seconds == 0) {
+      set_lifetime(row, key, std::max(now, time), operation.flow_seconds);
+    } else if (is_new ||
+               time > add_seconds(Time{Duration{window.start_nanoseconds}}, threshold.seconds)) {
       window = {.start_nanoseconds = time.time_since_epoch().count()};
-      if (row)
-        row.set_deadline(add_seconds(std::max(now, time), operation.window_seconds) + kWindowGrace);
+      set_lifetime(row, key, std::max(now, time), threshold.seconds);
     }
-    return count_in_window(operation, window);
+    return count_in_window(threshold, operation.match_count, window);
   }
 
-  Table<ThresholdKey, MatchWindow> windows_;
+  bool is_set(const CountMatches& operation, const HostBit& bit) const {
+    const std::int64_t* expiry = bit_expiries_.peek(add_generation(make_bit_key(operation, bit)));
+    return expiry != nullptr && operation.time_nanoseconds <= *expiry;
+  }
+
+  // As in Suricata, setting a bit that is set does not extend its lifetime.
+  void change_bit(const CountMatches& operation, const HostBit& bit, Time now) {
+    const TrackedKey key = add_generation(make_bit_key(operation, bit));
+    if (is_set(operation, bit)) {
+      if (bit.operation != BitOperation::kSet) bit_expiries_.find(key).erase();
+    } else if (bit.operation != BitOperation::kUnset) {
+      const Time time = get_match_time(operation);
+      const auto row = bit_expiries_.find_or_insert(key);
+      if (row) *row = add_seconds(time, bit.lifetime_seconds).time_since_epoch().count();
+      set_lifetime(row, key, std::max(now, time), bit.lifetime_seconds);
+    }
+  }
+
+  // A release changes the keys of a host, so the previous holder's rows expire unread.
+  TrackedKey add_generation(TrackedKey key) const {
+    for (std::size_t index = 0; index < key.addresses.size(); ++index) {
+      if (const auto* generation = generations_.peek(get_host_id(key.addresses[index]))) {
+        key.owner_id += std::uint64_t{*generation} << (32 * index);
+      }
+    }
+    return key;
+  }
+
+  // A generation lasts as long as the rows whose keys contain it.
+  void set_lifetime(const RowHandle& row, const TrackedKey& key, Time start,
+                    std::uint32_t second_count) {
+    if (!row) return;
+    row.set_deadline(add_seconds(start, second_count) + kWindowGrace);
+    for (const IpAddress& address : key.addresses) {
+      if (const auto generation = generations_.find(get_host_id(address))) {
+        extend_deadline(generation, row.get_deadline());
+      }
+    }
+  }
+
+  Table<TrackedKey, MatchWindow> windows_;
   Table<std::uint64_t, std::uint8_t> blocked_flows_;
+  Table<TrackedKey, std::int64_t> bit_expiries_;  // In nanoseconds of packet time.
+  Table<HostId, std::uint32_t> generations_;      // The number of releases.
 };
-
-ThresholdKey make_threshold_key(const Rule& rule, const EventSubject& subject) {
-  ThresholdKey key{.signature_key = rule.signature.get_key()};
-  switch (rule.threshold->track) {
-    case Threshold::Track::kBySource:
-      key.addresses[0] = subject.source_address;
-      break;
-    case Threshold::Track::kByDestination:
-      key.addresses[1] = subject.destination_address;
-      break;
-    case Threshold::Track::kByBoth:
-      key.addresses = {std::min(subject.source_address, subject.destination_address),
-                       std::max(subject.source_address, subject.destination_address)};
-      break;
-    case Threshold::Track::kByFlow:
-      key.flow_id = subject.flow_id;
-      break;
-    case Threshold::Track::kByRule:
-      break;
-  }
-  return key;
-}
 
 }  // namespace
 
-CountMatch make_count_match(const Rule& rule, const EventSubject& subject, Time time) {
-  return {.key = make_threshold_key(rule, subject),
-          .subject = subject,
-          .time_nanoseconds = time.time_since_epoch().count(),
-          .count = rule.threshold->count,
-          .window_seconds = rule.threshold->seconds,
-          .type = rule.threshold->type,
-          .is_drop_rule = rule.action == Action::kDrop,
-          .is_silent = rule.is_silent};
+std::uint64_t CountMatches::get_shard_key() const {
+  return decides_verdict != 0 || host_bit_count != 0 ? kCommonShardKey
+                                                     : hash_value(make_window_key(*this));
 }
 
 std::unique_ptr<SharedState> create_threshold_state(SharedSetup& setup) {

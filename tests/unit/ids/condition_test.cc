@@ -88,7 +88,7 @@ TEST(IdsConditionTest, I1MatchesFlowDirectionAndState) {
   Connection inbound;
   inbound.open(detector, kIn);
   inbound.write(detector, kOut, "evil");
-  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{2, 1}, {3, 1}, {4, 2}}));
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{2, 1}, {3, 1}, {4, 3}}));
   detector.send_udp("evil");
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {4, 1}}));
   detector.send_udp("evil", kServer, kClient, kIn);
@@ -259,45 +259,46 @@ TEST(IdsConditionTest, I2ThresholdsAreExactAcrossPartitions) {
       {"threshold:type both, track by_both, count 2, seconds 60;", {}},
   };
   for (const auto& [options, expected_numbers] : cases) {
-    Detector detector(make_rule("udp", options));
+    Detector detector(make_rule("udp", fmt::format("dsize:>0; {}", options)));
     EXPECT_EQ(find_alerting_packets(detector), expected_numbers) << options;
-    detector.advance_time(seconds(60));
+    detector.advance_time(seconds(60) + Duration(1));
     EXPECT_EQ(find_alerting_packets(detector), expected_numbers) << options;
     detector.advance_time(seconds(600));
     EXPECT_EQ(detector.count_rows("ids", "thresholds"), 0);
   }
 }
 
-TEST(IdsConditionTest, I2DetectionFilterDelaysADropAndThresholdDoesNot) {
+TEST(IdsConditionTest, I2DetectionFilterDelaysADrop) {
   Detector detector(
-      "drop udp any any -> any 80 (content:\"evil\"; detection_filter:track by_src, count 2, "
-      "seconds 9; sid:1;)\n"
-      "drop udp any any -> any 81 (threshold:type both, track by_src, count 2, seconds 9; sid:2;)");
-  std::vector<HarnessInput> batch;
-  for (const std::string_view payload : {"evil", "evil", "good", "evil", "good", "evil"}) {
-    batch.push_back(
-        {kOut, build_packet({.source = kClient, .destination = kServer, .payload = payload})});
+      "drop ip any any -> any 80 (content:\"evil\"; detection_filter:track by_flow, count 2, "
+      "seconds 9; sid:1;)");
+  Connection connection = open_connection(detector);
+  for (const bool is_tcp : {true, false}) {
+    std::vector<HarnessInput> batch;
+    for (const std::string_view payload : {"evil", "evil", "good", "evil", "good", "evil"}) {
+      const PacketSpec datagram{.source = kClient, .destination = kServer, .payload = payload};
+      batch.push_back(is_tcp ? connection.make_next_segment(kOut, payload)
+                             : HarnessInput{kOut, build_packet(datagram)});
+    }
+    std::vector<bool> verdicts;
+    for (const HarnessResult& result : detector.send_batch(batch))
+      verdicts.push_back(result.is_forwarded);
+    EXPECT_EQ(verdicts, (std::vector<bool>{true, true, true, false, !is_tcp, false}));
+    EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, is_tcp ? 1 : 2}}));
   }
-  std::vector<bool> verdicts;
-  for (const HarnessResult& result : detector.send_batch(batch))
-    verdicts.push_back(result.is_forwarded);
-  EXPECT_EQ(verdicts, (std::vector<bool>{true, true, true, false, false, false}));
-  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}}));
-
-  EXPECT_FALSE(detector.send_udp("x", kClient, {kServer.address, 81}).is_forwarded);
-  EXPECT_EQ(detector.take_alerts(), AlertCounts{});
 }
 
 TEST(IdsConditionTest, I2AMatchThatAThresholdCountedAlertsDespiteADetectionFilterBlock) {
   Detector detector(
-      make_rule("udp",
+      make_rule("tcp",
                 R"(content:"other"; threshold:type limit, track by_src, count 1, seconds 9;)") +
-      "drop udp any any -> any any (content:\"evil\"; detection_filter:track by_src, count 1, "
+      "drop tcp any any -> any any (content:\"evil\"; detection_filter:track by_src, count 1, "
       "seconds 9; sid:2;)");
-  detector.send_udp("evil");
-  detector.send_udp("evil");
-  EXPECT_EQ(detector.send_udp("other").drop_reason, "drop_rule");
-  EXPECT_TRUE(detector.send_udp("other", {kClient.address, 1}).is_forwarded);
+  Connection blocked = open_connection(detector);
+  blocked.write(detector, kOut, "evilevil", 4);
+  EXPECT_EQ(detector.send(blocked.make_next_segment(kOut, "other")).drop_reason, "drop_rule");
+  Connection other = open_connection(detector, {kClient.address, 1});
+  EXPECT_TRUE(detector.send(other.make_next_segment(kOut, "other")).is_forwarded);
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}}));
 }
 

@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "ids_fixture.h"
+#include "flow_fixture.h"
 
 namespace chainkeeper::ids_testing {
 namespace {
@@ -141,8 +141,9 @@ TEST(IdsLimitTest, FloodsOfFragmentsAndSegmentsAffectNoOtherSubscriber) {
     detector.send_packet(kOut, make_evil_fragments(kClient, make_forged_source(index), index)[0]);
     detector.send(flooded.make_segment(kIn, 1 + index * 300, "."));
   }
-  EXPECT_LT(detector.count_state_bytes(), 3 * (64 << 10) + 20'000);
-  EXPECT_GT(detector.sum_counter("buffer_limit_hits"), 8000);
+  // Each of the three floods of fragments has its own account, and so have the segments.
+  EXPECT_LT(detector.count_state_bytes(), 4 * (64 << 10));
+  EXPECT_GT(detector.sum_counter("buffer_limit_hits"), 3000);
 
   const Endpoint neighbor = make_endpoint("100.64.0.8", 40000);
   for (const PacketBytes& fragment : make_evil_fragments(kServer, neighbor, 1))
@@ -157,8 +158,8 @@ TEST(IdsLimitTest, FloodsOfFragmentsAndSegmentsAffectNoOtherSubscriber) {
 }
 
 TEST(IdsLimitTest, I10FragmentsOfABlockedFlowAreDroppedAndFreed) {
-  Detector detector(R"(drop udp any any -> any any (content:"block"; sid:1;))");
-  detector.send_udp("block");
+  Detector detector("drop udp any 80 -> any any (sid:1;)");
+  detector.send_udp("block", kServer, kClient, kIn);
   const std::size_t row_count = detector.count_expiring_rows();
   const PacketBytes datagram =
       build_packet({.source = kClient, .destination = kServer, .payload = std::string(4000, '.')});
@@ -182,7 +183,8 @@ TEST(IdsLimitTest, RetainedBytesAndEventsPerPacketAreBounded) {
 }
 
 TEST(IdsLimitTest, BacktrackingUsesOnlyItsSubscribersSteps) {
-  Detector detector(make_rule("udp", R"(pcre:"/a[^!]*!x|evil/";)"), {.partition_count = 1});
+  Detector detector(make_rule("udp", R"(pcre:"/a[^!]*!x|evil/";)"),
+                    {.settings = kUnlimitedAlerts, .partition_count = 1});
   const std::string costly_payload = std::string(600, 'a') + "!evil";
   for (int count = 0; count < 2000; ++count) detector.send_udp(costly_payload);
   const int alert_count = detector.take_alerts()[1];

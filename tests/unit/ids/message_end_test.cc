@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "ids_fixture.h"
+#include "flow_fixture.h"
 
 namespace chainkeeper::ids_testing {
 namespace {
@@ -67,7 +67,7 @@ TEST(IdsMessageEndTest, I7RandomMessagesAlertEquallyInAnyCutAndOrder) {
       rules += make_rule("tcp", std::string(lead) + condition, ++sid);
   }
   // The messages are longer than match_span, which bounds the negated searches.
-  Detector detector(rules, {.settings = "match_span = 64"});
+  Detector detector(rules, {.settings = kUnlimitedAlerts + "match_span = 64"});
   std::mt19937 random(1);
   std::size_t alerting_rule_count = 0;
   for (std::uint16_t port = 1; port < 900; port += 3) {

@@ -116,7 +116,7 @@ TEST(IdsRuleFileTest, I5SkipsBrokenSyntaxWithLineAndCause) {
       {"alert tcp any any -> any any (sid:1;", "does not end with ')'"},
       {"alert tcp any any <- any any (sid:1;)", "expected 'action protocol"},
       {"alert tcp any -> any any (sid:1;)", "expected 'action protocol"},
-      {"alrt tcp any any -> any any (sid:1;)", "expected the action alert, drop or pass"},
+      {"alrt tcp any any -> any any (sid:1;)", "expected the action alert, drop, reject or pass"},
       {"alert tcp 10.0.0.256 any -> any any (sid:1;)", "expected an address"},
       {"alert tcp any 65536 -> any any (sid:1;)", "expected an integer from 0 to 65535"},
       {"alert tcp any [1,2 -> any any (sid:1;)", "balanced square brackets"},

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "ids_fixture.h"
+#include "flow_fixture.h"
 
 namespace chainkeeper::ids_testing {
 namespace {
@@ -92,7 +92,7 @@ class Scenario {
   // Returns the number of alerts.
   int run_with_reordering() {
     SCOPED_TRACE(rule_text_);
-    Detector detector(rule_text_);
+    Detector detector(rule_text_, {.settings = kUnlimitedAlerts});
     int alert_count = 0;
     for (std::uint16_t port = 1; port <= 6; ++port) {
       Connection connection{{kClient.address, port}};
@@ -120,9 +120,10 @@ class Scenario {
   // between two gaps must then match as a stream of its own. Returns the number of alerts.
   int run_with_loss() {
     SCOPED_TRACE(rule_text_);
-    Detector detector(rule_text_,
-                      {.settings = fmt::format("max_out_of_order_bytes = {}",
-                                               std::array{0, 100, 1000, 99999}[draw(0, 3)])});
+    Detector detector(
+        rule_text_,
+        {.settings = kUnlimitedAlerts + fmt::format("max_out_of_order_bytes = {}",
+                                                    std::array{0, 100, 1000, 99999}[draw(0, 3)])});
     Connection connection;
     if (draw(0, 3) > 0) connection.open(detector);
     AlertCounts expected;

@@ -1,0 +1,71 @@
+// Takes one packet of a flow through the connection's state, reassembly, matching and actions.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "flow_table.h"
+#include "reassembler.h"
+#include "reporter.h"
+#include "rule_actions.h"
+#include "timestamp_table.h"
+#include "unconfirmed_bytes.h"
+
+namespace chainkeeper::ids {
+
+class FlowInspector {
+ public:
+  FlowInspector(TableSetup& setup, const Settings& settings, const RuleSet& rules,
+                BufferStore& buffers, FlowTable& flows, Matcher& matcher, Reporter& reporter);
+
+  void prefetch_rows(const Packet& packet) {
+    if (packet.protocol == kTcp) timestamps_.prefetch_row(packet);
+  }
+
+  void inspect_packet(Inspection& inspection);
+
+  // Matches the rules that test the fragmentation fields.
+  void inspect_fragment(const Packet& fragment, Context& context, Counters& counters);
+
+  // For a segment that its receiver should discard. It is inspected by itself, and changes the flow
+  // only if the receiver acknowledges it.
+  void inspect_unconfirmed(Inspection& inspection, bool has_bad_checksum);
+
+  // Applies the matches that still await a packet of `flow`, since none will come.
+  void finish_matches(const FlowKey& key, Flow& flow, Context& context, Counters& counters);
+
+  // Frees the rows that this class keeps for `flow`.
+  void erase_rows(const FlowKey& key, Flow& flow);
+
+ private:
+  struct PublicEndpoint {
+    std::uint32_t address = 0;
+    std::uint16_t port = 0;
+    std::uint16_t reserved = 0;
+  };
+
+  bool accept_segment(Inspection& inspection);
+  void match_packet(Inspection& inspection);
+  bool inspect_payload(Inspection& inspection);
+  void apply_matches(Inspection& inspection);
+  void inspect_acknowledgement(Inspection& inspection);
+  void confirm_bytes(Inspection& cause, Direction direction);
+  void finish_message(Inspection& cause, Direction direction, std::uint32_t sequence,
+                      bool is_closed);
+  void update_public_endpoint(const Inspection& inspection);
+
+  const Settings& settings_;
+  BufferStore& buffers_;
+  FlowTable& flows_;
+  Matcher& matcher_;
+  Reporter& reporter_;
+  TimestampTable timestamps_;
+  UnconfirmedBytes unconfirmed_;
+  ApplicationInspector applications_;
+  Reassembler reassembler_;
+  RuleActions actions_;
+  std::vector<PublicEndpoint> public_endpoint_;  // Of the expiring flow. At most one element.
+  std::vector<std::uint64_t> rule_hashes_;
+};
+
+}  // namespace chainkeeper::ids

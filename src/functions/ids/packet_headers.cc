@@ -1,0 +1,32 @@
+#include "packet_headers.h"
+
+#include <algorithm>
+
+namespace chainkeeper::ids {
+namespace {
+
+// RFC 8200 section 4, and RFC 4302 section 2.2 for the authentication header.
+std::size_t count_ipv6_header_bytes(ByteView headers, std::uint8_t protocol) {
+  constexpr std::uint8_t kFragmentHeader = 44;
+  constexpr std::uint8_t kAuthenticationHeader = 51;
+  std::size_t offset = 40;
+  for (std::uint8_t type = headers[6]; type != protocol && offset + 2 <= headers.size();) {
+    const std::size_t length = type == kFragmentHeader ? 0 : headers[offset + 1];
+    const std::size_t byte_count = 8 + length * (type == kAuthenticationHeader ? 4 : 8);
+    type = headers[offset];
+    offset += byte_count;
+  }
+  return offset;
+}
+
+}  // namespace
+
+PacketHeaders find_headers(const Packet& packet) {
+  const ByteView headers = packet.bytes.first(packet.payload.data() - packet.bytes.data());
+  const std::size_t network_byte_count = std::min<std::size_t>(
+      headers.size(), headers[0] >> 4U == 4 ? (headers[0] & 0xfU) * 4
+                                            : count_ipv6_header_bytes(headers, packet.protocol));
+  return {headers.first(network_byte_count), headers.subspan(network_byte_count)};
+}
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,188 @@
+#include "reporter.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "thresholds.h"
+
+namespace chainkeeper::ids {
+namespace {
+
+// A signature's share, over a thousand packets per second, lets thresholds see a flood.
+constexpr AlertLimit kOperationLimit{.per_flow = UINT32_MAX, .per_host = 1 << 17};
+
+constexpr std::uint64_t kAnomalySignatureKey = 0;
+
+bool is_suppressed(const Rule& rule, const Packet& packet) {
+  using enum Suppression::Track;
+  return std::ranges::any_of(rule.suppressions, [&](const Suppression& suppression) {
+    const NumberSet& addresses = *suppression.addresses;
+    return (suppression.track != kByDestination &&
+            addresses.contains(to_number(packet.get_source_address()))) ||
+           (suppression.track != kBySource &&
+            addresses.contains(to_number(packet.get_destination_address())));
+  });
+}
+
+}  // namespace
+
+Reporter::Reporter(TableSetup& setup, const Settings& settings, const RuleSet& rules)
+    : settings_(settings),
+      rules_(rules),
+      alert_budget_(setup, "alert_budgets", Phase::kProcess, settings.alert_limit),
+      operation_budget_(setup, "operation_budgets", Phase::kProcess, kOperationLimit),
+      counted_alert_budget_(setup, "counted_alert_budgets", Phase::kComplete,
+                            settings.alert_limit) {}
+
+bool Reporter::enforce_block(const Packet& packet, const Flow& flow, Context& context) const {
+  if (flow.is_blocked) {
+    context.drop(get_block_reason(flow));
+  } else if (flow.may_be_blocked) [[unlikely]] {
+    context.call(
+        TestFlowBlock{make_event_subject(packet, flow.allocation.id).flow_id, get_flow_seconds()});
+  }
+  return flow.is_blocked;
+}
+
+void Reporter::report_matches(const Inspection& inspection, const RuleMatches& matches) {
+  const Rule& rule = matches.rule;
+  const Packet& packet = inspection.packet;
+  // As in Suricata, a suppressed match is not counted, and its action applies at once.
+  const bool is_silenced = is_suppressed(rule, packet);
+  const Threshold threshold = is_silenced ? Threshold{} : rule.threshold.value_or(Threshold{});
+  const bool is_drop_rule = rule.action == Action::kDrop;
+  if (is_drop_rule) {
+    inspection.flow.has_dropped_packet = true;
+    if (is_silenced ? !rule.tests_host_bits() : !rule.has_shared_condition()) {
+      inspection.flow.is_blocked |= matches.acts_on_flow;
+      if (inspection.has_packet) inspection.context.drop(DropReason::kDropRule);
+    }
+  }
+
+  const bool is_silent =
+      rule.is_silent || rule.action == Action::kPass || is_silenced || matches.is_retransmitted;
+  const EventSubject subject = make_event_subject(packet, inspection.flow.allocation.id);
+  Report report{.subject = subject,
+                .budget_key = {get_host_id(get_subscriber(packet)), rule.signature.get_key(),
+                               subject.flow_id},
+                .rejection = make_rejection(rule, packet),
+                .max_alert_count = is_silent ? 0 : matches.count,
+                .follows_count = threshold.count != 0 || !rule.host_bits.empty(),
+                .is_drop_rule = is_drop_rule};
+  if (report.follows_count != 0) {
+    if (!call_shared_state(inspection, matches, threshold, report)) {
+      inspection.counters.suppressed_matches += report.max_alert_count;
+      report.follows_count = report.max_alert_count = 0;
+    }
+  } else if (!is_silent) {
+    report.max_alert_count =
+        alert_budget_.take_units(report.budget_key, packet.time, matches.count);
+    inspection.counters.suppressed_matches += matches.count - report.max_alert_count;
+  }
+  if (report.max_alert_count != 0 || is_drop_rule) inspection.context.defer_operation(report);
+}
+
+// Returns false if the subscriber's budget has no operation left. One that decides a verdict needs
+// none.
+bool Reporter::call_shared_state(const Inspection& inspection, const RuleMatches& matches,
+                                 const Threshold& threshold, const Report& report) {
+  const Rule& rule = matches.rule;
+  const Time time = inspection.packet.time;
+  const bool decides_verdict = report.is_drop_rule != 0 && rule.has_shared_condition();
+  const AlertBudget::Key key{report.budget_key.subscriber, report.budget_key.signature_key};
+  if (!decides_verdict && operation_budget_.take_units(key, time, 1, report.max_alert_count) == 0) {
+    return false;
+  }
+  CountMatches operation{
+      .signature_key = key.signature_key,
+      .source_address = report.subject.source_address,
+      .destination_address = report.subject.destination_address,
+      .flow_id = report.subject.flow_id,
+      .time_nanoseconds = time.time_since_epoch().count(),
+      .threshold = threshold,
+      .match_count = matches.count,
+      .flow_seconds = get_flow_seconds(),
+      .host_bit_count = static_cast<std::uint16_t>(rule.host_bits.size()),
+      .decides_verdict = decides_verdict,
+      .blocks_flow = decides_verdict && matches.acts_on_flow && inspection.has_row()};
+  std::ranges::copy(rule.host_bits, operation.host_bits.begin());
+  inspection.flow.may_be_blocked |= operation.blocks_flow != 0;
+  inspection.context.call(operation);
+  return true;
+}
+
+void Reporter::report_overlap(const Packet& packet, Context& context, Counters& counters,
+                              std::string_view event_name) {
+  if (packet.is_hairpin) return;
+  ++counters.overlap_conflicts;
+  const EventSubject subject = make_event_subject(packet, 0);
+  const AlertBudget::Key key{get_host_id(get_subscriber(packet)), kAnomalySignatureKey,
+                             subject.flow_id};
+  if (alert_budget_.take_units(key, packet.time, 1) != 0)
+    emit_anomaly(context, subject, event_name);
+}
+
+void Reporter::process_release(HostId subscriber, Context& context) {
+  alert_budget_.release_subscriber(subscriber, context);
+  operation_budget_.release_subscriber(subscriber, context);
+}
+
+void Reporter::complete_release(HostId subscriber, Context& context) {
+  counted_alert_budget_.release_subscriber(subscriber, context);
+}
+
+void Reporter::apply_results(std::span<const OperationResult> results, const Packet* packet,
+                             Context& context) {
+  bool was_blocked = false;
+  bool must_drop = false;
+  Rejection rejection;
+  CountMatches::Result count;
+  for (const OperationResult& result : results) {
+    was_blocked |= result.get_result<TestFlowBlock>().value_or(0) != 0;
+    if (result.is<CountMatches>()) {
+      count = result.get_result<CountMatches>().value_or(CountMatches::Result{});
+    }
+    if (!result.is<Report>()) continue;
+    Report report = result.get_operation<Report>();
+    if (report.follows_count != 0) {
+      // The threshold has spent these alerts, so they are emitted even in a blocked flow.
+      const std::uint32_t alert_count = std::min(report.max_alert_count, count.alert_count);
+      emit_alerts(
+          report,
+          counted_alert_budget_.take_units(report.budget_key, context.get_time(), alert_count),
+          context);
+      if (count.applies_action == 0) continue;
+    } else if (!was_blocked) {
+      emit_alerts(report, report.max_alert_count, context);
+    }
+    if (report.is_drop_rule == 0 || was_blocked) continue;
+    must_drop = true;
+    report.rejection.notifies_source |= rejection.notifies_source;
+    report.rejection.notifies_destination |= rejection.notifies_destination;
+    rejection = report.rejection;
+  }
+  if (packet == nullptr) return;
+  if (was_blocked || must_drop) context.drop(DropReason::kDropRule);
+  send_rejection(rejection, *packet, context);
+}
+
+void Reporter::emit_alerts(const Report& report, std::uint32_t alert_count,
+                           Context& context) const {
+  // A reload between the two phases may have removed the rule.
+  const std::uint64_t key = report.budget_key.signature_key;
+  const Signature removed{.generator_id = static_cast<std::uint32_t>(key >> 32U),
+                          .id = static_cast<std::uint32_t>(key)};
+  const Signature* signature = rules_.find_signature(key);
+  for (std::uint32_t index = 0; index < alert_count; ++index) {
+    emit_alert(context, report.subject, signature != nullptr ? *signature : removed,
+               report.is_drop_rule != 0);
+  }
+}
+
+std::uint32_t Reporter::get_flow_seconds() const {
+  const Duration timeout =
+      std::max({settings_.tcp_timeout, settings_.udp_timeout, settings_.unanswered_timeout});
+  return 2 * std::chrono::ceil<std::chrono::seconds>(timeout).count();
+}
+
+}  // namespace chainkeeper::ids

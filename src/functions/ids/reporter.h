@@ -1,0 +1,79 @@
+// Reports the matches of a rule: consults the shared state, and emits the alerts that the budgets
+// allow. Alerts leave in the complete phase, when the flow's verdict is known.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "alert_budget.h"
+#include "events.h"
+#include "flow.h"
+#include "rejection.h"
+#include "rule_set.h"
+#include "settings.h"
+
+namespace chainkeeper::ids {
+
+// The matches of one rule in one packet.
+struct RuleMatches {
+  const Rule& rule;
+  std::uint32_t count = 0;
+  bool acts_on_flow = false;
+  bool is_retransmitted = false;  // They have had their alerts.
+};
+
+class Reporter {
+ public:
+  Reporter(TableSetup& setup, const Settings& settings, const RuleSet& rules);
+
+  // Process phase.
+
+  // Drops a packet of a blocked flow, and returns whether it did. If only the shared state knows,
+  // the packet is dropped in the complete phase.
+  bool enforce_block(const Packet& packet, const Flow& flow, Context& context) const;
+
+  // Applies the action of an alert or drop rule, or leaves that to the shared state.
+  void report_matches(const Inspection& inspection, const RuleMatches& matches);
+
+  // Counts and reports a segment or fragment that differs from the earlier bytes at its position.
+  void report_overlap(const Packet& packet, Context& context, Counters& counters,
+                      std::string_view event_name);
+
+  void process_release(HostId subscriber, Context& context);
+
+  // Complete phase. `packet` is null for a timer or a release.
+
+  void apply_results(std::span<const OperationResult> results, const Packet* packet,
+                     Context& context);
+  void complete_release(HostId subscriber, Context& context);
+
+ private:
+  // Deferred to the complete phase.
+  struct Report {
+    static constexpr std::uint8_t kCode = 16;
+    using Result = std::uint8_t;
+
+    EventSubject subject;
+    AlertBudget::Key budget_key;
+    Rejection rejection;
+    std::uint32_t max_alert_count = 0;
+    std::uint16_t follows_count = 0;  // The preceding operation is its CountMatches.
+    std::uint16_t is_drop_rule = 0;
+
+    std::uint64_t get_shard_key() const { return 0; }
+  };
+
+  bool call_shared_state(const Inspection& inspection, const RuleMatches& matches,
+                         const Threshold& threshold, const Report& report);
+  void emit_alerts(const Report& report, std::uint32_t alert_count, Context& context) const;
+  std::uint32_t get_flow_seconds() const;
+
+  const Settings& settings_;
+  const RuleSet& rules_;
+  AlertBudget alert_budget_;
+  AlertBudget operation_budget_;
+  AlertBudget counted_alert_budget_;  // For the alerts that the shared state has decided.
+};
+
+}  // namespace chainkeeper::ids
