@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 
+#include "net/ancillary_data.h"
 #include "net/node.h"
 #include "net/sockets.h"
 
@@ -28,14 +29,8 @@ struct MessageParts {
 
   sockaddr_in address;
   iovec data;
-  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(int))> control;
+  alignas(cmsghdr) std::array<std::uint8_t, 2 * CMSG_SPACE(sizeof(int))> control;
 };
-
-// Returns the size of the datagrams that the kernel joined in a message (UDP_GRO).
-std::size_t get_segment_byte_count(const msghdr& header) {
-  const cmsghdr* control = CMSG_FIRSTHDR(&header);
-  return control != nullptr ? load_unaligned<int>(CMSG_DATA(control)) : kReceiveSlotBytes;
-}
 
 }  // namespace
 
@@ -43,6 +38,7 @@ BatchedUdpSocket::BatchedUdpSocket(const SocketAddress& address)
     : socket_(open_shared_datagram_socket(address)),
       receive_buffer_(kReceiveSlotCount * kReceiveSlotBytes) {
   check_system_call(set_option(socket_, SOL_UDP, UDP_GRO, 1), "UDP_GRO");
+  check_system_call(set_option(socket_, IPPROTO_IP, IP_RECVTOS, 1), "IP_RECVTOS");
   check_system_call(set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO),
                     "IP_MTU_DISCOVER");
 }
@@ -59,13 +55,18 @@ std::size_t BatchedUdpSocket::receive_datagrams(std::size_t max_count,
     }
     const int count = recvmmsg(socket_.get(), messages.data(), messages.size(), 0, nullptr);
     for (int index = 0; index < count; ++index) {
-      const std::size_t segment_byte_count = get_segment_byte_count(messages[index].msg_hdr);
-      ByteView rest(&receive_buffer_[index * kReceiveSlotBytes], messages[index].msg_len);
+      msghdr& header = messages[index].msg_hdr;
+      // The kernel joins only datagrams with equal ECN fields.
+      const std::size_t segment_byte_count =
+          find_ancillary_value<int>(header, SOL_UDP, UDP_GRO).value_or(kReceiveSlotBytes);
+      const auto ecn = static_cast<Ecn>(
+          find_ancillary_value<std::uint8_t>(header, IPPROTO_IP, IP_TOS).value_or(0) & kEcnMask);
+      MutableByteView rest(&receive_buffer_[index * kReceiveSlotBytes], messages[index].msg_len);
       do {
-        const ByteView datagram = rest.first(std::min(rest.size(), segment_byte_count));
+        const MutableByteView datagram = rest.first(std::min(rest.size(), segment_byte_count));
         rest = rest.subspan(datagram.size());
         ++datagram_count;
-        handle_datagram(from_sockaddr(parts[index].address), datagram);
+        handle_datagram(from_sockaddr(parts[index].address), ecn, datagram);
       } while (!rest.empty());
     }
     if (count < std::ssize(messages)) break;
@@ -89,13 +90,14 @@ bool BatchedUdpSocket::Run::can_append(std::size_t datagram_byte_count) const {
          byte_count + datagram_byte_count <= kMaxDatagramBytes;
 }
 
-MutableByteView BatchedUdpSocket::append_datagram(const SocketAddress& to, std::size_t byte_count) {
+MutableByteView BatchedUdpSocket::append_datagram(const SocketAddress& to, std::size_t byte_count,
+                                                  Ecn ecn) {
   auto queue = std::ranges::find(send_queues_, to, &SendQueue::to);
   if (queue == send_queues_.end()) queue = send_queues_.insert(queue, {to});
   std::vector<Run>& runs = queue->runs;
-  if (runs.empty() || !runs.back().can_append(byte_count)) {
+  if (runs.empty() || runs.back().ecn != ecn || !runs.back().can_append(byte_count)) {
     if (runs.size() == kMaxRunCount || queue->bytes.size() >= kSendBufferBytes) flush_queue(*queue);
-    runs.push_back({queue->bytes.size(), byte_count});
+    runs.push_back({queue->bytes.size(), byte_count, ecn});
   }
   runs.back().byte_count += byte_count;
   ++runs.back().datagram_count;
@@ -107,20 +109,24 @@ void BatchedUdpSocket::flush() {
 }
 
 void BatchedUdpSocket::flush_queue(SendQueue& queue) {
-  std::vector<Run>& runs = queue.runs;
+  send_runs(queue, queue.runs);
+  queue.runs.clear();
+  queue.bytes.clear();
+}
+
+void BatchedUdpSocket::send_runs(SendQueue& queue, std::span<const Run> runs) {
   std::array<MessageParts, kMaxRunCount> parts;
   std::array<mmsghdr, kMaxRunCount> messages;
   for (std::size_t index = 0; index < runs.size(); ++index) {
     const Run& run = runs[index];
     parts[index] = {to_sockaddr(queue.to), {queue.bytes.data() + run.offset, run.byte_count}};
     msghdr& header = messages[index].msg_hdr;
-    header =
-        parts[index].get_header(run.datagram_count > 1 ? CMSG_SPACE(sizeof(std::uint16_t)) : 0);
-    if (cmsghdr* control = CMSG_FIRSTHDR(&header)) {
-      control->cmsg_len = CMSG_LEN(sizeof(std::uint16_t));
-      control->cmsg_level = SOL_UDP;
-      control->cmsg_type = UDP_SEGMENT;
-      store_unaligned<std::uint16_t>(CMSG_DATA(control), run.segment_byte_count);
+    header = parts[index].get_header(0);
+    if (run.datagram_count > 1) {
+      append_ancillary_value<std::uint16_t>(header, SOL_UDP, UDP_SEGMENT, run.segment_byte_count);
+    }
+    if (run.ecn != Ecn::kNotEct) {
+      append_ancillary_value(header, IPPROTO_IP, IP_TOS, static_cast<int>(run.ecn));
     }
   }
   for (std::size_t index = 0; index < runs.size();) {
@@ -129,24 +135,18 @@ void BatchedUdpSocket::flush_queue(SendQueue& queue) {
     if (count <= 0) handle_failed_run(queue, runs[index]);
     index += std::max(count, 1);
   }
-  runs.clear();
-  queue.bytes.clear();
 }
 
 // Linux refuses UDP_SEGMENT with EIO on an IPsec route and, before 6.11, on a device without
 // checksum offload. EINVAL means that the segments exceed the MTU, which the last one may not.
-void BatchedUdpSocket::handle_failed_run(const SendQueue& queue, const Run& run) {
-  if (errno != EIO && errno != EINVAL) {
+void BatchedUdpSocket::handle_failed_run(SendQueue& queue, const Run& run) {
+  if (run.datagram_count == 1 || (errno != EIO && errno != EINVAL)) {
     send_failure_count_ += run.datagram_count;
     return;
   }
-  const sockaddr_in address = to_sockaddr(queue.to);
   for (std::size_t offset = 0; offset < run.byte_count; offset += run.segment_byte_count) {
-    if (sendto(socket_.get(), &queue.bytes.get_view()[run.offset + offset],
-               std::min(run.segment_byte_count, run.byte_count - offset), 0,
-               reinterpret_cast<const sockaddr*>(&address), sizeof(address)) < 0) {
-      ++send_failure_count_;
-    }
+    const std::size_t byte_count = std::min(run.segment_byte_count, run.byte_count - offset);
+    send_runs(queue, std::array{Run{run.offset + offset, byte_count, run.ecn, byte_count, 1}});
   }
 }
 

@@ -5,18 +5,21 @@
 
 #include <cstdint>
 #include <functional>
+#include <span>
 #include <vector>
 
 #include "base/byte_writer.h"
 #include "base/node_id.h"
 #include "chainkeeper/bytes.h"
+#include "gateway/ecn.h"
 #include "net/file_descriptor.h"
 
 namespace chainkeeper {
 
 class BatchedUdpSocket {
  public:
-  using DatagramHandler = std::function<void(const SocketAddress& from, ByteView datagram)>;
+  using DatagramHandler =
+      std::function<void(const SocketAddress& from, Ecn ecn, MutableByteView datagram)>;
 
   // Other processes of this user may bind the same address; the kernel then divides the flows among
   // them. Datagrams are never fragmented. Throws std::system_error.
@@ -29,7 +32,8 @@ class BatchedUdpSocket {
 
   // Queues a datagram and returns its bytes, which the caller fills at once. The socket keeps a
   // buffer for each destination, so these must be few.
-  MutableByteView append_datagram(const SocketAddress& to, std::size_t byte_count);
+  MutableByteView append_datagram(const SocketAddress& to, std::size_t byte_count,
+                                  Ecn ecn = Ecn::kNotEct);
   void flush();
 
   // Each returns the number of datagrams that were lost since its previous call.
@@ -44,6 +48,7 @@ class BatchedUdpSocket {
 
     std::size_t offset = 0;  // In SendQueue::bytes.
     std::size_t segment_byte_count = 0;
+    Ecn ecn = Ecn::kNotEct;
     std::size_t byte_count = 0;
     std::size_t datagram_count = 0;
   };
@@ -56,7 +61,8 @@ class BatchedUdpSocket {
   };
 
   void flush_queue(SendQueue& queue);
-  void handle_failed_run(const SendQueue& queue, const Run& run);
+  void send_runs(SendQueue& queue, std::span<const Run> runs);
+  void handle_failed_run(SendQueue& queue, const Run& run);
 
   FileDescriptor socket_;
   std::vector<std::uint8_t> receive_buffer_;

@@ -173,6 +173,37 @@ bool finish_offloads(const OffloadHeader& header, MutableByteView packet,
   return true;
 }
 
+// Such a packet has the sum of its pseudo-header as its checksum. If a finished checksum has that
+// value by chance, finishing it again changes nothing.
+std::optional<OffloadHeader> infer_offloads(ByteView packet, std::size_t mtu) {
+  if (packet.size() < ipv4::kMinHeaderBytes) return std::nullopt;
+  const bool is_ipv4 = is_ipv4_packet(packet);
+  const std::size_t start = get_fixed_header_bytes(packet);
+  const std::uint8_t protocol = packet[is_ipv4 ? ipv4::kProtocolOffset : ipv6::kNextHeaderOffset];
+  const std::size_t offset = get_checksum_offset(protocol == kUdp);
+  if ((protocol != kTcp && protocol != kUdp) || start + offset + 2 > packet.size())
+    return std::nullopt;
+  const std::uint16_t pseudo_header_sum = ~finish_checksum(
+      sum_words(packet.first(start).subspan(is_ipv4 ? ipv4::kSourceOffset : ipv6::kSourceOffset)) +
+      __builtin_bswap16(protocol) + __builtin_bswap16(packet.size() - start));
+  if (load_unaligned<std::uint16_t>(&packet[start + offset]) != pseudo_header_sum)
+    return std::nullopt;
+  if (is_ipv4 && (packet[0] != 0x45 || (load_big_endian16(&packet[ipv4::kFragmentOffset]) &
+                                        ~ipv4::kDontFragment) != 0)) {
+    return std::nullopt;
+  }
+  OffloadHeader header{.flags = OffloadHeader::kNeedsChecksum,
+                       .checksum_start = static_cast<std::uint16_t>(start),
+                       .checksum_offset = static_cast<std::uint16_t>(offset)};
+  if (protocol == kTcp && packet.size() > mtu) {
+    header.segmentation =
+        is_ipv4 ? OffloadHeader::kTcpV4Segmentation : OffloadHeader::kTcpV6Segmentation;
+    header.segment_payload_byte_count =
+        mtu - find_header_size(packet, start, /*is_udp=*/false).value_or(0);
+  }
+  return header;
+}
+
 void SegmentCoalescer::add_packet(ByteView bytes) {
   Packet packet;
   if (parse_packet(bytes, Direction::kOutbound, packet) != ParseError::kNone ||

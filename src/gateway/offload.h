@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "chainkeeper/packet.h"
@@ -33,6 +34,10 @@ struct OffloadHeader {
 // Overwrites `packet`. Returns false, and passes nothing, if `header` does not fit `packet`.
 bool finish_offloads(const OffloadHeader& header, MutableByteView packet,
                      const std::function<void(ByteView)>& handle_packet);
+
+// Returns the work that a device would have done for a tunnelled packet that has passed none, as on
+// a veth link, or nothing if there is none. The sender's segment size is unknown; `mtu` sets it.
+std::optional<OffloadHeader> infer_offloads(ByteView packet, std::size_t mtu);
 
 // Joins consecutive segments of a flow that finish_offloads, or the kernel, would split into the
 // same segments again. Other packets, and segments with a bad checksum, pass unchanged. Each flow

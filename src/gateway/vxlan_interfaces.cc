@@ -6,6 +6,7 @@
 
 #include "chainkeeper/config.h"
 #include "gateway/batched_udp_socket.h"
+#include "gateway/offload.h"
 #include "packet/headers.h"
 
 namespace chainkeeper {
@@ -55,8 +56,8 @@ class VxlanInterfaces final : public Interfaces {
 
   void receive_packets(int /*descriptor*/, const PacketHandler& handle_packet) override {
     const std::size_t count = socket_.receive_datagrams(
-        kMaxReceiveBatchPackets, [&](const SocketAddress& from, ByteView datagram) {
-          handle_datagram(from, datagram, handle_packet);
+        kMaxReceiveBatchPackets, [&](const SocketAddress& from, Ecn ecn, MutableByteView datagram) {
+          handle_datagram(from, ecn, datagram, handle_packet);
         });
     // A buffer that has overflowed yields a large batch, so a small one needs no system call.
     if (count < kMinOverflowBatchSize) return;
@@ -64,7 +65,9 @@ class VxlanInterfaces final : public Interfaces {
   }
 
   void send_packet(Side side, ByteView packet) override {
-    send_frame(side, packet[0] >> 4U == 4 ? kIpv4EtherType : kIpv6EtherType, packet);
+    // RFC 6040 section 4.1, normal mode: the outer header gets a copy of the ECN field.
+    send_frame(side, packet[0] >> 4U == 4 ? kIpv4EtherType : kIpv6EtherType, packet,
+               get_ecn(packet));
   }
 
   void flush() override {
@@ -73,7 +76,7 @@ class VxlanInterfaces final : public Interfaces {
   }
 
  private:
-  void handle_datagram(const SocketAddress& from, ByteView datagram,
+  void handle_datagram(const SocketAddress& from, Ecn ecn, MutableByteView datagram,
                        const PacketHandler& handle_packet) {
     if (datagram.size() < sizeof(FrameHeader) || (datagram[0] & FrameHeader::kValidVniFlag) == 0) {
       return counters_.add_drops(GatewayDrop::kBadVxlanHeader);
@@ -85,22 +88,29 @@ class VxlanInterfaces final : public Interfaces {
       return counters_.add_drops(GatewayDrop::kUnknownVxlanPeer);
     }
     const std::uint16_t ether_type = header.ethernet.get_type();
-    const ByteView payload = datagram.subspan(sizeof(FrameHeader));
+    const MutableByteView payload = datagram.subspan(sizeof(FrameHeader));
     if (const std::optional<PacketBytes> reply = build_neighbor_reply(ether_type, payload)) {
-      send_frame(side, ether_type, *reply);
-    } else if (ether_type == kIpv4EtherType || ether_type == kIpv6EtherType) {
-      handle_packet(side, payload);
-    } else {
+      send_frame(side, ether_type, *reply, Ecn::kNotEct);
+    } else if (ether_type != kIpv4EtherType && ether_type != kIpv6EtherType) {
       counters_.add_drops(GatewayDrop::kNotIp);
+    } else if (!decapsulate_ecn(ecn, payload)) {
+      counters_.add_drops(GatewayDrop::kCongestion);
+    } else if (const auto offloads =
+                   infer_offloads(payload, std::min(options_.inside.mtu, options_.outside.mtu));
+               !offloads) {
+      handle_packet(side, payload);
+    } else if (!finish_offloads(*offloads, payload,
+                                [&](ByteView packet) { handle_packet(side, packet); })) {
+      counters_.add_drops(GatewayDrop::kMalformed);
     }
   }
 
-  void send_frame(Side side, std::uint16_t ether_type, ByteView payload) {
+  void send_frame(Side side, std::uint16_t ether_type, ByteView payload, Ecn ecn) {
     FrameHeader header{.ethernet = {options_[side].peer_mac, kGatewayMacAddress}};
     store_big_endian32(header.vni.data(), options_[side].vni << 8U);
     store_big_endian16(header.ethernet.type.data(), ether_type);
     const MutableByteView datagram =
-        socket_.append_datagram(options_[side].peer, sizeof(header) + payload.size());
+        socket_.append_datagram(options_[side].peer, sizeof(header) + payload.size(), ecn);
     store_unaligned(datagram.data(), header);
     std::copy_n(payload.data(), payload.size(), datagram.data() + sizeof(header));
   }

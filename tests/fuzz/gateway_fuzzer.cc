@@ -1,5 +1,6 @@
 // Input: length-prefixed chunks. Each is a TUN read (an offload header and a packet), whose packets
 // go through a Forwarder with an empty chain, a SegmentCoalescer and the neighbor responder.
+#include "gateway/ecn.h"
 #include "gateway/ethernet.h"
 #include "gateway/forwarder.h"
 #include "gateway/offload.h"
@@ -22,7 +23,10 @@ class CoalescingInterfaces final : public Interfaces {
   SegmentCoalescer coalescer_{[](const OffloadHeader& header, ByteView packet, std::size_t count) {
                                 PacketBytes bytes(packet.begin(), packet.end());
                                 std::size_t split_count = 0;
-                                finish_offloads(header, bytes, [&](ByteView) { ++split_count; });
+                                if (!decapsulate_ecn(static_cast<Ecn>(header.flags >> 6U), bytes))
+                                  continue;
+                                finish_offloads(infer_offloads(bytes, /*mtu=*/128).value_or(header),
+                                                bytes, [&](ByteView) { ++split_count; });
                                 CHECK_INVARIANT(split_count == count, "{} segments became {}",
                                                 count, split_count);
                               },

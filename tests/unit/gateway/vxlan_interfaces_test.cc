@@ -7,6 +7,7 @@
 #include "chainkeeper/config.h"
 #include "gateway/batched_udp_socket.h"
 #include "net/sockets.h"
+#include "packet/checksum.h"
 #include "support/loopback_address.h"
 #include "unit/packet/test_packets.h"
 
@@ -42,10 +43,23 @@ PacketBytes build_frame(std::uint8_t vni, const MacAddress& destination, const M
   return bytes;
 }
 
+PacketBytes build_marked_packet(bool is_ipv4, Ecn ecn) {
+  const unsigned traffic_class = 0xb8U | static_cast<unsigned>(ecn);
+  if (is_ipv4) {
+    PacketBytes packet = build_packet({kSubscriber, kServer});
+    packet[1] = traffic_class;
+    set_ipv4_checksum(MutableByteView(packet).first(20));
+    return packet;
+  }
+  PacketBytes packet = build_packet({kSubscriberV6, kServerV6});
+  store_big_endian16(packet.data(), 0x6000U | traffic_class << 4U);
+  return packet;
+}
+
 class VxlanInterfacesTest : public testing::Test {
  protected:
-  void send_datagram(const PacketBytes& bytes) {
-    std::ranges::copy(bytes, peer_.append_datagram(address_, bytes.size()).begin());
+  void send_datagram(const PacketBytes& bytes, Ecn ecn = Ecn::kNotEct) {
+    std::ranges::copy(bytes, peer_.append_datagram(address_, bytes.size(), ecn).begin());
     peer_.flush();
     const int descriptor = interfaces_->get_descriptors().at(0);
     ASSERT_TRUE(wait_until_readable(descriptor));
@@ -62,7 +76,8 @@ class VxlanInterfacesTest : public testing::Test {
     interfaces_->flush();
     std::vector<PacketBytes> frames;
     while (frames.size() < count && wait_until_readable(peer_.get_descriptor())) {
-      peer_.receive_datagrams(count, [&](const SocketAddress&, ByteView datagram) {
+      peer_.receive_datagrams(count, [&](const SocketAddress&, Ecn ecn, ByteView datagram) {
+        outer_fields_.push_back(ecn);
         frames.emplace_back(datagram.begin(), datagram.end());
       });
     }
@@ -78,6 +93,7 @@ class VxlanInterfacesTest : public testing::Test {
                                 {{peer_address_.ip + 1, peer_address_.port}, kPeerMac, 2}};
   std::unique_ptr<Interfaces> interfaces_ = open_vxlan_interfaces(address_, options_, counters_);
   std::vector<std::pair<Side, PacketBytes>> received_;
+  std::vector<Ecn> outer_fields_;  // Of the frames that the peer has received.
 };
 
 TEST_F(VxlanInterfacesTest, AcceptsOnlyIpFramesOfThePeerOfTheirSegment) {
@@ -92,6 +108,65 @@ TEST_F(VxlanInterfacesTest, AcceptsOnlyIpFramesOfThePeerOfTheirSegment) {
   EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kUnknownVxlanPeer), 2);
   EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kNotIp), 1);
   EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kBadVxlanHeader), 2);
+}
+
+TEST_F(VxlanInterfacesTest, DecapsulatesEcnAsInRfc6040) {
+  using enum Ecn;
+  constexpr std::array kFields{kNotEct, kEct0, kEct1, kCe};
+  // Figure 4: a row for each inner field, and a column for each outer one.
+  constexpr std::array<std::array<std::optional<Ecn>, 4>, 4> kExpected{
+      {{kNotEct, kNotEct, kNotEct, std::nullopt},
+       {kEct0, kEct0, kEct1, kCe},
+       {kEct1, kEct1, kEct1, kCe},
+       {kCe, kCe, kCe, kCe}}};
+  std::vector<std::pair<Side, PacketBytes>> expected_packets;
+  for (const bool is_ipv4 : {true, false}) {
+    for (std::size_t index = 0; index < 16; ++index) {
+      send_datagram(
+          build_frame(1, kGatewayMacAddress, kPeerMac, is_ipv4 ? kIpv4EtherType : kIpv6EtherType,
+                      build_marked_packet(is_ipv4, kFields[index / 4])),
+          kFields[index % 4]);
+      if (const std::optional<Ecn> ecn = kExpected[index / 4][index % 4]) {
+        expected_packets.emplace_back(Side::kInside, build_marked_packet(is_ipv4, *ecn));
+      }
+    }
+  }
+  EXPECT_EQ(received_, expected_packets);
+  EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kCongestion), 2);
+}
+
+TEST_F(VxlanInterfacesTest, CopiesEcnToTheOuterHeader) {
+  using enum Ecn;
+  std::vector<Ecn> expected_fields;
+  for (const bool is_ipv4 : {true, false}) {
+    for (const Ecn ecn : {kEct0, kEct0, kNotEct, kCe, kEct1, kEct1, kNotEct}) {
+      interfaces_->send_packet(Side::kInside, build_marked_packet(is_ipv4, ecn));
+      expected_fields.push_back(ecn);
+    }
+  }
+  receive_frames(expected_fields.size());
+  EXPECT_EQ(outer_fields_, expected_fields);
+}
+
+TEST_F(VxlanInterfacesTest, FinishesChecksumsAndSegmentsThatTheRouterOffloaded) {
+  const std::string payload(2000, 'x');
+  for (const std::size_t byte_count : {100, 2000}) {
+    PacketBytes packet = build_packet({kSubscriber, kServer, kTcp, payload.substr(0, byte_count)});
+    store_unaligned<std::uint16_t>(
+        &packet[36], ~finish_checksum(sum_pseudo_header(kSubscriber.address, kServer.address, kTcp,
+                                                        packet.size() - 20)));
+    send_frame(1, kIpv4EtherType, packet);
+  }
+  std::vector<std::size_t> sizes;
+  for (const auto& [side, packet] : received_) {
+    sizes.push_back(packet.size());
+    const ByteView segment = ByteView(packet).subspan(20);
+    EXPECT_EQ(finish_checksum(
+                  sum_pseudo_header(kSubscriber.address, kServer.address, kTcp, segment.size()) +
+                  sum_words(segment)),
+              0);
+  }
+  EXPECT_THAT(sizes, ElementsAre(140, 1450, 630));
 }
 
 TEST_F(VxlanInterfacesTest, SendsPacketsSinglyIfTheKernelRefusesSegmentation) {
