@@ -1,5 +1,4 @@
 // `collector` writes a cluster's events to disk.
-#include <future>
 #include <thread>
 
 #include <spdlog/spdlog.h>
@@ -9,13 +8,14 @@
 #include "cli/commands.h"
 #include "cli/monitoring_options.h"
 #include "collector/event_archive.h"
+#include "control/cluster_watcher.h"
 
 namespace chainkeeper {
 namespace {
 
 // Each commit costs five disk flushes, however many events it has.
 constexpr Duration kCommitInterval = 200ms;
-constexpr int kCommitsPerLookup = 5;
+constexpr int kCommitsPerLogLine = 5;
 constexpr Duration kStartRetryInterval = 500ms;
 
 struct CollectorOptions {
@@ -24,12 +24,13 @@ struct CollectorOptions {
   std::filesystem::path directory;
 };
 
-// Retries until etcd answers and holds a cluster. Throws InputError, as for a wrong key.
+// Retries until etcd answers and holds a live cluster. Throws InputError, as for a wrong key.
 RunningCluster wait_for_cluster(const EtcdEndpoints& etcd) {
   std::string logged_cause;
   while (true) {
     try {
-      return find_cluster(etcd);
+      if (auto cluster = confirm_cluster(find_cluster(etcd))) return std::move(*cluster);
+      throw std::runtime_error("no store node of the cluster in etcd answers");
     } catch (const InputError&) {
       throw;
     } catch (const std::runtime_error& error) {
@@ -42,13 +43,7 @@ RunningCluster wait_for_cluster(const EtcdEndpoints& etcd) {
 }
 
 // Learns of new store nodes. Collection continues while etcd is down.
-void apply_lookup(std::future<RunningCluster>& lookup, ClusterSession& session) {
-  ClusterAccess access;
-  try {
-    access = lookup.get().access;
-  } catch (const std::runtime_error&) {
-    return;
-  }
+void apply_lookup(const ClusterAccess& access, ClusterSession& session) {
   if (access.layout.cluster_id != session.cluster.access.layout.cluster_id) {
     throw std::runtime_error("etcd now holds another cluster; start the collector again");
   }
@@ -96,7 +91,7 @@ int run_collector(const CollectorOptions& options) {
         lines.clear();
       });
 
-  std::future<RunningCluster> lookup;
+  ClusterWatcher watcher(session.cluster, [&] { return etcd; });
   std::optional<std::size_t> logged_partition_count;
   for (std::uint64_t round = 1;; ++round) {
     reader.acknowledge_events();
@@ -107,11 +102,8 @@ int run_collector(const CollectorOptions& options) {
     if (metrics && metrics->is_snapshot_requested()) {
       metrics->publish_snapshot(std::bind_front(add_collector_metrics, counters));
     }
-    if (lookup.valid() && lookup.wait_for(0s) == std::future_status::ready) {
-      apply_lookup(lookup, session);
-    }
-    if (round % kCommitsPerLookup != 0) continue;
-    if (!lookup.valid()) lookup = std::async(std::launch::async, find_cluster, etcd);
+    if (const auto update = watcher.take_update()) apply_lookup(update->access, session);
+    if (round % kCommitsPerLogLine != 0) continue;
     if (logged_partition_count != counters.active_partition_count) {
       logged_partition_count = counters.active_partition_count;
       spdlog::info("collecting {} of {} partitions", counters.active_partition_count,

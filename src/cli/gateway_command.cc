@@ -1,8 +1,5 @@
 #include <atomic>
-#include <condition_variable>
 #include <csignal>
-#include <mutex>
-#include <thread>
 
 #include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
@@ -11,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/monitoring_options.h"
 #include "cli/output.h"
+#include "control/cluster_watcher.h"
 #include "gateway/gateway.h"
 #include "gateway/tun_interfaces.h"
 #include "gateway/vxlan_interfaces.h"
@@ -21,7 +19,6 @@
 namespace chainkeeper {
 namespace {
 
-constexpr Duration kLookupInterval = 1s;
 constexpr Duration kDrainTimeout = 1s;
 constexpr Duration kMaxGatewayWait = 50ms;
 
@@ -44,45 +41,6 @@ struct GatewayOptions {
 };
 
 std::atomic<bool> is_stop_requested = false;
-
-// Looks the cluster up again and again in a thread, so that a slow etcd delays no packet.
-class ClusterWatcher {
- public:
-  explicit ClusterWatcher(const ClusterOptions& options)
-      : thread_([this, &options](const std::stop_token& token) { watch_cluster(options, token); }) {
-  }
-
-  std::optional<RunningCluster> take_update() {
-    const std::scoped_lock lock(mutex_);
-    return std::exchange(update_, std::nullopt);
-  }
-
- private:
-  void watch_cluster(const ClusterOptions& options, const std::stop_token& token) {
-    bool has_failed = false;
-    while (wait_for_next_lookup(token)) {
-      try {
-        RunningCluster cluster = find_cluster(get_etcd_endpoints(options));
-        has_failed = false;
-        const std::scoped_lock lock(mutex_);
-        update_ = std::move(cluster);
-      } catch (const std::exception& error) {
-        if (std::exchange(has_failed, true)) continue;
-        spdlog::warn("forwarding with the last known configuration: {}", error.what());
-      }
-    }
-  }
-
-  bool wait_for_next_lookup(const std::stop_token& token) {
-    std::unique_lock lock(mutex_);
-    return !std::condition_variable_any().wait_for(lock, token, kLookupInterval,
-                                                   [&] { return token.stop_requested(); });
-  }
-
-  std::mutex mutex_;
-  std::optional<RunningCluster> update_;
-  std::jthread thread_;
-};
 
 std::string format_flag(Side side, std::string_view name) {
   return fmt::format("--{}-{}", get_name(side), name);
@@ -170,7 +128,8 @@ void require_live_clock(const ClusterAccess& access) {
 
 int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry) {
   const InterfaceOpener open_interfaces = make_interface_opener(options);
-  const RunningCluster cluster = find_cluster(get_etcd_endpoints(options.cluster));
+  const RunningCluster found = find_cluster(get_etcd_endpoints(options.cluster));
+  const RunningCluster cluster = confirm_cluster(found).value_or(found);
   require_live_clock(cluster.access);
   const ReservedName reserved = reserve_node_name(options.monitoring, "gateway");
   const auto metrics = start_monitoring(options.monitoring, reserved.name);
@@ -178,7 +137,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
   GatewayCounters counters;
   const std::unique_ptr<Interfaces> interfaces = open_interfaces(counters);
   Gateway gateway(*interfaces, counters, cluster.access, cluster.plan);
-  ClusterWatcher watcher(options.cluster);
+  ClusterWatcher watcher(cluster, [&] { return get_etcd_endpoints(options.cluster); });
   use_prefaulted_heap();
   for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
     std::signal(number, [](int) { is_stop_requested = true; });

@@ -63,8 +63,10 @@ RunningCluster find_cluster(const EtcdEndpoints& etcd) {
     throw std::runtime_error(fmt::format("etcd at {} holds no cluster; run `init` first",
                                          to_string(etcd.front().address)));
   }
-  return {
-      {summary->layout, summary->store_addresses}, summary->config.version, summary->config.plan};
+  return {{summary->layout, summary->store_addresses},
+          summary->config.version,
+          summary->config.plan,
+          summary->revision};
 }
 
 bool can_find_cluster(const EtcdEndpoints& etcd, std::uint64_t cluster_id) {

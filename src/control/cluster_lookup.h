@@ -14,6 +14,7 @@ struct RunningCluster {
   // own; the controller activates a new plan only after such an edge has seen it.
   ConfigVersion config_version{};
   AddressPlan plan;
+  std::uint64_t revision = 0;  // Of the ClusterSpec.
 };
 
 RunningCluster find_cluster(const EtcdEndpoints& etcd);

@@ -79,6 +79,7 @@ ClusterSpec decode_spec(ByteView bytes);
 
 // What edges and commands need in order to reach a cluster while no controller runs.
 struct ClusterSummary {
+  std::uint64_t revision = 0;
   ClusterLayout layout;
   ConfigRevision config;
   std::vector<SocketAddress> store_addresses;

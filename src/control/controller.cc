@@ -242,14 +242,16 @@ void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
   const bool is_published = publish_spec(view);
   // A pause that only etcd knows of could be lost with its disk, and would then never end.
   is_converged &= is_published && reconcile_pause(view, sender_);
-  is_converged &= config_reconciler_->reconcile_config(view, placement, is_published, sender_, now);
+  // An unconfirmed spec may be older than the configuration that the partitions run.
+  is_converged &= config_reconciler_->reconcile_config(
+      view, placement, is_published && is_spec_confirmed_, sender_, now);
   is_converged &= route_publisher_.publish_routes(view, sender_, now);
   convergence_ = {is_converged, reconcile_assignments(view, placement.functions, sender_)};
 }
 
 // Returns whether the store nodes that keep the spec have its current revision.
 bool Controller::publish_spec(const ClusterView& view) {
-  ClusterSummary summary{view.spec.layout, view.spec.config};
+  ClusterSummary summary{view.spec.revision, view.spec.layout, view.spec.config};
   for (const KnownNode* store : view.stores) summary.store_addresses.push_back(store->id.address);
   const std::uint64_t hash = hash_bytes(encode_to_bytes(summary).get_view());
   if (!view.stores.empty() && std::exchange(summary_hash_, hash) != hash) {
