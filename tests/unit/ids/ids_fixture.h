@@ -84,10 +84,10 @@ class Detector : public Harness {
     return counts;
   }
 
-  std::uint64_t sum_counter(const std::string& name) {
+  std::uint64_t sum_counter(const std::string& name, const std::string& table = "counters") {
     std::uint64_t sum = 0;
     for (const Json& row : get_state()) {
-      if (row["function"] == "ids" && row["table"] == "counters")
+      if (row["function"] == "ids" && row["table"] == table)
         sum += row["value"].at(name).get<std::uint64_t>();
     }
     return sum;

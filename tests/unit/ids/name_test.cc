@@ -1,21 +1,12 @@
 // dns.query and tls.sni.
 #include <gtest/gtest.h>
 
-#include "ids_fixture.h"
+#include "protocol_fixture.h"
 
 namespace chainkeeper::ids_testing {
 namespace {
 
-using namespace std::string_literals;
-
 const Endpoint kResolver = make_endpoint("203.0.113.53", 53);
-
-std::string add_length(std::size_t length_byte_count, const std::string& bytes) {
-  std::string result;
-  for (std::size_t index = length_byte_count; index-- > 0;)
-    result += static_cast<char>(bytes.size() >> (8 * index));
-  return result + bytes;
-}
 
 std::string make_dns_header(char question_count, char flags = 1) {
   return "id"s + flags + "\0\0"s + question_count + std::string(6, '\0');
@@ -29,22 +20,6 @@ std::string make_dns_query(std::string_view name, char flags = 1) {
     name.remove_prefix(std::min(length + 1, name.size()));
   }
   return message + "\0\0\1\0\1"s;
-}
-
-// The server name follows an extension of the size of a post-quantum key share.
-std::string make_client_hello(const std::string& name, std::size_t record_size = 16384) {
-  const std::string extensions = "\0\x33"s +
-                                 add_length(2, "evil.example" + std::string(1500, 'k')) + "\0\0"s +
-                                 add_length(2, add_length(2, "\0"s + add_length(2, name)));
-  const std::string handshake =
-      "\1" +
-      add_length(3, "\3\3" + std::string(32, 'r') + add_length(1, "session") +
-                        add_length(2, "\x13\1") + add_length(1, "\0"s) + add_length(2, extensions));
-  std::string stream;
-  for (std::size_t offset = 0; offset < handshake.size(); offset += record_size) {
-    stream += "\x16\3\1" + add_length(2, handshake.substr(offset, record_size));
-  }
-  return stream;
 }
 
 std::string make_name_rules(std::string_view protocol, const std::string& keyword) {

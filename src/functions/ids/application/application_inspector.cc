@@ -35,6 +35,8 @@ bool can_follow_midway(Application previous, Application next) {
 
 Parser get_parser_for(Application application) {
   switch (application) {
+    case Application::kDns:
+      return Parser::kDns;
     case Application::kTls:
       return Parser::kTls;
     case Application::kHttp:
@@ -115,8 +117,10 @@ void ApplicationInspector::parse_stream(Inspection& inspection, std::string_view
   const Stream& row = inspection.get_stream();
   // The start of a TLS record is also a valid length of a DNS message, so on the DNS port both
   // parsers run.
-  const bool is_dns = packet.get_destination_port() == kDnsPort &&
-                      parsers_->transactions.get_rules(Application::kDns).last_progress;
+  const bool is_dns =
+      (packet.get_destination_port() == kDnsPort ||
+       (inspection.flow.application == Application::kDns && inspection.is_to_server())) &&
+      parsers_->transactions.get_rules(Application::kDns).last_progress;
   if (row.is_unparsed && !(is_dns && starts_with_dns_query(bytes)) &&
       detect_application(make_stream_start(packet, inspection.is_to_server(), bytes,
                                            /*is_midway=*/true)) == Application::kFailed) {
@@ -175,12 +179,19 @@ void ApplicationInspector::detect_protocol(std::string_view& bytes) {
   }
   const bool is_accepted =
       detected != Application::kFailed && (!is_midway || can_follow_midway(application, detected));
+  if (is_accepted && detected == Application::kTls && application != detected) {
+    // The peer's next bytes are its handshake, which inspect_stream must not take for ciphertext.
+    inspection.flow.get_stream(reverse_direction(inspection.packet.direction)).is_unparsed = false;
+  }
   // A server's greeting seldom identifies its protocol, so only the client's stream can fail.
   if (is_accepted || (application == Application::kUnknown && stream.is_to_server())) {
     application = detected;
   }
   const bool has_rules = is_accepted && parsers_->has_rules(detected);
   stream.start_parser(has_rules ? get_parser_for(detected) : Parser::kNone);
+  if (stream.get_parser() == Parser::kDns && start.server_port != kDnsPort) {
+    parsers_->dns.inspect_stream(stream, bytes);
+  }
 }
 
 void ApplicationInspector::close_stream(Inspection& inspection) {

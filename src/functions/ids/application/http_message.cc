@@ -30,8 +30,7 @@ bool HttpMessage::parse_head(std::string_view head, bool is_request) {
   protocol_ = rest.substr(rest.rend() - last_space);
   if (last_space == rest.rend()) protocol_ = {};
   target_ = trim_whitespace(rest.substr(0, rest.size() - protocol_.size()));
-  return !target_.empty() &&
-         std::ranges::all_of(method_, [](char byte) { return byte > ' ' && byte <= '~'; });
+  return !target_.empty() && std::ranges::all_of(method_, is_visible_ascii);
 }
 
 void HttpMessage::set_whole_text(std::string_view text) {

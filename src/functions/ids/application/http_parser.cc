@@ -56,7 +56,7 @@ void HttpParser::parse_head(std::string_view& bytes) {
     take_bytes(bytes, std::ranges::find_if_not(bytes, is_whitespace) - bytes.begin());
     if (bytes.empty()) return;
     // A client may use a tunnel or an upgrade whose response was not parsed.
-    if (stream_.is_to_server() && !is_ascii_letter(bytes.front())) {
+    if (stream_.is_to_server() && !is_visible_ascii(bytes.front())) {
       return stream_.start_parser(Parser::kDetection);
     }
   }

@@ -144,9 +144,10 @@ bool ParserStream::read_log(const Log& log, Range range, std::string& output) {
 
 std::optional<std::string_view> ParserStream::join_log(const Log& log, std::string_view bytes) {
   if (log.size == 0) return bytes;
-  joined_bytes_.clear();
-  if (!read_log(log, {0, log.size}, joined_bytes_)) return std::nullopt;
-  return joined_bytes_.append(bytes);
+  next_joined_bytes_.clear();
+  if (!read_log(log, {0, log.size}, next_joined_bytes_)) return std::nullopt;
+  joined_bytes_.swap(next_joined_bytes_.append(bytes));
+  return joined_bytes_;
 }
 
 std::optional<std::string_view> ParserStream::collect_bytes(Log& log, std::string_view& bytes,

@@ -120,7 +120,8 @@ class ParserStream {
   bool read_log(const Log& log, Range range, std::string& output);  // Appends to `output`.
   void erase_log(Log& log) { buffers_.erase_log(get_owner(), log); }
 
-  // Returns the bytes of `log` followed by `bytes`. The result is valid until the next call.
+  // Returns the bytes of `log` followed by `bytes`. The result is valid until the next call, whose
+  // `bytes` it may be.
   std::optional<std::string_view> join_log(const Log& log, std::string_view bytes);
 
   // Consumes `bytes` until `log` and they make up `size` bytes, and then returns those, like
@@ -154,6 +155,7 @@ class ParserStream {
   std::vector<char> loaded_blob_;
   std::string new_blob_;
   std::string joined_bytes_;
+  std::string next_joined_bytes_;
 };
 
 // Parses one protocol. It keeps nothing between calls but what is in its ParserStream.

@@ -50,6 +50,7 @@ constexpr auto kProtocolSignatures = [] {
       {"\0???\xfeSMB"sv, kSmb, kEither, true},
       {"\0???\xfdSMB"sv, kSmb, kEither, true},
       {"\5\0??\x10\0\0\0"sv, kDcerpc, kEither},
+      {"\0???\1?\0\1\0\0\0\0\0"sv, kDns},  // A recursive query with one question.
       {"EHLO", kSmtp},
       {"HELO", kSmtp},
       {"220", kSmtp, kServer, false, 25},
@@ -65,20 +66,28 @@ constexpr auto kProtocolSignatures = [] {
   });
 }();
 
-// An unknown method is a token that a path follows.
+// Returns `application` if `bytes` start with `prefix`, which is as in ProtocolSignature, and
+// kUnknown if they still may.
+std::optional<Application> match_protocol_prefix(std::string_view bytes, std::string_view prefix,
+                                                 Application application) {
+  const auto [prefix_end, bytes_end] =
+      std::ranges::mismatch(prefix, bytes, [](char expected, char actual) {
+        return expected == '?' || expected == to_upper(actual) || expected == actual;
+      });
+  if (prefix_end == prefix.end()) return application;
+  return bytes_end == bytes.end() ? std::optional(Application::kUnknown) : std::nullopt;
+}
+
+// An unknown method is a token that a path or an absolute URI follows.
 Application detect_extension_method(std::string_view bytes) {
-  constexpr std::size_t kMaxMethodBytes = 32;
-  const auto is_method_byte = [](char byte) {
-    return is_ascii_letter(byte) || byte == '-' || byte == '_';
-  };
+  constexpr std::size_t kMaxTargetOffset = 64;
+  const std::size_t size = bytes.size();
   const std::string_view method =
-      take_bytes(bytes, std::ranges::find_if_not(bytes, is_method_byte) - bytes.begin());
-  if (method.empty() || !is_ascii_letter(method[0]) || method.size() > kMaxMethodBytes ||
-      (!bytes.empty() && bytes[0] != ' ' && bytes[0] != '\t')) {
-    return Application::kFailed;
-  }
-  if (bytes.size() < 2) return Application::kUnknown;
-  return bytes[1] == '/' ? Application::kHttp : Application::kFailed;
+      take_bytes(bytes, std::ranges::find_if_not(bytes, is_visible_ascii) - bytes.begin());
+  take_bytes(bytes, bytes.find_first_not_of(" \t"));
+  if (method.empty() || size - bytes.size() > kMaxTargetOffset) return Application::kFailed;
+  return match_protocol_prefix(bytes, bytes.starts_with('/') ? "/" : "HTTP://", Application::kHttp)
+      .value_or(Application::kFailed);
 }
 
 }  // namespace
@@ -91,12 +100,10 @@ Application detect_application(const StreamStart& start) {
         (signature.server_port != 0 && signature.server_port != start.server_port)) {
       continue;
     }
-    const auto [prefix_end, bytes_end] =
-        std::ranges::mismatch(signature.prefix, start.bytes, [](char expected, char actual) {
-          return expected == '?' || expected == to_upper(actual) || expected == actual;
-        });
-    if (prefix_end == signature.prefix.end()) return signature.application;
-    if (bytes_end == start.bytes.end()) return Application::kUnknown;
+    if (const auto result =
+            match_protocol_prefix(start.bytes, signature.prefix, signature.application)) {
+      return *result;
+    }
   }
   return start.is_to_server && start.accepts_any_method ? detect_extension_method(start.bytes)
                                                         : Application::kFailed;

@@ -9,6 +9,8 @@
 
 namespace chainkeeper::ids {
 
+constexpr bool is_visible_ascii(char character) { return character > ' ' && character <= '~'; }
+
 constexpr bool is_ascii_letter(char character) {
   return to_lower(character) >= 'a' && to_lower(character) <= 'z';
 }

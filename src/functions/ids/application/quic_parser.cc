@@ -40,9 +40,8 @@ void QuicParser::inspect_datagram(Inspection& inspection, std::string_view datag
 void QuicParser::inspect_packet(Inspection& inspection, const InitialPacket& packet) {
   const BufferOwner owner = inspection.get_owner(Direction::kOutbound);
   buffers_.load(owner, BlobKind::kParserState, loaded_state_);
-  state_.assign(loaded_state_.begin(), loaded_state_.end());
   if (!matcher_.charge_steps(kStepsPerQuicDecryption +
-                             std::ssize(state_) / kQuicStateBytesPerStep)) {
+                             std::ssize(loaded_state_) / kQuicStateBytesPerStep)) {
     return;
   }
   const std::optional<std::string_view> frames = decrypt_packet(packet);
@@ -59,27 +58,46 @@ void QuicParser::inspect_packet(Inspection& inspection, const InitialPacket& pac
     handshake_.set_progress(kHelloProgress);
     transactions_.match_transaction(handshake_, {}, Progress::kStart, kHelloProgress);
   }
-  if (layout.hello_end != 0 || layout.has_ended || received_.is_empty()) state_.clear();
+  if (layout.hello_end == 0 && !layout.has_ended && !received_.is_empty()) {
+    append_vector(state_, 1, connection_id_);
+    append_vector(state_, 3, crypto_frames_);
+  }
   if (state_.size() > kMaxQuicHelloBytes) {
     counters_.record_message_limit(inspection);
-  } else if (!buffers_.store(owner, BlobKind::kParserState, state_)) {
+    state_.clear();
+  }
+  if (!buffers_.store(owner, BlobKind::kParserState, state_)) {
     inspection.note_limit(&Counters::buffer_limit_hits);
   }
 }
 
-// A packet with keys of its own connection ID follows a Retry, or opens another connection.
+// Also selects the packet's connection.
 std::optional<std::string_view> QuicParser::decrypt_packet(const InitialPacket& packet) {
   thread_local InitialDecryptor decryptor;
-  if (!state_.empty()) {
-    const auto frames = decryptor.decrypt_packet(packet, FieldReader(state_).read_vector(1));
-    if (frames) return frames;
-  }
-  state_.clear();
-  append_vector(state_, 1, packet.connection_id);
-  return decryptor.decrypt_packet(packet, packet.connection_id);
+  const std::string_view latest_id = select_connection(packet.connection_id);
+  const auto frames = decryptor.decrypt_packet(packet, connection_id_);
+  if (frames || latest_id == connection_id_) return frames;
+  select_connection(latest_id);
+  return decryptor.decrypt_packet(packet, connection_id_);
 }
 
-// Appends the offset and the data of each CRYPTO frame to state_. Returns false at a malformed one.
+// Divides the blob into crypto_frames_ and state_. Returns the ID of its latest connection, or
+// `id`.
+std::string_view QuicParser::select_connection(std::string_view id) {
+  connection_id_ = id;
+  crypto_frames_.clear();
+  state_.clear();
+  for (FieldReader reader({loaded_state_.data(), loaded_state_.size()}); reader.has_bytes();) {
+    std::string_view entry = reader.get_rest();
+    id = reader.read_vector(1);
+    const std::string_view frames = reader.read_vector(3);
+    entry.remove_suffix(reader.get_rest().size());
+    id == connection_id_ ? crypto_frames_.assign(frames) : state_.append(entry);
+  }
+  return id;
+}
+
+// Appends to crypto_frames_. Returns false at a malformed frame.
 bool QuicParser::add_crypto_frames(std::string_view frames) {
   FieldReader reader(frames);
   while (reader.has_bytes()) {
@@ -91,8 +109,8 @@ bool QuicParser::add_crypto_frames(std::string_view frames) {
       const std::uint64_t offset = read_quic_integer(reader);
       const std::string_view data = reader.read_bytes(read_quic_integer(reader));
       if (offset + data.size() > kMaxQuicHelloBytes) return false;
-      state_ += {static_cast<char>(offset >> 8U), static_cast<char>(offset)};
-      append_vector(state_, 2, data);
+      crypto_frames_ += {static_cast<char>(offset >> 8U), static_cast<char>(offset)};
+      append_vector(crypto_frames_, 2, data);
     } else if (type == kAckFrame || type == kAckWithEcnFrame) {
       skip_ack_frame(reader, type == kAckWithEcnFrame);
     } else if (type > kPingFrame) {
@@ -104,8 +122,7 @@ bool QuicParser::add_crypto_frames(std::string_view frames) {
 
 // Sets hello_bytes_ to the bytes before the first gap. Where frames overlap, the first bytes win.
 void QuicParser::join_crypto_frames() {
-  FieldReader reader(state_);
-  reader.read_vector(1);
+  FieldReader reader(crypto_frames_);
   received_.intervals.clear();
   hello_bytes_.clear();
   while (reader.has_bytes()) {

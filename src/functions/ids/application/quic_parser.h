@@ -13,8 +13,8 @@
 namespace chainkeeper::ids {
 
 // While a ClientHello is incomplete, the outbound kParserState blob holds the connection ID of its
-// keys and the CRYPTO frames so far. Afterwards the flow has no blob, so a ClientHello that is sent
-// again, or that opens another connection from the same port, is matched again.
+// keys and its CRYPTO frames so far. Several connections may share a flow. Nothing is kept of a
+// complete ClientHello, so one that is sent again is matched again.
 class QuicParser {
  public:
   QuicParser(BufferStore& buffers, Matcher& matcher, TransactionMatcher& transactions,
@@ -27,6 +27,7 @@ class QuicParser {
  private:
   void inspect_packet(Inspection& inspection, const InitialPacket& packet);
   std::optional<std::string_view> decrypt_packet(const InitialPacket& packet);
+  std::string_view select_connection(std::string_view id);
   bool add_crypto_frames(std::string_view frames);
   void join_crypto_frames();
 
@@ -36,7 +37,9 @@ class QuicParser {
   ProtocolCounters& counters_;
   TlsHandshake handshake_{Application::kQuic};
   std::vector<char> loaded_state_;
-  std::string state_;
+  std::string state_;  // The blob without the current connection.
+  std::string_view connection_id_;
+  std::string crypto_frames_;  // Of the current connection: the offset and the data of each.
   std::string hello_bytes_;
   RangeSet received_;
   RangeSet new_ranges_;

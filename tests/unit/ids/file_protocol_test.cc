@@ -1,0 +1,65 @@
+// Protocol detection, and the files in SMTP and SMB.
+#include "protocol_expectations.h"
+
+namespace chainkeeper::ids_testing {
+namespace {
+
+TEST(IdsFileProtocolTest, DetectsEachProtocolOnAnyPort) {
+  const std::vector<std::pair<std::string, std::string>> starts{
+      {"http1", "get /"},
+      {"http2", kHttp2ClientPreface},
+      {"tls", "\x16\3\1"},
+      {"ssh", "SSH-2.0-"},
+      {"smtp", "ehlo "},
+      {"ftp", "USER "},
+      {"smb", "\0\0\0\x50\xfeSMB"s},
+      {"dcerpc", "\5\0\x0b\3\x10\0\0\0"s},
+      {"dns", "\0\x20id\1\0\0\1\0\0\0\0\0\0"s},
+      {"failed", "\1"}};
+  for (const auto& [protocol, expected_start] : starts) {
+    for (const auto& [other, start] : starts) {
+      SCOPED_TRACE(fmt::format("a rule for {} on {}", protocol, other));
+      // SMB carries DCERPC.
+      const int count = protocol == other || (protocol == "dcerpc" && other == "smb") ? 1 : 0;
+      expect_alert_counts(protocol, {start + "evil"}, {{R"(content:"evil";)", count}});
+      expect_alert_counts(
+          "tcp", {start + "evil"},
+          {{fmt::format(R"(app-layer-protocol:!{}; content:"evil";)", protocol), 1 - count}});
+    }
+  }
+}
+
+TEST(IdsFileProtocolTest, DecodesTheAttachmentsOfEachMail) {
+  const std::string mail =
+      "Content-Type: multipart/mixed;\r\n boundary=\"a\"\r\n\r\n--a\r\n\r\ntext\r\n"
+      "--a\r\nContent-Type: multipart/mixed; boundary=b\r\n\r\n"
+      "--b\r\nContent-Type: x/y; name=a.exe\r\nContent-Transfer-Encoding: BASE64\r\n\r\n"
+      "TVpl\r\ndmls\r\n--b--\r\n--a--\r\n";
+  expect_alert_counts(
+      "smtp",
+      {"EHLO a\r\nDATA\r\n" + mail + ".\r\nBDAT 9\r\n" + mail.substr(0, 9) +
+       fmt::format("BDAT {} LAST\r\n", mail.size() - 9) + mail.substr(9) +
+       "data\r\nContent-Disposition: attachment; filename=b\r\n\r\n..\r\n.\r\nQUIT\r\n"},
+      {{R"(file.data; content:"MZevil"; bsize:6; fileext:exe;)", 2},
+       {R"(file.data; content:"text";)", 0},
+       {R"(file.data; content:".|0d 0a|"; bsize:3;)", 1}});
+}
+
+TEST(IdsFileProtocolTest, MatchesTheDataOfSmbReadsAndWrites) {
+  // `fields` maps offsets to bytes. The data is at offset 120.
+  const auto make_message = [](const std::string& magic, const std::map<int, char>& fields) {
+    std::string message = magic + std::string(116, '\0') + "evil padding";
+    for (const auto& [offset, value] : fields) message[offset] = value;
+    return add_length(4, message);
+  };
+  expect_alert_counts("smb",
+                      {make_message("\xffSMB", {{4, 0x2f}, {53, 4}, {55, 120}}) +
+                           make_message("\xfeSMB", {{12, 9}, {66, 120}, {68, 4}}),
+                       make_message("\xffSMB", {{4, 0x2e}, {43, 4}, {45, 120}}) +
+                           make_message("\xfeSMB", {{12, 5}, {66, 120}, {68, 4}}) +
+                           make_message("\xfeSMB", {{12, 8}, {66, 120}, {68, 4}})},
+                      {{R"(file.data; content:"evil"; bsize:4;)", 4}});
+}
+
+}  // namespace
+}  // namespace chainkeeper::ids_testing
