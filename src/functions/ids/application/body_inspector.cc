@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::size_t kMaxPendingRuleCount = 128;  // In one stream.
 constexpr Position kOverlapBytes = BufferPrefilter::kMaxLiteralBytes - 1;
-constexpr std::int64_t kDecodedBytesPerStep = 4;
+constexpr std::int64_t kDecompressedBytesPerStep = 4;
 constexpr std::int64_t kDecoderSetupStepCount = 500;
 
 bool grows_with_body(Buffer buffer) {
@@ -101,7 +101,7 @@ bool BodyInspector::decode_part(BodyPart& part) {
   const Position new_size = static_cast<Position>(decoded.produced_size) - body_->decoded_size;
   text_suffix_ = decoded.bytes;
   body_->decoded_size = decoded.bytes.size();
-  return stream_.charge_steps(new_size / kDecodedBytesPerStep);
+  return stream_.charge_steps(new_size / kDecompressedBytesPerStep);
 }
 
 // Lists the candidates as pending rules.
