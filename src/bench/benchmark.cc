@@ -177,7 +177,7 @@ class Session {
 
 Report run_benchmark(const LoadedChain& chain, const TrafficModel& model,
                      const BenchmarkOptions& options) {
-  Report report;
+  Report report{.uses_live_clock = runs_as_deployed(model.options.workload)};
   fmt::print(stderr, "Starting {} store nodes with {} partitions\n",
              chain.config.cluster.store_node_count, chain.config.cluster.partition_count);
   const std::vector<std::uint32_t> all_cpus = list_usable_cpus();

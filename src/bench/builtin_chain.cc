@@ -9,6 +9,7 @@
 #include <toml++/toml.h>
 
 #include "bench/generated_rules.h"
+#include "bench/mobile_planner.h"
 #include "bench/population.h"
 #include "config/text_file.h"
 
@@ -80,8 +81,13 @@ std::string format_class_prefix(std::string_view prefix, SubscriberClass subscri
 
 // The aggregate burst covers a partition that is a second ahead of the others.
 std::string format_rate_limiter(const TrafficOptions& traffic, const ChainOptions& options) {
-  const auto megabits_per_second = std::max<std::uint64_t>(
-      50, std::ceil(1.5 * get_top_subscriber_share(traffic) * kMaxMegabitsPerSecond));
+  double top_share = get_top_subscriber_share(traffic);
+  if (traffic.workload == Workload::kMobile) {
+    // A subscriber may have several bulk flows, and the burst must hold their first MiB.
+    top_share += 0.002 + estimate_top_bulk_flow_share(traffic.flow_count, options.partition_count);
+  }
+  const auto megabits_per_second =
+      std::max<std::uint64_t>(50, std::ceil(1.5 * top_share * kMaxMegabitsPerSecond));
   return fmt::format(R"(
 [[function]]
 type = "rate_limiter"
@@ -159,8 +165,8 @@ ChainOptions get_default_chain_options(Workload workload, std::uint32_t core_cou
   options.instance_counts = {{"nat", 4}, {"scan_detector", 4}, {"rate_limiter", 4}, {"ids", 4}};
   if (!is_large_machine) return options;
   // Short packets leave the store nodes little to copy, so the functions get more of the CPUs.
-  options.store_node_count =
-      workload == Workload::kOperator ? store_node_count + 3 : store_node_count - 3;
+  const bool has_long_packets = workload == Workload::kOperator || workload == Workload::kMobile;
+  options.store_node_count = has_long_packets ? store_node_count + 3 : store_node_count - 3;
   // One partition per store node gives the largest batches. The last replica set holds only the
   // shards, whose leaders have the most peers.
   options.partition_count = options.store_node_count - 3;

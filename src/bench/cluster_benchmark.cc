@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "bench/coordinator.h"
+#include "bench/sender.h"
 #include "control/cluster_lookup.h"
 #include "control/controller_client.h"
 #include "traffic/progress_printer.h"
@@ -74,6 +75,7 @@ class CoordinatedSession {
       : chain_(chain), model_(model), options_(options), coordinator_(options.address) {}
 
   ClusterReport run() {
+    result_.report.uses_live_clock = runs_as_deployed(model_.options.workload);
     create_cluster();
     coordinator_.wait_for_generators(options_.generator_count, options_.start_timeout);
     spdlog::info("opening {} flows", model_.options.flow_count);
@@ -94,8 +96,8 @@ class CoordinatedSession {
     spdlog::info("creating the cluster");
     const MonotonicTime start_time = get_monotonic_time();
     ControllerClient client(options_.etcd, options_.start_timeout);
-    client.send_request(
-        make_init_request(chain_, ClockMode::kCapture, generate_random_id(), model_.options.seed));
+    client.send_request(make_init_request(chain_, get_clock_mode(model_.options.workload),
+                                          generate_random_id(), model_.options.seed));
     const auto is_usable = [&](const ClusterStatus& status) {
       return is_ready(status) && can_find_cluster(options_.etcd, status.layout->cluster_id);
     };

@@ -177,8 +177,8 @@ TrialResult Coordinator::run_step(const StepRequest& request) {
     result.merge(decode_trial_result(reply.result));
     for (const auto& [partition, position] : reply.positions) {
       positions_.at(partition) = position;
-      time_ = std::max(time_, position.time);
     }
+    time_ = std::max(time_, reply.last_due_time);
     established_flow_count_ += reply.established_flow_count;
   }
   totals_.merge(result);

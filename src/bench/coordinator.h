@@ -12,7 +12,7 @@
 
 namespace chainkeeper::bench {
 
-// Runs trials with generators in other processes, on a new cluster with ClockMode::kCapture. It
+// Runs trials with generators in other processes, on a new cluster with the workload's clock. It
 // reads the events and the final state itself. Each generator then verifies its own partitions, and
 // the coordinator the shards. The methods throw std::runtime_error if a generator fails or the
 // cluster stops answering.

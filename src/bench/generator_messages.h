@@ -56,6 +56,7 @@ struct StepReply {
   SharedBytes result;                                // From encode_trial_result.
   std::map<std::uint32_t, StampPosition> positions;  // By partition.
   std::uint64_t established_flow_count = 0;
+  Time last_due_time;
 };
 
 // What the store holds for one of the generator's partitions. A snapshot can exceed the size of a

@@ -74,7 +74,7 @@ TrialResult LoadGenerator::run_trial(const TrialPlan& plan,
     result.traffic.duration = std::max(result.traffic.duration, plan.duration);
   }
   // After an early stop, a jump to the planned end would let the pending handshakes time out.
-  for (const auto& traffic : partitions_) time_ = std::max(time_, traffic->get_position().time);
+  for (const auto& traffic : partitions_) time_ = std::max(time_, traffic->get_last_due_time());
   return result;
 }
 

@@ -20,7 +20,7 @@ struct GeneratorOptions {
 // Returns the partitions, with those of one leader next to each other.
 std::vector<std::uint32_t> order_by_leader(const ClusterAccess& access);
 
-// Runs trials on a new cluster with ClockMode::kCapture, and records what the verifier needs. The
+// Runs trials on a new cluster with the workload's clock, and records what the verifier needs. The
 // packet times of one trial continue where those of the previous one ended. The methods throw
 // std::runtime_error if the cluster stops answering.
 class LoadGenerator {

@@ -18,6 +18,8 @@ constexpr Direction kInbound = Direction::kInbound;
 // Longer than a failover, and much shorter than the scan detector's attempt timeout.
 constexpr Duration kHandshakeDelay = 300ms;
 constexpr Duration kOpeningDuration = 1s;
+// With the live clock the opening takes as long as the cluster needs, which stretches this delay.
+constexpr Duration kLiveOpeningHandshakeDelay = 2ms;
 constexpr Duration kMappingRefreshInterval = 30s;
 constexpr Duration kRemoteScannerLifetime = 60s;
 constexpr std::uint32_t kProbesPerScanner = 1000;
@@ -25,6 +27,7 @@ constexpr std::uint32_t kPacketsPerConnection = 7;
 constexpr std::uint16_t kRequestBytes = 200;
 constexpr std::uint16_t kResponseBytes = 400;
 constexpr std::uint16_t kHttpsPort = 443;
+constexpr std::uint16_t kIpsecPort = 4500;
 constexpr std::array<std::uint16_t, 4> kScannedPorts{22, 23, 445, 873};  // Below any NAT mapping.
 
 // At a low rate the throttled subscribers stay within their limit; this bounds their share.
@@ -76,7 +79,12 @@ PacketStream::PacketStream(const TrafficModel& model, std::uint32_t partition,
   inbound_probe_credit_ = random_.generate_fraction();
   next_signature_packet_count_ = random_.generate_below(kPacketsPerSignature);
   // An opening takes at most 4 packets and its share of probes; the rest is slack.
-  const double packet_count = (5 + hosts_.outbound_probe_ratio) * flows_.size() + 100;
+  double packet_count = (5 + hosts_.outbound_probe_ratio) * flows_.size() + 100;
+  if (model.mobile_content) {
+    mobile_planner_.emplace(model, std::span(flows_).first(hosts_.flow_count), train_, random_);
+    // For the handshakes, and for the bulk flows in the half second after them.
+    packet_count = 4 * packet_count + 10'000;
+  }
   set_interval(kStartTime, packet_count / to_seconds(kOpeningDuration));
 }
 
@@ -95,7 +103,8 @@ void PacketStream::add_flows(const std::vector<Subscriber>& subscribers) {
 
 void PacketStream::set_rate(Time start, double packets_per_second) {
   if (is_opening_) {
-    opening_packet_count_ = counters_.packet_count;
+    opening_counters_ = counters_;
+    if (mobile_planner_) mobile_planner_->finish_opening();
     next_signature_packet_count_ += counters_.packet_count;
   }
   is_opening_ = false;
@@ -165,8 +174,12 @@ bool PacketStream::plan_train() {
     plan_inbound_probe();
   } else if (is_opening_) {
     plan_opening();
+  } else if (is_throttled_train_due()) {
+    plan_throttled_train();
+  } else if (mobile_planner_) {
+    plan_mobile_train(*mobile_planner_);
   } else if (has_data_trains(workload)) {
-    is_throttled_train_due() ? plan_throttled_train() : plan_data_train();
+    plan_data_train();
   } else if (workload == Workload::kShared) {
     plan_inbound_attempt(choose_flow_index());
   }
@@ -188,7 +201,9 @@ Flow PacketStream::make_flow(const Flow& predecessor) {
             .remote_port = kHttpsPort,
             .end_probability = predecessor.end_probability,
             .is_tcp = true,
-            .is_ipv6 = predecessor.is_ipv6};
+            .is_ipv6 = predecessor.is_ipv6,
+            .protocol = predecessor.protocol,
+            .is_reserved = predecessor.is_reserved};
   flow.public_port = flow.local_port;
   flow.get_next_sequence(kOutbound) = random_.generate();
   flow.get_next_sequence(kInbound) = flow.get_initial_inbound_sequence();
@@ -196,6 +211,9 @@ Flow PacketStream::make_flow(const Flow& predecessor) {
 }
 
 void PacketStream::plan_opening() {
+  if (mobile_planner_ && opened_count_ == flows_.size() && successors_.empty()) {
+    mobile_planner_->plan_bulk_opening();
+  }
   if (opened_count_ == flows_.size() ||
       next_time_ < kStartTime + kOpeningDuration * opened_count_ / flows_.size()) {
     return;
@@ -214,17 +232,26 @@ void PacketStream::plan_opening() {
   plan_inbound_attempt(flow_index);
 }
 
-void PacketStream::plan_new_flow(std::uint32_t flow_index) {
+void PacketStream::plan_new_flow(std::uint32_t flow_index, bool is_dns) {
   Flow flow = make_flow(flows_[flow_index]);
+  if (is_dns) flow.protocol = FlowProtocol::kDns;
   if (has_data_trains(model_.options.workload)) {
     flow.is_tcp = flow_index < hosts_.flow_count && random_.generate_fraction() < kTcpFlowShare;
   }
   if (needs_translation(flow) && requested_translation_count_++ >= translations_.size()) {
     awaited_indexes_.push_back(counters_.packet_count + train_.get_size());
   }
-  flow.is_tcp ? train_.add_segment(flow, kOutbound, kTcpSyn)
-              : add_data(flow, kOutbound, kRequestBytes);
-  successors_.push_back({flow, next_time_ + kHandshakeDelay, flow_index});
+  if (mobile_planner_ && flow.protocol != FlowProtocol::kRandomBytes) {
+    mobile_planner_->plan_first_packet(flow);
+  } else if (flow.is_tcp) {
+    train_.add_segment(flow, kOutbound, kTcpSyn);
+  } else {
+    if (mobile_planner_) flow.remote_port = kIpsecPort;
+    add_data(flow, kOutbound, kRequestBytes);
+  }
+  const bool is_stretched = is_opening_ && runs_as_deployed(model_.options.workload);
+  const Duration delay = is_stretched ? kLiveOpeningHandshakeDelay : kHandshakeDelay;
+  successors_.push_back({flow, next_time_ + delay, flow_index});
   notes_.last_packet_counter = &counters_.new_flow_count;
   outbound_probe_credit_ += hosts_.outbound_probe_ratio;
   inbound_probe_credit_ += hosts_.inbound_probe_ratio;
@@ -240,6 +267,9 @@ void PacketStream::plan_handshake() {
     successor.public_address = translation.address;
     successor.public_port = translation.port;
   }
+  if (mobile_planner_ && successor.protocol == FlowProtocol::kDns) {
+    return mobile_planner_->plan_handshake(successor);
+  }
   Flow& flow = flows_[flow_index];
   if (flow.is_established && flow.is_tcp) {
     train_.add_segment(flow, kOutbound, kTcpFin | kTcpAck);
@@ -250,6 +280,9 @@ void PacketStream::plan_handshake() {
   flow.is_established = true;
   if (flow_index >= hosts_.flow_count) {
     notes_.inbound_bucket = &throttled_subscribers_[flow_index - hosts_.flow_count].inbound_bucket;
+  }
+  if (mobile_planner_ && flow.protocol == FlowProtocol::kQuic) {
+    return mobile_planner_->plan_handshake(flow);
   }
   if (!flow.is_tcp) {
     add_data(flow, kInbound, kRequestBytes);
@@ -262,6 +295,7 @@ void PacketStream::plan_handshake() {
   } else {
     train_.add_segment(flow, kOutbound, kTcpAck);
   }
+  if (mobile_planner_) mobile_planner_->plan_handshake(flow);
 }
 
 void PacketStream::plan_data_train() {
@@ -284,6 +318,36 @@ void PacketStream::plan_data_train() {
   }
 }
 
+void PacketStream::plan_mobile_train(MobilePlanner& planner) {
+  const StreamCounters sent = counters_ - opening_counters_;
+  const bool needs_new_flow = sent.new_flow_count * kPacketsPerNewFlow < sent.packet_count;
+  if (!needs_new_flow && planner.plan_due_train(sent.byte_count)) return;
+  // A DNS query also takes the turn if a very small table has no suitable flow.
+  constexpr int kMaxChoiceCount = 8;
+  const bool is_dns = needs_new_flow && random_.generate_fraction() < kDnsFlowShare;
+  for (int count = 0; count < kMaxChoiceCount && !is_dns; ++count) {
+    const std::uint32_t flow_index = choose_flow_index();
+    Flow& flow = flows_[flow_index];
+    const bool is_http = flow.protocol == FlowProtocol::kHttp;
+    if (flow.is_reserved) continue;
+    if (needs_new_flow || !flow.is_established) {
+      if (model_.options.keeps_translated_flows && needs_translation(flow)) continue;
+      plan_new_flow(flow_index);
+      flow.is_reserved = is_http;  // Its close must not cut a transfer short.
+      return;
+    }
+    if (is_http) continue;
+    if (counters_.packet_count >= next_signature_packet_count_ && plan_signature(flow)) return;
+    return planner.plan_ciphertext(flow);
+  }
+  const std::uint32_t flow_index = choose_flow_index();
+  if (model_.options.keeps_translated_flows && needs_translation(flows_[flow_index])) {
+    planner.plan_due_train(UINT64_MAX);
+  } else {
+    plan_new_flow(flow_index, /*is_dns=*/true);
+  }
+}
+
 // Plans two segments that each carry half of a signature, if the IDS will inspect them.
 bool PacketStream::plan_signature(Flow& flow) {
   constexpr PacketShape kShape{kInbound, kFullPacketBytes};
@@ -291,7 +355,9 @@ bool PacketStream::plan_signature(Flow& flow) {
   const std::uint32_t stream_offset =
       flow.get_next_sequence(kInbound) - flow.get_initial_inbound_sequence();
   if (!flow.is_tcp || byte_count < kPlantedSignatureBytes ||
-      stream_offset > kStreamDepthBytes - 2 * byte_count) {
+      stream_offset > kStreamDepthBytes - 2 * byte_count ||
+      (mobile_planner_ && (stream_offset > kStreamDepthBytes / 2 ||
+                           !mobile_planner_->plan_record_start(flow, 2 * byte_count)))) {
     return false;
   }
   const std::uint32_t middle =
@@ -304,7 +370,8 @@ bool PacketStream::plan_signature(Flow& flow) {
 }
 
 bool PacketStream::is_throttled_train_due() const {
-  const auto packet_count = static_cast<double>(counters_.packet_count - opening_packet_count_);
+  const auto packet_count =
+      static_cast<double>(counters_.packet_count - opening_counters_.packet_count);
   return static_cast<double>(counters_.over_limit_count) < kOverLimitPacketShare * packet_count &&
          static_cast<double>(throttled_packet_count_) < kMaxThrottledPacketShare * packet_count &&
          !throttled_subscribers_.empty();

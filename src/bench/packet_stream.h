@@ -10,8 +10,10 @@
 #include <chrono>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <vector>
 
+#include "bench/mobile_planner.h"
 #include "bench/train.h"
 #include "runtime/outcome.h"
 
@@ -126,9 +128,10 @@ class PacketStream {
   std::uint32_t choose_flow_index();
   Flow make_flow(const Flow& predecessor);
   void plan_opening();
-  void plan_new_flow(std::uint32_t flow_index);
+  void plan_new_flow(std::uint32_t flow_index, bool is_dns = false);
   void plan_handshake();
   void plan_data_train();
+  void plan_mobile_train(MobilePlanner& planner);
   bool plan_signature(Flow& flow);
   bool is_throttled_train_due() const;
   void plan_throttled_train();
@@ -142,6 +145,7 @@ class PacketStream {
   bool learns_translations_;
   Random random_;
   Train train_;
+  std::optional<MobilePlanner> mobile_planner_;
   TrainNotes notes_;
   StreamCounters counters_;
 
@@ -158,7 +162,7 @@ class PacketStream {
   std::uint32_t opened_count_ = 0;
   std::deque<Successor> successors_;
   std::vector<ThrottledSubscriber> throttled_subscribers_;
-  std::uint64_t opening_packet_count_ = 0;
+  StreamCounters opening_counters_;
   std::uint64_t throttled_packet_count_ = 0;
   std::uint64_t next_signature_packet_count_ = 0;
   std::uint64_t outbound_probe_count_ = 0;

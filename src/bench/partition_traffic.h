@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -16,7 +17,8 @@ struct RateChange {
   double packets_per_second = 0;
 };
 
-// Records only the rate schedule, the translations and digests of the outcomes.
+// Records only the rate schedule, the translations, digests of the outcomes and, with the live
+// clock, the stamp time of each batch.
 class PartitionTraffic final : public PartitionSource {
  public:
   PartitionTraffic(const TrafficModel& model, std::uint32_t partition);
@@ -28,11 +30,22 @@ class PartitionTraffic final : public PartitionSource {
   // Use this instead of PacketStream::set_rate.
   void set_rate(Time start, double packets_per_second);
 
-  void handle_outcome(const Outcome& outcome) {
+  // Call it for each packet that is sent.
+  void record_due_time(Time time) {
+    last_due_time_ = time;
+    if (uses_live_clock_) due_times_.push_back(time);
+  }
+
+  Time get_last_due_time() const { return last_due_time_; }
+
+  // Returns the time at which the packet was due.
+  Time handle_outcome(const Outcome& outcome) {
     position_.advance(outcome);
-    if (outcome.kind == RecordKind::kTick && outcome.verdict != Verdict::kLost) return;
+    if (outcome.kind == RecordKind::kTick && outcome.verdict != Verdict::kLost)
+      return last_due_time_;
     stream_->handle_outcome(outcome);
     digests_.add_outcome(outcome);
+    return uses_live_clock_ ? record_stamp(outcome) : outcome.time;
   }
 
   // Restarts the stream, for the methods of PartitionSource.
@@ -43,6 +56,9 @@ class PartitionTraffic final : public PartitionSource {
   void check_end() override { digests_.check_end(); }
 
  private:
+  Time record_stamp(const Outcome& outcome);
+  Time take_stamp_time();
+
   const TrafficModel& model_;
   std::uint32_t partition_;
   std::optional<PacketStream> stream_;
@@ -51,6 +67,12 @@ class PartitionTraffic final : public PartitionSource {
   std::vector<RateChange> rate_changes_;
   std::size_t next_change_index_ = 0;
   Time end_time_;
+  Time last_due_time_;
+
+  bool uses_live_clock_ = runs_as_deployed(model_.options.workload);
+  std::deque<Time> due_times_;        // Of the packets without an outcome.
+  std::deque<StampPosition> stamps_;  // The first sequence with each stamp time.
+  std::uint64_t read_count_ = 0;
 };
 
 }  // namespace chainkeeper::bench

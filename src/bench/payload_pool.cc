@@ -17,6 +17,11 @@ PayloadPool::PayloadPool(std::uint64_t seed) : bytes_(get_signature_middle(kPlan
   }
 }
 
+std::uint32_t PayloadPool::append_bytes(std::string_view bytes) {
+  bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
+  return bytes_.size() - bytes.size();
+}
+
 // The spacing keeps every payload away from the other signatures.
 std::uint32_t PayloadPool::get_signature_middle(std::uint32_t signature_index) {
   return kRandomOffsetCount + (signature_index + 1) * (kFullPacketBytes + kPlantedSignatureBytes);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 #include <vector>
 
 #include "bench/workload.h"
@@ -21,6 +22,9 @@ class PayloadPool {
   // Returns the offset of the middle of a planted signature: one segment ends there, and the next
   // one starts there.
   static std::uint32_t get_signature_middle(std::uint32_t signature_index);
+
+  // Returns the offset of the copy of `bytes`, to which the limits above do not apply.
+  std::uint32_t append_bytes(std::string_view bytes);
 
   const std::uint8_t* get_data(std::uint32_t offset) const { return bytes_.data() + offset; }
 

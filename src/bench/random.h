@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "chainkeeper/bytes.h"
 
@@ -31,6 +32,12 @@ class Random {
   // Returns a value in [0, 1).
   double generate_fraction() { return static_cast<double>(generate() >> 11U) * 0x1p-53; }
 
+  std::string generate_bytes(std::size_t byte_count) {
+    std::string bytes(byte_count, '\0');
+    for (char& byte : bytes) byte = static_cast<char>(generate());
+    return bytes;
+  }
+
  private:
   std::uint64_t state_;
 };
@@ -41,5 +48,6 @@ inline constexpr std::uint64_t kPayloadStream = 1;
 inline constexpr std::uint64_t kRuleStream = 2;
 inline constexpr std::uint64_t kFirstPartitionStream = 3;
 inline constexpr std::uint64_t kFaultStream = UINT64_MAX;
+inline constexpr std::uint64_t kMobileContentStream = UINT64_MAX - 1;
 
 }  // namespace chainkeeper::bench

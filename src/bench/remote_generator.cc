@@ -24,7 +24,10 @@ class AssignedTraffic {
         chain_(load_chain(unpack_bundle(assignment.bundle), registry)),
         model_(assignment.traffic, chain_.config.plan),
         sender_(assignment.access,
-                {.flush_interval = assignment.flush_interval, .address = {.ip = ip}},
+                {.flush_interval = assignment.flush_interval,
+                 .max_datagram_byte_count =
+                     get_default_datagram_byte_count(assignment.traffic.workload),
+                 .address = {.ip = ip}},
                 create_partitions(assignment.partitions)) {
     history_.partitions.resize(layout_.partition_count);
   }
@@ -33,6 +36,7 @@ class AssignedTraffic {
     StepReply reply{encode_trial_result(run_sender(request))};
     for (const auto& traffic : partitions_) {
       reply.positions[traffic->get_partition()] = traffic->get_position();
+      reply.last_due_time = std::max(reply.last_due_time, traffic->get_last_due_time());
       reply.established_flow_count += traffic->get_stream().count_established_flows();
     }
     return reply;

@@ -183,7 +183,9 @@ std::vector<std::string> check_expected_counts(const LoadedChain& chain, const R
                                  report.observations.planted_alert_count));
   }
   const std::uint64_t drop_count = count_drops(chain, report.totals, kOverLimitReason);
-  if (drop_count < sent.over_limit_count && count_unintended_drops(chain, report.totals) == 0) {
+  // With the live clock, the rate limiter also refills its buckets between two trials.
+  if (!report.uses_live_clock && drop_count < sent.over_limit_count &&
+      count_unintended_drops(chain, report.totals) == 0) {
     errors.push_back(fmt::format("{} packets exceeded their rate limit, and {} were dropped",
                                  sent.over_limit_count, drop_count));
   }

@@ -41,6 +41,7 @@ struct Report {
   std::optional<double> highest_rate;              // Set by a search that found one.
   std::optional<VerificationResult> verification;  // Absent for a run in one process.
   std::optional<RandomFaultLog> random_faults;     // Of a soak test.
+  bool uses_live_clock = false;
 };
 
 // Returns a message for each count that differs from what the traffic calls for in the built-in

@@ -102,13 +102,12 @@ MonotonicTime Sender::poll(MonotonicTime now) { return client_.poll(now); }
 
 void Sender::handle_outcome(std::uint32_t partition, const Outcome& outcome) {
   outcome_time_ = datagram_time_;
-  partitions_by_index_[partition]->handle_outcome(outcome);
+  const Time due_time = partitions_by_index_[partition]->handle_outcome(outcome);
   if (outcome.verdict == Verdict::kLost) return;
-  const Duration latency =
-      (datagram_time_ - control_->wall_start) - (outcome.time - control_->start);
+  const Duration latency = (datagram_time_ - control_->wall_start) - (due_time - control_->start);
   result_.traffic.add_outcome(outcome, /*ip_byte_count=*/0, latency);  // The streams count bytes.
   if (latency > latency_limit_) {
-    result_.add_late_packet(partition, outcome.time - control_->start, latency);
+    result_.add_late_packet(partition, due_time - control_->start, latency);
     ++unreported_late_count_;
   }
 }
@@ -136,6 +135,7 @@ bool Sender::send_packets(Time end, std::uint64_t max_pending_count) {
     const std::uint32_t partition = traffic->get_partition();
     if (edge.get_pending_count(partition) >= max_pending_count) continue;
     const auto allocate = [&](RecordKind kind, Time time, std::size_t byte_count) {
+      traffic->record_due_time(time);
       return edge.append_record(partition, kind, time, byte_count);
     };
     std::uint32_t packet_count = 0;

@@ -14,6 +14,14 @@ namespace chainkeeper::bench {
 // Selects a free loopback port.
 inline constexpr SocketAddress kLoopbackAddress{.ip = 0x7f000001};
 
+constexpr ClockMode get_clock_mode(Workload workload) {
+  return runs_as_deployed(workload) ? ClockMode::kLive : ClockMode::kCapture;
+}
+
+constexpr std::size_t get_default_datagram_byte_count(Workload workload) {
+  return runs_as_deployed(workload) ? 1472 : kMaxDatagramBytes;
+}
+
 struct SenderOptions {
   Duration busy_poll_duration{};
   // Each partition sends the packets that have become due once per interval.

@@ -14,6 +14,8 @@ struct ShapeCounts {
 
 constexpr std::array<ShapeCounts, 2> kShapeCounts{
     {{Direction::kInbound, 505, 82, 41}, {Direction::kOutbound, 70, 61, 265}}};
+constexpr std::array<ShapeCounts, 2> kMobileShapeCounts{
+    {{Direction::kInbound, 503, 72, 38}, {Direction::kOutbound, 67, 60, 284}}};
 constexpr std::uint32_t kMinShortBytes = 100;
 constexpr std::uint32_t kMaxShortBytes = 600;
 
@@ -24,8 +26,11 @@ TrafficModel::TrafficModel(const TrafficOptions& traffic_options, const AddressP
       partition_count(plan.partition_count),
       population(options, plan),
       payloads(options.seed) {
+  if (options.workload == Workload::kMobile) {
+    mobile_content = std::make_unique<MobileContent>(options.seed, payloads);
+  }
   auto* shape = shapes.begin();
-  for (const ShapeCounts& counts : kShapeCounts) {
+  for (const ShapeCounts& counts : mobile_content ? kMobileShapeCounts : kShapeCounts) {
     shape = std::fill_n(shape, counts.full_count, PacketShape{counts.direction, kFullPacketBytes});
     shape = std::fill_n(shape, counts.acknowledgement_count, PacketShape{counts.direction, 0});
     for (std::uint32_t index = 0; index < counts.short_count; ++index) {

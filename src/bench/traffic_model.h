@@ -2,7 +2,9 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 
+#include "bench/mobile_content.h"
 #include "bench/payload_pool.h"
 #include "bench/population.h"
 #include "bench/workload.h"
@@ -25,7 +27,8 @@ struct TrafficModel {
   std::uint32_t partition_count;
   Population population;
   PayloadPool payloads;
-  std::array<PacketShape, 1024> shapes;  // Each is equally likely.
+  std::unique_ptr<const MobileContent> mobile_content;  // Null for the other workloads.
+  std::array<PacketShape, 1024> shapes;                 // Each is equally likely.
 };
 
 }  // namespace chainkeeper::bench

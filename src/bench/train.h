@@ -22,6 +22,8 @@ struct alignas(32) Flow {
   bool is_tcp = false;
   bool is_ipv6 = false;
   bool is_established = false;
+  FlowProtocol protocol : 3 = FlowProtocol::kRandomBytes;
+  bool is_reserved : 1 = false;  // In `mobile`: no random choice may take it.
 
   std::uint32_t& get_next_sequence(Direction direction) {
     return next_sequences[static_cast<std::size_t>(direction)];
@@ -42,6 +44,13 @@ class Train {
   std::uint32_t get_size() const { return size_; }
   void clear() { size_ = next_index_ = 0; }
   const PacketSpec& take_packet() { return packets_[next_index_++]; }
+
+  std::uint32_t count_bytes() const {
+    std::uint32_t byte_count = 0;
+    for (std::uint32_t index = 0; index < size_; ++index)
+      byte_count += packets_[index].ip_byte_count;
+    return byte_count;
+  }
 
   // Adds a TCP segment without payload.
   void add_segment(Flow& flow, Direction direction, std::uint8_t tcp_flags) {
@@ -65,7 +74,7 @@ class Train {
 
   const TrafficModel& model_;
   bool is_small_;
-  std::array<PacketSpec, kMaxTrainLength + 1> packets_;  // And the first packet of a new flow.
+  std::array<PacketSpec, 2 * kMaxTrainLength> packets_;  // Also fits a close and a TLS handshake.
   std::uint32_t size_ = 0;
   std::uint32_t next_index_ = 0;
 };

@@ -10,7 +10,8 @@
 namespace chainkeeper::bench {
 namespace {
 
-constexpr std::array<std::string_view, 4> kNames{"operator", "small", "connections", "shared"};
+constexpr std::array<std::string_view, 5> kNames{"operator", "small", "connections", "shared",
+                                                 "mobile"};
 
 }  // namespace
 

@@ -8,7 +8,7 @@
 
 namespace chainkeeper::bench {
 
-enum class Workload : std::uint8_t { kOperator, kSmall, kConnections, kShared };
+enum class Workload : std::uint8_t { kOperator, kSmall, kConnections, kShared, kMobile };
 
 // Throws InputError.
 Workload parse_workload(std::string_view name);
@@ -17,8 +17,13 @@ std::uint64_t get_default_flow_count(Workload workload);
 
 // Returns whether flows carry trains of data, among scanners and subscribers with special plans.
 constexpr bool has_data_trains(Workload workload) {
-  return workload == Workload::kOperator || workload == Workload::kSmall;
+  return workload == Workload::kOperator || workload == Workload::kSmall ||
+         workload == Workload::kMobile;
 }
+
+// Returns whether a benchmark runs as a deployment does: with the live clock, and with datagrams
+// for a 1,500 B MTU.
+constexpr bool runs_as_deployed(Workload workload) { return workload == Workload::kMobile; }
 
 inline constexpr std::uint64_t kMaxFlowCount = 16'000'000;
 
@@ -33,6 +38,13 @@ inline constexpr std::uint32_t kMaxTrainLength = 8;
 inline constexpr std::uint16_t kFullPacketBytes = 1400;
 inline constexpr std::uint16_t kSmallPacketBytes = 64;
 inline constexpr std::uint32_t kStreamDepthBytes = 1U << 20U;
+
+// Of `mobile`. The other TCP flows are TLS, and the other UDP flows QUIC.
+inline constexpr double kHttpFlowShare = 0.06;
+inline constexpr double kDnsFlowShare = 0.12;
+inline constexpr double kQuicByteShare = 0.35;
+inline constexpr double kHttpByteShare = 0.07;
+inline constexpr double kBulkByteShare = 0.70;  // Beyond a flow's first MiB.
 
 // The plan of the subscribers whose downloads exceed their limit. It is so low that they exceed it
 // with small packets and at a low offered rate too.

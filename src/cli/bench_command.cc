@@ -27,7 +27,6 @@ constexpr Duration kBusyPollDuration = 2ms;
 struct BenchFlags {
   WorkloadFlags workload;
   std::filesystem::path config_path;
-  std::filesystem::path rules_path;
   std::filesystem::path faults_path;
   std::filesystem::path log_directory;
   std::vector<double> rates;
@@ -42,6 +41,7 @@ struct BenchFlags {
   std::vector<std::string> instance_counts;
   std::optional<std::uint32_t> thread_count;
   bench::SenderOptions sender;
+  std::optional<std::uint32_t> max_datagram_byte_count;
   std::optional<Duration> busy_poll_duration;
   bool pins_cpus = false;
 };
@@ -73,7 +73,7 @@ bench::ChainOptions make_chain_options(const BenchFlags& flags, bench::Workload 
   for (const std::string& text : flags.instance_counts) {
     apply_instance_count(text, options.instance_counts);
   }
-  options.rules_path = flags.rules_path;
+  options.rules_path = choose_rules_path(flags.workload);
   return options;
 }
 
@@ -82,7 +82,7 @@ LoadedChain load_bench_chain(const BenchFlags& flags, const bench::TrafficOption
   if (flags.config_path.empty()) {
     const bench::ChainOptions options = make_chain_options(flags, traffic.workload, core_count);
     LoadedChain chain = load_chain(bench::make_builtin_chain(traffic, options), registry);
-    if (!flags.rules_path.empty()) print_warnings(chain.warnings);
+    if (!options.rules_path.empty()) print_warnings(chain.warnings);
     return chain;
   }
   if (flags.partition_count || flags.store_node_count || flags.shard_count ||
@@ -91,8 +91,8 @@ LoadedChain load_bench_chain(const BenchFlags& flags, const bench::TrafficOption
         "with --config, set --partitions, --store-nodes, --shards and --instances in that file");
   }
   LoadedChain chain = load_chain_file(flags.config_path, registry);
-  if (!flags.rules_path.empty()) {
-    bench::replace_rules(chain.bundle, flags.rules_path);
+  if (!flags.workload.rules_path.empty()) {
+    bench::replace_rules(chain.bundle, flags.workload.rules_path);
     chain = load_chain(chain.bundle, registry);
   }
   print_warnings(chain.warnings);
@@ -106,7 +106,7 @@ bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags,
       (flags.rates.empty() || flags.runs_in_process || !flags.faults_path.empty())) {
     throw InputError("--soak needs --rate, and excludes --faults and --in-process");
   }
-  check_range("--max-datagram", flags.sender.max_datagram_byte_count, 1, kMaxDatagramBytes);
+  const bench::Workload workload = bench::parse_workload(flags.workload.name);
   if (flags.sender.flush_interval < 1us || flags.sender.flush_interval > 100ms) {
     throw InputError("--flush-interval: expected 1us to 100ms");
   }
@@ -123,8 +123,12 @@ bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags,
       .core_count = core_count,
       .generator = {.thread_count = thread_count, .sender = flags.sender},
       .cluster = {.log_directory = flags.log_directory,
-                  .clock_mode = ClockMode::kCapture,
+                  .clock_mode = bench::get_clock_mode(workload),
                   .random_seed = flags.workload.seed}};
+  options.generator.sender.max_datagram_byte_count = check_range(
+      "--max-datagram",
+      flags.max_datagram_byte_count.value_or(bench::get_default_datagram_byte_count(workload)), 1,
+      kMaxDatagramBytes);
   return options;
 }
 
@@ -214,9 +218,9 @@ void add_tuning_options(Command& command, BenchFlags& flags) {
       "Generator threads; default one per 8 cores, or one per core with --in-process");
   command.add_option("--flush-interval TIME", flags.sender.flush_interval,
                      "How often the generator sends the packets that are due; default 500us");
-  command.add_option("--max-datagram BYTES", flags.sender.max_datagram_byte_count,
+  command.add_option("--max-datagram BYTES", flags.max_datagram_byte_count,
                      "Largest UDP payload between generator and cluster; 1 sends each packet "
-                     "alone; default 65507");
+                     "alone; default 65507, or 1472 for `mobile`");
   command.add_option("--busy-poll TIME", flags.busy_poll_duration,
                      "How long nodes and generator threads poll before they sleep; default 2ms if "
                      "there are enough CPUs to pin them, else 0s");
@@ -234,7 +238,6 @@ void add_bench_command(Command& program, const FunctionRegistry& registry) {
   add_workload_options(command, flags.workload, "4000000, or 1000000 for `shared`");
   command.add_option("--config FILE", flags.config_path,
                      "Chain configuration; default: the built-in chain of the workload");
-  command.add_option("--rules FILE", flags.rules_path, "IDS rules; default: 5000 generated rules");
   command.add_option("--rate PPS", flags.rates,
                      "Offered packets per second; repeat it for several trials. Default: search "
                      "for the highest rate with no "

@@ -75,6 +75,7 @@ LoadedChain load_builtin_chain(const CoordinatorFlags& flags, const bench::Traff
   bench::ChainOptions options = bench::get_default_chain_options(traffic.workload, 1);
   options.partition_count = flags.partition_count;
   options.shard_count = flags.shard_count;
+  options.rules_path = choose_rules_path(flags.workload);
   for (const std::string& text : flags.instance_counts) {
     apply_instance_count(text, options.instance_counts);
   }

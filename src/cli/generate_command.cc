@@ -44,6 +44,7 @@ ConfigBundle make_matching_chain(const GenerateFlags& flags, const bench::Traffi
   options.scan_threshold = choose_scan_threshold(traffic, flags.packet_count);
   options.tcp_transitory_timeout = std::chrono::seconds{240};  // RFC 5382 REQ-5.
   options.generated_rules_name = flags.config_output_path.stem().string() + ".rules";
+  if (!flags.config_output_path.empty()) options.rules_path = choose_rules_path(flags.workload);
   return bench::make_builtin_chain(traffic, options);
 }
 
@@ -72,6 +73,7 @@ int run_generate(const GenerateFlags& flags, const FunctionRegistry& registry) {
   if (!flags.config_output_path.empty()) {
     write_file(flags.config_output_path, bundle.text);
     for (const auto& [name, content] : bundle.files) {
+      if (name.starts_with('/')) continue;  // The file of --rules stays where it is.
       write_file(flags.config_output_path.parent_path() / name, content);
     }
   }

@@ -1,20 +1,37 @@
 #include "cli/workload_options.h"
 
 #include <charconv>
+#include <cstdlib>
 
 #include <fmt/format.h>
 
 #include "chainkeeper/config.h"
+#include "cli/output.h"
 
 namespace chainkeeper {
 
 void add_workload_options(Command& command, WorkloadFlags& flags, std::string_view default_flows) {
   command.add_option("--workload NAME", flags.name,
-                     "operator (default), small, connections or shared");
+                     "operator (default), mobile, small, connections or shared");
   command.add_option("--flows N", flags.flow_count,
                      fmt::format("Live flows; default {}", default_flows));
   command.add_option("--seed N", flags.seed,
                      "Selects the traffic and the generated rules; default 1");
+  command.add_option("--rules FILE", flags.rules_path,
+                     "IDS rules; default: 5000 generated rules, or for `mobile` the public rules "
+                     "in $CHAINKEEPER_CAPTURES");
+}
+
+std::filesystem::path choose_rules_path(const WorkloadFlags& flags) {
+  if (!flags.rules_path.empty() || bench::parse_workload(flags.name) != bench::Workload::kMobile) {
+    return flags.rules_path;
+  }
+  const char* directory = std::getenv("CHAINKEEPER_CAPTURES");
+  if (directory != nullptr && *directory != '\0') {
+    return std::filesystem::path(directory) / "rules/et-open-2024-04.rules.gz";
+  }
+  print_warnings({"`mobile` runs with generated rules; give a public rule set with --rules"});
+  return {};
 }
 
 bench::TrafficOptions make_traffic_options(const WorkloadFlags& flags,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <map>
 #include <optional>
 #include <string>
@@ -15,14 +16,18 @@ struct WorkloadFlags {
   std::string name = "operator";
   std::optional<std::uint64_t> flow_count;
   std::uint64_t seed = 1;
+  std::filesystem::path rules_path;
 };
 
-// Adds --workload, --flows and --seed.
+// Adds --workload, --flows, --seed and --rules.
 void add_workload_options(Command& command, WorkloadFlags& flags, std::string_view default_flows);
 
 // Throws InputError.
 bench::TrafficOptions make_traffic_options(const WorkloadFlags& flags,
                                            std::uint64_t default_flow_count);
+
+// Returns the rule file of the built-in chain, or an empty path for the generated rules.
+std::filesystem::path choose_rules_path(const WorkloadFlags& flags);
 
 // Applies "N", for every function, or "FUNCTION=N". Throws InputError.
 void apply_instance_count(const std::string& text, std::map<std::string, std::uint32_t>& counts);

@@ -5,7 +5,9 @@
 #include "bench/builtin_chain.h"
 #include "bench/capture_generator.h"
 #include "bench/in_process.h"
+#include "chainkeeper/harness.h"
 #include "chainkeeper/program.h"
+#include "packet/parser.h"
 
 namespace chainkeeper::bench {
 namespace {
@@ -42,7 +44,7 @@ TEST_P(BuiltinChainTest, DropsAndAlertsOnlyAsIntended) {
   EXPECT_EQ(summary["drops"]["rate_limiter"]["over_subscriber_rate"],
             report.measurement.result.sent.over_limit_count);
   EXPECT_GT(report.measurement.result.sent.over_limit_count, 2'000);
-  EXPECT_GT(summary["inspected_byte_share"], 0.99);
+  EXPECT_GT(summary["inspected_byte_share"], GetParam() == Workload::kMobile ? 0.25 : 0.99);
 
   --report.observations.planted_alert_count;
   ++report.totals.sent.over_limit_count;
@@ -51,8 +53,44 @@ TEST_P(BuiltinChainTest, DropsAndAlertsOnlyAsIntended) {
 
 INSTANTIATE_TEST_SUITE_P(, BuiltinChainTest,
                          testing::Values(Workload::kOperator, Workload::kSmall,
-                                         Workload::kConnections, Workload::kShared),
+                                         Workload::kConnections, Workload::kShared,
+                                         Workload::kMobile),
                          [](const auto& test) { return std::string(get_name(test.param)); });
+
+TEST(MobileTrafficTest, TheDetectorParsesEveryProtocol) {
+  const TrafficOptions traffic{Workload::kMobile, 1000, /*seed=*/5};
+  const std::string config =
+      "[network]\nsubscriber_prefixes = ['100.64.0.0/10', '2001:db8::/32']\n"
+      "[[function]]\ntype = 'ids'\nrules = ['test.rules']\n";
+  const std::string rules = R"(
+alert tls any any -> any any (tls.sni; content:".com"; endswith; sid:1;)
+alert tls any any -> any any (tls.cert_issuer; content:"CN=Issuing CA 1"; sid:2;)
+alert quic any any -> any any (quic.sni; content:".com"; endswith; sid:3;)
+alert dns any any -> any any (dns.query; content:".com"; endswith; sid:4;)
+alert http any any -> any any (http.request_body; content:"{}]}"; endswith; sid:5;)
+alert http any any -> any any (http.header; content:"gzip"; file.data; content:"</html>"; sid:6;)
+)";
+  Harness detector(get_builtin_functions(), config, {{"test.rules", rules}});
+  AddressPlan plan = parse_chain_config({"", config}, get_builtin_functions()).plan;
+  plan.partition_count = 1;
+
+  generate_capture(
+      TrafficModel(traffic, plan), 10'000, 100'000, [&](Time /*time*/, ByteView bytes) {
+        Packet packet;
+        parse_packet(bytes, Direction::kOutbound, packet);
+        const bool is_outbound = plan.is_subscriber(packet.get_source_address());
+        detector.send_packet(is_outbound ? Direction::kOutbound : Direction::kInbound, bytes);
+      });
+
+  std::map<int, int> alert_counts;
+  for (const Json& event : detector.take_events())
+    ++alert_counts[event.at("alert")["signature_id"]];
+  for (int id = 1; id <= 6; ++id) EXPECT_GT(alert_counts[id], 3) << "sid " << id;
+  for (const Json& row : detector.get_state()) {
+    if (row["value"].contains("malformed_messages"))
+      EXPECT_EQ(row["value"]["malformed_messages"], 0);
+  }
+}
 
 TEST(CaptureGeneratorTest, WritesTheRequestedPacketsInTimeOrder) {
   const TrafficOptions traffic{Workload::kOperator, 500, /*seed=*/4};

@@ -31,6 +31,7 @@ struct FlowHash {
 
 struct FlowState {
   std::array<std::uint32_t, 2> next_sequences{};
+  std::array<std::uint64_t, 2> payload_byte_counts{};
   std::uint64_t packet_count = 0;
   std::uint32_t fin_count = 0;
   bool is_answered = false;
@@ -79,7 +80,12 @@ struct Sample {
     if (packet.protocol == kTcp) check_segment(packet, flow);
     flow.is_answered |= !is_first;
     ++flow.packet_count;
+    std::uint64_t& offset = flow.payload_byte_counts[static_cast<std::size_t>(packet.direction)];
+    offset += packet.payload_byte_count;
     if (packet.time < kOpeningEndTime) return;
+    deep_byte_count +=
+        offset > kStreamDepthBytes && packet.flow.remote_port == 443 ? packet.ip_byte_count : 0;
+    bytes_by_service[{packet.protocol, packet.flow.remote_port}] += packet.ip_byte_count;
     flow.is_new |= is_first;
     ++packet_count;
     byte_count += packet.ip_byte_count;
@@ -136,6 +142,8 @@ struct Sample {
   double packet_count = 0;
   double byte_count = 0;
   double inbound_byte_count = 0;
+  double deep_byte_count = 0;
+  std::map<std::pair<int, int>, double> bytes_by_service;  // By protocol and server port.
   std::uint64_t opened_count = 0;
   std::uint64_t established_count = 0;
   std::uint64_t sequence_error_count = 0;
@@ -145,7 +153,7 @@ struct Sample {
   std::uint32_t train_length = 0;
 };
 
-void expect_operator_flows(const Sample& sample) {
+void expect_operator_flows(const Sample& sample, double aggregate_tolerance = 0.002) {
   const auto is_probe = [&](const FlowKey& key, const FlowState&) {
     return sample.is_in_class(key.local_address, SubscriberClass::kScanner) ||
            !sample.plan.is_subscriber(key.local_address);
@@ -165,11 +173,27 @@ void expect_operator_flows(const Sample& sample) {
     return !key.local_address.is_ipv4();
   }) / flow_count,
               0.35, 0.015);
-  EXPECT_NEAR(sample.get_packet_share(SubscriberClass::kAggregate), 0.05, 0.002);
+  EXPECT_NEAR(sample.get_packet_share(SubscriberClass::kAggregate), 0.05, aggregate_tolerance);
   EXPECT_NEAR(sample.counters.over_limit_count / sample.packet_count, 0.02, 0.0002);
   EXPECT_NEAR(sample.counters.signature_count, sample.packet_count / kPacketsPerSignature, 5);
+  if (sample.model.mobile_content) return;
   // Two trains of one flow are adjacent only by chance.
   EXPECT_LT(sample.long_train_count, sample.packet_count / 10'000);
+}
+
+TEST(TrafficTest, MobileHasTheStatedShares) {
+  Sample sample({Workload::kMobile, 40'000, /*seed=*/7}, 4s);
+
+  // The 40 bulk flows have most of the packets, so the share of a plan depends on few draws.
+  expect_operator_flows(sample, /*aggregate_tolerance=*/0.05);
+  EXPECT_NEAR(sample.packet_count, 4 * kRate, 10);
+  EXPECT_NEAR(sample.byte_count / sample.packet_count, 800, 5);
+  EXPECT_NEAR(sample.inbound_byte_count / sample.byte_count, 0.85, 0.003);
+  EXPECT_NEAR(sample.deep_byte_count / sample.byte_count, 0.70, 0.005);
+  EXPECT_NEAR((sample.bytes_by_service[{kTcp, 443}] / sample.byte_count), 0.55, 0.01);
+  EXPECT_NEAR((sample.bytes_by_service[{kUdp, 443}] / sample.byte_count), 0.35, 0.002);
+  EXPECT_NEAR((sample.bytes_by_service[{kTcp, 80}] / sample.byte_count), 0.07, 0.002);
+  EXPECT_GT((sample.bytes_by_service[{kUdp, 53}]), 0);
 }
 
 TEST(TrafficTest, OperatorHasTheStatedShares) {
