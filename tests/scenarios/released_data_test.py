@@ -50,3 +50,10 @@ class ReleasedDataTest(ProductTest):
             self.assertLessEqual({event["event_type"] for event in archived[len(events):]},
                                  {"cluster_start"})
             self.run_command("down")
+
+        # Only the restores prove that no release follows a partition's last event.
+        for block in [event for event in events if event["event_type"] == "nat_block"][::10]:
+            (lease,) = parse_lines(self.run_command(
+                "events", "--json", "--public-ip", block["public_ip"], "--port",
+                block["first_port"], "--at", max(event["timestamp"] for event in events[1:])))
+            self.assertEqual(lease["subscriber_ip"], block["subscriber_ip"])
