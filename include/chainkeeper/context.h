@@ -48,6 +48,9 @@ class Context {
     issue_operation(Operation::kCode, /*shard_key=*/0, get_bytes(operation), Delivery::kDefer);
   }
 
+  // An operation goes to the shard whose index is its shard key modulo this count.
+  virtual std::uint32_t get_shard_count() const = 0;
+
   // The remaining methods apply to the current packet. A packet is forwarded unless it is dropped.
 
   // Returns an upper bound, less than twice too high, of how long earlier packets of the partition

@@ -88,6 +88,13 @@ class FlowKeyTable {
                          : ipv6_rows_.visit_group(get_host_id(subscriber), visit_row);
   }
 
+  template <typename Predicate, typename Visitor>
+  void visit_rows_if(Predicate is_selected, Visitor visit) {
+    const auto visit_row = [&](auto row) { visit(Row(row)); };
+    ipv4_rows_.visit_rows_if(is_selected, visit_row);
+    ipv6_rows_.visit_rows_if(is_selected, visit_row);
+  }
+
   template <typename Handler>
   void set_expiry_handler(Handler handler) {
     const auto handle_row = [handler](auto row, Context& context) { handler(Row(row), context); };

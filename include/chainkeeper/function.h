@@ -55,6 +55,10 @@ class Function {
                                 std::span<const OperationResult> /*results*/,
                                 Context& /*context*/) {}
 
+  // Process phase. Runs in `chainkeeper run` after the capture's last packet. No later timer will
+  // run, so the function reports what it still awaits.
+  virtual void process_capture_end(Context& /*context*/) {}
+
   // The last two may call Table::prefetch and Table::peek, and affect only speed.
 
   // Runs shortly before process_packet, for a group of packets, with `round` 0. If it returns true,

@@ -64,6 +64,9 @@ class Harness {
   // Ends the state of the subscriber that has `address` in every function.
   void release_subscriber(const IpAddress& address);
 
+  // Runs process_capture_end in every partition.
+  void finish_capture();
+
   // Activates a new configuration of the same chain. Throws InputError and then changes nothing.
   void reload(std::string_view config, const Files& files = {});
 

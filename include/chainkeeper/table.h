@@ -192,6 +192,18 @@ class Table {
                         [&](detail::RawRow raw) { visit(Row(raw)); });
   }
 
+  // Calls `void(Row)`, as visit_group does, for each row for which `bool(const Value&)` is true. It
+  // reads the whole table, and the partition's packets wait meanwhile.
+  template <typename Predicate, typename Visitor>
+  void visit_rows_if(Predicate is_selected, Visitor visit) {
+    detail::visit_rows_if(
+        table_,
+        [&](const std::uint8_t* row) {
+          return is_selected(load_unaligned<Value>(row + kValueOffset));
+        },
+        [&](detail::RawRow raw) { visit(Row(raw)); });
+  }
+
   // Sets `void(const Key&, const Value&, Time now, Json& key, Json& value)`, which presents a row
   // in state listings. Rows of a table without a describer, and rows for which it leaves `key`
   // null, are not listed.

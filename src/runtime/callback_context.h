@@ -57,6 +57,7 @@ class CallbackContext final : public Context {
 
   std::uint64_t generate_random() override;
   void emit_event(std::string_view event_type, const Json& fields) override;
+  std::uint32_t get_shard_count() const override { return position_.shard_count; }
   void defer() override;
   void translate(std::uint32_t address, std::uint16_t port) override;
   void set_ip_id(std::uint16_t ip_id) override;

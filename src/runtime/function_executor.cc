@@ -196,6 +196,8 @@ void FunctionExecutor::process_control_record(const ParsedRecord& record, Callba
     select_config(get_reload_version(body));
     output.functions.push_back(current_);
     run_guarded(context, [&] { current_->function->process_reload(context); });
+  } else if (record.kind == RecordKind::kCaptureEnd) {
+    run_guarded(context, [&] { current_->function->process_capture_end(context); });
   } else if (record.kind == RecordKind::kRelease) {
     context.mark_deferred();
     run_for_sender([&] {

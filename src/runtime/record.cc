@@ -4,7 +4,8 @@ namespace chainkeeper {
 
 void check_record(RecordKind kind, std::size_t body_byte_count) {
   const bool is_valid =
-      is_packet(kind) || (kind == RecordKind::kTick && body_byte_count == 0) ||
+      is_packet(kind) ||
+      ((kind == RecordKind::kTick || kind == RecordKind::kCaptureEnd) && body_byte_count == 0) ||
       (kind == RecordKind::kCommand && body_byte_count > 1) ||
       (kind == RecordKind::kRelease && body_byte_count == sizeof(IpAddress)) ||
       (kind == RecordKind::kReload &&

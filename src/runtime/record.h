@@ -20,6 +20,7 @@ enum class RecordKind : std::uint8_t {
   kCommand,        // The body is a function index (1 byte) and JSON text.
   kReload,         // The body is a ConfigVersion or a ConditionalReload.
   kRelease,        // The body is a subscriber's host key, an IpAddress.
+  kCaptureEnd,     // Follows the last packet of `chainkeeper run`; has no body.
 };
 
 // A packet of this size and the frame's header fit one UDP datagram.

@@ -16,6 +16,7 @@ class ShardTimerContext final : public Context {
 
   std::uint64_t generate_random() override { refuse(); }
   void emit_event(std::string_view, const Json&) override { refuse(); }
+  std::uint32_t get_shard_count() const override { refuse(); }
   void defer() override { refuse(); }
   void translate(std::uint32_t, std::uint16_t) override { refuse(); }
   void set_ip_id(std::uint16_t) override { refuse(); }

@@ -276,6 +276,20 @@ void RawTable::visit_group(std::uint64_t group, const std::function<void(RawRow)
   std::erase_if(slots, [&](std::uint32_t slot) {
     return get_group_(rows_.get_row(slot) + kWordBytes) != group;
   });
+  visit_in_key_order(slots, visit);
+}
+
+void RawTable::visit_rows_if(const detail::RowPredicate& is_selected,
+                             const std::function<void(RawRow)>& visit) {
+  std::vector<std::uint32_t> slots;
+  visit_rows([&](std::uint32_t slot, ByteView row) {
+    if (is_selected(row.data())) slots.push_back(slot);
+  });
+  visit_in_key_order(slots, visit);
+}
+
+void RawTable::visit_in_key_order(std::vector<std::uint32_t>& slots,
+                                  const std::function<void(RawRow)>& visit) {
   sort_by_key(slots);
   for (const std::uint32_t slot : slots) {
     if (is_used(rows_.get_row(slot))) visit(open_row(slot));
@@ -340,6 +354,11 @@ void set_group_function(RawTable& table, GroupFunction get_group) {
 
 void visit_group(RawTable& table, std::uint64_t group, const std::function<void(RawRow)>& visit) {
   table.visit_group(group, visit);
+}
+
+void visit_rows_if(RawTable& table, const RowPredicate& is_selected,
+                   const std::function<void(RawRow)>& visit) {
+  table.visit_rows_if(is_selected, visit);
 }
 
 }  // namespace detail

@@ -74,6 +74,8 @@ class RawTable {
   // Calls `visit` for each row of `group` in key order. Throws std::logic_error if the table has no
   // group function.
   void visit_group(std::uint64_t group, const std::function<void(detail::RawRow)>& visit);
+  void visit_rows_if(const detail::RowPredicate& is_selected,
+                     const std::function<void(detail::RawRow)>& visit);
 
   ByteView get_key(const std::uint8_t* row) const {
     return {row + detail::kWordBytes, key_byte_count_};
@@ -91,6 +93,8 @@ class RawTable {
 
   std::uint32_t hash_row(const std::uint8_t* row) const;
   std::uint32_t hash_row_group(const std::uint8_t* row) const;
+  void visit_in_key_order(std::vector<std::uint32_t>& slots,
+                          const std::function<void(detail::RawRow)>& visit);
   void sort_by_key(std::vector<std::uint32_t>& slots) const;
   void load_next_timers(ExpiryPrefetcher prefetcher);
   void apply_change(const RowChange& change);

@@ -260,6 +260,12 @@ void Harness::release_subscriber(const IpAddress& address) {
                                       RecordKind::kRelease, get_bytes(subscriber));
 }
 
+void Harness::finish_capture() {
+  for (std::size_t partition = 0; partition < implementation_->partitions.size(); ++partition) {
+    implementation_->run_control_record(partition, RecordKind::kCaptureEnd, {});
+  }
+}
+
 void Harness::reload(std::string_view config, const Files& files) {
   LoadedChain next = implementation_->load(config, files);
   check_reload(implementation_->chain.config, next.config);

@@ -69,8 +69,9 @@ void ReplayLog::prefetch_packets(const std::deque<Entry>& entries, std::size_t i
 }
 
 Time ReplayLog::get_stamp_time(const Entry& entry) const {
-  return knows_stamp_times_ ? replayer_.get_capture().packets[entry.packet.packet_index].time
-                            : entry.outcome.header.time;
+  return knows_stamp_times_ && is_packet(entry.packet.kind)
+             ? replayer_.get_capture().packets[entry.packet.packet_index].time
+             : entry.outcome.header.time;
 }
 
 }  // namespace chainkeeper

@@ -12,8 +12,10 @@ constexpr Duration kIdleWait = 5ms;
 // Outcomes that arrive together are handled within a few microseconds.
 constexpr std::size_t kOutcomesPerClockRead = 8;
 
-ReplayOptions get_replay_options(ReplayOptions options, const ClusterLayout& layout) {
+ReplayOptions get_replay_options(const SessionOptions& session, const ClusterLayout& layout) {
+  ReplayOptions options = session.replay;
   options.clock_mode = layout.clock_mode;
+  options.marks_capture_end = session.is_new_cluster && layout.clock_mode == ClockMode::kCapture;
   return options;
 }
 
@@ -28,7 +30,7 @@ ReplaySession::ReplaySession(const LoadedChain& chain, Capture capture, const Cl
       transport_(options.listen_address),
       client_(transport_, access),
       edge_(client_.get_edge()),
-      replayer_(chain, std::move(capture), get_replay_options(options.replay, layout_), *this,
+      replayer_(chain, std::move(capture), get_replay_options(options, layout_), *this,
                 [this, &output](std::uint32_t partition, const SentPacket& packet,
                                 const Outcome& outcome, bool is_egress) {
                   log_.add_entry(partition, packet, outcome);

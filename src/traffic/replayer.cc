@@ -98,7 +98,10 @@ void Replayer::handle_outcome(std::uint32_t partition_index, const Outcome& outc
   partition.progress_time = now;
   partition.completed_time = std::max(partition.completed_time, record.time);
   partition.position.advance(outcome);
-  if (record.pass.kind == RecordKind::kTick) return;
+  if (record.pass.kind == RecordKind::kCaptureEnd) {
+    observe_(partition_index, record.get_packet(), outcome, /*is_egress=*/false);
+  }
+  if (!is_packet(record.pass.kind)) return;
   if (partition.pending.size() > kPrefetchDistance) {
     prefetch_pass_state(partition, partition.pending[kPrefetchDistance].pass);
   }
@@ -114,6 +117,7 @@ void Replayer::handle_outcome(std::uint32_t partition_index, const Outcome& outc
 bool Replayer::is_finished() const {
   return std::ranges::all_of(partitions_, [&](const Partition& partition) {
     return partition.next_pass_index == partition.passes.size() && partition.pending.empty() &&
+           partition.has_sent_capture_end == options_.marks_capture_end &&
            (options_.clock_mode == ClockMode::kLive || partition.sent_time == capture_.end_time);
   });
 }
@@ -312,6 +316,12 @@ void Replayer::send_ticks(const SkewLimit& limit, MonotonicTime now) {
     if ((is_final || is_lagging) && sink_.has_capacity(index)) {
       append_record(index, {.time = time}, now);
     }
+    if (options_.marks_capture_end && handled_count_ == results_.size() &&
+        partition.next_pass_index == partition.passes.size() &&
+        partition.sent_time == capture_.end_time && sink_.has_capacity(index) &&
+        !std::exchange(partitions_[index].has_sent_capture_end, true)) {
+      append_record(index, {{.kind = RecordKind::kCaptureEnd}, capture_.end_time}, now);
+    }
   }
 }
 
@@ -328,13 +338,13 @@ void Replayer::append_record(std::uint32_t partition_index, PendingRecord record
 }
 
 void Replayer::prefetch_pass_state(const Partition& partition, const Pass& pass) const {
-  if (pass.kind == RecordKind::kTick) return;
+  if (!is_packet(pass.kind)) return;
   __builtin_prefetch(&results_[pass.packet_index]);
   partition.replies.prefetch_binding(pass.flow);
 }
 
 ByteView Replayer::get_original_body(std::uint32_t packet_index, RecordKind kind) const {
-  if (kind == RecordKind::kTick) return {};
+  if (!is_packet(kind)) return {};
   if (kind == RecordKind::kHairpinPacket) return hairpin_bodies_.at(packet_index);
   return capture_.packets[packet_index].get_bytes();
 }

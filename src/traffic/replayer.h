@@ -29,6 +29,7 @@ struct ReplayOptions {
   ClockMode clock_mode = ClockMode::kCapture;
   std::optional<double> packets_per_second;  // Absent: as fast as the cluster accepts.
   std::optional<Duration> max_skew;          // Absent: chosen from the capture.
+  bool marks_capture_end = false;            // Requires ClockMode::kCapture.
 };
 
 // What became of one IP packet of the capture. A hairpinned packet has the stamp of its first pass
@@ -122,6 +123,7 @@ class Replayer {
     std::deque<PendingRecord> pending;
     std::uint64_t received_count = 0;
     std::optional<Time> sent_time;
+    bool has_sent_capture_end = false;
     Time completed_time;  // At first that of its first packet, before which it has no timers.
     StampPosition position;
     MonotonicTime progress_time;

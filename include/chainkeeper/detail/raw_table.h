@@ -122,5 +122,10 @@ using GroupFunction = std::function<std::uint64_t(const std::uint8_t* key)>;
 void set_group_function(RawTable& table, GroupFunction get_group);
 void visit_group(RawTable& table, std::uint64_t group, const std::function<void(RawRow)>& visit);
 
+using RowPredicate = std::function<bool(const std::uint8_t* row)>;
+
+void visit_rows_if(RawTable& table, const RowPredicate& is_selected,
+                   const std::function<void(RawRow)>& visit);
+
 }  // namespace detail
 }  // namespace chainkeeper

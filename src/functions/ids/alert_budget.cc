@@ -53,6 +53,11 @@ std::uint32_t AlertBudget::take_units(const Key& key, Time now, std::uint32_t un
   return granted_count;
 }
 
+void AlertBudget::report_all_refusals(Context& context) {
+  accounts_.visit_rows_if([](const Account& account) { return account.refused_match_count != 0; },
+                          [&](const Row& row) { report_refusals(row, context); });
+}
+
 void AlertBudget::release_subscriber(HostId subscriber, Context& context) {
   accounts_.visit_group(subscriber, [&](const Row& row) {
     report_refusals(row, context);

@@ -30,6 +30,7 @@ class AlertBudget {
   std::uint32_t take_units(const Key& key, Time now, std::uint32_t unit_count,
                            std::uint32_t matches_per_unit = 1);
 
+  void report_all_refusals(Context& context);
   void release_subscriber(HostId subscriber, Context& context);
 
  private:

@@ -147,6 +147,11 @@ void FlowTable::release_subscriber(const IpAddress& subscriber, Context& context
   });
 }
 
+void FlowTable::visit_undecided_flows(const std::function<void(const FlowKey&, Flow&)>& visit) {
+  tcp_flows_.visit_rows_if([](const Flow& flow) { return flow.may_match_at_expiry(); },
+                           [&](const TcpRow& row) { visit(row.get_key(), *row); });
+}
+
 FlowTable::TcpRow FlowTable::find_or_create_tcp_row(const Packet& packet, Counters& counters) {
   if (const TcpRow row = tcp_flows_.find(packet.flow)) return row;
   if (!quotas_.charge(packet.flow, packet.direction, Resource::kFlows, 1)) return {};

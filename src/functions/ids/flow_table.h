@@ -24,6 +24,9 @@ class FlowTable {
   Flow* find_tcp_flow(const FlowKey& key);
   void release_subscriber(const IpAddress& subscriber, Context& context);
 
+  // Calls `visit` for each flow that may match at its expiry. Reads the whole table.
+  void visit_undecided_flows(const std::function<void(const FlowKey&, Flow&)>& visit);
+
   // Calls `inspect(Flow&)` for the flow of `packet`, which is created if necessary. Then applies a
   // FIN or a RST, and sets the flow's timeout. Returns false, without a call, if the flow is new
   // and a quota has no room for it.

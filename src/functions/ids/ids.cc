@@ -53,6 +53,13 @@ class IntrusionDetector : public Function {
     reporter_.process_release(get_host_id(subscriber), context);
   }
 
+  void process_capture_end(Context& context) override {
+    flows_.visit_undecided_flows([&](const FlowKey& key, Flow& flow) {
+      inspector_.finish_matches(key, flow, context, counters_.get_counters());
+    });
+    reporter_.process_capture_end(context);
+  }
+
   void complete_packet(const Packet& packet, std::span<const OperationResult> results,
                        Context& context) override {
     reporter_.apply_results(results, &packet, context);

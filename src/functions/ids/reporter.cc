@@ -13,6 +13,16 @@ constexpr AlertLimit kOperationLimit{.per_flow = UINT32_MAX, .per_host = 1 << 17
 
 constexpr std::uint64_t kAnomalySignatureKey = 0;
 
+// Deferred to the complete phase.
+struct CaptureEnd {
+  static constexpr std::uint8_t kCode = 17;
+  using Result = std::uint8_t;
+
+  std::uint8_t reserved = 0;
+
+  std::uint64_t get_shard_key() const { return 0; }
+};
+
 bool is_suppressed(const Rule& rule, const Packet& packet) {
   using enum Suppression::Track;
   return std::ranges::any_of(rule.suppressions, [&](const Suppression& suppression) {
@@ -125,6 +135,16 @@ void Reporter::report_overlap(const Packet& packet, Context& context, Counters& 
 void Reporter::process_release(HostId subscriber, Context& context) {
   alert_budget_.release_subscriber(subscriber, context);
   operation_budget_.release_subscriber(subscriber, context);
+  if (settings_.host_state_seconds == 0) return;
+  for (std::uint32_t shard = 0; shard < context.get_shard_count(); ++shard) {
+    context.post(ReleaseHost{subscriber, settings_.host_state_seconds, shard});
+  }
+}
+
+void Reporter::process_capture_end(Context& context) {
+  alert_budget_.report_all_refusals(context);
+  operation_budget_.report_all_refusals(context);
+  context.defer_operation(CaptureEnd{});
 }
 
 void Reporter::complete_release(HostId subscriber, Context& context) {
@@ -142,6 +162,7 @@ void Reporter::apply_results(std::span<const OperationResult> results, const Pac
     if (result.is<CountMatches>()) {
       count = result.get_result<CountMatches>().value_or(CountMatches::Result{});
     }
+    if (result.is<CaptureEnd>()) counted_alert_budget_.report_all_refusals(context);
     if (!result.is<Report>()) continue;
     Report report = result.get_operation<Report>();
     if (report.follows_count != 0) {

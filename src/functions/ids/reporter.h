@@ -41,6 +41,7 @@ class Reporter {
                       std::string_view event_name);
 
   void process_release(HostId subscriber, Context& context);
+  void process_capture_end(Context& context);
 
   // Complete phase. `packet` is null for a timer or a release.
 

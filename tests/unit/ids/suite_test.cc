@@ -64,6 +64,7 @@ void replay_packets(const Capture& capture, const AddressPlan& plan, Harness& ha
     }
   }
   harness.advance_time(capture.end_time - time);
+  harness.finish_capture();
 }
 
 // Each key of `fields` is a path such as "alert.gid", and each value is text.
