@@ -26,6 +26,11 @@ Single runs on 32 cores with a load average of 37 to 78, when the budget above 1
 The last was the slowest for its size, so the budget is now 4,096, and `run` warns when the skew
 exceeds a second.
 
+That budget gave wrong verdicts, and is gone. A day-long capture of 86,400 packets at half of an
+aggregate plan's rate got a skew of 33 s, and 19,200 packets were dropped as `over_aggregate_rate`.
+With the default capped at 1 s none is. The replay takes 59 s instead of 5.9 s (single runs, load
+average 55); `--max-skew` still selects the fast and inexact one.
+
 No outcome arrives during `withhold_commits`, so the bound then follows stamp acknowledgements. With
 commits withheld for 6 s and two of three NAT instances killed, the capture of 1.5 M packets had
 910,994 packets replayed.

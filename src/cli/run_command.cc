@@ -96,7 +96,7 @@ class Run {
     use_prefaulted_heap();
     ReplaySession session(chain_, std::move(capture_), cluster->get_access(), get_session_options(),
                           output_, interrupt.get_flag());
-    print_input_warnings(session.get_replayer());
+    print_input_warnings();
     replay_capture(*cluster, session, interrupt.get_flag());
     if (!interrupt.get_flag()) cluster.reset();
     const TrafficTotals traffic = session.get_totals();
@@ -128,16 +128,9 @@ class Run {
     return is_latency_bound ? 1ms : 0ms;
   }
 
-  void print_input_warnings(const Replayer& replayer) const {
+  void print_input_warnings() const {
     if (arguments_.faults_path && faults_.empty()) {
       print_warnings({arguments_.faults_path->string() + ": the file has no [[fault]] table"});
-    }
-    const Duration skew = replayer.get_max_skew().value_or(Duration::zero());
-    if (!arguments_.replay.session.replay.max_skew && skew >= 2s) {
-      print_warnings({fmt::format(
-          "the capture is long and sparse, so partitions may be {} s apart in capture time; "
-          "--max-skew 1s is slower and keeps shared windows and buckets more exact",
-          skew / 1s)});
     }
   }
 

@@ -62,6 +62,8 @@ VerificationResult verify_sources(
 void write_record_directory(const std::filesystem::path& directory, const ReplayLog& log,
                             const RecordedStore& store) {
   create_output_directory(directory);
+  // The record has the cluster's random seed, from which NAT ports can be predicted.
+  std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
   write_record_file(directory / kPacketsFileName,
                     [&](OutputFile& file) { log.write_entries(file); });
   write_record_file(directory / kStoreFileName,

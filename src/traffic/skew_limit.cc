@@ -9,13 +9,12 @@ namespace {
 
 constexpr Duration kMinSkew = 1ms;
 
-// Small against the timeouts of the built-in functions, so it is exceeded only for a very long and
-// sparse capture. It is also the lead that other partitions may gain while one is stalled.
+// Small against the timeouts of the built-in functions. It is also the lead that other partitions
+// may gain while one is stalled.
 constexpr Duration kTolerableSkew = 1s;
 
-// The round trips that a replay may spend on a skew below and above kTolerableSkew.
+// The round trips that a replay may spend on a skew below kTolerableSkew.
 constexpr double kTightRoundTripBudget = 256;
-constexpr double kTolerableRoundTripBudget = 4096;
 
 // A paced replay keeps at least this much of its sending time in flight.
 constexpr double kMinPacedStretchSeconds = 0.01;
@@ -41,7 +40,6 @@ Duration choose_max_skew(std::span<const CapturedPacket> packets,
   }
   Duration skew = kMinSkew;
   while (skew < kTolerableSkew && !fits_stretches(packets, skew, budget)) skew *= 2;
-  while (!fits_stretches(packets, skew, kTolerableRoundTripBudget)) skew *= 2;
   return skew;
 }
 

@@ -367,7 +367,7 @@ TEST(SkewLimitTest, ChoosesASkewThatBoundsTheRoundTrips) {
   EXPECT_EQ(choose_skew(200, 3600s), 1ms);
   EXPECT_EQ(choose_skew(1'000'000, 1us), 4ms);
   EXPECT_EQ(choose_skew(100'000, 10ms), 1024ms);
-  EXPECT_EQ(choose_skew(100'000, 1s), 32768ms);
+  EXPECT_EQ(choose_skew(100'000, 1s), 1024ms);
 }
 
 }  // namespace
