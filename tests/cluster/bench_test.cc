@@ -33,6 +33,20 @@ TEST_F(BenchTest, VerifiesARunInWhichAnInstanceAndAStoreNodeDie) {
   EXPECT_GT(summary["drops"]["rate_limiter"]["over_subscriber_rate"], 0);
 }
 
+TEST_F(BenchTest, VerifiesMobileTrafficWithTheLiveClockThroughAFailover) {
+  const std::string faults = write_file("faults.toml", R"(
+      fault = [{at = 0.2, action = "kill", target = "ids:0"},
+               {at = 0.6, action = "kill", target = "store:0"}])");
+
+  const Json summary =
+      run_bench({"--workload", "mobile", "--rate", "5000", "--duration", "2s", "--faults", faults});
+
+  EXPECT_NEAR(summary["packets"]["offered"], 10'000, 10);
+  EXPECT_GT(summary["failovers"], 0);
+  EXPECT_LT(summary["latency_us"]["max"], 60e6)
+      << "latency counts from the due time, not the stamp";
+}
+
 TEST_F(BenchTest, SoakInjectsRandomFaultsAndSamplesTheMemory) {
   const Json summary =
       run_bench({"--soak", "--rate", "2000", "--duration", "12s", "--seed", "101"});

@@ -66,6 +66,13 @@ TEST_F(ClusterBenchTest, VerifiesTheTrialsOfSeveralGenerators) {
   for (RunningProgram& generator : generators) EXPECT_EQ(generator.wait_for_exit().exit_status, 0);
 }
 
+TEST_F(ClusterBenchTest, VerifiesMobileTraffic) {
+  const ProgramResult result = run_benchmark({"--workload=mobile", "--rate=2000", "--duration=1s"});
+
+  ASSERT_EQ(result.exit_status, 0) << result.standard_error;
+  EXPECT_NEAR(parse_lines(result).back()["packets"]["offered"], 2000, 10);
+}
+
 TEST_F(ClusterBenchTest, ScalesOutWithPacketsInFlight) {
   const ProgramResult result = run_benchmark(
       {"--rate=4000", "--duration=8s", "--scenario=scale-out", "--scenario-packets=1000"});
