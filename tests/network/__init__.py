@@ -1,0 +1,1 @@
+"""Real processes in network namespaces, under partial network failures."""

@@ -1,0 +1,108 @@
+"""A deployment on three racks, with all four functions and a VXLAN gateway."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+from ..blackbox.chain import ALL_FUNCTIONS, Chain
+from ..blackbox.fixture import Argument, wait_until
+from ..blackbox.record import Json
+from ..scenarios.deployment import ROUTER_MAC
+from .topology import MTU, Network
+
+RACKS = "abc"
+# On the loopback device of the gateway's namespace, which is also the test's.
+GATEWAY_ENDPOINT = ("127.0.0.1", 4789)
+ROUTER_ENDPOINT = ("127.0.0.2", 4789)
+# The first uses a shard for every packet, and the second receives whole packets.
+FAULTED_FUNCTIONS = ("rate_limiter", "ids")
+
+
+class Cluster:
+    def __init__(self, program: Path, directory: Path, store_count: int) -> None:
+        self.program = program
+        self.directory = directory
+        self.stores = [f"store-{index}" for index in range(store_count)]
+        self.instances = [f"{function}-{index}" for function in ALL_FUNCTIONS for index in (0, 1)]
+        hosts = [*self.stores, *self.instances, "etcd", "controller", "collector", "gateway"]
+        self.racks = {host: RACKS[index % len(RACKS)] for index, host in enumerate(hosts)}
+        self.network = Network("gateway", [*hosts[:-1], "operator"])
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.environment = {name: value for name, value in os.environ.items()
+                            if not name.startswith("CHAINKEEPER_")}
+        self.environment.update(CHAINKEEPER_ETCD=f"http://{self.network.addresses['etcd']}:2379")
+
+    def start_processes(self) -> None:
+        self.run_command("keygen", self.directory / "key").check_returncode()
+        self.environment["CHAINKEEPER_KEY_FILE"] = str(self.directory / "key")
+        url = self.environment["CHAINKEEPER_ETCD"]
+        self.start_process("etcd", "etcd", "--data-dir=/run/etcd", f"--listen-client-urls={url}",
+                           f"--advertise-client-urls={url}")
+        self.start_node("controller", "controller")
+        for host in self.stores:
+            self.start_node(host, "store", "--failure-domain", self.racks[host])
+        for host in self.instances:
+            self.start_node(host, "instance", "--failure-domain", self.racks[host], "--function",
+                            host.split("-")[0])
+        wait_until(lambda: len(self.get_status().get("nodes", []))
+                   == len(self.stores) + len(self.instances), "all nodes registered")
+        chain = Chain(partition_count=2 * len(self.stores), has_live_clock=True)
+        self.run_command("init", "--config", chain.write_config(self.directory)).check_returncode()
+        self.start_process("collector", self.program, "collector", "--events-dir=/run/events")
+        self.start_process(
+            "gateway", self.program, "gateway", "--mode=vxlan", "--listen",
+            GATEWAY_ENDPOINT[0], *(f"--{side}-{flag}" for side in ("inside", "outside") for flag in
+                                   (f"peer={ROUTER_ENDPOINT[0]}", f"peer-mac={ROUTER_MAC}",
+                                    f"mtu={MTU}")))
+        wait_until(lambda: "is forwarding" in (self.directory / "gateway.log").read_text(),
+                   "the gateway started")
+        wait_until(lambda: self.get_status().get("converged"), "the cluster converged")
+
+    def start_node(self, host: str, role: str, *options: str) -> None:
+        self.start_process(host, self.program, role, "--name", host, "--listen",
+                           f"{self.network.addresses[host]}:7000", *options)
+
+    def start_process(self, host: str, *arguments: Argument) -> None:
+        with (self.directory / f"{host}.log").open("wb") as log:
+            self.processes[host] = subprocess.Popen(
+                ["ip", "netns", "exec", host, *map(str, arguments)], env=self.environment,
+                stdout=log, stderr=log)
+
+    def run_command(self, *arguments: Argument) -> subprocess.CompletedProcess[str]:
+        with (self.directory / "operator.log").open("ab") as log:
+            return subprocess.run(
+                ["ip", "netns", "exec", "operator", self.program, *map(str, arguments)],
+                env=self.environment, text=True, stdout=subprocess.PIPE, stderr=log, check=False)
+
+    def get_status(self) -> Json:
+        """Returns an empty object if no controller answers."""
+        return dict(json.loads(self.run_command("status", "--json", "--timeout=1s").stdout or "{}"))
+
+    def has_collected(self, subscriber: str) -> bool:
+        return any(f'"{subscriber}"' in path.read_text()
+                   for path in Path("/run/events").glob("*.jsonl"))
+
+    def find_roles(self) -> dict[str, list[str]]:
+        """Returns the hosts of each role. The three store roles are on different nodes."""
+        status: Json = {}
+
+        def has_all_leaders() -> bool:
+            status.update(self.get_status())
+            return bool(status.get("converged"))
+
+        wait_until(has_all_leaders, "every group had a leader")
+        shard_leader = next(shard["leader"] for shard in status["shards"]
+                            if shard["function"] == FAULTED_FUNCTIONS[0])
+        partition = next(entry for entry in status["partitions"] if entry["leader"] != shard_leader)
+        return {
+            **{host: [host] for host in self.racks},
+            **{f"rack_{rack}": [host for host in self.racks if self.racks[host] == rack]
+               for rack in RACKS},
+            "leader": [partition["leader"]],
+            "follower": [min(set(partition["voters"]) - {partition["leader"], shard_leader})],
+            "shard_leader": [shard_leader],
+            "instance": [partition["instances"][name]["active"] for name in FAULTED_FUNCTIONS],
+            "function": [host for host in self.instances if host.startswith(FAULTED_FUNCTIONS)],
+            "stores": self.stores,
+            "all": list(self.racks)}
