@@ -1,6 +1,7 @@
 #include "edge/event_reader.h"
 
 #include <algorithm>
+#include <map>
 
 namespace chainkeeper {
 namespace {
@@ -9,7 +10,7 @@ constexpr Duration kMinReadInterval = 25ms;
 // Bounds the requests of one reader, whatever the size of the cluster.
 constexpr Duration kReadIntervalPerPartition = 800us;
 constexpr int kReplyTimeoutFactor = 4;
-constexpr Duration kActivityTimeout = 2s;
+constexpr Duration kLeaderTimeout = 2s;
 
 }  // namespace
 
@@ -49,7 +50,7 @@ void EventReader::handle_chunk(const EventChunk& chunk, MonotonicTime now) {
   if (!handle_event_ || chunk.partition >= logs_.size()) return;
   Log& log = logs_[chunk.partition];
   log.awaits_reply = false;
-  log.reply_time = now;
+  log.silence = {};
   log.is_active = chunk.range.has_value();
   if (!chunk.range) return;
   EventRange range = *chunk.range;
@@ -78,9 +79,11 @@ MonotonicTime EventReader::poll(MonotonicTime now) {
   const Duration interval =
       std::max(kMinReadInterval, static_cast<int>(logs_.size()) * kReadIntervalPerPartition);
   next_poll_time_ = now + interval;
+  disconnect_silent_leaders();
   for (std::size_t partition = 0; partition < logs_.size(); ++partition) {
     Log& log = logs_[partition];
-    log.is_active &= now - log.reply_time < kActivityTimeout + interval;
+    if (log.awaits_reply) log.silence += interval;
+    log.is_active &= log.silence < kLeaderTimeout;
     const GroupId group = GroupId::for_partition(partition);
     const bool has_leader = !locator_.get_location(group).leader.is_empty();
     if (log.awaits_reply || !has_leader) locator_.refresh(group, now);
@@ -90,6 +93,23 @@ MonotonicTime EventReader::poll(MonotonicTime now) {
     }
   }
   return next_poll_time_;
+}
+
+// During a cut, TCP retransmits ever more slowly, and each request that waits in the connection
+// would later get a whole chunk.
+void EventReader::disconnect_silent_leaders() {
+  const auto is_silent = [](const Log& log) { return log.silence >= kLeaderTimeout; };
+  if (std::ranges::none_of(logs_, is_silent)) return;
+  std::map<NodeId, std::vector<Log*>> logs_by_leader;
+  for (std::size_t partition = 0; partition < logs_.size(); ++partition) {
+    const NodeId& leader = locator_.get_location(GroupId::for_partition(partition)).leader;
+    logs_by_leader[leader].push_back(&logs_[partition]);
+  }
+  for (const auto& [leader, logs] : logs_by_leader) {
+    if (!std::ranges::all_of(logs, [&](const Log* log) { return is_silent(*log); })) continue;
+    transport_.disconnect(leader);
+    for (Log* log : logs) log->silence = {};
+  }
 }
 
 void EventReader::send_request(std::uint32_t partition, MonotonicTime now) {

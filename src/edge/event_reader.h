@@ -61,9 +61,10 @@ class EventReader {
     bool is_active = false;
     bool awaits_reply = false;
     MonotonicTime request_time;
-    MonotonicTime reply_time;
+    Duration silence{};  // Counted in polls, so a stall of this process adds nothing.
   };
 
+  void disconnect_silent_leaders();
   void send_request(std::uint32_t partition, MonotonicTime now);
 
   Transport& transport_;

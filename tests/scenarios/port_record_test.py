@@ -59,3 +59,45 @@ class MaintenanceTest(PortRecordTest):
         self.send_signal(SIGKILL, "new:0", "new:1", "new:2")
         self.run_command("up", "--config", self.config_path)
         self.wait_for_translations()
+
+
+class StandbyCollectorTest(PortRecordTest):
+    def test_standbys_take_over_without_the_control_plane(self) -> None:
+        self.start_etcd(self.reserve_etcd_urls())
+        self.initialize_cluster(self.config_path, 2)
+        names = ["first", "second", "third"]
+        for name, active_count in zip(names, (2, 0)):
+            self.start_collector(name)
+            self.wait_for_log(name, f"collecting {active_count} of 2")
+        self.start_client()
+        self.wait_for_translations()
+        self.assertEqual(self.list_block_events("second"), [])
+
+        # To the cluster, a paused collector is one that is cut off.
+        self.pause_processes("etcd-0", "controller:0", "first")
+        self.start_collector("third")
+        self.wait_for_log("second", "collecting 2 of 2")
+        self.wait_for_log("third", "cannot find the cluster")
+        self.wait_for_translations()
+        self.send_signal(SIGCONT, "etcd-0", "controller:0")
+        self.wait_for_log("third", "collecting 0 of 2")
+        self.send_signal(SIGKILL, "second")
+        self.wait_for_log("third", "collecting 2 of 2")
+        self.wait_for_translations()
+        self.send_signal(SIGCONT, "first")
+        self.send_signal(SIGKILL, "third", "store:0")
+        self.wait_for_translations()
+
+        self.check_lookups([self.directory / name for name in names])
+        events = self.list_block_events(*names)
+        self.assertEqual(len(events), len(set(events)))
+        self.assertGreaterEqual(len(events), 2 * len(self.translations))
+
+    def start_collector(self, name: str) -> None:
+        self.pids[name] = self.start_command(name, "collector", "--events-dir",
+                                             self.directory / name).pid
+
+    def list_block_events(self, *names: str) -> list[str]:
+        return self.run_command(
+            "events", "--type=nat_block",
+            *(f"--events-dir={self.directory / name}" for name in names)).splitlines()
