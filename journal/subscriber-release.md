@@ -1,0 +1,51 @@
+# Finding and ending one subscriber's state
+
+## Problem
+
+A mobile address changes hands at every attach. Its next holder inherited the NAT's used quota for
+two hours, a scan block and empty buckets. A release must end all of that at one stamp, 5,000 times
+per second. But flow tables are keyed by flow, and saved rows cannot grow.
+
+## Options
+
+Only the last was built; the other figures are arithmetic.
+
+| Option | Why not |
+| --- | --- |
+| Scan the table | Milliseconds for a partition's 250,000 flows: tens of cores at that rate |
+| Links between a subscriber's rows | Changes the saved rows, and each new flow replicates writes to its neighbours |
+| A generation per subscriber, checked lazily | Another lookup for each packet, and the NAT must log its blocks at the stamp |
+| A 16-bit owner tag per slot, scanned with SIMD | Still linear: 500 kB per table and release |
+| **An index that each instance derives from the keys** (138dd2c) | Chosen. Like the hash index, it is neither replicated nor saved |
+
+The index is a linked list per hash bucket, about 12 bytes per row. It is built at the first query, so
+a cluster that never releases pays one branch per insertion and erasure. Rows are visited in key order,
+because the lists' order depends on an instance's history. The NAT keys flows by their public end, so it
+groups them by 64 ports and walks the subscriber's blocks.
+
+CPU time for the NAT in the test harness, with ten flows per subscriber and the event's JSON included;
+three runs on a loaded machine:
+
+| Flows in the partition | First release, which builds the index | Later releases |
+| --- | --- | --- |
+| 25,000 | 0.7 to 0.8 ms | 29 to 34 µs |
+| 250,000 | 10 to 14 ms | 49 to 59 µs |
+| 1,000,000 | 55 to 122 ms | 57 to 69 µs |
+
+The first column is a pause of one instance, once per table and partition, and again after a failover. If
+releases become routine, maintaining the index from the start would remove it.
+
+Released blocks leave the subscriber's list. Otherwise the next holder, which has the same address,
+would take them during their reuse delay and receive the previous holder's traffic.
+
+## Assigned plans
+
+A table of assignments that each packet reads would add a lookup. The bucket's row had a 64-bit reload
+generation whose upper half was always zero, and that now holds a tag of the plan's name. The table is read
+only when a bucket is created, or for a packet that gets none. An index into the plans would have changed
+meaning at a reload.
+
+## The result of a command
+
+`block` read its result from the event log, which the collector may drain first. An exception in a
+command or release now also marks the record's outcome, which always reaches its sender (2963815).
