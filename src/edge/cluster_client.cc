@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "protocol/link_probes.h"
+
 namespace chainkeeper {
 
 ClusterClient::ClusterClient(Transport& transport, const ClusterAccess& access,
                              const EdgeOptions& options)
-    : locator_(transport, access.layout.cluster_id),
+    : transport_(transport),
+      locator_(transport, access.layout.cluster_id),
       edge_(transport, locator_, access.layout, options),
       event_reader_(transport, locator_, access.layout),
       snapshot_reader_(transport, locator_) {
@@ -15,6 +18,7 @@ ClusterClient::ClusterClient(Transport& transport, const ClusterAccess& access,
 }
 
 void ClusterClient::handle_message(const NodeId& from, ByteView message, MonotonicTime now) {
+  if (answer_probe_message(transport_, from, message)) return;
   dispatch(
       message, [&](const EventChunk& chunk) { event_reader_.handle_chunk(chunk, now); },
       [&](const SnapshotOffer& offer) { snapshot_reader_.handle_offer(from, offer, now); },
@@ -27,6 +31,7 @@ void ClusterClient::handle_datagram(const SocketAddress& from, ByteView datagram
     edge_.handle_frame(from, datagram, now);
     return;
   }
+  if (answer_probe_datagram(transport_, from, datagram)) return;
   dispatch(datagram, [&](const GroupLocation& location) {
     if (locator_.handle_location(location) && location.group.is_partition()) {
       edge_.handle_new_leader(location, now);

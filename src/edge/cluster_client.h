@@ -34,6 +34,7 @@ class ClusterClient final : public Node {
   MonotonicTime poll(MonotonicTime now) override;
 
  private:
+  Transport& transport_;
   GroupLocator locator_;
   EdgeClient edge_;
   EventReader event_reader_;

@@ -125,7 +125,9 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
       send_frames(stream);
       if (stream.resume_time > now) deadline = std::min(deadline, stream.resume_time);
       if (!stream.leader || now - stream.progress_time >= kProbeInterval) {
-        locator_.refresh(GroupId::for_partition(stream.partition), now);
+        const GroupId group = GroupId::for_partition(stream.partition);
+        locator_.refresh(group, now);
+        locator_.record_wait(group, Channel::kDatagrams, stream.progress_time, now);
         if (stream.leader && now - stream.probe_time >= kProbeInterval) {
           stream.probe_time = now;
           send_empty_frame(stream, /*is_probe=*/true);

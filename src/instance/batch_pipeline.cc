@@ -138,8 +138,10 @@ MonotonicTime BatchPipeline::poll() {
   if (unanswered_count_ == 0) return MonotonicTime::max();
   if (context_.now < progress_time_ + kLocateDelay) return progress_time_ + kLocateDelay;
   for (const OpenBatch::Request& request : open_batches_.front()->requests) {
-    if (!request.reply)
-      context_.locator->refresh(GroupId::for_shard(function_index_, request.shard), context_.now);
+    if (request.reply) continue;
+    const GroupId shard = GroupId::for_shard(function_index_, request.shard);
+    context_.locator->refresh(shard, context_.now);
+    context_.locator->record_wait(shard, Channel::kStream, progress_time_, context_.now);
   }
   // The interval doubles without progress.
   const Duration interval =

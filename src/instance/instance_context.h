@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "instance/function_loader.h"
+#include "instance/shard_links.h"
 #include "instance/shard_request_sender.h"
 #include "protocol/data_messages.h"
 #include "protocol/group_locator.h"
@@ -66,9 +67,11 @@ class BatchPool {
 struct InstanceContext {
   Transport& transport;
   FunctionLoader loader;
+  PeerMonitor peers;
   ClusterLayout layout;
   std::vector<const FunctionType*> function_types;  // Parallel to layout.functions.
   std::optional<GroupLocator> locator;              // Set when the instance joins a cluster.
+  std::optional<ShardLinks> shard_links;            // Set with `locator`.
   ShardRequestSender shard_requests{transport};
   NodeCounters counters;
   MonotonicTime now;

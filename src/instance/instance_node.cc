@@ -4,8 +4,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/peer_monitor.h"
-
 namespace chainkeeper {
 namespace {
 
@@ -28,7 +26,8 @@ InstanceNode::InstanceNode(Transport& transport, const FunctionRegistry& registr
                            InstanceOptions options)
     : registry_(registry),
       options_(std::move(options)),
-      context_{transport, FunctionLoader(registry, options_.loads_in_background)},
+      context_{transport, FunctionLoader(registry, options_.loads_in_background),
+               PeerMonitor(transport, options_.node.timeouts)},
       reports_(options_.node.report_interval) {}
 
 NodeReport InstanceNode::make_report() const {
@@ -42,6 +41,9 @@ NodeReport InstanceNode::make_report() const {
                     .requested_function = options_.requested_function};
   report.busy_time = context_.transport.get_busy_time();
   report.heap_byte_count = options_.node.get_heap_byte_count();
+  report.failed_links = context_.peers.list_failed_links();
+  if (context_.locator) report.stalled_groups = context_.locator->list_stalled_groups(context_.now);
+  report.join_error = join_error_;
   context_.loader.fill_report(report);
   report.cached_partition_count =
       std::ranges::count_if(caches_, [](const auto& cache) { return cache.second.is_loaded(); });
@@ -50,40 +52,46 @@ NodeReport InstanceNode::make_report() const {
 
 void InstanceNode::handle_message(const NodeId& from, ByteView message, MonotonicTime now) {
   context_.now = now;
-  context_.shard_requests.handle_message(
-      from, ByteReader(message).read<MessageType>() == ShardReply::kType);
-  if (!handle_data_message(from, message)) handle_control_message(from, message);
+  if (!handle_data_message(from, message) && !context_.peers.handle_message(from, message, now)) {
+    handle_control_message(from, message);
+  }
 }
 
 void InstanceNode::handle_datagram(const SocketAddress& from, ByteView datagram,
                                    MonotonicTime now) {
   context_.now = now;
-  dispatch(
-      datagram, [&](const Ping& ping) { answer_ping(context_.transport, from, ping); },
-      [&](const GroupLocation& location) {
-        if (!context_.locator) return;
-        const bool is_new_leader = context_.locator->handle_location(location);
-        // A leader that answers after its connection closed is alive, and may have missed requests.
-        if (is_new_leader || (!location.leader.is_empty() && has_lost_shard_connection_)) {
-          has_lost_shard_connection_ = false;
-          for (auto& [partition, cache] : caches_) cache.resend_requests();
-        }
-      });
+  if (context_.peers.handle_datagram(from, datagram, now)) return;
+  dispatch(datagram, [&](const GroupLocation& location) {
+    if (context_.locator && context_.locator->handle_location(location)) resend_shard_requests();
+  });
 }
 
-void InstanceNode::handle_disconnect(const NodeId& peer, MonotonicTime /*now*/) {
-  const std::optional<std::uint8_t> function_index = context_.loader.get_function_index();
-  if (!function_index) return;
-  for (std::size_t shard = 0; shard < context_.layout.functions[*function_index].shard_count;
-       ++shard) {
-    has_lost_shard_connection_ |=
-        context_.locator->get_location(GroupId::for_shard(*function_index, shard)).leader == peer;
+template <typename Visitor>
+void InstanceNode::visit_shards(Visitor visit) const {
+  const std::optional<std::uint8_t> function = context_.loader.get_function_index();
+  if (!function) return;
+  for (std::size_t shard = 0; shard < context_.layout.functions[*function].shard_count; ++shard) {
+    visit(GroupId::for_shard(*function, shard));
   }
+}
+
+void InstanceNode::handle_disconnect(const NodeId& peer, MonotonicTime now) {
+  visit_shards(
+      [&](const GroupId& shard) { context_.shard_links->handle_disconnect(shard, peer, now); });
+  context_.peers.handle_disconnect(peer);
+}
+
+void InstanceNode::resend_shard_requests() {
+  for (auto& [partition, cache] : caches_) cache.resend_requests();
 }
 
 MonotonicTime InstanceNode::poll(MonotonicTime now) {
   context_.now = now;
   if (context_.loader.poll()) reports_.note_change();
+  context_.peers.poll(now);  // Its links need no more heartbeats than one per kPollInterval.
+  visit_shards([&](const GroupId& shard) {
+    if (context_.shard_links->poll(shard, now)) resend_shard_requests();
+  });
   MonotonicTime deadline = now + kPollInterval;
   for (auto& [partition, cache] : caches_) deadline = std::min(deadline, cache.poll());
   deadline = std::min(deadline, context_.shard_requests.poll(now));
@@ -113,6 +121,7 @@ bool InstanceNode::handle_data_message(const NodeId& from, ByteView message) {
                               [&](PartitionCache& cache) { cache.handle_follow(batch); });
       },
       [&](ShardReply reply) {
+        context_.shard_requests.handle_reply(from);
         const auto found = caches_.find(reply.id.partition);
         if (found == caches_.end()) return;
         run_on_cache(found->second, [&](PartitionCache& cache) { cache.handle_reply(reply); });
@@ -168,8 +177,12 @@ void InstanceNode::join_cluster(const ClusterLayout& layout) {
     context_.function_types = find_function_types(layout, registry_);
     context_.layout = layout;
     context_.locator.emplace(context_.transport, layout.cluster_id);
+    context_.shard_links.emplace(context_.peers, *context_.locator);
+    join_error_.clear();
     reports_.note_change();
   } catch (const InputError& error) {
+    if (std::exchange(join_error_, error.what()) == error.what()) return;
+    reports_.note_change();
     spdlog::error("cannot join cluster {:016x}: {}", layout.cluster_id, error.what());
   }
 }

@@ -37,6 +37,10 @@ class InstanceNode final : public Node {
   bool handle_data_message(const NodeId& from, ByteView message);
   void handle_control_message(const NodeId& from, ByteView message);
   void join_cluster(const ClusterLayout& layout);
+  void resend_shard_requests();
+  // Calls `visit(GroupId)` for each shard that this instance uses.
+  template <typename Visitor>
+  void visit_shards(Visitor visit) const;
 
   // Runs `handle` on the cache of the header's partition, unless the header is outdated.
   template <typename Handler>
@@ -48,7 +52,7 @@ class InstanceNode final : public Node {
   ReportSchedule reports_;
   std::map<std::uint16_t, PartitionCache> caches_;  // By partition.
   std::uint64_t routes_revision_ = 0;
-  bool has_lost_shard_connection_ = false;
+  std::string join_error_;
 };
 
 }  // namespace chainkeeper

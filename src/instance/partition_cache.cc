@@ -159,6 +159,7 @@ void PartitionCache::send_position(bool has_gap) {
     position.finished_batch = pipeline_->get_finished_batch();
     position.processed_batch = pipeline_->get_processed_batch();
     position.has_gap = has_gap;
+    position.is_cut_from_shard = context_.shard_links->is_cut_off(context_.now);
   }
   context_.transport.send_message(leader_, position);
 }

@@ -9,9 +9,7 @@ namespace {
 constexpr Duration kHoldThreshold = 1ms;
 // A node that no longer leads the shard sends no reply.
 constexpr Duration kMaxHoldTime = 50ms;
-// TCP retransmits ever more slowly during a cut, so a new connection recovers sooner. This falls
-// between its retransmissions at about 1.4 s and 3 s.
-constexpr Duration kConnectionResetTimeout = 1500ms;
+constexpr Duration kFormerLeaderRetention = 2s;
 
 }  // namespace
 
@@ -19,7 +17,7 @@ void ShardRequestSender::send_request(const NodeId& leader_id, const ShardReques
                                       MonotonicTime now) {
   Leader& leader = leaders_[leader_id];
   if (leader.held_requests.empty() && now < leader.unanswered_time.value_or(now) + kHoldThreshold) {
-    note_write(leader, now);
+    leader.unanswered_time = leader.unanswered_time.value_or(now);
     return transport_.send_message(leader_id, request);
   }
   MessageBuffer& message = leader.held_requests.emplace_back();
@@ -27,28 +25,18 @@ void ShardRequestSender::send_request(const NodeId& leader_id, const ShardReques
   encode(message, request);
 }
 
-void ShardRequestSender::handle_message(const NodeId& from, bool is_shard_reply) {
+void ShardRequestSender::handle_reply(const NodeId& from) {
   const auto found = leaders_.find(from);
-  if (found == leaders_.end()) return;
-  found->second.silent_time.reset();
-  if (is_shard_reply) found->second.unanswered_time.reset();
+  if (found != leaders_.end()) found->second.unanswered_time.reset();
 }
 
 MonotonicTime ShardRequestSender::poll(MonotonicTime now) {
   MonotonicTime deadline = MonotonicTime::max();
   for (auto& [id, leader] : leaders_) deadline = std::min(deadline, poll_leader(id, leader, now));
   std::erase_if(leaders_, [&](const auto& entry) {
-    const Leader& leader = entry.second;
-    if (now < leader.silent_time.value_or(now) + kConnectionResetTimeout) return false;
-    transport_.disconnect(entry.first);
-    return true;
+    return now >= entry.second.unanswered_time.value_or(now) + kFormerLeaderRetention;
   });
   return deadline;
-}
-
-void ShardRequestSender::note_write(Leader& leader, MonotonicTime now) {
-  leader.unanswered_time = leader.unanswered_time.value_or(now);
-  leader.silent_time = leader.silent_time.value_or(now);
 }
 
 MonotonicTime ShardRequestSender::poll_leader(const NodeId& id, Leader& leader, MonotonicTime now) {
@@ -60,8 +48,7 @@ MonotonicTime ShardRequestSender::poll_leader(const NodeId& id, Leader& leader, 
     transport_.send_encoded_message(id, message);
   }
   leader.held_requests.clear();
-  leader.unanswered_time.reset();
-  note_write(leader, now);
+  leader.unanswered_time = now;
   return MonotonicTime::max();
 }
 

@@ -18,8 +18,7 @@ class ShardRequestSender {
 
   void send_request(const NodeId& leader, const ShardRequest& request, MonotonicTime now);
 
-  // Call it for each message that the instance receives.
-  void handle_message(const NodeId& from, bool is_shard_reply);
+  void handle_reply(const NodeId& from);
 
   // Returns the next deadline.
   MonotonicTime poll(MonotonicTime now);
@@ -27,11 +26,9 @@ class ShardRequestSender {
  private:
   struct Leader {
     std::optional<MonotonicTime> unanswered_time;  // Of the first write since the last reply.
-    std::optional<MonotonicTime> silent_time;      // Of the first write since any message.
     std::vector<MessageBuffer> held_requests;
   };
 
-  static void note_write(Leader& leader, MonotonicTime now);
   MonotonicTime poll_leader(const NodeId& id, Leader& leader, MonotonicTime now);
 
   Transport& transport_;

@@ -8,6 +8,7 @@
 #include "base/monotonic_time.h"
 #include "base/node_id.h"
 #include "net/message_buffer.h"
+#include "net/stream_status.h"
 
 namespace chainkeeper {
 
@@ -42,6 +43,9 @@ class Transport {
   // Returns the time that the event loop has spent on input and on the work that follows from it.
   // Waiting does not count, whether the loop sleeps or polls.
   virtual Duration get_busy_time() const { return {}; }
+
+  // It costs system calls, so it is for a link in doubt.
+  virtual StreamStatus get_stream_status(const NodeId& /*peer*/) const { return {}; }
 
   // Discards the connection to `peer` and the messages that wait for it.
   virtual void disconnect(const NodeId& peer) = 0;

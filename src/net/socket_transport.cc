@@ -71,6 +71,14 @@ void SocketTransport::send_encoded_datagram(const SocketAddress& to, ByteView da
   if (!isolation_.blocks_output) datagrams_.send(to, datagram);
 }
 
+StreamStatus SocketTransport::get_stream_status(const NodeId& peer) const {
+  StreamStatus status;
+  for (const auto& [descriptor, link] : links_) {
+    if (link->peer == peer && !link->is_closed) add_socket_status(descriptor, status);
+  }
+  return status;
+}
+
 void SocketTransport::disconnect(const NodeId& peer) {
   for (const auto& [descriptor, link] : links_) {
     if (link->peer == peer) close_link(*link, false);

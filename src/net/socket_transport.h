@@ -48,6 +48,7 @@ class SocketTransport final : public Transport {
   Duration get_busy_time() const override { return busy_time_; }
   // Returns the time that run_once has spent asleep or polling.
   Duration get_wait_time() const { return wait_time_; }
+  StreamStatus get_stream_status(const NodeId& peer) const override;
   void disconnect(const NodeId& peer) override;
 
   // Polls `node`, writes its output, waits for input until the node's deadline or at most

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/shared_bytes.h"
+#include "protocol/link_health.h"
 #include "protocol/packed_bundle.h"
 #include "protocol/types.h"
 
@@ -47,7 +48,8 @@ struct PartitionReport {
   std::uint64_t window_byte_count = 0;       // In use.
   std::uint64_t unacknowledged_event_byte_count = 0;
   std::vector<DropCount> drop_counts;
-  std::string alarm;  // Why the partition is halted or suspended; empty if it is not.
+  std::string alarm;          // Why the partition is halted or suspended; empty if it is not.
+  Duration stall_duration{};  // For which batches have waited without any commit.
 };
 
 struct ReplicaReport {
@@ -73,6 +75,11 @@ struct ReplicaReport {
   std::uint64_t suppressed_operation_count = 0;
   PauseEpoch pause_epoch = 0;
   bool is_flushed = false;  // Every stamped batch is committed, and every event is collected.
+  // Only from the leader: the peers that traffic waits for and that it cannot reach, and for how
+  // long there have been any.
+  std::vector<NodeId> missing_peers;
+  Duration missing_duration{};
+  std::uint64_t loaded_piece_count = 0;  // Of the snapshot that it is fetching.
 };
 
 // Totals since the process started.
@@ -100,6 +107,9 @@ struct NodeReport {
   Duration min_report_interval{};     // From the last LimitReports.
   Duration busy_time{};               // Transport::get_busy_time.
   std::uint64_t heap_byte_count = 0;  // Allocated by the event loop, and not yet freed.
+  std::vector<FailedLink> failed_links;
+  std::vector<StalledGroup> stalled_groups;  // Those that this node waits for as a client.
+  std::string join_error;                    // Why it has refused JoinCluster.
 
   // Only from a store node.
   std::uint64_t document_revision = 0;

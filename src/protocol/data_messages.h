@@ -49,6 +49,7 @@ struct InstancePosition {
   BatchIndex finished_batch = 0;   // Both phases and all operations are done up to here.
   BatchIndex processed_batch = 0;  // The process phase is done up to here.
   bool has_gap = false;            // A message of this epoch is missing.
+  bool is_cut_from_shard = false;
 };
 
 // Replaces the instance's cache by the function's tables as of the header's checkpoint.

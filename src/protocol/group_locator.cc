@@ -19,8 +19,18 @@ constexpr Duration kMinFollowerInterval = kMaxConfirmedInterval / 2;
 // client would soon exchange datagrams with every store node.
 constexpr Duration kSeedDelay = 500ms;
 constexpr std::size_t kMaxSeedCount = 4096;
+// Longer than an election takes.
+constexpr Duration kMinStallDuration = 100ms;
+constexpr Duration kMaxNoticeInterval = 400ms;
 
 }  // namespace
+
+std::set<SocketAddress> GroupLocator::Group::list_member_addresses() const {
+  std::set<SocketAddress> addresses;
+  for (const NodeId& member : location.members) addresses.insert(member.address);
+  for (const NodeId& member : hinted_members) addresses.insert(member.address);
+  return addresses;
+}
 
 void GroupLocator::add_seeds(const std::vector<SocketAddress>& seeds) {
   for (const SocketAddress& seed : seeds) {
@@ -54,15 +64,41 @@ void GroupLocator::refresh(const GroupId& group_id, MonotonicTime now) {
       now + std::clamp(std::max((now - group.first_query_time) / 16, group.confirmed_interval),
                        kMinQueryInterval, kMaxQueryInterval);
 
-  std::set<SocketAddress> addresses;
-  for (const NodeId& member : group.location.members) addresses.insert(member.address);
-  for (const NodeId& member : group.hinted_members) addresses.insert(member.address);
+  std::set<SocketAddress> addresses = group.list_member_addresses();
   if (!seeds_.empty() && (addresses.empty() || now - *group.unresolved_time >= kSeedDelay)) {
     addresses.insert(seeds_[next_seed_++ % seeds_.size()]);
   }
   for (const SocketAddress& address : addresses) {
     transport_.send_datagram(address, LocateGroup{cluster_id_, group_id});
   }
+}
+
+void GroupLocator::record_wait(const GroupId& group_id, Channel channel,
+                               MonotonicTime progress_time, MonotonicTime now) {
+  if (now - progress_time < kMinStallDuration) return;
+  Group& group = groups_[group_id];
+  group.stall_start = progress_time;
+  group.stall_end = now + kMinStallDuration;
+  if (now < group.next_notice_time) return;
+  group.next_notice_time = now + std::min((now - progress_time) / 2, kMaxNoticeInterval);
+  for (const SocketAddress& address : group.list_member_addresses()) {
+    transport_.send_datagram(
+        address, ClientWaiting{cluster_id_, group_id, transport_.get_id().incarnation, channel});
+  }
+}
+
+bool GroupLocator::is_stalled(const GroupId& group, MonotonicTime now) const {
+  const auto found = groups_.find(group);
+  return found != groups_.end() && now < found->second.stall_end;
+}
+
+std::vector<StalledGroup> GroupLocator::list_stalled_groups(MonotonicTime now) const {
+  std::vector<StalledGroup> stalled;
+  for (const auto& [id, group] : groups_) {
+    if (now >= group.stall_end) continue;
+    stalled.push_back({id, group.location.leader, now - group.stall_start});
+  }
+  return stalled;
 }
 
 // A follower learns of a new leader as soon as anyone, and the leader may have many clients.

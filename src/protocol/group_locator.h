@@ -2,10 +2,12 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <set>
 #include <vector>
 
 #include "net/node.h"
-#include "protocol/types.h"
+#include "protocol/link_health.h"
 
 namespace chainkeeper {
 
@@ -27,6 +29,16 @@ struct GroupLocation {
   bool is_following = false;  // The sender is a follower, and has a live leader in `term`.
 };
 
+// To the members of a group whose answer is long overdue. They then check their links to the
+// client.
+struct ClientWaiting {
+  static constexpr DatagramType kType = DatagramType::kClientWaiting;
+  std::uint64_t cluster_id = 0;
+  GroupId group;
+  std::uint64_t client_incarnation = 0;
+  Channel channel = Channel::kStream;
+};
+
 // Finds the leaders of groups by asking store nodes, so it works while the controller is down.
 class GroupLocator {
  public:
@@ -43,6 +55,13 @@ class GroupLocator {
   // Asks for the leader of `group`, at a limited rate. Call it for as long as a reply is overdue.
   void refresh(const GroupId& group, MonotonicTime now);
 
+  // Call it with `refresh` if traffic waits for `group`, whose last answer came on `channel` at
+  // `progress_time`. A leader that cannot reach this client then hands over to one that can.
+  void record_wait(const GroupId& group, Channel channel, MonotonicTime progress_time,
+                   MonotonicTime now);
+  bool is_stalled(const GroupId& group, MonotonicTime now) const;
+  std::vector<StalledGroup> list_stalled_groups(MonotonicTime now) const;
+
   // Returns true if the group has a new leader, or the same one in a new term.
   bool handle_location(const GroupLocation& location);
 
@@ -56,6 +75,11 @@ class GroupLocator {
     bool is_confirmed = false;      // Since the last query.
     std::size_t next_member = 0;
     std::optional<MonotonicTime> unresolved_time;  // Of the first query since a leader was named.
+    MonotonicTime stall_start;
+    MonotonicTime stall_end;  // Unless record_wait is called again.
+    MonotonicTime next_notice_time;
+
+    std::set<SocketAddress> list_member_addresses() const;
   };
 
   static void confirm_leader(Group& group);

@@ -1,17 +1,25 @@
 #include "protocol/peer_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace chainkeeper {
 namespace {
 
 constexpr Duration kUnusedPeerTimeout = 5s;
-// TCP retransmits ever more slowly during a cut, so a new connection recovers sooner.
+// A link that work has left because it failed stays in the reports for this long. It gets only one
+// heartbeat in kUnusedHeartbeatDivisor.
+constexpr Duration kFailedLinkRetention = 60s;
+constexpr std::uint64_t kUnusedHeartbeatDivisor = 10;
 constexpr Duration kConnectionResetInterval = 500ms;
 // Two wrong suspicions within this time double a peer's timeout, and this long without one resets
 // it.
 constexpr Duration kFlapInterval = 2s;
 constexpr int kMaxTimeoutFactor = 16;
+// Heartbeats that have only the stream wait behind data.
+constexpr int kStreamTimeoutFactor = 8;
+// Datagrams are blocked if this many heartbeats in a row are answered only on the stream.
+constexpr std::uint64_t kMaxLostHeartbeatCount = 5;
 // A gap between pongs that nearly reached the timeout predicts one that exceeds it. Every timeout
 // is therefore at least this multiple of the longest recent gap below Timeouts::failure_timeout.
 constexpr int kJitterFactor = 2;
@@ -19,52 +27,86 @@ constexpr Duration kJitterRetention = 10s;
 
 }  // namespace
 
-void answer_ping(Transport& transport, const SocketAddress& from, const Ping& ping) {
-  if (ping.receiver_incarnation == transport.get_id().incarnation) {
-    transport.send_datagram(from, Pong{ping.receiver_incarnation, ping.nonce});
-  }
+std::optional<LinkFault> PeerMonitor::Peer::get_fault() const {
+  if (is_silent) return LinkFault::kSilent;
+  if (stream && stream->is_blocked()) return LinkFault::kStreamBlocked;
+  if (are_datagrams_blocked) return LinkFault::kDatagramsBlocked;
+  return std::nullopt;
 }
 
-bool PeerMonitor::is_alive(const NodeId& peer_id) {
-  if (peer_id == transport_.get_id()) return true;
-  const auto [found, is_new] = peers_.try_emplace(peer_id.incarnation);
-  Peer& peer = found->second;
-  if (is_new) {
-    // The first heartbeat is sent up to one interval from now.
-    peer = {.id = peer_id,
-            .timeout = timeouts_.failure_timeout,
-            .last_pong = now_ + timeouts_.heartbeat_interval};
+bool PeerMonitor::Peer::is_usable(Channel channel) const {
+  return !is_silent &&
+         !(channel == Channel::kStream ? stream->is_blocked() : are_datagrams_blocked);
+}
+
+bool PeerMonitor::is_usable(const PeerLink& link) {
+  return link.peer == transport_.get_id() || use_peer(link).is_usable(link.channel);
+}
+
+bool PeerMonitor::verify(const PeerLink& link) {
+  if (link.peer == transport_.get_id()) return true;
+  Peer& peer = use_peer(link);
+  if (!peer.is_usable(link.channel)) return false;
+  if (link.channel == Channel::kStream) return peer.stream->verify(now_);
+  return peer.answered_heartbeat > 0 && now_ - peer.last_pong < timeouts_.failure_timeout;
+}
+
+bool PeerMonitor::has_answered_after(const NodeId& peer_id, std::uint64_t heartbeat_count) {
+  const Peer& peer = use_peer({peer_id});
+  return !peer.is_silent && peer.answered_heartbeat > heartbeat_count;
+}
+
+std::vector<FailedLink> PeerMonitor::list_failed_links() const {
+  std::vector<FailedLink> links;
+  for (const auto& [incarnation, peer] : peers_) {
+    if (const auto fault = peer.get_fault()) {
+      links.push_back({peer.id, *fault, now_ - peer.healthy_time});
+    }
   }
-  peer.last_use = now_;
-  return peer.is_alive;
+  return links;
+}
+
+bool PeerMonitor::handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) {
+  return answer_probe_datagram(transport_, from, datagram) ||
+         dispatch(
+             datagram, [&](const Pong& pong) { handle_pong(pong, now); },
+             [&](const StreamReport& report) {
+               Peer* peer = find_peer(report.sender_incarnation);
+               if (peer != nullptr && peer->stream) peer->stream->handle_report(report);
+             });
+}
+
+bool PeerMonitor::handle_message(const NodeId& from, ByteView message, MonotonicTime now) {
+  return answer_probe_message(transport_, from, message) ||
+         dispatch(message, [&](const StreamPong& pong) {
+           Peer* peer = find_peer(from.incarnation);
+           if (peer != nullptr && peer->stream) handle_stream_pong(*peer, pong, now);
+         });
 }
 
 void PeerMonitor::handle_pong(const Pong& pong, MonotonicTime now) {
-  const auto found = peers_.find(pong.sender_incarnation);
-  if (found == peers_.end()) return;
-  Peer& peer = found->second;
+  Peer* peer = find_peer(pong.sender_incarnation);
   const std::uint64_t heartbeat = pong.nonce - transport_.get_id().incarnation;
-  if (heartbeat <= peer.answered_heartbeat || heartbeat > heartbeat_count_) return;
-  peer.answered_heartbeat = heartbeat;
-  if (std::exchange(peer.has_timed_out, false)) {
-    if (now - peer.last_return < kFlapInterval) {
-      peer.timeout = std::min(2 * peer.timeout, kMaxTimeoutFactor * timeouts_.failure_timeout);
-    }
-    peer.last_return = now;
+  if (peer == nullptr || heartbeat <= peer->datagram_heartbeat || heartbeat > heartbeat_count_) {
+    return;
   }
-  const Duration gap = now - peer.last_pong;
+  const Duration gap = now - std::exchange(peer->last_pong, now);
   if (gap < timeouts_.failure_timeout &&
       (gap >= longest_gap_ || now - longest_gap_time_ >= kJitterRetention)) {
     longest_gap_ = gap;
     longest_gap_time_ = now;
   }
-  peer.is_alive = true;
-  peer.last_pong = now;
+  peer->datagram_heartbeat = heartbeat;
+  peer->are_datagrams_blocked = false;
+  record_answer(*peer, heartbeat, now);
 }
 
-void PeerMonitor::handle_disconnect(const NodeId& peer) {
-  const auto found = peers_.find(peer.incarnation);
-  if (found != peers_.end()) found->second.is_alive = false;
+void PeerMonitor::handle_disconnect(const NodeId& peer_id) {
+  Peer* peer = find_peer(peer_id.incarnation);
+  if (peer == nullptr || !peer->stream) return;
+  // A connection that fails again says nothing new about the process.
+  peer->is_silent |= !peer->stream->is_blocked();
+  peer->stream->handle_disconnect();
 }
 
 MonotonicTime PeerMonitor::poll(MonotonicTime now) {
@@ -79,29 +121,87 @@ MonotonicTime PeerMonitor::poll(MonotonicTime now) {
       now + std::chrono::duration_cast<Duration>(stretch * timeouts_.heartbeat_interval);
   ++heartbeat_count_;
   std::erase_if(peers_, [&](const auto& entry) {
-    return now - local_stall - entry.second.last_use > kUnusedPeerTimeout;
+    const Peer& peer = entry.second;
+    return now - local_stall - peer.last_use >
+           (peer.stream && peer.get_fault() ? kFailedLinkRetention : kUnusedPeerTimeout);
   });
   for (auto& [incarnation, peer] : peers_) poll_peer(peer, local_stall);
   return next_heartbeat_time_;
 }
 
-void PeerMonitor::poll_peer(Peer& peer, Duration local_stall) {
-  peer.last_pong = std::min(peer.last_pong + local_stall, now_);
-  if (now_ - peer.last_return > kFlapInterval + peer.timeout)
+PeerMonitor::Peer& PeerMonitor::use_peer(const PeerLink& link) {
+  const auto [found, is_new] = peers_.try_emplace(link.peer.incarnation);
+  Peer& peer = found->second;
+  if (is_new) {
+    peer.id = link.peer;
     peer.timeout = timeouts_.failure_timeout;
-  const Duration timeout = std::max(peer.timeout, kJitterFactor * longest_gap_);
-  if (peer.is_alive && now_ - peer.last_pong >= timeout) {
-    peer.is_alive = false;
-    peer.has_timed_out = true;
+    peer.datagram_heartbeat = heartbeat_count_;
+    // The first heartbeat is sent up to one interval from now.
+    peer.last_answer = peer.last_pong = now_ + timeouts_.heartbeat_interval;
+    peer.healthy_time = now_;
   }
-  if (!peer.is_alive &&
-      now_ - std::max(peer.last_pong, peer.last_reset) >= kConnectionResetInterval) {
-    peer.last_reset = now_;
-    transport_.disconnect(peer.id);
+  if (link.channel == Channel::kStream && !peer.stream) peer.stream.emplace(transport_, peer.id);
+  peer.last_use = now_;
+  return peer;
+}
+
+PeerMonitor::Peer* PeerMonitor::find_peer(std::uint64_t incarnation) {
+  const auto found = peers_.find(incarnation);
+  return found == peers_.end() ? nullptr : &found->second;
+}
+
+void PeerMonitor::handle_stream_pong(Peer& peer, const StreamPong& pong, MonotonicTime now) {
+  if (pong.heartbeat == 0 || pong.heartbeat > heartbeat_count_) return;
+  peer.are_datagrams_blocked |= pong.heartbeat > peer.datagram_heartbeat + kMaxLostHeartbeatCount;
+  peer.stream->handle_pong(pong, now);
+  record_answer(peer, pong.heartbeat, now);
+}
+
+void PeerMonitor::record_answer(Peer& peer, std::uint64_t heartbeat, MonotonicTime now) const {
+  peer.answered_heartbeat = std::max(peer.answered_heartbeat, heartbeat);
+  peer.last_answer = now;
+  peer.is_silent = false;
+  if (!std::exchange(peer.has_timed_out, false)) return;
+  if (now - peer.last_return < kFlapInterval) {
+    peer.timeout = std::min(2 * peer.timeout, kMaxTimeoutFactor * timeouts_.failure_timeout);
+  }
+  peer.last_return = now;
+}
+
+void PeerMonitor::poll_peer(Peer& peer, Duration local_stall) {
+  peer.last_answer = std::min(peer.last_answer + local_stall, now_);
+  peer.last_pong = std::min(peer.last_pong + local_stall, now_);
+  if (now_ - peer.last_return > kFlapInterval + peer.timeout) {
+    peer.timeout = timeouts_.failure_timeout;
+  }
+  const Duration timeout = std::max(
+      {peer.timeout, kJitterFactor * longest_gap_,
+       (peer.are_datagrams_blocked ? kStreamTimeoutFactor : 1) * timeouts_.failure_timeout});
+  if (!peer.is_silent && now_ - peer.last_answer >= timeout) {
+    peer.is_silent = peer.has_timed_out = true;
+  }
+  if (!peer.get_fault()) peer.healthy_time = now_;
+  if (peer.is_silent && now_ - peer.last_use > kUnusedPeerTimeout &&
+      heartbeat_count_ % kUnusedHeartbeatDivisor != 0) {
+    return;
   }
   transport_.send_datagram(
       peer.id.address,
       Ping{peer.id.incarnation, transport_.get_id().incarnation + heartbeat_count_});
+  if (peer.stream) poll_stream(peer);
+}
+
+void PeerMonitor::poll_stream(Peer& peer) {
+  if (peer.is_silent &&
+      now_ - std::max(peer.last_answer, peer.last_reset) >= kConnectionResetInterval) {
+    peer.last_reset = now_;
+    peer.stream->reset_connection();
+  }
+  // The stream repeats a missed heartbeat, so that a loss of datagrams alone is no failure.
+  if (!peer.get_fault() && peer.datagram_heartbeat + 1 < heartbeat_count_) {
+    peer.stream->request_probe();
+  }
+  peer.stream->poll(heartbeat_count_, peer.is_silent, now_);
 }
 
 }  // namespace chainkeeper

@@ -2,45 +2,43 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <vector>
 
-#include "net/node.h"
-#include "protocol/types.h"
+#include "protocol/link_health.h"
+#include "protocol/stream_monitor.h"
 
 namespace chainkeeper {
 
-struct Ping {
-  static constexpr DatagramType kType = DatagramType::kPing;
-  std::uint64_t receiver_incarnation = 0;
-  std::uint64_t nonce = 0;  // The sender's incarnation plus its number of heartbeats.
-};
-
-struct Pong {
-  static constexpr DatagramType kType = DatagramType::kPong;
-  std::uint64_t sender_incarnation = 0;
-  std::uint64_t nonce = 0;
-};
-
-// Answers `ping` if it is for this incarnation.
-void answer_ping(Transport& transport, const SocketAddress& from, const Ping& ping);
-
-// The failure detector: one heartbeat per pair of nodes, however many groups they share. A round
-// trip is required, so a cut in either direction counts as a failure. A wrong suspicion costs only
+// The one judge of a link's health, for every pair of roles, however many groups they share.
+// Heartbeats show within tens of milliseconds that a peer is silent, and a StreamMonitor shows
+// whether its connection makes progress. Each needs a round trip, so a cut in either direction
+// counts. The connection of a failed link is replaced until it works. A wrong suspicion costs only
 // time.
+//
+// Each question keeps its link monitored for some seconds.
 class PeerMonitor {
  public:
   PeerMonitor(Transport& transport, const Timeouts& timeouts)
       : transport_(transport), timeouts_(timeouts) {}
 
-  // Also keeps `peer` monitored for some seconds. A peer that was not monitored counts as alive.
-  bool is_alive(const NodeId& peer);
+  // A link that was not monitored counts as usable.
+  bool is_usable(const PeerLink& link);
+  bool is_alive(const NodeId& peer) { return is_usable({peer, Channel::kStream}); }
+  // Returns whether `link` is usable, and has just proved it. Ask again until it has.
+  bool verify(const PeerLink& link);
 
   std::uint64_t get_heartbeat_count() const { return heartbeat_count_; }
-  // Returns whether `peer` is alive, and has answered a heartbeat after the first
-  // `heartbeat_count`.
-  bool has_answered_after(const NodeId& peer, std::uint64_t heartbeat_count) {
-    return is_alive(peer) && peers_.at(peer.incarnation).answered_heartbeat > heartbeat_count;
-  }
+  // Returns whether the process of `peer` runs: it is not silent, and has answered a heartbeat
+  // after the first `heartbeat_count`.
+  bool has_answered_after(const NodeId& peer, std::uint64_t heartbeat_count);
 
+  std::vector<FailedLink> list_failed_links() const;
+
+  // These two answer probes and take answers. They return false for other input, and throw
+  // DecodeError.
+  bool handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now);
+  bool handle_message(const NodeId& from, ByteView message, MonotonicTime now);
   void handle_pong(const Pong& pong, MonotonicTime now);
   void handle_disconnect(const NodeId& peer);
 
@@ -50,17 +48,30 @@ class PeerMonitor {
  private:
   struct Peer {
     NodeId id;
-    bool is_alive = true;
+    bool is_silent = false;
     bool has_timed_out = false;
+    bool are_datagrams_blocked = false;
     Duration timeout{};
-    std::uint64_t answered_heartbeat = 0;
+    std::uint64_t answered_heartbeat = 0;  // On either channel.
+    std::uint64_t datagram_heartbeat = 0;  // The last that a Pong answered.
     MonotonicTime last_use;
+    MonotonicTime last_answer;  // On either channel.
     MonotonicTime last_pong;
-    MonotonicTime last_return;  // From a timeout.
-    MonotonicTime last_reset;   // Of the connection.
+    MonotonicTime last_return;   // From a timeout.
+    MonotonicTime last_reset;    // Of the connection.
+    MonotonicTime healthy_time;  // When it last had no fault.
+    std::optional<StreamMonitor> stream;
+
+    std::optional<LinkFault> get_fault() const;
+    bool is_usable(Channel channel) const;
   };
 
+  Peer& use_peer(const PeerLink& link);
+  Peer* find_peer(std::uint64_t incarnation);
+  void handle_stream_pong(Peer& peer, const StreamPong& pong, MonotonicTime now);
+  void record_answer(Peer& peer, std::uint64_t heartbeat, MonotonicTime now) const;
   void poll_peer(Peer& peer, Duration local_stall);
+  void poll_stream(Peer& peer);
 
   Transport& transport_;
   Timeouts timeouts_;

@@ -179,6 +179,12 @@ enum class MessageType : std::uint8_t {
   kLimitReports,
   kClearLoadError,
 
+  kStreamPing = 58,
+  kStreamPong,
+  kLinkQuery,
+  kLinkAnswer,
+  kRelayedClientWaiting,
+
   kFirstControllerMessage = 64,  // The controller's own requests and replies start here.
 };
 
@@ -188,6 +194,9 @@ enum class DatagramType : std::uint8_t {
   kPong,
   kLocateGroup,
   kGroupLocation,
+  kClientWaiting,
+  kStreamQuery,
+  kStreamReport,
   kClockQuery,
   kClockReply,
 

@@ -77,6 +77,8 @@ void Raft::handle(const NodeId& from, const VoteRequest& request, MonotonicTime 
 
 bool Raft::decide_pre_vote(const NodeId& from, const VoteRequest& request, MonotonicTime now) {
   if (request.term <= term_ || is_leader()) return false;
+  // A link can carry this small request, and no entries.
+  if (!host_.is_peer_alive(from)) return false;
   // A pre-vote from the leader itself shows that it has stepped down.
   const bool has_live_leader = !leader_.is_empty() && leader_ != from &&
                                now - leader_contact_time_ < options_.election_timeout / 2 &&

@@ -11,6 +11,7 @@
 #include "runtime/batch.h"
 #include "store/bundle_store.h"
 #include "store/host_clocks.h"
+#include "store/replica/remote_links.h"
 
 namespace chainkeeper {
 
@@ -36,6 +37,7 @@ struct StoreContext {
   Transport& transport;
   StoreOptions options;
   PeerMonitor peers;
+  RemoteLinks remote_links{transport, peers};
   HostClocks clocks;
   SnapshotServer snapshots;
   ReportSchedule reports;

@@ -21,6 +21,8 @@ NodeReport StoreNode::make_report() const {
                     .min_report_interval = store_.reports.get_min_interval(),
                     .busy_time = store_.transport.get_busy_time(),
                     .heap_byte_count = store_.options.node.get_heap_byte_count(),
+                    .failed_links = store_.peers.list_failed_links(),
+                    .join_error = join_error_,
                     .document_revision = document_.revision,
                     .stored_versions = store_.bundles.list_versions()};
   for (const auto& [group, replica] : replicas_) {
@@ -33,7 +35,8 @@ NodeReport StoreNode::make_report() const {
 
 void StoreNode::handle_message(const NodeId& from, ByteView message, MonotonicTime now) {
   store_.now = now;
-  if (!handle_data_message(from, message) && !handle_snapshot_message(from, message)) {
+  if (!handle_data_message(from, message) && !handle_snapshot_message(from, message) &&
+      !handle_link_message(from, message)) {
     handle_control_message(from, message);
   }
 }
@@ -49,9 +52,14 @@ void StoreNode::handle_datagram(const SocketAddress& from, ByteView datagram, Mo
     }
     return;
   }
+  if (store_.peers.handle_datagram(from, datagram, now)) return;
   dispatch(
-      datagram, [&](const Ping& ping) { answer_ping(store_.transport, from, ping); },
-      [&](const Pong& pong) { store_.peers.handle_pong(pong, now); },
+      datagram,
+      [&](const ClientWaiting& notice) {
+        Replica* replica = is_own_cluster(notice.cluster_id) ? find_replica(notice.group) : nullptr;
+        if (replica == nullptr) return;
+        replica->handle_waiting_client({{notice.client_incarnation, from}, notice.channel});
+      },
       [&](const ClockQuery& query) { store_.clocks.handle_query(from, query, now); },
       [&](const ClockReply& reply) { store_.clocks.handle_reply(reply); },
       [&](const LocateGroup& query) { answer_location_query(from, query); });
@@ -74,6 +82,7 @@ MonotonicTime StoreNode::poll(MonotonicTime now) {
     store_.snapshots.expire_offers(now);
   }
   for (const auto& [group, replica] : replicas_) deadline = std::min(deadline, replica->poll());
+  store_.remote_links.poll(now);
   if (store_.has_standby_backlog) deadline = std::min(deadline, next_standby_turn_);
   if (store_.reports.take_turn(now)) {
     store_.transport.send_message(store_.reports.get_controller(), make_report());
@@ -150,6 +159,16 @@ bool StoreNode::handle_snapshot_message(const NodeId& from, ByteView message) {
       });
 }
 
+bool StoreNode::handle_link_message(const NodeId& from, ByteView message) {
+  return store_.peers.handle_message(from, message, store_.now) ||
+         store_.remote_links.handle_message(from, message, store_.now) ||
+         dispatch(message, [&](const RelayedClientWaiting& notice) {
+           if (Replica* replica = find_replica(notice.group)) {
+             replica->get_leader_selector().record_waiting_client(notice.client);
+           }
+         });
+}
+
 void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
   const auto find_target = [&](const auto& command) {
     return is_own_cluster(command.cluster_id) ? find_replica(command.group) : nullptr;
@@ -180,7 +199,7 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
       [&](const TransferLeadership& command) {
         Replica* replica = find_target(command);
         if (replica != nullptr && replica->get_raft().is_leader()) {
-          replica->get_raft().transfer_leadership(command.target, store_.now);
+          replica->get_leader_selector().request_transfer(command.target);
         }
       },
       [&](const RemoveReplica& command) {
@@ -224,7 +243,9 @@ void StoreNode::join_cluster(const ClusterLayout& layout) {
   try {
     store_.function_types = find_function_types(layout, registry_);
     store_.layout = layout;
+    join_error_.clear();
   } catch (const InputError& error) {
+    if (std::exchange(join_error_, error.what()) == error.what()) return;
     spdlog::error("cannot join cluster {:016x}: {}", layout.cluster_id, error.what());
   }
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <string>
 
 #include "store/replica/replica.h"
 
@@ -28,6 +29,7 @@ class StoreNode final : public Node {
  private:
   bool handle_data_message(const NodeId& from, ByteView message);
   bool handle_snapshot_message(const NodeId& from, ByteView message);
+  bool handle_link_message(const NodeId& from, ByteView message);
   void handle_control_message(const NodeId& from, ByteView message);
   void join_cluster(const ClusterLayout& layout);
   void store_bundle(StoredBundle bundle);
@@ -47,6 +49,7 @@ class StoreNode final : public Node {
   std::map<GroupId, std::vector<NodeId>> routes_;
   std::uint64_t routes_revision_ = 0;
   ClusterDocument document_;
+  std::string join_error_;
   MonotonicTime next_standby_turn_;
 };
 

@@ -33,6 +33,19 @@ void Process::send_encoded_datagram(const SocketAddress& to, ByteView datagram) 
   }
 }
 
+StreamStatus Process::get_stream_status(const NodeId& peer) const {
+  const Process* other = network_.find_process(peer);
+  if (other == nullptr) return {};
+  const Duration now = network_.scheduler_.get_time();
+  const Network::Link& in = network_.get_link(*other, *this);
+  const Network::Link& out = network_.get_link(*this, *other);
+  const bool is_cut = now < std::max({in.cut_end, in.tcp_block_end, out.cut_end});
+  // A message arrives at one instant here, but its bytes would arrive gradually.
+  return {.received_byte_count = in.received_byte_count,
+          .has_unread_input = now < in.last_message_time && now >= in.hold_end,
+          .is_acknowledged = !is_cut && (other->is_alive() || other->is_hung_)};
+}
+
 void Process::disconnect(const NodeId& peer) {
   Process* other = network_.find_process(peer);
   if (other != nullptr && other->is_alive()) network_.close_connection(*this, *other);
@@ -78,6 +91,7 @@ void Process::run_iteration() {
   } catch (const ProcessCrash& crash) {
     if (crash.exit_delay == Duration::zero()) return network_.kill(*this);
     network_.kill(*this, /*is_silent=*/true);
+    is_hung_ = true;
     return network_.scheduler_.schedule_after(crash.exit_delay,
                                               [this] { network_.close_sockets(*this); });
   }
@@ -149,6 +163,17 @@ void Network::isolate(const Process& process, Duration duration, bool holds_mess
   }
 }
 
+void Network::block(const Process& from, const Process& to, PacketClass packets,
+                    Duration duration) {
+  Link& link = get_link(from, to);
+  const Duration end = scheduler_.get_time() + duration;
+  if (packets == PacketClass::kLarge) link.large_block_end = end;
+  if (packets == PacketClass::kAll || packets == PacketClass::kUdp) link.udp_block_end = end;
+  if (packets == PacketClass::kAll || packets == PacketClass::kTcp) {
+    link.tcp_block_end = get_link(to, from).tcp_block_end = end;
+  }
+}
+
 void Network::reset_connection(Process& first, Process& second) {
   close_connection(first, second);
   transmit({InputKind::kDisconnect, &second, &first});
@@ -158,7 +183,10 @@ void Network::heal() {
   filter_ = nullptr;
   conditions_ = {.latency = conditions_.latency, .jitter = conditions_.jitter};
   for (std::vector<Link>& row : links_) {
-    for (Link& link : row) link.cut_end = {};
+    for (Link& link : row) {
+      link.cut_end = link.hold_end = {};
+      link.tcp_block_end = link.udp_block_end = link.large_block_end = {};
+    }
   }
   // Held messages would block their connection until the time at which the cut was due to end.
   for (Process* from : latest_processes_) {
@@ -195,7 +223,7 @@ void Network::close_connection(Process& closer, Process& peer) {
   for (Link* link : {&get_link(closer, peer), &get_link(peer, closer)}) {
     was_connected |= std::exchange(link->is_connected, false);
     ++link->connection_count;
-    link->last_message_time = {};
+    link->last_message_time = link->hold_end = {};
   }
   if (was_connected) transmit({InputKind::kDisconnect, &closer, &peer});
 }
@@ -207,6 +235,11 @@ void Network::transmit(const Envelope& envelope) {
   const bool is_datagram = envelope.kind == InputKind::kDatagram;
   if (envelope.kind == InputKind::kMessage) link.is_connected = true;
   if (scheduler_.get_time() < link.cut_end && (is_datagram || !link.holds_messages)) return;
+  const Duration block_end =
+      std::max(is_datagram ? link.udp_block_end : link.tcp_block_end,
+               envelope.bytes.size() > kMaxSmallPacketBytes ? link.large_block_end : Duration{});
+  if (is_datagram && scheduler_.get_time() < block_end) return;
+  if (!is_datagram) link.hold_end = std::max({link.hold_end, link.cut_end, block_end});
   if (random_.draw_chance(is_datagram ? conditions_.datagram_loss_probability
                                       : conditions_.message_loss_probability)) {
     return;
@@ -219,8 +252,8 @@ void Network::schedule_arrival(const Envelope& envelope, Link& link) {
   const bool is_datagram = envelope.kind == InputKind::kDatagram;
   const Duration send_time =
       is_datagram ? scheduler_.get_time() : envelope.from->enqueue_message(envelope.bytes.size());
-  Duration time = std::max(send_time, link.cut_end) + conditions_.latency +
-                  random_.draw_between(0us, conditions_.jitter);
+  Duration time = std::max(send_time, is_datagram ? Duration{} : link.hold_end) +
+                  conditions_.latency + random_.draw_between(0us, conditions_.jitter);
   Duration& last_time = is_datagram ? link.last_datagram_time : link.last_message_time;
   if (random_.draw_chance(conditions_.reorder_probability)) {
     time += random_.draw_between(0us, conditions_.max_reorder_delay);
@@ -233,7 +266,9 @@ void Network::schedule_arrival(const Envelope& envelope, Link& link) {
         if (envelope.kind == InputKind::kMessage) {
           if (receiver.refuses_connections_)
             transmit({InputKind::kDisconnect, &receiver, envelope.from});
-          if (connection_count != get_link(*envelope.from, receiver).connection_count) return;
+          Link& current = get_link(*envelope.from, receiver);
+          if (connection_count != current.connection_count) return;
+          current.received_byte_count += envelope.bytes.size();
         }
         if (!receiver.is_alive() || (is_datagram && envelope.from->is_output_discarded_)) return;
         receiver.inputs_.push_back(envelope);

@@ -27,6 +27,11 @@ inline constexpr Duration kDefaultMaxInputDelay = 50us;
 
 enum class InputKind : std::uint8_t { kMessage, kDatagram, kDisconnect };
 
+// What a filter between two hosts drops.
+enum class PacketClass : std::uint8_t { kAll, kTcp, kUdp, kLarge };
+
+inline constexpr std::size_t kMaxSmallPacketBytes = 1000;
+
 struct Envelope {
   InputKind kind = InputKind::kMessage;
   Process* from = nullptr;
@@ -61,6 +66,7 @@ class Process final : public Transport {
   const NodeId& get_id() const override { return id_; }
   void send_encoded_message(const NodeId& to, const MessageBuffer& message) override;
   void send_encoded_datagram(const SocketAddress& to, ByteView datagram) override;
+  StreamStatus get_stream_status(const NodeId& peer) const override;
   void disconnect(const NodeId& peer) override;
 
   template <typename NodeType, typename... Arguments>
@@ -111,6 +117,7 @@ class Process final : public Transport {
   Duration max_input_delay_ = kDefaultMaxInputDelay;
   Duration byte_duration_{};
   Duration send_queue_end_time_{};
+  bool is_hung_ = false;
   bool refuses_connections_ = false;
   bool is_output_discarded_ = false;
 };
@@ -137,6 +144,15 @@ class Network {
   // they arrive after the cut, as TCP retransmissions do.
   void cut(const Process& from, const Process& to, Duration duration, bool holds_messages = false);
   void isolate(const Process& process, Duration duration, bool holds_messages = false);
+
+  // Drops `packets` in one direction, as a filter does. TCP holds the dropped messages and all
+  // later ones of their connection, and stalls in both directions if it loses acknowledgements.
+  void block(const Process& from, const Process& to, PacketClass packets, Duration duration);
+
+  // Makes the next messages wait for `duration` behind a backlog, on a connection that works.
+  void delay_messages(const Process& from, const Process& to, Duration duration) {
+    get_link(from, to).last_message_time = scheduler_.get_time() + duration;
+  }
 
   // Discards the messages in flight between the two, and notifies both.
   void reset_connection(Process& first, Process& second);
@@ -167,6 +183,11 @@ class Network {
   // One direction between two addresses.
   struct Link {
     Duration cut_end{};
+    Duration tcp_block_end{};
+    Duration udp_block_end{};
+    Duration large_block_end{};
+    Duration hold_end{};  // Of the messages on the current connection.
+    std::uint64_t received_byte_count = 0;
     Duration last_message_time{};
     Duration last_datagram_time{};
     std::uint64_t connection_count = 0;  // A message arrives only on its own connection.

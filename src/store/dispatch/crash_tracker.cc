@@ -12,7 +12,10 @@ constexpr Duration kMinSuspension = 100ms;
 constexpr int kMaxSuspensionDoublings = 9;
 constexpr BatchIndex kMaxSavedBatchCount = 16;
 // A shorter silence is common on an overloaded machine, and must raise no alarm.
-constexpr Duration kSilenceTimeout = 250ms;
+constexpr Duration kSilenceTimeout = 200ms;
+// After a reset or the end of a cut, a live process answers this soon after its host.
+constexpr Duration kProcessAnswerTimeout = 50ms;
+constexpr Duration kCrashCheckInterval = 5ms;
 // Bounds the number of dead instances that get heartbeats.
 constexpr Duration kReturnTimeout = 60s;
 
@@ -44,14 +47,26 @@ void CrashTracker::note_replacement() {
 }
 
 void CrashTracker::handle_disconnect(const NodeId& peer) {
-  if (auto entry = failed_instances_.extract(peer)) count_crash(entry.mapped());
+  const auto found = failed_instances_.find(peer);
+  if (found == failed_instances_.end() || found->second.host_answer_time) return;
+  found->second.host_answer_time = context_.store.now;
 }
 
 void CrashTracker::poll() {
+  if (failed_instances_.empty() || context_.store.now < next_check_time_) return;
+  next_check_time_ = context_.store.now + kCrashCheckInterval;
   for (auto entry = failed_instances_.begin(); entry != failed_instances_.end();) {
     entry = check_instance(entry->first, entry->second) ? failed_instances_.erase(entry)
                                                         : std::next(entry);
   }
+}
+
+bool CrashTracker::is_suspended() const {
+  if (context_.store.now < suspension_start_ + suspension_) return true;
+  const auto unconfirmed_count = std::ranges::count_if(failed_instances_, [](const auto& entry) {
+    return entry.second.host_answer_time && !entry.second.is_counted;
+  });
+  return unconfirmed_count > 0 && crash_count_ + unconfirmed_count >= kSuspendingCrashCount;
 }
 
 bool CrashTracker::has_alarm() const { return crash_count_ >= kSuspendingCrashCount; }
@@ -70,8 +85,13 @@ bool CrashTracker::check_instance(const NodeId& id, FailedInstance& instance) {
     }
     return true;
   }
-  const Duration silence = context_.store.now - instance.failure_time;
-  if (silence >= kSilenceTimeout) count_crash(instance);
+  const MonotonicTime now = context_.store.now;
+  const Duration silence = now - instance.failure_time;
+  if (!instance.host_answer_time && silence >= kSilenceTimeout &&
+      context_.store.transport.get_stream_status(id).is_acknowledged) {
+    instance.host_answer_time = now;
+  }
+  if (now - instance.host_answer_time.value_or(now) >= kProcessAnswerTimeout) count_crash(instance);
   return silence >= kReturnTimeout;
 }
 

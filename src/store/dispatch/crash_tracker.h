@@ -8,8 +8,9 @@
 namespace chainkeeper {
 
 // Suspends a partition's stage, with backoff, while the same batches crash one instance after
-// another. An instance has crashed if its connection closes, or for as long as it stays silent: a
-// process that hangs or dumps core keeps its sockets open.
+// another. An instance has crashed for as long as its process is silent although its host is not:
+// that closes the connection, or acknowledges data for a process that hangs or dumps core. Behind a
+// cut both are silent.
 class CrashTracker {
  public:
   CrashTracker(LeaderContext& context, std::size_t function_index)
@@ -23,7 +24,7 @@ class CrashTracker {
   void handle_disconnect(const NodeId& peer);
   void poll();
 
-  bool is_suspended() const { return context_.store.now < suspension_start_ + suspension_; }
+  bool is_suspended() const;
   bool has_alarm() const;
   std::string describe_crashes() const;
 
@@ -31,6 +32,7 @@ class CrashTracker {
   struct FailedInstance {
     MonotonicTime failure_time;
     std::uint64_t heartbeat_count = 0;  // At `failure_time`.
+    std::optional<MonotonicTime> host_answer_time;
     bool is_counted = false;
   };
 
@@ -44,6 +46,7 @@ class CrashTracker {
   std::size_t function_index_;
   std::map<NodeId, FailedInstance> failed_instances_;
   int crash_count_ = 0;
+  MonotonicTime next_check_time_;
   // The suspected batches, which have no result yet.
   BatchIndex first_batch_ = 0;
   BatchIndex last_batch_ = 0;

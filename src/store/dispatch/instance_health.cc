@@ -14,7 +14,7 @@ constexpr Duration kMaxPenalty = 32s;
 
 bool InstanceHealth::is_ready(MonotonicTime now) const {
   const bool is_overdue = unanswered_probe_ && now - unanswered_probe_->time > kProbeInterval / 2;
-  return is_caught_up_ && !is_overdue && now >= penalty_end_;
+  return is_caught_up_ && !is_overdue && !is_cut_from_shard_ && now >= penalty_end_;
 }
 
 bool InstanceHealth::awaits_first_answer(MonotonicTime now) const {
@@ -26,7 +26,9 @@ void InstanceHealth::record_probe(BatchIndex checkpoint, MonotonicTime now) {
   if (!unanswered_probe_) unanswered_probe_ = {now, checkpoint};
 }
 
-void InstanceHealth::record_answer(std::optional<BatchIndex> finished_batch) {
+void InstanceHealth::record_answer(std::optional<BatchIndex> finished_batch,
+                                   bool is_cut_from_shard) {
+  is_cut_from_shard_ = is_cut_from_shard;
   is_caught_up_ =
       unanswered_probe_ && finished_batch && *finished_batch >= unanswered_probe_->checkpoint;
   has_answered_ = true;

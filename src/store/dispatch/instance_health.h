@@ -15,6 +15,7 @@ class InstanceHealth {
   explicit InstanceHealth(MonotonicTime now) : creation_time_(now) {}
 
   bool is_caught_up() const { return is_caught_up_; }
+  bool is_cut_from_shard() const { return is_cut_from_shard_; }
   bool is_ready(MonotonicTime now) const;
   bool awaits_answer() const { return unanswered_probe_.has_value(); }
   bool awaits_first_answer(MonotonicTime now) const;
@@ -23,7 +24,7 @@ class InstanceHealth {
 
   void record_probe(BatchIndex checkpoint, MonotonicTime now);
   // `finished_batch` is absent unless the cache is warm.
-  void record_answer(std::optional<BatchIndex> finished_batch);
+  void record_answer(std::optional<BatchIndex> finished_batch, bool is_cut_from_shard = false);
   void record_link_failure();
   // Keeps the instance from being ready for some time, longer on each repetition.
   void penalize(MonotonicTime now);
@@ -39,6 +40,7 @@ class InstanceHealth {
   std::optional<Probe> unanswered_probe_;  // The oldest one.
   bool has_answered_ = false;
   bool is_caught_up_ = false;
+  bool is_cut_from_shard_ = false;
   MonotonicTime penalty_end_;
   Duration penalty_{};
 };

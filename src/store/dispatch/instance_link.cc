@@ -65,7 +65,7 @@ void InstanceLink::handle_position(const InstancePosition& position, BatchIndex 
   }
   handle_result(position.finished_batch);
   window_.record_processed(position.processed_batch);
-  health_.record_answer(cache_.get_finished_batch());
+  health_.record_answer(cache_.get_finished_batch(), position.is_cut_from_shard);
 }
 
 void InstanceLink::handle_result(BatchIndex batch) {
@@ -106,6 +106,7 @@ void InstanceLink::dispatch(ProcessBatch& message) {
 }
 
 bool InstanceLink::is_stalled() const {
+  if (health_.is_cut_from_shard()) return !window_.is_empty();
   return window_.is_stalled(context_.store.now, context_.store.options.node.timeouts.stall_timeout);
 }
 
@@ -114,8 +115,9 @@ MonotonicTime InstanceLink::get_next_probe_time(BatchIndex accepted_batch) const
   if (!probe_time) return context_.store.now;
   // An active instance that returns results needs no probes.
   const MonotonicTime last_time =
-      is_active_ ? std::max({*probe_time, work_start_time_, cache_.get_progress_time()})
-                 : *probe_time;
+      is_active_ && !health_.is_cut_from_shard()
+          ? std::max({*probe_time, work_start_time_, cache_.get_progress_time()})
+          : *probe_time;
   const BatchIndex dispatched_batch = window_.get_dispatched_batch();
   const bool is_idle = is_warm() && !health_.awaits_answer() &&
                        (is_active_ || health_.is_caught_up()) &&

@@ -38,6 +38,11 @@ void PartitionLeader::handle_shard_recovery(const ShardRecovered& report) {
 }
 
 MonotonicTime PartitionLeader::poll() {
+  const BatchIndex checkpoint = context_.state.get_checkpoint().batch;
+  if (std::exchange(observed_checkpoint_, checkpoint) != checkpoint) stall_start_.reset();
+  if (!stall_start_ && checkpoint < context_.state.get_stamped().batch) {
+    stall_start_ = context_.store.now;
+  }
   if (context_.store.is_standby_turn) context_.state.apply_deferred_deltas();
   context_.store.has_standby_backlog |= context_.state.has_deferred_deltas();
   const MonotonicTime edge_deadline = edges_.poll();
@@ -54,6 +59,7 @@ void PartitionLeader::fill_report(PartitionReport& report) const {
   if (context_.state.get_event_log().is_full()) {
     report.alarm = "stopped: the event log is full, because no collector acknowledges it";
   }
+  if (stall_start_) report.stall_duration = context_.store.now - *stall_start_;
   dispatcher_->fill_report(report);
 }
 

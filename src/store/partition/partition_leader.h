@@ -37,6 +37,8 @@ class PartitionLeader {
   // Not empty from the proposal of a ShardRecoveryEntry until the dispatcher is replaced. It then
   // has the state's generations after all proposals.
   ShardGenerations proposed_shard_generations_;
+  BatchIndex observed_checkpoint_ = 0;
+  std::optional<MonotonicTime> stall_start_;  // Since when batches have waited without a commit.
 };
 
 }  // namespace chainkeeper

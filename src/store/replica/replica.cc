@@ -79,6 +79,7 @@ void Replica::handle_pieces(const NodeId& from, Pieces& pieces) {
   if (!download_) return;
   download_->fetcher.handle_pieces(from, pieces, store_.now, [&](SnapshotPiece&& piece) {
     download_->state->load_piece(std::move(piece));
+    ++download_->loaded_piece_count;
   });
   if (!download_->fetcher.is_complete()) return;
   if (download_->is_saved_state) {
@@ -110,7 +111,14 @@ void Replica::handle_shard_request(const NodeId& from, const ShardRequest& reque
       request.id.partition >= store_.layout.partition_count) {
     throw DecodeError("shard request has no operations, or an unknown origin");
   }
+  leader_selector_.record_request(from);
   propose_shard_entry(from, request);
+}
+
+void Replica::handle_waiting_client(const PeerLink& client) {
+  leader_selector_.record_waiting_client(client);
+  if (raft_.is_leader() || raft_.get_leader().is_empty()) return;
+  store_.transport.send_message(raft_.get_leader(), RelayedClientWaiting{group_, client});
 }
 
 void Replica::handle_disconnect(const NodeId& peer) {
@@ -120,6 +128,9 @@ void Replica::handle_disconnect(const NodeId& peer) {
 }
 
 MonotonicTime Replica::poll() {
+  if (is_leading()) {
+    leader_selector_.poll(partition_leader_ ? &partition_leader_->get_state() : nullptr);
+  }
   std::erase_if(offers_, [&](const auto& offer) {
     return !store_.snapshots.is_offered(offer.second.message.snapshot);
   });
@@ -200,6 +211,8 @@ ReplicaReport Replica::make_report() const {
     report.is_flushed = state_->is_flushed();
     state_->fill_report(report);
   }
+  if (download_) report.loaded_piece_count = download_->loaded_piece_count;
+  if (is_leading()) leader_selector_.fill_report(report);
   if (report.partition) partition_leader_->fill_report(*report.partition);
   return report;
 }

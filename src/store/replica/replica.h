@@ -9,6 +9,7 @@
 #include "raft/raft.h"
 #include "store/partition/partition_leader.h"
 #include "store/replica/divergence_detector.h"
+#include "store/replica/leader_selector.h"
 #include "store/shard/shard_state.h"
 
 namespace chainkeeper {
@@ -37,6 +38,7 @@ class Replica final : private RaftHost {
 
   Generation get_generation() const { return generation_; }
   Raft& get_raft() { return raft_; }
+  LeaderSelector& get_leader_selector() { return leader_selector_; }
   StateMachine* get_state() { return state_.get(); }
   DivergenceDetector& get_divergence_detector() { return divergence_detector_; }
   // Null unless this is the ready leader of a partition.
@@ -55,6 +57,7 @@ class Replica final : private RaftHost {
   void handle_snapshot_request(const NodeId& from, const RequestSnapshot& request);
   // Throws DecodeError.
   void handle_shard_request(const NodeId& from, const ShardRequest& request);
+  void handle_waiting_client(const PeerLink& client);
   void handle_disconnect(const NodeId& peer);
   MonotonicTime poll();
 
@@ -72,6 +75,7 @@ class Replica final : private RaftHost {
     SnapshotFetcher fetcher;
     std::unique_ptr<StateMachine> state;
     bool is_saved_state = false;  // It is for bootstrap_, and `metadata` is unused.
+    std::uint64_t loaded_piece_count = 0;
   };
 
   struct Offer {
@@ -106,6 +110,7 @@ class Replica final : private RaftHost {
   GroupId group_;
   Generation generation_;
   Raft raft_;
+  LeaderSelector leader_selector_{store_, group_, raft_};
   DivergenceDetector divergence_detector_{store_, raft_, group_};
   std::unique_ptr<StateMachine> state_;  // Null while the replica is empty.
   GroupClock clock_;

@@ -212,8 +212,7 @@ TEST_F(RegressionTest, SlowShardGetsOneRepeatedRequestPerTimeout) {
   observe<ShardRequest>([&](const Envelope&, const ShardRequest& request) {
     if (!requests.emplace(request.id.phase, request.id.batch).second) ++repeat_count;
   });
-  cluster.get_network().cut(instance, *wait_for_leader(kFirstShard).process, 1s,
-                            /*holds_messages=*/true);
+  cluster.get_network().delay_messages(instance, *wait_for_leader(kFirstShard).process, 1s);
   cluster.run_for(900ms);
   ASSERT_GT(get_partition_report(0).stages[0].pending_record_count, 500);
   cluster.run_for(300ms);

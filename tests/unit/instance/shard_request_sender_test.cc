@@ -14,10 +14,9 @@ class RequestRecorder : public Transport {
     });
   }
   void send_encoded_datagram(const SocketAddress&, ByteView) override {}
-  void disconnect(const NodeId&) override { ++disconnect_count; }
+  void disconnect(const NodeId&) override {}
 
   std::vector<BatchIndex> batches;
-  int disconnect_count = 0;
 
  private:
   NodeId id_{1};
@@ -42,7 +41,7 @@ class ShardRequestSenderTest : public testing::Test {
 TEST_F(ShardRequestSenderTest, DelaysNoRequestToAFastLeader) {
   send_after(0ms, 1);
   send_after(500us, 2);
-  sender.handle_message(leader, /*is_shard_reply=*/true);
+  sender.handle_reply(leader);
   send_after(5ms, 3);
   EXPECT_EQ(transport.batches, (Batches{1, 2, 3}));
 }
@@ -50,10 +49,9 @@ TEST_F(ShardRequestSenderTest, DelaysNoRequestToAFastLeader) {
 TEST_F(ShardRequestSenderTest, SendsHeldRequestsInOrderWhenASlowLeaderReplies) {
   send_after(0ms, 1);
   send_after(2ms, 2);
-  sender.handle_message(leader, /*is_shard_reply=*/false);
   send_after(2ms, 3);
   EXPECT_EQ(transport.batches, Batches{1});
-  sender.handle_message(leader, /*is_shard_reply=*/true);
+  sender.handle_reply(leader);
   send_after(0ms, 4);
   EXPECT_EQ(transport.batches, (Batches{1, 2, 3, 4}));
 }
@@ -63,17 +61,6 @@ TEST_F(ShardRequestSenderTest, SendsHeldRequestsAtTheDeadlineWithoutAReply) {
   send_after(2ms, 2);
   sender.poll(sender.poll(now));
   EXPECT_EQ(transport.batches, (Batches{1, 2}));
-}
-
-TEST_F(ShardRequestSenderTest, ResetsOnlyAConnectionThatStaysSilent) {
-  send_after(0ms, 1);
-  sender.handle_message(leader, /*is_shard_reply=*/false);
-  sender.poll(now += 2s);
-  EXPECT_EQ(transport.disconnect_count, 0);
-  send_after(0ms, 2);
-  sender.poll(now += 2s);
-  sender.poll(now += 2s);
-  EXPECT_EQ(transport.disconnect_count, 1);
 }
 
 }  // namespace

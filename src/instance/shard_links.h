@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/group_locator.h"
+#include "protocol/peer_monitor.h"
+
+namespace chainkeeper {
+
+// An instance's links to the leaders of its shards. A shard can have hundreds of clients, so a link
+// is monitored only while replies are overdue or it has failed.
+class ShardLinks {
+ public:
+  ShardLinks(PeerMonitor& peers, GroupLocator& locator) : peers_(peers), locator_(locator) {}
+
+  // Returns whether a link has stayed failed for longer than the shard needs to change its leader.
+  bool is_cut_off(MonotonicTime now) const;
+
+  // Call it before PeerMonitor::handle_disconnect.
+  void handle_disconnect(const GroupId& shard, const NodeId& peer, MonotonicTime now);
+  // Returns true if the link works again, and requests may have been lost.
+  bool poll(const GroupId& shard, MonotonicTime now);
+
+ private:
+  PeerMonitor& peers_;
+  GroupLocator& locator_;
+  std::map<GroupId, MonotonicTime> failure_times_;
+};
+
+}  // namespace chainkeeper

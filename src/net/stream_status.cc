@@ -1,0 +1,37 @@
+#include "net/stream_status.h"
+
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include "net/file_descriptor.h"
+
+namespace chainkeeper {
+namespace {
+
+// The kernel's tcp_info. That of glibc is shorter, and <linux/tcp.h> conflicts with its header.
+struct ExtendedTcpInfo {
+  tcp_info base;
+  std::uint64_t pacing_rate;
+  std::uint64_t max_pacing_rate;
+  std::uint64_t bytes_acked;
+  std::uint64_t bytes_received;
+};
+static_assert(sizeof(tcp_info) == 104);
+
+}  // namespace
+
+void add_socket_status(int descriptor, StreamStatus& status) {
+  ExtendedTcpInfo info{};
+  socklen_t size = sizeof(info);
+  check_system_call(getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size), "TCP_INFO");
+  int unread_byte_count = 0;
+  check_system_call(ioctl(descriptor, SIOCINQ, &unread_byte_count), "SIOCINQ");
+  status.received_byte_count += info.bytes_received;
+  status.has_unread_input |= unread_byte_count > 0;
+  status.is_acknowledged |= info.base.tcpi_state == TCP_ESTABLISHED && info.base.tcpi_unacked == 0;
+}
+
+}  // namespace chainkeeper

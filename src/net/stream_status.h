@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+
+namespace chainkeeper {
+
+// What the kernel knows about the connections to one peer.
+struct StreamStatus {
+  std::uint64_t received_byte_count = 0;  // In order, whether or not they were read.
+  bool has_unread_input = false;
+  // The peer's kernel has acknowledged all that was transmitted. It does so for a process that
+  // hangs, but not across a cut.
+  bool is_acknowledged = false;
+};
+
+// Adds the state of the TCP socket `descriptor` to `status`.
+void add_socket_status(int descriptor, StreamStatus& status);
+
+}  // namespace chainkeeper

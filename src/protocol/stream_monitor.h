@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/link_probes.h"
+
+namespace chainkeeper {
+
+// Judges the connection to one peer, for PeerMonitor. A late answer alone is no fault: the stream
+// is blocked only if the peer's event loop runs, and yet one direction delivers no byte although
+// its reader has read all earlier ones. So neither a backlog nor a slow link counts.
+class StreamMonitor {
+ public:
+  StreamMonitor(Transport& transport, const NodeId& peer) : transport_(transport), peer_(peer) {}
+
+  // A blocked stream stays so until full-size segments have passed in both directions.
+  bool is_blocked() const { return is_blocked_; }
+  // Returns whether full-size segments have passed recently, and makes the next probes test that.
+  bool verify(MonotonicTime now);
+
+  void handle_pong(const StreamPong& pong, MonotonicTime now);
+  void handle_report(const StreamReport& report);
+  void handle_disconnect();
+  // TCP retransmits ever more slowly during a cut, so a new connection recovers sooner.
+  void reset_connection();
+
+  void request_probe() { next_probe_time_ = {}; }
+  // Call it at each heartbeat. A silent peer gets only the requested probes.
+  void poll(std::uint64_t heartbeat, bool is_peer_silent, MonotonicTime now);
+
+ private:
+  struct Direction {
+    std::uint64_t received_byte_count = 0;
+    int idle_count = 0;  // Consecutive reports without progress.
+
+    void record_status(const StreamStatus& receiver);
+  };
+
+  Transport& transport_;
+  NodeId peer_;
+  bool is_blocked_ = false;
+  bool awaits_pong_ = false;
+  bool awaits_report_ = false;
+  bool needs_padding_ = false;
+  Direction outbound_;
+  Direction inbound_;
+  MonotonicTime next_probe_time_;  // Zero if a probe is requested.
+  MonotonicTime next_query_time_;
+  MonotonicTime next_verification_time_;
+  MonotonicTime verification_end_;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,164 @@
+#include "store/replica/leader_selector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+namespace chainkeeper {
+namespace {
+
+constexpr Duration kClientRetention = 60s;
+// A client repeats ClientWaiting more often than this.
+constexpr Duration kClientWaitLifetime = 1s;
+constexpr std::size_t kMaxClientCount = 2048;
+// A peer that resumes after a pause answers all replicas within this time, which is no reason to
+// hand over.
+constexpr Duration kHandoverDelay = 100ms;
+
+const InstanceAssignment& get_assigned_instances(const PartitionState* partition) {
+  static const InstanceAssignment empty_assignment;
+  return partition != nullptr ? partition->get_assignment() : empty_assignment;
+}
+
+}  // namespace
+
+void LeaderSelector::record_waiting_client(const PeerLink& link) {
+  if (Client* client = find_or_add_client(link))
+    client->wait_end = store_.now + kClientWaitLifetime;
+}
+
+// The controller repeats its command for as long as it wants the transfer.
+void LeaderSelector::request_transfer(const NodeId& target) {
+  constexpr Duration kRequestLifetime = 400ms;
+  if (target == store_.transport.get_id() || !raft_.get_membership().is_voter(target)) return;
+  if (!transfer_request_ || transfer_request_->target != target) transfer_request_ = {target};
+  transfer_request_->deadline = store_.now + kRequestLifetime;
+}
+
+void LeaderSelector::poll(const PartitionState* partition) {
+  const std::uint64_t heartbeat_count = store_.peers.get_heartbeat_count();
+  const MonotonicTime now = store_.now;
+  if (std::exchange(term_, raft_.get_term()) != raft_.get_term()) {
+    complete_time_ = best_time_ = now;
+    transfer_request_.reset();
+  } else if (heartbeat_count_ == heartbeat_count) {
+    return;
+  }
+  heartbeat_count_ = heartbeat_count;
+  missing_links_ = list_missing_links(partition);
+  if (missing_links_.empty()) complete_time_ = now;
+  if (transfer_request_ && now >= transfer_request_->deadline) transfer_request_.reset();
+
+  const std::optional<NodeId> successor = find_better_leader(partition);
+  if (!successor) {
+    best_time_ = now;
+    if (!transfer_request_ || !verify_transfer(partition, *transfer_request_)) return;
+    raft_.transfer_leadership(std::exchange(transfer_request_, std::nullopt)->target, now);
+  } else if (now - best_time_ >= kHandoverDelay) {
+    spdlog::warn("handing {} over to {}, because the link to {} has failed",
+                 store_.layout.format_group(group_), to_string(*successor),
+                 to_string(missing_links_.front().peer));
+    best_time_ = now;
+    raft_.transfer_leadership(*successor, now);
+  }
+}
+
+void LeaderSelector::fill_report(ReplicaReport& report) const {
+  for (const PeerLink& link : missing_links_) report.missing_peers.push_back(link.peer);
+  if (!missing_links_.empty()) report.missing_duration = store_.now - complete_time_;
+}
+
+LeaderSelector::Client* LeaderSelector::find_or_add_client(const PeerLink& link) {
+  auto found = clients_.find(link);
+  if (found == clients_.end()) {
+    std::erase_if(clients_, [&](const auto& entry) {
+      return store_.now - entry.second.contact_time > kClientRetention;
+    });
+    if (clients_.size() >= kMaxClientCount) return nullptr;
+    found = clients_.try_emplace(link).first;
+  }
+  found->second.contact_time = store_.now;
+  return &found->second;
+}
+
+std::set<PeerLink> LeaderSelector::list_clients(const PartitionState* partition) const {
+  std::set<PeerLink> links;
+  for (const auto& [link, client] : clients_) {
+    if (store_.now - client.contact_time <= kClientRetention) links.insert(link);
+  }
+  if (partition == nullptr) return links;
+  for (const auto& [incarnation, session] : partition->get_sessions()) {
+    if (partition->get_time() - session.last_time > kClientRetention) continue;
+    links.insert({{incarnation, session.address}, Channel::kDatagrams});
+  }
+  return links;
+}
+
+// Returns the failed links that traffic waits for.
+std::vector<PeerLink> LeaderSelector::list_missing_links(const PartitionState* partition) {
+  std::vector<PeerLink> links;
+  const auto is_alive = [&](const NodeId& instance) { return store_.peers.is_alive(instance); };
+  for (const std::vector<NodeId>& instances : get_assigned_instances(partition)) {
+    if (std::ranges::any_of(instances, is_alive)) continue;
+    for (const NodeId& instance : instances) links.push_back({instance});
+  }
+  for (const auto& [link, client] : clients_) {
+    if (store_.now < client.wait_end && !store_.peers.is_usable(link)) links.push_back(link);
+  }
+  return links;
+}
+
+// It asks about every link, so that all are verified at the same time.
+LeaderSelector::Coverage LeaderSelector::compute_coverage(const PartitionState* partition,
+                                                          const LinkPredicate& has_link) const {
+  const auto has_stream = [&](const NodeId& peer) { return has_link({peer}); };
+  Coverage coverage{.can_commit = raft_.get_membership().has_quorum(has_stream)};
+  for (const std::vector<NodeId>& instances : get_assigned_instances(partition)) {
+    coverage.can_commit &= std::ranges::count_if(instances, has_stream) > 0;
+  }
+  for (const PeerLink& link : list_clients(partition)) {
+    if (!has_link(link)) continue;
+    ++(link.channel == Channel::kDatagrams ? coverage.edge_count : coverage.other_client_count);
+  }
+  return coverage;
+}
+
+// A link in doubt counts as usable for this replica, and as failed for a follower.
+std::optional<NodeId> LeaderSelector::find_better_leader(const PartitionState* partition) {
+  if (missing_links_.empty()) return std::nullopt;
+  std::optional<NodeId> best_voter;
+  Coverage best_coverage;
+  for (const NodeId& voter : raft_.get_caught_up_voters()) {
+    const auto has_link = [&](const PeerLink& link) {
+      return store_.remote_links.verify(voter, link, store_.now);
+    };
+    if (voter == store_.transport.get_id() || std::ranges::none_of(missing_links_, has_link)) {
+      continue;
+    }
+    const Coverage coverage = compute_coverage(partition, has_link);
+    // Equal followers share the groups of a leader.
+    if (coverage > best_coverage ||
+        (coverage == best_coverage && hash_value(group_.index) % 2 == 0)) {
+      best_voter = voter;
+      best_coverage = coverage;
+    }
+  }
+  const auto is_usable = [&](const PeerLink& link) { return store_.peers.is_usable(link); };
+  if (!best_voter || best_coverage <= compute_coverage(partition, is_usable)) return std::nullopt;
+  return best_voter;
+}
+
+bool LeaderSelector::verify_transfer(const PartitionState* partition, TransferRequest& request) {
+  const auto is_kept = [&](const PeerLink& link) {
+    if (!store_.peers.is_usable(link)) return true;
+    const bool is_verified = store_.remote_links.verify(request.target, link, store_.now);
+    if (!is_verified) request.unverified_link = link;
+    return is_verified;
+  };
+  const std::optional<PeerLink> previous = std::exchange(request.unverified_link, std::nullopt);
+  if (!previous || is_kept(*previous)) compute_coverage(partition, is_kept);
+  return !request.unverified_link;
+}
+
+}  // namespace chainkeeper

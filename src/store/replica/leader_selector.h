@@ -1,0 +1,84 @@
+#pragma once
+
+#include <compare>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "raft/raft.h"
+#include "store/partition/partition_state.h"
+#include "store/store_context.h"
+
+namespace chainkeeper {
+
+// A follower passes a ClientWaiting on to its leader, which the client may be unable to reach.
+struct RelayedClientWaiting {
+  static constexpr MessageType kType = MessageType::kRelayedClientWaiting;
+  GroupId group;
+  PeerLink client;
+};
+
+// Keeps a group's leadership on a replica that reaches the peers that the traffic needs: the edges
+// and instances of a partition, or the instances that use a shard. Raft itself ensures only that
+// the leader reaches a quorum. A leader hands over to a follower that reaches more of them, and
+// obeys the controller only if the target reaches all that it does, so leadership does not
+// oscillate.
+class LeaderSelector {
+ public:
+  LeaderSelector(StoreContext& store, const GroupId& group, Raft& raft)
+      : store_(store), group_(group), raft_(raft) {}
+
+  void record_request(const NodeId& client) { find_or_add_client({client}); }
+  void record_waiting_client(const PeerLink& link);
+  void request_transfer(const NodeId& target);
+
+  // These two are for the ready leader. `partition` is null for a shard.
+  void poll(const PartitionState* partition);
+  void fill_report(ReplicaReport& report) const;
+
+ private:
+  using LinkPredicate = std::function<bool(const PeerLink&)>;
+
+  struct Client {
+    MonotonicTime contact_time;
+    MonotonicTime wait_end;
+  };
+
+  // What a replica could serve as the leader. Earlier fields take precedence.
+  struct Coverage {
+    bool can_commit = false;
+    int edge_count = 0;
+    int other_client_count = 0;
+
+    friend auto operator<=>(const Coverage&, const Coverage&) = default;
+  };
+
+  struct TransferRequest {
+    NodeId target;
+    MonotonicTime deadline;
+    std::optional<PeerLink> unverified_link;  // While it stays so, no other is queried.
+  };
+
+  Client* find_or_add_client(const PeerLink& link);
+  std::set<PeerLink> list_clients(const PartitionState* partition) const;
+  std::vector<PeerLink> list_missing_links(const PartitionState* partition);
+  Coverage compute_coverage(const PartitionState* partition, const LinkPredicate& has_link) const;
+  std::optional<NodeId> find_better_leader(const PartitionState* partition);
+  bool verify_transfer(const PartitionState* partition, TransferRequest& request);
+
+  StoreContext& store_;
+  GroupId group_;
+  Raft& raft_;
+  // It outlives a term, so that a new leader knows the client that it took over for.
+  std::map<PeerLink, Client> clients_;
+  Term term_ = 0;
+  std::uint64_t heartbeat_count_ = 0;  // At the last poll.
+  std::vector<PeerLink> missing_links_;
+  MonotonicTime complete_time_;  // When no link was last missing.
+  MonotonicTime best_time_;      // When no follower was last better.
+  std::optional<TransferRequest> transfer_request_;
+};
+
+}  // namespace chainkeeper
