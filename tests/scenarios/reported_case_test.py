@@ -1,0 +1,71 @@
+"""Failures that users reported of other products. CHAINKEEPER_REPORTS names their inputs."""
+
+import csv
+import json
+import os
+import re
+import unittest
+from collections import Counter
+from pathlib import Path
+
+from ..blackbox.fixture import ProductTest
+
+REPORTS_DIRECTORY = os.environ.get("CHAINKEEPER_REPORTS", "")
+
+
+@unittest.skipUnless(REPORTS_DIRECTORY, "CHAINKEEPER_REPORTS is not set")
+class ReportedCaseTest(ProductTest):
+    def run_case(self, name: str) -> None:
+        self.config_path = Path(REPORTS_DIRECTORY, name, "chain.toml")
+        self.input_path = self.config_path.with_name("input.pcap")
+        self.summary = self.run_capture()
+        self.assertTrue(self.summary["verified"])
+        with (self.output_directory / "packets.csv").open() as rows:
+            self.refusals = Counter((row["verdict"], row["function"], row["reason"])
+                                    for row in csv.DictReader(rows) if row["verdict"] != "forward")
+        with (self.output_directory / "events.jsonl").open() as lines:
+            self.events = [json.loads(line) for line in lines]
+        self.alert_counts = Counter(event["alert"]["signature_id"] for event in self.events
+                                    if event["event_type"] == "alert")
+        log = (self.directory / "run.log").read_text()
+        self.named_lines = {int(line) for line in re.findall(r"test\.rules:(\d+)", log)}
+
+    def test_closed_connections_free_their_ports(self) -> None:
+        self.run_case("closed_connection_ports")
+        self.assertEqual(self.refusals, {})
+
+    def test_rule_with_an_empty_address_set_is_named(self) -> None:
+        self.run_case("empty_address_set")
+        self.assertEqual(self.named_lines, {1})
+
+    def test_fragmented_udp_stream_is_forwarded(self) -> None:
+        self.run_case("fragmented_udp_rate")
+        self.assertEqual(self.refusals, {})
+
+    def test_incomplete_fragments_hide_no_signature(self) -> None:
+        self.run_case("incomplete_fragments")
+        self.assertEqual(self.alert_counts, {1: 1})
+
+    def test_late_dns_replies_are_no_scan(self) -> None:
+        self.run_case("late_dns_replies")
+        self.assertEqual([event for event in self.events if event["event_type"] == "scan"], [])
+
+    def test_malformed_rule_stops_no_feed(self) -> None:
+        self.run_case("malformed_feed_rule")
+        self.assertEqual((self.alert_counts, self.named_lines), ({1: 1}, {2}))
+
+    def test_zero_total_length_is_taken_from_the_frame(self) -> None:
+        self.run_case("offload_zero_length")
+        self.assertEqual((self.alert_counts, self.refusals), ({1: 1}, {}))
+
+    def test_pppoe_session_is_inspected(self) -> None:
+        self.run_case("pppoe_session")
+        self.assertEqual((self.alert_counts, self.summary["packets"]["forwarded"]), ({1: 1}, 8))
+
+    def test_allowed_server_name_passes(self) -> None:
+        self.run_case("server_name_allowlist")
+        self.assertEqual((self.alert_counts, self.refusals), ({}, {}))
+
+    def test_records_before_a_truncated_one_are_read(self) -> None:
+        self.run_case("truncated_last_record")
+        self.assertEqual((self.alert_counts, self.summary["packets"]["forwarded"]), ({1: 1}, 7))
