@@ -1,4 +1,4 @@
-"""What the scan detector needs from a real cluster: queueing delays, and migrated state."""
+"""What the scan detector needs from a real cluster: skew, queueing delays and migrated state."""
 
 import json
 import os
@@ -6,10 +6,11 @@ import shutil
 import unittest
 from signal import SIGCONT
 
+from ..blackbox.chain import DEFAULT_PLAN_RANGE, Chain, format_address
 from ..blackbox.fixture import SEED, ClusterTest, read_pids
 from ..blackbox.packets import ACK, NANOSECONDS_PER_SECOND, SYN, Frame, encode_packet, write_capture
 from ..blackbox.record import Json
-from ..blackbox.traffic import Traffic, make_frames
+from ..blackbox.traffic import Packets, Traffic, make_frames
 
 RELEASED_DIRECTORY = os.environ.get("CHAINKEEPER_RELEASED")
 RELEASED_START_SECONDS = 1_767_225_600
@@ -18,6 +19,18 @@ LIVE_CONFIG = """cluster.partitions = 1
 network.subscriber_prefixes = ["100.64.0.0/10"]
 function = [{type = "scan_detector", instances = 1, threshold = 20, attempt_timeout = "1s"}]
 """
+
+
+def generate_outage(scanner: str) -> Packets:
+    """At 5 ms per packet: 20 phones make 5 attempts/s, with no answers from second 5 to 35."""
+    traffic = Traffic(SEED)
+    for index in range(4500):
+        connection = traffic.make_connection(format_address(DEFAULT_PLAN_RANGE, index % 20))
+        yield connection.make_segment(0, SYN)
+        side, flags = (0, ACK) if 500 <= index < 3500 else (1, SYN | ACK)
+        yield connection.make_segment(side, flags)
+        if 3520 <= index < 3620:
+            yield traffic.make_connection(scanner, ("192.0.2.1", index)).make_segment(0, SYN)
 
 
 class ScanDetectorTest(ClusterTest):
@@ -30,6 +43,14 @@ class ScanDetectorTest(ClusterTest):
         row: dict[str, Json] = json.loads(
             self.run_command("state", "--json", "--table", "sources", "--address", address))
         return row["value"]
+
+    def test_outage_blocks_only_the_scanner_that_follows_it(self) -> None:
+        scanner = "100.64.9.9"
+        self.write_input(Chain(("nat", "scan_detector"), settings={"scan_detector": ""}),
+                         make_frames(generate_outage(scanner), 5_000_000))
+        self.run_capture("--max-skew", "1s")
+        self.assertEqual([event["src_ip"] for event in self.read_record().get_events("scan")],
+                         [scanner])
 
     def test_stalled_instance_causes_no_timeout(self) -> None:
         (self.directory / "chain.toml").write_text(LIVE_CONFIG)
