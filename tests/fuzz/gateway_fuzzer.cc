@@ -23,10 +23,7 @@ class CoalescingInterfaces final : public Interfaces {
   SegmentCoalescer coalescer_{[](const OffloadHeader& header, ByteView packet, std::size_t count) {
                                 PacketBytes bytes(packet.begin(), packet.end());
                                 std::size_t split_count = 0;
-                                if (!decapsulate_ecn(static_cast<Ecn>(header.flags >> 6U), bytes))
-                                  continue;
-                                finish_offloads(infer_offloads(bytes, /*mtu=*/128).value_or(header),
-                                                bytes, [&](ByteView) { ++split_count; });
+                                finish_offloads(header, bytes, [&](ByteView) { ++split_count; });
                                 CHECK_INVARIANT(split_count == count, "{} segments became {}",
                                                 count, split_count);
                               },
@@ -51,7 +48,9 @@ void forward_chunks(ByteReader reader) {
     const std::size_t byte_count = reader.read<std::uint8_t>();
     const ByteView chunk = reader.read_bytes(std::min(byte_count, reader.get_remaining().size()));
     PacketBytes bytes(chunk.begin(), chunk.end());
-    finish_offloads(header, bytes, [&](ByteView packet) {
+    if (!decapsulate_ecn(static_cast<Ecn>(header.flags >> 6U), bytes)) continue;
+    const OffloadHeader offloads = infer_offloads(bytes, /*mtu=*/128).value_or(header);
+    finish_offloads(offloads, bytes, [&](ByteView packet) {
       build_neighbor_reply(kArpEtherType, packet);
       build_neighbor_reply(kIpv6EtherType, packet);
       for (const Side side : kSides) forwarder.handle_received_packet(side, packet);
