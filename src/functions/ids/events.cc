@@ -5,6 +5,9 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "application/alert_details.h"
+#include "application/protocol_text.h"
+
 namespace chainkeeper::ids {
 namespace {
 
@@ -43,6 +46,15 @@ Json describe_subject(const EventSubject& subject) {
   return fields;
 }
 
+// Each key has the list of its values.
+void describe_metadata(std::string_view metadata, Json& alert) {
+  while (!metadata.empty()) {
+    std::string_view value = take_until(metadata, ',');
+    const std::string key(take_word(value));
+    if (!value.empty()) alert["metadata"][key].push_back(value);
+  }
+}
+
 }  // namespace
 
 EventSubject make_event_subject(const Packet& packet, std::uint64_t allocation_id) {
@@ -60,7 +72,7 @@ EventSubject make_event_subject(const Packet& packet, std::uint64_t allocation_i
 }
 
 void emit_alert(Context& context, const EventSubject& subject, const Signature& signature,
-                bool is_blocked) {
+                bool is_blocked, std::string_view details) {
   Json fields = describe_subject(subject);
   fields["flow_id"] = subject.flow_id;
   fields["alert"] = {{"action", is_blocked ? "blocked" : "allowed"},
@@ -70,6 +82,18 @@ void emit_alert(Context& context, const EventSubject& subject, const Signature& 
                      {"signature", signature.message},
                      {"category", signature.category},
                      {"severity", signature.severity}};
+  describe_metadata(signature.metadata, fields["alert"]);
+  if (signature.is_target_source) {
+    const bool is_source = *signature.is_target_source;
+    fields["alert"][is_source ? "target" : "source"] = {{"ip", fields["src_ip"]},
+                                                        {"port", subject.source_port}};
+    fields["alert"][is_source ? "source" : "target"] = {{"ip", fields["dest_ip"]},
+                                                        {"port", subject.destination_port}};
+  }
+  if (subject.application != Application::kUnknown) {
+    fields["app_proto"] = kApplicationNames.at(static_cast<std::size_t>(subject.application));
+  }
+  describe_details(details, fields);
   context.emit_event("alert", fields);
 }
 

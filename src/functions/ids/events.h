@@ -22,14 +22,16 @@ struct EventSubject {
   std::uint8_t protocol = 0;
   std::uint8_t icmp_type = 0;
   std::uint8_t icmp_code = 0;
-  std::array<std::uint8_t, 3> reserved{};
+  Application application = Application::kUnknown;
+  std::array<std::uint8_t, 2> reserved{};
 };
 
 // `allocation_id` distinguishes the flows that use one tuple in turn.
 EventSubject make_event_subject(const Packet& packet, std::uint64_t allocation_id);
 
+// See application/alert_details.h for `details`.
 void emit_alert(Context& context, const EventSubject& subject, const Signature& signature,
-                bool is_blocked);
+                bool is_blocked, std::string_view details);
 
 void emit_anomaly(Context& context, const EventSubject& subject, std::string_view event_name);
 

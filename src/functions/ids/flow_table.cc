@@ -18,6 +18,7 @@ bool has_flags(const Packet& packet, std::uint8_t flags) {
 bool is_from_server(const Packet& packet) {
   if (packet.protocol != kTcp) return false;
   if (has_flags(packet, kTcpSyn)) return has_flags(packet, kTcpAck);
+  if (get_text(packet.payload).starts_with("HTTP/1.")) return true;
   return packet.get_source_port() < kFirstUnprivilegedPort &&
          packet.get_destination_port() >= kFirstUnprivilegedPort;
 }

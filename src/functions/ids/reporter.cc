@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <chrono>
+#include <string>
+#include <utility>
 
 #include "thresholds.h"
 
@@ -71,7 +73,8 @@ void Reporter::report_matches(const Inspection& inspection, const RuleMatches& m
 
   const bool is_silent =
       rule.is_silent || rule.action == Action::kPass || is_silenced || matches.is_retransmitted;
-  const EventSubject subject = make_event_subject(packet, inspection.flow.allocation.id);
+  EventSubject subject = make_event_subject(packet, inspection.flow.allocation.id);
+  subject.application = inspection.get_application();
   Report report{.subject = subject,
                 .budget_key = {get_host_id(get_subscriber(packet)), rule.signature.get_key(),
                                subject.flow_id},
@@ -89,7 +92,17 @@ void Reporter::report_matches(const Inspection& inspection, const RuleMatches& m
         alert_budget_.take_units(report.budget_key, packet.time, matches.count);
     inspection.counters.suppressed_matches += matches.count - report.max_alert_count;
   }
+  if (report.max_alert_count != 0) defer_details(matches.details, inspection.context);
   if (report.max_alert_count != 0 || is_drop_rule) inspection.context.defer_operation(report);
+}
+
+void Reporter::defer_details(std::string_view details, Context& context) {
+  while (!details.empty()) {
+    ReportDetails part;
+    part.size = details.copy(part.bytes.data(), part.bytes.size());
+    details.remove_prefix(part.size);
+    context.defer_operation(part);
+  }
 }
 
 // Returns false if the subscriber's budget has no operation left. One that decides a verdict needs
@@ -157,24 +170,30 @@ void Reporter::apply_results(std::span<const OperationResult> results, const Pac
   bool must_drop = false;
   Rejection rejection;
   CountMatches::Result count;
+  std::string details;
   for (const OperationResult& result : results) {
     was_blocked |= result.get_result<TestFlowBlock>().value_or(0) != 0;
     if (result.is<CountMatches>()) {
       count = result.get_result<CountMatches>().value_or(CountMatches::Result{});
     }
     if (result.is<CaptureEnd>()) counted_alert_budget_.report_all_refusals(context);
+    if (result.is<ReportDetails>()) {
+      const auto part = result.get_operation<ReportDetails>();
+      details += std::string_view(part.bytes.data(), part.bytes.size()).substr(0, part.size);
+    }
     if (!result.is<Report>()) continue;
+    const std::string report_details = std::exchange(details, {});
     Report report = result.get_operation<Report>();
     if (report.follows_count != 0) {
       // The threshold has spent these alerts, so they are emitted even in a blocked flow.
       const std::uint32_t alert_count = std::min(report.max_alert_count, count.alert_count);
       emit_alerts(
-          report,
+          report, report_details,
           counted_alert_budget_.take_units(report.budget_key, context.get_time(), alert_count),
           context);
       if (count.applies_action == 0) continue;
     } else if (!was_blocked) {
-      emit_alerts(report, report.max_alert_count, context);
+      emit_alerts(report, report_details, report.max_alert_count, context);
     }
     if (report.is_drop_rule == 0 || was_blocked) continue;
     must_drop = true;
@@ -187,8 +206,8 @@ void Reporter::apply_results(std::span<const OperationResult> results, const Pac
   send_rejection(rejection, *packet, context);
 }
 
-void Reporter::emit_alerts(const Report& report, std::uint32_t alert_count,
-                           Context& context) const {
+void Reporter::emit_alerts(const Report& report, std::string_view details,
+                           std::uint32_t alert_count, Context& context) const {
   // A reload between the two phases may have removed the rule.
   const std::uint64_t key = report.budget_key.signature_key;
   const Signature removed{.generator_id = static_cast<std::uint32_t>(key >> 32U),
@@ -196,7 +215,7 @@ void Reporter::emit_alerts(const Report& report, std::uint32_t alert_count,
   const Signature* signature = rules_.find_signature(key);
   for (std::uint32_t index = 0; index < alert_count; ++index) {
     emit_alert(context, report.subject, signature != nullptr ? *signature : removed,
-               report.is_drop_rule != 0);
+               report.is_drop_rule != 0, details);
   }
 }
 

@@ -2,6 +2,7 @@
 // allow. Alerts leave in the complete phase, when the flow's verdict is known.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -21,6 +22,7 @@ struct RuleMatches {
   std::uint32_t count = 0;
   bool acts_on_flow = false;
   bool is_retransmitted = false;  // They have had their alerts.
+  std::string_view details;       // Match::details.
 };
 
 class Reporter {
@@ -65,9 +67,22 @@ class Reporter {
     std::uint64_t get_shard_key() const { return 0; }
   };
 
+  // A part of the details of the next Report.
+  struct ReportDetails {
+    static constexpr std::uint8_t kCode = 32;
+    using Result = std::uint8_t;
+
+    std::uint8_t size = 0;
+    std::array<char, 127> bytes{};
+
+    std::uint64_t get_shard_key() const { return 0; }
+  };
+
+  static void defer_details(std::string_view details, Context& context);
   bool call_shared_state(const Inspection& inspection, const RuleMatches& matches,
                          const Threshold& threshold, const Report& report);
-  void emit_alerts(const Report& report, std::uint32_t alert_count, Context& context) const;
+  void emit_alerts(const Report& report, std::string_view details, std::uint32_t alert_count,
+                   Context& context) const;
   std::uint32_t get_flow_seconds() const;
 
   const Settings& settings_;

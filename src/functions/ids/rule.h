@@ -37,6 +37,8 @@ struct Signature {
   std::uint32_t severity = 3;
   std::string message;
   std::string category;
+  std::string metadata;                  // The values of `metadata`, each followed by a comma.
+  std::optional<bool> is_target_source;  // By `target`.
 
   std::uint64_t get_key() const { return (std::uint64_t{generator_id} << 32U) | id; }
 };

@@ -36,7 +36,7 @@ void RuleActions::apply_matches(Inspection& inspection, std::vector<Match>& matc
       continue;
     }
     if (is_new && !is_passed) inspection.counters.matches += count;
-    reporter_.report_matches(inspection, {rule, count, is_flow_action, !is_new});
+    reporter_.report_matches(inspection, {rule, count, is_flow_action, !is_new, match->details});
   }
 }
 

@@ -55,6 +55,11 @@ void parse_class_type(std::string_view value, Rule& rule) {
   rule.signature.severity = classification.severity;
 }
 
+void parse_target(std::string_view value, Draft& draft) {
+  if (value != "src_ip" && value != "dest_ip") throw_unexpected("src_ip or dest_ip", value);
+  draft.rule.signature.is_target_source = value == "src_ip";
+}
+
 const std::map<std::string_view, Keyword>& get_keywords() {
   const auto ignore = [](std::string_view /*value*/, Draft& /*draft*/) {};
   static const std::map<std::string_view, Keyword> keywords{
@@ -68,8 +73,9 @@ const std::map<std::string_view, Keyword>& get_keywords() {
        {[](auto value, Draft& draft) { draft.priority = parse_integer(value, 1, 255); }}},
       {"requires", {[](auto value, Draft& /*draft*/) { check_requirements(value); }}},
       {"reference", {ignore}},
-      {"metadata", {ignore}},
-      {"target", {ignore}},
+      {"metadata",
+       {[](auto value, Draft& draft) { draft.rule.signature.metadata.append(value) += ','; }}},
+      {"target", {parse_target}},
   };
   return keywords;
 }

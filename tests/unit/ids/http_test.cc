@@ -168,7 +168,9 @@ TEST(IdsHttpTest, FindsTheFilesOfAnUpload) {
        {R"(http.request_body; content:"field";)", 1},
        {require_buffer("file.name", "shell.PHP"), 1},
        {R"(filename:"SHELL"; fileext:"php";)", 1},
-       {R"(fileext:"hp";)", 0}});
+       {R"(fileext:"hp";)", 0},
+       {R"(filesize:11; filestore; filemagic:"php script";)", 1},
+       {R"(file.magic; content:"PDF";)", 0}});
 }
 
 TEST(IdsHttpTest, DropStopsThePacketThatCompletesTheRule) {
@@ -218,6 +220,14 @@ TEST(IdsHttpTest, BodyDepthBoundsTheInspectedAndTheStoredBytes) {
   }
   EXPECT_EQ(detector.count_buffer_rows(), 0);
   EXPECT_LT(detector.count_delta_bytes(), 60'000);
+}
+
+TEST(IdsHttpTest, AFileBeyondBodyDepthHasItsDeclaredSizeOrNone) {
+  const std::string body(200'000, '.');
+  Detector detector(make_numbered_rules("http", {"filesize:200000;", "filesize:<200000;"}));
+  play_conversation(detector, {kGetRequest, make_http_message(kOkLine, body), kGetRequest,
+                               make_http_message(kOkLine, body, 1000)});
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
 }
 
 TEST(IdsHttpTest, ManyUndecidedRulesHideNoMatch) {
@@ -304,6 +314,9 @@ TEST(IdsHttpTest, InspectsInterleavedHttp2Streams) {
   expect_alert_counts("http", {client, server}, cases);
   expect_alert_counts("http2", {kGetRequest, "HTTP/1.1 101 Switching\r\n\r\n", client, server},
                       cases);
+  expect_alert_counts("http2",
+                      {kGetRequest, "HTTP/1.1 101 Switching\r\nUpgrade: h2c\r\n\r\n", client},
+                      {{require_buffer("http.method", "GET"), 1}});
   expect_alert_counts("http1", {client, server}, {{cases[0].first, 0}});
 }
 

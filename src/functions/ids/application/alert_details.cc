@@ -1,5 +1,6 @@
 #include "alert_details.h"
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <iterator>
@@ -12,8 +13,7 @@
 namespace chainkeeper::ids {
 namespace {
 
-constexpr std::size_t kMaxDetailBytes = 2048;
-constexpr std::size_t kDetailHeaderBytes = 3;
+constexpr std::size_t kMaxDetailBytes = 1024;
 
 // JSON pointers, by Detail.
 constexpr std::array kDetailPaths{"",
@@ -42,6 +42,11 @@ constexpr std::array kDetailPaths{"",
                                   "/files/0/filename"};
 static_assert(kDetailPaths.size() == static_cast<std::size_t>(Detail::kFileName) + 1);
 
+std::string_view read_detail_value(FieldReader& reader) {
+  const std::size_t size = reader.read_number(2);
+  return reader.read_bytes(std::min(size, reader.get_rest().size()));
+}
+
 std::string escape_detail(std::string_view value) {
   std::string text;
   for (const char character : value) {
@@ -65,29 +70,17 @@ void add_detail(std::string& details, Detail detail, std::string_view value) {
 std::string_view find_detail(std::string_view details, Detail detail) {
   for (FieldReader reader(details); reader.has_bytes();) {
     const bool is_found = static_cast<Detail>(reader.read_number(1)) == detail;
-    const std::string_view value = reader.read_vector(2);
+    const std::string_view value = read_detail_value(reader);
     if (is_found) return value;
   }
   return {};
 }
 
-void truncate_details(std::string& details, std::size_t max_size) {
-  if (details.size() <= max_size) return;
-  std::size_t value_offset = 0;
-  for (std::size_t end = 0; end <= max_size;) {
-    value_offset = end + kDetailHeaderBytes;
-    end = value_offset + load_big_endian16(get_text_bytes(details).data() + end + 1);
-  }
-  if (value_offset >= max_size) return details.resize(value_offset - kDetailHeaderBytes);
-  store_big_endian16(reinterpret_cast<std::uint8_t*>(&details[value_offset - 2]),
-                     max_size - value_offset);
-  details.resize(max_size);
-}
-
 void describe_details(std::string_view details, Json& event) {
   FieldReader reader(details);
   while (const std::size_t index = reader.read_number(1)) {
-    const std::string_view value = reader.read_vector(2);
+    const std::string_view value = read_detail_value(reader);
+    if (value.empty()) return;
     Json& field = event[Json::json_pointer(kDetailPaths.at(index))];
     if (static_cast<Detail>(index) == Detail::kHttpStatus) {
       int status = 0;

@@ -1,4 +1,5 @@
-// The application fields of an alert, as a byte string that rows and shared operations can hold.
+// The application fields of an alert, as a byte string that rows and operations can hold. Any
+// prefix of it is valid too.
 #pragma once
 
 #include <cstdint>
@@ -36,14 +37,11 @@ enum class Detail : std::uint8_t {
   kFileName,
 };
 
-// Appends the first 2,048 bytes of `value`, unless it is empty.
+// Appends the first 1,024 bytes of `value`, unless it is empty.
 void add_detail(std::string& details, Detail detail, std::string_view value);
 
 // Returns no bytes if `details` lacks `detail`.
 std::string_view find_detail(std::string_view details, Detail detail);
-
-// Keeps the first details that fit in `max_size` bytes. The last one may be cut short.
-void truncate_details(std::string& details, std::size_t max_size);
 
 // Sets the EVE fields of `details` in `event`. Bytes other than printable ASCII become "\xNN".
 void describe_details(std::string_view details, Json& event);

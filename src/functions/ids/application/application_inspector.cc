@@ -78,7 +78,8 @@ struct ApplicationInspector::Parsers {
     // The framing of an HTTP response depends on its request.
     return transactions.get_rules(application).last_progress ||
            (has_application(kHttpVersions, application) &&
-            transactions.get_rules(application, /*is_to_server=*/false).last_progress);
+            (transactions.get_rules(application, /*is_to_server=*/false).last_progress ||
+             !stream.requests.empty()));
   }
 
   ProtocolCounters counters;

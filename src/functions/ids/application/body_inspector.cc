@@ -57,7 +57,7 @@ void BodyInspector::continue_body(std::uint32_t stream_id, const BodyPart& part)
 void BodyInspector::inspect_part(BodyPart part) {
   old_end_ = get_text_end();
   if (!decode_part(part)) return;
-  is_last_ = part.is_last;
+  is_last_ = part.is_last || is_truncated_;
   range_ = part.range;
   has_whole_text_ = false;
   select_rules();
@@ -82,7 +82,7 @@ bool BodyInspector::decode_part(BodyPart& part) {
   const std::size_t limit =
       std::max({settings_.body_depth, stored.get_size(), Position{body_->decoded_size}});
   part.bytes = part.bytes.substr(0, limit - stored.get_size());
-  part.is_last |= stored.get_size() + part.bytes.size() == limit;
+  is_truncated_ = stored.get_size() + part.bytes.size() == limit;
   if (body_->coding == ContentCoding::kIdentity) {
     text_suffix_ = part.bytes;
     body_->decoded_size += part.bytes.size();
@@ -97,7 +97,7 @@ bool BodyInspector::decode_part(BodyPart& part) {
       decode_content({body_->coding, encoded_bytes_, part.bytes, limit},
                      hash_value(stream_.get_inspection().packet.flow, body_->stream_id));
   if (decoded.is_malformed) stream_.get_counters().record_malformed_message();
-  part.is_last |= decoded.is_malformed || decoded.bytes.size() == limit;
+  is_truncated_ |= decoded.is_malformed || decoded.bytes.size() == limit;
   const Position new_size = static_cast<Position>(decoded.produced_size) - body_->decoded_size;
   text_suffix_ = decoded.bytes;
   body_->decoded_size = decoded.bytes.size();
@@ -232,7 +232,7 @@ bool BodyInspector::search_chain(const BufferSection& section, Position begin,
 // Whether a part of the body can decide `section`.
 bool BodyInspector::is_searchable(const BufferSection& section) const {
   const BufferPattern& pattern = section.pattern;
-  if (section.buffer == Buffer::kFileName ||
+  if (get_progress(section.buffer) == Progress::kEnd ||
       (section.buffer == Buffer::kFileData && body_->is_multipart) || pattern.parts.size() != 1 ||
       pattern.matches_absent_buffer()) {
     return false;
@@ -271,7 +271,7 @@ HttpMessage* BodyInspector::load_whole_message() {
   if (has_whole_text_) return message_;
   const std::optional<std::string_view> text = load_text(0);
   if (!text || load_message() == nullptr) return nullptr;
-  message_->set_whole_text(*text);
+  message_->set_whole_text(*text, is_truncated_);
   has_whole_text_ = true;
   return message_;
 }

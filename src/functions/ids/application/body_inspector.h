@@ -66,6 +66,7 @@ class BodyInspector {
   HttpMessage* message_ = nullptr;  // Null until the stored head is parsed.
   bool has_whole_text_ = false;     // Whether message_ has.
   bool is_last_ = false;
+  bool is_truncated_ = false;  // By the limit or by a decoding error.
   Range range_;
   Position old_end_ = 0;          // Of the text before this part.
   std::string_view text_suffix_;  // As much of the text as has been loaded.

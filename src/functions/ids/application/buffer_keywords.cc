@@ -57,6 +57,7 @@ constexpr auto kBufferSpellings = [] {
       {{kHttpBody, kAnyHttp, kServer}, "http.response_body", "http_server_body", "Q"},
       {{kFileData, kAnyHttp | make_application_set(kSmtp, kSmb)}, "file.data file_data"},
       {{kFileName, kAnyHttp | make_application_set(kSmtp)}, "file.name"},
+      {{kFileMagic, kAnyHttp | make_application_set(kSmtp)}, "file.magic"},
       {{kServerName, kOnlyTls, kClient}, "tls.sni tls_sni"},
       {{kServerName, make_application_set(kQuic), kClient}, "quic.sni"},
       {{kQuicVersion, make_application_set(kQuic), kClient}, "quic.version"},

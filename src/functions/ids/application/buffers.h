@@ -53,6 +53,8 @@ enum class Buffer : std::uint8_t {
   kFileData,
 
   kFileName,
+  kFileSize,  // In decimal. No value if a limit hides the size.
+  kFileMagic,
   kCertificates,
   kCertificateSubject,
   kCertificateIssuer,

@@ -32,7 +32,10 @@ std::string_view HeaderList::parse_fields(std::string_view text) {
       previous = &fields_.emplace_back(Field{name, trim_whitespace(line)});
     } else {
       previous = &*repeated;
-      extend_value(*previous, ", ", trim_whitespace(line));
+      // RFC 9110 section 8.6: a repeated length is no list.
+      if (!equals_ignoring_case(name, "content-length")) {
+        extend_value(*previous, ", ", trim_whitespace(line));
+      }
     }
   }
   return text;

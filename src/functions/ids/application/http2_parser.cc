@@ -31,9 +31,12 @@ constexpr std::int64_t kHpackBytesPerStep = 2;
 
 void Http2Parser::parse_bytes(std::string_view& bytes) {
   if (state_.phase == kPreface) {
-    // Detection has seen all of the client's preface.
-    if (stream_.is_to_server()) take_bytes(bytes, kHttp2Preface.size());
     state_.phase = kFrameHeader;
+    if (!stream_.is_to_server()) return;
+    // Detection has seen all of the client's preface.
+    const Position begin = stream_.get_position(bytes);
+    take_bytes(bytes, kHttp2Preface.size());
+    return inspector_.inspect_upgrade_request({begin, stream_.get_position(bytes)});
   }
   if (state_.phase == kFrameHeader) parse_frame_header(bytes);
   if (state_.phase == kFramePayload) parse_payload(bytes);

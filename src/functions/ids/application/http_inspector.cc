@@ -1,11 +1,16 @@
 #include "http_inspector.h"
 
+#include <string>
+
+#include <fmt/format.h>
+
 #include "alert_details.h"
 #include "request_list.h"
 
 namespace chainkeeper::ids {
 namespace {
 
+constexpr std::uint32_t kUpgradeStreamId = 1;
 constexpr std::int64_t kStepsPerHttpHead = 100;
 constexpr std::int64_t kHttpHeadBytesPerStep = 4;
 
@@ -33,11 +38,12 @@ void HttpInspector::start_body(std::uint32_t stream_id, const BodyPart& part) {
   bodies_.start_body(stream_id, message_, part);
   if (!stream_.is_to_server()) {
     finish_part(stream_id, part);
-  } else if (transactions_.get_rules(Application::kHttp, /*is_to_server=*/false).last_progress) {
+  } else if (transactions_.get_rules(Application::kHttp, /*is_to_server=*/false).last_progress ||
+             message_.get_headers().find_value("upgrade")) {
     load_peer();
     // A server's stream that has lost its message boundaries finds them again in this response.
     if (peer_.get_parser() == Parser::kNone) peer_.start_parser(Parser::kDetection);
-    RequestList(peer_.requests).add_request(stream_id, message_);
+    RequestList(peer_.requests).add_request(stream_id, message_.summarize_request());
     peer_.store_state();
   }
 }
@@ -52,12 +58,29 @@ std::string_view HttpInspector::find_request_method(std::uint32_t stream_id) con
 }
 
 void HttpInspector::switch_protocols() {
-  stream_.requests.clear();
+  // RFC 7540 section 3.2: the request that upgrades to HTTP/2 continues as its stream 1.
+  std::string requests;
+  if (equals_ignoring_case(message_.get_headers().find_value("upgrade").value_or(""), "h2c")) {
+    RequestList(requests).add_request(kUpgradeStreamId,
+                                      RequestList(stream_.requests).find_details(0));
+  }
   stream_.start_parser(Parser::kDetection);
+  stream_.requests = requests;
   load_peer();
   if (peer_.get_parser() != Parser::kHttp || peer_.state != ParserState{}) return;
   peer_.start_parser(Parser::kDetection);
+  peer_.requests = requests;
   peer_.store_state();
+}
+
+void HttpInspector::inspect_upgrade_request(Range range) {
+  const std::string_view details = RequestList(stream_.requests).find_details(kUpgradeStreamId);
+  if (details.empty()) return;
+  const std::string head = fmt::format(
+      "{} {} HTTP/2\r\n:authority: {}\r\n\r\n", find_detail(details, Detail::kHttpMethod),
+      find_detail(details, Detail::kHttpUrl), find_detail(details, Detail::kHttpHost));
+  stream_.requests.clear();
+  inspect_head(kUpgradeStreamId, head, range, Progress::kStart, Progress::kHeaders);
 }
 
 void HttpInspector::load_peer() {

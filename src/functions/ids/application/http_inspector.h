@@ -30,8 +30,11 @@ class HttpInspector {
   // Returns the method of the request that the next response answers, or no bytes.
   std::string_view find_request_method(std::uint32_t stream_id) const;
 
-  // Detects the protocol of both streams anew.
+  // Detects the protocol of both streams anew, after the latest response.
   void switch_protocols();
+
+  // Matches the request that has upgraded the connection, if any, as a request of HTTP/2.
+  void inspect_upgrade_request(Range range);
 
  private:
   void load_peer();

@@ -33,11 +33,12 @@ bool HttpMessage::parse_head(std::string_view head, bool is_request) {
   return !target_.empty() && std::ranges::all_of(method_, is_visible_ascii);
 }
 
-void HttpMessage::set_whole_text(std::string_view text) {
+void HttpMessage::set_whole_text(std::string_view text, bool is_truncated) {
+  is_truncated_ = is_truncated;
   whole_text_ = text;
   files_ = nullptr;
-  for (const Buffer buffer :
-       {Buffer::kPayload, Buffer::kHttpBody, Buffer::kFileData, Buffer::kFileName}) {
+  for (const Buffer buffer : {Buffer::kPayload, Buffer::kHttpBody, Buffer::kFileData,
+                              Buffer::kFileName, Buffer::kFileSize, Buffer::kFileMagic}) {
     clear_values(buffer);
   }
 }
@@ -67,25 +68,24 @@ std::optional<std::uint64_t> HttpMessage::find_content_length() const {
 }
 
 void HttpMessage::add_details(std::string& details) {
+  add_detail(details, Detail::kHttpProtocol, protocol_);
   if (is_request_) {
-    details += summarize_request(kMaxHttpHeadBytes);
+    details += summarize_request();
     add_detail(details, Detail::kHttpUserAgent, get_value(Buffer::kHttpUserAgent));
     add_detail(details, Detail::kHttpReferer, get_value(Buffer::kHttpReferer));
   } else {
     add_detail(details, Detail::kHttpStatus, status_code_);
-    details += request_details_;
     std::string_view content_type = get_value(Buffer::kHttpContentType);
     add_detail(details, Detail::kHttpContentType, take_until(content_type, ';'));
+    details += request_details_;  // Last, because they may be cut.
   }
-  add_detail(details, Detail::kHttpProtocol, protocol_);
 }
 
-std::string_view HttpMessage::summarize_request(std::size_t max_size) {
+std::string_view HttpMessage::summarize_request() {
   summary_.clear();
   add_detail(summary_, Detail::kHttpMethod, method_);
   add_detail(summary_, Detail::kHttpHost, get_value(Buffer::kHttpHost));
   add_detail(summary_, Detail::kHttpUrl, target_);
-  truncate_details(summary_, max_size);
   return summary_;
 }
 
@@ -143,7 +143,8 @@ void HttpMessage::compute_header_values(Buffer buffer, Values& values) {
       values.text += "\r\n\r\n";
       return values.add_text();
     case Buffer::kHttpHeader:
-      return list_headers(values);
+      append_header_lines({}, values.text);
+      return values.add_text_lines();
     case Buffer::kHttpEvent:
       return list_events(values);
     case Buffer::kHttpHost:
@@ -173,10 +174,10 @@ void HttpMessage::compute_body_values(Buffer buffer, Values& values) {
   const std::string_view body = whole_text_.substr(head_.size());
   if (body.empty()) return;
   if (buffer != Buffer::kHttpBody && is_multipart_request()) {
-    if (files_ == nullptr) files_ = &mime_files_.extract_files(headers_, body);
-    for (const MimeFiles::File& file : *files_) {
-      values.add_view(buffer == Buffer::kFileName ? file.name : file.data);
-    }
+    list_uploaded_files(buffer, values);
+  } else if (buffer == Buffer::kFileSize) {
+    if (const auto size = find_body_size()) values.text = std::to_string(*size);
+    values.add_text_lines();
   } else if (buffer != Buffer::kFileName) {
     values.add_view(body);
   } else if (const auto name = find_header_parameter(
@@ -190,16 +191,30 @@ void HttpMessage::compute_body_values(Buffer buffer, Values& values) {
   }
 }
 
+void HttpMessage::list_uploaded_files(Buffer buffer, Values& values) {
+  if (files_ == nullptr)
+    files_ = &mime_files_.extract_files(headers_, whole_text_.substr(head_.size()));
+  for (const MimeFiles::File& file : *files_) {
+    if (buffer != Buffer::kFileSize) {
+      values.add_view(buffer == Buffer::kFileName ? file.name : file.data);
+    } else if (file.is_complete) {
+      values.text += std::to_string(file.data.size()) + '\n';
+    }
+  }
+  values.add_text_lines();
+}
+
+std::optional<std::uint64_t> HttpMessage::find_body_size() const {
+  if (!is_truncated_) return whole_text_.size() - head_.size();
+  if (is_chunked() || headers_.find_value("content-encoding")) return std::nullopt;
+  return find_content_length();
+}
+
 void HttpMessage::append_header_lines(std::string_view omitted_name, std::string& text) const {
   for (const auto& field : headers_.get_fields()) {
     if (equals_ignoring_case(field.name, omitted_name)) continue;
     text.append(field.name).append(": ").append(field.value).append("\r\n");
   }
-}
-
-void HttpMessage::list_headers(Values& values) const {
-  append_header_lines({}, values.text);
-  for (std::string_view lines = values.text; !lines.empty();) values.add_view(take_line(lines));
 }
 
 void HttpMessage::list_events(Values& values) const {

@@ -33,7 +33,7 @@ class HttpMessage : public Transaction {
   bool parse_head(std::string_view head, bool is_request);
 
   // `text` is the head, followed by the decoded body.
-  void set_whole_text(std::string_view text);
+  void set_whole_text(std::string_view text, bool is_truncated);
 
   // Gives a response the alert details of its request. They stay until the next call.
   void set_request_details(std::string_view details) { request_details_ = details; }
@@ -50,8 +50,8 @@ class HttpMessage : public Transaction {
 
   void add_details(std::string& details) override;
 
-  // Returns the details for the method, the host and the URL, within `max_size` bytes.
-  std::string_view summarize_request(std::size_t max_size);
+  // Returns the details for the method, the host and the URL.
+  std::string_view summarize_request();
 
  private:
   void compute_values(Buffer buffer, Values& values) override;
@@ -59,11 +59,13 @@ class HttpMessage : public Transaction {
   void compute_header_values(Buffer buffer, Values& values);
   void compute_body_values(Buffer buffer, Values& values);
   void append_header_lines(std::string_view omitted_name, std::string& text) const;
-  void list_headers(Values& values) const;
+  void list_uploaded_files(Buffer buffer, Values& values);
+  std::optional<std::uint64_t> find_body_size() const;
   void list_events(Values& values) const;
   std::string_view get_header_name(Buffer buffer) const;
 
   bool is_request_ = false;
+  bool is_truncated_ = false;
   std::string_view head_;
   std::string_view whole_text_;
   std::string_view line_;

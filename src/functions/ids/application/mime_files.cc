@@ -54,6 +54,7 @@ void MimeFiles::add_parts(const std::string& delimiter, std::string_view body, i
       const std::string_view suffix = trim_whitespace(line.substr(delimiter.size()));
       if (suffix.empty() || suffix == "--") {
         finish_part();
+        if (!files_.empty()) files_.back().is_complete = true;
         part = body.substr(0, 0);
         continue;
       }

@@ -18,6 +18,7 @@ class MimeFiles {
   struct File {
     std::string name;
     std::string_view data;
+    bool is_complete = false;  // A delimiter follows it.
   };
 
   // Finds the parts that have a file name, and decodes those in base64. The result refers to `body`

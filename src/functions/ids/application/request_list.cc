@@ -1,6 +1,6 @@
 #include "request_list.h"
 
-#include "alert_details.h"
+#include "chainkeeper/bytes.h"
 #include "field_reader.h"
 
 namespace chainkeeper::ids {
@@ -13,13 +13,12 @@ constexpr std::size_t kRequestEntryHeaderBytes = sizeof(std::uint32_t) + 1;
 
 }  // namespace
 
-void RequestList::add_request(std::uint32_t stream_id, HttpMessage& request) {
-  if (bytes_.size() >= kMaxRequestListBytes) return;
+void RequestList::add_request(std::uint32_t stream_id, std::string_view details) {
+  if (details.empty() || bytes_.size() >= kMaxRequestListBytes) return;
+  const bool is_long = bytes_.size() >= kMaxRequestListBytes / 2;
   bytes_ += get_text(get_bytes(stream_id));
   append_vector(bytes_, 1,
-                request.summarize_request(bytes_.size() < kMaxRequestListBytes / 2
-                                              ? kRequestSummaryBytes
-                                              : kShortRequestSummaryBytes));
+                details.substr(0, is_long ? kShortRequestSummaryBytes : kRequestSummaryBytes));
 }
 
 std::string_view RequestList::find_details(std::uint32_t stream_id) const {

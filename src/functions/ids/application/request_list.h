@@ -5,8 +5,6 @@
 #include <string>
 #include <string_view>
 
-#include "http_message.h"
-
 namespace chainkeeper::ids {
 
 // `stream_id` is 0 in HTTP/1, so that each response finds the oldest request.
@@ -15,7 +13,7 @@ class RequestList {
   explicit RequestList(std::string& bytes) : bytes_(bytes) {}
 
   // A long list keeps little more than the method, and a full one ignores the request.
-  void add_request(std::uint32_t stream_id, HttpMessage& request);
+  void add_request(std::uint32_t stream_id, std::string_view details);
 
   // Returns the request's alert details, or no bytes.
   std::string_view find_details(std::uint32_t stream_id) const;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "../rule_syntax.h"
+#include "file_magic.h"
 #include "value_keywords.h"
 
 namespace chainkeeper::ids {
@@ -115,6 +116,9 @@ void SectionOptions::finish_rule(Rule& rule) {
   for (Section& section : sections_) {
     restrict_rule(section.keyword, section.choice, rule);
     rule.progress = std::max(rule.progress, get_progress(section.choice.buffer));
+    // A missing database must stop the load, and not the first packet.
+    if (std::string text; section.choice.buffer == Buffer::kFileMagic)
+      append_file_description("", text);
     BufferPattern pattern = section.options.take_pattern();
     // The sections on an HTTP head are matched first, whatever their order is.
     if (pattern.imports_variables() && get_progress(section.choice.buffer) < Progress::kBody &&

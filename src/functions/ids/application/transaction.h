@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "buffers.h"
+#include "file_magic.h"
+#include "protocol_text.h"
 #include "protocols.h"
 
 namespace chainkeeper::ids {
@@ -29,10 +31,12 @@ class Transaction {
       is_computed_[index] = true;
       values.views.clear();
       values.text.clear();
-      compute_values(buffer, values);
+      buffer == Buffer::kFileMagic ? describe_files(values) : compute_values(buffer, values);
     }
     return values.views;
   }
+
+  bool has_computed(Buffer buffer) const { return is_computed_[static_cast<std::size_t>(buffer)]; }
 
   // Returns the first value, or no bytes.
   std::string_view get_value(Buffer buffer) {
@@ -50,6 +54,9 @@ class Transaction {
 
     void add_view(std::string_view view) { views.push_back(view); }
     void add_text() { views.emplace_back(text); }
+    void add_text_lines() {
+      for (std::string_view lines = text; !lines.empty();) add_view(take_line(lines));
+    }
   };
 
   void clear_values() { is_computed_.reset(); }
@@ -57,6 +64,14 @@ class Transaction {
 
  private:
   virtual void compute_values(Buffer buffer, Values& values) = 0;
+
+  void describe_files(Values& values) {
+    for (const std::string_view data : get_values(Buffer::kFileData)) {
+      append_file_description(data, values.text);
+      values.text += '\n';
+    }
+    values.add_text_lines();
+  }
 
   Application application_;
   std::bitset<kBufferCount> is_computed_;

@@ -25,7 +25,7 @@ void TransactionMatcher::select_rules(Transaction& transaction, Progress last) {
   candidates_ = rules.unfiltered_rules;
   for (const auto& [buffer, prefilter] : rules.prefilters) {
     if (get_progress(buffer) > last) break;
-    for (const std::string_view value : transaction.get_values(buffer)) {
+    for (const std::string_view value : load_values(transaction, buffer)) {
       prefilter.select_rules(value, literal_indexes_, candidates_);
     }
   }
@@ -38,12 +38,24 @@ void TransactionMatcher::select_body_rules(std::string_view bytes) {
 }
 
 bool TransactionMatcher::matches_section(const BufferSection& section, Transaction& transaction) {
-  const auto values = transaction.get_values(section.buffer);
+  const auto values = load_values(transaction, section.buffer);
   if (values.empty()) return section.pattern.matches_absent_buffer();
   return std::ranges::any_of(values, [&](std::string_view value) {
     return section.test_value ? section.test_value(value, matcher_.get_inspection().packet.time)
                               : matcher_.matches_pattern(section.pattern, value);
   });
+}
+
+std::span<const std::string_view> TransactionMatcher::load_values(Transaction& transaction,
+                                                                  Buffer buffer) {
+  const auto charge_file = [&](std::string_view /*data*/) {
+    return matcher_.charge_steps(kStepsPerFileDescription);
+  };
+  if (buffer == Buffer::kFileMagic && !transaction.has_computed(buffer) &&
+      !std::ranges::all_of(transaction.get_values(Buffer::kFileData), charge_file)) {
+    return {};
+  }
+  return transaction.get_values(buffer);
 }
 
 void TransactionMatcher::add_match(std::uint32_t rule_index, Transaction& transaction,

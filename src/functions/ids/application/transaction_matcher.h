@@ -46,6 +46,8 @@ class TransactionMatcher {
   void add_match(std::uint32_t rule_index, Transaction& transaction, Range range);
 
  private:
+  std::span<const std::string_view> load_values(Transaction& transaction, Buffer buffer);
+
   const RuleSet& rules_;
   Matcher& matcher_;
   std::vector<std::uint32_t> candidates_;

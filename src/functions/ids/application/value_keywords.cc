@@ -1,6 +1,7 @@
 #include "value_keywords.h"
 
 #include <algorithm>
+#include <charconv>
 #include <chrono>
 #include <map>
 #include <string>
@@ -50,6 +51,21 @@ bool contains_exact_text(std::string_view buffer, std::string_view text) {
 bool has_file_extension(std::string_view name, std::string_view extension) {
   return name.size() > extension.size() && name[name.size() - extension.size() - 1] == '.' &&
          equals_ignoring_case(name.substr(name.size() - extension.size()), extension);
+}
+
+ValueCondition parse_file_size(std::string_view value) {
+  return {{Buffer::kFileSize, kHttpVersions},
+          [tests = std::vector{parse_number_test(value)}](std::string_view digits, Time /*now*/) {
+            std::int64_t size = INT64_MAX;
+            std::from_chars(digits.data(), digits.data() + digits.size(), size);
+            return passes_tests(tests, size);
+          }};
+}
+
+// No file is stored, so the keyword only requires that the message has one.
+ValueCondition parse_file_store(std::string_view /*value*/) {
+  return {*find_sticky_buffer("file.data"),
+          [](std::string_view /*data*/, Time /*now*/) { return true; }};
 }
 
 ValueCondition parse_application_event(std::string_view value) {
@@ -124,6 +140,12 @@ ValueParser find_value_parser(std::string_view keyword) {
   static const std::map<std::string_view, ValueParser> parsers{
       {"urilen", parse_uri_length},
       {"app-layer-event", parse_application_event},
+      {"filesize", parse_file_size},
+      {"filestore", parse_file_store},
+      {"filemagic",
+       [](std::string_view value) {
+         return parse_text_test("file.magic", value, contains_ignoring_case);
+       }},
       {"filename",
        [](std::string_view value) {
          return parse_text_test("file.name", value, contains_ignoring_case);

@@ -1,0 +1,40 @@
+#include "file_magic.h"
+
+#include <cerrno>
+#include <memory>
+#include <new>
+
+#include <magic.h>
+
+#include "chainkeeper/config.h"
+
+namespace chainkeeper::ids {
+namespace {
+
+constexpr std::size_t kDescribedFileBytes = 1024;
+
+// Without a path, libmagic would also read files of the user, which differ between hosts.
+constexpr const char* kMagicDatabasePath = "/usr/share/misc/magic.mgc";
+
+auto open_magic_database() {
+  std::unique_ptr<magic_set, void (*)(magic_t)> database(
+      magic_open(MAGIC_NO_CHECK_COMPRESS | MAGIC_NO_CHECK_ELF), magic_close);
+  if (!database) throw std::bad_alloc();
+  if (magic_load(database.get(), kMagicDatabasePath) != 0) {
+    if (magic_errno(database.get()) == ENOMEM) throw std::bad_alloc();
+    throw InputError(std::string("file.magic: libmagic cannot load ") + kMagicDatabasePath);
+  }
+  return database;
+}
+
+}  // namespace
+
+void append_file_description(std::string_view data, std::string& text) {
+  thread_local const auto database = open_magic_database();
+  data = data.substr(0, kDescribedFileBytes);
+  const char* const description = magic_buffer(database.get(), data.data(), data.size());
+  if (description == nullptr && magic_errno(database.get()) == ENOMEM) throw std::bad_alloc();
+  text += description == nullptr ? "data" : description;
+}
+
+}  // namespace chainkeeper::ids
