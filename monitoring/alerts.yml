@@ -45,7 +45,12 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The collector is down or slow. A partition stops at 64 MiB of events.
+          summary: The collector is down or slow. At 64 MiB a partition discards alerts, and at 64 MiB of records it stops.
+      - alert: ChainkeeperEventsDiscarded
+        expr: max(increase(chainkeeper_partition_discarded_events_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Events were discarded, in a flood or because no collector took them.
       - alert: ChainkeeperClockOffset
         expr: abs(chainkeeper_store_clock_offset_seconds) > 0.05
         for: 30s

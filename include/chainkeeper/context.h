@@ -22,9 +22,14 @@ class Context {
   // Returns the next value of a keyed hash of the stamp. A replay gets the same values.
   virtual std::uint64_t generate_random() = 0;
 
-  // Publishes an event exactly once. `fields` is an object; the runtime adds `event_type`,
-  // `timestamp`, `partition` and `sequence`.
+  // Publishes an event exactly once, unless that would stop traffic: in a flood, or when too many
+  // events are uncollected, it is counted instead. `fields` is an object; the runtime adds
+  // `event_type`, `timestamp`, `partition` and `sequence`.
   virtual void emit_event(std::string_view event_type, const Json& fields) = 0;
+
+  // Like emit_event, for an event that must never be lost. The partition stops instead, when 64 MiB
+  // of its records are uncollected.
+  virtual void emit_record(std::string_view event_type, const Json& fields) = 0;
 
   // Executes `operation` exactly once and passes the result to complete_packet or complete_timer.
   // Allowed only in the process phase.

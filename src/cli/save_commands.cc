@@ -98,8 +98,9 @@ StateDirectory get_state_directory(const SaveOptions& options) {
 
 int run_save(const SaveOptions& options) {
   const StateDirectory directory = get_state_directory(options);
-  const std::string id =
-      to_string(save_state(get_etcd_endpoints(options.cluster), directory, options.timeout));
+  const std::string id = to_string(
+      save_state(get_etcd_endpoints(options.cluster), directory, options.timeout,
+                 /*expects_collector=*/find_local_endpoints(options.cluster).has_value()));
   const std::string path = directory.get_path();
   return print_result(
       options, {{"set", id}, {"directory", path}},
@@ -133,8 +134,8 @@ int run_resume(const SaveOptions& options) {
 
 }  // namespace
 
-SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory,
-                      Duration timeout) {
+SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory, Duration timeout,
+                      bool expects_collector) {
   const FileDescriptor lock = directory.acquire_lock();
   const MonotonicTime deadline = get_monotonic_time() + timeout;
   const ClusterStatus before =
@@ -144,6 +145,18 @@ SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory
   // A reload needs a stamp in every partition.
   client.wait_for_status(has_one_config,
                          "every partition had a leader and the current configuration");
+  // A partition waits only for a collector that it knows, and one that `up` has just started may
+  // not have reached it. The files would then lack this cluster, and no lease could be followed
+  // across it.
+  if (expects_collector) {
+    client.wait_for_status(
+        [](const ClusterStatus& status) {
+          return std::ranges::all_of(status.groups, [](const GroupStatus& group) {
+            return !group.partition || group.partition->has_had_collector;
+          });
+        },
+        "the collector had started; see logs/collector.log");
+  }
   try {
     client.send_request(PauseRequest{directory.get_path()});
     return write_set(etcd, client, directory, deadline);

@@ -7,6 +7,7 @@ namespace chainkeeper {
 
 // Pauses the cluster, waits until it is flushed, and writes one consistent set to `directory`. The
 // cluster stays paused. After a failure it resumes, unless it was paused before. Throws.
-SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory, Duration timeout);
+SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory, Duration timeout,
+                      bool expects_collector);
 
 }  // namespace chainkeeper

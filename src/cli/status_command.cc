@@ -54,10 +54,12 @@ void print_overview(const Json& status) {
         fmt::format("{} packets/s; {} stamped, {} dropped by the chain, {} refused",
                     sum_field(stores, "packets_per_second"), sum_field(partitions, "packets"),
                     sum_field(status["drops"], "packets"), sum_field(stores, "refused_packets"))},
-       {"Lag", fmt::format("{} packets uncommitted, {} in windows, {} of events uncollected",
-                           sum_field(partitions, "lag_packets"),
-                           format_bytes(sum_field(partitions, "window_bytes")),
-                           format_bytes(sum_field(partitions, "unacknowledged_event_bytes")))}});
+       {"Lag",
+        fmt::format("{} packets uncommitted, {} in windows, {} of events uncollected, {} discarded",
+                    sum_field(partitions, "lag_packets"),
+                    format_bytes(sum_field(partitions, "window_bytes")),
+                    format_bytes(sum_field(partitions, "unacknowledged_event_bytes")),
+                    sum_field(partitions, "discarded_events"))}});
 }
 
 void print_nodes(const Json& nodes, const std::string& role) {

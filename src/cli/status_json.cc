@@ -89,7 +89,9 @@ Json make_partition_json(const ClusterStatus& status, const GroupStatus& group) 
        {"packets", stamped_count},
        {"lag_packets", stamped_count - std::min(report.committed_record_count, stamped_count)},
        {"window_bytes", report.window_byte_count},
-       {"unacknowledged_event_bytes", report.unacknowledged_event_byte_count}});
+       {"unacknowledged_event_bytes", report.unacknowledged_event_byte_count},
+       {"unacknowledged_record_bytes", report.unacknowledged_record_byte_count},
+       {"discarded_events", report.discarded_event_count}});
   if (!report.alarm.empty()) json["alarm"] = report.alarm;
   return json;
 }

@@ -47,7 +47,8 @@ class ProblemList {
         [&](const GroupStatus& group) {
           return group.partition && group.partition->unacknowledged_event_byte_count > kMaxEventLag;
         },
-        "events are accumulating, and will stop traffic. Check that a collector is running");
+        "events are accumulating: alerts will be discarded, and NAT records will stop traffic. "
+        "Check that a collector is running");
     for (const NodeStatus& node : status_.nodes) {
       if (node.error.empty() || node.state == NodeState::kDead) continue;
       problems_.push_back(fmt::format("{}: {}", node.name, node.error));

@@ -132,7 +132,8 @@ void save_local_state(const ClusterDirectory& directory, Duration timeout) {
   try {
     const std::optional<LocalEndpoints> endpoints = directory.find_endpoints();
     if (!endpoints) throw std::runtime_error("the cluster is still starting");
-    save_state({endpoints->etcd}, StateDirectory(directory.get_state_directory()), timeout);
+    save_state({endpoints->etcd}, StateDirectory(directory.get_state_directory()), timeout,
+               /*expects_collector=*/true);
   } catch (const std::exception& error) {
     throw std::runtime_error(
         fmt::format("cannot save the state: {}\nThe cluster is still up; `down --discard-state` "

@@ -91,7 +91,7 @@ void PartitionCache::discard() {
   pipeline_.reset();
   fetcher_.reset();
   results_.clear();
-  mismatched_batch_ = 0;
+  halted_batch_ = 0;
 }
 
 void PartitionCache::handle_pieces(const NodeId& from, Pieces& pieces) {
@@ -118,8 +118,11 @@ void PartitionCache::handle_reply(ShardReply& reply) {
   }
   if (reply.shard_generation != expected_generation) return;
   if (reply.status == ShardStatus::kMismatch) {
-    mismatched_batch_ = reply.id.batch;
-    send_halt();
+    halt_partition(
+        reply.id.batch,
+        fmt::format("is not deterministic: batch {} issued other shared operations than in "
+                    "its first execution",
+                    reply.id.batch));
   }
   pipeline_->handle_reply(reply);
 }
@@ -138,20 +141,22 @@ MonotonicTime PartitionCache::poll() {
   return fetcher_ ? fetcher_->poll(context_.now) : pipeline_->poll();
 }
 
+void PartitionCache::halt_partition(BatchIndex batch, std::string_view defect) {
+  halted_batch_ = batch;
+  halt_reason_ =
+      fmt::format("function {} {}",
+                  context_.layout.functions[*context_.loader.get_function_index()].name, defect);
+  send_halt();
+}
+
 void PartitionCache::send_halt() {
-  context_.transport.send_message(
-      leader_,
-      HaltPartition{
-          partition_, header_.generation,
-          fmt::format("function {} is not deterministic: batch {} issued other "
-                      "shared operations than in its first execution",
-                      context_.layout.functions[*context_.loader.get_function_index()].name,
-                      mismatched_batch_)});
+  context_.transport.send_message(leader_,
+                                  HaltPartition{partition_, header_.generation, halt_reason_});
 }
 
 void PartitionCache::send_position(bool has_gap) {
   // A halt is not replicated, so a new leader must receive it before it activates this instance.
-  if (mismatched_batch_ > header_.checkpoint) send_halt();
+  if (halted_batch_ > header_.checkpoint) send_halt();
   InstancePosition position{partition_, header_.generation, header_.term, header_.epoch,
                             pipeline_ ? CacheState::kLoading : CacheState::kAbsent};
   if (is_loaded()) {
@@ -169,6 +174,11 @@ void PartitionCache::report_gap() {
 }
 
 void PartitionCache::send_result(BatchIndex batch, const SharedBytes& result) {
+  if (result.size() > kMaxBatchResultBytes) [[unlikely]] {
+    return halt_partition(
+        batch, fmt::format("has a result of {} bytes for batch {}, the limit is {}", result.size(),
+                           batch, kMaxBatchResultBytes));
+  }
   context_.transport.send_message(
       leader_, BatchResult{partition_, header_.generation, header_.recovery_epoch, batch, result});
 }

@@ -36,6 +36,7 @@ class PartitionCache {
   const BatchPipeline* find_loaded_pipeline() const { return is_loaded() ? &*pipeline_ : nullptr; }
 
  private:
+  void halt_partition(BatchIndex batch, std::string_view defect);
   void send_halt();
   void send_position(bool has_gap);
   void report_gap();
@@ -50,7 +51,8 @@ class PartitionCache {
 
   std::optional<BatchPipeline> pipeline_;
   ShardGenerations shard_generations_;  // Those whose results the pipeline may use.
-  BatchIndex mismatched_batch_ = 0;     // The last one that a shard answered with kMismatch.
+  BatchIndex halted_batch_ = 0;         // The last one that cannot be committed.
+  std::string halt_reason_;
   std::optional<SnapshotFetcher> fetcher_;
   // The results after the checkpoint, for a leader that asks again.
   std::deque<std::pair<BatchIndex, SharedBytes>> results_;

@@ -65,6 +65,12 @@ void add_partition_metrics(const Json& partition, MetricSet& metrics) {
   metrics.add_sample("partition_uncollected_event_bytes",
                      "Events that no collector has acknowledged.",
                      partition.at("unacknowledged_event_bytes"), labels);
+  metrics.add_sample("partition_uncollected_record_bytes",
+                     "Uncollected events that are never discarded, such as nat_block.",
+                     partition.at("unacknowledged_record_bytes"), labels);
+  metrics.add_sample("partition_discarded_events_total",
+                     "Events discarded so that traffic continues.",
+                     partition.at("discarded_events"), labels);
   metrics.add_sample("partition_alarm", "1 if the partition is halted or suspended.",
                      partition.contains("alarm"), labels);
 }

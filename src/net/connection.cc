@@ -5,6 +5,8 @@
 
 #include <array>
 
+#include <spdlog/spdlog.h>
+
 #include "net/node.h"
 
 namespace chainkeeper {
@@ -72,7 +74,14 @@ bool Connection::handle_buffered_input(const MessageHandler& handle) {
   ByteView input = input_.get_view();
   while (input.size() >= sizeof(FrameHeader)) {
     const auto header = load_unaligned<FrameHeader>(input.data());
-    if (header.message_byte_count > max_message_byte_count_) return false;
+    if (header.message_byte_count > max_message_byte_count_) {
+      // Before the handshake the peer can be anyone, and must not be able to fill the log.
+      spdlog::log(
+          max_message_byte_count_ == kMaxMessageBytes ? spdlog::level::err : spdlog::level::debug,
+          "closing a connection: its next message has {} bytes, the limit is {}",
+          std::size_t{header.message_byte_count}, max_message_byte_count_);
+      return false;
+    }
     reads_lent_pages_ |= header.lends_pages;
     writer_.release_read_bytes(header.read_byte_count);
     input = input.subspan(sizeof(FrameHeader));

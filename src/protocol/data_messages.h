@@ -62,6 +62,9 @@ struct LoadState {
   FetchPriority priority = FetchPriority::kUrgent;
 };
 
+// Of all functions' results for one batch, which one log entry, and so one message, must hold.
+inline constexpr std::size_t kMaxBatchResultBytes = kMaxMessageBytes - (std::size_t{16} << 20U);
+
 // What one function produced for one batch. Every instance produces the same bytes.
 struct FunctionResult {
   ByteView actions;

@@ -11,6 +11,15 @@
 #include "runtime/operation.h"
 
 namespace chainkeeper {
+namespace {
+
+void require_object(const Json& fields) {
+  if (!fields.is_object() && !fields.is_null()) {
+    throw std::logic_error("Context::emit_event requires an object as `fields`");
+  }
+}
+
+}  // namespace
 
 void CallbackContext::handle_exception(const std::exception& exception) {
   if (packet_ != nullptr) drop_packet(kExceptionReason, DropState::kRefused);
@@ -33,13 +42,49 @@ std::uint64_t CallbackContext::generate_random() {
 }
 
 void CallbackContext::emit_event(std::string_view event_type, const Json& fields) {
-  if (!fields.is_object() && !fields.is_null()) {
-    throw std::logic_error("Context::emit_event requires an object as `fields`");
+  if (is_in_command_) return emit_record(event_type, fields);
+  require_object(fields);
+  // The notice follows the last event, so none is kept after the first that is discarded.
+  if (discarded_event_count_ == 0) {
+    std::string json = format_json(event_type, fields);
+    if (!limiter_.discards_event(json.size())) {
+      return write_event(std::move(json), EventKind::kEvent);
+    }
   }
-  std::string json = format_event(get_time(), event_type, position_.partition, sequence_, fields);
+  ++discarded_event_count_;
+}
+
+void CallbackContext::emit_record(std::string_view event_type, const Json& fields) {
+  require_object(fields);
+  write_event(format_json(event_type, fields), EventKind::kRecord);
+}
+
+void CallbackContext::report_discarded_events() {
+  if (discarded_event_count_ == 0) return;
+  encode(output_.events,
+         LoggedEvent{make_discard_notice(position_.function_index, phase_, discarded_event_count_,
+                                         get_time(), position_.partition, sequence_)});
+}
+
+void CallbackContext::refuse_packet(std::uint64_t end_sequence) {
+  drop_packet(kExceptionReason, DropState::kRefused);
+  if (std::exchange(is_refusing_, true)) return;
+  const std::string message = fmt::format(
+      "the result of one batch has reached {} MiB, so its packets before sequence {} are dropped",
+      ResultLimiter::kMaxResultBytes >> 20U, end_sequence);
+  write_event(format_json("function_error",
+                          {{"function_index", position_.function_index}, {"message", message}}),
+              EventKind::kRefusalNotice, end_sequence - sequence_);
+}
+
+void CallbackContext::write_event(std::string json, EventKind kind, std::uint64_t count) {
   encode(output_.events,
          LoggedEvent{FunctionEvent{static_cast<std::uint8_t>(position_.function_index), phase_,
-                                   std::move(json)}});
+                                   std::move(json), kind, count}});
+}
+
+std::string CallbackContext::format_json(std::string_view event_type, const Json& fields) const {
+  return format_event(get_time(), event_type, position_.partition, sequence_, fields);
 }
 
 void CallbackContext::defer() {

@@ -4,7 +4,9 @@
 
 #include "base/append.h"
 #include "chainkeeper/context.h"
+#include "runtime/event.h"
 #include "runtime/function_output.h"
+#include "runtime/result_limiter.h"
 
 namespace chainkeeper {
 
@@ -20,8 +22,15 @@ struct FunctionPosition {
 // The Context of one phase of one batch. It collects what the callbacks do in a FunctionOutput.
 class CallbackContext final : public Context {
  public:
-  CallbackContext(const FunctionPosition& position, Phase phase, FunctionOutput& output)
-      : Context(position.has_live_clock), position_(position), phase_(phase), output_(output) {}
+  CallbackContext(const FunctionPosition& position, Phase phase, ResultLimiter& limiter,
+                  FunctionOutput& output)
+      : Context(position.has_live_clock),
+        position_(position),
+        phase_(phase),
+        limiter_(limiter),
+        output_(output) {
+    limiter.begin_batch(output);
+  }
 
   // Starts a callback at or before the record `record_index`. `packet` is null unless it is a
   // packet callback. `salt` distinguishes the random values of callbacks with the same stamp.
@@ -49,6 +58,21 @@ class CallbackContext final : public Context {
   void mark_deferred() { is_deferred_ = true; }
   void mark_dropped() { is_dropped_ = true; }
 
+  // An operator waits for the events of a command, so they are records.
+  void set_in_command(bool is_in_command) { is_in_command_ = is_in_command; }
+
+  // Returns whether the function may have the current packet. Otherwise the result is full, and the
+  // packet is dropped, as is each later one before the batch's `end_sequence`.
+  bool admit_packet(std::uint64_t end_sequence) {
+    if (!limiter_.refuses_packet(sequence_)) [[likely]]
+      return true;
+    refuse_packet(end_sequence);
+    return false;
+  }
+
+  // Call it after the last callback.
+  void report_discarded_events();
+
   // Drops the current packet, if there is one, and reports the exception in an event.
   void handle_exception(const std::exception& exception);
 
@@ -58,6 +82,7 @@ class CallbackContext final : public Context {
   std::uint64_t generate_random() override;
   void emit_event(std::string_view event_type, const Json& fields) override;
   std::uint32_t get_shard_count() const override { return position_.shard_count; }
+  void emit_record(std::string_view event_type, const Json& fields) override;
   void defer() override;
   void translate(std::uint32_t address, std::uint16_t port) override;
   void set_ip_id(std::uint16_t ip_id) override;
@@ -69,13 +94,20 @@ class CallbackContext final : public Context {
                        Delivery delivery) override;
   void drop_packet(std::uint8_t reason, DropState state) override;
 
+  void refuse_packet(std::uint64_t end_sequence);
+  void write_event(std::string json, EventKind kind, std::uint64_t count = 0);
+  std::string format_json(std::string_view event_type, const Json& fields) const;
   void require_packet(const char* method) const;
   void require_ipv4_packet(const char* method) const;
   void add_action(ActionKind kind, std::uint8_t code, std::uint32_t address, std::uint16_t port);
 
   const FunctionPosition& position_;
   Phase phase_;
+  ResultLimiter& limiter_;
   FunctionOutput& output_;
+  std::uint64_t discarded_event_count_ = 0;
+  bool is_refusing_ = false;
+  bool is_in_command_ = false;
 
   std::size_t record_index_ = 0;
   std::uint64_t sequence_ = 0;

@@ -16,6 +16,14 @@ std::string format_event(Time time, std::string_view event_type, std::uint32_t p
   return json;
 }
 
+FunctionEvent make_discard_notice(std::uint8_t function_index, Phase phase, std::uint64_t count,
+                                  Time time, std::uint32_t partition, std::uint64_t sequence) {
+  return {function_index, phase,
+          format_event(time, "events_discarded", partition, sequence,
+                       {{"function_index", function_index}, {"count", count}}),
+          EventKind::kDiscardNotice, count};
+}
+
 const std::string* find_event_json(const LoggedEvent& event) {
   if (const auto* emitted = std::get_if<FunctionEvent>(&event)) return &emitted->json;
   const auto* reported = std::get_if<StoreEvent>(&event);

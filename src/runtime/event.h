@@ -23,12 +23,24 @@ inline constexpr Duration kClockOffsetInterval = std::chrono::seconds(10);
 std::string format_event(Time time, std::string_view event_type, std::uint32_t partition,
                          std::uint64_t sequence, const Json& fields);
 
+enum class EventKind : std::uint8_t {
+  kEvent,          // Gives way if a batch's result or the partition's log is full.
+  kRecord,         // Never discarded.
+  kDiscardNotice,  // Stands for `count` discarded events.
+  kRefusalNotice,  // ResultLimiter refused the packets among `count` stamps from its sequence on.
+};
+
 // Events of one partition, function and phase are in stamp order.
 struct FunctionEvent {
   std::uint8_t function_index = 0;
   Phase phase = Phase::kProcess;
   std::string json;  // One complete EVE object, without a newline.
+  EventKind kind = EventKind::kEvent;
+  std::uint64_t count = 0;
 };
+
+FunctionEvent make_discard_notice(std::uint8_t function_index, Phase phase, std::uint64_t count,
+                                  Time time, std::uint32_t partition, std::uint64_t sequence);
 
 // Says when a shard executed the next `operation_count` operations of this partition, function and
 // phase. Together, these entries of all partitions give each shard's whole order.

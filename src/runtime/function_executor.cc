@@ -12,6 +12,7 @@ namespace {
 
 // A random cache miss costs 27 ns among 16 that overlap, and 9 ns among 256.
 constexpr std::size_t kPrefetchGroupSize = 256;
+constexpr std::size_t kMinExpiryWaveSize = 1024;
 constexpr int kMaxPrefetchRoundCount = 3;
 
 template <typename Callback>
@@ -74,7 +75,7 @@ inline bool FunctionExecutor::is_visible(const ParsedRecord& record) const {
 
 void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& output) {
   reset_output(output);
-  CallbackContext context(position_, Phase::kProcess, output);
+  CallbackContext context(position_, Phase::kProcess, get_limiter(Phase::kProcess), output);
   const std::span<const ParsedRecord> records = batch.get_records();
   for (std::size_t index = 0; index < records.size(); ++index) {
     if (index % kPrefetchGroupSize == 0) {
@@ -87,16 +88,20 @@ void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& o
     }
     if (is_visible(record)) {
       context.begin_callback(index, packet.sequence, packet.time, &packet);
+      if (!context.admit_packet(batch.get_next_sequence())) continue;
       run_guarded(context, [&] { current_->function->process_packet(packet, context); });
       context.end_callback(/*is_timer=*/false);
     } else if (!is_packet(record.kind)) {
       context.begin_callback(index, packet.sequence, packet.time, nullptr);
+      context.set_in_command(record.kind == RecordKind::kCommand);
       process_control_record(record, context, output);
+      context.set_in_command(false);
       context.end_callback(/*is_timer=*/false);
     }
   }
   run_timers(Phase::kProcess, *current_, records.size(), batch.get_next_sequence(),
              batch.get_end_time(), context);
+  context.report_discarded_events();
   finish_phase(Phase::kProcess, output);
 }
 
@@ -168,9 +173,11 @@ void FunctionExecutor::prefetch_completion_rows(const ParsedBatch& batch,
 void FunctionExecutor::run_timers(Phase phase, const BoundFunction& bound, std::size_t record_index,
                                   std::uint64_t sequence, Time now, CallbackContext& context) {
   if (!tables_.has_due_rows(phase, now)) return;
+  std::size_t row_count = 0;
   tables_.expire_rows(
       phase, now,
       [&](std::size_t table_index, detail::RawRow row) {
+        ++row_count;
         const ExpiryHandler& handler = bound.declarations[table_index].expiry_handler;
         if (!handler) return;
         context.begin_callback(record_index, sequence, detail::get_row_deadline(row.data), nullptr,
@@ -179,6 +186,7 @@ void FunctionExecutor::run_timers(Phase phase, const BoundFunction& bound, std::
         if (phase == Phase::kProcess) context.end_callback(/*is_timer=*/true);
       },
       &bound.declarations);
+  if (row_count >= kMinExpiryWaveSize) get_limiter(phase).exclude_timers();
 }
 
 void FunctionExecutor::process_control_record(const ParsedRecord& record, CallbackContext& context,
@@ -215,7 +223,7 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
   prefetch_completion_rows(batch, output);
   result_readers_.clear();
   for (const ByteView shard_results : results) result_readers_.emplace_back(shard_results);
-  CallbackContext context(position_, Phase::kComplete, output);
+  CallbackContext context(position_, Phase::kComplete, get_limiter(Phase::kComplete), output);
   auto bound = output.functions.begin();
   auto call = output.calls.begin();
   auto completion = output.completions.begin();
@@ -231,8 +239,10 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
                                    : 0;
     context.begin_callback(completion->record_index, sequence, completion->time, packet, salt);
     if (completion->is_dropped) context.mark_dropped();
+    context.set_in_command(record != nullptr && record->kind == RecordKind::kCommand);
     run_guarded(context, [&] {
       if (packet != nullptr) {
+        if (!context.admit_packet(batch.get_next_sequence())) return;
         (*bound)->function->complete_packet(*packet, callback_results_, context);
       } else if (record != nullptr && record->kind == RecordKind::kRelease) {
         (*bound)->function->complete_release(load_unaligned<IpAddress>(record->packet.bytes.data()),
@@ -241,6 +251,7 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
         (*bound)->function->complete_timer(callback_results_, context);
       }
     });
+    context.set_in_command(false);
     ++completion;
   };
 
@@ -265,7 +276,7 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
     if (tables_.has_due_rows(Phase::kComplete, time)) {
       run_timers(Phase::kComplete, **bound, index, sequence, time, context);
     }
-    if (is_end) return;
+    if (is_end) return context.report_discarded_events();
     if (records[index].kind == RecordKind::kReload) ++bound;
     if (has_completion()) run_completion(sequence, &records[index]);
   }

@@ -14,7 +14,8 @@ namespace chainkeeper {
 using FactoryResolver = std::function<std::shared_ptr<const FunctionFactory>(ConfigVersion)>;
 
 // Runs one function over the batches of one partition. Tables, actions, events and operations do
-// not depend on where the batches are cut, or on how far the process phase is ahead.
+// not depend on where the batches are cut, or on how far the process phase is ahead, within the
+// bounds of ResultLimiter.
 class FunctionExecutor : private TableSetup {
  public:
   // `type` must outlive the executor. Deltas are empty unless `tracks_changes`.
@@ -34,6 +35,7 @@ class FunctionExecutor : private TableSetup {
                       FunctionOutput& output);
 
   void describe_rows(Time now, const RowVisitor& visit, std::string_view table_name = {}) const;
+  ResultLimiter& get_limiter(Phase phase) { return limiters_[to_index(phase)]; }
   TableSet& get_tables() { return tables_; }
   const TableSet& get_tables() const { return tables_; }
 
@@ -59,6 +61,8 @@ class FunctionExecutor : private TableSetup {
   FunctionPosition position_;
   FactoryResolver resolve_factory_;
   TableSet tables_;
+  std::array<ResultLimiter, kPhaseCount> limiters_{
+      {{tables_, Phase::kProcess}, {tables_, Phase::kComplete}}};
   std::shared_ptr<BoundFunction> current_;  // Of the process phase.
   ConfigVersion version_{};
   std::vector<OperationCounts> operation_counts_;  // By phase; declared with current_.

@@ -15,6 +15,7 @@ class ShardTimerContext final : public Context {
   explicit ShardTimerContext(Time time) { set_time(time); }
 
   std::uint64_t generate_random() override { refuse(); }
+  void emit_record(std::string_view, const Json&) override { refuse(); }
   void emit_event(std::string_view, const Json&) override { refuse(); }
   std::uint32_t get_shard_count() const override { refuse(); }
   void defer() override { refuse(); }

@@ -82,6 +82,10 @@ class RawTable {
   }
   std::size_t get_key_byte_count() const { return key_byte_count_; }
   std::size_t get_row_count() const { return index_.size(); }
+  // Returns an upper bound of the size of the row changes in the next delta.
+  std::size_t count_opened_bytes() const {
+    return original_rows_.size() + opened_slots_.size() * detail::kWordBytes;
+  }
   std::size_t get_row_byte_count() const { return rows_.get_row_byte_count(); }
 
  private:

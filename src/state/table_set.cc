@@ -74,6 +74,14 @@ void TableSet::prefetch_free_rows() {
   for (Entry& entry : entries_) entry.table->prefetch_free_rows(queue);
 }
 
+std::size_t TableSet::count_opened_bytes(Phase phase) const {
+  std::size_t byte_count = 0;
+  for (const Entry& entry : entries_) {
+    if (entry.phase == phase) byte_count += entry.table->count_opened_bytes();
+  }
+  return byte_count;
+}
+
 void TableSet::write_delta(Phase phase, ByteWriter& writer) {
   for (std::size_t index = 0; index < entries_.size(); ++index) {
     if (entries_[index].phase == phase) entries_[index].table->write_delta(index, writer);

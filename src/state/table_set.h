@@ -57,6 +57,8 @@ class TableSet {
   // Loads the rows that the next insertions will take.
   void prefetch_free_rows();
 
+  // Returns an upper bound of the size of the row changes in the next delta.
+  std::size_t count_opened_bytes(Phase phase) const;
   void write_delta(Phase phase, ByteWriter& writer);
 
   // `time` is the end time of the delta's batch. Throws DecodeError.

@@ -1,16 +1,24 @@
 #include "verify/event_checker.h"
 
+#include <nlohmann/json.hpp>
+
 namespace chainkeeper {
 
 EventChecker::EventChecker(const ClusterLayout& layout,
                            const std::vector<FunctionEvent>& logged_events)
-    : streams_(layout.functions.size()) {
+    : sources_(layout.functions.size()) {
   for (const FunctionEvent& event : logged_events) {
-    if (event.function_index >= streams_.size() || to_index(event.phase) >= kPhaseCount) {
+    if (event.function_index >= sources_.size() || to_index(event.phase) >= kPhaseCount) {
       throw Violation(fmt::format("an event names function {} and phase {}", event.function_index,
                                   to_index(event.phase)));
     }
-    streams_[event.function_index][to_index(event.phase)].events.push_back(&event);
+    if (event.kind == EventKind::kRefusalNotice) {
+      const std::uint64_t sequence = Json::parse(event.json).at("sequence");
+      sources_[event.function_index][to_index(event.phase)].refusals[sequence] =
+          sequence + event.count;
+    } else {
+      get_stream(event).events.push_back(&event);
+    }
   }
 }
 
@@ -18,28 +26,41 @@ std::uint64_t EventChecker::check_events(ByteView expected_events) {
   std::uint64_t event_count = 0;
   visit_logged_events(expected_events, [&](const LoggedEvent& logged) {
     const auto& expected = std::get<FunctionEvent>(logged);
-    Stream& stream = streams_[expected.function_index][to_index(expected.phase)];
+    if (expected.kind == EventKind::kRefusalNotice) return;
+    Stream& stream = get_stream(expected);
     if (stream.next_index == stream.events.size()) {
       throw Violation(fmt::format("the log lacks the event {}", expected.json));
     }
-    const std::string& json = stream.events[stream.next_index++]->json;
-    if (json != expected.json) {
-      throw Violation(fmt::format("the log has the event {}, expected {}", json, expected.json));
+    const FunctionEvent& actual = *stream.events[stream.next_index];
+    if (actual.kind == EventKind::kDiscardNotice) {
+      if (++stream.discarded_count < actual.count) return;
+      stream.discarded_count = 0;
+    } else if (actual.json == expected.json) {
+      ++event_count;
+    } else {
+      throw Violation(
+          fmt::format("the log has the event {}, expected {}", actual.json, expected.json));
     }
-    ++event_count;
+    ++stream.next_index;
   });
   return event_count;
 }
 
 void EventChecker::check_end() const {
-  for (const auto& phases : streams_) {
-    for (const Stream& stream : phases) {
-      if (stream.next_index < stream.events.size()) {
+  for (const auto& phases : sources_) {
+    for (const Source& source : phases) {
+      for (const Stream* stream : {&source.records, &source.events}) {
+        if (stream->next_index == stream->events.size()) continue;
         throw Violation(fmt::format("the log has the unexpected event {}",
-                                    stream.events[stream.next_index]->json));
+                                    stream->events[stream->next_index]->json));
       }
     }
   }
+}
+
+EventChecker::Stream& EventChecker::get_stream(const FunctionEvent& event) {
+  Source& source = sources_[event.function_index][to_index(event.phase)];
+  return event.kind == EventKind::kRecord ? source.records : source.events;
 }
 
 }  // namespace chainkeeper

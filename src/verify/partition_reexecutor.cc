@@ -46,6 +46,10 @@ PartitionReexecutor::PartitionReexecutor(ReexecutionContext& context, std::uint3
     executors_.push_back(make_function_executor(context.chains, config_version_, partition,
                                                 function, context.layout.random_seed,
                                                 context.history.has_live_clock));
+    for (const Phase phase : kPhases) {
+      executors_.back()->get_limiter(phase).repeat_refusals(
+          event_checker_.get_refusals(function, phase));
+    }
     if (initial != nullptr) load_pages(initial_pages, function, executors_.back()->get_tables());
   }
 

@@ -1,7 +1,12 @@
-// The program of defective_function_test.py. A packet's remote port selects the function's defect.
+// The program of defective_function_test.py and event_flood_test.py. A packet's remote port selects
+// the function's defect.
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
+#include <string>
+
+#include <nlohmann/json.hpp>
 
 #include "chainkeeper/program.h"
 
@@ -11,6 +16,13 @@ namespace {
 constexpr std::uint16_t kCrashPort = 9;
 constexpr std::uint16_t kNondeterministicPort = 13;
 constexpr std::uint16_t kHangPort = 17;
+constexpr std::uint16_t kEventFloodPort = 19;
+constexpr std::uint16_t kRecordFloodPort = 20;
+constexpr std::uint16_t kRowFloodPort = 21;
+constexpr std::uint16_t kOversizedResultPort = 22;
+constexpr int kFloodEventCount = 10;  // Per packet, as is the next.
+constexpr std::uint64_t kFloodRowCount = 1000;
+constexpr std::size_t kFloodEventBytes = 10'000;
 
 struct EchoProcessId {
   static constexpr std::uint8_t kCode = 1;
@@ -22,7 +34,15 @@ struct EchoProcessId {
 
 class DefectiveFunction : public Function {
  public:
+  explicit DefectiveFunction(TableSetup& setup) : rows_(setup, "rows") {}
+
   void process_packet(const Packet& packet, Context& context) override {
+    if (packet.flow.remote_port == kEventFloodPort) emit_flood(context, &Context::emit_event);
+    if (packet.flow.remote_port == kRecordFloodPort) emit_flood(context, &Context::emit_record);
+    if (packet.flow.remote_port == kOversizedResultPort) {
+      for (int count = 0; count < 2700; ++count) emit_flood(context, &Context::emit_record);
+    }
+    if (packet.flow.remote_port == kRowFloodPort) insert_rows(packet.sequence * kFloodRowCount);
     if (packet.flow.remote_port == kCrashPort) std::raise(SIGKILL);
     if (packet.flow.remote_port == kHangPort) std::raise(SIGSTOP);
     if (packet.flow.remote_port == kNondeterministicPort) context.call(EchoProcessId{getpid()});
@@ -33,10 +53,25 @@ class DefectiveFunction : public Function {
                        Context& /*context*/) override {
     if (results.front().get_result<EchoProcessId>() == getpid()) std::raise(SIGKILL);
   }
+
+ private:
+  static void emit_flood(Context& context, decltype(&Context::emit_event) emit) {
+    const Json fields{{"text", std::string(kFloodEventBytes, 'x')}};
+    for (int index = 0; index < kFloodEventCount; ++index) (context.*emit)("flood", fields);
+  }
+
+  void insert_rows(std::uint64_t first_key) {
+    for (std::uint64_t index = 0; index < kFloodRowCount; ++index) {
+      rows_.insert(first_key + index)->fill(1);
+    }
+  }
+
+  Table<std::uint64_t, std::array<std::uint64_t, 30>> rows_;
 };
 
 FunctionFactory load_function(ConfigReader& /*config*/, const AddressPlan& /*plan*/) {
-  return [](TableSetup&, std::uint32_t) { return std::make_unique<DefectiveFunction>(); };
+  return
+      [](TableSetup& setup, std::uint32_t) { return std::make_unique<DefectiveFunction>(setup); };
 }
 
 std::unique_ptr<SharedState> create_shared_state(SharedSetup& setup) {
@@ -49,8 +84,9 @@ std::unique_ptr<SharedState> create_shared_state(SharedSetup& setup) {
 }  // namespace chainkeeper
 
 int main(int argc, char** argv) {
-  return chainkeeper::run_cli(argc, argv,
-                              {{.name = "defective",
-                                .load = chainkeeper::load_function,
-                                .create_shared_state = chainkeeper::create_shared_state}});
+  chainkeeper::FunctionRegistry registry = chainkeeper::get_builtin_functions();
+  registry.push_back({.name = "defective",
+                      .load = chainkeeper::load_function,
+                      .create_shared_state = chainkeeper::create_shared_state});
+  return chainkeeper::run_cli(argc, argv, registry);
 }

@@ -22,7 +22,7 @@ void emit_block_event(std::string_view action, const PortBlock& block,
   fields["public_ip"] = format_ipv4(block.address);
   fields["first_port"] = block.first_port;
   fields["last_port"] = block.get_last_port();
-  context.emit_event("nat_block", fields);
+  context.emit_record("nat_block", fields);
 }
 
 }  // namespace

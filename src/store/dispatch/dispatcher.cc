@@ -43,7 +43,15 @@ void Dispatcher::handle_result(const NodeId& from, BatchResult& result) {
                    context_.state.get_pending_batch(result.batch).stamp.record_count);
   for (const ByteView delta : decoded.deltas)
     context_.state.get_tables(function_index).validate_delta(delta);
-  get_in_flight_batch(result.batch).commit.results.push_back(std::move(result.result));
+  std::vector<SharedBytes>& results = get_in_flight_batch(result.batch).commit.results;
+  std::size_t byte_count = result.result.size();
+  for (const SharedBytes& earlier : results) byte_count += earlier.size();
+  if (byte_count > kMaxBatchResultBytes) [[unlikely]] {
+    return handle_halt(
+        {.reason = fmt::format("the results of batch {} have {} bytes, the limit is {}",
+                               result.batch, byte_count, kMaxBatchResultBytes)});
+  }
+  results.push_back(std::move(result.result));
   stage->accept_result();
 }
 

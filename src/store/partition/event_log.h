@@ -2,8 +2,12 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
+#include <span>
+#include <utility>
 
 #include "protocol/event_messages.h"
+#include "runtime/event.h"
 
 namespace chainkeeper {
 
@@ -12,6 +16,7 @@ struct LoggedBatch {
 
   EventPosition position;
   SharedBytes events;
+  std::uint64_t record_byte_count = 0;  // With the overhead, if the batch has a record.
 
   std::uint64_t count_bytes() const { return events.size() + kOverheadBytes; }
 };
@@ -20,19 +25,30 @@ struct LoggedBatch {
 struct EventLog {
   // Acknowledged batches are kept up to this size, for readers that do not acknowledge.
   static constexpr std::uint64_t kMaxAcknowledgedBytes = std::uint64_t{1} << 20U;
-  // Beyond this size the partition stamps no packets, because an event is never discarded unread.
-  static constexpr std::uint64_t kMaxUnacknowledgedBytes = std::uint64_t{64} << 20U;
+  // With this much unacknowledged, new events are counted and discarded. The verifier's entries and
+  // the notices of the counts continue a little longer.
+  static constexpr std::uint64_t kMaxBytesForEvents = std::uint64_t{64} << 20U;
+  static constexpr std::uint64_t kMaxBytesForNotices = std::uint64_t{72} << 20U;
+  // A record is never discarded unread, so with this much of them the partition stops stamping.
+  static constexpr std::uint64_t kMaxRecordBytes = std::uint64_t{64} << 20U;
 
   EventPosition start;  // `batches` has every batch with events after this position.
   EventPosition acknowledged;
   CollectorId collector = 0;  // The active one; 0 until there has been one.
   std::uint64_t acknowledged_byte_count = 0;
   std::uint64_t unacknowledged_byte_count = 0;
+  std::uint64_t unacknowledged_record_byte_count = 0;
+  std::uint64_t discarded_event_count = 0;
+  // The discarded events that no notice has reported yet, by function and phase.
+  std::map<std::pair<std::uint8_t, Phase>, std::uint64_t> unreported_counts;
   std::deque<LoggedBatch> batches;
 
-  bool is_full() const { return unacknowledged_byte_count >= kMaxUnacknowledgedBytes; }
+  bool is_full() const { return unacknowledged_record_byte_count >= kMaxRecordBytes; }
 
-  void append(LoggedBatch batch);
+  // Adds a committed batch. `events` has those of the store, which count as records, and
+  // `function_events` has those of each function.
+  void append(std::uint32_t partition, const EventPosition& position, ByteWriter events,
+              std::span<const ByteView> function_events);
   void acknowledge(const EventPosition& position);
 };
 

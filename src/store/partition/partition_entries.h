@@ -60,7 +60,6 @@ struct PauseEntry {
 
 // Precedes the first stamp of a generation above 0.
 struct RecoveryEntry {
-  std::uint16_t partition = 0;
   Generation generation = 0;
 };
 
@@ -72,7 +71,6 @@ struct ShardRecoveryEntry {
 
 // Gives the next batch a kClockOffsetEvent.
 struct ClockOffsetEntry {
-  std::uint16_t partition = 0;
   Duration offset{};
 };
 

@@ -57,7 +57,8 @@ MonotonicTime PartitionLeader::poll() {
 
 void PartitionLeader::fill_report(PartitionReport& report) const {
   if (context_.state.get_event_log().is_full()) {
-    report.alarm = "stopped: the event log is full, because no collector acknowledges it";
+    report.alarm =
+        "stopped: the event log is full of records, because no collector acknowledges it";
   }
   if (stall_start_) report.stall_duration = context_.store.now - *stall_start_;
   dispatcher_->fill_report(report);

@@ -31,8 +31,11 @@ PartitionSummary StampedBatch::get_end() const {
           has_reload ? stamp.reloaded_version : start.config_version};
 }
 
-PartitionState::PartitionState(std::size_t function_count, ConfigVersion config_version)
-    : checkpoint_{.config_version = config_version}, tables_(function_count) {
+PartitionState::PartitionState(std::size_t function_count, ConfigVersion config_version,
+                               std::uint16_t partition)
+    : partition_(partition),
+      checkpoint_{.config_version = config_version},
+      tables_(function_count) {
   core_.assignment.resize(function_count);
 }
 
@@ -154,40 +157,36 @@ void PartitionState::apply(const ShardRecoveryEntry& entry) {
 
 // A recovery's event waits for the generation's first batch, because a partition that restarts
 // empty has no time before it.
-void PartitionState::write_store_events(const StampedBatch& batch, ByteWriter& events) {
-  const auto write_event = [&](std::string_view event_type, std::uint16_t partition,
-                               const Json& fields) {
-    encode(events, LoggedEvent{StoreEvent{format_event(batch.stamp.end_time, event_type, partition,
+ByteWriter PartitionState::make_store_events(const StampedBatch& batch) {
+  ByteWriter events;
+  const auto write_event = [&](std::string_view event_type, const Json& fields) {
+    encode(events, LoggedEvent{StoreEvent{format_event(batch.stamp.end_time, event_type, partition_,
                                                        batch.start.next_sequence, fields)}});
   };
   if (const auto recovery = core_.recoveries.extract(batch.get_index())) {
     core_.checkpoint_generation = recovery.mapped().generation;
     Json fields{{"generation", core_.checkpoint_generation}};
     if (batch.start.batch > 0) fields["kept_until"] = format_time(batch.start.time);
-    write_event(kPartitionRecoveredEvent, recovery.mapped().partition, fields);
+    write_event(kPartitionRecoveredEvent, fields);
   }
   if (const auto clock = core_.clock_offsets.extract(batch.get_index())) {
-    write_event(kClockOffsetEvent, clock.mapped().partition,
-                {{"offset_seconds", to_seconds(clock.mapped().offset)}});
+    write_event(kClockOffsetEvent, {{"offset_seconds", to_seconds(clock.mapped().offset)}});
   }
+  return events;
 }
 
 void PartitionState::apply_results(const StampedBatch& batch, const CommitEntry& entry) {
   std::array<FunctionResult, kMaxFunctionCount> storage;
   const std::span results = std::span(storage).first(tables_.size());
-  std::size_t event_byte_count = 0;
+  std::array<ByteView, kMaxFunctionCount> events;
   for (std::size_t function = 0; function < results.size(); ++function) {
     results[function] = decode_from_bytes<FunctionResult>(entry.results.at(function));
     for (const ByteView delta : results[function].deltas) tables_[function].prefetch_delta(delta);
-    event_byte_count += results[function].events.size();
+    events[function] = results[function].events;
   }
-  ByteWriter events;
-  events.reserve(event_byte_count);
-  write_store_events(batch, events);
-  for (const FunctionResult& result : results) events.write_bytes(result.events);
-  EventLog& log = core_.event_log;
-  if (log.start.time == Time{}) log.start.time = checkpoint_.time;
-  if (!events.empty()) log.append({get_event_position(), events.release()});
+  ByteWriter store_events = make_store_events(batch);  // It can change the position's generation.
+  core_.event_log.append(partition_, get_event_position(), std::move(store_events),
+                         std::span(events).first(results.size()));
   count_drops(kParserStage, {entry.parser_actions.get_view(), {}});
   for (std::size_t function = 0; function < results.size(); ++function) {
     count_drops(function + 1, results[function].get_action_list());
@@ -319,6 +318,9 @@ void PartitionState::fill_report(ReplicaReport& report) const {
   partition.committed_record_count = checkpoint_.next_sequence;
   partition.window_byte_count = core_.stamped_byte_count - core_.freed_byte_count;
   partition.unacknowledged_event_byte_count = core_.event_log.unacknowledged_byte_count;
+  partition.unacknowledged_record_byte_count = core_.event_log.unacknowledged_record_byte_count;
+  partition.has_had_collector = core_.event_log.collector != 0;
+  partition.discarded_event_count = core_.event_log.discarded_event_count;
   for (const auto& [key, packet_count] : core_.drop_counts) {
     partition.drop_counts.push_back(
         {static_cast<std::uint8_t>(key >> 8U), static_cast<std::uint8_t>(key), packet_count});

@@ -48,7 +48,8 @@ struct RetainedBatch {
 // checkpoint: one batch, for all functions.
 class PartitionState final : public StateMachine {
  public:
-  PartitionState(std::size_t function_count, ConfigVersion config_version);
+  PartitionState(std::size_t function_count, ConfigVersion config_version,
+                 std::uint16_t partition = 0);
 
   std::optional<EntryReplacement> apply_entry(LogIndex index, const SharedBytes& entry) override;
   LogIndex get_first_replaceable_index() const override {
@@ -146,13 +147,14 @@ class PartitionState final : public StateMachine {
   }
 
   void discard_incomplete_batches();
-  void write_store_events(const StampedBatch& batch, ByteWriter& events);
+  ByteWriter make_store_events(const StampedBatch& batch);
   void apply_results(const StampedBatch& batch, const CommitEntry& entry);
   void count_drops(std::size_t stage, ActionList actions);
   void retain_deltas(const CommitEntry& entry);
   void evict_idle_session();
   void free_batch(const StampedBatch& batch);
 
+  std::uint16_t partition_;
   PartitionSummary checkpoint_;
   Core core_;
   std::vector<ReplicatedTables> tables_;  // By function.

@@ -151,7 +151,7 @@ void Stamper::report_clock_offset() {
   }
   reported_clock_offset_ = offset;
   clock_report_time_ = time_;
-  context_.propose(ClockOffsetEntry{context_.partition, offset});
+  context_.propose(ClockOffsetEntry{offset});
 }
 
 // The header is written in front of the records, so that they are copied only once.

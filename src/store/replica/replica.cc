@@ -243,7 +243,8 @@ void Replica::offer_snapshot(const NodeId& to, Term leader_term, const SnapshotM
 
 std::unique_ptr<StateMachine> Replica::make_state(ConfigVersion config_version) {
   if (group_.is_partition()) {
-    return std::make_unique<PartitionState>(store_.layout.functions.size(), config_version);
+    return std::make_unique<PartitionState>(store_.layout.functions.size(), config_version,
+                                            group_.index);
   }
   return std::make_unique<ShardState>(*store_.function_types[group_.function_index],
                                       group_.function_index,
@@ -298,7 +299,7 @@ bool Replica::log_recovery() {
     return true;
   }
   if (raft_.can_propose() && std::exchange(recovery_term_, raft_.get_term()) != raft_.get_term()) {
-    raft_.propose(encode_to_bytes(PartitionEntry{RecoveryEntry{group_.index, generation_}}));
+    raft_.propose(encode_to_bytes(PartitionEntry{RecoveryEntry{generation_}}));
   }
   return false;
 }

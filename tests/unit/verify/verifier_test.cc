@@ -189,6 +189,12 @@ TEST_F(AlteredHistoryTest, RejectsALostLastEvent) {
   expect_violation("partition 1", "the log lacks the event");
 }
 
+TEST_F(AlteredHistoryTest, RejectsAWrongCountOfDiscardedEvents) {
+  auto& event = std::get<FunctionEvent>(*find_event<FunctionEvent>(/*is_last=*/true));
+  event = make_discard_notice(event.function_index, event.phase, /*count=*/2, {}, 1, 0);
+  expect_violation("partition 1", "unexpected event");
+}
+
 TEST_F(AlteredHistoryTest, RejectsARepeatedEvent) {
   get_log().push_back(LoggedEvent(*find_event<FunctionEvent>(/*is_last=*/true)));
   expect_violation("partition 1", "unexpected event");

@@ -1,0 +1,47 @@
+# Stamp time follows the hosts' clocks
+
+## Problem
+
+A group read the wall clock once, and each later leader continued from the last logged time. That is a
+lower bound: every new replica lost the age of that entry, for good. An operator measured 0.49 s after
+five rolling restarts, and 6 to 61 s after a restart during a `save`, when no tick is logged. The port
+look-up then named the wrong subscriber.
+
+## Options
+
+Only the last was built (18f30a1).
+
+| Option | Judgment |
+| --- | --- |
+| Ticks during a pause, or the leader's time in each snapshot | Removes the large error, but each handover still loses one delay, and nothing ever corrects the sum |
+| The leader's wall clock, never going back | One host that is an hour ahead moves the group's time for good, and expires every flow |
+| The leader slews towards its own wall clock | A wrong host still has an effect, and 60 s take 100 minutes at 1% |
+| The median of the voters' clocks | Chosen. It has no history, so no error accumulates, and replicas are in different failure domains |
+
+## Details
+
+- **Steps of all hosts.** `test_wall_clock_steps` steps every process by 40 days and expects no effect,
+  but a cluster that started before its clocks were synchronized must follow the correction. A node
+  therefore ignores a step of its own clock for 60 s. The partition logs a `clock_offset` event meanwhile,
+  and the look-up answers only if both times give the same holder.
+- **Errors must be on the early side,** because time can jump forward and never back. A peer's offset
+  starts at the lower bound of its round trip, and moves only when a later round trip excludes it.
+- **A handler's `now` can be stale.** It is read before the socket, so after a pause of the process a new
+  log entry seems to come from the future. The old clock had that fault too. Both the log's time and the
+  replies are now evaluated in the next poll.
+- **My first slew could not work.** A leader took its own stamps as a lower bound when they committed,
+  which would have undone each correction. It now ignores the log while it leads.
+
+## Results
+
+In the simulator (`clock_test.cc`), 100 restarts of the leader leave less than 2 ms, and the replacement
+of all replicas during a 6 s pause less than 10 ms. [The port look-up](port-lookup.md) has the run with
+real processes. The cost is four round trips per second to each store node that shares a group.
+
+The scenario with one partition's clock an hour ahead needed `replicas = 1` afterwards: three hosts that
+differ by an hour each now agree on the middle one.
+
+## Left as it is
+
+If most hosts are ahead for over a minute, stamp time follows, and returns at only 1%. With one replica,
+its host is that majority.
