@@ -40,6 +40,9 @@ std::vector<std::pair<Direction, std::string>> make_valid_streams() {
                 make_http2_frame(0, 0, 1, "aaab")},
       {kOut, make_client_hello("a")},
       {kIn, make_tls_records(make_server_handshake())},
+      {kOut, "\x80" + add_length(3, decode_hex("000000000000000000000002000186a30000000400000001") +
+                                        std::string(99, '\0'))},
+      {kIn, "\x80" + add_length(3, decode_hex("0000000000000001") + std::string(99, '\0'))},
       {kOut, "SSH-2.0-a\r\n"},
       {kOut, "EHLO a\r\nBDAT 0\r\nDATA\r\n" + multipart + "\r\n" + part + "\r\n.\r\n"},
       {kOut, add_length(4, "\xfeSMB" + std::string(99, '\0'))},
@@ -77,7 +80,7 @@ void run_protocols(FuzzedDataProvider& input) {
       detector.sum_counter("malformed_messages", "protocol_counters");
   std::vector<AlertCounts> results;
   for (const std::size_t size : {stream.size(), segment_size}) {
-    Connection connection = open_connection(detector);
+    Connection connection = open_connection(detector, kClient, {kServer.address, /*port=*/2049});
     for (std::size_t offset = 0; offset < stream.size(); offset += size) {
       const HarnessInput segment =
           connection.make_next_segment(direction, stream.substr(offset, size));

@@ -403,7 +403,10 @@ TEST(IdsConditionTest, I11AlertsAreEveRecordsWithBothSidesOfTheTranslation) {
                         {"rev", 3},
                         {"signature", "Test"},
                         {"category", "A Network Trojan was detected"},
-                        {"severity", 1}}}};
+                        {"severity", 1},
+                        {"metadata", {{"a", {"b"}}, {"c", {"d"}}}},
+                        {"source", {{"ip", "100.64.0.7"}, {"port", 40000}}},
+                        {"target", {{"ip", "203.0.113.9"}, {"port", 80}}}}}};
   EXPECT_EQ(reply, expected);
   EXPECT_EQ(alerts[2]["proto"], "ICMP");
   EXPECT_EQ(alerts[2]["icmp_type"], 8);

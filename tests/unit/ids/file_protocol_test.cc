@@ -1,4 +1,4 @@
-// Protocol detection, and the files in SMTP and SMB.
+// Protocol detection, and the files in SMTP, SMB and NFS.
 #include "protocol_expectations.h"
 
 namespace chainkeeper::ids_testing {
@@ -59,6 +59,25 @@ TEST(IdsFileProtocolTest, MatchesTheDataOfSmbReadsAndWrites) {
                            make_message("\xfeSMB", {{12, 5}, {66, 120}, {68, 4}}) +
                            make_message("\xfeSMB", {{12, 8}, {66, 120}, {68, 4}})},
                       {{R"(file.data; content:"evil"; bsize:4;)", 4}});
+}
+
+TEST(IdsFileProtocolTest, MatchesTheDataOfNfsReadsAndWrites) {
+  const auto make_message = [](std::vector<std::uint32_t> words,
+                               const std::vector<std::uint32_t>& further_words) {
+    words.insert(words.end(), further_words.begin(), further_words.end());
+    return "\x80" + add_length(3, decode_hex(fmt::format("{:08x}", fmt::join(words, ""))) +
+                                      add_length(4, "evil!") + "pad");
+  };
+  const std::vector<std::uint32_t> reply{9, 1, 0, 0, 0, 0, 0};
+  Detector detector(make_rule("nfs", R"(file.data; content:"evil!"; bsize:5;)"));
+  play_conversation(detector,
+                    {make_message({9, 0, 2, 100003, 3, 7, 0, 0, 0, 0}, {4, 1, 0, 0, 5, 0}) +
+                         make_message({9, 0, 2, 100003, 4, 1, 1, 4, 0, 0, 0},
+                                      {0, 1, 2, 22, 0, 38, 0, 0, 0, 0, 0, 0, 0}),
+                     make_message(reply, {0, 5, 1}) + make_message(reply, {0, 2, 22, 0, 25, 0, 1}) +
+                         make_message(reply, {0, 1, 10, 0})},
+                    /*segment_size=*/7, /*port=*/2049);
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 4}}));
 }
 
 }  // namespace

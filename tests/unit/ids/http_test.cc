@@ -315,7 +315,8 @@ TEST(IdsHttpTest, InspectsInterleavedHttp2Streams) {
   expect_alert_counts("http2", {kGetRequest, "HTTP/1.1 101 Switching\r\n\r\n", client, server},
                       cases);
   expect_alert_counts("http2",
-                      {kGetRequest, "HTTP/1.1 101 Switching\r\nUpgrade: h2c\r\n\r\n", client},
+                      {"GET / HTTP/1.1\r\nUpgrade: h2c\r\n\r\n",
+                       "HTTP/1.1 101 Switching\r\nUpgrade: h2c\r\n\r\n", client},
                       {{require_buffer("http.method", "GET"), 1}});
   expect_alert_counts("http1", {client, server}, {{cases[0].first, 0}});
 }

@@ -4,11 +4,11 @@
 #include <string>
 
 #include "dns_parser.h"
+#include "file_transfer_parser.h"
 #include "http2_parser.h"
 #include "http_parser.h"
 #include "protocol_detection.h"
 #include "quic_parser.h"
-#include "smb_parser.h"
 #include "smtp_parser.h"
 #include "ssh_parser.h"
 #include "tls_parser.h"
@@ -49,6 +49,8 @@ Parser get_parser_for(Application application) {
       return Parser::kSmtp;
     case Application::kSmb:
       return Parser::kSmb;
+    case Application::kNfs:
+      return Parser::kNfs;
     default:
       return Parser::kNone;
   }
@@ -66,11 +68,12 @@ struct ApplicationInspector::Parsers {
         dns(matcher, transactions, counters),
         quic(buffers, matcher, transactions, counters),
         smtp(settings, stream, transactions),
-        smb(settings, stream, transactions) {}
+        smb(Application::kSmb, settings, stream, transactions),
+        nfs(Application::kNfs, settings, stream, transactions) {}
 
   StreamParser* find_stream_parser() {
-    const std::array<StreamParser*, 9> by_parser{nullptr, nullptr, nullptr, &tls, &http,
-                                                 &http2,  &ssh,    &smtp,   &smb};
+    const std::array<StreamParser*, 10> by_parser{nullptr, nullptr, nullptr, &tls, &http,
+                                                  &http2,  &ssh,    &smtp,   &smb, &nfs};
     return by_parser.at(static_cast<std::size_t>(stream.get_parser()));
   }
 
@@ -89,7 +92,8 @@ struct ApplicationInspector::Parsers {
   DnsParser dns;
   QuicParser quic;
   SmtpParser smtp;
-  SmbParser smb;
+  FileTransferParser smb;
+  FileTransferParser nfs;
   TlsParser tls{stream, transactions};
   SshParser ssh{stream, transactions};
   HttpParser http{stream, http_inspector};

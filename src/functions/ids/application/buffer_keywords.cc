@@ -55,7 +55,7 @@ constexpr auto kBufferSpellings = [] {
       {{kHttpServer, kAnyHttp, kServer}, "http.server"},
       {{kHttpBody, kAnyHttp, kClient}, "http.request_body", "http_client_body", "P"},
       {{kHttpBody, kAnyHttp, kServer}, "http.response_body", "http_server_body", "Q"},
-      {{kFileData, kAnyHttp | make_application_set(kSmtp, kSmb)}, "file.data file_data"},
+      {{kFileData, kAnyHttp | make_application_set(kSmtp, kSmb, kNfs)}, "file.data file_data"},
       {{kFileName, kAnyHttp | make_application_set(kSmtp)}, "file.name"},
       {{kFileMagic, kAnyHttp | make_application_set(kSmtp)}, "file.magic"},
       {{kServerName, kOnlyTls, kClient}, "tls.sni tls_sni"},

@@ -26,7 +26,8 @@ enum class Parser : std::uint8_t {
   kHttp2,
   kSsh,
   kSmtp,
-  kSmb
+  kSmb,
+  kNfs
 };
 
 // Each parser defines the meaning of the fields without a comment.

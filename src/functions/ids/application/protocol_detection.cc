@@ -51,6 +51,8 @@ constexpr auto kProtocolSignatures = [] {
       {"\0???\xfdSMB"sv, kSmb, kEither, true},
       {"\5\0??\x10\0\0\0"sv, kDcerpc, kEither},
       {"\0???\1?\0\1\0\0\0\0\0"sv, kDns},  // A recursive query with one question.
+      {"\x80???????\0\0\0\0\0\0\0\2\0\1\x86\xa3"sv, kNfs},
+      {"\x80???????\0\0\0\1\0\0\0\0"sv, kNfs, kServer, false, 2049},
       {"EHLO", kSmtp},
       {"HELO", kSmtp},
       {"220", kSmtp, kServer, false, 25},

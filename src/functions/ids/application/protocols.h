@@ -20,12 +20,14 @@ enum class Application : std::uint8_t {
   kFtp,
   kSmb,
   kDcerpc,
+  kNfs,
   kFailed,  // The first bytes of a stream belong to none of the others.
 };
 
 // The values of the EVE field `app_proto`, by Application.
-inline constexpr std::array<std::string_view, 12> kApplicationNames{
-    "", "tls", "dns", "http", "http2", "quic", "ssh", "smtp", "ftp", "smb", "dcerpc", "failed"};
+inline constexpr std::array<std::string_view, 13> kApplicationNames{
+    "",     "tls", "dns", "http",   "http2", "quic",  "ssh",
+    "smtp", "ftp", "smb", "dcerpc", "nfs",   "failed"};
 
 // One bit for each Application.
 using ApplicationSet = std::uint16_t;

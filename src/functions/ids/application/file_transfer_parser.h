@@ -1,7 +1,8 @@
-// Finds the file data that SMB reads and writes ([MS-CIFS], [MS-SMB2]).
+// Divides an SMB or NFS stream into messages, and matches the data of each read or write.
 #pragma once
 
 #include <string_view>
+#include <vector>
 
 #include "../settings.h"
 #include "listed_transaction.h"
@@ -12,10 +13,11 @@ namespace chainkeeper::ids {
 
 // ParserState::number is the size of the part of a message that is being collected, or 0 between
 // messages. The message ends at `end_position`.
-class SmbParser : public StreamParser {
+class FileTransferParser : public StreamParser {
  public:
-  SmbParser(const Settings& settings, ParserStream& stream, TransactionMatcher& transactions)
-      : settings_(settings), stream_(stream), transactions_(transactions) {}
+  FileTransferParser(Application application, const Settings& settings, ParserStream& stream,
+                     TransactionMatcher& transactions)
+      : settings_(settings), stream_(stream), transactions_(transactions), transfer_(application) {}
 
   void parse_bytes(std::string_view& bytes) override;
 
@@ -25,7 +27,8 @@ class SmbParser : public StreamParser {
   const Settings& settings_;
   ParserStream& stream_;
   TransactionMatcher& transactions_;
-  ListedTransaction transfer_{Application::kSmb};
+  ListedTransaction transfer_;
+  std::vector<std::string_view> data_;
 };
 
 }  // namespace chainkeeper::ids

@@ -1,0 +1,12 @@
+// Finds the file data that an NFS message reads or writes (RFC 1813, RFC 8881).
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+namespace chainkeeper::ids {
+
+// Appends to `data`. Returns false if `message` is malformed.
+bool list_nfs_data(std::string_view message, bool is_request, std::vector<std::string_view>& data);
+
+}  // namespace chainkeeper::ids
