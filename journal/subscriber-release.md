@@ -45,6 +45,10 @@ generation whose upper half was always zero, and that now holds a tag of the pla
 only when a bucket is created, or for a packet that gets none. An index into the plans would have changed
 meaning at a reload.
 
+Three alternating runs of `bench --in-process` on a loaded machine show no cost above the noise. Per packet, the
+rate limiter took 109, 85 and 99 ns at 8ec9552, and 107, 98 and 84 ns now. The NAT, with its
+[reclaiming](nat-reclaim.md), went from 135, 109 and 128 ns to 137, 127 and 112 ns.
+
 ## The result of a command
 
 `block` read its result from the event log, which the collector may drain first. An exception in a

@@ -1,4 +1,7 @@
 // A stateful firewall: the outside reaches a subscriber only on flows that the subscriber opened.
+#include <chainkeeper/host_id.h>
+#include <nlohmann/json.hpp>
+
 #include "functions.h"
 
 using namespace chainkeeper;
@@ -17,7 +20,9 @@ struct Settings {
 class Firewall : public Function {
  public:
   Firewall(TableSetup& setup, const Settings& settings)
-      : settings_(settings), flows_(setup, "flows", {.max_row_count = settings.max_flow_count}) {}
+      : settings_(settings), flows_(setup, "flows", {.max_row_count = settings.max_flow_count}) {
+    flows_.set_group_function([](const FlowKey& key) { return get_host_id(key.local_address); });
+  }
 
   bool prefetch_rows(const Packet& packet, int /*round*/) override {
     flows_.prefetch(packet.flow);
@@ -40,6 +45,15 @@ class Firewall : public Function {
     const auto flow = flows_.find_or_insert(packet.flow, deadline);
     if (!flow) return context.drop(DropReason::kTableFull);
     flow.set_deadline(deadline);
+  }
+
+  void process_release(const IpAddress& subscriber, Context& /*context*/) override {
+    flows_.visit_group(get_host_id(subscriber), [](auto flow) { flow.erase(); });
+  }
+
+  void process_command(const Json& command, Context& context) override {
+    process_release(parse_address(command.at("close").get<std::string>()).value(), context);
+    context.emit_event("firewall_close", {{"subscriber_ip", command.at("close")}});
   }
 
  private:

@@ -1,4 +1,4 @@
-"""`subscriber release`, `subscriber set-plan` and `command` on a cluster with all four functions."""
+"""`subscriber release`, `subscriber set-plan` and `command` on a cluster of four functions."""
 
 import json
 import signal

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from tests.blackbox.packets import (ACK, SYN, TCP, UDP, Frame, Packet, decode_packet, encode_packet,
-                                    read_capture, write_capture)
+                                    read_capture, reverse_packet, write_capture)
 from tests.sdk.support import SOURCE_DIRECTORY, InstallationTest, get_build_directory
 
 EXAMPLE_DIRECTORY = SOURCE_DIRECTORY / "examples/sdk"
@@ -64,6 +64,26 @@ class SdkTest(InstallationTest):
             Counter(packet.source for packet in egress
                     if packet.flags == SYN | ACK or packet.source[1] == 53),
             {VIRTUAL_ENDPOINT: CONNECTION_COUNT, ("192.0.2.1", 53): CONNECTION_COUNT})
+        self.check_command_reaches_the_firewall()
+
+    def check_command_reaches_the_firewall(self) -> None:
+        def run_program(*arguments: str) -> str:
+            return self.run_command("build/my-chainkeeper", *arguments, "--cluster-dir=cluster")
+
+        def count_drops(packets: list[Packet]) -> object:
+            write_capture(self.directory / "input.pcap",
+                          (Frame(10**18, encode_packet(packet)) for packet in packets))
+            return json.loads(run_program("replay", "--input=input.pcap", "--output-dir=replay",
+                                          "--no-record", "--json"))["packets"]["dropped"]
+
+        run_program("up", "--config=source/chain.toml", "--capture-time")
+        self.addCleanup(run_program, "down", "--discard-state")
+        requests = [Packet(UDP, (f"100.64.0.{host}", 4000), ("192.0.2.1", 53)) for host in (7, 8)]
+        self.assertEqual(count_drops(requests), 0)
+        result = json.loads(run_program("command", "firewall", "100.64.0.7",
+                                        '{"close": "100.64.0.7"}', "--json"))
+        self.assertEqual([event["event_type"] for event in result["events"]], ["firewall_close"])
+        self.assertEqual([count_drops([reverse_packet(request)]) for request in requests], [1, 0])
 
     def test_manual_quotes_only_the_examples(self) -> None:
         def remove_spaces(code: str) -> str:
