@@ -10,6 +10,7 @@
 
 #include <fmt/format.h>
 
+#include "chainkeeper/packet.h"
 #include "payload_options.h"
 #include "rule_syntax.h"
 #include "state_options.h"
@@ -173,7 +174,8 @@ bool has_packet_tests(const Rule& rule) {
   return rule.has_flow_state_option || !rule.payload_size_tests.empty() ||
          !rule.icmp_type_tests.empty() || !rule.icmp_code_tests.empty() ||
          !rule.flags_tests.empty() || !rule.fragment_flags_tests.empty() ||
-         !rule.header_tests.empty() || !rule.stream_size_tests.empty();
+         std::ranges::any_of(rule.header_tests, &HeaderTest::is_option) ||
+         !rule.stream_size_tests.empty();
 }
 
 }  // namespace
@@ -193,6 +195,19 @@ NumberTest parse_number_test(std::string_view value) {
   const std::string_view operation = value.substr(0, length);
   return {parse_comparison(operation.empty() ? "=" : (operation == "!" ? "!=" : operation)),
           parse_number_with_unit(value.substr(length))};
+}
+
+bool parse_network_protocol(std::string_view text, Rule& rule) {
+  using enum HeaderField;
+  static const std::map<std::string_view, std::pair<HeaderField, int>> fields{
+      {"ip4", {kIpVersion, 4}},  {"ipv4", {kIpVersion, 4}},      {"ip6", {kIpVersion, 6}},
+      {"ipv6", {kIpVersion, 6}}, {"icmpv4", {kProtocol, kIcmp}}, {"icmpv6", {kProtocol, kIcmpV6}},
+      {"sctp", {kProtocol, 132}}};
+  const auto found = fields.find(text);
+  if (found == fields.end()) return text == "pkthdr";
+  const auto [field, value] = found->second;
+  rule.header_tests.push_back({field, {.value = value}, /*is_option=*/false});
+  return true;
 }
 
 ConditionParser find_condition_parser(std::string_view keyword) {
@@ -242,6 +257,12 @@ void classify_rule(Rule& rule, bool has_negated_address) {
   }
   if (rule.tests_host_bits() && rule.changes_flow_variables()) {
     throw UnsupportedRule("xbits", "a rule that tests xbits cannot change flowbits or a flowint");
+  }
+  const bool needs_ports = !rule.source.ports->contains(0) || !rule.destination.ports->contains(0);
+  if (needs_ports && std::ranges::any_of(rule.header_tests, [](const HeaderTest& test) {
+        return !test.is_option && test.field == HeaderField::kProtocol;
+      })) {
+    throw UnsupportedRule("ports", "the rule can never match: only TCP and UDP ports are read");
   }
   const auto is_set = [](const Flowbit& bit) { return bit.operation == BitOperation::kSet; };
   const bool has_no_tests =

@@ -11,6 +11,9 @@ namespace chainkeeper::ids {
 // Accepts "5", "<5", ">=5kb", "!5", and the exclusive ranges "1<>5" and "1-5".
 NumberTest parse_number_test(std::string_view value);
 
+// Applies a rule's protocol such as "ipv6" or "icmpv4". Returns false for any other kind.
+bool parse_network_protocol(std::string_view text, Rule& rule);
+
 using ConditionParser = void (*)(std::string_view value, Rule& rule);
 
 // Returns null for any other kind of keyword. It also covers those of state_options.h.

@@ -40,6 +40,7 @@ enum class HeaderField : std::uint8_t {
 struct HeaderTest {
   HeaderField field = HeaderField::kIpVersion;
   NumberTest test;
+  bool is_option = true;  // False if it stands for the protocol in the rule's header.
 };
 
 struct StreamSizeTest {

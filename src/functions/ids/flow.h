@@ -164,6 +164,7 @@ struct Inspection {
   bool is_first_in_direction = false;
   bool ends_handshake = false;  // The packet has no data, and made the flow established.
   bool has_overlap_conflict = false;
+  bool is_unordered = false;  // Its matches are compared with those of held bytes.
   bool is_over_limit = false;
 
   // Returns the inspection of `segment`, which stands for earlier bytes of the same flow.
@@ -190,7 +191,7 @@ struct Inspection {
     return {packet.flow, flow.allocation, direction};
   }
 
-  void note_limit(std::uint64_t Counters::*counter) {
+  void record_limit(std::uint64_t Counters::*counter) {
     ++(counters.*counter);
     is_over_limit = true;
   }

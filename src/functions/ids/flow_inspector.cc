@@ -26,6 +26,7 @@ FlowInspector::FlowInspector(TableSetup& setup, const Settings& settings, const 
       matcher_(matcher),
       reporter_(reporter),
       timestamps_(setup),
+      quic_depths_(setup, settings),
       unconfirmed_(buffers),
       applications_(setup, settings, rules, buffers, matcher),
       reassembler_(settings, buffers, matcher, applications_),
@@ -111,12 +112,16 @@ void FlowInspector::match_packet(Inspection& inspection) {
 
 // Inspects a payload that is not part of a stream. Returns whether there is one.
 bool FlowInspector::inspect_payload(Inspection& inspection) {
-  const Window window{.bytes = get_text(inspection.packet.payload)};
+  Window window{.bytes = get_text(inspection.packet.payload)};
   if (window.bytes.empty()) return false;
+  applications_.inspect_datagram(inspection);
+  if (inspection.flow.application == Application::kQuic) {
+    window.bytes = window.bytes.substr(0, quic_depths_.count_datagram(inspection));
+    if (window.bytes.empty()) return false;
+  }
   inspection.counters.inspected_bytes += window.bytes.size();
   matcher_.select_rules(window);
   matcher_.match_payload(window, {0, window.get_end()});
-  applications_.inspect_datagram(inspection);
   return true;
 }
 
@@ -166,7 +171,9 @@ void FlowInspector::finish_message(Inspection& cause, Direction direction, std::
   Inspection inspection = cause.derive(segment);
   matcher_.start_packet(inspection);
   const Stream& stream = inspection.get_stream();
-  if (stream.awaits_message_end || is_closed) reassembler_.finish_message(inspection, sequence);
+  if (stream.awaits_message_end || is_closed || has_parsed_protocol(inspection)) {
+    reassembler_.finish_message(inspection, sequence);
+  }
   if (is_closed && stream.has_partial_message &&
       (!cause.has_packet || stream.get_next_sequence() == sequence)) {
     applications_.close_stream(inspection);
@@ -198,7 +205,10 @@ void FlowInspector::finish_matches(const FlowKey& key, Flow& flow, Context& cont
   }
 }
 
-void FlowInspector::erase_rows(const FlowKey& key, Flow& flow) { timestamps_.erase_row(key, flow); }
+void FlowInspector::erase_rows(const FlowKey& key, Flow& flow) {
+  timestamps_.erase_row(key, flow);
+  if (flow.application == Application::kQuic) quic_depths_.erase_row(key);
+}
 
 // Keeps the translation while the flow's expiry may raise an alert. If the quota has no room,
 // that alert only lacks the public endpoint, so no limit applies.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "flow_table.h"
+#include "quic_depth_table.h"
 #include "reassembler.h"
 #include "reporter.h"
 #include "rule_actions.h"
@@ -20,6 +21,7 @@ class FlowInspector {
 
   void prefetch_rows(const Packet& packet) {
     if (packet.protocol == kTcp) timestamps_.prefetch_row(packet);
+    if (packet.protocol == kUdp) quic_depths_.prefetch_row(packet);
   }
 
   void inspect_packet(Inspection& inspection);
@@ -60,6 +62,7 @@ class FlowInspector {
   Matcher& matcher_;
   Reporter& reporter_;
   TimestampTable timestamps_;
+  QuicDepthTable quic_depths_;
   UnconfirmedBytes unconfirmed_;
   ApplicationInspector applications_;
   Reassembler reassembler_;

@@ -315,7 +315,10 @@ void FlowTable::erase_buffers(const FlowKey& key, Flow& flow) {
 Duration FlowTable::get_timeout(const Flow& flow, const FlowKey& key) const {
   const bool is_stopped = flow.is_blocked || flow.may_be_blocked;
   if (!is_stopped && (key.protocol == kTcp ? flow.is_closed() : is_dns_flow(key))) {
-    return settings_.closed_timeout;
+    // Without its row, the late retransmission of a FIN would meet the rules that it was spared.
+    const bool is_spared = key.protocol == kTcp && flow.has_passed_packet;
+    return std::max(settings_.closed_timeout,
+                    is_spared ? settings_.unanswered_timeout : Duration{});
   }
   if (!flow.is_answered() || !flow.is_established) return settings_.unanswered_timeout;
   return key.protocol == kTcp ? settings_.tcp_timeout : settings_.udp_timeout;

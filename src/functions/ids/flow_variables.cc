@@ -13,7 +13,7 @@ void FlowVariables::load(const BufferStore& buffers, const Inspection& inspectio
 void FlowVariables::store(BufferStore& buffers, Inspection& inspection) const {
   if (inspection.has_row() &&
       !buffers.store(inspection.get_owner(Direction::kOutbound), BlobKind::kFlowbits, words_)) {
-    inspection.note_limit(&Counters::buffer_limit_hits);
+    inspection.record_limit(&Counters::buffer_limit_hits);
   }
 }
 

@@ -120,7 +120,7 @@ class IntrusionDetector : public Function {
     }
     Flow temporary_flow = make_flow(packet);
     Inspection inspection{packet, context, counters, temporary_flow, headers};
-    if (!packet.is_icmp_error) inspection.note_limit(&Counters::flow_limit_hits);
+    if (!packet.is_icmp_error) inspection.record_limit(&Counters::flow_limit_hits);
     inspector_.inspect_packet(inspection);
   }
 

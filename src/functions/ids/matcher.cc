@@ -3,10 +3,25 @@
 #include <algorithm>
 #include <utility>
 
+#include "literal_search.h"
 #include "rule_conditions.h"
 
 namespace chainkeeper::ids {
 namespace {
+
+// A rule's occurrences in one window beyond this count are a flood.
+constexpr std::size_t kMaxOrdinaryOccurrenceCount = 4;
+// A packet may list this many matches, and one more for every two bytes, before floods are cut off.
+constexpr std::size_t kMinListedMatchCount = 512;
+
+// Returns the literal of a rule that has no other payload keyword, or null.
+const Literal* find_plain_literal(const MatchPlan& plan) {
+  const std::vector<Stage>& stages = plan.chains[0].stages;
+  if (plan.chains.size() != 1 || stages.size() != 1 || stages[0].checks.size() != 1) return nullptr;
+  const auto* content = stages[0].checks[0].get_if<Content>();
+  return content == nullptr || content->must_end_buffer || plan.is_anchored() ? nullptr
+                                                                              : &content->literal;
+}
 
 RuleProtocol get_rule_protocol(const Packet& packet) {
   if (packet.protocol == kTcp) return RuleProtocol::kTcp;
@@ -153,7 +168,7 @@ bool Matcher::charge_steps(std::int64_t step_count) {
   const Packet& packet = inspection_->packet;
   const std::int64_t old_count = std::exchange(parser_step_count_, parser_step_count_ + step_count);
   if (step_budget_.charge_total(packet, old_count, parser_step_count_)) return true;
-  inspection_->note_limit(&Counters::step_limit_hits);
+  inspection_->record_limit(&Counters::step_limit_hits);
   return false;
 }
 
@@ -186,7 +201,7 @@ void Matcher::start_search(std::size_t byte_count) {
 void Matcher::charge_search(std::size_t byte_count) {
   step_budget_.charge(inspection_->packet, byte_count,
                       step_limit_ - std::max<std::int64_t>(search_state_.step_budget, 0));
-  if (search_state_.step_budget < 0) inspection_->note_limit(&Counters::step_limit_hits);
+  if (search_state_.step_budget < 0) inspection_->record_limit(&Counters::step_limit_hits);
 }
 
 void Matcher::finish_search(const PlanSearch& search, const Window& window) {
@@ -224,6 +239,32 @@ std::optional<std::uint32_t> Matcher::find_polled_rule(const PartialMatch& parti
   return is_polled ? rule_index : std::nullopt;
 }
 
+// Bounds the time that the further occurrences of the latest match take, by moving cursors_. Those
+// of a plain literal are only counted. Others are skipped once the packet has too many.
+void Matcher::skip_flood(const Rule& rule, const Window& window) {
+  const bool needs_positions =
+      rule.uses_flow_variables() || inspection_->is_unordered || inspection_->flow.has_rare_blobs;
+  if (const Literal* literal = needs_positions ? nullptr : find_plain_literal(rule.payload_plan)) {
+    std::string_view rest = window.get_bytes({cursors_[0].position, window.get_end()});
+    std::uint32_t count = 1;
+    for (;; ++count) {
+      const std::size_t offset =
+          starts_with_literal(rest, *literal) ? 0 : find_literal(rest, *literal);
+      if (offset == std::string_view::npos) break;
+      rest.remove_prefix(offset + literal->bytes.size());
+    }
+    matches_.back().count = count;
+    cursors_[0].position = window.get_end() - std::ssize(rest);
+  } else if (matches_.size() >= kMinListedMatchCount + window.bytes.size() / 2) {
+    inspection_->record_limit(&Counters::step_limit_hits);
+    for (std::size_t index = 0; index < cursors_.size(); ++index) {
+      if (!rule.payload_plan.chains[index].is_negated) {
+        cursors_[index].position = std::max(cursors_[index].position, window.get_end());
+      }
+    }
+  }
+}
+
 Position Matcher::advance_rule(std::uint32_t rule_index, const Window& window,
                                std::vector<PartialMatch>& partial_matches) {
   const Rule& rule = rules_.get_rule(rule_index);
@@ -239,9 +280,13 @@ Position Matcher::advance_rule(std::uint32_t rule_index, const Window& window,
 
   start_search(window.bytes.size());
   PlanSearch search(rule.payload_plan, window, search_state_);
+  const std::size_t first_index = matches_.size();
   while (const auto range = search.find_in_stream(cursors_)) {
-    if (matches_conditions(rule, *inspection_))
-      matches_.push_back({rule_index, MatchSource::kStream, *range});
+    matches_.push_back({rule_index, MatchSource::kStream, *range});
+    if (matches_.size() - first_index > kMaxOrdinaryOccurrenceCount) skip_flood(rule, window);
+  }
+  if (matches_.size() > first_index && !matches_conditions(rule, *inspection_)) {
+    matches_.resize(first_index);
   }
   finish_search(search, window);
 

@@ -28,6 +28,7 @@ struct Match {
   Range range;          // Stream positions, unless the packet is not TCP.
   std::string details;  // Of a transaction: see application/alert_details.h.
   Repetition repetition = Repetition::kNone;
+  std::uint32_t count = 1;  // More if it also stands for the rule's later occurrences.
 };
 
 // The stored form of a ChainCursor. A list of these is sorted by rule_key.
@@ -104,6 +105,7 @@ class Matcher {
   std::optional<Range> find_in_buffer(const MatchPlan& plan, const Window& window);
   void select_payload_rules(const Window& window);
   std::optional<std::uint32_t> find_polled_rule(const PartialMatch& partial_match) const;
+  void skip_flood(const Rule& rule, const Window& window);
   Position advance_rule(std::uint32_t rule_index, const Window& window,
                         std::vector<PartialMatch>& partial_matches);
 

@@ -154,6 +154,10 @@ bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segmen
   }
   const Range new_range{new_bytes_.intervals.front().begin, new_bytes_.intervals.back().end};
 
+  // The segment may start a message, at which the parser can resume.
+  if (has_parsed_protocol(inspection) && ends_acknowledged_bytes(inspection, segment.begin)) {
+    skip_all_gaps(inspection);
+  }
   const Position first_undelivered = stream.get_next_position();
   if (segment.begin > first_undelivered && !hold_segment(inspection, segment)) return false;
   inspect_late_bytes(segment, first_undelivered);
@@ -170,7 +174,7 @@ bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segmen
   inspection.counters.inspected_bytes += new_bytes_.count_values();
   skip_acknowledged_gaps(inspection, kAcknowledgedGapBytes);
   if (reported_.size() > kMaxReportedMatchCount) {
-    inspection.note_limit(&Counters::out_of_order_limit_hits);
+    inspection.record_limit(&Counters::out_of_order_limit_hits);
     skip_all_gaps(inspection);
   }
   store_state(inspection);
@@ -182,10 +186,15 @@ bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segmen
 bool Reassembler::is_keepalive(const Inspection& inspection, const Window& segment) {
   if (inspection.packet.payload.size() != 1 || skipped_.contains(segment.begin)) return false;
   const Position end = segment.get_end();
-  if (held_.is_empty()) return end == inspection.get_stream().get_next_position();
+  return held_.is_empty() ? end == inspection.get_stream().get_next_position()
+                          : ends_acknowledged_bytes(inspection, end);
+}
+
+// Returns whether the held bytes end at `position`, and the receiver has acknowledged just those.
+bool Reassembler::ends_acknowledged_bytes(const Inspection& inspection, Position position) {
+  if (held_.is_empty() || held_.intervals.back().end != position) return false;
   buffers_.load(inspection.get_owner(), BlobKind::kAcknowledgement, acknowledgement_);
-  return end == held_.intervals.back().end && !acknowledgement_.empty() &&
-         acknowledgement_[0] == end;
+  return !acknowledgement_.empty() && acknowledgement_[0] == position;
 }
 
 // Sets new_bytes_ to the positions of `segment` that were neither delivered nor held.
@@ -322,7 +331,8 @@ void Reassembler::remove_reported_matches(const Inspection& inspection, std::siz
   });
 }
 
-void Reassembler::load_state(const Inspection& inspection) {
+void Reassembler::load_state(Inspection& inspection) {
+  inspection.is_unordered = true;
   const BufferOwner owner = inspection.get_owner();
   buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
   buffers_.load(owner, BlobKind::kSkippedRanges, skipped_.intervals);
@@ -339,7 +349,7 @@ void Reassembler::store_state(Inspection& inspection) {
   if (held_.is_empty()) buffers_.erase(owner, BlobKind::kAcknowledgement);
   const bool has_stored_reports = buffers_.store(owner, BlobKind::kReportedMatches, reported_);
   if (!buffers_.store(owner, BlobKind::kSkippedRanges, skipped_.intervals) || !has_stored_reports) {
-    inspection.note_limit(&Counters::buffer_limit_hits);
+    inspection.record_limit(&Counters::buffer_limit_hits);
   }
 }
 

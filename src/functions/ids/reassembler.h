@@ -17,6 +17,14 @@
 
 namespace chainkeeper::ids {
 
+// Parsers read only delivered bytes, so in their streams an acknowledged gap is skipped sooner.
+inline bool has_parsed_protocol(const Inspection& inspection) {
+  using enum Application;
+  const Application application = inspection.get_application();
+  return application != kUnknown && application != kFailed &&
+         !(application == kTls && inspection.get_stream().is_unparsed);
+}
+
 class Reassembler {
  public:
   Reassembler(const Settings& settings, BufferStore& buffers, Matcher& matcher,
@@ -50,6 +58,7 @@ class Reassembler {
   void pass_depth(Inspection& inspection, const Window& segment);
   bool inspect_unordered(Inspection& inspection, const Window& segment);
   bool is_keepalive(const Inspection& inspection, const Window& segment);
+  bool ends_acknowledged_bytes(const Inspection& inspection, Position position);
   void find_new_bytes(const Inspection& inspection, const Window& segment);
   bool hold_segment(Inspection& inspection, const Window& segment);
   bool try_to_hold(Inspection& inspection, const Window& segment);
@@ -61,7 +70,7 @@ class Reassembler {
   void skip_acknowledged_gaps(Inspection& inspection, Position min_held_byte_count);
   void remove_reported_matches(const Inspection& inspection, std::size_t first_index,
                                bool is_in_order);
-  void load_state(const Inspection& inspection);
+  void load_state(Inspection& inspection);
   void store_state(Inspection& inspection);
 
   const Settings& settings_;

@@ -55,7 +55,9 @@ RuleActions::OrderKey RuleActions::get_order_key(const Match& match) const {
   const bool is_reader = rule.tests_flow_variables() || rule.tests_host_bits();
   const bool is_writer = rule.changes_flow_variables() || rule.changes_host_bits();
   Position position = match.range.end;
-  if (match.source != MatchSource::kStream) {
+  if (rule.is_address_only) {
+    position = 0;
+  } else if (match.source != MatchSource::kStream) {
     const bool is_packet_match = match.source == MatchSource::kPacket;
     const Range range =
         is_packet_match || match.range.end == 0 ? Range{0, kUnbounded} : match.range;
@@ -88,7 +90,7 @@ void RuleActions::collect_runs(Inspection& inspection, std::vector<Match>& match
       return item.first->rule_index == match.rule_index &&
              item.first->repetition == match.repetition;
     });
-    ++(run == runs_.rend() ? runs_.emplace_back(MatchRun{&match}) : *run).count;
+    (run == runs_.rend() ? runs_.emplace_back(MatchRun{&match}) : *run).count += match.count;
   }
   if (uses_variables) variables_.store(buffers_, inspection);
   std::ranges::sort(runs_, {}, [&](const MatchRun& run) {

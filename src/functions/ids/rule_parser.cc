@@ -99,7 +99,8 @@ void parse_protocol(std::string_view text, Rule& rule) {
     rule.protocol = RuleProtocol::kUdp;
   } else if (text == "icmp") {
     rule.protocol = RuleProtocol::kIcmp;
-  } else if (text != "ip" && !parse_application(text, rule)) {
+  } else if (text != "ip" && !parse_network_protocol(text, rule) &&
+             !parse_application(text, rule)) {
     throw UnsupportedRule(text, "the protocol is not supported");
   }
   rule.sees_only_packets = text == "tcp-pkt";

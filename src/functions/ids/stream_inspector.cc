@@ -139,7 +139,7 @@ void StreamInspector::retain_bytes(Inspection& inspection, const Window& window,
   inspection.get_stream().needs_polling = is_polled || !retained.empty();
   if (!buffers_.store(owner, BlobKind::kPartialMatches, partial_matches_) ||
       !buffers_.store(owner, BlobKind::kRetainedBytes, retained)) {
-    inspection.note_limit(&Counters::buffer_limit_hits);
+    inspection.record_limit(&Counters::buffer_limit_hits);
     buffers_.erase(owner, BlobKind::kRetainedBytes);
     buffers_.erase(owner, BlobKind::kPartialMatches);
   }

@@ -120,9 +120,7 @@ class ThresholdState : public SharedState {
   }
 
   CountMatches::Result apply_matches(const CountMatches& operation, Time now) {
-    if (operation.decides_verdict != 0 && blocked_flows_.peek(operation.flow_id) != nullptr) {
-      return {};
-    }
+    if (blocked_flows_.peek(operation.flow_id) != nullptr) return {};
     const std::span bits(operation.host_bits.data(),
                          std::min<std::size_t>(operation.host_bit_count, kMaxHostBitCount));
     for (const HostBit& bit : bits) {

@@ -28,7 +28,7 @@ void UrgentFilter::record_pointer(Inspection& inspection) {
   urgent_position_ = {position};
   inspection.flow.has_rare_blobs = true;
   if (!buffers_.store(inspection.get_owner(), RareBlobKind::kUrgentPosition, urgent_position_)) {
-    inspection.note_limit(&Counters::buffer_limit_hits);
+    inspection.record_limit(&Counters::buffer_limit_hits);
   }
 }
 
@@ -94,7 +94,7 @@ void UrgentFilter::remove_position(Inspection& inspection, RangeSet& held) {
     has_moved_all &= buffers_.hold(owner, held, range.begin - 1, rest.substr(0, range.get_size()));
     rest.remove_prefix(range.get_size());
   }
-  if (!has_moved_all) inspection.note_limit(&Counters::out_of_order_limit_hits);
+  if (!has_moved_all) inspection.record_limit(&Counters::out_of_order_limit_hits);
 }
 
 }  // namespace chainkeeper::ids

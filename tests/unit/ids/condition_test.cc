@@ -288,7 +288,7 @@ TEST(IdsConditionTest, I2DetectionFilterDelaysADrop) {
   }
 }
 
-TEST(IdsConditionTest, I2AMatchThatAThresholdCountedAlertsDespiteADetectionFilterBlock) {
+TEST(IdsConditionTest, I2AFlowThatADetectionFilterBlockedSpendsNoAlertOfAThreshold) {
   Detector detector(
       make_rule("tcp",
                 R"(content:"other"; threshold:type limit, track by_src, count 1, seconds 9;)") +

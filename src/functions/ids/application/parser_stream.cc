@@ -56,7 +56,7 @@ void ParserStream::store_state() {
     encode_state();
     if (new_blob_ != std::string_view(loaded_blob_.data(), loaded_blob_.size()) &&
         !buffers_.store(get_owner(), BlobKind::kParserState, new_blob_)) {
-      inspection_->note_limit(&Counters::buffer_limit_hits);
+      inspection_->record_limit(&Counters::buffer_limit_hits);
       has_failed_ = true;
     }
   }
@@ -130,7 +130,7 @@ bool ParserStream::charge_steps(std::int64_t step_count) {
 
 bool ParserStream::append_log(Log& log, std::string_view bytes) {
   if (!has_failed_ && !buffers_.append_log(get_owner(), log, bytes)) {
-    inspection_->note_limit(&Counters::buffer_limit_hits);
+    inspection_->record_limit(&Counters::buffer_limit_hits);
     has_failed_ = true;
   }
   return !has_failed_;

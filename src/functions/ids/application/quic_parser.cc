@@ -67,7 +67,7 @@ void QuicParser::inspect_packet(Inspection& inspection, const InitialPacket& pac
     state_.clear();
   }
   if (!buffers_.store(owner, BlobKind::kParserState, state_)) {
-    inspection.note_limit(&Counters::buffer_limit_hits);
+    inspection.record_limit(&Counters::buffer_limit_hits);
   }
 }
 
