@@ -48,6 +48,20 @@ Snapshot fetch_snapshot(ClusterSession& session, const GroupId& group, PauseEpoc
   return std::move(*snapshot);
 }
 
+// A partition waits only for a collector that it knows, and one that `up` has just started may not
+// have reached it. The files would then lack this cluster, and no lease could be followed across
+// it.
+void wait_for_collector(ControllerClient& client) {
+  const auto knows_collector = [](const GroupStatus& group) {
+    return !group.group.is_partition() || (group.partition && group.partition->has_had_collector);
+  };
+  client.wait_for_status(
+      [&](const ClusterStatus& status) {
+        return std::ranges::all_of(status.groups, knows_collector);
+      },
+      "the collector had started and every event was collected; see logs/collector.log");
+}
+
 SavedSetId write_set(const EtcdEndpoints& etcd, ControllerClient& client,
                      const StateDirectory& directory, MonotonicTime deadline) {
   const ClusterStatus status = client.wait_for_status(
@@ -145,20 +159,9 @@ SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory
   // A reload needs a stamp in every partition.
   client.wait_for_status(has_one_config,
                          "every partition had a leader and the current configuration");
-  // A partition waits only for a collector that it knows, and one that `up` has just started may
-  // not have reached it. The files would then lack this cluster, and no lease could be followed
-  // across it.
-  if (expects_collector) {
-    client.wait_for_status(
-        [](const ClusterStatus& status) {
-          return std::ranges::all_of(status.groups, [](const GroupStatus& group) {
-            return !group.partition || group.partition->has_had_collector;
-          });
-        },
-        "the collector had started; see logs/collector.log");
-  }
   try {
     client.send_request(PauseRequest{directory.get_path()});
+    if (expects_collector) wait_for_collector(client);
     return write_set(etcd, client, directory, deadline);
   } catch (const std::exception& error) {
     if (is_paused(before.pause_epoch)) throw;

@@ -80,6 +80,8 @@ class LiveClusterTest(ClusterTest):
                           and times[row.egress_index] > resume_seconds},
                          set(range(self.chain.partition_count)), "no traffic after the faults")
         self.assertLess(max(times), time.time() + 1)
+        offsets = map(json.loads, self.run_command("events", "--type=clock_offset").splitlines())
+        self.assertIn(40, {round(event["offset_seconds"] / 86_400) for event in offsets})
 
     def test_lost_majority_restarts_only_by_recover(self) -> None:
         chain = Chain()

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <array>
+#include <fstream>
 #include <random>
 #include <set>
 
@@ -436,6 +437,31 @@ void run_random_operations(BlockModel& model, std::mt19937& random) {
       random() % 2 == 0 ? model.expire_block() : model.release_block_by_packet();
     }
   }
+}
+
+TEST(LeaseHistoryTest, DamagedFilesGiveAHistoryOrAnInputError) {
+  std::mt19937 random(1);
+  BlockModel model;
+  run_random_operations(model, random);
+  std::vector<std::filesystem::path> paths = model.list_files();
+  std::ranges::copy(list_coverage_files(model.get_directory()), std::back_inserter(paths));
+  constexpr std::string_view kReplacements = "0123456789-\",[}x\n";
+  constexpr int kRoundCount = 300;
+  int error_count = 0;
+  for (int round = 0; round < kRoundCount; ++round) {
+    const std::filesystem::path& path = paths[random() % paths.size()];
+    std::fstream file(path);
+    const auto offset = static_cast<std::streamoff>(random() % file_size(path));
+    const auto original = static_cast<char>(file.seekg(offset).get());
+    file.seekp(offset).put(kReplacements[random() % kReplacements.size()]).flush();
+    try {
+      EXPECT_EQ(model.read_history().unknown_intervals.back().end, kNever);
+    } catch (const InputError&) {
+      ++error_count;
+    }
+    file.seekp(offset).put(original);
+  }
+  EXPECT_THAT(error_count, testing::AllOf(testing::Gt(0), testing::Lt(kRoundCount)));
 }
 
 TEST(LeaseHistoryTest, AgreesWithAModelOrReportsAnUnknownHolder) {
