@@ -1,5 +1,6 @@
-// The input is a rule file, a zero byte and a payload. Loading may fail only with InputError, and
-// the rules that load must inspect the payload without an exception.
+// The input is a rule file, which is also read as a threshold file, a zero byte and a payload.
+// Loading may fail only with InputError, and the rules that load must inspect the payload without
+// an exception.
 #include <cstdlib>
 #include <optional>
 
@@ -12,7 +13,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::string_view payload = input.substr(rules.size(), 1000);
   std::optional<Detector> detector;
   try {
-    detector.emplace(std::string(rules), ChainOptions{.partition_count = 1});
+    detector.emplace(
+        std::string(rules),
+        ChainOptions{.settings = "threshold_files = ['test.rules']", .partition_count = 1});
   } catch (const chainkeeper::InputError&) {
     return 0;
   }

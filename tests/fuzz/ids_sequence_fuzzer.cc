@@ -5,7 +5,7 @@
 
 #include <cstdlib>
 
-#include "unit/ids/ids_fixture.h"
+#include "unit/ids/flow_fixture.h"
 
 namespace chainkeeper::ids_testing {
 namespace {
@@ -24,6 +24,11 @@ pass tcp any any -> any any (content:"PA"; sid:10;)
 drop tcp any any -> any any (content:"E"; startswith; content:"F"; endswith; sid:11;)
 alert tcp any any -> any any (content:"N"; pcre:!"/^a+b/R"; pcre:"/c\b/R"; sid:12;)
 alert tcp any any -> any any (content:"I"; content:!"a"; within:9; isdataat:!20,relative; sid:13;)
+alert tcp any any -> any any (content:"aa"; sid:14;)
+rejectboth ip any any -> any any (content:"RJ"; dsize:<9; xbits:isnotset,x,track ip_src; sid:15;)
+alert ip any any -> any any (content:"X"; flowint:n,+,1; xbits:toggle,x,track ip_dst; sid:16;)
+alert ip any any -> any any (tcp.mss:<99; sid:17;)
+reject ip any any -> any any (fragbits:M; fragoffset:320; sid:18;)
 )";
 
 Detector make_detector(std::string_view limit_action) {
@@ -41,7 +46,22 @@ std::vector<HarnessInput> draw_packets(FuzzedDataProvider& input, Connection& co
   std::string payload = input.ConsumeRandomLengthString(40);
   if (input.ConsumeBool()) payload.append(input.ConsumeIntegral<std::uint8_t>() * 8, 'a');
   HarnessInput packet;
-  switch (input.ConsumeIntegralInRange(0, 4)) {
+  switch (input.ConsumeIntegralInRange(-2, 4)) {
+    case -2:
+      packet = make_urgent_segment({}, input.ConsumeIntegral<std::int8_t>(), payload,
+                                   input.ConsumeIntegral<std::uint8_t>());
+      break;
+    case -1: {
+      const auto offset = input.ConsumeIntegral<std::int8_t>();
+      const auto timestamp = input.ConsumeIntegral<std::uint8_t>();
+      packet = make_timestamped_segment({}, direction, offset, timestamp, payload,
+                                        input.ConsumeIntegral<std::uint8_t>() ^ kTcpAck);
+      if (input.ConsumeBool()) {  // Other options, or malformed ones.
+        packet = replace_tcp_word(packet, kUrgentPointerOffset + 2,
+                                  input.ConsumeIntegral<std::uint16_t>());
+      }
+      break;
+    }
     case 0:
       packet = {kOut, build_packet({.source = connection.local,
                                     .destination = connection.remote,
@@ -88,9 +108,12 @@ void run_sequence(FuzzedDataProvider& input) {
                                          {kClient, {kServer.address, 443}}}};
   while (input.remaining_bytes() > 0) {
     const auto choice = input.ConsumeIntegral<std::uint8_t>();
+    for (Detector& detector : pair) {
+      if (choice == 222) detector.release_subscriber(kClient.address);
+      if (choice == 223) detector.finish_capture();
+      if (choice >= 240) detector.advance_time(std::chrono::seconds(choice >= 248 ? 70 : 3));
+    }
     if (choice >= 224) pair[1].fail_over();
-    for (Detector& detector : pair)
-      detector.advance_time(std::chrono::seconds(choice >= 248 ? 70 : 0));
     for (const HarnessInput& packet :
          draw_packets(input, connections[choice % connections.size()])) {
       const std::string reason = pair[0].send(packet).drop_reason;
@@ -100,7 +123,8 @@ void run_sequence(FuzzedDataProvider& input) {
   if (pair[0].take_events() != pair[1].take_events()) std::abort();
   for (Detector& detector : pair) {
     detector.advance_time(std::chrono::hours(5));
-    if (detector.count_expiring_rows() != 0) std::abort();
+    if (detector.count_expiring_rows() + detector.count_rows("ids", "tcp_timestamps") != 0)
+      std::abort();
   }
 }
 

@@ -30,6 +30,14 @@ class ReportedCaseTest(ProductTest):
         log = (self.directory / "run.log").read_text()
         self.named_lines = {int(line) for line in re.findall(r"test\.rules:(\d+)", log)}
 
+    def test_alert_flood_is_bounded_and_counted(self) -> None:
+        self.run_case("alert_flood")
+        suppressed_counts = {event["signature_id"]: event["count"] for event in self.events
+                             if event["event_type"] == "suppressed_alerts"}
+        self.assertEqual(self.refusals, {})
+        self.assertEqual(self.alert_counts, dict.fromkeys(range(1, 17), 256))
+        self.assertEqual(suppressed_counts, dict.fromkeys(range(1, 17), 399 * 256))
+
     def test_closed_connections_free_their_ports(self) -> None:
         self.run_case("closed_connection_ports")
         self.assertEqual(self.refusals, {})

@@ -101,8 +101,10 @@ class ThresholdState : public SharedState {
     setup.add_operation<TestFlowBlock>(
         [this](const TestFlowBlock& operation, Time now) -> std::uint8_t {
           const auto row = blocked_flows_.find(operation.flow_id);
-          if (row) row.set_deadline(add_seconds(now, operation.flow_seconds));
-          return row ? 1 : 0;
+          if (!row) return 0;
+          row.set_deadline(add_seconds(now, operation.flow_seconds));
+          *row = 1;
+          return 1;
         });
     setup.add_operation<ReleaseHost>(
         [this](const ReleaseHost& operation, Time now) -> std::uint8_t {
@@ -120,7 +122,9 @@ class ThresholdState : public SharedState {
   }
 
   CountMatches::Result apply_matches(const CountMatches& operation, Time now) {
-    if (blocked_flows_.peek(operation.flow_id) != nullptr) return {};
+    // The matches of a blocked flow do not count, apart from those of the packet that blocked it.
+    const std::uint8_t* has_later_packet = blocked_flows_.peek(operation.flow_id);
+    if (has_later_packet != nullptr && *has_later_packet != 0) return {};
     const std::span bits(operation.host_bits.data(),
                          std::min<std::size_t>(operation.host_bit_count, kMaxHostBitCount));
     for (const HostBit& bit : bits) {
@@ -200,9 +204,9 @@ class ThresholdState : public SharedState {
   }
 
   Table<TrackedKey, MatchWindow> windows_;
-  Table<std::uint64_t, std::uint8_t> blocked_flows_;
-  Table<TrackedKey, std::int64_t> bit_expiries_;  // In nanoseconds of packet time.
-  Table<HostId, std::uint32_t> generations_;      // The number of releases.
+  Table<std::uint64_t, std::uint8_t> blocked_flows_;  // 1 once a later packet has tested it.
+  Table<TrackedKey, std::int64_t> bit_expiries_;      // In nanoseconds of packet time.
+  Table<HostId, std::uint32_t> generations_;          // The number of releases.
 };
 
 }  // namespace

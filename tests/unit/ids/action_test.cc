@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -104,6 +105,14 @@ TEST(IdsActionTest, AThresholdBlocksOnlyTheConnectionThatReachesIt) {
                                  connection.make_next_segment(kOut, is_blocked ? "evil" : "")}),
         is_blocked ? "Dd" : "..");
   }
+}
+
+TEST(IdsActionTest, EveryMatchOfTheBlockingPacketCounts) {
+  const std::string filter = "content:\"evil\"; detection_filter:track by_src, count 1, seconds 9;";
+  Detector detector(fmt::format("drop tcp any any -> any any ({} sid:2;)\n", filter) +
+                    make_rule("tcp", filter));
+  open_connection(detector).write(detector, kOut, "evilevilevil", 4);
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}}));
 }
 
 TEST(IdsActionTest, AReloadedBlocklistStopsOpenFlows) {

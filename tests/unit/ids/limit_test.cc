@@ -4,6 +4,7 @@
 #include <random>
 
 #include "flow_fixture.h"
+#include "protocol_fixture.h"
 
 namespace chainkeeper::ids_testing {
 namespace {
@@ -199,6 +200,24 @@ TEST(IdsLimitTest, BacktrackingUsesOnlyItsSubscribersSteps) {
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 3}}));
   detector.advance_time(std::chrono::seconds(11));
   EXPECT_EQ(detector.count_rows("ids", "step_budgets"), 0);
+}
+
+TEST(IdsLimitTest, StreamDepthAppliesToEachDirectionOfQuicButNotToOtherUdp) {
+  const std::string initial = make_quic_initial(kQuicKeys[0], 0, std::string(1200, '\0'));
+  const HarnessInput request = make_datagram("evil signature" + std::string(986, '.'));
+  const HarnessInput reply = make_datagram("evil signature" + std::string(986, '.'), kIn);
+  for (const auto& [action, is_quic, expected_trace] : {std::tuple("forward", true, ".aa.aaa."),
+                                                        {"drop", true, ".aDdaaad"},
+                                                        {"drop", false, ".aaaaaaa"}}) {
+    Detector detector(make_evil_rule(), {.settings = fmt::format(
+                                             "stream_depth = 3000\ndepth_action = '{}'", action)});
+    EXPECT_EQ(trace_packets(detector, {make_datagram(is_quic ? initial : "other"), request, request,
+                                       request, reply, reply, reply, reply}),
+              expected_trace);
+    EXPECT_EQ(detector.sum_counter("beyond_depth_bytes"), is_quic ? initial.size() + 1000 : 0);
+    detector.advance_time(std::chrono::hours(1));
+    EXPECT_EQ(detector.count_rows("ids", "quic_depths"), 0);
+  }
 }
 
 TEST(IdsLimitTest, RowSizeDependsOnProtocolAndIpVersion) {

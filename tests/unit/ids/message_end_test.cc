@@ -174,5 +174,17 @@ TEST(IdsMessageEndTest, I5SkipsANegationThatNeedsMoreThanMatchSpan) {
   EXPECT_THAT(detector.get_warnings().front(), testing::HasSubstr("match_span is 8192"));
 }
 
+TEST(IdsMessageEndTest, TheEndOfACaptureEndsEachMessageOnce) {
+  Detector detector(make_rule("tcp", kSuffixOptions));
+  open_connection(detector).write(detector, kOut, "a.exe");
+  open_connection(detector, kClientV6, kServerV6).write(detector, kIn, "a.exe");
+  EXPECT_EQ(detector.take_alerts(), AlertCounts{});
+  detector.finish_capture();
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 2}}));
+  detector.fail_over();
+  detector.advance_time(std::chrono::hours(3));
+  EXPECT_EQ(detector.take_alerts(), AlertCounts{});
+}
+
 }  // namespace
 }  // namespace chainkeeper::ids_testing
