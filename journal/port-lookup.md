@@ -32,7 +32,32 @@ The positions are in the `ClusterLayout`, at 20 bytes per partition of a restore
   a missing file can hide a whole cluster (seeds 20 and 52). A missing file before a repeated
   `cluster_start` can hide a recovery (seed 293), so those events are ordered by their live time.
 
+## Coverage
+
+All of that took the absence of an event as proof. After the collector had run on another host, the look-up
+named the previous holder, and it named someone for a time five months ahead. Since 0658d32 an answer needs
+a recorded range of the partition's log.
+
+| Question | Rejected on paper | Chosen |
+| --- | --- | --- |
+| Where is the range? | Lines in the event file: an idle cluster would feed log shippers forever. The checkpoint: it claims lines before they are in the file, and is lost when files move | One file beside each event file, written after the lines and before the acknowledgement |
+| What is a position? | The index of an entry, reset by `recover`: that was why events were written twice. Keeping the index is not enough, because the survivor executes its uncommitted batches again | The batch and the generation that stamped it, as Raft's index and term. Positions only grow, so the reader has no case for a recovery |
+| Does a collector reach the save? | Assuming so: a standby may have taken the last events | The save waits for the acknowledgement of the last batch |
+
+A recovery now also undoes a lost release, which used to leave a block in use with "no subscriber".
+
+`port_record_test.py` gives each free block to a new subscriber at once, and looks up both ends of each
+lease, 50 ms inside by the client's clock. Commit 8ec9552 gave 98 wrong answers of 268 after one rolling
+restart, one move of the collector, a pause and a planned stop. With 100 restarts and five of each of the
+others, 0658d32 gave 6,978 right answers of 6,978 from both directories; the first alone gave 6,839, and
+139 times status 3. Every stamp lay between the client's times of sending and receiving.
+
 ## Left as it is
+
+The released files have no ranges. A gap in them shows only if a block's events do not alternate.
+
+A lease is unknown for its whole life if its allocation is in a lost directory. Logging the open blocks at
+intervals would bound that, at one event per block and interval.
 
 After a missing file, a release shows who held the block just before it. The look-up does not use that,
 and reports the whole interval as unknown.

@@ -67,7 +67,7 @@ void add_collector_metrics(const CollectorCounters& counters, MetricSet& metrics
 
 int run_collector(const CollectorOptions& options) {
   const auto metrics = start_monitoring(options.monitoring, "collector");
-  const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
+  EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
   ClusterSession session(wait_for_cluster(etcd));
   const ClusterLayout& layout = session.cluster.access.layout;
   EventArchive archive(options.directory.empty()

@@ -96,14 +96,15 @@ class EventFloodTest(DeploymentTest):
         self.wait_for_status(lambda status: "stopped" in str(status["problems"]),
                              "the partition stopped")
         self.send_packet(packet, 20)
-        self.wait_for_status(lambda status: any(node.get("refused_packets")
-                                                for node in status["nodes"]), "packets were refused")
+        self.wait_for_status(
+            lambda status: any(node.get("refused_packets") for node in status["nodes"]),
+            "packets were refused")
         self.assertLessEqual(self.wait_for_partition_leaders()["partitions"][0]["packets"], 680)
 
         self.send_signal(SIGCONT, "collector")
         for _ in range(50):
-            self.assertEqual(decode_packet(self.router.recv(65536)[len(INSIDE_HEADER):]).destination,
-                             packet.destination)
+            received = decode_packet(self.router.recv(65536)[len(INSIDE_HEADER):])
+            self.assertEqual(received.destination, packet.destination)
         self.assertEqual(self.collect_events()["flood"], 700 * EVENTS_PER_PACKET)
 
     def test_callback_that_exceeds_a_message_halts_with_the_cause(self) -> None:

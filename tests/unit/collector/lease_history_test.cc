@@ -86,7 +86,7 @@ class BlockModel {
   void recover_partition(bool has_survivor) { recover_partition(has_survivor ? state_ : State()); }
 
   // `kept` is an earlier state of this generation. The collector has the batches after it.
-  void recover_partition(State kept) {
+  void recover_partition(const State& kept) {
     change_holder(kept.holder);
     state_.position.next_sequence = kept.position.next_sequence;
     state_.batch = kept.batch + 1;
