@@ -12,10 +12,11 @@
 namespace chainkeeper {
 namespace {
 
-// In the order of NodeState, GroupHealth and ClusterHealth.
+// In the order of NodeState, GroupHealth, LinkFault and ClusterHealth.
 constexpr std::array kNodeStateNames{"spare",   "loading", "in_use", "draining",
                                      "drained", "dead",    "foreign"};
-constexpr std::array kGroupHealthNames{"redundant", "degraded", "leaderless", "lost"};
+constexpr std::array kGroupHealthNames{"redundant", "degraded", "leaderless", "lost", "unreported"};
+constexpr std::array kLinkFaultNames{"all", "tcp", "udp"};
 constexpr std::array kClusterHealthNames{"uninitialized", "healthy", "degraded", "unavailable"};
 
 Json make_name_json(const ClusterStatus& status, const NodeId& id) {
@@ -166,6 +167,13 @@ Json make_status_json(const ClusterStatus& status, const FunctionRegistry& regis
                                  {"load_percent", compute_mean_load_percent(status, function)}});
   }
   add_groups(status, json);
+  json["failed_links"] = Json::array();
+  for (const LinkStatus& link : status.failed_links) {
+    json["failed_links"].push_back(
+        {{"node", get_node_name(status, link.node)},
+         {"peer", get_node_name(status, link.peer)},
+         {"blocked", kLinkFaultNames.at(static_cast<std::size_t>(link.fault))}});
+  }
   return json;
 }
 

@@ -1,8 +1,14 @@
 #include "cli/status_problems.h"
 
+#include <algorithm>
+#include <array>
 #include <functional>
+#include <set>
+#include <utility>
 
 #include <fmt/format.h>
+
+#include "cli/operator_options.h"
 
 namespace chainkeeper {
 namespace {
@@ -10,6 +16,10 @@ namespace {
 using GroupPredicate = std::function<bool(const GroupStatus&)>;
 
 constexpr std::size_t kMaxListedAddressCount = 8;
+constexpr std::size_t kMaxListedLinkCount = 8;
+// Every failover that needs no controller ends sooner.
+constexpr Duration kMinOutageDuration = 1s;
+constexpr Duration kMinReportedStallDuration = 300ms;
 
 bool has_no_instance(const GroupStatus& group, std::size_t function) {
   return group.partition && function < group.partition->stages.size() &&
@@ -17,6 +27,8 @@ bool has_no_instance(const GroupStatus& group, std::size_t function) {
 }
 
 bool is_lost(const GroupStatus& group) { return group.health == GroupHealth::kLost; }
+
+bool is_stalled(const GroupStatus& group) { return group.stall_duration >= kMinOutageDuration; }
 
 class ProblemList {
  public:
@@ -31,12 +43,15 @@ class ProblemList {
                       "stopped, because a majority of the replicas is dead or cut off. If those "
                       "nodes will not return, `chainkeeper recover` says what a restart loses");
     add_alarms();
+    if (!is_paused(status_.pause_epoch)) add_stalls();
     for (std::size_t function = 0; function < status_.functions.size(); ++function) {
       add_function_problems(function);
     }
     add_group_problem([](auto& group) { return group.health == GroupHealth::kLeaderless; },
                       "electing a leader");
     add_affected_subscribers();
+    add_failed_links();
+    add_unreported_nodes();
     add_group_problem([](auto& group) { return group.health == GroupHealth::kDegraded; },
                       fmt::format("fewer than {} replicas. A spare or restarted store node "
                                   "restores them",
@@ -78,6 +93,61 @@ class ProblemList {
   static std::string format_partitions(const std::vector<std::uint32_t>& partitions) {
     return fmt::format("partition{} {}", partitions.size() == 1 ? "" : "s",
                        format_ranges(partitions));
+  }
+
+  template <typename Range>
+  std::string format_nodes(const Range& ids) const {
+    std::vector<std::string> names;
+    names.reserve(ids.size());
+    for (const NodeId& id : ids) names.push_back(get_node_name(status_, id));
+    std::ranges::sort(names, is_name_less);
+    return fmt::format("{}", fmt::join(names, ", "));
+  }
+
+  void add_stalls() {
+    using Cause = std::pair<NodeId, std::set<NodeId>>;  // A leader, and what it cannot reach.
+    const auto get_cause = [](const GroupStatus& group) {
+      return group.missing_peers.empty() ? Cause{} : Cause{group.leader, group.missing_peers};
+    };
+    std::set<Cause, std::greater<>> causes;
+    for (const GroupStatus& group : status_.groups) {
+      if (is_stalled(group)) causes.insert(get_cause(group));
+    }
+    for (const Cause& cause : causes) {
+      add_group_problem(
+          [&](const GroupStatus& group) { return is_stalled(group) && get_cause(group) == cause; },
+          cause.second.empty()
+              ? fmt::format("stalled: packets have waited for over {} s", kMinOutageDuration / 1s)
+              : fmt::format("stalled, because {} cannot reach {}",
+                            get_node_name(status_, cause.first), format_nodes(cause.second)));
+    }
+    add_group_problem(
+        [](const GroupStatus& group) {
+          return group.stall_duration >= kMinReportedStallDuration && !is_stalled(group);
+        },
+        fmt::format("packets have waited for over {} ms", kMinReportedStallDuration / 1ms));
+  }
+
+  void add_failed_links() {
+    // In the order of LinkFault.
+    constexpr std::array kDescriptions{"is cut", "carries no TCP, or no full-size packets",
+                                       "carries no UDP"};
+    const std::size_t count = std::min(status_.failed_links.size(), kMaxListedLinkCount);
+    for (const LinkStatus& link : std::span(status_.failed_links).first(count)) {
+      problems_.push_back(fmt::format("the link between {} and {} {}",
+                                      get_node_name(status_, link.node),
+                                      get_node_name(status_, link.peer),
+                                      kDescriptions.at(static_cast<std::size_t>(link.fault))));
+    }
+    if (count == status_.failed_links.size()) return;
+    problems_.push_back(fmt::format("{} more links have failed (--json lists all)",
+                                    status_.failed_links.size() - count));
+  }
+
+  void add_unreported_nodes() {
+    if (status_.unreported_nodes.empty()) return;
+    problems_.push_back(fmt::format("the controller is cut off from {}, which other nodes reach",
+                                    format_nodes(status_.unreported_nodes)));
   }
 
   void add_alarms() {
@@ -140,7 +210,8 @@ std::vector<std::uint32_t> list_stopped_partitions(const ClusterStatus& status) 
   std::vector<std::uint32_t> partitions;
   for (const GroupStatus& group : status.groups) {
     if (!group.group.is_partition()) continue;
-    bool is_stopped = has_lost_shard || is_paused(status.pause_epoch) || group.leader.is_empty() ||
+    bool is_stopped = has_lost_shard || is_paused(status.pause_epoch) || is_stalled(group) ||
+                      (group.leader.is_empty() && group.health != GroupHealth::kUnreported) ||
                       (group.partition && !group.partition->alarm.empty());
     for (std::size_t function = 0; function < status.functions.size(); ++function) {
       is_stopped |= has_no_instance(group, function);

@@ -9,6 +9,7 @@
 
 #include "control/cluster_spec.h"
 #include "control/instance_placement.h"
+#include "control/link_view.h"
 #include "protocol/control_messages.h"
 
 namespace chainkeeper {
@@ -44,6 +45,7 @@ enum class GroupHealth : std::uint8_t {
   kDegraded,    // It runs with fewer replicas than configured.
   kLeaderless,  // It has a quorum, and is starting or electing a leader.
   kLost,        // A majority of its replicas is dead or cut off.
+  kUnreported,  // Its leader or its quorum runs, but is cut off from the controller.
 };
 
 struct GroupStatus {
@@ -58,7 +60,9 @@ struct GroupStatus {
   std::uint64_t shared_operation_count = 0;
   std::uint64_t suppressed_operation_count = 0;
   std::optional<PartitionReport> partition;
-  bool is_flushed = false;  // Its leader is at the cluster's pause epoch, with nothing in flight.
+  bool is_flushed = false;    // Its leader is at the cluster's pause epoch, with nothing in flight.
+  Duration stall_duration{};  // For which traffic has waited without any progress.
+  std::set<NodeId> missing_peers;  // Traffic waits for them, and the leader cannot reach them.
 };
 
 struct FunctionStatus {
@@ -84,6 +88,8 @@ struct ClusterStatus {
   PauseEpoch pause_epoch = 0;
   std::set<std::string> state_directories;  // Those that may hold a set of the current pause.
   TableLayouts table_layouts;
+  std::vector<LinkStatus> failed_links;
+  std::set<NodeId> unreported_nodes;  // Dead to the controller, but heard by other nodes.
 
   // Returns whether every group has all its replicas.
   bool is_redundant() const;

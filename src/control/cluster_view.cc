@@ -23,6 +23,9 @@ void find_leader(GroupView& group) {
       group.leader = replica;
     }
   }
+  if (const PartitionReport* report = group.find_partition_report()) {
+    group.stall_duration = report->stall_duration;
+  }
 }
 
 }  // namespace
@@ -62,16 +65,26 @@ ClusterView::ClusterView(const ClusterSpec& cluster_spec, const NodeRegistry& no
     groups.push_back({.group = group, .generation = spec.get_generation(group)});
   }
   const auto shards = std::span(groups).subspan(spec.layout.partition_count);
+  const auto get_group = [&](const GroupId& id) -> GroupView& {
+    return id.is_partition() ? groups[id.index]
+                             : *std::ranges::lower_bound(shards, id, {}, &GroupView::group);
+  };
   for (const KnownNode* store : stores) {
     for (const ReplicaReport& report : store->report.replicas) {
       if (report.is_empty || !spec.layout.has_group(report.group)) continue;
-      add_replica(report.group.is_partition()
-                      ? groups[report.group.index]
-                      : *std::ranges::lower_bound(shards, report.group, {}, &GroupView::group),
-                  {store->id, &report});
+      add_replica(get_group(report.group), {store->id, &report});
     }
   }
   for (GroupView& group : groups) find_leader(group);
+  for (const auto& [id, node] : registry.get_nodes()) {
+    if (!node.is_alive || node.report.cluster_id != get_cluster_id()) continue;
+    for (const StalledGroup& stall : node.report.stalled_groups) {
+      if (!spec.layout.has_group(stall.group)) continue;
+      GroupView& group = get_group(stall.group);
+      group.waiting_clients.push_back({id, &stall});
+      group.stall_duration = std::max(group.stall_duration, stall.duration);
+    }
+  }
 }
 
 bool ClusterView::is_drained(const NodeId& node) const {
@@ -80,7 +93,19 @@ bool ClusterView::is_drained(const NodeId& node) const {
 
 bool ClusterView::is_candidate(const NodeId& node) const {
   const KnownNode* known = registry.find_live_node(node);
-  return known != nullptr && known->is_member_of(get_cluster_id()) && !is_drained(node);
+  return known != nullptr && known->is_member_of(get_cluster_id()) &&
+         known->report.join_error.empty() && known->repair_error.empty() && !is_drained(node);
+}
+
+bool ClusterView::is_cut_off(const NodeId& instance, std::size_t function_index,
+                             std::size_t partition) const {
+  if (!links.has_failed_links()) return false;
+  const auto is_cut_shard = [&](const GroupView& shard) {
+    return shard.group.function_index == function_index &&
+           links.is_cut(instance, shard.leader.node);
+  };
+  return links.is_cut(instance, groups[partition].leader.node) ||
+         std::ranges::any_of(std::span(groups).subspan(spec.layout.partition_count), is_cut_shard);
 }
 
 bool ClusterView::needs_version(const NodeId& instance, ConfigVersion version) const {

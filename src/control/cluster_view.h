@@ -4,13 +4,18 @@
 #include <vector>
 
 #include "control/cluster_spec.h"
-#include "control/node_registry.h"
+#include "control/link_view.h"
 
 namespace chainkeeper {
 
 struct ReplicaView {
   NodeId node;
   const ReplicaReport* report = nullptr;
+};
+
+struct WaitingClient {
+  NodeId node;
+  const StalledGroup* stall = nullptr;
 };
 
 // What the live store nodes report about one group.
@@ -23,6 +28,8 @@ struct GroupView {
   // Set by the controller. Reports arrive at different times, so during a
   // membership change those of the new voters can still show them as empty.
   bool had_recent_quorum = false;
+  std::vector<WaitingClient> waiting_clients;
+  Duration stall_duration{};  // The longest that its leader or a client reports.
 
   // Returns the leader's report, or else the one with the newest membership, or else nullptr.
   const ReplicaReport* find_newest_report() const;
@@ -50,8 +57,11 @@ struct ClusterView {
 
   std::uint64_t get_cluster_id() const { return spec.layout.cluster_id; }
   bool is_drained(const NodeId& node) const;
-  // Returns whether `node` is alive, a member of this cluster, and not drained.
+  // Returns whether `node` is alive, a member of this cluster, able to take work, and not
+  // drained.
   bool is_candidate(const NodeId& node) const;
+  // Returns whether `instance` is cut off from the leader of `partition`, or from that of a shard.
+  bool is_cut_off(const NodeId& instance, std::size_t function_index, std::size_t partition) const;
   // Returns whether `instance` is not drained, and the spec or a partition has `version`.
   bool needs_version(const NodeId& instance, ConfigVersion version) const;
 
@@ -61,6 +71,7 @@ struct ClusterView {
 
   const ClusterSpec& spec;
   const NodeRegistry& registry;
+  LinkView links{registry};
   std::vector<const KnownNode*> stores;     // Live members, ordered by name.
   std::vector<const KnownNode*> instances;  // Live members, ordered by name.
   std::vector<GroupView> groups;            // In the order of ClusterLayout::list_groups.

@@ -88,6 +88,7 @@ void Controller::handle_deposition() {
   summary_hash_ = 0;
   quorum_times_.clear();
   autoscaler_ = {};
+  repair_monitor_ = {};
   unsaved_spec_.reset();
   saving_request_.reset();
   planner_.reset();
@@ -106,6 +107,9 @@ void Controller::handle_message(const NodeId& from, ByteView message, MonotonicT
   dispatch(
       message, [&](NodeReport report) { registry_.record_report(from, std::move(report), now); },
       [&](const ClusterDocument& document) { handle_document(document); },
+      [&](LinkAnswer answer) {
+        fallback_replicas_.get_remote_links().handle_answer(from, std::move(answer), now);
+      },
       [&](const StoredBundle& bundle) {
         if (config_reconciler_) config_reconciler_->handle_bundle(bundle);
       },
@@ -142,6 +146,7 @@ MonotonicTime Controller::poll(MonotonicTime now) {
 void Controller::detect_stall(MonotonicTime now) {
   if (last_poll_time_ && now > *last_poll_time_ + kMaxPollGap) {
     registry_.extend_timeouts(now);
+    repair_monitor_ = {};
     settling_end_ = now + options_.settling_time;
   }
   last_poll_time_ = now;
@@ -159,6 +164,7 @@ void Controller::run_round(MonotonicTime now) {
   mark_recent_quorums(view, now);
   confirm_spec(view, now);
   reconcile(view, now);
+  repair_monitor_.check_repairs(view, planner_->get_placement().replicas, registry_, now);
   if (is_spec_confirmed_) advance_spec(view, now);
   answer_requests(&view, is_ready);
 }
@@ -228,13 +234,15 @@ void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
   for (const auto& [id, node] : registry_.get_nodes()) {
     if (!node.is_alive || node.report.cluster_id != 0) continue;
     sender_.send_command(id, JoinCluster{view.spec.layout});
-    is_joined = false;
+    is_joined &= !node.report.join_error.empty();
   }
   if (!planner_) {
     planner_.emplace(view, PlannerOptions{options_.restart_timeout, options_.balances_load}, now);
   }
   planner_->update_placement(view, now);
   planner_->balance_load(view, convergence_, now);
+  planner_->set_fallback_nodes(fallback_replicas_.select_nodes(view, now));
+  relay_waiting_clients(view, sender_);
   const Placement& placement = planner_->get_placement();
 
   bool is_converged = is_joined && planner_->is_current();

@@ -10,7 +10,9 @@
 #include "control/autoscaler.h"
 #include "control/config_reconciler.h"
 #include "control/controller_messages.h"
+#include "control/fallback_replicas.h"
 #include "control/planner.h"
+#include "control/repair_monitor.h"
 #include "control/route_publisher.h"
 #include "net/node.h"
 
@@ -101,6 +103,8 @@ class Controller final : public Node {
   std::optional<ConfigReconciler> config_reconciler_;
   RoutePublisher route_publisher_;
   Autoscaler autoscaler_;
+  RepairMonitor repair_monitor_;
+  FallbackReplicas fallback_replicas_{transport_};
   std::map<GroupId, MonotonicTime> quorum_times_;  // When each group last showed a quorum.
   Convergence convergence_;
 

@@ -10,6 +10,26 @@ bool is_plan_running(const InstancePair& plan, const StageReport& stage) {
          (plan.standby.is_empty() || contains_node(stage.warm_instances, plan.standby));
 }
 
+// Appends an instance for each of `assignment` that is cut off. Those stay assigned, so that the
+// leader monitors their links and returns to them.
+void add_fallback_instances(const ClusterView& view, std::size_t partition,
+                            const std::function<bool(const NodeId&)>& is_usable,
+                            const std::function<bool(const NodeId&)>& is_cut_off,
+                            std::vector<NodeId>& assignment) {
+  constexpr std::size_t kActiveAndStandbyCount = 2;
+  const std::size_t cut_count = std::ranges::count_if(assignment, is_cut_off);
+  if (cut_count == 0) return;
+  std::vector<NodeId> candidates;
+  for (const KnownNode* instance : view.instances) {
+    if (is_usable(instance->id) && !is_cut_off(instance->id)) candidates.push_back(instance->id);
+  }
+  for (std::size_t step = 0; step < candidates.size(); ++step) {
+    if (assignment.size() >= cut_count + kActiveAndStandbyCount) return;
+    const NodeId& candidate = candidates[(partition + step) % candidates.size()];
+    if (!contains_node(assignment, candidate)) assignment.push_back(candidate);
+  }
+}
+
 }  // namespace
 
 std::vector<NodeId> get_next_assignment(const InstancePair& plan, const StageReport& stage,
@@ -52,6 +72,10 @@ std::vector<bool> reconcile_assignments(const ClusterView& view,
       };
       const InstancePair& plan = functions[function].partitions[partition];
       next.push_back(get_next_assignment(plan, stage, is_usable));
+      const auto is_cut_off = [&](const NodeId& node) {
+        return view.is_cut_off(node, function, partition);
+      };
+      add_fallback_instances(view, partition, is_usable, is_cut_off, next.back());
       if (next.back().empty()) next.back() = current[function];
       if (next.back() != current[function] || !is_plan_running(plan, stage)) {
         is_converged[function] = false;

@@ -59,6 +59,13 @@ bool NodeRegistry::record_disconnect(const NodeId& peer, MonotonicTime now) {
   return true;
 }
 
+void NodeRegistry::record_stalled_repair(const NodeId& id, std::string error,
+                                         MonotonicTime end_time) {
+  KnownNode& node = nodes_.at(id);
+  node.repair_error = std::move(error);
+  node.repair_error_end = end_time;
+}
+
 void NodeRegistry::extend_timeouts(MonotonicTime now) {
   for (auto& [id, node] : nodes_) {
     if (node.is_alive) node.expiry_time = now + get_timeout(node);
@@ -68,6 +75,7 @@ void NodeRegistry::extend_timeouts(MonotonicTime now) {
 void NodeRegistry::expire_nodes(MonotonicTime now) {
   std::set<std::string> dead_names;
   for (auto& [id, node] : nodes_) {
+    if (now >= node.repair_error_end) node.repair_error.clear();
     if (now < node.expiry_time) continue;
     dead_names.insert(node.report.name);
     if (!std::exchange(node.is_alive, false)) continue;
@@ -93,7 +101,8 @@ std::vector<const KnownNode*> NodeRegistry::list_members(std::uint64_t cluster_i
                                                          NodeRole role) const {
   std::vector<const KnownNode*> members;
   for (const auto& [id, node] : nodes_) {
-    if (node.is_alive && node.report.role == role && node.is_member_of(cluster_id)) {
+    if (node.is_alive && node.report.role == role && node.is_member_of(cluster_id) &&
+        node.report.join_error.empty()) {
       members.push_back(&node);
     }
   }

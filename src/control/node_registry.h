@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <string>
 #include <vector>
 
 #include "control/balance.h"
@@ -16,6 +17,9 @@ struct KnownNode {
   MonotonicTime expiry_time;
   bool is_alive = true;
   bool is_disconnected = false;  // Since the latest report.
+  // Why a repair onto this node stalled. It gets no replicas while this is not empty.
+  std::string repair_error;
+  MonotonicTime repair_error_end;
 
   std::uint64_t records_per_second = 0;
   std::uint64_t sampled_record_count = 0;
@@ -44,6 +48,9 @@ class NodeRegistry {
   // true if the caller should ask the node for a report.
   bool record_disconnect(const NodeId& peer, MonotonicTime now);
 
+  // Sets the repair_error of a known node until `end_time`.
+  void record_stalled_repair(const NodeId& id, std::string error, MonotonicTime end_time);
+
   // Gives every live node a full timeout again, after this process did not run.
   void extend_timeouts(MonotonicTime now);
 
@@ -55,7 +62,8 @@ class NodeRegistry {
   // Returns nullptr for a node that is dead or unknown.
   const KnownNode* find_live_node(const NodeId& id) const;
 
-  // Returns the live members of a cluster that have `role`, ordered by name.
+  // Returns the live members of a cluster that have `role`, ordered by name. A node that has
+  // refused to join is no member.
   std::vector<const KnownNode*> list_members(std::uint64_t cluster_id, NodeRole role) const;
 
  private:

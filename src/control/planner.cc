@@ -63,6 +63,21 @@ NodeWeights convert_to_weights(const ClusterView& view, NodeWeights counts) {
   return least->second > 0 && most->second - least->second > 1 ? counts : NodeWeights{};
 }
 
+// A function borrows a spare while a partition is cut off from as many instances as were requested.
+std::uint32_t count_needed_instances(const ClusterView& view, const Placement& placement,
+                                     std::size_t function) {
+  std::uint32_t count = view.spec.functions[function].instance_count;
+  if (!view.links.has_failed_links() || function >= placement.functions.size()) return count;
+  for (std::size_t partition = 0; partition < view.spec.layout.partition_count; ++partition) {
+    const auto is_cut_off = [&](const Candidate& instance) {
+      return view.is_cut_off(instance.id, function, partition);
+    };
+    count = std::max<std::uint32_t>(
+        count, std::ranges::count_if(placement.functions[function].instances, is_cut_off) + 1);
+  }
+  return count;
+}
+
 }  // namespace
 
 Planner::Planner(const ClusterView& view, const PlannerOptions& options, MonotonicTime now)
@@ -134,13 +149,13 @@ void Planner::infer_weights(const ClusterView& view) {
   }
 }
 
-Planner::Inputs Planner::collect_inputs(const ClusterView& view) {
+Planner::Inputs Planner::collect_inputs(const ClusterView& view) const {
   Inputs inputs{
       view.spec.revision,
       {.replica_count = view.spec.replica_count, .drained_nodes = view.spec.drained_nodes}};
   inputs.replicas.is_recovering = !view.spec.origins.empty() && !view.spec.generations.empty();
   for (const KnownNode* store : view.stores) {
-    if (!view.is_drained(store->id)) inputs.replicas.stores.push_back(store->make_candidate());
+    if (view.is_candidate(store->id)) inputs.replicas.stores.push_back(store->make_candidate());
   }
   for (const KnownNode* instance : view.instances) {
     const NodeReport& report = instance->report;
@@ -148,18 +163,16 @@ Planner::Inputs Planner::collect_inputs(const ClusterView& view) {
     if (has_failed || view.is_drained(instance->id)) continue;
     inputs.instances.push_back({instance->make_candidate(), view.get_function_index(report)});
   }
+  for (std::size_t index = 0; index < view.spec.functions.size(); ++index) {
+    inputs.instance_counts.push_back(count_needed_instances(view, placement_, index));
+  }
   return inputs;
 }
 
 void Planner::compute_placement(const ClusterView& view) {
   first_change_time_.reset();
   placement_.replicas = place_replicas(std::move(placement_.replicas), inputs_.replicas);
-  std::vector<std::uint32_t> instance_counts;
-  instance_counts.reserve(view.spec.functions.size());
-  for (const FunctionSpec& function : view.spec.functions) {
-    instance_counts.push_back(function.instance_count);
-  }
-  select_instances(placement_.functions, instance_counts, inputs_.instances);
+  select_instances(placement_.functions, inputs_.instance_counts, inputs_.instances);
   for (std::size_t index = 0; index < placement_.functions.size(); ++index) {
     FunctionPlacement& function = placement_.functions[index];
     place_partitions(function, placement_.replicas.leader_slots,

@@ -37,6 +37,10 @@ class Planner {
   // Call it in every round.
   void balance_load(const ClusterView& view, const Convergence& convergence, MonotonicTime now);
 
+  void set_fallback_nodes(std::map<std::size_t, NodeId> nodes) {
+    placement_.replicas.fallback_nodes = std::move(nodes);
+  }
+
   const Placement& get_placement() const { return placement_; }
 
   // Returns false while nodes have come or gone that the placement does not reflect.
@@ -47,11 +51,12 @@ class Planner {
     std::uint64_t spec_revision = 0;
     ReplicaConstraints replicas;
     std::vector<InstanceCandidate> instances;
+    std::vector<std::uint32_t> instance_counts;  // By function.
 
     friend bool operator==(const Inputs&, const Inputs&) = default;
   };
 
-  static Inputs collect_inputs(const ClusterView& view);
+  Inputs collect_inputs(const ClusterView& view) const;
   void infer_weights(const ClusterView& view);
   void compute_placement(const ClusterView& view);
 

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "control/balance.h"
@@ -20,6 +21,8 @@ struct ReplicaPlacement {
   // no set.
   std::vector<std::uint32_t> leader_slots;
   NodeWeights weights;  // For the number of groups that a node leads.
+  // By group: a node that replaces one follower from its set. See FallbackReplicas.
+  std::map<std::size_t, NodeId> fallback_nodes;
 
   std::vector<NodeId> list_slot_nodes() const;
 

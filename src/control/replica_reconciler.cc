@@ -103,6 +103,17 @@ void transfer_leaderships(const ClusterView& view, const std::vector<LeadershipC
   }
 }
 
+// The planned leader stays a member, so that the leadership can return to it. A group with one
+// replica therefore has two meanwhile.
+void add_fallback_node(const ClusterView& view, const NodeId& node, std::vector<NodeId>& members) {
+  if (contains_node(members, node) || !view.is_candidate(node)) return;
+  if (members.size() < std::max(view.spec.replica_count, 2U)) return members.push_back(node);
+  const auto get_domain = [&](const NodeId& id) {
+    return view.registry.find_live_node(id)->report.failure_domain;
+  };
+  *std::ranges::find(members.begin() + 1, members.end() - 1, get_domain(node), get_domain) = node;
+}
+
 }  // namespace
 
 std::vector<NodeId> get_planned_members(const ClusterView& view, const ReplicaPlacement& placement,
@@ -117,6 +128,9 @@ std::vector<NodeId> get_planned_members(const ClusterView& view, const ReplicaPl
   // The groups of an absent leader are divided among the other members.
   if (first == members.end()) first = members.begin() + hash_value(position) % members.size();
   std::ranges::rotate(members, first);
+  const auto fallback = placement.fallback_nodes.find(position);
+  if (fallback != placement.fallback_nodes.end())
+    add_fallback_node(view, fallback->second, members);
   return members;
 }
 

@@ -23,13 +23,37 @@ bool shares_failure_domain(const ClusterView& view, const std::vector<NodeId>& v
   });
 }
 
+// A node may use several transports, and reports from one of them.
+NodeId find_reporting_node(const GroupView& group, const PeerLink& link) {
+  const auto client = std::ranges::find(group.waiting_clients, link,
+                                        [](const auto& waiting) { return waiting.stall->client; });
+  return client == group.waiting_clients.end() ? link.peer : client->node;
+}
+
+// Returns whether the group may run, judged by the last reports of the unreported nodes.
+bool runs_unreported(const ClusterView& view, const GroupView& group) {
+  const auto is_running = [&](const NodeId& voter) {
+    return group.has_replica_on(voter) || view.links.is_unreported(voter);
+  };
+  return std::ranges::any_of(view.links.get_unreported_nodes(), [&](const NodeId& id) {
+    const std::vector<ReplicaReport>& replicas = view.registry.get_nodes().at(id).report.replicas;
+    const auto replica = std::ranges::find(replicas, group.group, &ReplicaReport::group);
+    return replica != replicas.end() && replica->generation == group.generation &&
+           has_majority(replica->voters, is_running);
+  });
+}
+
 GroupStatus describe_group(const ClusterView& view, const GroupView& group) {
   GroupStatus status{.group = group.group,
                      .generation = group.generation,
                      .health = get_group_health(view, group),
                      .leader = group.leader.node,
                      .replica_count = count_replicas(view, group)};
+  status.stall_duration = group.stall_duration;
   if (const ReplicaReport* report = group.find_newest_report()) {
+    for (const PeerLink& link : report->missing_links) {
+      status.missing_peers.insert(find_reporting_node(group, link));
+    }
     status.voters = report->voters;
     status.shares_failure_domain = shares_failure_domain(view, report->voters);
     status.state_byte_count = report->state_byte_count;
@@ -95,7 +119,9 @@ class NodeUsage {
 };
 
 // A report has an obsolete error until the instance has received ClearLoadError.
-std::string find_load_error(const ClusterView& view, const KnownNode& node) {
+std::string find_node_error(const ClusterView& view, const KnownNode& node) {
+  if (!node.report.join_error.empty()) return "cannot join the cluster: " + node.report.join_error;
+  if (!node.repair_error.empty()) return node.repair_error;
   for (const auto& [version, error] : node.report.load_errors) {
     if (view.needs_version(node.id, version)) return error;
   }
@@ -111,7 +137,7 @@ void describe_node_usage(const ClusterView& view, const Placement& placement,
   for (NodeStatus& node : status.nodes) {
     const KnownNode& known = view.registry.get_nodes().at(node.id);
     node.state = usage.get_state(view, known, is_redundant);
-    if (node.state != NodeState::kForeign) node.error = find_load_error(view, known);
+    if (node.state != NodeState::kForeign) node.error = find_node_error(view, known);
     node.function_index = view.get_function_index(known.report);
     if (node.function_index.value_or(0) >= view.spec.functions.size()) {
       node.function_index.reset();
@@ -157,6 +183,7 @@ GroupHealth get_group_health(const ClusterView& view, const GroupView& group) {
                               count_replicas(view, group) >= view.spec.replica_count;
     return is_redundant ? GroupHealth::kRedundant : GroupHealth::kDegraded;
   }
+  if (runs_unreported(view, group)) return GroupHealth::kUnreported;
   const auto is_alive = [&](const NodeId& id) {
     return view.registry.find_live_node(id) != nullptr;
   };
@@ -206,6 +233,8 @@ ClusterStatus build_status(const ClusterView& view, const Placement& placement) 
   status.pause_epoch = spec.pause_epoch;
   status.state_directories = spec.state_directories;
   status.table_layouts = spec.table_layouts;
+  status.failed_links = view.links.list_failed_links();
+  status.unreported_nodes = view.links.get_unreported_nodes();
   for (const GroupView& group : view.groups) status.groups.push_back(describe_group(view, group));
   for (std::size_t index = 0; index < spec.functions.size(); ++index) {
     status.functions.push_back({spec.functions[index].instance_count, placement.functions[index]});

@@ -43,6 +43,13 @@ NodeReport InstanceNode::make_report() const {
   report.heap_byte_count = options_.node.get_heap_byte_count();
   report.failed_links = context_.peers.list_failed_links();
   if (context_.locator) report.stalled_groups = context_.locator->list_stalled_groups(context_.now);
+  for (const auto& [partition, cache] : caches_) {
+    if (!cache.is_loaded()) continue;
+    const Duration silence = context_.now - cache.get_contact_time();
+    Duration& shortest =
+        report.peer_silences.try_emplace(cache.get_leader(), silence).first->second;
+    shortest = std::min(shortest, silence);
+  }
   report.join_error = join_error_;
   context_.loader.fill_report(report);
   report.cached_partition_count =

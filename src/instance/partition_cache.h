@@ -32,6 +32,8 @@ class PartitionCache {
   void resend_requests();
   MonotonicTime poll();
 
+  const NodeId& get_leader() const { return leader_; }
+  MonotonicTime get_contact_time() const { return contact_time_; }
   bool is_loaded() const { return pipeline_ && !fetcher_; }
   const BatchPipeline* find_loaded_pipeline() const { return is_loaded() ? &*pipeline_ : nullptr; }
 

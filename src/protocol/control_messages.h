@@ -78,10 +78,7 @@ struct ReplicaReport {
   std::uint64_t suppressed_operation_count = 0;
   PauseEpoch pause_epoch = 0;
   bool is_flushed = false;  // Every stamped batch is committed, and every event is collected.
-  // Only from the leader: the peers that traffic waits for and that it cannot reach, and for how
-  // long there have been any.
-  std::vector<NodeId> missing_peers;
-  Duration missing_duration{};
+  std::vector<PeerLink> missing_links;   // The leader's failed links that traffic waits for.
   std::uint64_t loaded_piece_count = 0;  // Of the snapshot that it is fetching.
 };
 
@@ -111,6 +108,7 @@ struct NodeReport {
   Duration busy_time{};               // Transport::get_busy_time.
   std::uint64_t heap_byte_count = 0;  // Allocated by the event loop, and not yet freed.
   std::vector<FailedLink> failed_links;
+  std::map<NodeId, Duration> peer_silences;  // The time since it last heard each peer.
   std::vector<StalledGroup> stalled_groups;  // Those that this node waits for as a client.
   std::string join_error;                    // Why it has refused JoinCluster.
 

@@ -77,6 +77,7 @@ void GroupLocator::record_wait(const GroupId& group_id, Channel channel,
                                MonotonicTime progress_time, MonotonicTime now) {
   if (now - progress_time < kMinStallDuration) return;
   Group& group = groups_[group_id];
+  group.channel = channel;
   group.stall_start = progress_time;
   group.stall_end = now + kMinStallDuration;
   if (now < group.next_notice_time) return;
@@ -96,7 +97,7 @@ std::vector<StalledGroup> GroupLocator::list_stalled_groups(MonotonicTime now) c
   std::vector<StalledGroup> stalled;
   for (const auto& [id, group] : groups_) {
     if (now >= group.stall_end) continue;
-    stalled.push_back({id, group.location.leader, now - group.stall_start});
+    stalled.push_back({id, {transport_.get_id(), group.channel}, now - group.stall_start});
   }
   return stalled;
 }

@@ -39,6 +39,14 @@ struct ClientWaiting {
   Channel channel = Channel::kStream;
 };
 
+// A ClientWaiting that a follower or the controller passes on to a member which the client may be
+// unable to reach.
+struct RelayedClientWaiting {
+  static constexpr MessageType kType = MessageType::kRelayedClientWaiting;
+  GroupId group;
+  PeerLink client;
+};
+
 // Finds the leaders of groups by asking store nodes, so it works while the controller is down.
 class GroupLocator {
  public:
@@ -75,6 +83,7 @@ class GroupLocator {
     bool is_confirmed = false;      // Since the last query.
     std::size_t next_member = 0;
     std::optional<MonotonicTime> unresolved_time;  // Of the first query since a leader was named.
+    Channel channel = Channel::kStream;
     MonotonicTime stall_start;
     MonotonicTime stall_end;  // Unless record_wait is called again.
     MonotonicTime next_notice_time;

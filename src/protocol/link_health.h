@@ -34,7 +34,7 @@ struct FailedLink {
 // A group that has given a waiting client no answer for `duration`.
 struct StalledGroup {
   GroupId group;
-  NodeId leader;  // Empty if the client knows none.
+  PeerLink client;  // As the group's members see it.
   Duration duration{};
 };
 

@@ -66,6 +66,14 @@ std::vector<FailedLink> PeerMonitor::list_failed_links() const {
   return links;
 }
 
+std::map<NodeId, Duration> PeerMonitor::list_silences() const {
+  std::map<NodeId, Duration> silences;
+  for (const auto& [incarnation, peer] : peers_) {
+    if (!peer.is_silent && peer.answered_heartbeat > 0) silences[peer.id] = now_ - peer.last_answer;
+  }
+  return silences;
+}
+
 bool PeerMonitor::handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) {
   return answer_probe_datagram(transport_, from, datagram) ||
          dispatch(
@@ -123,7 +131,7 @@ MonotonicTime PeerMonitor::poll(MonotonicTime now) {
   std::erase_if(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;
     return now - local_stall - peer.last_use >
-           (peer.stream && peer.get_fault() ? kFailedLinkRetention : kUnusedPeerTimeout);
+           (peer.get_fault() ? kFailedLinkRetention : kUnusedPeerTimeout);
   });
   for (auto& [incarnation, peer] : peers_) poll_peer(peer, local_stall);
   return next_heartbeat_time_;

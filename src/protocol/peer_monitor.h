@@ -34,6 +34,8 @@ class PeerMonitor {
   bool has_answered_after(const NodeId& peer, std::uint64_t heartbeat_count);
 
   std::vector<FailedLink> list_failed_links() const;
+  // Returns the time since the last answer of each peer that is not silent.
+  std::map<NodeId, Duration> list_silences() const;
 
   // These two answer probes and take answers. They return false for other input, and throw
   // DecodeError.

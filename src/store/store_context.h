@@ -6,12 +6,12 @@
 #include "protocol/control_messages.h"
 #include "protocol/node_options.h"
 #include "protocol/peer_monitor.h"
+#include "protocol/remote_links.h"
 #include "protocol/report_schedule.h"
 #include "protocol/snapshot.h"
 #include "runtime/batch.h"
 #include "store/bundle_store.h"
 #include "store/host_clocks.h"
-#include "store/replica/remote_links.h"
 
 namespace chainkeeper {
 
@@ -37,7 +37,7 @@ struct StoreContext {
   Transport& transport;
   StoreOptions options;
   PeerMonitor peers;
-  RemoteLinks remote_links{transport, peers};
+  RemoteLinks remote_links{transport};
   HostClocks clocks;
   SnapshotServer snapshots;
   ReportSchedule reports;

@@ -22,6 +22,7 @@ NodeReport StoreNode::make_report() const {
                     .busy_time = store_.transport.get_busy_time(),
                     .heap_byte_count = store_.options.node.get_heap_byte_count(),
                     .failed_links = store_.peers.list_failed_links(),
+                    .peer_silences = store_.peers.list_silences(),
                     .join_error = join_error_,
                     .document_revision = document_.revision,
                     .stored_versions = store_.bundles.list_versions()};
@@ -161,12 +162,19 @@ bool StoreNode::handle_snapshot_message(const NodeId& from, ByteView message) {
 
 bool StoreNode::handle_link_message(const NodeId& from, ByteView message) {
   return store_.peers.handle_message(from, message, store_.now) ||
-         store_.remote_links.handle_message(from, message, store_.now) ||
-         dispatch(message, [&](const RelayedClientWaiting& notice) {
-           if (Replica* replica = find_replica(notice.group)) {
-             replica->get_leader_selector().record_waiting_client(notice.client);
-           }
-         });
+         dispatch(
+             message,
+             [&](const LinkQuery& query) {
+               store_.transport.send_message(from, answer_link_query(store_.peers, query));
+             },
+             [&](LinkAnswer answer) {
+               store_.remote_links.handle_answer(from, std::move(answer), store_.now);
+             },
+             [&](const RelayedClientWaiting& notice) {
+               if (Replica* replica = find_replica(notice.group)) {
+                 replica->get_leader_selector().record_waiting_client(notice.client);
+               }
+             });
 }
 
 void StoreNode::handle_control_message(const NodeId& from, ByteView message) {

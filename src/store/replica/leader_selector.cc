@@ -40,14 +40,13 @@ void LeaderSelector::poll(const PartitionState* partition) {
   const std::uint64_t heartbeat_count = store_.peers.get_heartbeat_count();
   const MonotonicTime now = store_.now;
   if (std::exchange(term_, raft_.get_term()) != raft_.get_term()) {
-    complete_time_ = best_time_ = now;
+    best_time_ = now;
     transfer_request_.reset();
   } else if (heartbeat_count_ == heartbeat_count) {
     return;
   }
   heartbeat_count_ = heartbeat_count;
   missing_links_ = list_missing_links(partition);
-  if (missing_links_.empty()) complete_time_ = now;
   if (transfer_request_ && now >= transfer_request_->deadline) transfer_request_.reset();
 
   const std::optional<NodeId> successor = find_better_leader(partition);
@@ -62,11 +61,6 @@ void LeaderSelector::poll(const PartitionState* partition) {
     best_time_ = now;
     raft_.transfer_leadership(*successor, now);
   }
-}
-
-void LeaderSelector::fill_report(ReplicaReport& report) const {
-  for (const PeerLink& link : missing_links_) report.missing_peers.push_back(link.peer);
-  if (!missing_links_.empty()) report.missing_duration = store_.now - complete_time_;
 }
 
 LeaderSelector::Client* LeaderSelector::find_or_add_client(const PeerLink& link) {

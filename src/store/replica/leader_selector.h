@@ -13,13 +13,6 @@
 
 namespace chainkeeper {
 
-// A follower passes a ClientWaiting on to its leader, which the client may be unable to reach.
-struct RelayedClientWaiting {
-  static constexpr MessageType kType = MessageType::kRelayedClientWaiting;
-  GroupId group;
-  PeerLink client;
-};
-
 // Keeps a group's leadership on a replica that reaches the peers that the traffic needs: the edges
 // and instances of a partition, or the instances that use a shard. Raft itself ensures only that
 // the leader reaches a quorum. A leader hands over to a follower that reaches more of them, and
@@ -36,7 +29,7 @@ class LeaderSelector {
 
   // These two are for the ready leader. `partition` is null for a shard.
   void poll(const PartitionState* partition);
-  void fill_report(ReplicaReport& report) const;
+  const std::vector<PeerLink>& get_missing_links() const { return missing_links_; }
 
  private:
   using LinkPredicate = std::function<bool(const PeerLink&)>;
@@ -76,8 +69,7 @@ class LeaderSelector {
   Term term_ = 0;
   std::uint64_t heartbeat_count_ = 0;  // At the last poll.
   std::vector<PeerLink> missing_links_;
-  MonotonicTime complete_time_;  // When no link was last missing.
-  MonotonicTime best_time_;      // When no follower was last better.
+  MonotonicTime best_time_;  // When no follower was last better.
   std::optional<TransferRequest> transfer_request_;
 };
 

@@ -212,7 +212,7 @@ ReplicaReport Replica::make_report() const {
     state_->fill_report(report);
   }
   if (download_) report.loaded_piece_count = download_->loaded_piece_count;
-  if (is_leading()) leader_selector_.fill_report(report);
+  if (is_leading()) report.missing_links = leader_selector_.get_missing_links();
   if (report.partition) partition_leader_->fill_report(*report.partition);
   return report;
 }

@@ -19,17 +19,21 @@ struct LinkAnswer {
   std::set<PeerLink> verified_links;
 };
 
-// What the PeerMonitor of other store nodes says. One query serves all groups that two nodes share,
+// Throws DecodeError.
+LinkAnswer answer_link_query(PeerMonitor& peers, const LinkQuery& query);
+
+// What the PeerMonitor of other nodes says. One query to a store node serves all groups,
 // and none is sent while nobody asks.
 class RemoteLinks {
  public:
-  RemoteLinks(Transport& transport, PeerMonitor& peers) : transport_(transport), peers_(peers) {}
+  // An answer, and a request that is not repeated, expire after `lifetime`.
+  explicit RemoteLinks(Transport& transport, Duration lifetime = 200ms)
+      : transport_(transport), lifetime_(lifetime) {}
 
   // Returns whether `store` has just verified its `link`. Ask again until it has.
   bool verify(const NodeId& store, const PeerLink& link, MonotonicTime now);
 
-  // Returns false for a message of another type. Throws DecodeError.
-  bool handle_message(const NodeId& from, ByteView message, MonotonicTime now);
+  void handle_answer(const NodeId& from, LinkAnswer answer, MonotonicTime now);
   void poll(MonotonicTime now);
 
  private:
@@ -40,7 +44,7 @@ class RemoteLinks {
   };
 
   Transport& transport_;
-  PeerMonitor& peers_;
+  Duration lifetime_;
   std::map<NodeId, RemoteStore> stores_;
   MonotonicTime next_query_time_;
 };

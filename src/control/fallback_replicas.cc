@@ -1,0 +1,94 @@
+#include "control/fallback_replicas.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/group_locator.h"
+#include "raft/membership.h"
+
+namespace chainkeeper {
+namespace {
+
+// By then a replica or a standby would have taken over.
+constexpr Duration kLocalRecoveryTimeout = 1s;
+// It spans several rounds of a large cluster.
+constexpr Duration kSearchStepDuration = 600ms;
+constexpr std::size_t kNodesPerSearchStep = 8;
+constexpr Duration kFallbackRetention = 2s;
+
+}  // namespace
+
+FallbackReplicas::FallbackReplicas(Transport& transport)
+    : remote_links_(transport, kSearchStepDuration) {}
+
+std::map<std::size_t, NodeId> FallbackReplicas::select_nodes(const ClusterView& view,
+                                                             MonotonicTime now) {
+  std::erase_if(fallbacks_, [&](const auto& entry) {
+    return !view.is_candidate(entry.second.node) ||
+           now - entry.second.need_time > kFallbackRetention;
+  });
+  std::map<std::size_t, NodeId> nodes;
+  for (std::size_t position = 0; position < view.groups.size(); ++position) {
+    const GroupView& group = view.groups[position];
+    const bool is_cut_off = group.leader.report != nullptr &&
+                            !group.leader.report->missing_links.empty() &&
+                            group.stall_duration >= kLocalRecoveryTimeout;
+    auto fallback = fallbacks_.find(group.group);
+    if (is_cut_off && (fallback == fallbacks_.end() ||
+                       contains_node(group.leader.report->voters, fallback->second.node))) {
+      if (const std::optional<NodeId> node = find_node(view, group, now)) {
+        spdlog::warn("no replica of {} reaches its peers, so it gets one on {}",
+                     view.spec.layout.format_group(group.group), to_string(*node));
+        fallback = fallbacks_.insert_or_assign(group.group, Fallback{*node}).first;
+      }
+    }
+    if (fallback == fallbacks_.end()) continue;
+    if (is_cut_off || group.leader.node == fallback->second.node) fallback->second.need_time = now;
+    nodes[position] = fallback->second.node;
+  }
+  remote_links_.poll(now);
+  return nodes;
+}
+
+std::optional<NodeId> FallbackReplicas::find_node(const ClusterView& view, const GroupView& group,
+                                                  MonotonicTime now) {
+  const ReplicaReport& leader = *group.leader.report;
+  const auto count_links = [&](const NodeId& store) {
+    const auto has_link = [&](const PeerLink& link) {
+      return remote_links_.verify(store, link, now);
+    };
+    const std::ptrdiff_t count = std::ranges::count_if(leader.missing_links, has_link);
+    return has_link({group.leader.node}) ? count : 0;
+  };
+  std::ptrdiff_t best_count = 0;
+  for (const NodeId& voter : leader.caught_up_voters) {
+    best_count = std::max(best_count, count_links(voter));
+  }
+  std::optional<NodeId> best_node;
+  const std::size_t first = now.time_since_epoch() / kSearchStepDuration * kNodesPerSearchStep;
+  for (std::size_t step = 0; step < kNodesPerSearchStep; ++step) {
+    // Each group starts at another node, so that equal nodes share the groups.
+    const std::size_t offset = (step + group.group.index) % kNodesPerSearchStep;
+    const NodeId& store = view.stores[(first + offset) % view.stores.size()]->id;
+    if (!view.is_candidate(store) || contains_node(leader.voters, store)) continue;
+    if (const std::ptrdiff_t count = count_links(store); count > best_count) {
+      best_count = count;
+      best_node = store;
+    }
+  }
+  return best_node;
+}
+
+void relay_waiting_clients(const ClusterView& view, CommandSender& sender) {
+  for (const GroupView& group : view.groups) {
+    for (const WaitingClient& client : group.waiting_clients) {
+      if (client.stall->duration < kLocalRecoveryTimeout / 2) continue;
+      for (const ReplicaView& replica : group.replicas) {
+        sender.send_command(replica.node, RelayedClientWaiting{group.group, client.stall->client});
+      }
+    }
+  }
+}
+
+}  // namespace chainkeeper
