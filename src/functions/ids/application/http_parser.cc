@@ -114,7 +114,13 @@ void HttpParser::start_message(std::string_view head, std::string_view& bytes, b
 void HttpParser::choose_framing(const HttpMessage& message, Position position) {
   if (message.is_chunked()) {
     state_.phase = kChunkSize;
-  } else if (const auto length = message.find_content_length(); length || !stream_.is_to_server()) {
+    return;
+  }
+  const std::optional<std::uint64_t> length = message.find_content_length();
+  if (!length && message.get_headers().find_value("content-length")) {
+    stream_.get_counters().record_malformed_message();
+  }
+  if (length || !stream_.is_to_server()) {
     state_.phase = kContent;
     state_.end_position = position + static_cast<Position>(std::min<std::uint64_t>(
                                          length.value_or(kMaxContentBytes), kMaxContentBytes));
