@@ -91,6 +91,12 @@ class Context {
   // pass through the chain. The packets emitted for one packet may total 1,500 bytes.
   virtual void emit_packet(Direction direction, ByteView ip_packet) = 0;
 
+  // Declares that the function needs no payload of this packet's flow and direction for `lifetime`
+  // (at most 1 hour); with TCP, from this segment on. Once every function with `needs_payload` has
+  // done so for one packet, the edge may omit the payload; see Function::accepts_omitted_payload.
+  // Call it for each such packet, since any waiver can be lost. A zero `lifetime` withdraws it.
+  virtual void waive_payload(Duration lifetime) = 0;
+
  protected:
   enum class Delivery : std::uint8_t { kCall, kPost, kDefer };
 

@@ -29,6 +29,11 @@ class Function {
   // Process phase. Runs for each packet in stamp order.
   virtual void process_packet(const Packet& packet, Context& context) = 0;
 
+  // Process phase. Runs before process_packet if `packet.is_payload_omitted`, and changes no table.
+  // Returns true only if the packet has exactly the effect that it would have with its payload.
+  // Otherwise it is dropped with the reason "payload_omitted", and the waiver is withdrawn.
+  virtual bool accepts_omitted_payload(const Packet& /*packet*/) const { return false; }
+
   // Complete phase. Runs in stamp order for each packet that called an operation or was deferred.
   // `results` is in call order.
   virtual void complete_packet(const Packet& /*packet*/,

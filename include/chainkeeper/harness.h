@@ -25,6 +25,7 @@ struct HarnessResult {
   std::string drop_reason;
   std::vector<std::uint8_t> bytes;  // The rewritten packet if is_forwarded.
   std::vector<GeneratedPacket> generated_packets;
+  bool was_payload_omitted = false;  // After Context::waive_payload in an earlier batch.
 };
 
 struct HarnessInput {
@@ -57,6 +58,9 @@ class Harness {
   // Sets the delay behind Context::get_queueing_delay. From then on, as with a live clock, each
   // step of the time can be up to 15 ns longer.
   void set_queueing_delay(Duration delay);
+
+  // With false, the functions get every payload, also those that they have waived.
+  void set_payload_bypass(bool is_enabled);
 
   void send_command(std::string_view function_name, const Json& command,
                     std::uint32_t partition = 0);

@@ -92,6 +92,9 @@ struct Packet {
   bool has_more_fragments : 1 = false;
   bool has_dont_fragment : 1 = false;
   bool is_hairpin : 1 = false;  // Inbound, and sent by a subscriber: it has left the chain once.
+  // The edge has kept the payload; see Context::waive_payload. `bytes` then has only the headers,
+  // `payload` is empty, the byte counts are those of the whole packet, and its checksum is valid.
+  bool is_payload_omitted : 1 = false;
 
   bool is_outbound() const { return direction == Direction::kOutbound; }
   bool is_ipv4() const { return flow.local_address.is_ipv4(); }

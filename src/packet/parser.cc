@@ -346,6 +346,32 @@ ParseError parse_packet(ByteView bytes, Direction direction, Packet& packet) {
   return error;
 }
 
+ParseError parse_headers(ByteView bytes, Direction direction, Packet& packet) {
+  reset_packet(direction, packet);
+  const bool is_ipv4 = !bytes.empty() && bytes[0] >> 4U == 4;
+  if (!read_quoted_ip_header(bytes, is_ipv4, packet)) return ParseError::kTruncatedIpHeader;
+  if (packet.is_fragment()) return ParseError::kBadFragment;
+  if (packet.protocol == kUdp && packet.payload.size() >= udp::kHeaderBytes) {
+    read_ports(packet.payload.data(), packet);
+    packet.payload = packet.payload.subspan(udp::kHeaderBytes);
+  } else if (packet.protocol != kTcp || read_tcp(packet.payload, packet) != ParseError::kNone) {
+    return ParseError::kTruncatedTransportHeader;
+  }
+  packet.bytes = bytes.first(bytes.size() - packet.payload.size());
+  const std::size_t byte_count =
+      is_ipv4 ? load_big_endian16(&bytes[ipv4::kLengthOffset])
+              : ipv6::kHeaderBytes + load_big_endian16(&bytes[ipv6::kPayloadLengthOffset]);
+  if (byte_count <= packet.bytes.size() || byte_count > kMaxIpPacketBytes) {
+    return ParseError::kBadIpLength;
+  }
+  packet.flow.protocol = packet.protocol;
+  packet.ip_byte_count = byte_count;
+  packet.payload_byte_count = byte_count - packet.bytes.size();
+  packet.payload = packet.payload.first(0);
+  packet.is_payload_omitted = true;
+  return ParseError::kNone;
+}
+
 std::uint32_t steer_packet(const AddressPlan& plan, ByteView bytes, Direction direction) {
   const bool is_outbound = direction == Direction::kOutbound;
   if (bytes.size() >= ipv4::kMinHeaderBytes && bytes[0] >> 4U == 4) {
@@ -386,6 +412,7 @@ std::optional<Packet> parse_reassembled(const Packet& first_fragment, ByteView d
 }
 
 bool has_valid_checksum(const Packet& packet) {
+  if (packet.is_payload_omitted) return true;  // The edge has verified it.
   // The checksum covers the addresses as they arrived, not those of a translated `packet.flow`.
   if (const std::size_t offset = find_adjacent_addresses(packet); offset != 0) [[likely]] {
     const std::size_t header_byte_count =

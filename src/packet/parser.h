@@ -26,6 +26,10 @@ std::string_view get_name(ParseError error);
 // the IP length are padding, and are left out of `packet.bytes`.
 ParseError parse_packet(ByteView bytes, Direction direction, Packet& packet);
 
+// The same for an unfragmented TCP or UDP packet whose payload is omitted. It ignores the bytes
+// after the transport header.
+ParseError parse_headers(ByteView bytes, Direction direction, Packet& packet);
+
 // Returns the partition of a packet as it arrives: that of its parsed `flow.local_address`. Safe on
 // any bytes; a packet without a complete IP header belongs to partition 0.
 std::uint32_t steer_packet(const AddressPlan& plan, ByteView bytes, Direction direction);

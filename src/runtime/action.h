@@ -10,11 +10,13 @@
 namespace chainkeeper {
 
 enum class ActionKind : std::uint8_t {
-  kDrop,       // code: the reason. port: the DropState.
-  kTranslate,  // address, port.
-  kSetIpId,    // port: the identification.
-  kIcmpError,  // code: the ICMP type. port: the ICMP code. address: the source.
-  kEmit,       // code: the Direction. address, port: offset and size in the emitted bytes.
+  kDrop,            // code: the reason. port: the DropState.
+  kTranslate,       // address, port.
+  kSetIpId,         // port: the identification.
+  kIcmpError,       // code: the ICMP type. port: the ICMP code. address: the source.
+  kEmit,            // code: the Direction. address, port: offset and size in the emitted bytes.
+  kWaivePayload,    // address: the lifetime in milliseconds.
+  kRefuseOmission,  // The function needed the payload that the edge omitted.
 };
 
 struct Action {
@@ -47,6 +49,7 @@ inline ByteView get_action_bytes(std::span<const Action> actions) {
 // A stage is the parser (0) or a function (its index plus 1).
 inline constexpr std::size_t kParserStage = 0;
 inline constexpr std::uint8_t kExceptionReason = 0xff;
+inline constexpr std::uint8_t kPayloadOmittedReason = 0xfe;
 
 // The bound on the packets generated for one packet, with their headers in an outcome.
 inline constexpr std::size_t kMaxEmittedBytes = 1500;

@@ -51,7 +51,10 @@ void ParsedBatch::parse_records(ByteView records, std::uint64_t first_sequence, 
     const Record input = read_record(reader);
     ParsedRecord& record = add_record();
     if (is_packet(input.kind)) {
-      record.parse_error = parse_packet(input.body, get_direction(input.kind), record.packet);
+      const Direction direction = get_direction(input.kind);
+      record.parse_error = input.is_payload_omitted
+                               ? parse_headers(input.body, direction, record.packet)
+                               : parse_packet(input.body, direction, record.packet);
     } else {
       record.packet.bytes = input.body;
     }

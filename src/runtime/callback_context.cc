@@ -3,12 +3,14 @@
 #include <sodium/core.h>
 #include <sodium/crypto_shorthash.h>
 
+#include <algorithm>
 #include <stdexcept>
 
 #include <nlohmann/json.hpp>
 
 #include "runtime/event.h"
 #include "runtime/operation.h"
+#include "runtime/payload_waiver.h"
 
 namespace chainkeeper {
 namespace {
@@ -118,6 +120,20 @@ void CallbackContext::emit_packet(Direction direction, ByteView ip_packet) {
   add_action(ActionKind::kEmit, static_cast<std::uint8_t>(direction), output_.emitted_bytes.size(),
              ip_packet.size());
   output_.emitted_bytes.write_bytes(ip_packet);
+}
+
+void CallbackContext::waive_payload(Duration lifetime) {
+  require_packet("waive_payload");
+  const auto milliseconds = std::chrono::floor<std::chrono::milliseconds>(
+      std::clamp<Duration>(lifetime, Duration::zero(), std::chrono::hours(1)));
+  if (milliseconds.count() == 0 || is_omittable(*packet_)) {
+    add_action(ActionKind::kWaivePayload, 0, milliseconds.count(), 0);
+  }
+}
+
+void CallbackContext::refuse_omission() {
+  drop_packet(kPayloadOmittedReason, DropState::kRefused);
+  add_action(ActionKind::kRefuseOmission, 0, 0, 0);
 }
 
 void CallbackContext::issue_operation(std::uint8_t code, std::uint64_t shard_key,

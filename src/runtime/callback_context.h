@@ -76,6 +76,9 @@ class CallbackContext final : public Context {
   // Drops the current packet, if there is one, and reports the exception in an event.
   void handle_exception(const std::exception& exception);
 
+  // Drops the current packet, whose omitted payload the function needs, and withdraws its waiver.
+  void refuse_omission();
+
   // Makes the outcome of the current command or release tell its sender that the callback threw.
   void reject_record() { add_action(ActionKind::kDrop, kExceptionReason, 0, 0); }
 
@@ -88,6 +91,7 @@ class CallbackContext final : public Context {
   void set_ip_id(std::uint16_t ip_id) override;
   void send_icmp_error(std::uint8_t type, std::uint8_t code, std::uint32_t source_address) override;
   void emit_packet(Direction direction, ByteView ip_packet) override;
+  void waive_payload(Duration lifetime) override;
 
  private:
   void issue_operation(std::uint8_t code, std::uint64_t shard_key, ByteView operation,

@@ -89,7 +89,14 @@ void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& o
     if (is_visible(record)) {
       context.begin_callback(index, packet.sequence, packet.time, &packet);
       if (!context.admit_packet(batch.get_next_sequence())) continue;
-      run_guarded(context, [&] { current_->function->process_packet(packet, context); });
+      run_guarded(context, [&] {
+        Function& function = *current_->function;
+        if (packet.is_payload_omitted && type_.needs_payload &&
+            !function.accepts_omitted_payload(packet)) [[unlikely]] {
+          return context.refuse_omission();
+        }
+        function.process_packet(packet, context);
+      });
       context.end_callback(/*is_timer=*/false);
     } else if (!is_packet(record.kind)) {
       context.begin_callback(index, packet.sequence, packet.time, nullptr);

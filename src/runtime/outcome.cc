@@ -4,6 +4,7 @@
 #include <array>
 
 #include "packet/headers.h"
+#include "packet/parser.h"
 #include "packet/rewrite.h"
 
 namespace chainkeeper {
@@ -108,16 +109,22 @@ ByteView MergedActions::visit_actions(Visitor visit) const {
 // An ICMP error quotes the original packet, so the rewrites come last.
 void MergedActions::apply_next(MutableByteView body, Outcome& outcome, ByteWriter& generated) {
   generated.clear();
+  bool has_waiver = false;
   const ByteView rest = visit_actions([&](const Action& action, ByteView emitted_packet) {
     if (action.kind == ActionKind::kDrop && outcome.verdict == Verdict::kForward) {
       outcome.verdict = Verdict::kDrop;
       outcome.drop_stage = action.stage;
       outcome.drop_reason = action.code;
+    } else if (action.kind >= ActionKind::kWaivePayload) [[unlikely]] {
+      has_waiver = true;
     } else if (action.kind >= ActionKind::kIcmpError) [[unlikely]] {
       write_generated_packet(action, emitted_packet, outcome.kind, body, generated);
     }
   });
   outcome.generated = generated.get_view();
+  if (has_waiver) [[unlikely]] {
+    read_waiver(body, outcome);
+  }
   if (is_packet(outcome.kind) && outcome.verdict == Verdict::kForward) {
     const MutableByteView packet = body.first(trim_to_ip_length(body).size());
     visit_actions([&](const Action& action, ByteView /*emitted_packet*/) {
@@ -131,6 +138,23 @@ void MergedActions::apply_next(MutableByteView body, Outcome& outcome, ByteWrite
   }
   bytes_ = rest;
   ++record_index_;
+}
+
+void MergedActions::read_waiver(ByteView body, Outcome& outcome) {
+  Packet packet;
+  parse_headers(body, get_direction(outcome.kind), packet);
+  waiver_ = {packet.flow, packet.flow.local_address, packet.tcp_sequence, packet.direction};
+  visit_actions([&](const Action& action, ByteView /*emitted_packet*/) {
+    if (action.kind == ActionKind::kTranslate) {
+      waiver_.translated_address = IpAddress::from_ipv4(action.address);
+    } else if (action.kind >= ActionKind::kWaivePayload) {
+      waiver_.stage_mask |= 1U << (action.stage % 32U);
+      waiver_.lifetime =
+          std::min<Duration>(waiver_.lifetime, std::chrono::milliseconds(action.address));
+      outcome.is_omission_refused |= action.kind == ActionKind::kRefuseOmission;
+    }
+  });
+  outcome.waiver = &waiver_;
 }
 
 void MergedActions::skip_next() {

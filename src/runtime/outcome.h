@@ -7,6 +7,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "runtime/action.h"
+#include "runtime/payload_waiver.h"
 #include "runtime/record.h"
 
 namespace chainkeeper {
@@ -26,6 +27,10 @@ struct Outcome {
   std::uint64_t sequence = 0;  // A tick has that of the next record.
   ByteView packet;             // The rewritten packet, if it is forwarded.
   ByteView generated;          // The packets that functions created; see visit_generated_packets.
+  const PayloadWaiver* waiver = nullptr;  // Valid as long as the views.
+  // A function refused the packet because its payload was omitted. Any other omission has no
+  // effect, so a history marks only these records, and the verifier executes the others whole.
+  bool is_omission_refused = false;
 };
 
 // The fixed-size fields of an Outcome, without padding.
@@ -77,6 +82,9 @@ class MergedActions {
   template <typename Visitor>
   ByteView visit_actions(Visitor visit) const;
 
+  void read_waiver(ByteView body, Outcome& outcome);
+
+  PayloadWaiver waiver_;
   ByteView bytes_;
   std::size_t record_index_ = 0;
 };

@@ -42,10 +42,12 @@ struct Record {
   RecordKind kind = RecordKind::kTick;
   Time time;
   ByteView body;
+  bool is_payload_omitted = false;  // Only the headers at the start of `body` count.
 };
 
 // Encoded as the time (8 bytes), the body size (2), the kind (1) and the body.
 inline constexpr std::size_t kRecordHeaderBytes = 11;
+inline constexpr std::uint8_t kPayloadOmittedFlag = 0x80;  // In the kind of a packet.
 
 inline void set_record_time(std::uint8_t* record, Time time) { store_unaligned(record, time); }
 
@@ -65,9 +67,17 @@ inline MutableByteView append_record(ByteWriter& writer, RecordKind kind, Time t
                              body_byte_count);
 }
 
+// Marks the packet record whose body starts at `body`, and sets its size to that of `body`.
+inline void mark_payload_omitted(MutableByteView body) {
+  std::uint8_t* record = body.data() - kRecordHeaderBytes;
+  store_unaligned(record + 8, static_cast<std::uint16_t>(body.size()));
+  record[10] |= kPayloadOmittedFlag;
+}
+
 inline void write_record(ByteWriter& writer, const Record& record) {
   const MutableByteView body = append_record(writer, record.kind, record.time, record.body.size());
   if (!body.empty()) std::memcpy(body.data(), record.body.data(), body.size());
+  if (record.is_payload_omitted) mark_payload_omitted(body);
 }
 
 // Throws DecodeError unless `kind` is known and `body_byte_count` fits it.
@@ -76,10 +86,12 @@ void check_record(RecordKind kind, std::size_t body_byte_count);
 // Throws DecodeError.
 inline Record read_record(ByteReader& reader) {
   const std::uint8_t* header = reader.read_bytes(kRecordHeaderBytes).data();
-  const Record record{load_unaligned<RecordKind>(header + 10), load_unaligned<Time>(header),
-                      reader.read_bytes(load_unaligned<std::uint16_t>(header + 8))};
+  const Record record{static_cast<RecordKind>(header[10] & ~kPayloadOmittedFlag),
+                      load_unaligned<Time>(header),
+                      reader.read_bytes(load_unaligned<std::uint16_t>(header + 8)),
+                      (header[10] & kPayloadOmittedFlag) != 0};
   if (!is_packet(record.kind) || record.body.size() > kMaxPacketBytes) [[unlikely]] {
-    check_record(record.kind, record.body.size());
+    check_record(static_cast<RecordKind>(header[10]), record.body.size());
   }
   return record;
 }

@@ -23,6 +23,7 @@ class ShardTimerContext final : public Context {
   void set_ip_id(std::uint16_t) override { refuse(); }
   void send_icmp_error(std::uint8_t, std::uint8_t, std::uint32_t) override { refuse(); }
   void emit_packet(Direction, ByteView) override { refuse(); }
+  void waive_payload(Duration) override { refuse(); }
 
  private:
   void issue_operation(std::uint8_t, std::uint64_t, ByteView, Delivery) override { refuse(); }

@@ -8,6 +8,7 @@
 #include "runtime/function_executor.h"
 #include "runtime/outcome.h"
 #include "runtime/shard_executor.h"
+#include "runtime/waiver_table.h"
 #include "state/replicated_tables.h"
 
 namespace chainkeeper {
@@ -15,6 +16,7 @@ namespace {
 
 constexpr Time kStartTime{std::chrono::seconds{1'700'000'000}};
 constexpr std::uint64_t kRandomSeed = 1;
+constexpr std::size_t kMaxWaiverEntryCount = 65'536;
 
 }  // namespace
 
@@ -29,6 +31,8 @@ class Harness::Implementation {
   struct Partition {
     std::vector<Stage> stages;
     std::uint64_t next_sequence = 0;
+    std::uint64_t next_record_number = 0;  // Also counts ticks.
+    WaiverTable waivers{kMaxWaiverEntryCount};
   };
 
   Implementation(FunctionRegistry function_registry, std::string_view text, const Files& files)
@@ -85,7 +89,12 @@ class Harness::Implementation {
   // Passes one batch through every function, and returns the outcome of each record.
   std::vector<HarnessResult> run_batch(std::size_t partition_index, ByteWriter& records) {
     Partition& partition = partitions[partition_index];
-    full_batch_.parse_records(records.get_view(), partition.next_sequence, time);
+    const std::uint64_t first_record_number = partition.next_record_number;
+    partition.next_record_number += count_records(records.get_view());
+    const SharedBytes stamped_records = partition.waivers.omit_payloads(
+        SharedBytes::copy_from(records.get_view()),
+        /*prefix_byte_count=*/0, partition.next_record_number, time);
+    full_batch_.parse_records(stamped_records.get_view(), partition.next_sequence, time);
     ByteWriter descriptors;
     full_batch_.write_descriptors(descriptors);
     header_batch_.parse_descriptors(descriptors.get_view(), partition.next_sequence, time);
@@ -102,8 +111,15 @@ class Harness::Implementation {
     }
 
     std::vector<HarnessResult> results;
-    visit_outcomes(records, actions, partition.next_sequence,
-                   [&](const Outcome& outcome) { results.push_back(make_result(outcome)); });
+    visit_outcomes(records, actions, partition.next_sequence, [&](const Outcome& outcome) {
+      const std::size_t index = results.size();
+      results.push_back(make_result(outcome));
+      results[index].was_payload_omitted =
+          full_batch_.get_records()[index].packet.is_payload_omitted;
+      if (outcome.waiver == nullptr) return;
+      partition.waivers.apply_waiver(*outcome.waiver, first_record_number + index, time,
+                                     get_payload_stage_mask(chain.types));
+    });
     return results;
   }
 
@@ -240,6 +256,12 @@ void Harness::set_queueing_delay(Duration delay) {
   // An executor's clock is fixed at its construction.
   if (!std::exchange(implementation_->queueing_delay, delay)) fail_over();
   implementation_->time = detail::encode_stamp_delay(get_time(), delay);
+}
+
+void Harness::set_payload_bypass(bool is_enabled) {
+  for (auto& partition : implementation_->partitions) {
+    partition.waivers = WaiverTable(is_enabled ? kMaxWaiverEntryCount : 0);
+  }
 }
 
 void Harness::send_command(std::string_view function_name, const Json& command,

@@ -43,6 +43,28 @@ void FlowInspector::inspect_packet(Inspection& inspection) {
   match_packet(inspection);
 }
 
+bool FlowInspector::ignores_payload(const Packet& packet, const Flow& flow) const {
+  const bool is_decided = flow.is_blocked || flow.is_passed;
+  if (packet.protocol != kTcp) {
+    return is_decided || (flow.application == Application::kQuic && !is_dns_flow(packet.flow) &&
+                          quic_depths_.has_reached_depth(packet));
+  }
+  // See FlowTable::accept_valid_checksum and FlowTable::resolve_disputed_origin.
+  const auto can_restart = [&](const Stream& stream) {
+    return stream.is_origin_disputed ||
+           !(stream.has_sent_valid_checksum || stream.has_offloaded_checksums || flow.is_blocked ||
+             settings_.checksum_policy == ChecksumPolicy::kIgnore);
+  };
+  const Stream& stream = flow.get_stream(packet.direction);
+  if (!stream.has_origin || (packet.tcp_flags & (kTcpSyn | kTcpRst)) != 0 ||
+      std::ranges::any_of(flow.streams, can_restart)) {
+    return false;
+  }
+  const Position position =
+      std::min(stream.get_next_position(), stream.get_position(packet.tcp_sequence));
+  return is_decided || position - kOrigin >= settings_.stream_depth;
+}
+
 void FlowInspector::inspect_fragment(const Packet& fragment, Context& context, Counters& counters) {
   Flow temporary_flow = make_flow(fragment);
   Inspection inspection{fragment, context, counters, temporary_flow, find_headers(fragment)};

@@ -26,6 +26,10 @@ class FlowInspector {
 
   void inspect_packet(Inspection& inspection);
 
+  // Returns whether inspect_packet uses only the size of the payload: of this packet with a valid
+  // checksum, and of later ones in its direction until a SYN, a reload or the end of the row.
+  bool ignores_payload(const Packet& packet, const Flow& flow) const;
+
   // Matches the rules that test the fragmentation fields.
   void inspect_fragment(const Packet& fragment, Context& context, Counters& counters);
 

@@ -1,6 +1,7 @@
 #include "ids.h"
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -16,6 +17,13 @@
 namespace chainkeeper {
 namespace ids {
 namespace {
+
+// No row expires within twice this time of its last packet. The other half allows for queueing.
+Duration get_waiver_lifetime(const Settings& settings) {
+  return std::min({settings.tcp_timeout, settings.udp_timeout, settings.unanswered_timeout,
+                   settings.closed_timeout}) /
+         2;
+}
 
 class IntrusionDetector : public Function {
  public:
@@ -38,11 +46,17 @@ class IntrusionDetector : public Function {
     return flows_.prefetch_rows(packet, round);
   }
 
+  bool accepts_omitted_payload(const Packet& packet) const override {
+    const std::optional<Flow> flow = flows_.read_flow(packet.flow);
+    return flow && inspector_.ignores_payload(packet, *flow);
+  }
+
   void process_packet(const Packet& packet, Context& context) override {
     Counters& counters = counters_.get_counters();
     if (packet.is_fragment()) [[unlikely]] {
       return process_fragment(packet, context, counters);
     }
+    if (packet.is_payload_omitted) return process_headers(packet, context, counters);
     process_datagram(packet, find_headers(packet), context, counters);
   }
 
@@ -76,6 +90,13 @@ class IntrusionDetector : public Function {
   }
 
  private:
+  // The flow's state and the rules' conditions use the size of the payload, so zeros stand for it.
+  void process_headers(Packet packet, Context& context, Counters& counters) {
+    static constexpr std::array<std::uint8_t, UINT16_MAX> kZeros{};
+    packet.payload = ByteView(kZeros).first(packet.payload_byte_count);
+    process_datagram(packet, find_headers(packet), context, counters);
+  }
+
   void process_fragment(const Packet& fragment, Context& context, Counters& counters) {
     // Only a first fragment has the ports that name its flow.
     const std::optional<Flow> flow =
@@ -111,7 +132,14 @@ class IntrusionDetector : public Function {
         flows_.accept_valid_checksum(flow, packet);
       }
       Inspection inspection{packet, context, counters, flow, headers};
+      const std::uint64_t beyond_depth_bytes = counters.beyond_depth_bytes;
       inspector_.inspect_packet(inspection);
+      const bool has_skipped_bytes =
+          flow.is_passed || flow.is_blocked || counters.beyond_depth_bytes != beyond_depth_bytes;
+      if (has_skipped_bytes && !packet.is_payload_omitted &&
+          inspector_.ignores_payload(packet, flow)) {
+        context.waive_payload(get_waiver_lifetime(settings_));
+      }
     };
     // The flow of an ICMP error is the quoted one, of which it shares only a pass action.
     if (packet.is_icmp_error ? flows_.read_flow(packet.flow).value_or(Flow{}).is_passed

@@ -22,7 +22,9 @@ std::size_t count_ipv6_header_bytes(ByteView headers, std::uint8_t protocol) {
 }  // namespace
 
 PacketHeaders find_headers(const Packet& packet) {
-  const ByteView headers = packet.bytes.first(packet.payload.data() - packet.bytes.data());
+  const ByteView headers = packet.is_payload_omitted
+                               ? packet.bytes
+                               : packet.bytes.first(packet.payload.data() - packet.bytes.data());
   const std::size_t network_byte_count = std::min<std::size_t>(
       headers.size(), headers[0] >> 4U == 4 ? (headers[0] & 0xfU) * 4
                                             : count_ipv6_header_bytes(headers, packet.protocol));

@@ -32,6 +32,12 @@ std::size_t QuicDepthTable::count_datagram(const Inspection& inspection) {
   return byte_count;
 }
 
+bool QuicDepthTable::has_reached_depth(const Packet& packet) const {
+  const auto* totals = byte_counts_.peek(packet.flow);
+  return totals != nullptr &&
+         (*totals)[static_cast<int>(packet.direction)] >= settings_.stream_depth;
+}
+
 void QuicDepthTable::erase_row(const FlowKey& key) {
   if (const auto row = byte_counts_.find(key)) row.erase();
 }

@@ -21,6 +21,8 @@ class QuicDepthTable {
   // Counts the datagram of a QUIC flow, and returns how many of its bytes are within the depth.
   std::size_t count_datagram(const Inspection& inspection);
 
+  bool has_reached_depth(const Packet& packet) const;
+
   void erase_row(const FlowKey& key);
 
  private:

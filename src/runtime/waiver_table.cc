@@ -1,0 +1,143 @@
+#include "runtime/waiver_table.h"
+
+#include <algorithm>
+
+#include "packet/parser.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr std::size_t kBarrierSlotCount = 2048;
+constexpr std::size_t kEntriesPerWaiver = 3;
+constexpr std::uint32_t kWaivedSequenceCount = 1U << 30U;
+constexpr Duration kSweepInterval = std::chrono::seconds(1);
+
+// RFC 9000 section 15 and RFC 9369 section 3.1.
+bool is_quic_handshake(ByteView payload) {
+  if (payload.size() < 5 || !has_quic_long_header(payload)) return false;
+  const std::uint32_t version = load_big_endian32(&payload[1]);
+  return version == 1 || version == 0x6b33'43cf;
+}
+
+// Any fragment of a TCP segment can complete a SYN.
+bool can_start_connection(const Packet& packet) {
+  if (packet.protocol == kUdp) return is_quic_handshake(packet.payload);
+  return packet.is_fragment() || (packet.tcp_flags & kTcpSyn) != 0;
+}
+
+}  // namespace
+
+SharedBytes WaiverTable::omit_payloads(const SharedBytes& frame, std::size_t prefix_byte_count,
+                                       std::uint64_t end, std::optional<Time> live_time) {
+  omissions_.clear();
+  for (ByteReader reader(frame.get_view().subspan(prefix_byte_count));
+       !entries_.empty() && !reader.is_at_end();) {
+    const Record record = read_record(reader);
+    ++next_record_number_;
+    time_ = std::max(time_, live_time.value_or(record.time));
+    if (time_ >= latest_expiry_ || record.kind > RecordKind::kTick) [[unlikely]] {
+      withdraw_all();
+    } else if (is_packet(record.kind)) {
+      examine_packet(record);
+    }
+  }
+  next_record_number_ = end;
+  return omissions_.empty() ? frame : copy_without_omissions(frame, prefix_byte_count);
+}
+
+void WaiverTable::apply_waiver(const PayloadWaiver& waiver, std::uint64_t record_number, Time time,
+                               std::uint32_t payload_stage_mask) {
+  const std::uint64_t flow_hash = hash_flow(waiver.flow, waiver.direction);
+  if (waiver.lifetime == Duration::zero()) {
+    entries_.erase(flow_hash);
+    return;
+  }
+  time_ = std::max(time_, time);
+  if ((payload_stage_mask & ~waiver.stage_mask) != 0 || !reserve_entries()) {
+    return;
+  }
+  Entry entry{time + waiver.lifetime, record_number + 1, waiver.tcp_sequence};
+  // A pair outlives its waivers, so that their renewal takes effect at once.
+  const Time pair_expiry = time_ + 2 * waiver.lifetime;
+  latest_expiry_ = std::max(latest_expiry_, pair_expiry);
+  const std::array addresses{waiver.flow.local_address, waiver.translated_address};
+  bool knows_later_barriers = true;
+  for (std::size_t index = 0; index < addresses.size(); ++index) {
+    const std::uint64_t hash = hash_address_pair(addresses[index], waiver.flow.remote_address);
+    Entry& pair = entries_.try_emplace(hash, Entry{pair_expiry, next_record_number_}).first->second;
+    pair.expiry = std::max(pair.expiry, pair_expiry);
+    knows_later_barriers &= pair.first_record_number <= entry.first_record_number;
+    entry.barrier_indexes[index] = hash % kBarrierSlotCount;
+  }
+  if (knows_later_barriers) entries_.insert_or_assign(flow_hash, entry);
+}
+
+std::uint64_t WaiverTable::hash_flow(const FlowKey& flow, Direction direction) const {
+  return mix_hash(hash_value(flow, hash_seed_), static_cast<std::uint64_t>(direction));
+}
+
+std::uint64_t WaiverTable::hash_address_pair(const IpAddress& local,
+                                             const IpAddress& remote) const {
+  return hash_value(std::array{local, remote}, hash_seed_);
+}
+
+void WaiverTable::examine_packet(const Record& record) {
+  Packet packet;
+  if (parse_packet(record.body, get_direction(record.kind), packet) != ParseError::kNone) return;
+  if (is_omittable(packet)) {
+    if (!is_waived(packet) || !has_valid_checksum(packet)) return;
+    omissions_.push_back({record.body.data() - kRecordHeaderBytes,
+                          static_cast<std::uint16_t>(packet.payload.data() - record.body.data()),
+                          static_cast<std::uint16_t>(record.body.size())});
+  } else if (can_start_connection(packet)) {
+    const std::uint64_t hash =
+        hash_address_pair(packet.flow.local_address, packet.flow.remote_address);
+    if (entries_.contains(hash)) barrier_ends_[hash % kBarrierSlotCount] = next_record_number_;
+  }
+}
+
+bool WaiverTable::is_waived(const Packet& packet) const {
+  const auto found = entries_.find(hash_flow(packet.flow, packet.direction));
+  if (found == entries_.end()) return false;
+  const Entry& entry = found->second;
+  return time_ < entry.expiry &&
+         packet.tcp_sequence - entry.first_tcp_sequence < kWaivedSequenceCount &&
+         std::ranges::all_of(entry.barrier_indexes, [&](std::uint16_t index) {
+           return barrier_ends_[index] <= entry.first_record_number;
+         });
+}
+
+SharedBytes WaiverTable::copy_without_omissions(const SharedBytes& frame,
+                                                std::size_t prefix_byte_count) {
+  std::size_t omitted_byte_count = 0;
+  for (const Omission& omission : omissions_) {
+    omitted_byte_count += omission.body_byte_count - omission.header_byte_count;
+  }
+  counters_.omitted_record_count += omissions_.size();
+  counters_.omitted_byte_count += omitted_byte_count;
+
+  SharedBytes result = SharedBytes::allocate(frame.size() - omitted_byte_count);
+  const std::uint8_t* input = frame.data() + prefix_byte_count;
+  std::uint8_t* output = result.get_mutable_data() + prefix_byte_count;
+  for (const Omission& omission : omissions_) {
+    const std::size_t byte_count = kRecordHeaderBytes + omission.header_byte_count;
+    output = std::copy(input, omission.record + byte_count, output);
+    mark_payload_omitted({output - omission.header_byte_count, output});
+    input = omission.record + kRecordHeaderBytes + omission.body_byte_count;
+  }
+  std::copy(input, frame.data() + frame.size(), output);
+  return result;
+}
+
+// Returns whether a waiver fits.
+bool WaiverTable::reserve_entries() {
+  if (time_ >= next_sweep_time_) {
+    absl::erase_if(entries_, [&](const auto& item) { return item.second.expiry <= time_; });
+    next_sweep_time_ = time_ + kSweepInterval;
+  }
+  if (entries_.size() + kEntriesPerWaiver > max_entry_count_) return false;
+  barrier_ends_.resize(kBarrierSlotCount);
+  return true;
+}
+
+}  // namespace chainkeeper

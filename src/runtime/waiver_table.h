@@ -1,0 +1,89 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/shared_bytes.h"
+#include "runtime/payload_waiver.h"
+#include "runtime/record.h"
+
+namespace chainkeeper {
+
+// The payload waivers that one edge holds for one partition. Record numbers are the edge's own.
+//
+// A waiver returns after later packets have left. It is void if one of them is a *barrier*, after
+// which a function may need the payload again: a packet that can start a connection between the
+// same two addresses, or a command, reload or release. So the results of one edge's traffic do not
+// depend on when its waivers arrive.
+class WaiverTable {
+ public:
+  // A waiver takes one entry, and each of its one or two address pairs another. Keys are hashes
+  // with `hash_seed`; a collision can drop a packet, but cannot pass one uninspected.
+  explicit WaiverTable(std::size_t max_entry_count = 0, std::uint64_t hash_seed = 0)
+      : max_entry_count_(max_entry_count), hash_seed_(hash_seed) {}
+
+  // Must see every record once, in order. `frame` has the records from the previous `end` up to
+  // this one, after `prefix_byte_count` other bytes. Returns `frame`, or a copy without the waived
+  // payloads whose prefix is uninitialized. `live_time` replaces the times of the records.
+  SharedBytes omit_payloads(const SharedBytes& frame, std::size_t prefix_byte_count,
+                            std::uint64_t end, std::optional<Time> live_time);
+
+  // Applies the waiver of the record `record_number`, whose time is `time`. It takes effect only if
+  // it comes from every stage of `payload_stage_mask`.
+  void apply_waiver(const PayloadWaiver& waiver, std::uint64_t record_number, Time time,
+                    std::uint32_t payload_stage_mask);
+
+  void withdraw_all() { entries_.clear(); }
+
+  std::size_t get_entry_count() const { return entries_.size(); }
+
+  struct Counters {
+    std::uint64_t omitted_record_count = 0;
+    std::uint64_t omitted_byte_count = 0;
+  };
+  // Returns the counts since the previous call.
+  Counters take_counters() { return std::exchange(counters_, {}); }
+
+ private:
+  // A waiver, or an address pair whose barriers are recorded.
+  struct Entry {
+    Time expiry;
+    std::uint64_t first_record_number = 0;  // The first record that it applies to.
+    std::uint32_t first_tcp_sequence = 0;
+    std::array<std::uint16_t, 2> barrier_indexes{};
+  };
+
+  struct Omission {
+    const std::uint8_t* record = nullptr;
+    std::uint16_t header_byte_count = 0;
+    std::uint16_t body_byte_count = 0;
+  };
+
+  std::uint64_t hash_flow(const FlowKey& flow, Direction direction) const;
+  std::uint64_t hash_address_pair(const IpAddress& local, const IpAddress& remote) const;
+  void examine_packet(const Record& record);
+  bool is_waived(const Packet& packet) const;
+  SharedBytes copy_without_omissions(const SharedBytes& frame, std::size_t prefix_byte_count);
+  bool reserve_entries();
+
+  std::size_t max_entry_count_;
+  std::uint64_t hash_seed_;
+  absl::flat_hash_map<std::uint64_t, Entry> entries_;
+  // By the hash of an address pair: the number of the record after its latest barrier. Only pairs
+  // with an entry write here, so other hosts' connections void no waiver.
+  std::vector<std::uint64_t> barrier_ends_;
+  std::uint64_t next_record_number_ = 0;
+  Time time_;
+  Time latest_expiry_;
+  Time next_sweep_time_;
+  std::vector<Omission> omissions_;
+  Counters counters_;
+};
+
+}  // namespace chainkeeper
