@@ -1,77 +1,152 @@
 #include "literal_scanner.h"
 
+#include <hs.h>
+
 #include <algorithm>
+#include <cstring>
+#include <mutex>
+#include <new>
+#include <string>
+
+#include <fmt/format.h>
+
+#include "chainkeeper/bytes.h"
+#include "chainkeeper/config.h"
+#include "literal_search.h"
 
 namespace chainkeeper::ids {
 namespace {
 
-// After this many candidates, as in text that resembles the literals, one scan of the rest is
-// cheaper than a scan for each further candidate.
-constexpr std::size_t kMaxCandidateCount = 24;
+// Hyperscan needs memory for each thread, of a size that fits every database.
+struct ScanScratch {
+  ScanScratch() = default;
+  ScanScratch(const ScanScratch&) = delete;
+  ~ScanScratch() { hs_free_scratch(memory); }
 
-constexpr std::ptrdiff_t kMaxOtherBinaryLiteralCount = 48;
+  hs_scratch_t* memory = nullptr;
+  std::uint64_t version = 0;
+};
 
-bool is_long_binary(const Literal& literal) {
-  return literal.bytes.size() >= GramFilter::kMinLiteralBytes &&
-         !TextFilter::accepts_literal(literal);
+struct ScratchPrototype {
+  std::mutex mutex;
+  ScanScratch scratch;
+};
+
+ScratchPrototype& get_scratch_prototype() {
+  static ScratchPrototype prototype;
+  return prototype;
+}
+
+// With valid arguments, only an allocation can fail.
+void require_hyperscan_success(hs_error_t status) {
+  if (status != HS_SUCCESS) throw std::bad_alloc();
+}
+
+hs_scratch_t* get_thread_scratch(std::uint64_t min_version) {
+  thread_local ScanScratch scratch;
+  if (scratch.version < min_version) [[unlikely]] {
+    ScratchPrototype& prototype = get_scratch_prototype();
+    const std::scoped_lock lock(prototype.mutex);
+    hs_scratch_t* clone = nullptr;
+    require_hyperscan_success(hs_clone_scratch(prototype.scratch.memory, &clone));
+    hs_free_scratch(scratch.memory);
+    scratch.memory = clone;
+    scratch.version = prototype.scratch.version;
+  }
+  return scratch.memory;
+}
+
+// NOLINTNEXTLINE(google-runtime-int): the signature is Hyperscan's.
+int append_literal_index(unsigned index, unsigned long long /*from*/, unsigned long long /*to*/,
+                         unsigned /*flags*/, void* indexes) {
+  static_cast<std::vector<std::uint32_t>*>(indexes)->push_back(index);
+  return 0;
+}
+
+// Returns a long range of `bytes` that repeats 8 bytes, as zero padding does, and has at least
+// kMaxLiteralBytes + 8 of such bytes before and after it. Every literal that overlaps it then also
+// occurs outside it. Without one, returns an empty range at the end.
+Range find_redundant_range(std::string_view bytes) {
+  constexpr Position kPeriod = 8;
+  constexpr Position kMargin = LiteralScanner::kMaxLiteralBytes + kPeriod;
+  constexpr Position kBlockBytes = 128;
+  const std::uint8_t* const data = get_text_bytes(bytes).data();
+  const Position size = std::ssize(bytes);
+  const auto is_periodic = [&](Position offset) {
+    return offset + kPeriod + kBlockBytes <= size &&
+           load_unaligned<std::uint64_t>(data + offset) ==
+               load_unaligned<std::uint64_t>(data + offset + kPeriod) &&
+           std::memcmp(data + offset, data + offset + kPeriod, kBlockBytes) == 0;
+  };
+  for (Position begin = 0; begin < size; begin += kBlockBytes) {
+    Position end = begin;
+    while (is_periodic(end)) end += kBlockBytes;
+    if (end > begin) return {begin + kMargin, end + kPeriod - kMargin};
+  }
+  return {size, size};
 }
 
 }  // namespace
 
-LiteralScanner::LiteralScanner(std::vector<Literal> literals, VectorLevel level)
-    : literals_(std::move(literals)),
-      level_(level),
-      has_many_binary_literals_(std::ranges::count_if(literals_, is_long_binary) >
-                                kMaxOtherBinaryLiteralCount) {
-  std::vector<Literal> long_literals;
-  std::vector<std::uint32_t> long_indexes;
-  std::vector<std::uint32_t> other_indexes;
-  for (std::uint32_t index = 0; const Literal& literal : literals_) {
-    (is_long(literal) ? long_indexes : other_indexes).push_back(index++);
-    if (is_long(literal)) long_literals.push_back(literal);
-    max_literal_size_ = std::max(max_literal_size_, literal.bytes.size());
+LiteralScanner::LiteralScanner(const std::vector<Literal>& literals) {
+  // hs_compile_lit_multi takes a literal that starts with a zero byte for an empty one.
+  std::vector<std::string> expressions;
+  expressions.reserve(literals.size());
+  std::vector<const char*> pointers;
+  std::vector<unsigned> flags;
+  std::vector<unsigned> indexes;
+  for (std::uint32_t index = 0; index < literals.size(); ++index) {
+    const Literal& literal = literals[index];
+    if (literal.bytes.size() < kMinDatabaseBytes) {
+      short_literals_.emplace_back(literal, index);
+      continue;
+    }
+    indexes.push_back(index);
+    expressions.push_back(
+        fmt::format("\\x{:02x}", fmt::join(get_text_bytes(literal.bytes), "\\x")));
+    pointers.push_back(expressions.back().c_str());
+    flags.push_back(HS_FLAG_SINGLEMATCH | (literal.ignores_case ? HS_FLAG_CASELESS : 0));
   }
-  if (!other_indexes.empty()) other_literals_.emplace(literals_, other_indexes);
-  if (long_indexes.empty()) return;
-  long_literals_.emplace(literals_, long_indexes);
-  gram_filter_.emplace(long_literals);
-  if (!has_many_binary_literals_) text_filter_.emplace(long_literals, level);
+  if (indexes.empty()) return;
+  hs_database_t* database = nullptr;
+  hs_compile_error_t* error = nullptr;
+  if (hs_compile_multi(pointers.data(), flags.data(), indexes.data(), indexes.size(), HS_MODE_BLOCK,
+                       nullptr, &database, &error) != HS_SUCCESS) {
+    const std::shared_ptr<hs_compile_error_t> owner(error, hs_free_compile_error);
+    throw InputError(
+        fmt::format("Hyperscan cannot compile the rules' literals: {}", error->message));
+  }
+  database_.reset(database, hs_free_database);
+  ScratchPrototype& prototype = get_scratch_prototype();
+  const std::scoped_lock lock(prototype.mutex);
+  require_hyperscan_success(hs_alloc_scratch(database, &prototype.scratch.memory));
+  scratch_version_ = ++prototype.scratch.version;
 }
 
-bool LiteralScanner::is_long(const Literal& literal) const {
-  return has_many_binary_literals_ ? literal.bytes.size() >= GramFilter::kMinLiteralBytes
-                                   : TextFilter::accepts_literal(literal);
+void LiteralScanner::scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
+  for (const auto& [literal, index] : short_literals_) {
+    if (find_literal(bytes, literal) != std::string_view::npos) indexes.push_back(index);
+  }
+  scan_database(bytes, indexes);
 }
 
-NibbleMatcher LiteralScanner::make_matcher(std::vector<std::uint32_t> indexes) const {
-  return {literals_, std::move(indexes), level_};
+void LiteralScanner::scan_database(std::string_view bytes,
+                                   std::vector<std::uint32_t>& indexes) const {
+  if (!database_) return;
+  hs_scratch_t* const scratch = get_thread_scratch(scratch_version_);
+  while (!bytes.empty()) {
+    // Hyperscan would confirm its candidates at each offset of a redundant range.
+    const Range redundant = find_redundant_range(bytes);
+    require_hyperscan_success(hs_scan(database_.get(), bytes.data(), redundant.begin, 0, scratch,
+                                      append_literal_index, &indexes));
+    bytes.remove_prefix(redundant.end);
+  }
 }
 
-void LiteralScanner::scan(std::string_view bytes, std::span<const NibbleMatcher* const> matchers,
-                          std::vector<std::uint32_t>& indexes) const {
-  indexes.clear();
-  if (long_literals_) {
-    const std::size_t offset = text_filter_ ? text_filter_->skip_bytes(bytes, *gram_filter_) : 0;
-    if (offset != std::string_view::npos) scan_long_literals(bytes.substr(offset), indexes);
-  }
-  for (const NibbleMatcher* matcher : matchers) {
-    const std::size_t offset = matcher->scan(bytes, indexes);
-    if (offset != std::string_view::npos) other_literals_->scan(bytes.substr(offset), indexes);
-  }
+void sort_unique(std::vector<std::uint32_t>& indexes) {
   if (indexes.size() < 2) return;
   std::ranges::sort(indexes);
   indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
-}
-
-void LiteralScanner::scan_long_literals(std::string_view bytes,
-                                        std::vector<std::uint32_t>& indexes) const {
-  std::size_t offset = gram_filter_->find_candidate(bytes, 0);
-  for (std::size_t count = 0; offset != std::string_view::npos; ++count) {
-    const std::size_t begin = offset - std::min(offset, GramFilter::kStride - 1);
-    if (count == kMaxCandidateCount) return long_literals_->scan(bytes.substr(begin), indexes);
-    long_literals_->scan(bytes.substr(begin, offset - begin + max_literal_size_), indexes);
-    offset = gram_filter_->find_candidate(bytes, offset + GramFilter::kStride);
-  }
 }
 
 }  // namespace chainkeeper::ids

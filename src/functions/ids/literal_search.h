@@ -2,12 +2,21 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <string>
 #include <string_view>
 
-#include "payload_check.h"
 #include "rule_syntax.h"
 
 namespace chainkeeper::ids {
+
+struct Literal {
+  std::string bytes;  // Lower case if ignores_case.
+  bool ignores_case = false;
+
+  friend auto operator<=>(const Literal&, const Literal&) = default;
+};
 
 // Whether `text` is a prefix of `literal`, or all of it. Requires that it is not longer.
 inline bool is_prefix_of(std::string_view text, const Literal& literal) {
@@ -22,6 +31,22 @@ inline bool is_prefix_of(std::string_view text, const Literal& literal) {
 inline bool starts_with_literal(std::string_view text, const Literal& literal) {
   return text.size() >= literal.bytes.size() &&
          is_prefix_of({text.data(), literal.bytes.size()}, literal);
+}
+
+// The end of a segment may cut a literal. This many of its bytes count as an occurrence.
+inline constexpr std::size_t kMinCutLiteralBytes = 8;
+
+inline bool starts_with_cut_literal(std::string_view text, const Literal& literal) {
+  text = text.substr(0, literal.bytes.size());
+  return (text.size() == literal.bytes.size() || text.size() >= kMinCutLiteralBytes) &&
+         is_prefix_of(text, literal);
+}
+
+// Returns the kMinCutLiteralBytes at `bytes`, without their case.
+inline std::uint64_t make_prefix_key(const char* bytes) {
+  std::uint64_t key = 0;
+  std::memcpy(&key, bytes, kMinCutLiteralBytes);
+  return key | 0x2020202020202020U;
 }
 
 // Returns the offset of the first occurrence, or npos. `literal` is not empty.

@@ -160,7 +160,7 @@ void propagate_lookbehind(MatchPlan& plan) {
   }
 }
 
-// A trigger that ends in a new segment must fit in the tail, together with the lookbehind.
+// With a lookbehind, all of a trigger but its last byte must fit in the tail together with it.
 void choose_triggers(Stage& stage) {
   const Position max_size = static_cast<Position>(kTailBytes) + 1 - stage.retained_lookbehind;
   if (stage.is_at_start || max_size < static_cast<Position>(kMinSelectiveBytes)) return;
@@ -173,7 +173,8 @@ void choose_triggers(Stage& stage) {
     stage.triggers.push_back(stage.checks.front().get_if<Content>()->literal);
   }
   for (Literal& trigger : stage.triggers) {
-    trigger.bytes.resize(std::min<std::size_t>(trigger.bytes.size(), max_size));
+    const std::size_t limit = stage.retained_lookbehind == 0 ? kMaxTriggerBytes : max_size;
+    trigger.bytes.resize(std::min(trigger.bytes.size(), limit));
   }
 }
 
@@ -182,14 +183,11 @@ bool has_trigger_below(const Stage& stage, std::size_t byte_count) {
       stage.triggers, [&](const Literal& trigger) { return trigger.bytes.size() < byte_count; });
 }
 
-// A short trigger slows the scan of every packet. Few flows reach a later stage, above all after a
-// selective first one, so it is cheaper to try that stage on each of their segments.
+// A short trigger slows the scan of every packet. Few flows reach a later stage, so it is cheaper
+// to try that stage on each of their segments.
 void remove_short_triggers(Chain& chain) {
-  const std::size_t min_size = has_trigger_below(chain.stages.front(), kMinSelectiveBytes)
-                                   ? kMinSelectiveBytes
-                                   : kTailBytes + 1;
   for (Stage& stage : std::span(chain.stages).subspan(1)) {
-    if (has_trigger_below(stage, min_size)) stage.triggers.clear();
+    if (has_trigger_below(stage, kMinSelectiveBytes)) stage.triggers.clear();
   }
 }
 

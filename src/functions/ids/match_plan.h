@@ -9,12 +9,17 @@
 #include <cstddef>
 #include <vector>
 
+#include "literal_search.h"
 #include "payload_check.h"
 
 namespace chainkeeper::ids {
 
-// Every flow keeps this many final bytes of each stream, so a trigger may be one byte longer.
-inline constexpr std::size_t kTailBytes = 7;
+// Every flow keeps this many final bytes of each stream, which is all that a segment can have of a
+// trigger without being selected by it.
+inline constexpr std::size_t kTailBytes = kMinCutLiteralBytes - 1;
+
+// Longer literals select hardly better.
+inline constexpr std::size_t kMaxTriggerBytes = 32;
 
 // Shorter literals occur too often by chance to be a useful prefilter.
 inline constexpr std::size_t kMinSelectiveBytes = 4;

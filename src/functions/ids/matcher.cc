@@ -23,11 +23,21 @@ const Literal* find_plain_literal(const MatchPlan& plan) {
                                                                               : &content->literal;
 }
 
+constexpr std::int64_t kSearchSetupStepCount = 12;
+constexpr std::int64_t kScannedBytesPerStep = 4;
+
 RuleProtocol get_rule_protocol(const Packet& packet) {
   if (packet.protocol == kTcp) return RuleProtocol::kTcp;
   if (packet.protocol == kUdp) return RuleProtocol::kUdp;
   return packet.protocol == kIcmp || packet.protocol == kIcmpV6 ? RuleProtocol::kIcmp
                                                                 : RuleProtocol::kIp;
+}
+
+auto find_partial_matches(const std::vector<PartialMatch>& partial_matches,
+                          std::uint64_t rule_key) {
+  return std::ranges::equal_range(
+      partial_matches, rule_key, {},
+      [](const PartialMatch& item) -> std::uint64_t { return item.rule_key; });
 }
 
 }  // namespace
@@ -40,17 +50,25 @@ void Matcher::start_packet(Inspection& inspection) {
   destination_address_ = to_number(packet.get_destination_address());
   source_port_ = has_ports ? packet.get_source_port() : 0;
   destination_port_ = has_ports ? packet.get_destination_port() : 0;
-  group_ = &rules_.get_payload_group(get_rule_protocol(packet), inspection.is_to_server(),
-                                     source_address_, destination_address_);
-  ports_ = group_->select_ports(source_port_, destination_port_);
+  select_group();
   matches_.clear();
   parser_step_count_ = 0;
+  search_step_count_ = 0;
   search_state_ = {};
+}
+
+void Matcher::select_group() {
+  has_http_rules_ = may_be_http(inspection_->flow.application);
+  group_ =
+      &rules_.get_payload_group(get_rule_protocol(inspection_->packet), has_http_rules_,
+                                inspection_->is_to_server(), source_address_, destination_address_);
+  ports_ = group_->select_ports(source_port_, destination_port_);
 }
 
 void Matcher::match_headers(bool has_new_payload) {
   header_rules_.clear();
   ports_.select_rules(&PortRules::header_probes, {}, header_rules_);
+  group_->select_address_rules(source_address_, destination_address_, header_rules_);
   filter_rules(header_rules_);
   const bool is_repeat = !has_new_payload && !inspection_->packet.payload.empty();
   for (const std::uint32_t rule_index : header_rules_) {
@@ -63,22 +81,51 @@ void Matcher::match_headers(bool has_new_payload) {
 }
 
 bool Matcher::select_rules(const Window& window) {
-  selection_.stream_rules.clear();
+  // This packet may have revealed the flow's protocol.
+  if (has_http_rules_ != may_be_http(inspection_->flow.application)) select_group();
+  selection_.stages.clear();
   selection_.packet_rules.clear();
   group_->scan(window.bytes, ports_, literal_indexes_, selection_);
-  ports_.select_rules(&PortRules::stream_probes, window, selection_.stream_rules);
-  filter_rules(selection_.stream_rules);
-  return !selection_.stream_rules.empty();
+  stream_rules_.clear();
+  ports_.select_rules(&PortRules::stream_probes, window, stream_rules_);
+  filter_rules(stream_rules_);
+  // Whether the scan reports the literals of other ports depends on the CPU.
+  return !stream_rules_.empty() ||
+         std::ranges::any_of(selection_.stages, [&](const StageTrigger& stage) {
+           return matches_endpoints(rules_.get_rule(stage.rule_index));
+         });
+}
+
+// Adds the rules that `partial_matches` polls, and those with a chain that awaits a triggered
+// stage. Leaves only such stages in the selection, sorted by rule.
+void Matcher::select_stream_rules(const std::vector<PartialMatch>& partial_matches) {
+  std::erase_if(selection_.stages, [&](const StageTrigger& stage) {
+    std::size_t awaited_index = 0;
+    for (const PartialMatch& item : find_partial_matches(partial_matches, stage.rule_key)) {
+      if (item.chain_index == stage.chain_index) awaited_index = item.stage_index;
+    }
+    return stage.stage_index != awaited_index;
+  });
+  std::ranges::sort(selection_.stages, {}, &StageTrigger::rule_index);
+  for (const StageTrigger& stage : selection_.stages) stream_rules_.push_back(stage.rule_index);
+  for (const PartialMatch& item : partial_matches) {
+    const auto index = rules_.find_polled_rule(item.rule_key, item.chain_index, item.stage_index);
+    if (index) stream_rules_.push_back(*index);
+  }
+  filter_rules(stream_rules_);
 }
 
 Position Matcher::match_stream(const Window& window, std::vector<PartialMatch>& partial_matches) {
-  for (const PartialMatch& partial_match : partial_matches) {
-    if (const auto index = find_polled_rule(partial_match))
-      selection_.stream_rules.push_back(*index);
-  }
-  if (!partial_matches.empty()) filter_rules(selection_.stream_rules);
+  // The window and the list grow with the state that the stream retains.
+  charge_search_steps(std::ssize(window.bytes) / kScannedBytesPerStep +
+                      std::ssize(partial_matches));
+  select_stream_rules(partial_matches);
+  return advance_rules(window, partial_matches);
+}
+
+Position Matcher::advance_rules(const Window& window, std::vector<PartialMatch>& partial_matches) {
   Position resume_position = kUnbounded;
-  for (const std::uint32_t rule_index : selection_.stream_rules) {
+  for (const std::uint32_t rule_index : stream_rules_) {
     resume_position = std::min(resume_position, advance_rule(rule_index, window, partial_matches));
   }
   return resume_position;
@@ -92,17 +139,19 @@ bool Matcher::prune_partial_matches(std::vector<PartialMatch>& partial_matches,
            !rules_.find_stream_rule(item.rule_key);
   });
   return std::ranges::any_of(partial_matches, [&](const PartialMatch& item) {
-    return item.stage_index == 0 || find_polled_rule(item);
+    return item.stage_index == 0 ||
+           rules_.find_polled_rule(item.rule_key, item.chain_index, item.stage_index);
   });
 }
 
 void Matcher::match_isolated(const Window& window, bool defers_flowbit_rules) {
   isolated_matches_.clear();
   if (!select_rules(window)) return;
+  select_stream_rules(isolated_matches_);
   const auto needs_earlier_bytes = [&](std::uint32_t rule_index) {
     return rules_.get_rule(rule_index).payload_plan.has_negated_chain();
   };
-  if (window.is_open && std::erase_if(selection_.stream_rules, needs_earlier_bytes) > 0) {
+  if (window.is_open && std::erase_if(stream_rules_, needs_earlier_bytes) > 0) {
     inspection_->get_stream().awaits_message_end = true;
   }
   // A pass rule is never deferred, because it must cancel the other matches of this packet.
@@ -110,10 +159,10 @@ void Matcher::match_isolated(const Window& window, bool defers_flowbit_rules) {
     const Rule& rule = rules_.get_rule(rule_index);
     return rule.uses_flow_variables() && rule.action != Action::kPass;
   };
-  if (defers_flowbit_rules && std::erase_if(selection_.stream_rules, needs_stream_order) > 0) {
+  if (defers_flowbit_rules && std::erase_if(stream_rules_, needs_stream_order) > 0) {
     inspection_->get_stream().has_deferred_rules = true;
   }
-  match_stream(window, isolated_matches_);
+  advance_rules(window, isolated_matches_);
 }
 
 bool Matcher::match_payload(const Window& payload, Range new_bytes) {
@@ -160,7 +209,7 @@ void Matcher::select_payload_rules(const Window& window) {
 StageResult Matcher::find_stage(const Stage& stage, const Window& window, Position cursor) {
   start_search(window.bytes.size());
   const StageResult result = search_stage(stage, window, cursor, search_state_);
-  charge_search(window.bytes.size());
+  charge_search();
   return result;
 }
 
@@ -184,7 +233,7 @@ bool Matcher::matches_endpoints(const Rule& rule) const {
 bool Matcher::matches_pattern(const BufferPattern& pattern, std::string_view bytes, bool is_open) {
   start_search(bytes.size());
   const bool is_match = pattern.matches_buffer(bytes, is_open, transform_scratch_, search_state_);
-  charge_search(bytes.size());
+  charge_search();
   return is_match;
 }
 
@@ -194,18 +243,23 @@ bool Matcher::has_stream_match(std::uint32_t rule_index) const {
 }
 
 void Matcher::start_search(std::size_t byte_count) {
-  step_limit_ = step_budget_.get_step_limit(inspection_->packet, byte_count);
+  step_limit_ = step_budget_.get_step_limit(inspection_->packet, search_step_count_, byte_count);
   search_state_.step_budget = step_limit_;
 }
 
-void Matcher::charge_search(std::size_t byte_count) {
-  step_budget_.charge(inspection_->packet, byte_count,
-                      step_limit_ - std::max<std::int64_t>(search_state_.step_budget, 0));
+void Matcher::charge_search_steps(std::int64_t step_count) {
+  const std::int64_t old_count = std::exchange(search_step_count_, search_step_count_ + step_count);
+  step_budget_.charge_total(inspection_->packet, old_count, search_step_count_);
+}
+
+void Matcher::charge_search() {
+  charge_search_steps(kSearchSetupStepCount + step_limit_ -
+                      std::max<std::int64_t>(search_state_.step_budget, 0));
   if (search_state_.step_budget < 0) inspection_->record_limit(&Counters::step_limit_hits);
 }
 
-void Matcher::finish_search(const PlanSearch& search, const Window& window) {
-  charge_search(window.bytes.size());
+void Matcher::finish_search(const PlanSearch& search) {
+  charge_search();
   is_search_undecided_ = search.awaits_message_end();
   if (is_search_undecided_) inspection_->get_stream().awaits_message_end = true;
 }
@@ -214,29 +268,32 @@ std::optional<Range> Matcher::find_in_buffer(const MatchPlan& plan, const Window
   start_search(window.bytes.size());
   PlanSearch search(plan, window, search_state_);
   const auto range = search.find_in_buffer();
-  finish_search(search, window);
+  finish_search(search);
   return range;
 }
 
 void Matcher::filter_rules(RuleIndexes& rule_indexes) const {
   if (rule_indexes.empty()) return;
+  sort_unique(rule_indexes);
   std::erase_if(rule_indexes,
                 [&](std::uint32_t index) { return !matches_endpoints(rules_.get_rule(index)); });
-  std::ranges::sort(rule_indexes);
-  rule_indexes.erase(std::unique(rule_indexes.begin(), rule_indexes.end()), rule_indexes.end());
 }
 
-// Returns the rule of `partial_match` if its next stage has no trigger, or if only a negated chain
-// may remain to be decided.
-std::optional<std::uint32_t> Matcher::find_polled_rule(const PartialMatch& partial_match) const {
-  const auto rule_index = rules_.find_stream_rule(partial_match.rule_key);
-  if (!rule_index || partial_match.stage_index == 0) return std::nullopt;
-  const MatchPlan& plan = rules_.get_rule(*rule_index).payload_plan;
-  const Chain& chain = plan.chains.at(partial_match.chain_index);
-  const bool is_polled = partial_match.stage_index < chain.stages.size()
-                             ? chain.stages[partial_match.stage_index].triggers.empty()
-                             : !chain.is_negated && plan.has_negated_chain();
-  return is_polled ? rule_index : std::nullopt;
+// Only a positive chain that can match anywhere may be idle: the search of another can also show
+// that it never matches.
+void Matcher::mark_idle_chains(const Rule& rule, std::uint32_t rule_index) {
+  for (std::size_t index = 0; index < cursors_.size(); ++index) {
+    const Chain& chain = rule.payload_plan.chains[index];
+    const std::size_t stage_index = cursors_[index].stage_index;
+    cursors_[index].is_idle = !chain.is_negated && stage_index < chain.stages.size() &&
+                              !chain.stages[stage_index].triggers.empty() &&
+                              (stage_index > 0 || (chain.get_start_limit() == kUnbounded &&
+                                                   !needs_stream_probe(rule, chain)));
+  }
+  for (const StageTrigger& stage :
+       std::ranges::equal_range(selection_.stages, rule_index, {}, &StageTrigger::rule_index)) {
+    cursors_[stage.chain_index].is_idle = false;
+  }
 }
 
 // Bounds the time that the further occurrences of the latest match take, by moving cursors_. Those
@@ -269,14 +326,13 @@ Position Matcher::advance_rule(std::uint32_t rule_index, const Window& window,
                                std::vector<PartialMatch>& partial_matches) {
   const Rule& rule = rules_.get_rule(rule_index);
   const std::uint64_t rule_key = rule.text_hash & kRuleKeyMask;
-  const auto stored = std::ranges::equal_range(
-      partial_matches, rule_key, {},
-      [](const PartialMatch& item) -> std::uint64_t { return item.rule_key; });
+  const auto stored = find_partial_matches(partial_matches, rule_key);
   cursors_.assign(rule.payload_plan.chains.size(), {});
   for (const PartialMatch& item : stored) {
     cursors_.at(item.chain_index) = {item.position, item.stage_index,
                                      item.position + static_cast<Position>(item.min_end_offset)};
   }
+  if (cursors_.size() > 1) mark_idle_chains(rule, rule_index);
 
   start_search(window.bytes.size());
   PlanSearch search(rule.payload_plan, window, search_state_);
@@ -288,7 +344,7 @@ Position Matcher::advance_rule(std::uint32_t rule_index, const Window& window,
   if (matches_.size() > first_index && !matches_conditions(rule, *inspection_)) {
     matches_.resize(first_index);
   }
-  finish_search(search, window);
+  finish_search(search);
 
   auto next = partial_matches.erase(stored.begin(), stored.end());
   for (std::size_t index = cursors_.size(); index-- > 0;) {

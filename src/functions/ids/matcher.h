@@ -100,12 +100,16 @@ class Matcher {
   bool matches_endpoints(const Rule& rule) const;
   bool has_stream_match(std::uint32_t rule_index) const;
   void start_search(std::size_t byte_count);
-  void charge_search(std::size_t byte_count);
-  void finish_search(const PlanSearch& search, const Window& window);
+  void charge_search();
+  void charge_search_steps(std::int64_t step_count);
+  void finish_search(const PlanSearch& search);
   std::optional<Range> find_in_buffer(const MatchPlan& plan, const Window& window);
   void select_payload_rules(const Window& window);
-  std::optional<std::uint32_t> find_polled_rule(const PartialMatch& partial_match) const;
   void skip_flood(const Rule& rule, const Window& window);
+  void select_group();
+  void select_stream_rules(const std::vector<PartialMatch>& partial_matches);
+  Position advance_rules(const Window& window, std::vector<PartialMatch>& partial_matches);
+  void mark_idle_chains(const Rule& rule, std::uint32_t rule_index);
   Position advance_rule(std::uint32_t rule_index, const Window& window,
                         std::vector<PartialMatch>& partial_matches);
 
@@ -113,7 +117,8 @@ class Matcher {
   StepBudget step_budget_;
   Inspection* inspection_ = nullptr;
   const RuleGroup* group_ = nullptr;
-  PortSelection ports_;  // Of group_.
+  bool has_http_rules_ = false;  // Of group_.
+  PortSelection ports_;          // Of group_.
   __uint128_t source_address_ = 0;
   __uint128_t destination_address_ = 0;
   std::uint16_t source_port_ = 0;
@@ -121,12 +126,14 @@ class Matcher {
   bool is_search_undecided_ = false;  // PlanSearch::awaits_message_end of the latest search.
   std::vector<Match> matches_;
   RuleGroup::Selection selection_;
+  RuleIndexes stream_rules_;
   RuleIndexes header_rules_;
   std::vector<std::uint32_t> literal_indexes_;
   std::vector<ChainCursor> cursors_;
   std::vector<PartialMatch> isolated_matches_;
   std::int64_t step_limit_ = 0;         // Of the current search.
   std::int64_t parser_step_count_ = 0;  // For this packet.
+  std::int64_t search_step_count_ = 0;  // For this packet.
   SearchState search_state_;
   TransformScratch transform_scratch_;
 };

@@ -2,12 +2,28 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 
 #include "block_search.h"
+#include "literal_scanner.h"
 #include "literal_search.h"
 #include "rule_syntax.h"
 
 namespace chainkeeper::ids {
+
+namespace {
+
+std::uint32_t load_prefix_word(std::string_view bytes) {
+  std::uint32_t word = 0;
+  if (bytes.size() >= sizeof(word)) [[likely]] {
+    std::memcpy(&word, bytes.data(), sizeof(word));
+  } else {
+    std::memcpy(&word, bytes.data(), bytes.size());
+  }
+  return word;
+}
+
+}  // namespace
 
 // Calls `visit(offset, byte)` for each byte that an occurrence may have at each offset of the
 // prefix.
@@ -36,8 +52,11 @@ NibbleMatcher::NibbleMatcher(const std::vector<Literal>& literals,
     visit_prefix_bytes(literals[index], [&](std::size_t offset, std::uint8_t byte) {
       wide_tables_[offset][byte % 128] |= 1U << bucket;
     });
-    buckets_[bucket].push_back({literals[index], index});
     const std::size_t size = literals[index].bytes.size();
+    const std::uint32_t mask = 0xdfdfdfdf >> (8 * (kPrefixBytes - std::min(size, kPrefixBytes)));
+    buckets_[bucket].push_back(
+        {load_prefix_word(literals[index].bytes) & mask, mask, literals[index], index});
+    if (size < LiteralScanner::kMinDatabaseBytes) short_entries_.push_back(buckets_[bucket].back());
     min_literal_size_ = std::min(min_literal_size_, size);
     for (std::size_t limit = std::min(size, kPrefixBytes); limit <= kPrefixBytes; ++limit) {
       fitting_buckets_[limit] |= 1U << bucket;
@@ -75,19 +94,27 @@ std::size_t NibbleMatcher::choose_bucket(const Literal& literal) const {
   return std::ranges::min_element(increases) - increases.begin();
 }
 
-std::size_t NibbleMatcher::scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
+bool NibbleMatcher::try_scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
   std::size_t offset = 0;
 #ifdef __x86_64__
   if (level_ == VectorLevel::kAvx2) offset = scan_blocks(bytes, indexes);
   if (level_ == VectorLevel::kAvx512Vbmi) offset = scan_wide_blocks(bytes, indexes);
 #endif
-  if (offset != std::string_view::npos) return offset;
+  if (offset != std::string_view::npos) return false;
   // The blocks leave out the offsets from which no whole prefix follows.
   for (std::size_t size = std::min(bytes.size(), kPrefixBytes - 1); size >= min_literal_size_;
        --size) {
     confirm_candidate(bytes.substr(bytes.size() - size), indexes);
   }
-  return offset;
+  return true;
+}
+
+void NibbleMatcher::search_short_literals(std::string_view bytes,
+                                          std::vector<std::uint32_t>& indexes) const {
+  for (const Entry& entry : short_entries_) {
+    if (find_literal(bytes, entry.literal) != std::string_view::npos)
+      indexes.push_back(entry.index);
+  }
 }
 
 void NibbleMatcher::confirm_candidate(std::string_view rest,
@@ -99,8 +126,10 @@ void NibbleMatcher::confirm_candidate(std::string_view rest,
     buckets &= tables_[offset][0][byte % 16] & tables_[offset][1][byte / 16];
   }
   for (; buckets != 0; buckets &= buckets - 1) {
-    for (const auto& [literal, index] : buckets_[std::countr_zero(buckets)]) {
-      if (starts_with_literal(rest, literal)) indexes.push_back(index);
+    const std::uint32_t word = load_prefix_word(rest);
+    for (const auto& [prefix, mask, literal, index] : buckets_[std::countr_zero(buckets)]) {
+      if ((word & mask) == prefix && starts_with_cut_literal(rest, literal))
+        indexes.push_back(index);
     }
   }
 }
@@ -151,7 +180,7 @@ struct NibbleMatcher::WideBlockTest {
 };
 
 struct NibbleMatcher::CandidateVisitor {
-  static constexpr int kMaxCandidateCount = 64;
+  static constexpr int kMaxCandidateCount = 24;
 
   bool operator()(std::size_t offset) {
     if (++candidate_count > kMaxCandidateCount) return false;

@@ -21,9 +21,12 @@ class NibbleMatcher {
   NibbleMatcher(const std::vector<Literal>& literals, std::vector<std::uint32_t> indexes,
                 VectorLevel level);
 
-  // Appends the indexes of the literals that start before the returned offset, which is npos unless
-  // the bytes or the literals give so many candidates that another algorithm is faster.
-  std::size_t scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
+  // Appends the indexes of the literals that occur, or are cut by the end of `bytes`. Gives up, and
+  // returns false, at so many candidates that another algorithm is faster.
+  bool try_scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
+
+  // Searches for each literal that LiteralScanner::scan_database omits.
+  void search_short_literals(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
 
  private:
   static constexpr std::size_t kBucketCount = 8;
@@ -33,6 +36,8 @@ class NibbleMatcher {
   using Tables = std::array<std::array<NibbleTable, 2>, kPrefixBytes>;  // Low nibble, then high.
 
   struct Entry {
+    std::uint32_t prefix = 0;  // Only the bits of prefix_mask, which leaves out the case.
+    std::uint32_t prefix_mask = 0;
     Literal literal;
     std::uint32_t index = 0;
   };
@@ -58,6 +63,7 @@ class NibbleMatcher {
   std::array<std::uint8_t, kPrefixBytes + 1> fitting_buckets_{};
   std::size_t min_literal_size_ = kPrefixBytes;
   std::array<std::vector<Entry>, kBucketCount> buckets_;
+  std::vector<Entry> short_entries_;
 };
 
 }  // namespace chainkeeper::ids

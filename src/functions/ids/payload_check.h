@@ -9,6 +9,7 @@
 #include <variant>
 
 #include "interval_set.h"
+#include "literal_search.h"
 #include "regular_expression.h"
 
 namespace chainkeeper::ids {
@@ -25,13 +26,6 @@ struct SearchState {
 struct Operand {
   std::int64_t constant = 0;
   std::optional<std::uint8_t> variable_index;
-};
-
-struct Literal {
-  std::string bytes;  // Lower case if ignores_case.
-  bool ignores_case = false;
-
-  friend auto operator<=>(const Literal&, const Literal&) = default;
 };
 
 struct Content {

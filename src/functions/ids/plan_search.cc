@@ -5,6 +5,7 @@
 namespace chainkeeper::ids {
 
 Outcome PlanSearch::advance_chain(const Chain& chain, ChainCursor& cursor) {
+  if (cursor.is_idle) return Outcome::kIncomplete;
   for (; cursor.stage_index < chain.stages.size(); ++cursor.stage_index) {
     const StageResult result =
         search_stage(chain.stages[cursor.stage_index], window_, cursor.position, state_);

@@ -14,6 +14,7 @@ struct ChainCursor {
   Position position = 0;  // The end of the previous stage, or of the rule's previous occurrence.
   std::size_t stage_index = 0;
   Position min_end = 0;  // The chain does not end before this position.
+  bool is_idle = false;  // The window has no trigger of the stage, so its search is omitted.
 };
 
 // One search of one window, with a bound on its work.

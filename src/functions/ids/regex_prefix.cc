@@ -61,6 +61,28 @@ class PrefixParser {
     return prefixes;
   }
 
+  // Returns the runs of literal bytes outside groups. The first starts the pattern, and may be
+  // empty.
+  std::vector<std::string> parse_literal_runs() {
+    std::vector<std::string> runs(1);
+    while (!rest_.empty() && rest_[0] != '|' && rest_[0] != ')') {
+      if (consume("{")) {
+        rest_.remove_prefix(std::min(rest_.find_first_not_of("0123456789,}"), rest_.size()));
+        runs.emplace_back();
+        continue;
+      }
+      const bool is_group = rest_[0] == '(';
+      const RegexPrefixes atom = apply_quantifier(parse_atom());
+      if (is_group || !atom[0].is_whole) {
+        runs.emplace_back();
+      } else {
+        runs.back() += atom[0].bytes;
+      }
+    }
+    if (!is_understood() || has_escape_argument_) runs.resize(1);
+    return runs;
+  }
+
  private:
   bool consume(std::string_view token) {
     if (!rest_.starts_with(token)) return false;
@@ -95,6 +117,12 @@ class PrefixParser {
   }
 
   RegexPrefixes parse_group() {
+    // Neither a back reference nor a group with its own case rule changes the text after it.
+    if (consume("?P=") || consume("?i:")) {
+      parse_alternation();
+      consume(")");
+      return make_unknown();
+    }
     const bool is_assertion = consume("?=") || consume("?!") || consume("?<=") || consume("?<!");
     if (!is_assertion && (consume("?P<") || consume("?<"))) {
       rest_.remove_prefix(rest_.find('>') + 1);
@@ -103,7 +131,7 @@ class PrefixParser {
     }
     const RegexPrefixes prefixes = parse_alternation();
     consume(")");
-    return is_assertion ? make_unknown() : prefixes;
+    return is_assertion ? make_literal("") : prefixes;
   }
 
   RegexPrefixes parse_escape() {
@@ -118,6 +146,8 @@ class PrefixParser {
       return make_literal({static_cast<char>(high * 16 + get_digit_value(take_character()))});
     }
     check_escape(character);
+    has_escape_argument_ |=
+        std::string_view("0123456789gkNopPx").find(character) != std::string_view::npos;
     return std::isalnum(static_cast<unsigned char>(character)) != 0 ? make_unknown()
                                                                     : make_literal({character});
   }
@@ -138,6 +168,7 @@ class PrefixParser {
 
   std::string_view rest_;
   bool is_understood_ = true;
+  bool has_escape_argument_ = false;  // Its characters look like literals.
 };
 
 }  // namespace
@@ -151,6 +182,12 @@ std::vector<std::string> find_regex_prefixes(std::string_view pattern) {
   }
   if (!parser.is_understood()) return {};
   return literals;
+}
+
+std::string find_required_literal(std::string_view pattern) {
+  std::vector<std::string> runs = PrefixParser(pattern).parse_literal_runs();
+  runs.front().clear();
+  return std::ranges::max(runs, {}, &std::string::size);
 }
 
 }  // namespace chainkeeper::ids

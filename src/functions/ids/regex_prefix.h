@@ -10,4 +10,7 @@ namespace chainkeeper::ids {
 // empty list if it finds none. `pattern` is valid PCRE2 syntax without the extended flag.
 std::vector<std::string> find_regex_prefixes(std::string_view pattern);
 
+// Returns the longest known literal that every match of `pattern` has after its start, or "".
+std::string find_required_literal(std::string_view pattern);
+
 }  // namespace chainkeeper::ids

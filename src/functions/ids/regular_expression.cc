@@ -16,6 +16,7 @@ namespace chainkeeper::ids {
 namespace {
 
 constexpr std::uint32_t kMaxBacktrackingKibibytes = 8192;
+constexpr std::int64_t kMatchSetupStepCount = 8;
 
 // PCRE2's own match limit restarts at each start position, so steps are counted with automatic
 // callouts. The JIT compiler is not used: step counts must be equal on every CPU.
@@ -128,6 +129,7 @@ std::pair<int, pcre2_match_data*> run_pcre2(const pcre2_code* code, std::string_
                                             std::size_t start_offset, std::uint32_t options,
                                             std::int64_t& step_budget) {
   thread_local const MatchScratch scratch;
+  step_budget -= kMatchSetupStepCount;
   StepCounter counter{step_budget, start_offset};
   pcre2_set_callout(scratch.context.get(), count_step, &counter);
   const int status = pcre2_match(code, reinterpret_cast<PCRE2_SPTR>(bytes.data()), bytes.size(),
@@ -160,6 +162,10 @@ Regex::Regex(std::string_view pattern, std::string_view flags) {
   has_start_assertion_ = is_anchored_ || find_start_assertion(pattern);
   has_end_assertion_ = find_end_assertion(pattern);
   ignores_case_ = (options & PCRE2_CASELESS) != 0;
+  if ((options & PCRE2_EXTENDED) == 0) {
+    const std::string bytes = find_required_literal(pattern);
+    required_literal_ = {ignores_case_ ? to_lowercase(bytes) : bytes, ignores_case_};
+  }
   if (is_anchored_) return;
   lookbehind_ = compute_lookbehind(code_.get(), pattern);
   if ((options & PCRE2_EXTENDED) == 0) prefixes_ = find_regex_prefixes(pattern);
@@ -167,10 +173,20 @@ Regex::Regex(std::string_view pattern, std::string_view flags) {
 
 Regex::Result Regex::search(const Subject& subject, std::size_t start_offset,
                             std::int64_t& step_budget) const {
-  // Hard partial matching would also delay a match that more bytes can only lengthen.
-  const bool is_hard = subject.prefers_partial_match || (subject.is_open && has_end_assertion_);
-  const std::uint32_t options = (is_hard ? PCRE2_PARTIAL_HARD : PCRE2_PARTIAL_SOFT) |
-                                (subject.is_buffer_start ? 0 : PCRE2_NOTBOL);
+  const std::string_view rest = subject.bytes.substr(start_offset);
+  bool can_complete = true;
+  if (!required_literal_.bytes.empty()) {
+    const std::size_t offset = find_literal(rest, required_literal_);
+    step_budget -= std::min(offset, rest.size()) / 128;
+    can_complete = offset != std::string_view::npos;
+  }
+  if (!can_complete && !subject.can_grow) return {};
+  // Hard partial matching would also delay a match that more bytes can only lengthen. It stops at
+  // the first partial match, however, where soft matching backtracks for a complete one.
+  const bool is_hard =
+      !can_complete || subject.prefers_partial_match || (subject.is_open && has_end_assertion_);
+  std::uint32_t options = subject.is_buffer_start ? 0 : PCRE2_NOTBOL;
+  if (subject.can_grow) options |= is_hard ? PCRE2_PARTIAL_HARD : PCRE2_PARTIAL_SOFT;
   const auto [status, data] =
       run_pcre2(code_.get(), subject.bytes, start_offset, options, step_budget);
   if (status < 0 && status != PCRE2_ERROR_PARTIAL) return {};

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "interval_set.h"
+#include "literal_search.h"
 
 struct pcre2_real_code_8;
 
@@ -28,6 +29,7 @@ class Regex {
     bool is_buffer_start = false;        // "^" matches at the start of `bytes`.
     bool is_open = false;                // A match that tests the end of `bytes` is incomplete.
     bool prefers_partial_match = false;  // So is one that more bytes could replace with another.
+    bool can_grow = true;                // Otherwise a partial match is of no use.
   };
 
   struct Result {
@@ -62,6 +64,7 @@ class Regex {
  private:
   std::shared_ptr<pcre2_real_code_8> code_;
   std::vector<std::string> prefixes_;
+  Literal required_literal_;  // Every match contains it. Empty if none is known.
   Position lookbehind_ = 0;
   bool is_anchored_ = false;
   bool has_start_assertion_ = false;

@@ -10,9 +10,6 @@ namespace {
 // A rule for at most this many ports is indexed by each of them.
 constexpr std::uint32_t kMaxListedPortCount = 256;
 
-// Longer literals make the database larger and select hardly better.
-constexpr std::size_t kMaxScannedBytes = 24;
-
 bool is_narrow(const EndpointSet& endpoint) {
   return endpoint.ports->count_values() <= kMaxListedPortCount;
 }
@@ -24,9 +21,17 @@ bool has_narrow_ports(const Rule& rule) {
 bool is_selective(const Literal& literal) { return literal.bytes.size() >= kMinSelectiveBytes; }
 
 Literal truncate_literal(Literal literal) {
-  literal.bytes.resize(std::min(literal.bytes.size(), kMaxScannedBytes));
+  literal.bytes.resize(std::min(literal.bytes.size(), kMaxTriggerBytes));
   return literal;
 }
+
+bool needs_packet_probe(const Rule& rule, const Probe& probe, const Content* content) {
+  if (content == nullptr || probe.tests_first_byte()) return true;
+  if (probe.guard_mask != 0) return !is_selective(content->literal);
+  return content->literal.bytes.size() == 1 && has_narrow_ports(rule);
+}
+
+}  // namespace
 
 // A short literal slows the scan of every packet, so a probe replaces it where the position or the
 // ports make the probe rare.
@@ -40,14 +45,6 @@ bool needs_stream_probe(const Rule& rule, const Chain& chain) {
   if (start_limit != kUnbounded) return !is_selective(*shortest);
   return shortest->bytes.size() == 1 && has_narrow_ports(rule);
 }
-
-bool needs_packet_probe(const Rule& rule, const Probe& probe, const Content* content) {
-  if (content == nullptr || probe.tests_first_byte()) return true;
-  if (probe.guard_mask != 0) return !is_selective(content->literal);
-  return content->literal.bytes.size() == 1 && has_narrow_ports(rule);
-}
-
-}  // namespace
 
 std::vector<PortRules*> RuleGroup::get_port_rules(const Rule& rule) {
   if (!has_narrow_ports(rule)) return {&most_ports_};
@@ -80,7 +77,6 @@ RuleGroup::Selection& RuleGroup::add_literal(const Rule& rule, const Literal& li
 }
 
 void RuleGroup::add_stream_rule(const Rule& rule, std::uint32_t rule_index) {
-  is_empty_ = false;
   Probe probe = make_probe(rule.payload_plan, rule_index);
   probe.start_limit = 0;
   for (const Chain& chain : rule.payload_plan.chains) {
@@ -90,7 +86,10 @@ void RuleGroup::add_stream_rule(const Rule& rule, std::uint32_t rule_index) {
         continue;
       }
       for (const Literal& trigger : stage.triggers) {
-        add_literal(rule, trigger).stream_rules.push_back(rule_index);
+        add_literal(rule, trigger)
+            .stages.push_back({rule.text_hash & kRuleKeyMask, rule_index,
+                               static_cast<std::uint8_t>(&chain - rule.payload_plan.chains.data()),
+                               static_cast<std::uint8_t>(&stage - chain.stages.data())});
       }
     }
   }
@@ -98,7 +97,6 @@ void RuleGroup::add_stream_rule(const Rule& rule, std::uint32_t rule_index) {
 }
 
 void RuleGroup::add_packet_rule(const Rule& rule, std::uint32_t rule_index) {
-  is_empty_ = false;
   const Probe probe = make_probe(rule.payload_plan, rule_index);
   if (rule.payload_plan.chains.empty()) return add_probe(rule, &PortRules::header_probes, probe);
   const Content* content = rule.payload_plan.find_best_content();
@@ -107,21 +105,29 @@ void RuleGroup::add_packet_rule(const Rule& rule, std::uint32_t rule_index) {
   add_literal(rule, content->literal).packet_rules.push_back(rule_index);
 }
 
-void RuleGroup::compile(ScannerCache& cache) {
-  if (pending_literals_.empty()) return;
-  std::vector<Literal> literals;
-  literals.reserve(pending_literals_.size());
-  for (const auto& [literal, pending] : pending_literals_) literals.push_back(literal);
-  auto& scanner = cache[literals];
-  if (!scanner) scanner = std::make_shared<LiteralScanner>(literals);
-  scanner_ = scanner;
+void RuleGroup::add_address_rule(const Rule& rule, std::uint32_t rule_index, bool is_by_source) {
+  const NumberSet& addresses = *(is_by_source ? rule.source : rule.destination).addresses;
+  if (is_by_source || rule.is_bidirectional) by_source_address_.add_rule(addresses, rule_index);
+  if (!is_by_source || rule.is_bidirectional)
+    by_destination_address_.add_rule(addresses, rule_index);
+}
 
+void RuleGroup::collect_literals(std::set<Literal>& literals) const {
+  for (const auto& [literal, pending] : pending_literals_) literals.insert(literal);
+}
+
+void RuleGroup::compile(std::shared_ptr<const PayloadScanner> scanner) {
+  by_source_address_.compile();
+  by_destination_address_.compile();
+  if (pending_literals_.empty()) return;
+  scanner_ = std::move(scanner);
+  const std::vector<Literal>& literals = scanner_->get_literals();
+  selections_.resize(literals.size());
   std::map<PortRules*, std::vector<std::uint32_t>> literal_indexes{{&most_ports_, {}}};
   for (auto& [literal, pending] : pending_literals_) {
-    if (scanner_->is_other_literal(selections_.size())) {
-      for (PortRules* user : pending.users) literal_indexes[user].push_back(selections_.size());
-    }
-    selections_.push_back(std::move(pending.selection));
+    const std::uint32_t index = std::ranges::lower_bound(literals, literal) - literals.begin();
+    for (PortRules* user : pending.users) literal_indexes[user].push_back(index);
+    selections_[index] = std::move(pending.selection);
   }
   pending_literals_.clear();
   assign_matchers(literal_indexes);
@@ -152,8 +158,7 @@ void RuleGroup::scan(std::string_view bytes, const PortSelection& ports,
   scanner_->scan(bytes, {matchers.data(), matcher_count}, scratch);
   for (const std::uint32_t literal_index : scratch) {
     const Selection& found = selections_[literal_index];
-    selection.stream_rules.insert(selection.stream_rules.end(), found.stream_rules.begin(),
-                                  found.stream_rules.end());
+    selection.stages.insert(selection.stages.end(), found.stages.begin(), found.stages.end());
     selection.packet_rules.insert(selection.packet_rules.end(), found.packet_rules.begin(),
                                   found.packet_rules.end());
   }

@@ -9,15 +9,27 @@
 #include <span>
 #include <vector>
 
-#include "literal_scanner.h"
+#include "address_index.h"
+#include "payload_scanner.h"
 #include "port_map.h"
 #include "probe_list.h"
 #include "rule.h"
 
 namespace chainkeeper::ids {
 
-// Lets groups with equal literals share one database.
-using ScannerCache = std::map<std::vector<Literal>, std::shared_ptr<const LiteralScanner>>;
+// The bits of Rule::text_hash that a partial match stores.
+inline constexpr std::uint64_t kRuleKeyMask = (std::uint64_t{1} << 48U) - 1;
+
+// A stage of a stream rule whose matches start with some literal.
+struct StageTrigger {
+  std::uint64_t rule_key = 0;
+  std::uint32_t rule_index = 0;
+  std::uint8_t chain_index = 0;
+  std::uint8_t stage_index = 0;
+};
+
+// Whether a probe selects the first stage of `chain`, rather than its triggers.
+bool needs_stream_probe(const Rule& rule, const Chain& chain);
 
 // The rules of a group that are for one port, or for most ports.
 struct PortRules {
@@ -50,15 +62,20 @@ class RuleGroup {
  public:
   // The rules that one literal selects.
   struct Selection {
-    RuleIndexes stream_rules;
+    std::vector<StageTrigger> stages;
     RuleIndexes packet_rules;
   };
 
   void add_stream_rule(const Rule& rule, std::uint32_t rule_index);
   void add_packet_rule(const Rule& rule, std::uint32_t rule_index);
 
-  // Call once, after the last rule was added.
-  void compile(ScannerCache& cache);
+  // For a rule without payload keywords. `is_by_source` names a side that AddressIndex accepts.
+  void add_address_rule(const Rule& rule, std::uint32_t rule_index, bool is_by_source);
+
+  void collect_literals(std::set<Literal>& literals) const;
+
+  // Call once, after the last rule was added. `scanner` has at least the group's literals, sorted.
+  void compile(std::shared_ptr<const PayloadScanner> scanner);
 
   PortSelection select_ports(std::uint16_t source_port, std::uint16_t destination_port) const {
     PortSelection selection;
@@ -70,12 +87,16 @@ class RuleGroup {
     return selection;
   }
 
+  void select_address_rules(__uint128_t source, __uint128_t destination,
+                            RuleIndexes& rule_indexes) const {
+    by_source_address_.select_rules(source, rule_indexes);
+    by_destination_address_.select_rules(destination, rule_indexes);
+  }
+
   // Appends at least the rules for `ports` whose literals occur in `bytes`. `scratch` is
   // overwritten.
   void scan(std::string_view bytes, const PortSelection& ports, std::vector<std::uint32_t>& scratch,
             Selection& selection) const;
-
-  bool is_empty() const { return is_empty_; }
 
  private:
   struct PendingLiteral {
@@ -88,14 +109,15 @@ class RuleGroup {
   Selection& add_literal(const Rule& rule, const Literal& literal);
   void assign_matchers(const std::map<PortRules*, std::vector<std::uint32_t>>& literal_indexes);
 
-  std::shared_ptr<const LiteralScanner> scanner_;
+  std::shared_ptr<const PayloadScanner> scanner_;
   PortRules most_ports_;
+  AddressIndex by_source_address_;
+  AddressIndex by_destination_address_;
   PortMap<PortRules> by_source_port_;
   PortMap<PortRules> by_destination_port_;
   std::map<std::vector<std::uint32_t>, NibbleMatcher> matchers_;  // By their literal indexes.
   std::vector<Selection> selections_;                             // By literal index.
   std::map<Literal, PendingLiteral> pending_literals_;            // Empty after compile().
-  bool is_empty_ = true;
 };
 
 }  // namespace chainkeeper::ids

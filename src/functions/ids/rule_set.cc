@@ -1,7 +1,10 @@
 #include "rule_set.h"
 
 #include <algorithm>
+#include <future>
 #include <utility>
+
+#include "rule_conditions.h"
 
 namespace chainkeeper::ids {
 namespace {
@@ -12,6 +15,12 @@ constexpr std::array kProtocols{RuleProtocol::kTcp, RuleProtocol::kUdp, RuleProt
 bool applies_to(const Rule& rule, RuleProtocol protocol) {
   if (rule.protocol != RuleProtocol::kIp && rule.protocol != protocol) return false;
   const bool has_icmp_tests = !rule.icmp_type_tests.empty() || !rule.icmp_code_tests.empty();
+  for (const HeaderTest& test : rule.header_tests) {
+    if (test.field == HeaderField::kProtocol && protocol <= RuleProtocol::kUdp &&
+        !passes_tests({test.test}, protocol == RuleProtocol::kTcp ? kTcp : kUdp)) {
+      return false;
+    }
+  }
   if (protocol != RuleProtocol::kIcmp && has_icmp_tests) return false;
   return protocol == RuleProtocol::kTcp ||
          (rule.flags_tests.empty() && rule.stream_size_tests.empty() && !rule.sees_only_stream);
@@ -24,21 +33,70 @@ RuleSet::RuleSet(std::vector<Rule> rules, const std::vector<Prefix>& subscriber_
   for (std::uint32_t index = 0; index < rules_.size(); ++index) {
     const Rule& rule = rules_[index];
     signature_indexes_.emplace(rule.signature.get_key(), index);
-    if (rule.matches_streams() || rule.progress >= Progress::kBody) {
-      stream_rule_indexes_.emplace(rule.text_hash & kRuleKeyMask, index);
-    }
     if (!rule.sections.empty()) buffer_index_.add_rule(rule, index);
   }
-  buffer_index_.compile();
-  ScannerCache cache;
-  for (const RuleProtocol protocol : kProtocols) {
-    for (const bool is_to_server : {false, true}) {
-      NetworkGroups& groups = payload_groups_[static_cast<int>(protocol)][is_to_server];
-      for (std::uint32_t index = 0; index < rules_.size(); ++index) {
-        if (rules_[index].is_to_server != !is_to_server) add_payload_rule(index, protocol, groups);
+  index_stream_rules();
+  for (const RuleProtocol protocol : kProtocols)
+    add_payload_groups(protocol, /*has_http_rules=*/false);
+  add_payload_groups(RuleProtocol::kTcp, /*has_http_rules=*/true);
+  // Hyperscan takes over a second for the public rules, so large sets compile in parallel.
+  const auto policy = rules_.size() < 1000 ? std::launch::deferred : std::launch::async;
+  std::vector<std::future<void>> tasks;
+  for (auto& by_role : payload_groups_) {
+    for (NetworkGroups& groups : by_role)
+      tasks.push_back(std::async(policy, compile_groups, std::ref(groups)));
+  }
+  for (BufferPrefilter* prefilter : buffer_index_.list_prefilters()) {
+    tasks.push_back(std::async(prefilter->count_literals() < 500 ? std::launch::deferred : policy,
+                               &BufferPrefilter::compile, prefilter));
+  }
+  // The deferred tasks come last, and run while the others do.
+  for (; !tasks.empty(); tasks.pop_back()) tasks.back().get();
+}
+
+// The groups share one scanner, which takes a third of the time to compile.
+void RuleSet::compile_groups(NetworkGroups& groups) {
+  std::set<Literal> literals;
+  for (auto& by_destination : groups) {
+    for (const RuleGroup& group : by_destination) group.collect_literals(literals);
+  }
+  const auto scanner =
+      std::make_shared<const PayloadScanner>(std::vector(literals.begin(), literals.end()));
+  for (auto& by_destination : groups) {
+    for (RuleGroup& group : by_destination) group.compile(scanner);
+  }
+}
+
+void RuleSet::index_stream_rules() {
+  std::vector<KeyIndex::Entry> polled_stages;
+  for (std::uint32_t index = 0; index < rules_.size(); ++index) {
+    const Rule& rule = rules_[index];
+    const std::uint64_t rule_key = rule.text_hash & kRuleKeyMask;
+    if (!rule.matches_streams() && rule.progress < Progress::kBody) continue;
+    stream_rule_indexes_.emplace(rule_key, index);
+    for (std::size_t chain_index = 0; const Chain& chain : rule.payload_plan.chains) {
+      for (std::size_t stage_index = 1; stage_index <= chain.stages.size(); ++stage_index) {
+        const bool is_polled = stage_index < chain.stages.size()
+                                   ? chain.stages[stage_index].triggers.empty()
+                                   : !chain.is_negated && rule.payload_plan.has_negated_chain();
+        if (is_polled)
+          polled_stages.push_back({make_stage_key(rule_key, chain_index, stage_index), index});
       }
-      for (auto& by_destination : groups) {
-        for (RuleGroup& group : by_destination) group.compile(cache);
+      ++chain_index;
+    }
+  }
+  polled_stages_ = KeyIndex(std::move(polled_stages));
+}
+
+void RuleSet::add_payload_groups(RuleProtocol protocol, bool has_http_rules) {
+  for (const bool is_to_server : {false, true}) {
+    NetworkGroups& groups =
+        payload_groups_[get_group_index(protocol, has_http_rules)][is_to_server];
+    for (std::uint32_t index = 0; index < rules_.size(); ++index) {
+      const Rule& rule = rules_[index];
+      if (rule.is_to_server != !is_to_server &&
+          (has_http_rules || (rule.applications & ~kHttpVersions) != 0)) {
+        add_payload_rule(index, protocol, groups);
       }
     }
   }
@@ -60,6 +118,9 @@ void RuleSet::add_payload_rule(std::uint32_t index, RuleProtocol protocol, Netwo
   const bool sees_stream = protocol == RuleProtocol::kTcp && rule.matches_streams();
   const bool sees_packets =
       !sees_stream || (rule.payload_plan.is_anchored() && !rule.sees_only_stream);
+  const bool has_no_payload = rule.payload_plan.chains.empty();
+  const bool is_by_source = has_no_payload && is_indexed(rule.source);
+  const bool is_by_address = is_by_source || (has_no_payload && is_indexed(rule.destination));
   const auto can_match = [&](bool is_first_subscriber, bool is_second_subscriber) {
     return can_contain(rule.source, is_first_subscriber) &&
            can_contain(rule.destination, is_second_subscriber);
@@ -72,9 +133,21 @@ void RuleSet::add_payload_rule(std::uint32_t index, RuleProtocol protocol, Netwo
       }
       RuleGroup& group = groups[is_from_subscriber][is_to_subscriber];
       if (sees_stream) group.add_stream_rule(rule, index);
-      if (sees_packets) group.add_packet_rule(rule, index);
+      if (is_by_address) group.add_address_rule(rule, index, is_by_source);
+      if (sees_packets && !is_by_address) group.add_packet_rule(rule, index);
     }
   }
+}
+
+// A set with most subscribers, such as $HOME_NET, would select its rules for most packets.
+bool RuleSet::is_indexed(const EndpointSet& endpoint) {
+  const auto [result, is_new] = is_indexed_results_.try_emplace(endpoint.addresses.get());
+  if (!is_new || !AddressIndex::is_selective(*endpoint.addresses)) return result->second;
+  const auto has_subscribers = [&](const auto& subscribers) {
+    const auto* enclosing = endpoint.addresses->find(subscribers.begin);
+    return enclosing != nullptr && enclosing->end >= subscribers.end;
+  };
+  return result->second = !has_subscribers(subscribers_.intervals.front());
 }
 
 bool RuleSet::can_contain(const EndpointSet& endpoint, bool is_subscriber) {

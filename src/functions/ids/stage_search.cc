@@ -14,7 +14,7 @@ namespace {
 constexpr std::size_t kNotFound = std::string_view::npos;
 
 // The bytes that a literal search covers for the cost of one step.
-constexpr Position kBytesPerStep = 32;
+constexpr Position kBytesPerStep = 128;
 constexpr Position kDecodedBytesPerStep = 8;
 
 Position to_distance(std::uint64_t value) {
@@ -104,11 +104,17 @@ class StageSearch {
   }
 
   std::optional<Range> find_content(const Content& content, Range range) {
-    const auto size = static_cast<Position>(content.literal.bytes.size());
+    if (content.must_end_buffer) {
+      range.begin = std::max(range.begin, window_.get_end() - std::ssize(content.literal.bytes));
+    }
+    return find_in_window(content.literal, range);
+  }
+
+  std::optional<Range> find_in_window(const Literal& literal, Range range) {
+    const auto size = static_cast<Position>(literal.bytes.size());
     range.end = std::min(range.end, window_.get_end());
-    if (content.must_end_buffer) range.begin = std::max(range.begin, window_.get_end() - size);
     if (range.get_size() < size || state_.step_budget < 0) return std::nullopt;
-    const std::size_t offset = find_literal(window_.get_bytes(range), content.literal);
+    const std::size_t offset = find_literal(window_.get_bytes(range), literal);
     state_.step_budget -= 1 + std::min<std::size_t>(offset, range.get_size()) / kBytesPerStep;
     if (offset == kNotFound) return std::nullopt;
     range.begin += static_cast<Position>(offset);
@@ -162,16 +168,15 @@ class StageSearch {
 
   // Returns the first position at which a match, or a partial one, can start. PCRE2 would try every
   // position before it, which is far slower than a search for a literal.
-  Position find_first_trigger() const {
-    const Position end = window_.get_end();
-    if (stage_.triggers.empty() || first_start_ >= end) return first_start_;
-    const std::string_view text = window_.get_bytes({first_start_, end});
-    std::size_t offset = text.size() - std::min(text.size(), kTailBytes);
+  Position find_first_trigger() {
+    Position first = window_.get_end();
+    if (stage_.triggers.empty() || first_start_ >= first) return first_start_;
     for (const Literal& trigger : stage_.triggers) {
-      offset =
-          std::min(offset, find_literal(text.substr(0, offset + trigger.bytes.size()), trigger));
+      const Range range{first_start_, first + std::ssize(trigger.bytes)};
+      const auto found = find_in_window(trigger, range);
+      first = found ? found->begin : find_partial_literal(trigger, range).value_or(first);
     }
-    return first_start_ + static_cast<Position>(offset);
+    return first;
   }
 
   // Returns the offset in `subject` of a partial match that has priority over every complete one.
@@ -201,9 +206,9 @@ class StageSearch {
     const Position subject_begin = is_lead(index) ? window_.begin : start;
     if (subject_begin < window_.begin) return Outcome::kMismatch;
     if (stage_.checks[index].is_negated) return run_negated_regex(regex, index, cursor, start);
-    const Regex::Subject subject{window_.get_bytes({subject_begin, end}),
-                                 !is_lead(index) || subject_begin == window_.origin,
-                                 window_.is_open};
+    const Regex::Subject subject{
+        window_.get_bytes({subject_begin, end}), !is_lead(index) || subject_begin == window_.origin,
+        window_.is_open, /*prefers_partial_match=*/false, window_.can_grow()};
     Outcome outcome =
         regex.is_anchored() && !subject.bytes.empty() ? Outcome::kMismatch : Outcome::kIncomplete;
     bool may_hide_partial_match =

@@ -9,16 +9,17 @@
 
 namespace chainkeeper::ids {
 
-// Every search has a number of free steps, which is enough unless it backtracks. Further steps come
-// from a token bucket of the subscriber. Steps are counted rather than timed, so replicas agree.
+// The searches for one packet share a number of free steps, and so do its parsers. Further steps
+// come from a token bucket of the subscriber. Steps are counted rather than timed, so replicas
+// agree.
 class StepBudget {
  public:
   explicit StepBudget(TableSetup& setup);
 
-  // Returns the steps that one rule may take in `window_size` bytes.
-  std::int64_t get_step_limit(const Packet& packet, std::size_t window_size) const;
-
-  void charge(const Packet& packet, std::size_t window_size, std::int64_t step_count);
+  // Returns the steps that one rule may take in `window_size` bytes, after `used_count` for this
+  // packet.
+  std::int64_t get_step_limit(const Packet& packet, std::int64_t used_count,
+                              std::size_t window_size) const;
 
   // Charges what the packet's parsers have taken since their total was `old_count`, beyond the free
   // steps of one search. Returns false if the bucket was empty.
@@ -26,6 +27,8 @@ class StepBudget {
   void refill(const IpAddress& subscriber);
 
  private:
+  std::int64_t count_available_steps(const Packet& packet) const;
+
   // The time at which a subscriber's bucket is full again, which is also the row's deadline.
   Table<IpAddress, std::int64_t> refill_times_;
 };

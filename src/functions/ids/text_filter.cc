@@ -3,12 +3,12 @@
 #include <algorithm>
 
 #include "block_search.h"
-#include "rule_syntax.h"
+#include "literal_search.h"
 
 namespace chainkeeper::ids {
 namespace {
 
-constexpr std::size_t kRunBytes = GramFilter::kMinLiteralBytes;
+constexpr std::size_t kRunBytes = kMinCutLiteralBytes;
 
 #ifdef __x86_64__
 constexpr auto kNibbleBits = static_cast<std::int64_t>(0x8040201008040201U);
@@ -20,11 +20,11 @@ std::uint64_t find_runs(std::uint64_t members) {
 }
 
 // Returns a visitor that stops at a run that may be a literal.
-auto make_run_visitor(std::string_view bytes, const GramFilter& grams) {
-  // More runs than this indicate text, for which the GramFilter's own search is faster.
+auto make_run_visitor(std::string_view bytes, const KeyIndex& prefixes) {
+  // More runs than this indicate text.
   constexpr int kMaxRunCount = 12;
-  return [bytes, &grams, run_count = 0](std::size_t offset) mutable {
-    return ++run_count <= kMaxRunCount && !grams.may_start_literal(bytes, offset);
+  return [bytes, &prefixes, run_count = 0](std::size_t offset) mutable {
+    return ++run_count <= kMaxRunCount && !prefixes.may_contain(make_prefix_key(&bytes[offset]));
   };
 }
 
@@ -62,6 +62,7 @@ bool TextFilter::accepts_literal(const Literal& literal) {
 TextFilter::TextFilter(const std::vector<Literal>& literals, VectorLevel level) : level_(level) {
   const auto add_byte = [&](std::uint8_t byte) { alphabet_[byte % 16] |= 1U << (byte / 16U); };
   for (const Literal& literal : literals) {
+    if (!accepts_literal(literal)) continue;
     for (const char byte : literal.bytes.substr(0, kRunBytes)) {
       add_byte(byte);
       if (literal.ignores_case) add_byte(to_upper(byte));
@@ -69,19 +70,19 @@ TextFilter::TextFilter(const std::vector<Literal>& literals, VectorLevel level) 
   }
 }
 
-std::size_t TextFilter::skip_bytes(std::string_view bytes, const GramFilter& grams) const {
+bool TextFilter::may_have_literal(std::string_view bytes, const KeyIndex& prefixes) const {
 #ifdef __x86_64__
-  if (level_ >= VectorLevel::kAvx2) return skip_blocks(bytes, grams);
+  if (level_ >= VectorLevel::kAvx2) return test_blocks(bytes, prefixes);
 #endif
-  return 0;
+  return true;
 }
 
 #ifdef __x86_64__
-[[gnu::target("avx2,tune=haswell")]] std::size_t TextFilter::skip_blocks(
-    std::string_view bytes, const GramFilter& grams) const {
+[[gnu::target("avx2,tune=haswell")]] bool TextFilter::test_blocks(std::string_view bytes,
+                                                                  const KeyIndex& prefixes) const {
   const RunTest test{_mm256_broadcastsi128_si256(
       _mm_loadu_si128(reinterpret_cast<const __m128i*>(alphabet_.data())))};
-  return search_blocks(bytes, test, make_run_visitor(bytes, grams));
+  return search_blocks(bytes, test, make_run_visitor(bytes, prefixes)) != std::string_view::npos;
 }
 #endif
 

@@ -7,26 +7,27 @@
 #include <string_view>
 #include <vector>
 
-#include "gram_filter.h"
+#include "key_index.h"
+#include "payload_check.h"
 #include "vector_level.h"
 
 namespace chainkeeper::ids {
 
 // Looks for runs of 8 bytes that are all in the alphabet of the literals' first 8 bytes. That reads
-// no table in memory, unlike a GramFilter.
+// no table in memory.
 class TextFilter {
  public:
   static bool accepts_literal(const Literal& literal);
 
-  // Each literal is one that accepts_literal.
+  // Takes the literals for which accepts_literal holds.
   TextFilter(const std::vector<Literal>& literals, VectorLevel level);
 
-  // Returns an offset before which no literal starts, or npos if none occurs. `grams` has the same
-  // literals, and tests the first few runs.
-  std::size_t skip_bytes(std::string_view bytes, const GramFilter& grams) const;
+  // Returns false only if the first 8 bytes of no literal occur. `prefixes` has their
+  // make_prefix_key, and tests the first few runs.
+  bool may_have_literal(std::string_view bytes, const KeyIndex& prefixes) const;
 
  private:
-  std::size_t skip_blocks(std::string_view bytes, const GramFilter& grams) const;
+  bool test_blocks(std::string_view bytes, const KeyIndex& prefixes) const;
 
   VectorLevel level_;
   std::array<std::uint8_t, 16> alphabet_{};  // By low nibble: one bit for each high nibble.

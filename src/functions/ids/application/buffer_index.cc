@@ -28,7 +28,7 @@ std::optional<BufferLiteral> choose_buffer_literal(const Rule& rule) {
     const auto content = section.pattern.find_prefilter_content();
     if (!content) continue;
     const std::size_t size = content->literal.bytes.size();
-    const std::tuple rank(content->is_fast_pattern,
+    const std::tuple rank(content->is_fast_pattern && size >= kMinSelectiveBytes,
                           size >= kMinSelectiveBytes && !has_common_values(section.buffer), size);
     if (rank <= best_rank) continue;
     best = {section.buffer, content->literal};
@@ -62,19 +62,15 @@ void BufferPrefilter::compile() {
     rule_indexes_.push_back(std::move(rule_indexes));
   }
   scanner_.emplace(literals);
-  std::vector<std::uint32_t> other_indexes;
-  for (std::uint32_t index = 0; index < literals.size(); ++index) {
-    if (scanner_->is_other_literal(index)) other_indexes.push_back(index);
-  }
-  if (!other_indexes.empty()) matcher_.emplace(scanner_->make_matcher(other_indexes));
   pending_literals_.clear();
 }
 
 void BufferPrefilter::select_rules(std::string_view bytes, std::vector<std::uint32_t>& scratch,
                                    std::vector<std::uint32_t>& rule_indexes) const {
   if (!scanner_ || bytes.empty()) return;
-  const NibbleMatcher* const matcher = matcher_ ? &*matcher_ : nullptr;
-  scanner_->scan(bytes, {&matcher, matcher_ ? 1U : 0U}, scratch);
+  scratch.clear();
+  scanner_->scan(bytes, scratch);
+  sort_unique(scratch);
   for (const std::uint32_t literal_index : scratch) {
     const auto& found = rule_indexes_[literal_index];
     rule_indexes.insert(rule_indexes.end(), found.begin(), found.end());
@@ -99,13 +95,15 @@ void BufferIndex::add_rule(const Rule& rule, std::uint32_t rule_index) {
   }
 }
 
-void BufferIndex::compile() {
+std::vector<BufferPrefilter*> BufferIndex::list_prefilters() {
+  std::vector<BufferPrefilter*> prefilters;
   for (auto& by_direction : rules_) {
     for (MessageRules& rules : by_direction) {
-      for (auto& [buffer, prefilter] : rules.prefilters) prefilter.compile();
-      rules.body_prefilter.compile();
+      for (auto& [buffer, prefilter] : rules.prefilters) prefilters.push_back(&prefilter);
+      prefilters.push_back(&rules.body_prefilter);
     }
   }
+  return prefilters;
 }
 
 }  // namespace chainkeeper::ids

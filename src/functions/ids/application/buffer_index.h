@@ -16,9 +16,10 @@ namespace chainkeeper::ids {
 // The rules whose prefilter literal is in one buffer.
 class BufferPrefilter {
  public:
-  static constexpr std::size_t kMaxLiteralBytes = 32;
+  static constexpr std::size_t kMaxLiteralBytes = LiteralScanner::kMaxLiteralBytes;
 
   void add_rule(Literal literal, std::uint32_t rule_index);
+  std::size_t count_literals() const { return pending_literals_.size(); }
   void compile();
 
   // Appends the rules whose literal occurs in `bytes`. `scratch` is overwritten.
@@ -28,7 +29,6 @@ class BufferPrefilter {
  private:
   std::map<Literal, std::vector<std::uint32_t>> pending_literals_;  // Empty after compile().
   std::optional<LiteralScanner> scanner_;
-  std::optional<NibbleMatcher> matcher_;
   std::vector<std::vector<std::uint32_t>> rule_indexes_;  // By literal index.
 };
 
@@ -47,8 +47,8 @@ class BufferIndex {
   // `rule` has sections.
   void add_rule(const Rule& rule, std::uint32_t rule_index);
 
-  // Call once, after the last rule was added.
-  void compile();
+  // The caller compiles each of these, after the last rule was added.
+  std::vector<BufferPrefilter*> list_prefilters();
 
   const MessageRules& get_rules(Application application, bool is_to_server) const {
     if (application == Application::kHttp2) application = Application::kHttp;
