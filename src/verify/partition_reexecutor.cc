@@ -275,9 +275,13 @@ void PartitionReexecutor::check_outcomes(Batch& batch) {
   std::vector<ActionList> stages{{batch.parser_actions.get_view(), {}}};
   for (const FunctionOutput& output : batch.outputs) stages.push_back(output.get_action_list());
   std::uint64_t sequence = batch.first_sequence;
-  visit_outcomes(batch.records, stages, sequence,
-                 [&source = source_](const Outcome& outcome) { source.check_outcome(outcome); });
-  context_.record_count += sequence - batch.first_sequence;
+  std::uint64_t record_count = 0;
+  visit_outcomes(batch.records, stages, sequence, [&](const Outcome& outcome) {
+    source_.check_outcome(outcome);
+    record_count +=
+        outcome.kind == RecordKind::kCaptureEnd ? 0 : 1;  // It is not part of the input.
+  });
+  context_.record_count += record_count;
   for (const FunctionOutput& output : batch.outputs) {
     if (output.events.empty()) continue;
     context_.event_count += event_checker_.check_events(output.events.get_view());

@@ -36,7 +36,7 @@ Detector make_detector(std::string_view limit_action) {
       std::string(kRules),
       {.settings = fmt::format("stream_depth = 9000\nmatch_span = 64\nmax_flows = 3\n"
                                "max_out_of_order_bytes = 5000\nmax_buffer_bytes = 30000\n"
-                               "limit_action = '{}'",
+                               "max_alerts_per_flow = 9\nlimit_action = '{}'",
                                limit_action),
        .partition_count = 1});
 }
