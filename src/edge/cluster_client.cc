@@ -28,7 +28,7 @@ void ClusterClient::handle_message(const NodeId& from, ByteView message, Monoton
 void ClusterClient::handle_datagram(const SocketAddress& from, ByteView datagram,
                                     MonotonicTime now) {
   if (ByteReader(datagram).read<DatagramType>() == EgressHeader::kType) {
-    edge_.handle_frame(from, datagram, now);
+    edge_.handle_datagram(from, datagram, now);
     return;
   }
   if (answer_probe_datagram(transport_, from, datagram)) return;

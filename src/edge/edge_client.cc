@@ -12,7 +12,6 @@ constexpr Duration kFeedbackDelay = 1ms;
 constexpr std::size_t kInitialPayloadBytes = 1472;  // Until the route to the leader is known.
 constexpr std::size_t kBlockBytes = std::size_t{255} << 10U;
 constexpr Duration kProbeInterval = 8ms;
-constexpr Duration kFullWindowDelay = 2ms;
 
 // The records in flight exceed the second-level cache, and the hardware's prefetcher stops at each
 // page. This loads the bytes that follow `record` at a fixed distance, which need not exist.
@@ -33,7 +32,8 @@ EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const Cluste
       locator_(locator),
       cluster_id_(layout.cluster_id),
       options_(options),
-      streams_(layout.partition_count) {
+      streams_(layout.partition_count),
+      output_{transport} {
   for (std::size_t index = 0; index < streams_.size(); ++index) {
     streams_[index].partition = index;
     set_max_frame_size(streams_[index], kInitialPayloadBytes);
@@ -46,7 +46,7 @@ MutableByteView EdgeClient::append_record(std::uint32_t partition, RecordKind ki
   Stream& stream = streams_[partition];
   const std::size_t byte_count = kRecordHeaderBytes + body_byte_count;
   const bool is_block_full =
-      stream.block_offset + kIngressHeaderBytes + byte_count > stream.block.size();
+      stream.block_offset + kIngressFrameHeaderBytes + byte_count > stream.block.size();
   const bool is_frame_full =
       is_block_full ||
       stream.block_offset - stream.open_frame_offset + byte_count > stream.max_frame_byte_count;
@@ -55,7 +55,7 @@ MutableByteView EdgeClient::append_record(std::uint32_t partition, RecordKind ki
     stream.block = SharedBytes::allocate(kBlockBytes);
     stream.open_frame_offset = stream.block_offset = 0;
   }
-  if (stream.closed == stream.appended) stream.block_offset += kIngressHeaderBytes;
+  if (stream.closed == stream.appended) stream.block_offset += kIngressFrameHeaderBytes;
   if (stream.appended == stream.received) stream.progress_time = now_;
   ++stream.appended;
   stream.queued_byte_count += byte_count;
@@ -88,25 +88,33 @@ std::uint64_t EdgeClient::get_pending_count() const {
   return count;
 }
 
-void EdgeClient::handle_frame(const SocketAddress& from, ByteView datagram, MonotonicTime now) {
+void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) {
   now_ = now;
   ByteReader reader(datagram.subspan(1));
   const auto header = decode<EgressHeader>(reader);
+  const auto stream_header = decode<StreamHeader>(reader);
   if (header.edge_incarnation != transport_.get_id().incarnation ||
       header.partition >= streams_.size()) {
     return;
   }
   Stream& stream = streams_[header.partition];
   if (!adopt_leader(stream, header.generation, header.term, from)) return;
-  if (std::max({header.stamped, header.feedback.received, header.position.base}) >
-      stream.transmitted) {
-    throw DecodeError("egress frame acknowledges records that were not sent");
+  if (std::max({header.stamped, header.accepted, header.base}) > stream.transmitted) {
+    throw DecodeError("an egress header acknowledges records that were not sent");
   }
-  note_stamped_frames(stream, header.stamped);
-  if (stream.window.handle_feedback(header.feedback) && header.is_window_full) {
-    stream.resume_time = now + kFullWindowDelay;
+  record_stamped_frames(stream, header.stamped);
+  report_lost_records(stream, header.base);
+  stream.is_window_full = header.is_window_full;
+  stream.link.handle_datagram(stream_header, reader.get_remaining(), datagram.size(),
+                              [&](ByteView frame) {
+                                receive_outcomes(stream, frame);
+                                return true;
+                              });
+  // The leader has discarded a frame that was corrupted, or has forgotten what it accepted.
+  if (stream_header.feedback.received == stream.link.get_end_offset() &&
+      header.accepted < stream.sent) {
+    stream.sent = stream.stamped;
   }
-  receive_outcomes(stream, header, reader.get_remaining());
   send_frames(stream);
 }
 
@@ -123,79 +131,88 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
   for (Stream& stream : streams_) {
     if (stream.closed > stream.received) {
       send_frames(stream);
-      if (stream.resume_time > now) deadline = std::min(deadline, stream.resume_time);
       if (!stream.leader || now - stream.progress_time >= kProbeInterval) {
         const GroupId group = GroupId::for_partition(stream.partition);
         locator_.refresh(group, now);
         locator_.record_wait(group, Channel::kDatagrams, stream.progress_time, now);
         if (stream.leader && now - stream.probe_time >= kProbeInterval) {
           stream.probe_time = now;
-          send_empty_frame(stream, /*is_probe=*/true);
+          stream.link.send_report(/*is_probe=*/true, prepare_output(stream));
         }
       }
       deadline = std::min(deadline, now + kProbeInterval / 4);
     }
-    if (stream.feedback_deadline && now >= *stream.feedback_deadline) {
-      send_empty_frame(stream, /*is_probe=*/false);
+    if (stream.link.is_report_due() ||
+        (stream.feedback_deadline && now >= *stream.feedback_deadline)) {
+      stream.link.send_report(/*is_probe=*/false, prepare_output(stream));
     }
     if (stream.feedback_deadline) deadline = std::min(deadline, *stream.feedback_deadline);
   }
   return deadline;
 }
 
+// A full frame fills the datagrams that one system call can send.
 void EdgeClient::set_max_frame_size(Stream& stream, std::size_t path_payload_byte_count) const {
-  const std::size_t byte_count =
-      std::min(options_.max_datagram_byte_count, path_payload_byte_count);
-  stream.max_frame_byte_count = byte_count - std::min(byte_count, kDatagramTrailerBytes);
+  if (options_.max_datagram_byte_count == 1)
+    return stream.link.set_max_payload_bytes(path_payload_byte_count);
+  stream.link.set_max_payload_bytes(
+      std::min(options_.max_datagram_byte_count, path_payload_byte_count));
+  const std::size_t byte_count = stream.link.get_max_payload_bytes();
+  const std::size_t datagram_count = std::min(kMaxDatagramBytes / byte_count, kMaxDatagramsPerCall);
+  stream.max_frame_byte_count =
+      datagram_count * (byte_count - kDatagramTrailerBytes - kIngressContinuationBytes) -
+      (kIngressHeaderBytes - kIngressContinuationBytes);
 }
 
 void EdgeClient::close_frame(Stream& stream) {
   if (stream.closed == stream.appended) return;
-  const ByteView datagram =
+  const ByteView bytes =
       stream.block.get_view().first(stream.block_offset).subspan(stream.open_frame_offset);
-  stream.frames.push_back({stream.closed, stream.appended, stream.block.slice(datagram)});
+  stream.frames.push_back({stream.closed, stream.appended, stream.block.slice(bytes)});
   stream.open_frame_offset = stream.block_offset;
   stream.closed = stream.appended;
 }
 
 void EdgeClient::send_frames(Stream& stream) {
-  const EdgeSequence next = std::max(stream.window.get_next(), stream.stamped);
-  if (!stream.leader || next >= stream.closed || now_ < stream.resume_time) return;
+  if (!stream.leader || stream.is_window_full) return;
+  if (stream.link.has_lost_segments()) {
+    counters_.resent_record_count += stream.link.resend_lost_segments(prepare_output(stream));
+  }
+  const EdgeSequence next = std::max(stream.sent, stream.stamped);
+  if (next >= stream.closed || !stream.link.can_send_frame()) return;
   auto frame = std::prev(stream.frames.end());
   if (frame->first > next) frame = std::ranges::upper_bound(stream.frames, next, {}, &Frame::end);
-  for (; frame != stream.frames.end() && stream.window.is_open(); ++frame) {
-    if (frame->end <= stream.transmitted)
-      counters_.resent_record_count += frame->end - frame->first;
-    stream.transmitted = std::max(stream.transmitted, frame->end);
-    stream.window.add_frame(frame->end, frame->datagram.size());
-    send_frame(stream, frame->first, {frame->datagram.get_mutable_data(), frame->datagram.size()},
-               /*is_probe=*/!stream.window.is_open(),
-               /*has_more=*/stream.window.is_open() && frame->end < stream.appended);
-  }
+  for (; frame != stream.frames.end() && stream.link.can_send_frame(); ++frame)
+    send_frame(stream, *frame);
 }
 
-void EdgeClient::send_frame(Stream& stream, EdgeSequence first, MutableByteView datagram,
-                            bool is_probe, bool has_more) {
-  header_.clear();
-  header_.write(IngressHeader::kType);
-  encode(header_, IngressHeader{cluster_id_,
-                                transport_.get_id().incarnation,
-                                stream.partition,
-                                stream.generation,
-                                static_cast<std::uint16_t>(stream.max_frame_byte_count),
-                                {stream.stamped, first, stream.window.get_epoch(), is_probe},
-                                {stream.received, std::exchange(stream.gap_epoch, 0)},
-                                has_more});
-  CHECK_INVARIANT(header_.size() == kIngressHeaderBytes, "header has {} bytes", header_.size());
-  std::ranges::copy(header_.get_view(), datagram.begin());
+void EdgeClient::send_frame(Stream& stream, const Frame& frame) {
+  if (frame.end <= stream.transmitted) counters_.resent_record_count += frame.end - frame.first;
+  stream.transmitted = std::max(stream.transmitted, frame.end);
+  stream.sent = frame.end;
+  frame_header_.clear();
+  frame_header_.write(FrameSize{});
+  encode(frame_header_, IngressFrameHeader{frame.first, /*has_more=*/frame.end < stream.appended});
+  CHECK_INVARIANT(frame_header_.size() == kIngressFrameHeaderBytes, "header has {} bytes",
+                  frame_header_.size());
+  std::ranges::copy(frame_header_.get_view(), frame.bytes.get_mutable_data());
+  stream.link.send_frame(frame.bytes, now_, prepare_output(stream));
+}
+
+// The caller sends at least one datagram.
+StreamOutput& EdgeClient::prepare_output(Stream& stream) {
+  const std::uint64_t incarnation = transport_.get_id().incarnation;
+  output_.peer = *stream.leader;
+  set_max_frame_size(stream, transport_.get_max_payload_bytes(output_.peer));
+  set_datagram_header(
+      output_.header,
+      IngressHeader{cluster_id_, incarnation, stream.partition, stream.generation, stream.term,
+                    static_cast<std::uint16_t>(stream.link.get_max_payload_bytes()), stream.stamped,
+                    stream.received});
+  set_datagram_header(output_.continuation_header,
+                      IngressContinuation{incarnation, stream.partition});
   stream.feedback_deadline.reset();
-  transport_.send_encoded_datagram(*stream.leader, datagram);
-}
-
-void EdgeClient::send_empty_frame(Stream& stream, bool is_probe) {
-  std::array<std::uint8_t, kIngressHeaderBytes> datagram{};
-  send_frame(stream, std::max(stream.window.get_next(), stream.stamped), datagram, is_probe,
-             /*has_more=*/false);
+  return output_;
 }
 
 // Returns false if a newer leader is known.
@@ -207,11 +224,11 @@ bool EdgeClient::adopt_leader(Stream& stream, Generation generation, std::uint64
   stream.generation = generation;
   stream.term = term;
   stream.leader = leader;
-  set_max_frame_size(stream, transport_.get_max_payload_bytes(leader));
-  stream.gap_epoch = 0;
+  stream.link.reset_peer();
+  stream.is_window_full = false;
   // After a recovery nobody knows which records were stamped, so none may be sent again.
-  if (was_recovered) note_stamped_frames(stream, stream.transmitted);
-  stream.window.restart(stream.stamped);
+  if (was_recovered) record_stamped_frames(stream, stream.transmitted);
+  stream.sent = stream.stamped;
   if (was_recovered) {
     stream.stamps = {};
     report_lost_records(stream, stream.transmitted);
@@ -219,12 +236,12 @@ bool EdgeClient::adopt_leader(Stream& stream, Generation generation, std::uint64
   return true;
 }
 
-void EdgeClient::note_stamped_frames(Stream& stream, EdgeSequence stamped) {
+void EdgeClient::record_stamped_frames(Stream& stream, EdgeSequence stamped) {
   stream.stamped = std::max(stream.stamped, stamped);
   for (; stream.stamped_frame_count < stream.frames.size(); ++stream.stamped_frame_count) {
     const Frame& frame = stream.frames[stream.stamped_frame_count];
     if (frame.end > stream.stamped) break;
-    stream.queued_byte_count -= frame.datagram.size() - kIngressHeaderBytes;
+    stream.queued_byte_count -= frame.bytes.size() - kIngressFrameHeaderBytes;
   }
 }
 
@@ -232,35 +249,32 @@ void EdgeClient::note_stamped_frames(Stream& stream, EdgeSequence stamped) {
 // forgets it.
 template <typename Visitor>
 void EdgeClient::retire_record(Stream& stream, Visitor visit) {
-  const SharedBytes& datagram = stream.frames.front().datagram;
-  ByteReader reader(datagram.get_view().subspan(stream.received_offset));
+  const SharedBytes& bytes = stream.frames.front().bytes;
+  ByteReader reader(bytes.get_view().subspan(stream.received_offset));
   const Record record = read_record(reader);
-  std::uint8_t* body = datagram.get_mutable_data() + stream.received_offset + kRecordHeaderBytes;
+  std::uint8_t* body = bytes.get_mutable_data() + stream.received_offset + kRecordHeaderBytes;
   stream.received_offset += kRecordHeaderBytes + record.body.size();
   ++stream.received;
   prefetch_later_record(body, kRecordHeaderBytes + record.body.size());
   visit(record, MutableByteView{body, record.body.size()});
   if (stream.received < stream.frames.front().end) return;
-  note_stamped_frames(stream, stream.received);
+  record_stamped_frames(stream, stream.received);
   stream.frames.pop_front();
   --stream.stamped_frame_count;
-  stream.received_offset = kIngressHeaderBytes;
+  stream.received_offset = kIngressFrameHeaderBytes;
   if (stream.received == stream.appended) stream.block = {};  // An idle stream holds no memory.
 }
 
-void EdgeClient::receive_outcomes(Stream& stream, const EgressHeader& header, ByteView actions) {
-  report_lost_records(stream, header.position.base);
-  const bool has_gap = header.position.first > stream.received;
-  if (has_gap) stream.gap_epoch = header.position.epoch;
-  if (has_gap || header.position.is_probe) {
-    stream.feedback_deadline = now_;
-  } else if (header.record_count > 0 && !stream.feedback_deadline) {
-    stream.feedback_deadline = now_ + kFeedbackDelay;
+void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
+  ByteReader reader(frame);
+  const auto header = decode<EgressFrameHeader>(reader);
+  if (header.first > stream.received) {
+    throw DecodeError(fmt::format("an egress frame starts at record {}, expected at most {}",
+                                  header.first, stream.received));
   }
-  if (has_gap) return;
-  MergedActions merged_actions(actions);
-  const EdgeSequence end = std::min(header.position.first + header.record_count, stream.stamped);
-  for (EdgeSequence sequence = header.position.first; sequence < end; ++sequence) {
+  MergedActions merged_actions(reader.get_remaining());
+  const EdgeSequence end = std::min(header.first + header.record_count, stream.stamped);
+  for (EdgeSequence sequence = header.first; sequence < end; ++sequence) {
     if (sequence < stream.received) {
       ++counters_.repeated_outcome_count;
       merged_actions.skip_next();
@@ -278,6 +292,7 @@ void EdgeClient::receive_outcomes(Stream& stream, const EgressHeader& header, By
       handle_outcome_(stream.partition, outcome);
     });
   }
+  if (!stream.feedback_deadline) stream.feedback_deadline = now_ + kFeedbackDelay;
 }
 
 void EdgeClient::report_lost_records(Stream& stream, EdgeSequence end) {

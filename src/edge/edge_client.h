@@ -6,23 +6,23 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/datagram_stream.h"
 #include "protocol/edge_frames.h"
 #include "protocol/group_locator.h"
-#include "protocol/send_window.h"
 #include "runtime/outcome.h"
 
 namespace chainkeeper {
 
 struct EdgeOptions {
-  // The largest UDP payload in either direction; the route's MTU may lower it. A larger packet
-  // travels alone in a larger datagram.
+  // The largest UDP payload in either direction; the path's MTU may lower it. With 1, each record
+  // is sent alone.
   std::size_t max_datagram_byte_count = kMaxDatagramBytes;
   // The bound, for each partition, on the records that are queued and not yet stamped.
   std::size_t max_queued_byte_count = std::size_t{16} << 20U;
 };
 
 struct EdgeCounters {
-  std::uint64_t resent_record_count = 0;
+  std::uint64_t resent_record_count = 0;     // A resent segment counts as one.
   std::uint64_t repeated_outcome_count = 0;  // Received again and discarded.
   std::uint64_t lost_record_count = 0;       // Reported with Verdict::kLost.
 };
@@ -68,7 +68,7 @@ class EdgeClient {
 
   const EdgeCounters& get_counters() const { return counters_; }
 
-  void handle_frame(const SocketAddress& from, ByteView datagram, MonotonicTime now);
+  void handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now);
   void handle_new_leader(const GroupLocation& location, MonotonicTime now);
   MonotonicTime poll(MonotonicTime now);
 
@@ -76,7 +76,7 @@ class EdgeClient {
   struct Frame {
     EdgeSequence first = 0;
     EdgeSequence end = 0;
-    SharedBytes datagram;  // Starts with room for the header.
+    SharedBytes bytes;  // Starts with room for the header.
   };
 
   struct Stream {
@@ -97,13 +97,13 @@ class EdgeClient {
     EdgeSequence closed = 0;
     EdgeSequence transmitted = 0;  // The highest that was ever sent.
     EdgeSequence stamped = 0;
-    SendWindow window;
-    MonotonicTime resume_time;  // After the leader's window was full.
+    EdgeSequence sent = 0;  // To the current leader.
+    DatagramStream link;
+    bool is_window_full = false;  // The leader's.
 
     EdgeSequence received = 0;
-    std::size_t received_offset = kIngressHeaderBytes;  // In the first frame.
+    std::size_t received_offset = kIngressFrameHeaderBytes;  // In the first frame.
     BatchStamps stamps;  // Advanced past the records of that batch that have outcomes.
-    std::uint32_t gap_epoch = 0;
     std::optional<MonotonicTime> feedback_deadline;
     MonotonicTime progress_time;
     MonotonicTime probe_time;
@@ -112,13 +112,12 @@ class EdgeClient {
   void set_max_frame_size(Stream& stream, std::size_t path_payload_byte_count) const;
   static void close_frame(Stream& stream);
   void send_frames(Stream& stream);
-  void send_frame(Stream& stream, EdgeSequence first, MutableByteView datagram, bool is_probe,
-                  bool has_more);
-  void send_empty_frame(Stream& stream, bool is_probe);
+  void send_frame(Stream& stream, const Frame& frame);
+  StreamOutput& prepare_output(Stream& stream);
   bool adopt_leader(Stream& stream, Generation generation, std::uint64_t term,
                     const SocketAddress& leader);
-  void note_stamped_frames(Stream& stream, EdgeSequence stamped);
-  void receive_outcomes(Stream& stream, const EgressHeader& header, ByteView actions);
+  static void record_stamped_frames(Stream& stream, EdgeSequence stamped);
+  void receive_outcomes(Stream& stream, ByteView frame);
   template <typename Visitor>
   void retire_record(Stream& stream, Visitor visit);
   void report_lost_records(Stream& stream, EdgeSequence end);
@@ -129,7 +128,8 @@ class EdgeClient {
   EdgeOptions options_;
   OutcomeHandler handle_outcome_ = [](std::uint32_t, const Outcome&) {};
   std::vector<Stream> streams_;  // By partition.
-  ByteWriter header_;
+  StreamOutput output_;
+  ByteWriter frame_header_;
   ByteWriter generated_packets_;
   EdgeCounters counters_;
   MonotonicTime now_;

@@ -78,6 +78,18 @@ bool ClusterKey::verify_tag(const AuthenticationTag& tag, Purpose purpose,
   return crypto_verify_16(tag.data(), compute_tag(purpose, parts).data()) == 0;
 }
 
+AuthenticationTag DatagramKey::compute_tag(ByteView input) const {
+  static_assert(sizeof(secret_) == crypto_shorthash_siphashx24_KEYBYTES);
+  static_assert(sizeof(AuthenticationTag) == crypto_shorthash_siphashx24_BYTES);
+  AuthenticationTag tag{};
+  crypto_shorthash_siphashx24(tag.data(), input.data(), input.size(), secret_.data());
+  return tag;
+}
+
+bool DatagramKey::verify_tag(const AuthenticationTag& tag, ByteView input) const {
+  return crypto_verify_16(tag.data(), compute_tag(input).data()) == 0;
+}
+
 void set_process_key(const std::optional<ClusterKey>& key) { process_key = key; }
 
 const std::optional<ClusterKey>& get_process_key() { return process_key; }

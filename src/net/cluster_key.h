@@ -38,6 +38,20 @@ class ClusterKey {
   std::array<std::uint8_t, 32> secret_{};
 };
 
+// Authenticates datagrams with SipHash-2-4, which is made for short input, under a derived key.
+class DatagramKey {
+ public:
+  explicit DatagramKey(const ClusterKey& key)
+      : secret_(key.compute_tag(ClusterKey::Purpose::kDatagram, {})) {}
+
+  AuthenticationTag compute_tag(ByteView input) const;
+  // Takes the same time wherever the tags differ.
+  bool verify_tag(const AuthenticationTag& tag, ByteView input) const;
+
+ private:
+  AuthenticationTag secret_;
+};
+
 // A process serves one cluster. Set its key before any thread or transport exists.
 void set_process_key(const std::optional<ClusterKey>& key);
 const std::optional<ClusterKey>& get_process_key();

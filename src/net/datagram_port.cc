@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <array>
 
-#include "net/node.h"
+#include "net/ancillary_data.h"
 
 namespace chainkeeper {
 namespace {
@@ -15,7 +15,6 @@ using DatagramSize = std::uint16_t;
 static_assert(kDatagramTrailerBytes == sizeof(DatagramSize) + sizeof(AuthenticationTag));
 
 constexpr std::size_t kIpAndUdpHeaderBytes = 28;
-constexpr std::size_t kMaxSegmentCount = 64;  // UDP_MAX_SEGMENTS of Linux 6.1.
 constexpr std::size_t kMaxSegmentBytes = 9216;
 constexpr std::size_t kReceiveBufferBytes = 65'536;
 constexpr std::size_t kBuffersPerCall = 8;
@@ -34,31 +33,40 @@ struct alignas(cmsghdr) ControlBuffer {
 
 iovec to_iovec(ByteView bytes) { return {const_cast<std::uint8_t*>(bytes.data()), bytes.size()}; }
 
-std::array<std::uint32_t, 4> describe_datagram(const SocketAddress& from, const SocketAddress& to,
-                                               ByteView datagram) {
-  return {from.ip, to.ip, std::uint32_t{from.port} << 16U | to.port,
-          static_cast<std::uint32_t>(datagram.size())};
-}
-
-ByteView get_authenticated_part(ByteView datagram) {
-  return datagram.first(std::min(datagram.size(), kAuthenticatedBytes));
-}
-
-std::size_t get_segment_byte_count(msghdr& header, std::size_t total_byte_count) {
-  const cmsghdr* control = CMSG_FIRSTHDR(&header);
-  if (control == nullptr || control->cmsg_level != SOL_UDP || control->cmsg_type != UDP_GRO) {
-    return total_byte_count;
+// The bytes that a tag covers.
+class TagInput {
+ public:
+  TagInput(const SocketAddress& from, const SocketAddress& to, const BulkDatagram& datagram) {
+    const Prefix prefix{from.ip, to.ip, std::uint32_t{from.port} << 16U | to.port,
+                        static_cast<std::uint32_t>(datagram.size())};
+    store_unaligned(bytes_.data(), prefix);
+    const std::size_t max_byte_count =
+        sizeof(prefix) + (datagram.header[0] == kContinuationDatagramType
+                              ? kAuthenticatedContinuationBytes
+                              : kAuthenticatedBytes);
+    for (const ByteView part : {datagram.header, datagram.body}) {
+      const std::size_t count = std::min(part.size(), max_byte_count - byte_count_);
+      std::copy_n(part.data(), count, bytes_.data() + byte_count_);
+      byte_count_ += count;
+    }
   }
-  return std::max(load_unaligned<int>(CMSG_DATA(control)), 1);
-}
+
+  ByteView get_view() const { return {bytes_.data(), byte_count_}; }
+
+ private:
+  using Prefix = std::array<std::uint32_t, 4>;
+
+  std::array<std::uint8_t, sizeof(Prefix) + kAuthenticatedBytes> bytes_;
+  std::size_t byte_count_ = sizeof(Prefix);
+};
 
 }  // namespace
 
 DatagramPort::DatagramPort(const NodeSockets& sockets, const ClusterKey* key)
     : sockets_(sockets),
       address_(get_local_address(sockets.listener)),
-      key_(key),
       queued_bytes_(kMaxDatagramBytes) {
+  if (key != nullptr) key_.emplace(*key);
   check_system_call(set_option(sockets.bulk_datagrams, SOL_UDP, UDP_GRO, 1), "UDP_GRO");
 }
 
@@ -68,71 +76,89 @@ std::size_t DatagramPort::get_max_payload_bytes(const SocketAddress& to) {
   return found->second;
 }
 
-void DatagramPort::send(const SocketAddress& to, ByteView datagram) {
-  if (datagram[0] < kFirstBulkDatagramType) return send_segments(to, {&datagram, 1});
-  const std::size_t segment_byte_count =
-      std::max(largest_queued_byte_count_, datagram.size()) + get_trailer_byte_count();
-  if (to != queue_destination_ || queued_datagrams_.size() == kMaxSegmentCount ||
-      (queued_datagrams_.size() + 1) * segment_byte_count > kMaxDatagramBytes) {
-    flush();
+void DatagramPort::send(const SocketAddress& to, const BulkDatagram& datagram) {
+  const std::size_t byte_count = datagram.size() + get_trailer_byte_count();
+  const bool is_bulk = datagram.header[0] >= kFirstBulkDatagramType;
+  if (!is_bulk || byte_count > kMaxSegmentBytes) {
+    if (is_bulk) flush();
+    std::array<std::uint8_t, kDatagramTrailerBytes> trailer;
+    write_trailer(to, datagram, trailer.data());
+    std::array parts{to_iovec(datagram.header), to_iovec(datagram.body),
+                     iovec{trailer.data(), get_trailer_byte_count()}};
+    send_parts(to, parts);
+    return;
   }
-  if (datagram.size() + get_trailer_byte_count() >
-      std::min(kMaxSegmentBytes, get_max_payload_bytes(to))) {
+  // The last datagram is not padded, so its own limit matters only once another follows.
+  const std::size_t segment_byte_count = std::max(largest_queued_byte_count_, byte_count);
+  if (to != queue_destination_ || segment_byte_count > max_padded_byte_count_ ||
+      queued_datagrams_.size() == kMaxDatagramsPerCall ||
+      queued_datagrams_.size() * segment_byte_count + byte_count > kMaxDatagramBytes) {
     flush();
-    return send_segments(to, {&datagram, 1});
   }
   queue_destination_ = to;
-  queued_bytes_.write_bytes(datagram);
-  queued_datagrams_.push_back(queued_bytes_.get_view().last(datagram.size()));
-  largest_queued_byte_count_ = std::max(largest_queued_byte_count_, datagram.size());
+  queued_bytes_.write_bytes(datagram.header);
+  queued_bytes_.write_bytes(datagram.body);
+  write_trailer(to, datagram, queued_bytes_.extend(get_trailer_byte_count()));
+  queued_datagrams_.push_back(queued_bytes_.get_view().last(byte_count));
+  largest_queued_byte_count_ = std::max(largest_queued_byte_count_, byte_count);
+  max_padded_byte_count_ =
+      std::min(max_padded_byte_count_,
+               std::max(byte_count, datagram.max_padded_byte_count + get_trailer_byte_count()));
 }
 
 void DatagramPort::flush() {
   if (queued_datagrams_.empty()) return;
-  send_segments(queue_destination_, queued_datagrams_);
+  // Datagrams that need no padding are contiguous, and share one part.
+  std::array<iovec, 2 * kMaxDatagramsPerCall> parts;
+  std::size_t part_count = 0;
+  ByteView rest = queued_bytes_.get_view();
+  for (const ByteView datagram : std::span(queued_datagrams_).first(queued_datagrams_.size() - 1)) {
+    if (datagram.size() == largest_queued_byte_count_) continue;
+    const std::size_t byte_count = datagram.last(get_trailer_byte_count()).data() - rest.data();
+    parts[part_count++] = to_iovec(rest.first(byte_count));
+    parts[part_count++] =
+        to_iovec(ByteView(kPadding).first(largest_queued_byte_count_ - datagram.size()));
+    rest = rest.subspan(byte_count);
+  }
+  parts[part_count++] = to_iovec(rest);
+  // Segmentation is refused on a device without checksum offload, and above the route's MTU.
+  if (queued_datagrams_.size() == 1 ||
+      !send_parts(queue_destination_, std::span(parts).first(part_count),
+                  largest_queued_byte_count_)) {
+    for (const ByteView datagram : queued_datagrams_) {
+      iovec part = to_iovec(datagram);
+      send_parts(queue_destination_, {&part, 1});
+    }
+  }
   queued_bytes_.clear();
   queued_datagrams_.clear();
   largest_queued_byte_count_ = 0;
+  max_padded_byte_count_ = kMaxDatagramBytes;
 }
 
-void DatagramPort::send_segments(const SocketAddress& to, std::span<const ByteView> datagrams) {
-  const std::size_t padded_byte_count = std::ranges::max(datagrams, {}, &ByteView::size).size();
-  std::array<std::array<std::uint8_t, kDatagramTrailerBytes>, kMaxSegmentCount> trailers;
-  std::array<iovec, 3 * kMaxSegmentCount> vectors;
+void DatagramPort::write_trailer(const SocketAddress& to, const BulkDatagram& datagram,
+                                 std::uint8_t* trailer) const {
+  store_unaligned(trailer, static_cast<DatagramSize>(datagram.size()));
+  if (!key_) return;
+  store_unaligned(trailer + sizeof(DatagramSize),
+                  key_->compute_tag(TagInput(address_, to, datagram).get_view()));
+}
+
+// Returns false if the kernel refuses the request, and not only has a full buffer.
+bool DatagramPort::send_parts(const SocketAddress& to, std::span<iovec> parts,
+                              std::size_t segment_byte_count) {
   sockaddr_in address = to_sockaddr(to);
-  msghdr header{&address, sizeof(address), vectors.data()};
-  for (std::size_t index = 0; index < datagrams.size(); ++index) {
-    const ByteView datagram = datagrams[index];
-    store_unaligned(trailers[index].data(), static_cast<DatagramSize>(datagram.size()));
-    if (key_ != nullptr) {
-      store_unaligned(trailers[index].data() + sizeof(DatagramSize),
-                      key_->compute_tag(ClusterKey::Purpose::kDatagram,
-                                        {get_bytes(describe_datagram(address_, to, datagram)),
-                                         get_authenticated_part(datagram)}));
-    }
-    vectors[header.msg_iovlen++] = to_iovec(datagram);
-    if (index + 1 < datagrams.size() && datagram.size() < padded_byte_count) {
-      vectors[header.msg_iovlen++] =
-          to_iovec(ByteView(kPadding).first(padded_byte_count - datagram.size()));
-    }
-    vectors[header.msg_iovlen++] = {trailers[index].data(), get_trailer_byte_count()};
-  }
-  ControlBuffer control_buffer;
-  if (datagrams.size() > 1) {
-    header.msg_control = control_buffer.bytes.data();
-    header.msg_controllen = CMSG_SPACE(sizeof(std::uint16_t));
-    cmsghdr* control = CMSG_FIRSTHDR(&header);
-    *control = {CMSG_LEN(sizeof(std::uint16_t)), SOL_UDP, UDP_SEGMENT};
-    store_unaligned(CMSG_DATA(control),
-                    static_cast<std::uint16_t>(padded_byte_count + get_trailer_byte_count()));
-  }
-  const bool is_bulk = datagrams[0][0] >= kFirstBulkDatagramType;
+  ControlBuffer control;
+  msghdr header{&address, sizeof(address), parts.data(), parts.size(), &control};
+  if (segment_byte_count != 0)
+    append_ancillary_value<std::uint16_t>(header, SOL_UDP, UDP_SEGMENT, segment_byte_count);
+  const bool is_bulk =
+      *static_cast<const std::uint8_t*>(parts[0].iov_base) >= kFirstBulkDatagramType;
   const int descriptor = (is_bulk ? sockets_.bulk_datagrams : sockets_.control_datagrams).get();
-  // Segmentation is refused on a device without checksum offload, and after the path MTU has
-  // shrunk.
-  if (sendmsg(descriptor, &header, 0) < 0 && errno != EAGAIN && datagrams.size() > 1) {
-    for (const ByteView& datagram : datagrams) send_segments(to, {&datagram, 1});
-  }
+  if (sendmsg(descriptor, &header, 0) >= 0 || errno == EAGAIN) return true;
+  // An ICMP error has lowered the route's MTU.
+  if (errno == EMSGSIZE) max_payload_byte_counts_.erase(to.ip);
+  return false;
 }
 
 void DatagramPort::receive(int descriptor, MutableByteView scratch, const Handler& handle) {
@@ -154,7 +180,8 @@ void DatagramPort::receive(int descriptor, MutableByteView scratch, const Handle
     const int count = recvmmsg(descriptor, headers.data(), headers.size(), 0, nullptr);
     for (int index = 0; index < count; ++index) {
       const ByteView buffer = scratch.subspan(index * kReceiveBufferBytes, headers[index].msg_len);
-      const std::size_t step = get_segment_byte_count(headers[index].msg_hdr, buffer.size());
+      const std::size_t step = find_ancillary_value<int>(headers[index].msg_hdr, SOL_UDP, UDP_GRO)
+                                   .value_or(kReceiveBufferBytes);
       for (std::size_t offset = 0; offset < buffer.size(); offset += step) {
         receive_segment(from_sockaddr(addresses[index]),
                         buffer.subspan(offset, std::min(step, buffer.size() - offset)), handle);
@@ -172,17 +199,15 @@ void DatagramPort::receive_segment(const SocketAddress& from, ByteView segment,
   const std::size_t byte_count = load_unaligned<DatagramSize>(trailer.data());
   if (byte_count == 0 || byte_count > segment.size() - trailer.size()) return;
   const ByteView datagram = segment.first(byte_count);
-  if (key_ == nullptr ||
+  if (!key_ ||
       key_->verify_tag(load_unaligned<AuthenticationTag>(trailer.data() + sizeof(DatagramSize)),
-                       ClusterKey::Purpose::kDatagram,
-                       {get_bytes(describe_datagram(from, address_, datagram)),
-                        get_authenticated_part(datagram)})) {
+                       TagInput(from, address_, {datagram}).get_view())) {
     handle(from, datagram);
   }
 }
 
 std::size_t DatagramPort::get_trailer_byte_count() const {
-  return key_ != nullptr ? kDatagramTrailerBytes : sizeof(DatagramSize);
+  return key_ ? kDatagramTrailerBytes : sizeof(DatagramSize);
 }
 
 }  // namespace chainkeeper

@@ -1,11 +1,16 @@
 #pragma once
 
+#include <sys/uio.h>
+
 #include <functional>
 #include <map>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "base/byte_writer.h"
 #include "net/cluster_key.h"
+#include "net/node.h"
 #include "net/sockets.h"
 
 namespace chainkeeper {
@@ -17,33 +22,39 @@ class DatagramPort {
  public:
   using Handler = std::function<void(const SocketAddress& from, ByteView datagram)>;
 
-  // `sockets` and `key`, which may be null, must outlive the object.
+  // `sockets` must outlive the object. `key` may be null.
   DatagramPort(const NodeSockets& sockets, const ClusterKey* key);
 
-  // Returns the largest UDP payload that reaches `to` without IP fragmentation.
+  // Returns the largest UDP payload that the route to `to` allows.
   std::size_t get_max_payload_bytes(const SocketAddress& to);
+  // Makes that ask the kernel again, because a route's MTU may have grown.
+  void forget_routes() { max_payload_byte_counts_.clear(); }
 
   // A small bulk datagram may wait for flush(). A failure is a loss, which the protocols repair.
-  void send(const SocketAddress& to, ByteView datagram);
+  void send(const SocketAddress& to, const BulkDatagram& datagram);
   void flush();
 
   // Reads a bounded amount from one of the two sockets, so that it cannot delay other input.
   void receive(int descriptor, MutableByteView scratch, const Handler& handle);
 
  private:
-  void send_segments(const SocketAddress& to, std::span<const ByteView> datagrams);
+  void write_trailer(const SocketAddress& to, const BulkDatagram& datagram,
+                     std::uint8_t* trailer) const;
+  bool send_parts(const SocketAddress& to, std::span<iovec> parts,
+                  std::size_t segment_byte_count = 0);
   void receive_segment(const SocketAddress& from, ByteView segment, const Handler& handle) const;
   std::size_t get_trailer_byte_count() const;
 
   const NodeSockets& sockets_;
   SocketAddress address_;
-  const ClusterKey* key_;
+  std::optional<DatagramKey> key_;
   std::map<std::uint32_t, std::size_t> max_payload_byte_counts_;  // By IP address.
 
   SocketAddress queue_destination_;
   ByteWriter queued_bytes_;
-  std::vector<ByteView> queued_datagrams_;
+  std::vector<ByteView> queued_datagrams_;  // With their trailers, as are the sizes below.
   std::size_t largest_queued_byte_count_ = 0;
+  std::size_t max_padded_byte_count_ = kMaxDatagramBytes;  // That every queued datagram allows.
 };
 
 }  // namespace chainkeeper

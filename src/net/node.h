@@ -15,11 +15,26 @@ namespace chainkeeper {
 // The largest UDP payload, and how much of it the transport may need for itself.
 inline constexpr std::size_t kMaxDatagramBytes = 65'507;
 inline constexpr std::size_t kDatagramTrailerBytes = 18;
+inline constexpr std::size_t kMaxDatagramsPerCall = 64;  // UDP_MAX_SEGMENTS of Linux 6.1.
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20U;
 
 // Datagrams whose first byte is at least this carry traffic. They have their own receive queue, so
 // that heartbeats never wait behind them.
 inline constexpr std::uint8_t kFirstBulkDatagramType = 128;
+
+// A datagram of this type has a short header and then only traffic, so its tag covers few bytes.
+inline constexpr std::uint8_t kContinuationDatagramType = 255;
+inline constexpr std::size_t kAuthenticatedContinuationBytes = 24;
+
+// A datagram in two parts.
+struct BulkDatagram {
+  std::size_t size() const { return header.size() + body.size(); }
+
+  ByteView header;
+  ByteView body;
+  // The transport may pad it to this size, to send it together with larger ones.
+  std::size_t max_padded_byte_count = 0;
+};
 
 // Messages usually arrive once and in order, but may be lost, repeated or reordered. A message
 // reaches only the incarnation that it names. No method calls back into the Node.
@@ -31,7 +46,14 @@ class Transport {
   virtual void send_encoded_message(const NodeId& to, const MessageBuffer& message) = 0;
   virtual void send_encoded_datagram(const SocketAddress& to, ByteView datagram) = 0;
 
-  // Returns the largest UDP payload that reaches `to` without IP fragmentation.
+  virtual void send_bulk_datagram(const SocketAddress& to, const BulkDatagram& datagram) {
+    datagram_.clear();
+    datagram_.write_bytes(datagram.header);
+    datagram_.write_bytes(datagram.body);
+    send_encoded_datagram(to, datagram_.get_view());
+  }
+
+  // Returns the largest UDP payload that the route to `to` allows. A larger datagram is lost.
   virtual std::size_t get_max_payload_bytes(const SocketAddress& /*to*/) {
     return kMaxDatagramBytes;
   }

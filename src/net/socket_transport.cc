@@ -68,6 +68,10 @@ void SocketTransport::send_encoded_message(const NodeId& to, const MessageBuffer
 }
 
 void SocketTransport::send_encoded_datagram(const SocketAddress& to, ByteView datagram) {
+  send_bulk_datagram(to, {datagram});
+}
+
+void SocketTransport::send_bulk_datagram(const SocketAddress& to, const BulkDatagram& datagram) {
   if (!isolation_.blocks_output) datagrams_.send(to, datagram);
 }
 

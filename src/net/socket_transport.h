@@ -41,6 +41,7 @@ class SocketTransport final : public Transport {
   const NodeId& get_id() const override { return id_; }
   void send_encoded_message(const NodeId& to, const MessageBuffer& message) override;
   void send_encoded_datagram(const SocketAddress& to, ByteView datagram) override;
+  void send_bulk_datagram(const SocketAddress& to, const BulkDatagram& datagram) override;
   std::size_t get_max_payload_bytes(const SocketAddress& to) override {
     return datagrams_.get_max_payload_bytes(to);
   }

@@ -101,6 +101,9 @@ int set_option(const FileDescriptor& socket, int level, int name, int value) {
 FileDescriptor open_shared_datagram_socket(const SocketAddress& address) {
   FileDescriptor socket = create_socket(SOCK_DGRAM);
   check_system_call(set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1), "SO_REUSEPORT");
+  // Lost IP fragments fill the receiver's reassembly memory, which then drops all for 30 s.
+  check_system_call(set_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO),
+                    "IP_MTU_DISCOVER");
   enlarge_socket_buffers(socket);
   bind_socket(socket, address);
   return socket;

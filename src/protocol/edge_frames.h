@@ -1,9 +1,8 @@
 // The datagrams between an edge and the leader of a partition.
 //
 // An edge numbers its records for each partition from 0; that is the edge sequence. Each record has
-// one outcome with the same number. Both streams use cumulative acknowledgements and go back to the
-// first missing record when the receiver reports a gap. A sender that times out sends an empty
-// frame, which reveals a gap if there is one, so a slow receiver causes no retransmission.
+// one outcome with the same number. Frames of records and of outcomes travel in a DatagramStream,
+// which starts again with each leader.
 //
 // Packets do not travel back. The edge keeps each record, and applies the actions that the leader
 // releases for it.
@@ -11,36 +10,36 @@
 
 #include <cstdint>
 
+#include "net/node.h"
 #include "protocol/types.h"
 
 namespace chainkeeper {
 
 using EdgeSequence = std::uint64_t;
 
-// Where the frame's body belongs in the sender's stream.
-struct StreamPosition {
-  EdgeSequence base = 0;  // The sender no longer has the records before this one.
-  EdgeSequence first = 0;
-  std::uint32_t epoch = 0;  // Counts the times that the sender went back.
-  bool is_probe = false;    // Requests a reply at once.
-};
-
-// The state of the stream in the opposite direction.
-struct StreamFeedback {
-  EdgeSequence received = 0;
-  std::uint32_t gap_epoch = 0;  // The epoch of the last frame that followed a gap; 0 if none did.
-};
-
-// Followed by records.
+// Followed by a StreamHeader.
 struct IngressHeader {
-  static constexpr DatagramType kType = DatagramType::kIngressFrame;
+  static constexpr DatagramType kType = DatagramType::kIngress;
   std::uint64_t cluster_id = 0;
   std::uint64_t edge_incarnation = 0;
   std::uint16_t partition = 0;
   Generation generation = 0;
-  std::uint16_t max_datagram_byte_count = 0;  // For egress frames.
-  StreamPosition position;
-  StreamFeedback feedback;
+  std::uint64_t term = 0;                     // Of the leader that the edge addresses.
+  std::uint16_t max_datagram_byte_count = 0;  // For the egress.
+  EdgeSequence stamped = 0;                   // The edge sends no record before this one again.
+  EdgeSequence received = 0;                  // It has the outcomes before this one.
+};
+
+// Followed by a SegmentHeader.
+struct IngressContinuation {
+  static constexpr DatagramType kType = DatagramType::kIngressContinuation;
+  std::uint64_t edge_incarnation = 0;
+  std::uint16_t partition = 0;
+};
+
+// Follows the FrameSize, and is followed by whole records.
+struct IngressFrameHeader {
+  EdgeSequence first = 0;
   bool has_more = false;  // Another frame follows at once, and should join the same batch.
 };
 
@@ -53,23 +52,43 @@ struct BatchStamps {
   Time max_time;
 };
 
-// Followed by the merged actions of `record_count` records of one committed batch.
+// Followed by a StreamHeader.
 struct EgressHeader {
-  static constexpr DatagramType kType = DatagramType::kEgressFrame;
+  static constexpr DatagramType kType = DatagramType::kEgress;
   std::uint64_t edge_incarnation = 0;
   std::uint16_t partition = 0;
   Generation generation = 0;
   std::uint64_t term = 0;
-  StreamPosition position;
-  StreamFeedback feedback;   // `received` counts what this leader has accepted for stamping.
-  EdgeSequence stamped = 0;  // The records before this one are on a majority.
+  EdgeSequence base = 0;      // The leader no longer has the outcomes before this one.
+  EdgeSequence stamped = 0;   // The records before this one are on a majority.
+  EdgeSequence accepted = 0;  // The leader has taken those before this one for stamping.
   bool is_window_full = false;
+};
+
+// Follows the FrameSize, and is followed by the merged actions of records of one committed batch.
+struct EgressFrameHeader {
+  EdgeSequence first = 0;
   std::uint16_t record_count = 0;
   BatchStamps stamps;
 };
 
-// With the type byte.
-inline constexpr std::size_t kIngressHeaderBytes = 59;
-inline constexpr std::size_t kEgressHeaderBytes = 99;
+// What precedes the segment in a datagram.
+inline constexpr std::size_t kIngressHeaderBytes = 79;
+inline constexpr std::size_t kIngressContinuationBytes = 24;
+inline constexpr std::size_t kEgressHeaderBytes = 78;
+static_assert(kIngressContinuationBytes <= kAuthenticatedContinuationBytes);
+static_assert(static_cast<std::uint8_t>(IngressContinuation::kType) == kContinuationDatagramType);
+
+// With the FrameSize.
+inline constexpr std::size_t kIngressFrameHeaderBytes = 13;
+inline constexpr std::size_t kEgressFrameHeaderBytes = 46;
+
+// Replaces the content of `writer`.
+template <typename Header>
+void set_datagram_header(ByteWriter& writer, const Header& header) {
+  writer.clear();
+  writer.write(Header::kType);
+  encode(writer, header);
+}
 
 }  // namespace chainkeeper

@@ -1,68 +1,78 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <deque>
+#include <set>
 
-#include "protocol/edge_frames.h"
+#include <absl/functional/function_ref.h>
+
+#include "base/shared_bytes.h"
+#include "protocol/stream_headers.h"
 
 namespace chainkeeper {
 
-// The sending side of an edge stream: what is in flight, and how much may be. The window doubles
-// per round trip until the first loss, then grows linearly, and halves on each loss.
+// The sending side of a DatagramStream: what is in flight, what is lost, and how much may be sent.
+// The window doubles per round trip until the first loss, and then grows linearly. It shrinks in
+// proportion to the lost bytes, so an overflow closes it, and sparse random loss does not.
 class SendWindow {
  public:
-  EdgeSequence get_next() const { return next_; }
-  std::uint32_t get_epoch() const { return epoch_; }
+  struct SentSegment {
+    std::size_t byte_count = 0;
+    std::uint16_t datagram_byte_count = 0;
+  };
+
+  // Sends the start of `bytes` in one datagram.
+  using SegmentSender =
+      absl::FunctionRef<SentSegment(std::uint64_t offset, std::uint32_t serial, ByteView bytes)>;
+
+  explicit SendWindow(std::uint64_t first_offset) : base_(first_offset), end_(first_offset) {}
+
   bool is_open() const { return in_flight_byte_count_ < window_byte_count_; }
+  std::uint64_t get_base() const { return base_; }
+  std::uint64_t get_end() const { return end_; }
+  std::uint32_t take_serial() { return ++last_serial_; }
 
-  void add_frame(EdgeSequence end, std::size_t byte_count) {
-    next_ = end;
-    frames_.push_back({end, byte_count + kFrameOverheadBytes});
-    in_flight_byte_count_ += frames_.back().byte_count;
+  // Keeps `frame` until it is acknowledged.
+  void send_frame(SharedBytes frame, SegmentSender send_segment);
+  // Only those within the window count. After an overflow it is smaller than what was lost.
+  bool has_lost_segments() const {
+    return !lost_offsets_.empty() && *lost_offsets_.begin() < base_ + window_byte_count_;
   }
+  void resend_lost_segments(SegmentSender send_segment);
 
-  // Returns true if the sender must go back to `feedback.received`.
-  bool handle_feedback(const StreamFeedback& feedback) {
-    for (; !frames_.empty() && frames_.front().end <= feedback.received; frames_.pop_front()) {
-      const std::size_t byte_count = frames_.front().byte_count;
-      const std::size_t growth = window_byte_count_ < threshold_byte_count_
-                                     ? byte_count
-                                     : byte_count * kMinWindowBytes / window_byte_count_;
-      window_byte_count_ = std::min(window_byte_count_ + growth, kMaxWindowBytes);
-      in_flight_byte_count_ -= byte_count;
-    }
-    next_ = std::max(next_, feedback.received);
-    if (feedback.gap_epoch != epoch_ || feedback.received == next_) return false;
-    threshold_byte_count_ = window_byte_count_ = std::max(window_byte_count_ / 2, kMinWindowBytes);
-    restart(feedback.received);
-    return true;
-  }
+  void acknowledge_frames(std::uint64_t received);
+  // Returns the size of the largest datagram that `report` shows to be lost, or 0.
+  std::size_t mark_lost_segments(std::uint64_t received, const LossReport& report);
 
-  void restart(EdgeSequence next) {
-    next_ = next;
-    ++epoch_;
-    frames_.clear();
-    in_flight_byte_count_ = 0;
-  }
+  // Gives up the frames in flight.
+  void discard_frames();
 
  private:
   static constexpr std::size_t kMinWindowBytes = std::size_t{64} << 10U;
-  static constexpr std::size_t kMaxWindowBytes = std::size_t{4} << 20U;
-  // What a datagram takes in the receiver's socket buffer beyond its own bytes.
-  static constexpr std::size_t kFrameOverheadBytes = 768;
 
-  struct Frame {
-    EdgeSequence end = 0;
-    std::size_t byte_count = 0;
+  struct Segment {
+    std::uint64_t get_end() const { return offset + bytes.size(); }
+    // What its datagram takes in the receiver's socket buffer.
+    std::size_t get_cost_bytes() const { return bytes.size() + 768; }
+
+    std::uint64_t offset = 0;
+    ByteView bytes;
+    std::uint32_t serial = 0;  // Of its latest transmission.
+    std::uint16_t datagram_byte_count = 0;
+    bool is_resent = false;
   };
 
-  std::deque<Frame> frames_;
-  EdgeSequence next_ = 0;
-  std::uint32_t epoch_ = 1;
+  Segment send_first_part(Segment& rest, SegmentSender send_segment);
+
+  std::deque<SharedBytes> frames_;
+  std::deque<Segment> segments_;  // They cover `frames_`, in order.
+  std::uint64_t base_ = 0;
+  std::uint64_t end_ = 0;
+  std::set<std::uint64_t> lost_offsets_;  // Of segments.
+  std::uint32_t last_serial_ = 0;
   std::size_t in_flight_byte_count_ = 0;
   std::size_t window_byte_count_ = 4 * kMinWindowBytes;
-  std::size_t threshold_byte_count_ = kMaxWindowBytes;
+  bool has_seen_loss_ = false;
 };
 
 }  // namespace chainkeeper

@@ -200,8 +200,9 @@ enum class DatagramType : std::uint8_t {
   kClockQuery,
   kClockReply,
 
-  kIngressFrame = 128,
-  kEgressFrame,
+  kIngress = 128,
+  kEgress,
+  kIngressContinuation = 255,
 };
 
 }  // namespace chainkeeper

@@ -45,11 +45,19 @@ void StoreNode::handle_message(const NodeId& from, ByteView message, MonotonicTi
 void StoreNode::handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) {
   store_.now = now;
   ByteReader reader(datagram);
-  if (reader.read<DatagramType>() == IngressHeader::kType) {
+  const auto type = reader.read<DatagramType>();
+  if (type == IngressContinuation::kType) {
+    const auto header = decode<IngressContinuation>(reader);
+    if (PartitionLeader* leader = find_leader(header.partition)) {
+      leader->get_edge_server().handle_continuation(header, reader, datagram.size());
+    }
+    return;
+  }
+  if (type == IngressHeader::kType) {
     const auto header = decode<IngressHeader>(reader);
     PartitionLeader* leader = find_leader(header.partition);
     if (leader != nullptr && is_own_cluster(header.cluster_id)) {
-      leader->get_edge_server().handle_frame(from, header, reader.get_remaining());
+      leader->get_edge_server().handle_datagram(from, header, reader, datagram.size());
     }
     return;
   }

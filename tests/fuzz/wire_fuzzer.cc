@@ -138,7 +138,8 @@ class CorruptedCluster {
       assignment[index / kInstancesPerFunction].push_back(
           add_node<InstanceNode>(registry, InstanceOptions{.loads_in_background = false}));
     }
-    add_node<ClusterClient>(ClusterAccess{layout_, {stores[0].address}});
+    add_node<ClusterClient>(ClusterAccess{layout_, {stores[0].address}},
+                            EdgeOptions{.max_datagram_byte_count = 200});
     configure_nodes(chain.bundle, stores, assignment);
     stores_ = std::move(stores);
     assignment_ = std::move(assignment);
@@ -208,8 +209,10 @@ class CorruptedCluster {
     if (round == 28) {
       controller.send_message(stores_[0], TransferLeadership{kClusterId, partition, stores_[2]});
     }
-    const PacketBytes packet =
-        build_packet({make_endpoint("100.64.0.2", 1000 + round), make_endpoint("192.0.2.1", 80)});
+    // The later packets span several datagrams.
+    const std::string payload(10 * round, 'x');
+    const PacketBytes packet = build_packet(
+        {make_endpoint("100.64.0.2", 1000 + round), make_endpoint("192.0.2.1", 80), kUdp, payload});
     client.get_edge().submit_record(0, {RecordKind::kOutboundPacket, Time(), packet});
     client.get_edge().flush();
     client.get_event_reader().acknowledge_events();

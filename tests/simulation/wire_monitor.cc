@@ -1,5 +1,6 @@
 #include "simulation/wire_monitor.h"
 
+#include "simulation/edge_segment.h"
 #include "simulation/require.h"
 #include "store/replica/replica.h"
 
@@ -18,7 +19,8 @@ WireMonitor::WireMonitor(Network& network, std::uint32_t partition_count, std::s
     });
     envelope.visit<BatchResult>(
         [&](const BatchResult& result) { check_result(*envelope.from, result); });
-    envelope.visit<EgressHeader>([&](const EgressHeader&) { check_frame(envelope); });
+    envelope.visit<EgressHeader>(
+        [&](const EgressHeader& header) { check_frame(envelope, header); });
   });
 }
 
@@ -39,22 +41,27 @@ void WireMonitor::observe_delivery(const Envelope& envelope) {
   });
 }
 
-void WireMonitor::check_frame(const Envelope& envelope) const {
-  ByteReader reader(envelope.bytes.get_view().subspan(1));
-  const auto header = decode<EgressHeader>(reader);
+void WireMonitor::check_frame(const Envelope& envelope, const EgressHeader& egress) {
+  const EdgeSegment segment = read_edge_segment<EgressHeader>(envelope);
   // A recovered partition starts with one voter.
-  if (header.generation > 0 || majority_count_ == 1 || header.record_count == 0) return;
-  const Partition& partition = partitions_[header.partition];
+  if (egress.generation > 0 || majority_count_ == 1 || segment.bytes.empty()) return;
+  std::uint64_t& stream_end =
+      stream_ends_[{egress.edge_incarnation, egress.partition, egress.term}];
+  if (segment.header.segment.offset < stream_end) return;
+  ByteReader reader(segment.bytes);
+  stream_end = segment.header.segment.offset + reader.read<FrameSize>();
+  const auto header = decode<EgressFrameHeader>(reader);
+  const Partition& partition = partitions_[egress.partition];
   require(header.stamps.batch <= partition.replicated_batch,
           "P1: {} released batch {} of partition {} before a majority had its commit entry",
-          envelope.from->get_name(), header.stamps.batch, header.partition);
+          envelope.from->get_name(), header.stamps.batch, egress.partition);
   // The batch index is the sender's claim; the edge derives its sequences from `first_sequence`.
   const auto dispatched = partition.first_sequences.find(header.stamps.batch);
   require(dispatched != partition.first_sequences.end() &&
               dispatched->second == header.stamps.first_sequence,
           "P1: {} released batch {} of partition {} with first sequence {}, which no leader "
           "dispatched",
-          envelope.from->get_name(), header.stamps.batch, header.partition,
+          envelope.from->get_name(), header.stamps.batch, egress.partition,
           header.stamps.first_sequence);
 }
 

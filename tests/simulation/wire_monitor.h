@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/data_messages.h"
+#include "protocol/edge_frames.h"
 #include "simulation/network.h"
 
 namespace chainkeeper::simulation {
@@ -34,12 +35,14 @@ class WireMonitor {
   };
 
   void observe_delivery(const Envelope& envelope);
-  void check_frame(const Envelope& envelope) const;
+  void check_frame(const Envelope& envelope, const EgressHeader& egress);
   void check_result(const Process& instance, const BatchResult& result);
 
   std::size_t majority_count_;
   std::vector<Partition> partitions_;
   std::map<const Process*, std::size_t> function_indexes_;
+  // The end of the last egress frame, by edge, partition and term.
+  std::map<std::tuple<std::uint64_t, std::uint16_t, std::uint64_t>, std::uint64_t> stream_ends_;
   // By partition, its generation and recovery epoch, function and batch.
   std::map<std::tuple<std::uint16_t, Generation, RecoveryEpoch, std::size_t, BatchIndex>,
            FirstResult>

@@ -18,20 +18,24 @@ constexpr Duration kBlockingEdgeTimeout = 2s;
 // A new leader announces itself to the edges that were active within this time.
 constexpr Duration kRecentSessionAge = 10s;
 constexpr std::size_t kMaxEdgeCount = 4096;
+constexpr std::size_t kMaxEgressFrameBytes =
+    kMaxDatagramBytes - kDatagramTrailerBytes - kEgressHeaderBytes;
 
 }  // namespace
 
-EdgeServer::EdgeServer(LeaderContext& context) : context_(context), stamper_(context) {
+EdgeServer::EdgeServer(LeaderContext& context)
+    : context_(context), stamper_(context), output_{context.store.transport} {
   for (const auto& [id, session] : context_.state.get_sessions()) {
     if (session.acknowledged < session.stamped ||
         context_.state.get_time() - session.last_time < kRecentSessionAge) {
-      send_empty_frame(get_or_add_edge(id, session.address), /*is_probe=*/true);
+      send_report(get_or_add_edge(id, session.address), /*is_probe=*/true);
     }
   }
 }
 
-void EdgeServer::handle_frame(const SocketAddress& from, const IngressHeader& header,
-                              ByteView records) {
+void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader& header,
+                                 ByteReader& reader, std::size_t datagram_byte_count) {
+  const auto stream_header = decode<StreamHeader>(reader);
   if (header.edge_incarnation == 0 ||
       (edges_.size() >= kMaxEdgeCount && !edges_.contains(header.edge_incarnation))) {
     return;
@@ -40,18 +44,28 @@ void EdgeServer::handle_frame(const SocketAddress& from, const IngressHeader& he
   Edge& edge = get_or_add_edge(header.edge_incarnation, from);
   edge.address = from;
   edge.last_frame_time = now;
-  if (header.position.is_probe || header.generation != context_.generation)
+  if (header.generation != context_.generation || header.term != context_.term) {
     edge.feedback_deadline = now;
-  if (header.generation != context_.generation) return;
-
+    return;
+  }
   edge.max_datagram_byte_count = std::max<std::size_t>(header.max_datagram_byte_count, 1);
-  // The base is ahead only if the partition has lost records in a disaster or forgotten the
+  // The edge is ahead only if the partition has lost records in a disaster or forgotten the
   // session.
-  edge.accepted = std::max(edge.accepted, header.position.base);
-  edge.acknowledged =
-      std::max(edge.acknowledged, std::min(header.feedback.received, edge.accepted));
-  edge.window.handle_feedback({edge.acknowledged, header.feedback.gap_epoch});
-  accept_records(edge, header, records);
+  edge.accepted = std::max(edge.accepted, header.stamped);
+  edge.acknowledged = std::max(edge.acknowledged, std::min(header.received, edge.accepted));
+  edge.stream.handle_datagram(stream_header, reader.get_remaining(), datagram_byte_count,
+                              [&](ByteView frame) { return accept_frame(edge, frame); });
+}
+
+void EdgeServer::handle_continuation(const IngressContinuation& header, ByteReader& reader,
+                                     std::size_t datagram_byte_count) {
+  const auto segment_header = decode<SegmentHeader>(reader);
+  const auto found = edges_.find(header.edge_incarnation);
+  // Only the base in a full header excludes the segments that were meant for an earlier leader.
+  if (found == edges_.end() || found->second.max_datagram_byte_count == 0) return;
+  Edge& edge = found->second;
+  edge.stream.handle_segment(segment_header, reader.get_remaining(), datagram_byte_count,
+                             [&](ByteView frame) { return accept_frame(edge, frame); });
 }
 
 MonotonicTime EdgeServer::poll() {
@@ -63,6 +77,7 @@ MonotonicTime EdgeServer::poll() {
       if (session.acknowledged < session.stamped) {
         context_.propose(AcknowledgeEntry{edge.id, session.stamped});
       }
+      first_stream_offset_ = std::max(first_stream_offset_, edge.stream.get_end_offset());
       entry = edges_.erase(entry);
     } else {
       deadline = std::min(deadline, poll_edge(edge));
@@ -89,26 +104,30 @@ EdgeServer::Edge& EdgeServer::get_or_add_edge(EdgeId id, const SocketAddress& ad
     edge.last_frame_time = context_.store.now;
     edge.accepted = session.stamped;
     edge.acknowledged = edge.proposed_acknowledged = session.acknowledged;
-    edge.window.restart(session.acknowledged);
+    edge.stream = DatagramStream(first_stream_offset_);
   }
   return edge;
 }
 
-void EdgeServer::accept_records(Edge& edge, const IngressHeader& header, ByteView records) {
-  const bool is_next = header.position.first == edge.accepted && !records.empty();
-  const bool is_refused = is_next && !stamper_.has_capacity();
-  if (header.position.first > edge.accepted || is_refused) {
-    edge.gap_epoch = header.position.epoch;
-    edge.is_window_full = !stamper_.has_capacity();
+// Returns false if the edge must send `frame` again later.
+bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
+  ByteReader reader(frame);
+  const auto header = decode<IngressFrameHeader>(reader);
+  const ByteView records = reader.get_remaining();
+  // P2: an earlier leader has stamped it.
+  if (header.first != edge.accepted || records.empty()) return true;
+  if (!stamper_.has_capacity()) {
+    edge.is_window_full = true;
     edge.feedback_deadline = context_.store.now;
-    if (is_refused) context_.store.counters.refused_record_count += count_records(records);
-  } else if (is_next) {
-    edge.accepted += stamper_.add_records({edge.id, edge.address, edge.accepted, edge.acknowledged},
-                                          records, header.has_more);
-    edge.last_stamp_byte_count = stamper_.get_accepted_byte_count();
-    edge.proposed_acknowledged = edge.acknowledged;
-    edge.acknowledge_deadline.reset();
+    context_.store.counters.refused_record_count += count_records(records);
+    return false;
   }
+  edge.accepted += stamper_.add_records({edge.id, edge.address, edge.accepted, edge.acknowledged},
+                                        records, header.has_more);
+  edge.last_stamp_byte_count = stamper_.get_accepted_byte_count();
+  edge.proposed_acknowledged = edge.acknowledged;
+  edge.acknowledge_deadline.reset();
+  return true;
 }
 
 MonotonicTime EdgeServer::poll_edge(Edge& edge) {
@@ -120,13 +139,18 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   if (edge.reported_stamped < session.stamped && !edge.feedback_deadline) {
     edge.feedback_deadline = now + kFeedbackDelay;
   }
-  if (edge.feedback_deadline && now >= *edge.feedback_deadline)
-    send_empty_frame(edge, /*is_probe=*/false);
+  if (edge.is_window_full && stamper_.has_capacity()) {
+    edge.is_window_full = false;
+    edge.feedback_deadline = now;
+  }
+  if (edge.stream.is_report_due() || (edge.feedback_deadline && now >= *edge.feedback_deadline)) {
+    send_report(edge, /*is_probe=*/false);
+  }
   if (edge.feedback_deadline) deadline = *edge.feedback_deadline;
 
   if (!session.batches.empty() && session.batches.back().get_edge_end() > edge.acknowledged) {
     const Duration interval = std::max(kEdgeProbeInterval, (now - edge.last_frame_time) / 8);
-    if (now - edge.last_send_time >= interval) send_empty_frame(edge, /*is_probe=*/true);
+    if (now - edge.last_send_time >= interval) send_report(edge, /*is_probe=*/true);
     deadline = std::min(deadline, edge.last_send_time + interval);
   }
 
@@ -142,14 +166,13 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
 
 // P1: a session holds only batches whose commit entry is on a majority.
 void EdgeServer::release_batches(Edge& edge, const EdgeSession& session) {
-  if (edge.window.get_next() < session.acknowledged) edge.window.restart(session.acknowledged);
-  if (edge.max_datagram_byte_count == 0 || session.batches.empty() ||
-      session.batches.back().get_edge_end() <= edge.window.get_next()) {
-    return;
-  }
-  for (auto batch = std::ranges::upper_bound(session.batches, edge.window.get_next(), {},
+  if (edge.max_datagram_byte_count == 0) return;
+  if (edge.stream.has_lost_segments()) edge.stream.resend_lost_segments(prepare_output(edge));
+  edge.released = std::max({edge.released, edge.acknowledged, session.acknowledged});
+  if (session.batches.empty() || session.batches.back().get_edge_end() <= edge.released) return;
+  for (auto batch = std::ranges::upper_bound(session.batches, edge.released, {},
                                              &StampedBatch::get_edge_end);
-       batch != session.batches.end() && edge.window.is_open(); ++batch) {
+       batch != session.batches.end() && edge.stream.can_send_frame(); ++batch) {
     release_batch(edge, *batch);
   }
 }
@@ -165,52 +188,43 @@ void EdgeServer::release_batch(Edge& edge, const StampedBatch& batch) {
   const bool is_live = context_.store.layout.clock_mode == ClockMode::kLive;
   const BatchStamps stamps{batch.get_index(), batch.start.next_sequence,
                            is_live ? stamp.end_time : batch.start.time, stamp.end_time};
-  const std::size_t max_byte_count =
-      std::min(edge.max_datagram_byte_count, kMaxDatagramBytes - kDatagramTrailerBytes);
   ByteWriter& frame = context_.store.scratch_bytes;
-  std::size_t index =
-      edge.window.get_next() - std::min(edge.window.get_next(), stamp.first_edge_sequence);
-  while (index < stamp.record_count && edge.window.is_open()) {
+  std::size_t index = edge.released - std::min(edge.released, stamp.first_edge_sequence);
+  while (index < stamp.record_count && edge.stream.can_send_frame()) {
     frame.clear();
-    frame.extend(kEgressHeaderBytes);
+    frame.extend(kEgressFrameHeaderBytes);
     const std::size_t end_index = merge_actions(std::span(stages).first(stage_count), index,
-                                                stamp.record_count, frame, max_byte_count);
-    edge.window.add_frame(stamp.first_edge_sequence + end_index, frame.size());
-    send_frame(edge, stamp.first_edge_sequence + index, end_index - index, stamps,
-               /*is_probe=*/!edge.window.is_open());
+                                                stamp.record_count, frame, kMaxEgressFrameBytes);
+    const std::size_t byte_count = frame.size();
+    frame.truncate(sizeof(FrameSize));
+    encode(frame, EgressFrameHeader{stamp.first_edge_sequence + index,
+                                    static_cast<std::uint16_t>(end_index - index), stamps});
+    CHECK_INVARIANT(frame.size() == kEgressFrameHeaderBytes, "header has {} bytes", frame.size());
+    edge.stream.send_frame(SharedBytes::copy_from({frame.data(), byte_count}), context_.store.now,
+                           prepare_output(edge));
     index = end_index;
+    edge.released = stamp.first_edge_sequence + index;
   }
 }
 
-// Sends the frame in the scratch buffer, after writing its header.
-void EdgeServer::send_frame(Edge& edge, EdgeSequence first, std::uint16_t record_count,
-                            const BatchStamps& stamps, bool is_probe) {
+// The caller sends at least one datagram.
+StreamOutput& EdgeServer::prepare_output(Edge& edge) {
   const EdgeSession& session = get_session(edge.id);
-  header_.clear();
-  header_.write(EgressHeader::kType);
-  encode(header_, EgressHeader{edge.id,
-                               context_.partition,
-                               context_.generation,
-                               context_.term,
-                               {session.acknowledged, first, edge.window.get_epoch(), is_probe},
-                               {edge.accepted, std::exchange(edge.gap_epoch, 0)},
-                               session.stamped,
-                               edge.is_window_full,
-                               record_count,
-                               stamps});
-  CHECK_INVARIANT(header_.size() == kEgressHeaderBytes, "header has {} bytes", header_.size());
-  ByteWriter& frame = context_.store.scratch_bytes;
-  std::memcpy(frame.data(), header_.data(), header_.size());
-  context_.store.transport.send_encoded_datagram(edge.address, frame.get_view());
+  output_.peer = edge.address;
+  set_datagram_header(
+      output_.header,
+      EgressHeader{edge.id, context_.partition, context_.generation, context_.term,
+                   session.acknowledged, session.stamped, edge.accepted, edge.is_window_full});
+  edge.stream.set_max_payload_bytes(std::min(
+      edge.max_datagram_byte_count, output_.transport.get_max_payload_bytes(edge.address)));
   edge.reported_stamped = session.stamped;
   edge.feedback_deadline.reset();
   edge.last_send_time = context_.store.now;
+  return output_;
 }
 
-void EdgeServer::send_empty_frame(Edge& edge, bool is_probe) {
-  context_.store.scratch_bytes.clear();
-  context_.store.scratch_bytes.extend(kEgressHeaderBytes);
-  send_frame(edge, edge.window.get_next(), 0, {}, is_probe);
+void EdgeServer::send_report(Edge& edge, bool is_probe) {
+  edge.stream.send_report(is_probe, prepare_output(edge));
 }
 
 bool EdgeServer::has_expired(const Edge& edge) const {

@@ -3,7 +3,8 @@
 #include <map>
 #include <optional>
 
-#include "protocol/send_window.h"
+#include "protocol/datagram_stream.h"
+#include "protocol/edge_frames.h"
 #include "store/partition/stamper.h"
 
 namespace chainkeeper {
@@ -14,8 +15,11 @@ class EdgeServer {
  public:
   explicit EdgeServer(LeaderContext& context);
 
-  // Throws DecodeError.
-  void handle_frame(const SocketAddress& from, const IngressHeader& header, ByteView records);
+  // `reader` has what follows `header`. Both throw DecodeError.
+  void handle_datagram(const SocketAddress& from, const IngressHeader& header, ByteReader& reader,
+                       std::size_t datagram_byte_count);
+  void handle_continuation(const IngressContinuation& header, ByteReader& reader,
+                           std::size_t datagram_byte_count);
 
   MonotonicTime poll();
   Stamper& get_stamper() { return stamper_; }
@@ -24,17 +28,17 @@ class EdgeServer {
   struct Edge {
     EdgeId id = 0;
     SocketAddress address;
-    std::size_t max_datagram_byte_count = 0;  // 0 until the edge has sent a frame to this leader.
+    std::size_t max_datagram_byte_count = 0;  // 0 until the edge has addressed this leader.
     MonotonicTime last_frame_time;
+    DatagramStream stream;
 
     EdgeSequence accepted = 0;
     std::uint64_t last_stamp_byte_count = 0;  // The stamper's total after its last records.
     EdgeSequence reported_stamped = 0;
-    std::uint32_t gap_epoch = 0;
     bool is_window_full = false;
     std::optional<MonotonicTime> feedback_deadline;
 
-    SendWindow window;
+    EdgeSequence released = 0;
     EdgeSequence acknowledged = 0;
     EdgeSequence proposed_acknowledged = 0;
     std::optional<MonotonicTime> acknowledge_deadline;
@@ -43,19 +47,20 @@ class EdgeServer {
 
   const EdgeSession& get_session(EdgeId id) const;
   Edge& get_or_add_edge(EdgeId id, const SocketAddress& address);
-  void accept_records(Edge& edge, const IngressHeader& header, ByteView records);
+  bool accept_frame(Edge& edge, ByteView frame);
   MonotonicTime poll_edge(Edge& edge);
   void release_batches(Edge& edge, const EdgeSession& session);
   void release_batch(Edge& edge, const StampedBatch& batch);
-  void send_frame(Edge& edge, EdgeSequence first, std::uint16_t record_count,
-                  const BatchStamps& stamps, bool is_probe);
-  void send_empty_frame(Edge& edge, bool is_probe);
+  StreamOutput& prepare_output(Edge& edge);
+  void send_report(Edge& edge, bool is_probe);
   bool has_expired(const Edge& edge) const;
 
   LeaderContext& context_;
   Stamper stamper_;
   std::map<EdgeId, Edge> edges_;
-  ByteWriter header_;
+  StreamOutput output_;
+  // Above every offset of an expired edge's stream, which that edge may still remember.
+  std::uint64_t first_stream_offset_ = 0;
 };
 
 }  // namespace chainkeeper

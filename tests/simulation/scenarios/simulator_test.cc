@@ -1,6 +1,7 @@
 // The simulator itself: it is reproducible, and its checks can fail.
 #include <gmock/gmock.h>
 
+#include "simulation/edge_segment.h"
 #include "simulation/random_run.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -29,7 +30,9 @@ class AlteredPacketTest : public Scenario {
     Cluster& cluster = start_cluster();
     cluster.get_network().add_observer([this, get_offset](const Envelope& envelope) {
       envelope.visit<IngressHeader>([&](const IngressHeader&) {
-        if (envelope.bytes.size() < kIngressHeaderBytes + 50 || std::exchange(is_altered_, true))
+        if (read_edge_segment<IngressHeader>(envelope).bytes.size() <
+                kIngressFrameHeaderBytes + 50 ||
+            std::exchange(is_altered_, true))
           return;
         envelope.bytes.get_mutable_data()[get_offset(envelope.bytes.size())] ^= 1U;
       });
@@ -45,8 +48,9 @@ class AlteredPacketTest : public Scenario {
 
 TEST_F(AlteredPacketTest, DetectsAlteredAddress) {
   constexpr std::size_t kAddressOffset = 15;  // In the source, for both IP versions.
-  Cluster& cluster = run_with_altered_frame(
-      [](std::size_t) { return kIngressHeaderBytes + kRecordHeaderBytes + kAddressOffset; });
+  Cluster& cluster = run_with_altered_frame([](std::size_t) {
+    return kIngressHeaderBytes + kIngressFrameHeaderBytes + kRecordHeaderBytes + kAddressOffset;
+  });
   EXPECT_THROW(cluster.finish(), Violation);
 }
 
@@ -62,8 +66,11 @@ TEST_F(SimulatorTest, DetectsAlteredTranslation) {
   bool is_altered = false;
   cluster.get_network().add_observer([&](const Envelope& envelope) {
     envelope.visit<EgressHeader>([&](const EgressHeader&) {
-      if (is_altered || envelope.bytes.size() != kEgressHeaderBytes + sizeof(Action)) return;
-      std::uint8_t* action = envelope.bytes.get_mutable_data() + kEgressHeaderBytes;
+      if (is_altered || read_edge_segment<EgressHeader>(envelope).bytes.size() !=
+                            kEgressFrameHeaderBytes + sizeof(Action))
+        return;
+      std::uint8_t* action =
+          envelope.bytes.get_mutable_data() + kEgressHeaderBytes + kEgressFrameHeaderBytes;
       is_altered = load_unaligned<Action>(action).kind == ActionKind::kTranslate;
       if (is_altered) action[offsetof(Action, port)] ^= 1U;
     });

@@ -1,5 +1,6 @@
 // Counterexamples to simpler designs of the store and the controller.
 #include "packet/parser.h"
+#include "simulation/edge_segment.h"
 #include "simulation/scenarios/scenario.h"
 #include "store/replica/replica.h"
 
@@ -161,8 +162,8 @@ TEST_F(StoreTrapTest, DeadEdgeDoesNotBlockTheWindow) {
   Cluster& cluster = start_cluster();
   // The edge keeps sending but never receives an outcome, and then dies.
   Process& dead_edge = *cluster.get_edges()[1];
-  drop_if<EgressHeader>([&](const Envelope& envelope, const EgressHeader& header) {
-    return envelope.to == &dead_edge && header.record_count > 0;
+  drop_if<EgressHeader>([&](const Envelope& envelope, const EgressHeader&) {
+    return envelope.to == &dead_edge && !read_edge_segment<EgressHeader>(envelope).bytes.empty();
   });
   cluster.wait_until("a full window",
                      [&] { return sum_counter(&NodeCounters::refused_record_count) > 0; });
