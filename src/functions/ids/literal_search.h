@@ -49,6 +49,11 @@ inline std::uint64_t make_prefix_key(const char* bytes) {
   return key | 0x2020202020202020U;
 }
 
+// Returns the cost of find_literal, in the unit of StepBudget.
+constexpr std::int64_t count_search_steps(std::size_t byte_count) {
+  return 1 + static_cast<std::int64_t>(byte_count / 128);
+}
+
 // Returns the offset of the first occurrence, or npos. `literal` is not empty.
 std::size_t find_literal(std::string_view text, const Literal& literal);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <mutex>
 #include <new>
 #include <utility>
 
@@ -9,7 +10,8 @@
 #define PCRE2_CODE_UNIT_WIDTH 8
 #include <pcre2.h>
 
-#include "regex_prefix.h"
+#include "regex_automaton.h"
+#include "regex_literals.h"
 #include "rule_syntax.h"
 
 namespace chainkeeper::ids {
@@ -98,6 +100,29 @@ Position compute_lookbehind(const pcre2_code* code, std::string_view pattern) {
   return std::max(longest, longest * group_count + (reads_previous_byte ? 1 : 0));
 }
 
+std::shared_ptr<pcre2_code> compile_pattern(std::string_view pattern, std::uint32_t options) {
+  int error = 0;
+  PCRE2_SIZE error_offset = 0;
+  pcre2_code* code = pcre2_compile(reinterpret_cast<PCRE2_SPTR>(pattern.data()), pattern.size(),
+                                   options, &error, &error_offset, nullptr);
+  if (code != nullptr) return {code, pcre2_code_free};
+  if (error == PCRE2_ERROR_HEAP_FAILED) throw std::bad_alloc();
+  std::array<PCRE2_UCHAR, 256> buffer{};
+  pcre2_get_error_message(error, buffer.data(), buffer.size());
+  const char* message = reinterpret_cast<const char*>(buffer.data());
+  if (error == PCRE2_ERROR_PATTERN_TOO_LARGE) throw UnsupportedRule("pcre", message);
+  throw RuleSyntaxError(fmt::format("{} at offset {} of the pattern", message, error_offset));
+}
+
+// PCRE2 10.42 reports no partial match that starts with ".{9}" and is shorter, but does so for an
+// equal class. `source` starts as a copy of `pattern`, which `node` refers to.
+void replace_counted_dots(const RegexNode& node, std::string_view pattern, std::string& source) {
+  if (node.has_count && node.text == ".")
+    source.replace(node.text.data() - pattern.data(), 1, "[\\s\\S]");
+  for (auto index = node.children.size(); index-- > 0;)
+    replace_counted_dots(node.children[index], pattern, source);
+}
+
 struct StepCounter {
   std::int64_t& step_budget;
   std::size_t offset;  // At the previous callout.
@@ -140,51 +165,104 @@ std::pair<int, pcre2_match_data*> run_pcre2(const pcre2_code* code, std::string_
   return {status, scratch.data.get()};
 }
 
+// Lets PCRE2 decide which bytes a node matches.
+std::bitset<256> list_matching_bytes(const RegexNode& node, std::uint32_t options) {
+  std::bitset<256> bytes;
+  if (node.kind == RegexNode::Kind::kByte) {
+    const bool ignores_case = (options & PCRE2_CASELESS) != 0;
+    bytes.set(static_cast<std::uint8_t>(ignores_case ? to_lower(node.byte) : node.byte));
+    return bytes.set(static_cast<std::uint8_t>(ignores_case ? to_upper(node.byte) : node.byte));
+  }
+  const auto code = compile_pattern(node.text, options);
+  std::int64_t step_budget = kUnbounded;
+  for (std::size_t byte = 0; byte < bytes.size(); ++byte) {
+    bytes[byte] = run_pcre2(code.get(), std::string(1, byte), 0, 0, step_budget).first > 0;
+  }
+  return bytes;
+}
+
 }  // namespace
+
+// The pattern up to its required literals. Most patterns never run, so its automaton is made late.
+struct Regex::Head {
+  std::string pattern;
+  std::uint32_t options = 0;
+  std::once_flag is_compiled;
+  std::unique_ptr<const RegexAutomaton> automaton;
+};
 
 Regex::Regex(std::string_view pattern, std::string_view flags) {
   std::uint32_t options = kBaseOptions;
   for (const char flag : flags) options |= get_flag_option(flag);
-  int error = 0;
-  PCRE2_SIZE error_offset = 0;
-  code_.reset(pcre2_compile(reinterpret_cast<PCRE2_SPTR>(pattern.data()), pattern.size(), options,
-                            &error, &error_offset, nullptr),
-              pcre2_code_free);
-  if (!code_) {
-    if (error == PCRE2_ERROR_HEAP_FAILED) throw std::bad_alloc();
-    std::array<PCRE2_UCHAR, 256> buffer{};
-    pcre2_get_error_message(error, buffer.data(), buffer.size());
-    const char* message = reinterpret_cast<const char*>(buffer.data());
-    if (error == PCRE2_ERROR_PATTERN_TOO_LARGE) throw UnsupportedRule("pcre", message);
-    throw RuleSyntaxError(fmt::format("{} at offset {} of the pattern", message, error_offset));
-  }
+  const auto tree = (options & PCRE2_EXTENDED) == 0 ? parse_regex(pattern) : std::nullopt;
+  std::string source(pattern);
+  if (tree && (options & PCRE2_DOTALL) != 0) replace_counted_dots(*tree, pattern, source);
+  code_ = compile_pattern(source, options);
   is_anchored_ = (get_pattern_info(code_.get(), PCRE2_INFO_ALLOPTIONS) & PCRE2_ANCHORED) != 0;
   has_start_assertion_ = is_anchored_ || find_start_assertion(pattern);
   has_end_assertion_ = find_end_assertion(pattern);
   ignores_case_ = (options & PCRE2_CASELESS) != 0;
-  if ((options & PCRE2_EXTENDED) == 0) {
-    const std::string bytes = find_required_literal(pattern);
-    required_literal_ = {ignores_case_ ? to_lowercase(bytes) : bytes, ignores_case_};
+  if (!is_anchored_) lookbehind_ = compute_lookbehind(code_.get(), pattern);
+  if (!tree) return;
+  if (!is_anchored_) prefixes_ = find_regex_prefixes(*tree);
+  for (const std::string& bytes : find_required_literals(*tree).literals) {
+    required_literals_.push_back({ignores_case_ ? to_lowercase(bytes) : bytes, ignores_case_});
   }
-  if (is_anchored_) return;
-  lookbehind_ = compute_lookbehind(code_.get(), pattern);
-  if ((options & PCRE2_EXTENDED) == 0) prefixes_ = find_regex_prefixes(pattern);
+  if (required_literals_.empty()) return;
+  head_ = std::make_shared<Head>();
+  head_->pattern = pattern;
+  head_->options = options;
+}
+
+const RegexAutomaton* Regex::find_head_automaton() const {
+  if (!head_) return nullptr;
+  std::call_once(head_->is_compiled, [&] {
+    RegexNode tree = parse_regex(head_->pattern).value_or(RegexNode{});
+    tree.children.resize(find_required_literals(tree).child_count);
+    const auto automaton = RegexAutomaton::compile(
+        tree, [&](const RegexNode& node) { return list_matching_bytes(node, head_->options); });
+    if (automaton) head_->automaton = std::make_unique<RegexAutomaton>(*automaton);
+  });
+  return head_->automaton.get();
+}
+
+bool Regex::may_have_required_literal(std::string_view bytes, std::int64_t& step_budget) const {
+  return required_literals_.empty() ||
+         std::ranges::any_of(required_literals_, [&](const Literal& literal) {
+           const std::size_t offset = find_literal(bytes, literal);
+           step_budget -= count_search_steps(std::min(offset, bytes.size()));
+           return offset != std::string_view::npos;
+         });
 }
 
 Regex::Result Regex::search(const Subject& subject, std::size_t start_offset,
                             std::int64_t& step_budget) const {
   const std::string_view rest = subject.bytes.substr(start_offset);
-  bool can_complete = true;
-  if (!required_literal_.bytes.empty()) {
-    const std::size_t offset = find_literal(rest, required_literal_);
-    step_budget -= std::min(offset, rest.size()) / 128;
-    can_complete = offset != std::string_view::npos;
+  if (!is_anchored_) {
+    if (may_have_required_literal(rest, step_budget))
+      return search_with_pcre2(subject, start_offset, step_budget);
+    if (!subject.can_grow) return {};
   }
-  if (!can_complete && !subject.can_grow) return {};
-  // Hard partial matching would also delay a match that more bytes can only lengthen. It stops at
-  // the first partial match, however, where soft matching backtracks for a complete one.
-  const bool is_hard =
-      !can_complete || subject.prefers_partial_match || (subject.is_open && has_end_assertion_);
+  const RegexAutomaton* automaton = find_head_automaton();
+  if (automaton == nullptr) return search_with_pcre2(subject, start_offset, step_budget);
+  const auto head = is_anchored_ ? automaton->run_forwards(rest) : automaton->run_backwards(rest);
+  step_budget -= head.step_count;
+  if (head.may_be_complete) return search_with_pcre2(subject, start_offset, step_budget);
+  // No match is complete, and an unfinished one ends within the head.
+  if (!head.start || !subject.can_grow) return {};
+  start_offset += *head.start;
+  if (automaton->is_exact()) {
+    return {Outcome::kIncomplete, {static_cast<Position>(start_offset), std::ssize(subject.bytes)}};
+  }
+  Subject partial_subject = subject;
+  partial_subject.prefers_partial_match = true;
+  return search_with_pcre2(partial_subject, start_offset, step_budget);
+}
+
+Regex::Result Regex::search_with_pcre2(const Subject& subject, std::size_t start_offset,
+                                       std::int64_t& step_budget) const {
+  // Hard partial matching would also delay a match that more bytes can only lengthen.
+  const bool is_hard = subject.prefers_partial_match || (subject.is_open && has_end_assertion_);
   std::uint32_t options = subject.is_buffer_start ? 0 : PCRE2_NOTBOL;
   if (subject.can_grow) options |= is_hard ? PCRE2_PARTIAL_HARD : PCRE2_PARTIAL_SOFT;
   const auto [status, data] =

@@ -15,6 +15,8 @@ struct pcre2_real_code_8;
 
 namespace chainkeeper::ids {
 
+class RegexAutomaton;
+
 enum class Outcome : std::uint8_t {
   kMismatch,
   kIncomplete,  // No match so far, but later bytes may complete one.
@@ -62,9 +64,17 @@ class Regex {
   const std::vector<std::string>& get_prefixes() const { return prefixes_; }
 
  private:
+  struct Head;
+
+  const RegexAutomaton* find_head_automaton() const;
+  bool may_have_required_literal(std::string_view bytes, std::int64_t& step_budget) const;
+  Result search_with_pcre2(const Subject& subject, std::size_t start_offset,
+                           std::int64_t& step_budget) const;
+
   std::shared_ptr<pcre2_real_code_8> code_;
   std::vector<std::string> prefixes_;
-  Literal required_literal_;  // Every match contains it. Empty if none is known.
+  std::vector<Literal> required_literals_;  // Every match contains one. Empty if none is known.
+  std::shared_ptr<Head> head_;
   Position lookbehind_ = 0;
   bool is_anchored_ = false;
   bool has_start_assertion_ = false;

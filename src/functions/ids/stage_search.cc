@@ -13,8 +13,6 @@ namespace {
 
 constexpr std::size_t kNotFound = std::string_view::npos;
 
-// The bytes that a literal search covers for the cost of one step.
-constexpr Position kBytesPerStep = 128;
 constexpr Position kDecodedBytesPerStep = 8;
 
 Position to_distance(std::uint64_t value) {
@@ -115,7 +113,7 @@ class StageSearch {
     range.end = std::min(range.end, window_.get_end());
     if (range.get_size() < size || state_.step_budget < 0) return std::nullopt;
     const std::size_t offset = find_literal(window_.get_bytes(range), literal);
-    state_.step_budget -= 1 + std::min<std::size_t>(offset, range.get_size()) / kBytesPerStep;
+    state_.step_budget -= count_search_steps(std::min<std::size_t>(offset, range.get_size()));
     if (offset == kNotFound) return std::nullopt;
     range.begin += static_cast<Position>(offset);
     return Range{range.begin, range.begin + size};

@@ -109,6 +109,7 @@ TEST(IdsPayloadTest, I1MatchesRegularExpressions) {
        {"id=12345678901x"}},
       {R"(pcre:"/[a-c]{10}z/i";)", {"..ABCabcABCaZ"}, {"abcabcabcz"}},
       {R"(pcre:"/start.end/s";)", {"start\nend"}, {"startend"}},
+      {R"(content:"id"; pcre:"/^.{12}x/Rs";)", {"id............x"}, {"id...........x."}},
       {R"(pcre:"/start.end/";)", {"start-end"}, {"start\nend"}},
       {R"(pcre:"/^Host: e/m";)", {"GET / HTTP\nHost: e"}, {}},
       {R"(pcre:"/a b  c # comment/x";)", {"..abc"}, {"a b  c"}},
