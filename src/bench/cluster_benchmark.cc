@@ -23,7 +23,7 @@ constexpr Duration kStatusTimeout = 60s;
 
 bool is_ready(const ClusterStatus& status) {
   return status.layout && status.is_redundant() &&
-         std::ranges::all_of(status.functions, &FunctionStatus::is_converged);
+         std::ranges::all_of(status.segments, &SegmentStatus::is_converged);
 }
 
 // The increase of a node's counter. A node that has died since `before` may be missing.

@@ -14,14 +14,14 @@ constexpr Duration kDeliveryTime = 500ms;
 constexpr Duration kIsolationDuration = std::chrono::hours{24};
 
 // Returns the uncommitted packets that `instance` has received, or all instances if it is empty.
-std::uint64_t count_pending_packets(const ClusterStatus& status, std::size_t function,
+std::uint64_t count_pending_packets(const ClusterStatus& status, std::size_t segment,
                                     const NodeId& instance = {}) {
   std::uint64_t count = 0;
   for (const GroupStatus& group : status.groups) {
-    if (!group.partition || function >= group.partition->stages.size()) continue;
-    const StageReport& stage = group.partition->stages[function];
-    if (instance.is_empty() || stage.active_instance == instance) {
-      count += stage.pending_record_count;
+    if (!group.partition || segment >= group.partition->segments.size()) continue;
+    const SegmentReport& segment_report = group.partition->segments[segment];
+    if (instance.is_empty() || segment_report.active_instance == instance) {
+      count += segment_report.pending_record_count;
     }
   }
   return count;
@@ -37,33 +37,33 @@ class ScenarioRunner {
   }
 
   void scale_out(std::uint64_t packet_count) {
-    const std::uint8_t function = get_function_index(*status_.layout, "ids");
-    const std::uint32_t old_count = status_.functions[function].instance_count;
+    const std::uint8_t segment = get_segment_index(*status_.layout, "ids");
+    const std::uint32_t old_count = status_.segments[segment].instance_count;
     const std::uint32_t added_count = (old_count + 3) / 4;
     // The partitions that move can be lighter than the mean, so it waits for a quarter more.
     const std::uint64_t total_count =
         packet_count * (old_count + added_count) / added_count * 5 / 4;
     client_.wait_for_status(
         [&](const ClusterStatus& status) {
-          return count_pending_packets(status, function) >= total_count;
+          return count_pending_packets(status, segment) >= total_count;
         },
         fmt::format("{} packets were in flight", total_count));
     spdlog::info("scaling the IDS from {} to {} instances", old_count, old_count + added_count);
-    client_.send_request(ScaleRequest{function, old_count + added_count});
+    client_.send_request(ScaleRequest{segment, old_count + added_count});
     client_.wait_for_status(
         [&](const ClusterStatus& status) {
-          const FunctionStatus& ids = status.functions[function];
+          const SegmentStatus& ids = status.segments[segment];
           return ids.is_converged && ids.placement.instances.size() == old_count + added_count;
         },
         fmt::format("{} spare instances had taken their partitions", added_count));
   }
 
   void isolate_instance(std::uint64_t packet_count) {
-    const std::uint8_t function = get_function_index(*status_.layout, "scan_detector");
-    const NodeId instance = status_.functions[function].placement.partitions.front().active;
+    const std::uint8_t segment = get_segment_index(*status_.layout, "scan_detector");
+    const NodeId instance = status_.segments[segment].placement.partitions.front().active;
     client_.wait_for_status(
         [&](const ClusterStatus& status) {
-          return count_pending_packets(status, function, instance) >= packet_count;
+          return count_pending_packets(status, segment, instance) >= packet_count;
         },
         fmt::format("{} packets were in flight at one instance", packet_count));
     spdlog::info("cutting off the scan detector at {}", to_string(instance.address));
@@ -71,7 +71,7 @@ class ScenarioRunner {
     deliver_messages();
     client_.wait_for_status(
         [&](const ClusterStatus& status) {
-          return count_pending_packets(status, function, instance) == 0;
+          return count_pending_packets(status, segment, instance) == 0;
         },
         "the standbys had taken over");
   }

@@ -40,9 +40,10 @@ std::uint32_t count_nodes_without_shards(const ChainConfig& config) {
 std::optional<CpuPlan> plan_dedicated_cpus(const LoadedChain& chain, std::uint32_t thread_count,
                                            const std::vector<std::uint32_t>& cpus) {
   std::vector<bool> is_dedicated(chain.config.cluster.store_node_count, true);
-  for (std::size_t index = 0; index < chain.types.size(); ++index) {
-    is_dedicated.insert(is_dedicated.end(), chain.config.functions[index].instance_count,
-                        chain.types[index].needs_payload);
+  for (const SegmentConfig& segment : chain.config.segments) {
+    is_dedicated.insert(
+        is_dedicated.end(), segment.instance_count,
+        std::ranges::any_of(segment.select_functions(chain.types), &FunctionType::needs_payload));
   }
   if (auto plan = assign_cpus(is_dedicated, thread_count, cpus)) return plan;
   std::fill_n(is_dedicated.begin(), count_nodes_without_shards(chain.config), false);

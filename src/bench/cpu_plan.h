@@ -9,7 +9,7 @@
 namespace chainkeeper::bench {
 
 struct CpuPlan {
-  std::vector<std::uint32_t> node_cpus;  // Of the store nodes, then of each function's instances.
+  std::vector<std::uint32_t> node_cpus;  // Of the store nodes, then of each segment's instances.
   std::vector<std::uint32_t> generator_cpus;
   std::vector<std::uint32_t> service_cpus;  // For the controller, etcd and background threads.
 };

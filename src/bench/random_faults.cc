@@ -30,7 +30,7 @@ enum class TargetClass : std::uint8_t {
   kHost,
   kController,
   kEtcd,
-  kFunction,
+  kSegment,
   kAllStores,
 };
 
@@ -53,7 +53,7 @@ constexpr auto kFaultTypes = std::to_array<FaultType>({
     {FaultAction::kIsolate, TargetClass::kInstance, "isolate instance", 3},
     {FaultAction::kIsolate, TargetClass::kStore, "isolate store", 3},
     {FaultAction::kIsolate, TargetClass::kShardLeader, "isolate shard leader", 1},
-    {FaultAction::kMove, TargetClass::kFunction, "move", 3},
+    {FaultAction::kMove, TargetClass::kSegment, "move", 3},
     {FaultAction::kWithholdCommits, TargetClass::kAllStores, "withhold commits", 1},
 });
 
@@ -86,10 +86,10 @@ std::optional<FaultTarget> draw_target(Random& random, const FaultType& type,
       const std::uint32_t host = random.generate_below(config.cluster.host_count);
       return FaultTarget{TargetKind::kHost, fmt::format("host:{}", host), host};
     }
-    case TargetClass::kFunction: {
-      const std::uint32_t index = random.generate_below(config.functions.size());
-      if (config.functions[index].instance_count < 2) return std::nullopt;
-      return FaultTarget{TargetKind::kFunction, config.functions[index].name, index};
+    case TargetClass::kSegment: {
+      const std::uint32_t index = random.generate_below(config.segments.size());
+      if (config.segments[index].instance_count < 2) return std::nullopt;
+      return FaultTarget{TargetKind::kSegment, config.segments[index].name, index};
     }
     default:
       break;
@@ -106,19 +106,20 @@ std::optional<FaultTarget> draw_target(Random& random, const FaultType& type,
                      processes[random.generate_below(processes.size())].spec.name};
 }
 
-// Returns whether each partition has the function's planned instances warm. The standby may be the
+// Returns whether each partition has the segment's planned instances warm. The standby may be the
 // active one: after a failover, a leader keeps it for up to 32 s.
-bool has_warm_instances(const ClusterStatus& status, std::size_t function_index) {
-  const FunctionStatus& function = status.functions[function_index];
+bool has_warm_instances(const ClusterStatus& status, std::size_t segment_index) {
+  const SegmentStatus& segment = status.segments[segment_index];
   const auto is_warm = [&](const GroupStatus& group) {
     if (!group.group.is_partition()) return true;
-    if (!group.partition || function_index >= group.partition->stages.size()) return false;
-    const StageReport& stage = group.partition->stages[function_index];
-    const InstancePair& plan = function.placement.partitions[group.group.index];
-    return !stage.active_instance.is_empty() && contains_node(stage.warm_instances, plan.active) &&
-           (plan.standby.is_empty() || contains_node(stage.warm_instances, plan.standby));
+    if (!group.partition || segment_index >= group.partition->segments.size()) return false;
+    const SegmentReport& segment_report = group.partition->segments[segment_index];
+    const InstancePair& plan = segment.placement.partitions[group.group.index];
+    return !segment_report.active_instance.is_empty() &&
+           contains_node(segment_report.warm_instances, plan.active) &&
+           (plan.standby.is_empty() || contains_node(segment_report.warm_instances, plan.standby));
   };
-  return function.placement.instances.size() >= function.instance_count &&
+  return segment.placement.instances.size() >= segment.instance_count &&
          std::ranges::all_of(status.groups, is_warm);
 }
 
@@ -135,8 +136,8 @@ bool is_repaired(const ClusterStatus& status, const std::vector<LocalProcess>& p
   const auto has_current_voters = [&](const GroupStatus& group) {
     return std::ranges::all_of(group.voters, is_current);
   };
-  for (std::size_t index = 0; index < status.functions.size(); ++index) {
-    const std::vector<NodeId> instances = status.functions[index].placement.list_instance_nodes();
+  for (std::size_t index = 0; index < status.segments.size(); ++index) {
+    const std::vector<NodeId> instances = status.segments[index].placement.list_instance_nodes();
     if (!std::ranges::all_of(instances, is_current) || !has_warm_instances(status, index)) {
       return false;
     }
@@ -208,7 +209,7 @@ void RandomFaultInjector::wait_for_repair(RandomFaultLog& log, bool requires_con
       [&](const ClusterStatus& status) {
         return is_repaired(status, cluster_.list_processes()) &&
                (!requires_convergence ||
-                std::ranges::all_of(status.functions, &FunctionStatus::is_converged));
+                std::ranges::all_of(status.segments, &SegmentStatus::is_converged));
       },
       "the cluster was repaired");
   log.max_repair_wait = std::max(log.max_repair_wait, get_monotonic_time() - start_time);

@@ -145,9 +145,12 @@ Json describe_cluster(const ChainConfig& config) {
   Json description{{"partitions", config.cluster.partition_count},
                    {"replicas", config.cluster.replica_count},
                    {"store_nodes", config.cluster.store_node_count}};
-  for (const FunctionConfig& function : config.functions) {
-    description["instances"][function.name] = function.instance_count;
-    if (function.shard_count != 0) description["shards"][function.name] = function.shard_count;
+  for (const SegmentConfig& segment : config.segments) {
+    for (const FunctionConfig& function : segment.select_functions(config.functions)) {
+      description["instances"][function.name] = segment.instance_count;
+      description["segments"][segment.name].push_back(function.name);
+      if (function.shard_count != 0) description["shards"][function.name] = function.shard_count;
+    }
   }
   return description;
 }

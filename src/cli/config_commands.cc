@@ -81,8 +81,8 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
   }
   const auto is_ready = [&](const ClusterStatus& status) {
     return status.layout && status.is_redundant() &&
-           std::ranges::all_of(status.functions, &FunctionStatus::is_settled) &&
-           (!restorer || std::ranges::any_of(status.functions, &FunctionStatus::lacks_instances) ||
+           std::ranges::all_of(status.segments, &SegmentStatus::is_settled) &&
+           (!restorer || std::ranges::any_of(status.segments, &SegmentStatus::lacks_instances) ||
             is_reload_complete(status, chain.version)) &&
            can_find_cluster(get_etcd_endpoints(options.cluster), status.layout->cluster_id);
   };
@@ -100,13 +100,13 @@ std::vector<std::string> list_ignored_changes(const ChainConfig& current, const 
   if (next.cluster.window_byte_count != current.cluster.window_byte_count) {
     warnings.emplace_back("cluster.window keeps the value that it had at `init`");
   }
-  for (std::size_t index = 0; index < next.functions.size(); ++index) {
-    const FunctionConfig& function = next.functions[index];
-    if (function.instance_count == current.functions[index].instance_count ||
-        function.scaling.is_enabled())
+  for (std::size_t index = 0; index < next.segments.size(); ++index) {
+    const SegmentConfig& segment = next.segments[index];
+    if (segment.instance_count == current.segments[index].instance_count ||
+        segment.scaling.is_enabled())
       continue;
     warnings.push_back(fmt::format("`reload` does not change instances; run `scale {} {}`",
-                                   function.name, function.instance_count));
+                                   segment.name, segment.instance_count));
   }
   return warnings;
 }

@@ -16,6 +16,13 @@ ClusterStatus fetch_initialized_status(const EtcdEndpoints& etcd, Duration timeo
   return status;
 }
 
+// FUNCTION:INDEX means that instance of the function's segment.
+std::string resolve_instance_name(const ClusterLayout& layout, const std::string& name) {
+  const std::string prefix = name.substr(0, name.find(':'));
+  const auto index = find_segment(layout.segments, layout.functions, prefix);
+  return index ? layout.segments[*index].name + name.substr(prefix.size()) : name;
+}
+
 }  // namespace
 
 void add_operator_options(Command& command, OperatorOptions& options,
@@ -45,10 +52,11 @@ int print_result(const OperatorOptions& options, const Json& json, const std::st
 }
 
 std::vector<NodeId> find_nodes(const ClusterStatus& status, const std::string& name) {
+  const std::string node_name = resolve_instance_name(*status.layout, name);
   std::vector<NodeId> nodes;
   for (const NodeStatus& node : status.nodes) {
-    const bool is_named =
-        node.name == name || node.failure_domain == name || to_string(node.id.address) == name;
+    const bool is_named = node.name == name || node.name == node_name ||
+                          node.failure_domain == name || to_string(node.id.address) == name;
     if (is_named && node.state != NodeState::kDead && node.state != NodeState::kForeign) {
       nodes.push_back(node.id);
     }

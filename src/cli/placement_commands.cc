@@ -11,7 +11,7 @@ namespace chainkeeper {
 namespace {
 
 struct PlacementOptions : OperatorOptions {
-  std::string function;
+  std::string segment;
   std::uint32_t instance_count = 0;
   std::optional<double> fraction;
   std::vector<std::uint16_t> partitions;
@@ -20,19 +20,19 @@ struct PlacementOptions : OperatorOptions {
   bool is_cancelled = false;
 };
 
-// Returns the function's placement once every partition runs as planned.
-FunctionPlacement wait_for_function(ControllerClient& client, std::size_t function) {
+// Returns the segment's placement once every partition runs as planned.
+SegmentPlacement wait_for_segment(ControllerClient& client, std::size_t segment) {
   const auto is_done = [&](const ClusterStatus& status) {
-    return status.functions.at(function).is_settled();
+    return status.segments.at(segment).is_settled();
   };
   return client
       .wait_for_status(is_done, "every partition ran on its instance; the change continues")
-      .functions[function]
+      .segments[segment]
       .placement;
 }
 
-std::vector<std::size_t> list_moved_partitions(const FunctionPlacement& before,
-                                               const FunctionPlacement& after) {
+std::vector<std::size_t> list_moved_partitions(const SegmentPlacement& before,
+                                               const SegmentPlacement& after) {
   std::vector<std::size_t> moved;
   for (std::size_t index = 0; index < after.partitions.size(); ++index) {
     if (before.partitions[index].active != after.partitions[index].active) moved.push_back(index);
@@ -42,32 +42,32 @@ std::vector<std::size_t> list_moved_partitions(const FunctionPlacement& before,
 
 int run_scale(const PlacementOptions& options) {
   OperatorSession session(options);
-  const std::uint8_t function = get_function_index(*session.status.layout, options.function);
-  const ScaleRequest request{function, options.instance_count};
+  const std::uint8_t segment = get_segment_index(*session.status.layout, options.segment);
+  const ScaleRequest request{segment, options.instance_count};
   check_scale_request(request, session.status.config);
   if (const auto local = find_local_endpoints(options.cluster)) {
-    const std::uint32_t drained_count = session.status.count_drained_instances(function);
+    const std::uint32_t drained_count = session.status.count_drained_instances(segment);
     const std::vector<NodeId> started =
-        request_instances(local->supervisor, function, options.instance_count + drained_count);
+        request_instances(local->supervisor, segment, options.instance_count + drained_count);
     const auto have_reported = [&](const ClusterStatus& status) {
       return std::ranges::all_of(started, [&](const NodeId& id) { return status.find_node(id); });
     };
     session.client.wait_for_status(have_reported, "the new instances reported to the controller");
   }
   session.client.send_request(request);
-  const FunctionPlacement after = wait_for_function(session.client, function);
+  const SegmentPlacement after = wait_for_segment(session.client, segment);
   if (after.instances.size() < options.instance_count) {
     throw std::runtime_error(
         fmt::format("{} runs on {} of {} instances; it will use the next ones that start",
-                    options.function, after.instances.size(), options.instance_count));
+                    options.segment, after.instances.size(), options.instance_count));
   }
-  const auto moved = list_moved_partitions(session.status.functions[function].placement, after);
+  const auto moved = list_moved_partitions(session.status.segments[segment].placement, after);
   return print_result(
       options,
-      {{"function", options.function},
+      {{"function", options.segment},
        {"instances", after.instances.size()},
        {"moved_partitions", moved}},
-      fmt::format("{} runs on {} instances; {} of {} partitions moved.", options.function,
+      fmt::format("{} runs on {} instances; {} of {} partitions moved.", options.segment,
                   after.instances.size(), moved.size(), after.partitions.size()));
 }
 
@@ -81,20 +81,20 @@ int run_move(const PlacementOptions& options) {
   }
   OperatorSession session(options);
   const ClusterStatus& status = session.status;
-  const std::uint8_t function = get_function_index(*status.layout, options.function);
+  const std::uint8_t segment = get_segment_index(*status.layout, options.segment);
   const std::vector<NodeId> targets =
       options.target.empty() ? std::vector<NodeId>(1) : find_nodes(status, options.target);
   if (targets.size() > 1) {
     throw InputError(fmt::format("--to: \"{}\" names {} nodes, expected one instance",
                                  options.target, targets.size()));
   }
-  const FunctionPlacement& before = status.functions[function].placement;
+  const SegmentPlacement& before = status.segments[segment].placement;
   const std::vector<std::uint16_t> partitions =
       options.fraction ? choose_partitions(before, *options.fraction, targets[0])
                        : options.partitions;
-  session.client.send_request(make_move_request(status, function, partitions, targets[0]));
+  session.client.send_request(make_move_request(status, segment, partitions, targets[0]));
 
-  const FunctionPlacement after = wait_for_function(session.client, function);
+  const SegmentPlacement after = wait_for_segment(session.client, segment);
   Json moves = Json::array();
   std::string text;
   for (const std::size_t partition : list_moved_partitions(before, after)) {
@@ -104,7 +104,7 @@ int run_move(const PlacementOptions& options) {
     text += fmt::format("partition {}: {} -> {}\n", partition, from, to);
   }
   text += fmt::format("{} of {} partitions moved.", moves.size(), after.partitions.size());
-  return print_result(options, {{"function", options.function}, {"moves", moves}}, text);
+  return print_result(options, {{"function", options.segment}, {"moves", moves}}, text);
 }
 
 int run_drain(const PlacementOptions& options) {
@@ -134,7 +134,7 @@ int run_drain(const PlacementOptions& options) {
 void add_placement_commands(Command& program) {
   Command& scale = program.add_subcommand("scale", "Change the number of instances of a function");
   auto& options = scale.create_options<PlacementOptions>();
-  scale.add_required_option("NAME", options.function, "The function");
+  scale.add_required_option("NAME", options.segment, "A function or its segment");
   scale.add_required_option("COUNT", options.instance_count, "The new number of instances");
   add_operator_options(
       scale, options, 300s,
@@ -144,7 +144,7 @@ void add_placement_commands(Command& program) {
 
   Command& move =
       program.add_subcommand("move", "Give partitions to other instances of a function");
-  move.add_required_option("NAME", options.function, "The function");
+  move.add_required_option("NAME", options.segment, "A function or its segment");
   move.add_option("--fraction SHARE", options.fraction, "The share of the partitions, such as 0.2");
   move.add_option("--partition N", options.partitions, "One partition; may be repeated");
   move.add_option("--to INSTANCE", options.target, "The target (default: each one's standby)");

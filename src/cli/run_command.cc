@@ -22,7 +22,7 @@ struct RunArguments {
 };
 
 // Returns what the reports say about a partition that releases nothing.
-std::string diagnose_partition(const ChainConfig& config, const std::vector<NodeReport>& reports,
+std::string diagnose_partition(const ClusterLayout& layout, const std::vector<NodeReport>& reports,
                                std::uint32_t partition) {
   std::vector<GroupId> led_groups;
   const PartitionReport* leader_report = nullptr;
@@ -35,14 +35,14 @@ std::string diagnose_partition(const ChainConfig& config, const std::vector<Node
   }
   if (leader_report == nullptr) return ": it has no leader, so a majority of its replicas is lost";
   if (!leader_report->alarm.empty()) return ": " + leader_report->alarm;
-  for (std::size_t index = 0; index < leader_report->stages.size(); ++index) {
-    const FunctionConfig& function = config.functions[index];
-    if (leader_report->stages[index].active_instance.is_empty()) {
-      return fmt::format(": it has no live instance of {}", function.name);
+  for (std::size_t index = 0; index < leader_report->segments.size(); ++index) {
+    const SegmentConfig& segment = layout.segments[index];
+    if (leader_report->segments[index].active_instance.is_empty()) {
+      return fmt::format(": it has no live instance of {}", segment.name);
     }
-    for (std::size_t shard = 0; shard < function.shard_count; ++shard) {
-      if (std::ranges::count(led_groups, GroupId::for_shard(index, shard)) == 0) {
-        return fmt::format(": {} shard {} has no leader", function.name, shard);
+    for (const GroupId& shard : layout.list_shards(segment)) {
+      if (std::ranges::count(led_groups, shard) == 0) {
+        return fmt::format(": {} has no leader", layout.format_group(shard));
       }
     }
   }
@@ -53,7 +53,7 @@ std::string diagnose_partition(const ChainConfig& config, const std::vector<Node
 bool has_dispatched_all_packets(const NodeReport& node) {
   return std::ranges::all_of(node.replicas, [](const ReplicaReport& replica) {
     const std::optional<PartitionReport>& report = replica.partition;
-    return !report || report->stages.back().pending_record_count >=
+    return !report || report->segments.back().pending_record_count >=
                           report->stamped_record_count - report->committed_record_count;
   });
 }
@@ -154,8 +154,8 @@ class Run {
                        cluster.get_cpu_seconds(), injector.get_injected_count()};
     cluster_totals_.cpu_seconds["replayer"] = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
     if (stalled_partition) {
-      *verification_.violation +=
-          diagnose_partition(chain_.config, cluster_totals_.reports, *stalled_partition);
+      *verification_.violation += diagnose_partition(cluster.get_access().layout,
+                                                     cluster_totals_.reports, *stalled_partition);
     }
     print_warnings(cluster.get_crashes());
   }

@@ -35,10 +35,18 @@ void print_overview(const Json& status) {
   for (const Json& node : status["nodes"]) {
     if (node["role"] == "store") stores.push_back(node);
   }
-  std::vector<std::string> functions;
-  for (const Json& function : status["functions"]) {
-    functions.push_back(
-        fmt::format("{} x{}", format_cell(function["name"]), format_cell(function["instances"])));
+  std::vector<std::string> segments;
+  std::vector<std::string> names;
+  const Json& functions = status["functions"];
+  for (auto function = functions.begin(); function != functions.end(); ++function) {
+    names.push_back(function->at("name"));
+    const std::string segment = function->at("segment");
+    if (function + 1 != functions.end() && (function + 1)->at("segment") == segment) continue;
+    const std::string members =
+        names == std::vector{segment} ? "" : fmt::format(" ({})", fmt::join(names, ", "));
+    segments.push_back(
+        fmt::format("{}{} x{}", segment, members, format_cell(function->at("instances"))));
+    names.clear();
   }
   print_table(
       {{"Cluster",
@@ -46,7 +54,7 @@ void print_overview(const Json& status) {
                     format_cell(status["config_version"]),
                     status.contains("pending_config_version") ? ", loading another" : "")},
        {"Health", format_cell(status["health"])},
-       {"Chain", fmt::format("{}", fmt::join(functions, " > "))},
+       {"Chain", fmt::format("{}", fmt::join(segments, " > "))},
        {"Redundancy",
         fmt::format("{} of {} groups have {} replicas", redundant_count,
                     partitions.size() + status["shards"].size(), format_cell(status["replicas"]))},

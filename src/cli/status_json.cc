@@ -46,7 +46,7 @@ Json make_node_json(const ClusterStatus& status, const NodeStatus& node) {
                  {"divergences", counters.divergence_count}});
   } else {
     json["function"] =
-        node.function_index ? Json(status.layout->functions.at(*node.function_index).name) : Json();
+        node.segment_index ? Json(status.layout->segments.at(*node.segment_index).name) : Json();
   }
   if (!node.error.empty()) json["error"] = node.error;
   return json;
@@ -64,17 +64,21 @@ Json make_group_json(const ClusterStatus& status, const GroupStatus& group) {
 }
 
 Json make_stages_json(const ClusterStatus& status, const PartitionReport& report) {
-  Json stages = Json::object();
-  for (std::size_t function = 0; function < report.stages.size(); ++function) {
-    const StageReport& stage = report.stages[function];
+  Json instances = Json::object();
+  for (std::size_t index = 0; index < report.segments.size(); ++index) {
+    const SegmentReport& segment_report = report.segments[index];
     Json standbys = Json::array();
-    for (const NodeId& warm : stage.warm_instances) {
-      if (warm != stage.active_instance) standbys.push_back(get_node_name(status, warm));
+    for (const NodeId& warm : segment_report.warm_instances) {
+      if (warm != segment_report.active_instance) standbys.push_back(get_node_name(status, warm));
     }
-    stages[status.layout->functions.at(function).name] = {
-        {"active", make_name_json(status, stage.active_instance)}, {"standbys", standbys}};
+    const SegmentConfig& segment = status.layout->segments.at(index);
+    for (const FunctionConfig& function : segment.select_functions(status.layout->functions)) {
+      instances[function.name] = {
+          {"active", make_name_json(status, segment_report.active_instance)},
+          {"standbys", standbys}};
+    }
   }
-  return stages;
+  return instances;
 }
 
 Json make_partition_json(const ClusterStatus& status, const GroupStatus& group) {
@@ -113,12 +117,12 @@ Json make_drops_json(const ClusterStatus& status, const FunctionRegistry& regist
   return drops;
 }
 
-std::size_t compute_mean_load_percent(const ClusterStatus& status, const FunctionStatus& function) {
+std::size_t compute_mean_load_percent(const ClusterStatus& status, const SegmentStatus& segment) {
   std::size_t total_percent = 0;
-  for (const Candidate& instance : function.placement.instances) {
+  for (const Candidate& instance : segment.placement.instances) {
     if (const NodeStatus* node = status.find_node(instance.id)) total_percent += node->load_percent;
   }
-  return total_percent / std::max<std::size_t>(function.placement.instances.size(), 1);
+  return total_percent / std::max<std::size_t>(segment.placement.instances.size(), 1);
 }
 
 void add_groups(const ClusterStatus& status, Json& json) {
@@ -158,13 +162,17 @@ Json make_status_json(const ClusterStatus& status, const FunctionRegistry& regis
                {"drops", make_drops_json(status, registry)}});
   if (status.pending_version)
     json["pending_config_version"] = format_version(*status.pending_version);
-  for (std::size_t index = 0; index < status.functions.size(); ++index) {
-    const FunctionStatus& function = status.functions[index];
-    json["functions"].push_back({{"name", status.layout->functions[index].name},
-                                 {"type", status.layout->functions[index].type},
-                                 {"instances", function.placement.instances.size()},
-                                 {"requested_instances", function.instance_count},
-                                 {"load_percent", compute_mean_load_percent(status, function)}});
+  for (std::size_t index = 0; index < status.segments.size(); ++index) {
+    const SegmentStatus& segment = status.segments[index];
+    const SegmentConfig& config = status.layout->segments[index];
+    for (const FunctionConfig& function : config.select_functions(status.layout->functions)) {
+      json["functions"].push_back({{"name", function.name},
+                                   {"type", function.type},
+                                   {"segment", config.name},
+                                   {"instances", segment.placement.instances.size()},
+                                   {"requested_instances", segment.instance_count},
+                                   {"load_percent", compute_mean_load_percent(status, segment)}});
+    }
   }
   add_groups(status, json);
   json["failed_links"] = Json::array();

@@ -21,9 +21,9 @@ constexpr std::size_t kMaxListedLinkCount = 8;
 constexpr Duration kMinOutageDuration = 1s;
 constexpr Duration kMinReportedStallDuration = 300ms;
 
-bool has_no_instance(const GroupStatus& group, std::size_t function) {
-  return group.partition && function < group.partition->stages.size() &&
-         group.partition->stages[function].active_instance.is_empty();
+bool has_no_instance(const GroupStatus& group, std::size_t segment) {
+  return group.partition && segment < group.partition->segments.size() &&
+         group.partition->segments[segment].active_instance.is_empty();
 }
 
 bool is_lost(const GroupStatus& group) { return group.health == GroupHealth::kLost; }
@@ -44,8 +44,8 @@ class ProblemList {
                       "nodes will not return, `chainkeeper recover` says what a restart loses");
     add_alarms();
     if (!is_paused(status_.pause_epoch)) add_stalls();
-    for (std::size_t function = 0; function < status_.functions.size(); ++function) {
-      add_function_problems(function);
+    for (std::size_t segment = 0; segment < status_.segments.size(); ++segment) {
+      add_segment_problems(segment);
     }
     add_group_problem([](auto& group) { return group.health == GroupHealth::kLeaderless; },
                       "electing a leader");
@@ -158,21 +158,21 @@ class ProblemList {
     }
   }
 
-  void add_function_problems(std::size_t index) {
-    const std::string& name = status_.layout->functions[index].name;
-    const FunctionStatus& function = status_.functions[index];
+  void add_segment_problems(std::size_t index) {
+    const std::string& name = status_.layout->segments[index].name;
+    const SegmentStatus& segment = status_.segments[index];
     add_group_problem([&](const GroupStatus& group) { return has_no_instance(group, index); },
                       fmt::format("waiting for an instance of {}", name));
-    const std::size_t running_count = function.placement.instances.size();
-    if (running_count < function.instance_count) {
+    const std::size_t running_count = segment.placement.instances.size();
+    if (running_count < segment.instance_count) {
       problems_.push_back(fmt::format("{}: {} of {} instances are running", name, running_count,
-                                      function.instance_count));
+                                      segment.instance_count));
     }
     if (running_count < 2) return;
     add_group_problem(
         [&](const GroupStatus& group) {
-          return group.partition && index < group.partition->stages.size() &&
-                 group.partition->stages[index].warm_instances.size() == 1;
+          return group.partition && index < group.partition->segments.size() &&
+                 group.partition->segments[index].warm_instances.size() == 1;
         },
         fmt::format("no warm standby of {}", name));
   }
@@ -213,8 +213,8 @@ std::vector<std::uint32_t> list_stopped_partitions(const ClusterStatus& status) 
     bool is_stopped = has_lost_shard || is_paused(status.pause_epoch) || is_stalled(group) ||
                       (group.leader.is_empty() && group.health != GroupHealth::kUnreported) ||
                       (group.partition && !group.partition->alarm.empty());
-    for (std::size_t function = 0; function < status.functions.size(); ++function) {
-      is_stopped |= has_no_instance(group, function);
+    for (std::size_t segment = 0; segment < status.segments.size(); ++segment) {
+      is_stopped |= has_no_instance(group, segment);
     }
     if (is_stopped) partitions.push_back(group.group.index);
   }

@@ -16,12 +16,7 @@ namespace {
 // The bound on all files of one configuration, which every node receives.
 constexpr std::size_t kMaxBundleFileBytes = std::size_t{128} << 20U;
 constexpr std::int64_t kMaxStoreNodeCount = 4096;  // Also bounds `hosts`.
-constexpr std::size_t kMaxNameLength = 40;
 constexpr std::uint64_t kMaxPublicAddressCount = 1U << 24U;
-
-// Fault targets, process names and drop records use these beside the function names.
-constexpr std::array<std::string_view, 6> kReservedNames{"store", "host",      "controller",
-                                                         "etcd",  "collector", "parser"};
 
 ClusterConfig read_cluster(ConfigReader& reader) {
   constexpr std::uint64_t kMinWindowBytes = 1U << 20U;
@@ -100,42 +95,13 @@ const FunctionType& read_function_type(ConfigReader& reader, const FunctionRegis
 
 std::string read_function_name(ConfigReader& reader, const FunctionType& type,
                                const std::vector<FunctionConfig>& earlier_functions) {
-  std::string name = reader.get_string("name", type.name);
-  const auto is_name_character = [](unsigned char character) {
-    return std::isalnum(character) != 0 || character == '_' || character == '-';
-  };
-  if (name.empty() || name.size() > kMaxNameLength || name.front() == '-' ||
-      !std::ranges::all_of(name, is_name_character)) {
-    reader.reject("name", fmt::format("is \"{}\", expected 1 to {} letters, digits, '_' or "
-                                      "non-leading '-'",
-                                      name, kMaxNameLength));
-  }
-  if (std::ranges::count(kReservedNames, name) != 0) {
-    reader.reject("name", fmt::format("\"{}\" is reserved; the reserved names are {}", name,
-                                      fmt::join(kReservedNames, ", ")));
-  }
+  std::string name = read_name(reader, "name", type.name);
   if (std::ranges::count(earlier_functions, name, &FunctionConfig::name) != 0) {
     reader.reject("name", fmt::format("an earlier function is named \"{}\" too; give each "
                                       "function a distinct name",
                                       name));
   }
   return name;
-}
-
-ScalingPolicy read_scaling_policy(ConfigReader& reader, std::uint32_t instance_count) {
-  ScalingPolicy policy;
-  policy.min_instance_count =
-      reader.get_integer("min_instances", instance_count, 1, instance_count);
-  policy.max_instance_count =
-      reader.get_integer("max_instances", instance_count, instance_count, kMaxInstanceCount);
-  policy.scale_out_percent =
-      reader.get_integer("scale_out_percent", policy.scale_out_percent, 2, 95);
-  // Adding one instance can halve the load, which must not remove that instance again.
-  const int max_percent = policy.scale_out_percent / 2;
-  policy.scale_in_percent = reader.get_integer(
-      "scale_in_percent", std::min<int>(policy.scale_in_percent, max_percent), 1, max_percent);
-  policy.scale_in_delay = reader.get_duration("scale_in_delay", policy.scale_in_delay);
-  return policy;
 }
 
 void read_function(ConfigReader& reader, const FunctionRegistry& registry, ChainConfig& config) {
@@ -147,10 +113,6 @@ void read_function(ConfigReader& reader, const FunctionRegistry& registry, Chain
     read_public_prefixes(reader, config.plan);
   }
   FunctionConfig function{read_function_name(reader, type, config.functions), type.name};
-  const std::int64_t default_count =
-      reader.get_integer("min_instances", function.instance_count, 1, kMaxInstanceCount);
-  function.instance_count = reader.get_integer("instances", default_count, 1, kMaxInstanceCount);
-  function.scaling = read_scaling_policy(reader, function.instance_count);
   if (type.create_shared_state)
     function.shard_count = reader.get_integer("shards", 1, 1, kMaxShardCount);
   config.functions.push_back(std::move(function));
@@ -169,6 +131,7 @@ ChainConfig read_chain_config(ConfigReader& root, const FunctionRegistry& regist
                                         readers.size(), kMaxFunctionCount));
   }
   for (ConfigReader* reader : readers) read_function(*reader, registry, config);
+  config.segments = read_segments(readers, config.functions);
   return config;
 }
 
@@ -206,6 +169,14 @@ std::string format_functions(const ChainConfig& config) {
     functions.push_back(fmt::format("{} ({})", function.name, function.type));
   }
   return fmt::format("[{}]", fmt::join(functions, ", "));
+}
+
+std::string format_segments(const ChainConfig& config) {
+  std::vector<std::string_view> names;
+  for (const SegmentConfig& segment : config.segments) {
+    names.insert(names.end(), segment.get_function_count(), segment.name);
+  }
+  return fmt::format("[{}]", fmt::join(names, ", "));
 }
 
 }  // namespace
@@ -266,6 +237,7 @@ void check_reload(const ChainConfig& current, const ChainConfig& next) {
                   next.cluster.partition_count);
   check_unchanged("cluster.replicas", current.cluster.replica_count, next.cluster.replica_count);
   check_unchanged("the list of functions", format_functions(current), format_functions(next));
+  check_unchanged("the segment of each function", format_segments(current), format_segments(next));
   for (std::size_t index = 0; index < current.functions.size(); ++index) {
     check_unchanged(fmt::format("function[{}].shards", index), current.functions[index].shard_count,
                     next.functions[index].shard_count);

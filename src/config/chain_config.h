@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "chainkeeper/function.h"
+#include "config/segment_config.h"
 
 namespace chainkeeper {
 
@@ -35,32 +36,12 @@ struct ClusterConfig {
 inline constexpr std::size_t kMaxFunctionCount = 16;
 inline constexpr std::uint32_t kMaxPartitionCount = 4096;
 inline constexpr std::uint32_t kMaxShardCount = 64;
-inline constexpr std::uint32_t kMaxInstanceCount = 4096;  // Of one function.
-
-// A load is the mean busy share of the event loops of a function's instances.
-struct ScalingPolicy {
-  std::uint32_t min_instance_count = 0;  // min_instances; default instances
-  std::uint32_t max_instance_count = 0;  // max_instances; default instances
-  std::uint8_t scale_out_percent = 70;   // scale_out_percent: the load that adds instances
-  std::uint8_t scale_in_percent = 30;    // scale_in_percent: at most half of scale_out_percent
-  Duration scale_in_delay = std::chrono::seconds{60};  // scale_in_delay
-
-  bool is_enabled() const { return min_instance_count < max_instance_count; }
-};
-
-// The keys that every [[function]] table has.
-struct FunctionConfig {
-  std::string name;
-  std::string type;
-  std::uint32_t instance_count = 2;  // instances
-  std::uint32_t shard_count = 0;     // shards: 1 (default) to 64; 0 if the type has no shared state
-  ScalingPolicy scaling;
-};
 
 struct ChainConfig {
   ClusterConfig cluster;
   AddressPlan plan;
   std::vector<FunctionConfig> functions;
+  std::vector<SegmentConfig> segments;
 };
 
 // A fully validated configuration with its functions ready to run.
@@ -89,8 +70,8 @@ ChainConfig parse_chain_config(const ConfigBundle& bundle, const FunctionRegistr
 FunctionFactory load_function(const ConfigBundle& bundle, const FunctionRegistry& registry,
                               std::size_t function_index);
 
-// Checks that a running chain can change from `current` to `next`: the same partitions, functions
-// and shards, and public prefixes only appended.
+// Checks that a running chain can change from `current` to `next`: the same partitions, functions,
+// segments and shards, and public prefixes only appended.
 void check_reload(const ChainConfig& current, const ChainConfig& next);
 
 // Checks that `next` keeps at least half of the items, such as rules, of each key of `current`.

@@ -10,26 +10,26 @@ namespace {
 // Longer than two load samples, so that neither a burst nor the loading of a snapshot counts.
 constexpr Duration kScaleOutDelay = 3s;
 
-double sum_loads(const ClusterView& view, const FunctionPlacement& function) {
+double sum_loads(const ClusterView& view, const SegmentPlacement& segment) {
   double total_load = 0;
-  for (const Candidate& instance : function.instances) {
+  for (const Candidate& instance : segment.instances) {
     if (const KnownNode* node = view.registry.find_live_node(instance.id)) total_load += node->load;
   }
   return total_load;
 }
 
-// Counts the function's instances and the spares that it could take. More instances than partitions
+// Counts the segment's instances and the spares that it could take. More instances than partitions
 // would take no load.
 std::uint32_t count_usable_instances(const ClusterView& view, const Placement& placement,
-                                     std::uint8_t function) {
+                                     std::uint8_t segment) {
   const auto is_usable = [&](const KnownNode* node) {
-    const auto has_node = [&](const FunctionPlacement& other) {
+    const auto has_node = [&](const SegmentPlacement& other) {
       return std::ranges::count(other.instances, node->id, &Candidate::id) > 0;
     };
     if (view.is_drained(node->id)) return false;
-    if (const auto index = view.get_function_index(node->report)) return *index == function;
-    return has_node(placement.functions[function]) ||
-           std::ranges::none_of(placement.functions, has_node);
+    if (const auto index = view.get_segment_index(node->report)) return *index == segment;
+    return has_node(placement.segments[segment]) ||
+           std::ranges::none_of(placement.segments, has_node);
   };
   return std::min<std::uint32_t>(std::ranges::count_if(view.instances, is_usable),
                                  view.spec.layout.partition_count);
@@ -46,41 +46,41 @@ std::map<std::uint8_t, std::uint32_t> Autoscaler::choose_instance_counts(
     const ClusterView& view, const Placement& placement, const std::vector<bool>& is_converged,
     MonotonicTime now) {
   std::map<std::uint8_t, std::uint32_t> counts;
-  for (const auto& [function, policy] : view.spec.config.scaling_policies) {
-    const FunctionPlacement& current = placement.functions[function];
-    const std::uint32_t old_count = view.spec.functions[function].instance_count;
+  for (const auto& [segment, policy] : view.spec.config.scaling_policies) {
+    const SegmentPlacement& current = placement.segments[segment];
+    const std::uint32_t old_count = view.spec.segments[segment].instance_count;
     const double total_load = sum_loads(view, current);
     std::uint32_t count = old_count;
-    const auto excursion = observe_load(function, policy, current.instances, total_load, now);
+    const auto excursion = observe_load(segment, policy, current.instances, total_load, now);
     if (excursion && excursion->is_high) {
-      // An overloaded function fails over often, so it must not wait for convergence.
+      // An overloaded segment fails over often, so it must not wait for convergence.
       count = std::max(count, std::min(compute_balanced_count(policy, excursion->total_load),
-                                       count_usable_instances(view, placement, function)));
-    } else if (excursion && is_converged[function]) {
+                                       count_usable_instances(view, placement, segment)));
+    } else if (excursion && is_converged[segment]) {
       count = std::min(count, compute_balanced_count(policy, excursion->total_load));
     }
     count = std::clamp(count, policy.min_instance_count, policy.max_instance_count);
     // The next decision needs a whole new delay. A pause hides the load, so it counts for none.
     const bool is_finished = excursion && (!excursion->is_high || count != old_count);
-    if (is_finished || is_paused(view.spec.pause_epoch)) excursions_.erase(function);
+    if (is_finished || is_paused(view.spec.pause_epoch)) excursions_.erase(segment);
     if (count == old_count) continue;
     spdlog::info("scaling {} from {} to {} instances at a total load of {:.2f}",
-                 view.spec.layout.functions[function].name, old_count, count, total_load);
-    counts[function] = count;
+                 view.spec.layout.segments[segment].name, old_count, count, total_load);
+    counts[segment] = count;
   }
   return counts;
 }
 
 std::optional<Autoscaler::Excursion> Autoscaler::observe_load(
-    std::uint8_t function, const ScalingPolicy& policy, const std::vector<Candidate>& instances,
+    std::uint8_t segment, const ScalingPolicy& policy, const std::vector<Candidate>& instances,
     double total_load, MonotonicTime now) {
   const double total_percent = 100 * total_load;
   const bool is_high = total_percent > policy.scale_out_percent * instances.size();
   if (!is_high && total_percent >= policy.scale_in_percent * instances.size()) {
-    excursions_.erase(function);
+    excursions_.erase(segment);
     return std::nullopt;
   }
-  Excursion& excursion = excursions_[function];
+  Excursion& excursion = excursions_[segment];
   if (excursion.instances != instances || excursion.is_high != is_high) {
     excursion = {now, instances, is_high, total_load};
   }

@@ -1,4 +1,4 @@
-// Chooses the instance counts of the functions that have a ScalingPolicy, from their measured load.
+// Chooses the instance counts of the segments that have a ScalingPolicy, from their measured load.
 #pragma once
 
 #include <map>
@@ -12,7 +12,7 @@ namespace chainkeeper {
 
 class Autoscaler {
  public:
-  // Returns the new instance count of each function that needs one. `is_converged` is by function.
+  // Returns the new instance count of each segment that needs one. `is_converged` is by segment.
   std::map<std::uint8_t, std::uint32_t> choose_instance_counts(
       const ClusterView& view, const Placement& placement, const std::vector<bool>& is_converged,
       MonotonicTime now);
@@ -26,12 +26,12 @@ class Autoscaler {
     double total_load = 0;  // Summed over the instances: the latest if high, or else the peak.
   };
 
-  // Returns the function's excursion once it has lasted for its threshold's delay.
-  std::optional<Excursion> observe_load(std::uint8_t function, const ScalingPolicy& policy,
+  // Returns the segment's excursion once it has lasted for its threshold's delay.
+  std::optional<Excursion> observe_load(std::uint8_t segment, const ScalingPolicy& policy,
                                         const std::vector<Candidate>& instances, double total_load,
                                         MonotonicTime now);
 
-  std::map<std::uint8_t, Excursion> excursions_;  // By function.
+  std::map<std::uint8_t, Excursion> excursions_;  // By segment.
 };
 
 }  // namespace chainkeeper

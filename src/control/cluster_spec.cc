@@ -17,17 +17,17 @@ bool is_valid_layout(const ClusterLayout& layout) {
   };
   return layout.cluster_id != 0 && layout.partition_count > 0 &&
          layout.partition_count <= kMaxPartitionCount &&
-         layout.functions.size() <= kMaxFunctionCount &&
+         layout.functions.size() <= kMaxFunctionCount && layout.has_valid_segments() &&
          std::ranges::all_of(layout.functions, has_valid_shards);
 }
 
 }  // namespace
 
-void check_scaling_policies(const ConfigRevision& config, std::size_t function_count) {
-  for (const auto& [function, policy] : config.scaling_policies) {
-    if (function >= function_count || policy.min_instance_count == 0 || !policy.is_enabled() ||
+void check_scaling_policies(const ConfigRevision& config, std::size_t segment_count) {
+  for (const auto& [segment, policy] : config.scaling_policies) {
+    if (segment >= segment_count || policy.min_instance_count == 0 || !policy.is_enabled() ||
         policy.scale_out_percent == 0) {
-      throw DecodeError(fmt::format("the scaling policy of function {} is invalid", function));
+      throw DecodeError(fmt::format("the scaling policy of segment {} is invalid", segment));
     }
   }
 }
@@ -40,12 +40,12 @@ void check_spec(const ClusterSpec& spec) {
   };
   require(is_valid_layout(spec.layout), "layout");
   require(spec.replica_count > 0 && spec.replica_count <= kMaxReplicaCount, "replica_count");
-  require(spec.functions.size() == spec.layout.functions.size(), "functions");
+  require(spec.segments.size() == spec.layout.segments.size(), "segments");
   require(spec.bundles.contains(spec.config.version), "config");
   require(!spec.pending_config || spec.bundles.contains(spec.pending_config->version),
           "pending_config");
-  check_scaling_policies(spec.config, spec.functions.size());
-  if (spec.pending_config) check_scaling_policies(*spec.pending_config, spec.functions.size());
+  check_scaling_policies(spec.config, spec.segments.size());
+  if (spec.pending_config) check_scaling_policies(*spec.pending_config, spec.segments.size());
   for (const auto& [group, origin] : spec.origins) require(!origin.voters.empty(), "origins");
 }
 

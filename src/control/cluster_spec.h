@@ -24,13 +24,13 @@ struct GroupOrigin {
   NodeId snapshot_source;  // As in BootstrapGroup.
 };
 
-// The result of `move`. It holds for as long as the function runs on exactly `instances`.
+// The result of `move`. It holds for as long as the segment runs on exactly `instances`.
 struct PinnedPartitions {
   std::vector<NodeId> instances;
   std::map<std::uint16_t, NodeId> active_instances;  // By partition.
 };
 
-struct FunctionSpec {
+struct SegmentSpec {
   std::uint32_t instance_count = 0;
   PinnedPartitions pins;
 };
@@ -38,14 +38,14 @@ struct FunctionSpec {
 struct ConfigRevision {
   ConfigVersion version{};
   AddressPlan plan;
-  std::map<std::uint8_t, ScalingPolicy> scaling_policies;  // The enabled ones, by function.
+  std::map<std::uint8_t, ScalingPolicy> scaling_policies;  // The enabled ones, by segment.
 };
 
 struct ClusterSpec {
   std::uint64_t revision = 0;
   ClusterLayout layout;
   std::uint32_t replica_count = 0;
-  std::vector<FunctionSpec> functions;
+  std::vector<SegmentSpec> segments;
   std::vector<NodeId> drained_nodes;
 
   std::map<GroupId, Generation> generations;  // Only those above 0.
@@ -65,7 +65,7 @@ struct ClusterSpec {
 };
 
 // Throws DecodeError.
-void check_scaling_policies(const ConfigRevision& config, std::size_t function_count);
+void check_scaling_policies(const ConfigRevision& config, std::size_t segment_count);
 
 // Throws DecodeError unless the fields of `spec` are consistent.
 void check_spec(const ClusterSpec& spec);

@@ -30,7 +30,7 @@ struct NodeStatus {
   std::string failure_domain;
   NodeRole role = NodeRole::kStore;
   NodeState state = NodeState::kSpare;
-  std::optional<std::uint8_t> function_index;
+  std::optional<std::uint8_t> segment_index;
   std::uint32_t primary_count = 0;    // Groups that it leads, or partitions where it is active.
   std::uint32_t secondary_count = 0;  // Its other replicas, or its other warm partitions.
   std::uint64_t state_byte_count = 0;
@@ -65,9 +65,9 @@ struct GroupStatus {
   std::set<NodeId> missing_peers;  // Traffic waits for them, and the leader cannot reach them.
 };
 
-struct FunctionStatus {
+struct SegmentStatus {
   std::uint32_t instance_count = 0;  // As requested.
-  FunctionPlacement placement;
+  SegmentPlacement placement;
   bool is_converged = false;  // Every partition runs on its planned, warm instances.
 
   bool lacks_instances() const { return placement.instances.empty(); }
@@ -83,7 +83,7 @@ struct ClusterStatus {
   std::optional<ConfigVersion> pending_version;
   std::string reload_error;
   std::vector<GroupStatus> groups;  // In the order of ClusterLayout::list_groups.
-  std::vector<FunctionStatus> functions;
+  std::vector<SegmentStatus> segments;
   bool is_converged = false;  // The controller has nothing left to do with the nodes that it has.
   PauseEpoch pause_epoch = 0;
   std::set<std::string> state_directories;  // Those that may hold a set of the current pause.
@@ -99,9 +99,9 @@ struct ClusterStatus {
   bool are_drained(const std::vector<NodeId>& ids) const;
 
   // These still run, but cannot be used.
-  std::uint32_t count_drained_instances(std::size_t function_index) const {
+  std::uint32_t count_drained_instances(std::size_t segment_index) const {
     return std::ranges::count_if(nodes, [&](const NodeStatus& node) {
-      return node.function_index == function_index &&
+      return node.segment_index == segment_index &&
              (node.state == NodeState::kDraining || node.state == NodeState::kDrained);
     });
   }

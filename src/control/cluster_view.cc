@@ -97,11 +97,11 @@ bool ClusterView::is_candidate(const NodeId& node) const {
          known->report.join_error.empty() && known->repair_error.empty() && !is_drained(node);
 }
 
-bool ClusterView::is_cut_off(const NodeId& instance, std::size_t function_index,
+bool ClusterView::is_cut_off(const NodeId& instance, std::size_t segment_index,
                              std::size_t partition) const {
   if (!links.has_failed_links()) return false;
   const auto is_cut_shard = [&](const GroupView& shard) {
-    return shard.group.function_index == function_index &&
+    return spec.layout.segments[segment_index].has_function(shard.group.function_index) &&
            links.is_cut(instance, shard.leader.node);
   };
   return links.is_cut(instance, groups[partition].leader.node) ||
@@ -118,13 +118,10 @@ bool ClusterView::needs_version(const NodeId& instance, ConfigVersion version) c
          (spec.bundles.contains(version) || std::ranges::any_of(groups, uses_version));
 }
 
-std::optional<std::uint8_t> ClusterView::get_function_index(const NodeReport& instance) const {
-  if (instance.function_index || instance.requested_function.empty())
-    return instance.function_index;
-  const std::vector<FunctionConfig>& functions = spec.layout.functions;
-  const auto found =
-      std::ranges::find(functions, instance.requested_function, &FunctionConfig::name);
-  return found == functions.end() ? GroupId::kNoFunction : found - functions.begin();
+std::optional<std::uint8_t> ClusterView::get_segment_index(const NodeReport& instance) const {
+  if (instance.segment_index || instance.requested_segment.empty()) return instance.segment_index;
+  return find_segment(spec.layout.segments, spec.layout.functions, instance.requested_segment)
+      .value_or(kUnknownSegment);
 }
 
 }  // namespace chainkeeper

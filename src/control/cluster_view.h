@@ -8,6 +8,8 @@
 
 namespace chainkeeper {
 
+inline constexpr std::uint8_t kUnknownSegment = 0xff;
+
 struct ReplicaView {
   NodeId node;
   const ReplicaReport* report = nullptr;
@@ -61,13 +63,13 @@ struct ClusterView {
   // drained.
   bool is_candidate(const NodeId& node) const;
   // Returns whether `instance` is cut off from the leader of `partition`, or from that of a shard.
-  bool is_cut_off(const NodeId& instance, std::size_t function_index, std::size_t partition) const;
+  bool is_cut_off(const NodeId& instance, std::size_t segment_index, std::size_t partition) const;
   // Returns whether `instance` is not drained, and the spec or a partition has `version`.
   bool needs_version(const NodeId& instance, ConfigVersion version) const;
 
-  // Returns the function that an instance runs or was started for; nothing for a spare, and
-  // GroupId::kNoFunction if the chain has no function of the requested name.
-  std::optional<std::uint8_t> get_function_index(const NodeReport& instance) const;
+  // Returns the segment that an instance runs or was started for; nothing for a spare, and
+  // kUnknownSegment if the chain has no segment or function of the requested name.
+  std::optional<std::uint8_t> get_segment_index(const NodeReport& instance) const;
 
   const ClusterSpec& spec;
   const NodeRegistry& registry;

@@ -35,7 +35,7 @@ bool ConfigReconciler::reconcile_config(const ClusterView& view, const Placement
   observe_spec(view.spec, now);
   const bool is_replicated = replicator_.replicate_bundles(view, sender);
   clear_obsolete_errors(view, sender);
-  is_loaded_ = load_functions(view, placement, sender);
+  is_loaded_ = load_segments(view, placement, sender);
   is_active_ = activate_config(view, is_spec_published, now);
   if (is_loaded_) load_messages_.clear();
   return is_replicated && is_loaded_ && is_active_ && !view.spec.pending_config;
@@ -80,16 +80,16 @@ void ConfigReconciler::observe_spec(const ClusterSpec& spec, MonotonicTime now) 
   plan_hash_ = plan_hash;
 }
 
-bool ConfigReconciler::load_functions(const ClusterView& view, const Placement& placement,
-                                      CommandSender& sender) {
+bool ConfigReconciler::load_segments(const ClusterView& view, const Placement& placement,
+                                     CommandSender& sender) {
   std::map<ConfigVersion, const PackedBundle*> bundles;
   for (const auto* source : {&view.spec.bundles, &replicator_.get_restored_bundles()}) {
     for (const auto& [version, bundle] : *source) bundles.try_emplace(version, &bundle);
   }
   bool is_loaded = true;
   std::size_t byte_count = 0;
-  for (std::size_t function = 0; function < placement.functions.size(); ++function) {
-    for (const Candidate& instance : placement.functions[function].instances) {
+  for (std::size_t segment = 0; segment < placement.segments.size(); ++segment) {
+    for (const Candidate& instance : placement.segments[segment].instances) {
       const KnownNode* node = view.registry.find_live_node(instance.id);
       if (node == nullptr) continue;
       for (const auto& [version, bundle] : bundles) {
@@ -99,7 +99,7 @@ bool ConfigReconciler::load_functions(const ClusterView& view, const Placement& 
           continue;
         }
         const SharedBytes& message =
-            get_load_message(view.get_cluster_id(), version, *bundle, function);
+            get_load_message(view.get_cluster_id(), version, *bundle, segment);
         sender.send_encoded_command(node->id, static_cast<std::uint64_t>(version), message);
         byte_count += message.size();
       }
@@ -111,10 +111,10 @@ bool ConfigReconciler::load_functions(const ClusterView& view, const Placement& 
 const SharedBytes& ConfigReconciler::get_load_message(std::uint64_t cluster_id,
                                                       ConfigVersion version,
                                                       const PackedBundle& bundle,
-                                                      std::uint8_t function_index) {
-  SharedBytes& message = load_messages_[{version, function_index}];
+                                                      std::uint8_t segment_index) {
+  SharedBytes& message = load_messages_[{version, segment_index}];
   if (message.empty()) {
-    message = CommandSender::encode_message(LoadFunction{cluster_id, function_index, bundle});
+    message = CommandSender::encode_message(LoadSegment{cluster_id, segment_index, bundle});
   }
   return message;
 }

@@ -37,9 +37,9 @@ class ConfigReconciler {
 
  private:
   void observe_spec(const ClusterSpec& spec, MonotonicTime now);
-  bool load_functions(const ClusterView& view, const Placement& placement, CommandSender& sender);
+  bool load_segments(const ClusterView& view, const Placement& placement, CommandSender& sender);
   const SharedBytes& get_load_message(std::uint64_t cluster_id, ConfigVersion version,
-                                      const PackedBundle& bundle, std::uint8_t function_index);
+                                      const PackedBundle& bundle, std::uint8_t segment_index);
   bool activate_config(const ClusterView& view, bool is_spec_published, MonotonicTime now);
 
   Transport& transport_;

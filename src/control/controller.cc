@@ -254,7 +254,7 @@ void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
   is_converged &= config_reconciler_->reconcile_config(
       view, placement, is_published && is_spec_confirmed_, sender_, now);
   is_converged &= route_publisher_.publish_routes(view, sender_, now);
-  convergence_ = {is_converged, reconcile_assignments(view, placement.functions, sender_)};
+  convergence_ = {is_converged, reconcile_assignments(view, placement.segments, sender_)};
 }
 
 // Returns whether the store nodes that keep the spec have its current revision.
@@ -294,10 +294,10 @@ void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
     for (const GroupId& group : started_groups) next->origins.erase(group);
   }
   if (started_groups.empty()) origin_deadline_ = now + kMaxOriginDelay;
-  for (const auto& [function, count] : autoscaler_.choose_instance_counts(
-           view, planner_->get_placement(), convergence_.is_function_converged, now)) {
+  for (const auto& [segment, count] : autoscaler_.choose_instance_counts(
+           view, planner_->get_placement(), convergence_.is_segment_converged, now)) {
     if (!next) next = view.spec;
-    next->functions[function] = {.instance_count = count};
+    next->segments[segment] = {.instance_count = count};
   }
   if (const PauseEpoch epoch = get_latest_pause_epoch(view); epoch > view.spec.pause_epoch) {
     spdlog::warn("etcd lacks pause epoch {}, which a group has logged; adopting it", epoch);
@@ -387,10 +387,10 @@ ClusterStatus Controller::describe_cluster(const ClusterView* view) const {
   if (view == nullptr) return build_status(registry_);
   ClusterStatus status = build_status(*view, planner_->get_placement());
   status.is_converged = convergence_.is_store_converged && !unsaved_spec_ &&
-                        std::ranges::all_of(convergence_.is_function_converged, std::identity{});
-  for (std::size_t index = 0; index < status.functions.size(); ++index) {
-    status.functions[index].is_converged =
-        convergence_.is_function_converged[index] && planner_->is_current();
+                        std::ranges::all_of(convergence_.is_segment_converged, std::identity{});
+  for (std::size_t index = 0; index < status.segments.size(); ++index) {
+    status.segments[index].is_converged =
+        convergence_.is_segment_converged[index] && planner_->is_current();
   }
   return status;
 }

@@ -9,8 +9,8 @@ namespace chainkeeper {
 
 ConfigRevision make_config_revision(const LoadedChain& chain) {
   ConfigRevision revision{chain.version, chain.config.plan};
-  for (std::size_t index = 0; index < chain.config.functions.size(); ++index) {
-    const ScalingPolicy& policy = chain.config.functions[index].scaling;
+  for (std::size_t index = 0; index < chain.config.segments.size(); ++index) {
+    const ScalingPolicy& policy = chain.config.segments[index].scaling;
     if (policy.is_enabled()) revision.scaling_policies[index] = policy;
   }
   return revision;
@@ -26,10 +26,10 @@ InitRequest make_init_request(const LoadedChain& chain, ClockMode clock_mode,
           describe_table_layouts(chain)};
 }
 
-MoveRequest make_move_request(const ClusterStatus& status, std::size_t function_index,
+MoveRequest make_move_request(const ClusterStatus& status, std::size_t segment_index,
                               const std::vector<std::uint16_t>& partitions, const NodeId& target) {
-  const std::vector<InstancePair>& pairs = status.functions.at(function_index).placement.partitions;
-  MoveRequest request{static_cast<std::uint8_t>(function_index)};
+  const std::vector<InstancePair>& pairs = status.segments.at(segment_index).placement.partitions;
+  MoveRequest request{static_cast<std::uint8_t>(segment_index)};
   for (const std::uint16_t partition : partitions) {
     if (partition >= pairs.size()) {
       throw InputError(fmt::format("partition {} does not exist; the cluster has {} partitions",
@@ -38,14 +38,14 @@ MoveRequest make_move_request(const ClusterStatus& status, std::size_t function_
     const NodeId& instance = target.is_empty() ? pairs[partition].standby : target;
     if (instance.is_empty()) {
       throw InputError(fmt::format("{} has no second instance to move to; use `scale` first",
-                                   status.layout->functions[function_index].name));
+                                   status.layout->segments[segment_index].name));
     }
     request.active_instances[partition] = instance;
   }
   return request;
 }
 
-std::vector<std::uint16_t> choose_partitions(const FunctionPlacement& placement, double fraction,
+std::vector<std::uint16_t> choose_partitions(const SegmentPlacement& placement, double fraction,
                                              const NodeId& target) {
   const std::vector<InstancePair>& pairs = placement.partitions;
   std::vector<std::uint16_t> movable;

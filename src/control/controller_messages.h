@@ -29,12 +29,12 @@ struct InitRequest {
 
 // Also ends the effect of earlier moves.
 struct ScaleRequest {
-  std::uint8_t function_index = 0;
+  std::uint8_t segment_index = 0;
   std::uint32_t instance_count = 0;
 };
 
 struct MoveRequest {
-  std::uint8_t function_index = 0;
+  std::uint8_t segment_index = 0;
   std::map<std::uint16_t, NodeId> active_instances;  // By partition.
 };
 
@@ -91,14 +91,14 @@ ConfigRevision make_config_revision(const LoadedChain& chain);
 InitRequest make_init_request(const LoadedChain& chain, ClockMode clock_mode,
                               std::uint64_t cluster_id, std::uint64_t random_seed);
 
-// Moves `partitions` of a function to `target`, or each to its standby if `target` is empty.
+// Moves `partitions` of a segment to `target`, or each to its standby if `target` is empty.
 // Throws InputError.
-MoveRequest make_move_request(const ClusterStatus& status, std::size_t function_index,
+MoveRequest make_move_request(const ClusterStatus& status, std::size_t segment_index,
                               const std::vector<std::uint16_t>& partitions, const NodeId& target);
 
 // Returns `fraction` of the partitions, and at least one, that are not on `target`. A move suspends
 // balancing, so each is the one whose move leaves the instances' counts most even.
-std::vector<std::uint16_t> choose_partitions(const FunctionPlacement& placement, double fraction,
+std::vector<std::uint16_t> choose_partitions(const SegmentPlacement& placement, double fraction,
                                              const NodeId& target);
 
 }  // namespace chainkeeper

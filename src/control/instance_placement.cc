@@ -16,41 +16,41 @@ absl::flat_hash_map<std::uint64_t, int> count_by_domain(const std::vector<Candid
   return counts;
 }
 
-void remove_instance(FunctionPlacement& function) {
-  auto domain_counts = count_by_domain(function.instances);
+void remove_instance(SegmentPlacement& segment) {
+  auto domain_counts = count_by_domain(segment.instances);
   absl::flat_hash_map<NodeId, int> active_counts;
-  for (const InstancePair& pair : function.partitions) ++active_counts[pair.active];
+  for (const InstancePair& pair : segment.partitions) ++active_counts[pair.active];
   const auto get_cost = [&](std::uint32_t index) {
-    const Candidate& instance = function.instances[index];
+    const Candidate& instance = segment.instances[index];
     const int count = active_counts[instance.id];
     return std::tuple(count > 0, -domain_counts[instance.domain], count, -std::int64_t{index});
   };
-  function.instances.erase(function.instances.begin() +
-                           find_cheapest(function.instances.size(), get_cost));
+  segment.instances.erase(segment.instances.begin() +
+                          find_cheapest(segment.instances.size(), get_cost));
 }
 
-// Moves the best of `unused` to `function`. Returns false if none can run it.
-bool add_instance(FunctionPlacement& function, std::size_t function_index,
+// Moves the best of `unused` to `segment`. Returns false if none can run it.
+bool add_instance(SegmentPlacement& segment, std::size_t segment_index,
                   std::vector<InstanceCandidate>& unused) {
   if (unused.empty()) return false;
-  auto domain_counts = count_by_domain(function.instances);
+  auto domain_counts = count_by_domain(segment.instances);
   const auto is_unsuitable = [&](std::uint32_t index) {
-    return unused[index].function_index.value_or(function_index) != function_index;
+    return unused[index].segment_index.value_or(segment_index) != segment_index;
   };
   const std::uint32_t best = find_cheapest(unused.size(), [&](std::uint32_t index) {
-    return std::tuple(is_unsuitable(index), !unused[index].function_index,
+    return std::tuple(is_unsuitable(index), !unused[index].segment_index,
                       domain_counts[unused[index].node.domain]);
   });
   if (is_unsuitable(best)) return false;
-  function.instances.push_back(unused[best].node);
+  segment.instances.push_back(unused[best].node);
   unused.erase(unused.begin() + best);
   return true;
 }
 
-// Works with indexes into FunctionPlacement::instances.
+// Works with indexes into SegmentPlacement::instances.
 class PartitionPlacer {
  public:
-  PartitionPlacer(FunctionPlacement& placement, const std::vector<std::uint32_t>& leader_slots)
+  PartitionPlacer(SegmentPlacement& placement, const std::vector<std::uint32_t>& leader_slots)
       : placement_(placement),
         instances_(placement.instances),
         leader_slots_(leader_slots),
@@ -182,7 +182,7 @@ class PartitionPlacer {
     }
   }
 
-  FunctionPlacement& placement_;
+  SegmentPlacement& placement_;
   const std::vector<Candidate>& instances_;
   const std::vector<std::uint32_t>& leader_slots_;
   std::vector<std::uint32_t> order_;  // The partitions, with those of one leader adjacent.
@@ -197,38 +197,38 @@ class PartitionPlacer {
 
 }  // namespace
 
-std::vector<NodeId> FunctionPlacement::list_instance_nodes() const {
+std::vector<NodeId> SegmentPlacement::list_instance_nodes() const {
   std::vector<NodeId> nodes;
   nodes.reserve(instances.size());
   for (const Candidate& instance : instances) nodes.push_back(instance.id);
   return nodes;
 }
 
-void select_instances(std::vector<FunctionPlacement>& functions,
+void select_instances(std::vector<SegmentPlacement>& segments,
                       const std::vector<std::uint32_t>& instance_counts,
                       const std::vector<InstanceCandidate>& candidates) {
   absl::flat_hash_map<NodeId, std::optional<std::uint8_t>> unselected;
-  for (const auto& [node, function_index] : candidates) unselected[node.id] = function_index;
-  for (std::size_t index = 0; index < functions.size(); ++index) {
-    FunctionPlacement& function = functions[index];
-    std::erase_if(function.instances, [&](const Candidate& instance) {
+  for (const auto& [node, segment_index] : candidates) unselected[node.id] = segment_index;
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    SegmentPlacement& segment = segments[index];
+    std::erase_if(segment.instances, [&](const Candidate& instance) {
       const auto found = unselected.find(instance.id);
       return found == unselected.end() || found->second.value_or(index) != index;
     });
-    while (function.instances.size() > instance_counts[index]) remove_instance(function);
-    for (const Candidate& instance : function.instances) unselected.erase(instance.id);
+    while (segment.instances.size() > instance_counts[index]) remove_instance(segment);
+    for (const Candidate& instance : segment.instances) unselected.erase(instance.id);
   }
   std::vector<InstanceCandidate> unused = candidates;
   std::erase_if(unused, [&](const auto& entry) { return !unselected.contains(entry.node.id); });
   for (bool has_added = true; std::exchange(has_added, false);) {
-    for (std::size_t index = 0; index < functions.size(); ++index) {
-      if (functions[index].instances.size() >= instance_counts[index]) continue;
-      has_added |= add_instance(functions[index], index, unused);
+    for (std::size_t index = 0; index < segments.size(); ++index) {
+      if (segments[index].instances.size() >= instance_counts[index]) continue;
+      has_added |= add_instance(segments[index], index, unused);
     }
   }
 }
 
-void place_partitions(FunctionPlacement& placement, const std::vector<std::uint32_t>& leader_slots,
+void place_partitions(SegmentPlacement& placement, const std::vector<std::uint32_t>& leader_slots,
                       const std::map<std::uint16_t, NodeId>& pins) {
   if (placement.instances.empty()) {
     std::ranges::fill(placement.partitions, InstancePair{});

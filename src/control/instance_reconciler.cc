@@ -5,9 +5,9 @@
 namespace chainkeeper {
 namespace {
 
-bool is_plan_running(const InstancePair& plan, const StageReport& stage) {
-  return !plan.active.is_empty() && stage.active_instance == plan.active &&
-         (plan.standby.is_empty() || contains_node(stage.warm_instances, plan.standby));
+bool is_plan_running(const InstancePair& plan, const SegmentReport& segment_report) {
+  return !plan.active.is_empty() && segment_report.active_instance == plan.active &&
+         (plan.standby.is_empty() || contains_node(segment_report.warm_instances, plan.standby));
 }
 
 // Appends an instance for each of `assignment` that is cut off. Those stay assigned, so that the
@@ -32,7 +32,8 @@ void add_fallback_instances(const ClusterView& view, std::size_t partition,
 
 }  // namespace
 
-std::vector<NodeId> get_next_assignment(const InstancePair& plan, const StageReport& stage,
+std::vector<NodeId> get_next_assignment(const InstancePair& plan,
+                                        const SegmentReport& segment_report,
                                         const std::function<bool(const NodeId&)>& is_usable) {
   std::vector<NodeId> assignment;
   const auto append = [&](const NodeId& node) {
@@ -42,43 +43,43 @@ std::vector<NodeId> get_next_assignment(const InstancePair& plan, const StageRep
   };
   append(plan.active);
   // The active instance precedes the standby, so that the partition switches only once.
-  append(stage.active_instance);
+  append(segment_report.active_instance);
   append(plan.standby);
-  if (is_plan_running(plan, stage)) return assignment;
-  for (const NodeId& warm : stage.warm_instances) append(warm);
+  if (is_plan_running(plan, segment_report)) return assignment;
+  for (const NodeId& warm : segment_report.warm_instances) append(warm);
   return assignment;
 }
 
 std::vector<bool> reconcile_assignments(const ClusterView& view,
-                                        const std::vector<FunctionPlacement>& functions,
+                                        const std::vector<SegmentPlacement>& segments,
                                         CommandSender& sender) {
-  std::vector<bool> is_converged(functions.size(), true);
+  std::vector<bool> is_converged(segments.size(), true);
   for (std::uint16_t partition = 0; partition < view.spec.layout.partition_count; ++partition) {
     const PartitionReport* report = view.groups[partition].find_partition_report();
-    if (report == nullptr || report->stages.size() != functions.size()) {
-      is_converged.assign(functions.size(), false);
+    if (report == nullptr || report->segments.size() != segments.size()) {
+      is_converged.assign(segments.size(), false);
       continue;
     }
     InstanceAssignment current = report->assignment;
-    current.resize(functions.size());
+    current.resize(segments.size());
     InstanceAssignment next;
-    for (std::size_t function = 0; function < functions.size(); ++function) {
-      const StageReport& stage = report->stages[function];
+    for (std::size_t segment = 0; segment < segments.size(); ++segment) {
+      const SegmentReport& segment_report = report->segments[segment];
       // An instance that serves the partition stays, even if it cannot reach the controller.
       const auto is_usable = [&](const NodeId& node) {
         const KnownNode* known = view.registry.find_live_node(node);
-        if (known == nullptr) return contains_node(stage.warm_instances, node);
-        return known->report.function_index == function && !known->report.loaded_versions.empty();
+        if (known == nullptr) return contains_node(segment_report.warm_instances, node);
+        return known->report.segment_index == segment && !known->report.loaded_versions.empty();
       };
-      const InstancePair& plan = functions[function].partitions[partition];
-      next.push_back(get_next_assignment(plan, stage, is_usable));
+      const InstancePair& plan = segments[segment].partitions[partition];
+      next.push_back(get_next_assignment(plan, segment_report, is_usable));
       const auto is_cut_off = [&](const NodeId& node) {
-        return view.is_cut_off(node, function, partition);
+        return view.is_cut_off(node, segment, partition);
       };
       add_fallback_instances(view, partition, is_usable, is_cut_off, next.back());
-      if (next.back().empty()) next.back() = current[function];
-      if (next.back() != current[function] || !is_plan_running(plan, stage)) {
-        is_converged[function] = false;
+      if (next.back().empty()) next.back() = current[segment];
+      if (next.back() != current[segment] || !is_plan_running(plan, segment_report)) {
+        is_converged[segment] = false;
       }
     }
     if (next == current) continue;

@@ -9,15 +9,16 @@
 
 namespace chainkeeper {
 
-// Returns the next assignment of one function in a partition: the planned instances, with the old
+// Returns the next assignment of one segment in a partition: the planned instances, with the old
 // ones kept until `plan` is warm and active. It names only nodes for which `is_usable` holds.
-std::vector<NodeId> get_next_assignment(const InstancePair& plan, const StageReport& stage,
+std::vector<NodeId> get_next_assignment(const InstancePair& plan,
+                                        const SegmentReport& segment_report,
                                         const std::function<bool(const NodeId&)>& is_usable);
 
-// Issues the commands that bring the partitions' assignments to `functions`. Returns, for each
-// function, whether every partition runs as planned.
+// Issues the commands that bring the partitions' assignments to `segments`. Returns, for each
+// segment, whether every partition runs as planned.
 std::vector<bool> reconcile_assignments(const ClusterView& view,
-                                        const std::vector<FunctionPlacement>& functions,
+                                        const std::vector<SegmentPlacement>& segments,
                                         CommandSender& sender);
 
 }  // namespace chainkeeper

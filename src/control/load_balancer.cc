@@ -39,7 +39,7 @@ bool LoadBalancer::balance_leaders(const ClusterView& view, ReplicaPlacement& pl
   return true;
 }
 
-bool LoadBalancer::balance_instances(const ClusterView& view, FunctionPlacement& placement,
+bool LoadBalancer::balance_instances(const ClusterView& view, SegmentPlacement& placement,
                                      bool is_converged, MonotonicTime now) {
   Assignment assignment{"active instance", placement.list_instance_nodes()};
   const std::vector<NodeId>& nodes = assignment.nodes;

@@ -9,7 +9,7 @@
 
 namespace chainkeeper {
 
-// Moves either the leaders, or the active instances of one function, away from overloaded nodes.
+// Moves either the leaders, or the active instances of one segment, away from overloaded nodes.
 // It records the resulting counts as the placement's weights, so that place_replicas and
 // place_partitions keep them, and clears the weights once all the nodes are nearly idle.
 class LoadBalancer {
@@ -18,7 +18,7 @@ class LoadBalancer {
   // if `is_converged`; the caller must then place it again.
   bool balance_leaders(const ClusterView& view, ReplicaPlacement& placement, bool is_converged,
                        MonotonicTime now);
-  bool balance_instances(const ClusterView& view, FunctionPlacement& placement, bool is_converged,
+  bool balance_instances(const ClusterView& view, SegmentPlacement& placement, bool is_converged,
                          MonotonicTime now);
 
  private:

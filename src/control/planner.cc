@@ -27,14 +27,14 @@ std::vector<ObservedGroup> observe_groups(const ClusterView& view) {
   return groups;
 }
 
-FunctionPlacement observe_function(const ClusterView& view, std::size_t function) {
-  FunctionPlacement placement;
+SegmentPlacement observe_segment(const ClusterView& view, std::size_t segment) {
+  SegmentPlacement placement;
   std::set<NodeId> assigned;
   for (std::size_t partition = 0; partition < view.spec.layout.partition_count; ++partition) {
     const PartitionReport* report = view.groups[partition].find_partition_report();
     std::vector<NodeId> instances;
-    if (report != nullptr && function < report->assignment.size()) {
-      instances = report->assignment[function];
+    if (report != nullptr && segment < report->assignment.size()) {
+      instances = report->assignment[segment];
     }
     assigned.insert(instances.begin(), instances.end());
     instances.resize(2);
@@ -47,9 +47,9 @@ FunctionPlacement observe_function(const ClusterView& view, std::size_t function
 }
 
 std::map<std::uint16_t, NodeId> get_valid_pins(const PinnedPartitions& pins,
-                                               const FunctionPlacement& function) {
+                                               const SegmentPlacement& segment) {
   const bool is_valid =
-      std::ranges::is_permutation(function.instances, pins.instances, {}, &Candidate::id);
+      std::ranges::is_permutation(segment.instances, pins.instances, {}, &Candidate::id);
   return is_valid ? pins.active_instances : std::map<std::uint16_t, NodeId>{};
 }
 
@@ -63,17 +63,17 @@ NodeWeights convert_to_weights(const ClusterView& view, NodeWeights counts) {
   return least->second > 0 && most->second - least->second > 1 ? counts : NodeWeights{};
 }
 
-// A function borrows a spare while a partition is cut off from as many instances as were requested.
+// A segment borrows a spare while a partition is cut off from as many instances as were requested.
 std::uint32_t count_needed_instances(const ClusterView& view, const Placement& placement,
-                                     std::size_t function) {
-  std::uint32_t count = view.spec.functions[function].instance_count;
-  if (!view.links.has_failed_links() || function >= placement.functions.size()) return count;
+                                     std::size_t segment) {
+  std::uint32_t count = view.spec.segments[segment].instance_count;
+  if (!view.links.has_failed_links() || segment >= placement.segments.size()) return count;
   for (std::size_t partition = 0; partition < view.spec.layout.partition_count; ++partition) {
     const auto is_cut_off = [&](const Candidate& instance) {
-      return view.is_cut_off(instance.id, function, partition);
+      return view.is_cut_off(instance.id, segment, partition);
     };
     count = std::max<std::uint32_t>(
-        count, std::ranges::count_if(placement.functions[function].instances, is_cut_off) + 1);
+        count, std::ranges::count_if(placement.segments[segment].instances, is_cut_off) + 1);
   }
   return count;
 }
@@ -82,12 +82,12 @@ std::uint32_t count_needed_instances(const ClusterView& view, const Placement& p
 
 Planner::Planner(const ClusterView& view, const PlannerOptions& options, MonotonicTime now)
     : options_(options),
-      instance_balancers_(view.spec.functions.size()),
+      instance_balancers_(view.spec.segments.size()),
       inputs_(collect_inputs(view)),
       store_change_time_(now) {
   placement_.replicas = infer_replica_placement(observe_groups(view), inputs_.replicas);
-  for (std::size_t function = 0; function < view.spec.functions.size(); ++function) {
-    placement_.functions.push_back(observe_function(view, function));
+  for (std::size_t segment = 0; segment < view.spec.segments.size(); ++segment) {
+    placement_.segments.push_back(observe_segment(view, segment));
   }
   if (options.balances_load) infer_weights(view);
   compute_placement(view);
@@ -98,7 +98,7 @@ void Planner::update_placement(const ClusterView& view, MonotonicTime now) {
   if (inputs.replicas.stores != inputs_.replicas.stores) store_change_time_ = now;
   inputs.replicas.dissolves_degraded_sets = now >= store_change_time_ + options_.restart_timeout;
   const bool has_new_spec = inputs.spec_revision != inputs_.spec_revision;
-  // Loading a function on a spare confirms the placement, and is no reason to wait.
+  // Loading a segment on a spare confirms the placement, and is no reason to wait.
   const auto get_id = [](const InstanceCandidate& instance) { return instance.node.id; };
   const bool has_same_nodes =
       inputs.replicas.stores == inputs_.replicas.stores &&
@@ -124,12 +124,12 @@ void Planner::balance_load(const ClusterView& view, const Convergence& convergen
     placement_.replicas = place_replicas(std::move(placement_.replicas), inputs_.replicas);
     return;  // A new leader and a new instance in one step would delay the same packets twice.
   }
-  for (std::size_t index = 0; index < placement_.functions.size(); ++index) {
-    FunctionPlacement& function = placement_.functions[index];
-    if (get_valid_pins(view.spec.functions[index].pins, function).empty() &&
+  for (std::size_t index = 0; index < placement_.segments.size(); ++index) {
+    SegmentPlacement& segment = placement_.segments[index];
+    if (get_valid_pins(view.spec.segments[index].pins, segment).empty() &&
         instance_balancers_[index].balance_instances(
-            view, function, is_converged && convergence.is_function_converged[index], now)) {
-      place_partitions(function, placement_.replicas.leader_slots, /*pins=*/{});
+            view, segment, is_converged && convergence.is_segment_converged[index], now)) {
+      place_partitions(segment, placement_.replicas.leader_slots, /*pins=*/{});
     }
   }
 }
@@ -140,12 +140,12 @@ void Planner::infer_weights(const ClusterView& view) {
   ReplicaPlacement& replicas = placement_.replicas;
   replicas.weights =
       convert_to_weights(view, count_items(replicas.list_slot_nodes(), replicas.leader_slots));
-  for (std::size_t index = 0; index < placement_.functions.size(); ++index) {
-    FunctionPlacement& function = placement_.functions[index];
-    if (!get_valid_pins(view.spec.functions[index].pins, function).empty()) continue;
-    NodeWeights counts = count_items(function.list_instance_nodes(), /*bins=*/{});
-    for (const InstancePair& pair : function.partitions) ++counts[pair.active];
-    function.weights = convert_to_weights(view, std::move(counts));
+  for (std::size_t index = 0; index < placement_.segments.size(); ++index) {
+    SegmentPlacement& segment = placement_.segments[index];
+    if (!get_valid_pins(view.spec.segments[index].pins, segment).empty()) continue;
+    NodeWeights counts = count_items(segment.list_instance_nodes(), /*bins=*/{});
+    for (const InstancePair& pair : segment.partitions) ++counts[pair.active];
+    segment.weights = convert_to_weights(view, std::move(counts));
   }
 }
 
@@ -161,9 +161,9 @@ Planner::Inputs Planner::collect_inputs(const ClusterView& view) const {
     const NodeReport& report = instance->report;
     const bool has_failed = !report.load_errors.empty() && report.loaded_versions.empty();
     if (has_failed || view.is_drained(instance->id)) continue;
-    inputs.instances.push_back({instance->make_candidate(), view.get_function_index(report)});
+    inputs.instances.push_back({instance->make_candidate(), view.get_segment_index(report)});
   }
-  for (std::size_t index = 0; index < view.spec.functions.size(); ++index) {
+  for (std::size_t index = 0; index < view.spec.segments.size(); ++index) {
     inputs.instance_counts.push_back(count_needed_instances(view, placement_, index));
   }
   return inputs;
@@ -172,11 +172,11 @@ Planner::Inputs Planner::collect_inputs(const ClusterView& view) const {
 void Planner::compute_placement(const ClusterView& view) {
   first_change_time_.reset();
   placement_.replicas = place_replicas(std::move(placement_.replicas), inputs_.replicas);
-  select_instances(placement_.functions, inputs_.instance_counts, inputs_.instances);
-  for (std::size_t index = 0; index < placement_.functions.size(); ++index) {
-    FunctionPlacement& function = placement_.functions[index];
-    place_partitions(function, placement_.replicas.leader_slots,
-                     get_valid_pins(view.spec.functions[index].pins, function));
+  select_instances(placement_.segments, inputs_.instance_counts, inputs_.instances);
+  for (std::size_t index = 0; index < placement_.segments.size(); ++index) {
+    SegmentPlacement& segment = placement_.segments[index];
+    place_partitions(segment, placement_.replicas.leader_slots,
+                     get_valid_pins(view.spec.segments[index].pins, segment));
   }
 }
 

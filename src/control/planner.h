@@ -12,13 +12,13 @@ namespace chainkeeper {
 
 struct Placement {
   ReplicaPlacement replicas;
-  std::vector<FunctionPlacement> functions;
+  std::vector<SegmentPlacement> segments;
 };
 
 // Which parts of the cluster have reached the spec and the placement.
 struct Convergence {
   bool is_store_converged = false;  // Everything but the assignment of instances.
-  std::vector<bool> is_function_converged;
+  std::vector<bool> is_segment_converged;
 };
 
 struct PlannerOptions {
@@ -51,7 +51,7 @@ class Planner {
     std::uint64_t spec_revision = 0;
     ReplicaConstraints replicas;
     std::vector<InstanceCandidate> instances;
-    std::vector<std::uint32_t> instance_counts;  // By function.
+    std::vector<std::uint32_t> instance_counts;  // By segment.
 
     friend bool operator==(const Inputs&, const Inputs&) = default;
   };
@@ -63,7 +63,7 @@ class Planner {
   PlannerOptions options_;
   Placement placement_;
   LoadBalancer leader_balancer_;
-  std::vector<LoadBalancer> instance_balancers_;  // By function.
+  std::vector<LoadBalancer> instance_balancers_;  // By segment.
   MonotonicTime next_balance_time_;
   Inputs inputs_;  // The latest.
   MonotonicTime store_change_time_;

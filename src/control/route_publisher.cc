@@ -36,8 +36,8 @@ bool RoutePublisher::publish_routes(const ClusterView& view, CommandSender& send
     publish(*store, has_base ? change_message_ : store_message_);
   }
   for (const KnownNode* instance : view.instances) {
-    const std::size_t function = instance->report.function_index.value_or(GroupId::kNoFunction);
-    if (function < instance_messages_.size()) publish(*instance, instance_messages_[function]);
+    const std::size_t segment = instance->report.segment_index.value_or(kUnknownSegment);
+    if (segment < instance_messages_.size()) publish(*instance, instance_messages_[segment]);
   }
   return is_published;
 }
@@ -70,10 +70,11 @@ std::vector<GroupRoute> RoutePublisher::observe_routes(const ClusterView& view) 
 void RoutePublisher::encode_routes(const ClusterView& view) {
   store_message_ = make_message(view, routes_);
   instance_messages_.clear();
-  for (std::size_t function = 0; function < view.spec.functions.size(); ++function) {
+  for (std::size_t segment = 0; segment < view.spec.segments.size(); ++segment) {
     std::vector<GroupRoute> shard_routes;
     for (const GroupRoute& route : routes_) {
-      if (route.group.function_index == function) shard_routes.push_back(route);
+      if (view.spec.layout.segments[segment].has_function(route.group.function_index))
+        shard_routes.push_back(route);
     }
     instance_messages_.push_back(make_message(view, std::move(shard_routes)));
   }

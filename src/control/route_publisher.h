@@ -7,7 +7,7 @@
 
 namespace chainkeeper {
 
-// Tells store nodes where every group is, and instances where their function's shards are.
+// Tells store nodes where every group is, and instances where their segment's shards are.
 class RoutePublisher {
  public:
   // Returns whether every node has the current routes.
@@ -27,7 +27,7 @@ class RoutePublisher {
   RouteMessage store_message_;
   RouteMessage change_message_;  // For the store nodes that are at `base_revision_`.
   std::uint64_t base_revision_ = 0;
-  std::vector<RouteMessage> instance_messages_;  // By function.
+  std::vector<RouteMessage> instance_messages_;  // By segment.
   MonotonicTime next_change_time_;
 };
 

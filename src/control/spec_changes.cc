@@ -27,19 +27,19 @@ class SpecEditor {
 
   void operator()(const ScaleRequest& request) {
     check_scale_request(request, next_.config);
-    get_function(request.function_index) = {.instance_count = request.instance_count};
+    get_segment(request.segment_index) = {.instance_count = request.instance_count};
   }
 
   void operator()(const MoveRequest& request) {
-    PinnedPartitions& pins = get_function(request.function_index).pins;
+    PinnedPartitions& pins = get_segment(request.segment_index).pins;
     const std::vector<NodeId> instances =
-        placement_.functions[request.function_index].list_instance_nodes();
+        placement_.segments[request.segment_index].list_instance_nodes();
     if (!std::ranges::is_permutation(instances, pins.instances)) pins = {instances};
     for (const auto& [partition, instance] : request.active_instances) {
       if (!contains_node(instances, instance)) {
         throw InputError(fmt::format("the target {} is not a running instance of {}",
                                      to_string(instance.address),
-                                     next_.layout.functions[request.function_index].name));
+                                     next_.layout.segments[request.segment_index].name));
       }
       pins.active_instances[partition] = instance;
     }
@@ -71,7 +71,7 @@ class SpecEditor {
     }
     next_.pending_config.reset();
     if (version == next_.config.version) return;
-    check_scaling_policies(request.config, next_.functions.size());
+    check_scaling_policies(request.config, next_.segments.size());
     next_.pending_config = request.config;
     next_.bundles[version] = request.bundle;
     next_.reload_error.clear();
@@ -116,8 +116,8 @@ class SpecEditor {
     });
   }
 
-  FunctionSpec& get_function(std::size_t index) {
-    if (index < next_.functions.size()) return next_.functions[index];
+  SegmentSpec& get_segment(std::size_t index) {
+    if (index < next_.segments.size()) return next_.segments[index];
     throw InputError(fmt::format("function index {} does not exist", index));
   }
 
@@ -136,16 +136,15 @@ class SpecEditor {
   }
 
   void check_remaining_instances(const std::vector<NodeId>& nodes) const {
-    for (std::size_t function = 0; function < placement_.functions.size(); ++function) {
+    for (std::size_t segment = 0; segment < placement_.segments.size(); ++segment) {
       const auto is_named = [&](const Candidate& node) { return contains_node(nodes, node.id); };
       const auto can_take_over = [&](const KnownNode* node) {
-        return remains(node) &&
-               view_.get_function_index(node->report).value_or(function) == function;
+        return remains(node) && view_.get_segment_index(node->report).value_or(segment) == segment;
       };
-      if (std::ranges::any_of(placement_.functions[function].instances, is_named) &&
+      if (std::ranges::any_of(placement_.segments[segment].instances, is_named) &&
           std::ranges::none_of(view_.instances, can_take_over)) {
         throw InputError(fmt::format("no instance of {} would remain; start another first",
-                                     next_.layout.functions[function].name));
+                                     next_.layout.segments[segment].name));
       }
     }
   }
@@ -197,8 +196,8 @@ ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& re
                    .config = request.config,
                    .bundles = {{version, request.bundle}},
                    .table_layouts = request.table_layouts};
-  for (const FunctionConfig& function : request.layout.functions) {
-    spec.functions.push_back({function.instance_count});
+  for (const SegmentConfig& segment : request.layout.segments) {
+    spec.segments.push_back({segment.instance_count});
   }
   check_spec(spec);
 
@@ -221,7 +220,7 @@ void check_scale_request(const ScaleRequest& request, const ConfigRevision& conf
     throw InputError(fmt::format("the instance count is {}, expected 1 to {}",
                                  request.instance_count, kMaxInstanceCount));
   }
-  if (const auto found = config.scaling_policies.find(request.function_index);
+  if (const auto found = config.scaling_policies.find(request.segment_index);
       found != config.scaling_policies.end()) {
     const ScalingPolicy& policy = found->second;
     if (request.instance_count < policy.min_instance_count ||

@@ -9,6 +9,7 @@
 
 #include <fmt/core.h>
 
+#include "control/stored_layout.h"
 #include "net/durable_file.h"
 
 namespace chainkeeper {
@@ -19,6 +20,14 @@ constexpr std::string_view kMagic = "CKSTATE\n";
 constexpr std::uint32_t kFormatVersion = 2;
 constexpr std::size_t kChecksumBytes = sizeof(std::uint64_t);
 constexpr const char* kManifestFile = "manifest";
+
+struct StoredManifest {
+  SavedSetId id;
+  StoredLayout layout;
+  PackedBundle bundle;
+  TableLayouts table_layouts;
+  std::map<GroupId, Generation> generations;
+};
 
 struct SnapshotHeader {
   SavedSetId id;
@@ -97,7 +106,9 @@ std::optional<SavedSetId> StateDirectory::find_set_id() const {
 }
 
 Manifest StateDirectory::read_manifest() const {
-  return read_checked_file<Manifest>(path_ / kManifestFile);
+  const auto stored = read_checked_file<StoredManifest>(path_ / kManifestFile);
+  return {stored.id, from_stored_layout(stored.layout), stored.bundle, stored.table_layouts,
+          stored.generations};
 }
 
 Snapshot StateDirectory::read_snapshot(const Manifest& manifest, const GroupId& group) const {
@@ -121,7 +132,9 @@ void StateDirectory::write_snapshot(const Manifest& manifest, const GroupId& gro
 }
 
 void StateDirectory::write_manifest(const Manifest& manifest) const {
-  write_checked_file(path_ / kManifestFile, manifest);
+  write_checked_file(path_ / kManifestFile,
+                     StoredManifest{manifest.id, to_stored_layout(manifest.layout), manifest.bundle,
+                                    manifest.table_layouts, manifest.generations});
   sync_directory(path_.parent_path());
   remove_unlisted_snapshots();
 }

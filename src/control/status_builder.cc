@@ -79,8 +79,9 @@ class NodeUsage {
     }
     const PartitionReport* partition = group.find_partition_report();
     if (partition == nullptr) return;
-    for (const StageReport& stage : partition->stages) {
-      for (const NodeId& warm : stage.warm_instances) add_use(warm, warm == stage.active_instance);
+    for (const SegmentReport& segment_report : partition->segments) {
+      for (const NodeId& warm : segment_report.warm_instances)
+        add_use(warm, warm == segment_report.active_instance);
     }
     for (const std::vector<NodeId>& instances : partition->assignment) {
       used_nodes_.insert(instances.begin(), instances.end());
@@ -88,8 +89,8 @@ class NodeUsage {
   }
 
   void add_placement(const Placement& placement) {
-    for (const FunctionPlacement& function : placement.functions) {
-      for (const Candidate& instance : function.instances) used_nodes_.insert(instance.id);
+    for (const SegmentPlacement& segment : placement.segments) {
+      for (const Candidate& instance : segment.instances) used_nodes_.insert(instance.id);
     }
   }
 
@@ -138,11 +139,11 @@ void describe_node_usage(const ClusterView& view, const Placement& placement,
     const KnownNode& known = view.registry.get_nodes().at(node.id);
     node.state = usage.get_state(view, known, is_redundant);
     if (node.state != NodeState::kForeign) node.error = find_node_error(view, known);
-    node.function_index = view.get_function_index(known.report);
-    if (node.function_index.value_or(0) >= view.spec.functions.size()) {
-      node.function_index.reset();
+    node.segment_index = view.get_segment_index(known.report);
+    if (node.segment_index.value_or(0) >= view.spec.segments.size()) {
+      node.segment_index.reset();
       if (node.state == NodeState::kForeign || node.role == NodeRole::kStore) continue;
-      node.error = fmt::format("the chain has no function \"{}\"", known.report.requested_function);
+      node.error = fmt::format("the chain has no function \"{}\"", known.report.requested_segment);
     }
   }
 }
@@ -236,8 +237,8 @@ ClusterStatus build_status(const ClusterView& view, const Placement& placement) 
   status.failed_links = view.links.list_failed_links();
   status.unreported_nodes = view.links.get_unreported_nodes();
   for (const GroupView& group : view.groups) status.groups.push_back(describe_group(view, group));
-  for (std::size_t index = 0; index < spec.functions.size(); ++index) {
-    status.functions.push_back({spec.functions[index].instance_count, placement.functions[index]});
+  for (std::size_t index = 0; index < spec.segments.size(); ++index) {
+    status.segments.push_back({spec.segments[index].instance_count, placement.segments[index]});
   }
   describe_node_usage(view, placement, status);
   return status;

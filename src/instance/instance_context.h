@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "instance/function_loader.h"
+#include "instance/segment_loader.h"
 #include "instance/shard_links.h"
 #include "instance/shard_request_sender.h"
 #include "protocol/data_messages.h"
@@ -15,8 +15,8 @@
 
 namespace chainkeeper {
 
-// A batch whose process phase has run, and whose result is not yet sent.
-struct OpenBatch {
+// One function's part of an open batch.
+struct FunctionBatch {
   // The operations of one phase for one shard.
   struct Request {
     Phase phase = Phase::kProcess;
@@ -25,13 +25,20 @@ struct OpenBatch {
     std::optional<ShardReply> reply;
   };
 
-  BatchIndex index = 0;
-  SharedBytes input;
-  ParsedBatch parsed;
   FunctionOutput output;
   std::vector<Request> requests;
   std::size_t unanswered_count = 0;
-  std::size_t peak_record_count = 0;  // Of any use, for which the buffers are still sized.
+  SharedBytes result;  // An encoded FunctionResult, once the function has finished the batch.
+};
+
+// A batch that has entered the segment, and whose result is not yet sent.
+struct OpenBatch {
+  BatchIndex index = 0;
+  ConfigVersion config_version{};  // At the start of the batch.
+  SharedBytes input;
+  ParsedBatch parsed;  // Shows the actions of each function that has completed it.
+  std::vector<FunctionBatch> functions;  // By function of the segment.
+  std::size_t peak_record_count = 0;     // Of any use, for which the buffers are still sized.
 };
 
 // Keeps finished batches for their buffers. Buffers never shrink, so the bound is on their total
@@ -66,7 +73,7 @@ class BatchPool {
 // What the partitions of one instance share.
 struct InstanceContext {
   Transport& transport;
-  FunctionLoader loader;
+  SegmentLoader loader;
   PeerMonitor peers;
   ClusterLayout layout;
   std::vector<const FunctionType*> function_types;  // Parallel to layout.functions.
@@ -76,6 +83,9 @@ struct InstanceContext {
   NodeCounters counters;
   MonotonicTime now;
   BatchPool free_batches;
+
+  // Requires that the instance has a segment.
+  const SegmentConfig& get_segment() const { return layout.segments[*loader.get_segment_index()]; }
 };
 
 }  // namespace chainkeeper

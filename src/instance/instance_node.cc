@@ -26,7 +26,7 @@ InstanceNode::InstanceNode(Transport& transport, const FunctionRegistry& registr
                            InstanceOptions options)
     : registry_(registry),
       options_(std::move(options)),
-      context_{transport, FunctionLoader(registry, options_.loads_in_background),
+      context_{transport, SegmentLoader(registry, options_.loads_in_background),
                PeerMonitor(transport, options_.node.timeouts)},
       reports_(options_.node.report_interval) {}
 
@@ -38,7 +38,7 @@ NodeReport InstanceNode::make_report() const {
                     .routes_revision = routes_revision_,
                     .counters = context_.counters,
                     .min_report_interval = reports_.get_min_interval(),
-                    .requested_function = options_.requested_function};
+                    .requested_segment = options_.requested_segment};
   report.busy_time = context_.transport.get_busy_time();
   report.heap_byte_count = options_.node.get_heap_byte_count();
   report.failed_links = context_.peers.list_failed_links();
@@ -73,18 +73,10 @@ void InstanceNode::handle_datagram(const SocketAddress& from, ByteView datagram,
   });
 }
 
-template <typename Visitor>
-void InstanceNode::visit_shards(Visitor visit) const {
-  const std::optional<std::uint8_t> function = context_.loader.get_function_index();
-  if (!function) return;
-  for (std::size_t shard = 0; shard < context_.layout.functions[*function].shard_count; ++shard) {
-    visit(GroupId::for_shard(*function, shard));
-  }
-}
-
 void InstanceNode::handle_disconnect(const NodeId& peer, MonotonicTime now) {
-  visit_shards(
-      [&](const GroupId& shard) { context_.shard_links->handle_disconnect(shard, peer, now); });
+  for (const GroupId& shard : shards_) {
+    context_.shard_links->handle_disconnect(shard, peer, now);
+  }
   context_.peers.handle_disconnect(peer);
 }
 
@@ -96,9 +88,9 @@ MonotonicTime InstanceNode::poll(MonotonicTime now) {
   context_.now = now;
   if (context_.loader.poll()) reports_.note_change();
   context_.peers.poll(now);  // Its links need no more heartbeats than one per kPollInterval.
-  visit_shards([&](const GroupId& shard) {
+  for (const GroupId& shard : shards_) {
     if (context_.shard_links->poll(shard, now)) resend_shard_requests();
-  });
+  }
   MonotonicTime deadline = now + kPollInterval;
   for (auto& [partition, cache] : caches_) deadline = std::min(deadline, cache.poll());
   deadline = std::min(deadline, context_.shard_requests.poll(now));
@@ -164,11 +156,14 @@ void InstanceNode::handle_control_message(const NodeId& from, ByteView message) 
         context_.locator->add_routes(command.routes);
         reports_.note_change();
       },
-      [&](const LoadFunction& command) {
+      [&](const LoadSegment& command) {
         if (!is_own_cluster(command.cluster_id) ||
-            command.function_index >= context_.layout.functions.size())
+            command.segment_index >= context_.layout.segments.size())
           return;
-        context_.loader.start_load(command.function_index, unpack_bundle(command.bundle));
+        context_.loader.start_load(command.segment_index,
+                                   context_.layout.segments[command.segment_index],
+                                   unpack_bundle(command.bundle));
+        shards_ = context_.layout.list_shards(context_.get_segment());
         reports_.note_change();
       },
       [&](const ClearLoadError& command) {

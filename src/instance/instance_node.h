@@ -10,11 +10,11 @@ namespace chainkeeper {
 
 struct InstanceOptions {
   NodeOptions node;
-  std::string requested_function;  // Only reported; the controller assigns the function.
+  std::string requested_segment;  // Only reported; the controller assigns the segment.
   bool loads_in_background = true;
 };
 
-// A process that runs one function for any number of partitions.
+// A process that runs one segment for any number of partitions.
 class InstanceNode final : public Node {
  public:
   // `registry` must outlive the node.
@@ -23,7 +23,7 @@ class InstanceNode final : public Node {
   void set_controller(const NodeId& controller) { reports_.set_controller(controller); }
   NodeReport make_report() const;
   // Returns null unless the cache of `partition` is loaded.
-  const BatchPipeline* find_loaded_pipeline(std::uint16_t partition) const {
+  const SegmentPipeline* find_loaded_pipeline(std::uint16_t partition) const {
     const auto found = caches_.find(partition);
     return found == caches_.end() ? nullptr : found->second.find_loaded_pipeline();
   }
@@ -39,8 +39,6 @@ class InstanceNode final : public Node {
   void join_cluster(const ClusterLayout& layout);
   void resend_shard_requests();
   // Calls `visit(GroupId)` for each shard that this instance uses.
-  template <typename Visitor>
-  void visit_shards(Visitor visit) const;
 
   // Runs `handle` on the cache of the header's partition, unless the header is outdated.
   template <typename Handler>
@@ -51,6 +49,7 @@ class InstanceNode final : public Node {
   InstanceContext context_;
   ReportSchedule reports_;
   std::map<std::uint16_t, PartitionCache> caches_;  // By partition.
+  std::vector<GroupId> shards_;                     // Of its segment.
   std::uint64_t routes_revision_ = 0;
   std::string join_error_;
 };

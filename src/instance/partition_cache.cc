@@ -26,14 +26,14 @@ bool PartitionCache::accept_header(const NodeId& from, const LeaderHeader& heade
   leader_ = from;
   header_ = header;
   contact_time_ = context_.now;
-  while (!results_.empty() && results_.front().first <= header.checkpoint) results_.pop_front();
+  while (!results_.empty() && results_.front().batch <= header.checkpoint) results_.pop_front();
   if (pipeline_) pipeline_->set_checkpoint(header.checkpoint);
   return true;
 }
 
 void PartitionCache::handle_probe(const ProbeInstance& probe) {
-  const bool is_available = context_.loader.get_function_index() == probe.function_index &&
-                            context_.loader.find_factory(probe.config_version);
+  const bool is_available = context_.loader.get_segment_index() == probe.segment_index &&
+                            context_.loader.is_loaded(probe.config_version);
   if (!is_available) {
     context_.transport.send_message(
         leader_, InstancePosition{partition_, header_.generation, header_.term, header_.epoch,
@@ -48,12 +48,11 @@ void PartitionCache::handle_probe(const ProbeInstance& probe) {
 void PartitionCache::handle_load(const LoadState& load) {
   const bool is_repeat = (fetcher_ && fetcher_->is_fetching(leader_, load.snapshot)) ||
                          (is_loaded() && pipeline_->get_finished_batch() >= load.header.checkpoint);
-  if (is_repeat || !context_.loader.find_factory(load.config_version)) return;
+  if (is_repeat || !context_.loader.is_loaded(load.config_version)) return;
   discard();
   shard_generations_ = load.shard_generations;
-  pipeline_.emplace(context_, load, [this](BatchIndex batch, SharedBytes result) {
-    send_result(batch, result);
-    results_.emplace_back(batch, std::move(result));
+  pipeline_.emplace(context_, load, [this](BatchResult result) {
+    send_result(results_.emplace_back(std::move(result)));
   });
   if (load.snapshot.piece_count == 0) return send_position(/*has_gap=*/false);
   fetcher_.emplace(context_.transport, leader_, load.snapshot, load.priority, context_.now);
@@ -73,10 +72,8 @@ void PartitionCache::handle_process(ProcessBatch& message) {
   } else if (message.batch > pipeline_->get_processed_batch()) {
     report_gap();
   } else {
-    const auto found = std::ranges::lower_bound(results_, message.batch, {},
-                                                &std::pair<BatchIndex, SharedBytes>::first);
-    if (found != results_.end() && found->first == message.batch)
-      send_result(found->first, found->second);
+    const auto found = std::ranges::lower_bound(results_, message.batch, {}, &BatchResult::batch);
+    if (found != results_.end() && found->batch == message.batch) send_result(*found);
   }
 }
 
@@ -96,9 +93,8 @@ void PartitionCache::discard() {
 
 void PartitionCache::handle_pieces(const NodeId& from, Pieces& pieces) {
   if (!fetcher_) return;
-  fetcher_->handle_pieces(from, pieces, context_.now, [&](SnapshotPiece&& piece) {
-    pipeline_->get_tables().append_page(piece.table_index, std::move(piece.bytes));
-  });
+  fetcher_->handle_pieces(from, pieces, context_.now,
+                          [&](SnapshotPiece&& piece) { pipeline_->load_piece(std::move(piece)); });
   if (!fetcher_->is_complete()) return;
   fetcher_.reset();
   send_position(/*has_gap=*/false);
@@ -106,7 +102,8 @@ void PartitionCache::handle_pieces(const NodeId& from, Pieces& pieces) {
 
 void PartitionCache::handle_reply(ShardReply& reply) {
   if (!is_loaded() || reply.id.partition_generation != header_.generation ||
-      reply.id.recovery_epoch != header_.recovery_epoch) {
+      reply.id.recovery_epoch != header_.recovery_epoch ||
+      !context_.get_segment().has_function(reply.id.shard.function_index)) {
     return;
   }
   // Another generation of the shard can have other results for the same operations. The requests
@@ -119,7 +116,7 @@ void PartitionCache::handle_reply(ShardReply& reply) {
   if (reply.shard_generation != expected_generation) return;
   if (reply.status == ShardStatus::kMismatch) {
     halt_partition(
-        reply.id.batch,
+        reply.id.batch, reply.id.shard.function_index,
         fmt::format("is not deterministic: batch {} issued other shared operations than in "
                     "its first execution",
                     reply.id.batch));
@@ -141,11 +138,11 @@ MonotonicTime PartitionCache::poll() {
   return fetcher_ ? fetcher_->poll(context_.now) : pipeline_->poll();
 }
 
-void PartitionCache::halt_partition(BatchIndex batch, std::string_view defect) {
+void PartitionCache::halt_partition(BatchIndex batch, std::size_t function_index,
+                                    std::string_view defect) {
   halted_batch_ = batch;
   halt_reason_ =
-      fmt::format("function {} {}",
-                  context_.layout.functions[*context_.loader.get_function_index()].name, defect);
+      fmt::format("function {} {}", context_.layout.functions[function_index].name, defect);
   send_halt();
 }
 
@@ -173,14 +170,14 @@ void PartitionCache::report_gap() {
   if (!std::exchange(has_reported_gap_, true)) send_position(/*has_gap=*/true);
 }
 
-void PartitionCache::send_result(BatchIndex batch, const SharedBytes& result) {
-  if (result.size() > kMaxBatchResultBytes) [[unlikely]] {
-    return halt_partition(
-        batch, fmt::format("has a result of {} bytes for batch {}, the limit is {}", result.size(),
-                           batch, kMaxBatchResultBytes));
-  }
-  context_.transport.send_message(
-      leader_, BatchResult{partition_, header_.generation, header_.recovery_epoch, batch, result});
+void PartitionCache::send_result(const BatchResult& result) {
+  const std::size_t byte_count = count_result_bytes(result.results);
+  if (byte_count <= kMaxBatchResultBytes) return context_.transport.send_message(leader_, result);
+  const auto largest = std::ranges::max_element(result.results, {}, &SharedBytes::size);
+  halt_partition(result.batch,
+                 context_.get_segment().first_function + (largest - result.results.begin()),
+                 fmt::format("has a result of {} bytes for batch {}, the limit is {}", byte_count,
+                             result.batch, kMaxBatchResultBytes));
 }
 
 }  // namespace chainkeeper

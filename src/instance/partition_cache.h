@@ -3,7 +3,7 @@
 #include <deque>
 #include <optional>
 
-#include "instance/batch_pipeline.h"
+#include "instance/segment_pipeline.h"
 
 namespace chainkeeper {
 
@@ -35,14 +35,16 @@ class PartitionCache {
   const NodeId& get_leader() const { return leader_; }
   MonotonicTime get_contact_time() const { return contact_time_; }
   bool is_loaded() const { return pipeline_ && !fetcher_; }
-  const BatchPipeline* find_loaded_pipeline() const { return is_loaded() ? &*pipeline_ : nullptr; }
+  const SegmentPipeline* find_loaded_pipeline() const {
+    return is_loaded() ? &*pipeline_ : nullptr;
+  }
 
  private:
-  void halt_partition(BatchIndex batch, std::string_view defect);
+  void halt_partition(BatchIndex batch, std::size_t function_index, std::string_view defect);
   void send_halt();
   void send_position(bool has_gap);
   void report_gap();
-  void send_result(BatchIndex batch, const SharedBytes& result);
+  void send_result(const BatchResult& result);
 
   InstanceContext& context_;
   std::uint16_t partition_;
@@ -51,13 +53,13 @@ class PartitionCache {
   MonotonicTime contact_time_;
   bool has_reported_gap_ = false;  // In this epoch.
 
-  std::optional<BatchPipeline> pipeline_;
+  std::optional<SegmentPipeline> pipeline_;
   ShardGenerations shard_generations_;  // Those whose results the pipeline may use.
   BatchIndex halted_batch_ = 0;         // The last one that cannot be committed.
   std::string halt_reason_;
   std::optional<SnapshotFetcher> fetcher_;
   // The results after the checkpoint, for a leader that asks again.
-  std::deque<std::pair<BatchIndex, SharedBytes>> results_;
+  std::deque<BatchResult> results_;
 };
 
 }  // namespace chainkeeper

@@ -29,8 +29,8 @@ class FaultParser {
  public:
   explicit FaultParser(const ChainConfig& config)
       : config_(config), store_count_(config.cluster.store_node_count) {
-    for (const FunctionConfig& function : config.functions) {
-      instance_counts_.push_back(function.instance_count);
+    for (const SegmentConfig& segment : config.segments) {
+      instance_counts_.push_back(segment.instance_count);
     }
   }
 
@@ -83,7 +83,7 @@ class FaultParser {
   }
 
   FaultTarget parse_target(FaultAction action) const {
-    if (action == FaultAction::kScale || action == FaultAction::kMove) return parse_function();
+    if (action == FaultAction::kScale || action == FaultAction::kMove) return parse_segment();
     if (action == FaultAction::kWithholdCommits || action == FaultAction::kAddStore) {
       if (target_ != "store") reject_target("expected \"store\" for this action");
       return {Kind::kAllStores, target_};
@@ -95,13 +95,12 @@ class FaultParser {
     return parse_nodes();
   }
 
-  FaultTarget parse_function() const {
-    const auto found = std::ranges::find(config_.functions, target_, &FunctionConfig::name);
-    if (found == config_.functions.end()) {
+  FaultTarget parse_segment() const {
+    const auto index = find_segment(config_.segments, config_.functions, target_);
+    if (!index) {
       reject_target("expected the name of a function: " + format_function_names());
     }
-    return {Kind::kFunction, target_,
-            static_cast<std::uint32_t>(found - config_.functions.begin())};
+    return {Kind::kSegment, config_.segments[*index].name, *index};
   }
 
   std::optional<FaultTarget> parse_control_plane() const {
@@ -129,10 +128,10 @@ class FaultParser {
     if (const auto index = parse_index("store", store_count_)) {
       return {Kind::kProcess, fmt::format("store:{}", *index)};
     }
-    for (std::size_t function = 0; function < config_.functions.size(); ++function) {
-      const std::string& name = config_.functions[function].name;
-      if (const auto index = parse_index(name, instance_counts_[function])) {
-        return {Kind::kProcess, fmt::format("{}:{}", name, *index)};
+    const std::string name = target_.substr(0, target_.find(':'));
+    if (const auto segment = find_segment(config_.segments, config_.functions, name)) {
+      if (const auto index = parse_index(name, instance_counts_[*segment])) {
+        return {Kind::kProcess, fmt::format("{}:{}", config_.segments[*segment].name, *index)};
       }
     }
     reject_target(
@@ -180,7 +179,7 @@ class FaultParser {
 
   const ChainConfig& config_;
   std::uint32_t store_count_;
-  std::vector<std::uint32_t> instance_counts_;  // An upper bound on the names, by function.
+  std::vector<std::uint32_t> instance_counts_;  // An upper bound on the names, by segment.
   std::uint32_t kill_count_ = 0;
   ConfigReader* table_ = nullptr;
   std::string target_;

@@ -29,7 +29,7 @@ struct FaultTarget {
     kPartitionLeader,   // Of the partition `index`.
     kShardLeader,       // Of the first shard.
     kActiveController,  // The elected one.
-    kFunction,          // `name` is that of the function `index`.
+    kSegment,           // `name` is that of the segment `index`.
     kAllStores,
   };
 

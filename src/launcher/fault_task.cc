@@ -62,11 +62,11 @@ void FaultTask::run_action() {
       has_effect_ = true;
       return wait_for_nodes(client, {context_.cluster.add_store()});
     }
-    if (fault_.action == FaultAction::kScale) scale_function(client, fault_.instance_count);
+    if (fault_.action == FaultAction::kScale) scale_segment(client, fault_.instance_count);
     if (fault_.action == FaultAction::kMove) move_partitions(client);
     has_effect_ = true;
     request_.set_value();
-    return wait_for_function(client);
+    return wait_for_segment(client);
   }
   const std::vector<LocalProcess> targets = wait_for_targets();
   has_effect_ = true;
@@ -130,7 +130,7 @@ void FaultTask::send_for_duration(const std::vector<LocalProcess>& processes,
 }
 
 // The new instances register first, so that the partitions are placed only once.
-void FaultTask::scale_function(ControllerClient& client, std::uint32_t count) {
+void FaultTask::scale_segment(ControllerClient& client, std::uint32_t count) {
   const std::uint32_t drained_count =
       wait_for_layout(client).count_drained_instances(fault_.target.index);
   wait_for_nodes(client,
@@ -139,18 +139,18 @@ void FaultTask::scale_function(ControllerClient& client, std::uint32_t count) {
 }
 
 void FaultTask::move_partitions(ControllerClient& client) {
-  const std::size_t function = fault_.target.index;
+  const std::size_t segment = fault_.target.index;
   while (true) {
     const ClusterStatus status = wait_for_layout(client);
-    const FunctionPlacement& placement = status.functions[function].placement;
+    const SegmentPlacement& placement = status.segments[segment].placement;
     if (placement.instances.size() < 2) {
-      scale_function(client, 2);
+      scale_segment(client, 2);
       sleep_for(100ms);  // The second instance may be paused or cut off.
       continue;
     }
     try {
       return client.send_request(make_move_request(
-          status, function, choose_partitions(placement, fault_.fraction, {}), {}));
+          status, segment, choose_partitions(placement, fault_.fraction, {}), {}));
     } catch (const InputError& error) {
       // Another fault has removed a target since the status was read.
       spdlog::info("{} starts again: {}", format_fault(fault_), error.what());
@@ -158,11 +158,11 @@ void FaultTask::move_partitions(ControllerClient& client) {
   }
 }
 
-void FaultTask::wait_for_function(ControllerClient& client) const {
+void FaultTask::wait_for_segment(ControllerClient& client) const {
   const auto is_done = [&](const ClusterStatus& status) {
     if (!status.layout) return false;
-    const FunctionStatus& function = status.functions[fault_.target.index];
-    return function.is_settled() || has_lost_group(status);
+    const SegmentStatus& segment = status.segments[fault_.target.index];
+    return segment.is_settled() || has_lost_group(status);
   };
   client.wait_for_status(is_done, "every partition ran on its new instance");
 }

@@ -43,9 +43,9 @@ class FaultTask {
   void pause_processes(const std::vector<LocalProcess>& processes);
   template <typename Message>
   void send_for_duration(const std::vector<LocalProcess>& processes, const Message& message);
-  void scale_function(ControllerClient& client, std::uint32_t count);
+  void scale_segment(ControllerClient& client, std::uint32_t count);
   void move_partitions(ControllerClient& client);
-  void wait_for_function(ControllerClient& client) const;
+  void wait_for_segment(ControllerClient& client) const;
   void drain_nodes(ControllerClient& client);
   void wait_for_nodes(ControllerClient& client, const std::vector<LocalProcess>& nodes) const;
   void check_control_plane() const;

@@ -66,12 +66,12 @@ LocalCluster::LocalCluster(const LoadedChain& chain, const LocalClusterOptions& 
   for (std::uint32_t index = 0; index < config_.cluster.store_node_count; ++index) {
     processes.push_back(make_node(ProcessKind::kStore, "store", 0));
   }
-  for (std::size_t function = 0; function < config_.functions.size(); ++function) {
+  for (std::size_t segment = 0; segment < config_.segments.size(); ++segment) {
     // Those beyond `instances` are the autoscaler's spares.
-    const FunctionConfig& config = config_.functions[function];
+    const SegmentConfig& config = config_.segments[segment];
     const std::uint32_t count = std::max(config.instance_count, config.scaling.max_instance_count);
     for (std::uint32_t index = 0; index < count; ++index) {
-      processes.push_back(make_instance(function));
+      processes.push_back(make_instance(segment));
     }
   }
   initialize_cluster(chain, std::ranges::count_if(start_processes(std::move(processes)), is_node));
@@ -124,10 +124,10 @@ bool LocalCluster::restart_process(const std::string& name) {
   return false;
 }
 
-std::vector<LocalProcess> LocalCluster::start_instances(std::size_t function_index,
+std::vector<LocalProcess> LocalCluster::start_instances(std::size_t segment_index,
                                                         std::uint32_t count) {
   const std::scoped_lock lock(start_mutex_);
-  const std::string& role = config_.functions.at(function_index).name;
+  const std::string& role = config_.segments.at(segment_index).name;
   const std::size_t running_count =
       std::ranges::count_if(list_processes(), [&](const LocalProcess& process) {
         return process.kind == ProcessKind::kInstance && process.spec.role == role &&
@@ -135,7 +135,7 @@ std::vector<LocalProcess> LocalCluster::start_instances(std::size_t function_ind
       });
   std::vector<LocalProcess> instances;
   while (running_count + instances.size() < count)
-    instances.push_back(make_instance(function_index));
+    instances.push_back(make_instance(segment_index));
   return start_processes(std::move(instances));
 }
 
@@ -201,12 +201,12 @@ LocalProcess LocalCluster::make_node(ProcessKind kind, const std::string& role,
   return node;
 }
 
-LocalProcess LocalCluster::make_instance(std::size_t function_index) {
+LocalProcess LocalCluster::make_instance(std::size_t segment_index) {
   std::uint32_t first_host = config_.cluster.store_node_count;
-  for (std::size_t index = 0; index < function_index; ++index) {
-    first_host += config_.functions[index].instance_count;
+  for (std::size_t index = 0; index < segment_index; ++index) {
+    first_host += config_.segments[index].instance_count;
   }
-  const std::string& name = config_.functions[function_index].name;
+  const std::string& name = config_.segments[segment_index].name;
   LocalProcess instance = make_node(ProcessKind::kInstance, name, first_host);
   instance.spec.arguments.push_back("--function=" + name);
   return instance;

@@ -56,13 +56,13 @@ struct LocalProcess {
 class LocalCluster {
  public:
   // Returns once every group is fully redundant, and every partition has a warm active instance
-  // and, where the function has two instances, a warm standby. Throws std::runtime_error.
+  // and, where the segment has two instances, a warm standby. Throws std::runtime_error.
   LocalCluster(const LoadedChain& chain, const LocalClusterOptions& options);
 
   ClusterAccess get_access() const;
   EtcdEndpoints get_etcd_endpoints() const { return {credentials_.get_etcd_endpoint()}; }
 
-  // Returns the CPU time so far of "store", "controller", "etcd" and each function's name,
+  // Returns the CPU time so far of "store", "controller", "etcd" and each segment's name,
   // including that of dead processes.
   std::map<std::string, double> get_cpu_seconds() const { return group_.get_cpu_seconds(); }
   std::map<std::string, std::uint64_t> get_resident_byte_counts() const {
@@ -89,8 +89,8 @@ class LocalCluster {
   // Starts the process of this name again, empty, unless it is running. Returns whether it did.
   bool restart_process(const std::string& name);
 
-  // Starts instances of a function until `count` are running, and returns the new ones.
-  std::vector<LocalProcess> start_instances(std::size_t function_index, std::uint32_t count);
+  // Starts instances of a segment until `count` are running, and returns the new ones.
+  std::vector<LocalProcess> start_instances(std::size_t segment_index, std::uint32_t count);
   LocalProcess add_store();
   void start_collector(const std::filesystem::path& events_directory);
 
@@ -98,7 +98,7 @@ class LocalCluster {
   ProcessSpec make_empty_etcd_spec();
   LocalProcess make_process(ProcessKind kind, const std::string& name, const std::string& command);
   LocalProcess make_node(ProcessKind kind, const std::string& role, std::uint32_t first_host);
-  LocalProcess make_instance(std::size_t function_index);
+  LocalProcess make_instance(std::size_t segment_index);
   std::vector<LocalProcess> start_processes(std::vector<LocalProcess> processes);
   void initialize_cluster(const LoadedChain& chain, std::uint32_t node_count);
   void throw_if_crashed() const;

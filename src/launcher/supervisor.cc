@@ -29,7 +29,7 @@ std::atomic<bool> is_stop_requested;
 // The supervisor has a transport of its own, so these can reuse the controller's message types.
 struct StartInstances {
   static constexpr MessageType kType = ControlRequest::kType;
-  std::uint8_t function_index = 0;
+  std::uint8_t segment_index = 0;
   std::uint32_t count = 0;
 };
 
@@ -76,7 +76,7 @@ StartedProcesses start_instances(LocalCluster& cluster, const StartInstances& re
   StartedProcesses reply;
   try {
     const std::uint32_t count = std::min(request.count, kMaxInstanceCount);
-    for (const LocalProcess& process : cluster.start_instances(request.function_index, count)) {
+    for (const LocalProcess& process : cluster.start_instances(request.segment_index, count)) {
       reply.ids.push_back(process.id);
     }
   } catch (const std::exception& error) {
@@ -194,9 +194,9 @@ void stop_supervisor(const ClusterDirectory& directory) {
   }
 }
 
-std::vector<NodeId> request_instances(const NodeId& supervisor, std::uint8_t function_index,
+std::vector<NodeId> request_instances(const NodeId& supervisor, std::uint8_t segment_index,
                                       std::uint32_t count) {
-  return call_supervisor(supervisor, StartInstances{function_index, count});
+  return call_supervisor(supervisor, StartInstances{segment_index, count});
 }
 
 NodeId request_restart(const NodeId& supervisor, const std::string& name) {

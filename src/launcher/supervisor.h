@@ -21,8 +21,8 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
 // Ends the supervisor of `directory` and its cluster without saving, and waits for that.
 void stop_supervisor(const ClusterDirectory& directory);
 
-// Makes the supervisor start instances of a function until `count` run. Returns the new ones.
-std::vector<NodeId> request_instances(const NodeId& supervisor, std::uint8_t function_index,
+// Makes the supervisor start instances of a segment until `count` run. Returns the new ones.
+std::vector<NodeId> request_instances(const NodeId& supervisor, std::uint8_t segment_index,
                                       std::uint32_t count);
 
 // Makes the supervisor kill a process and start it again. Returns its new ID, if it has one.

@@ -20,7 +20,7 @@ namespace chainkeeper {
 
 enum class NodeRole : std::uint8_t { kStore, kInstance };
 
-// For each function, the instances that the leader keeps warm, in order of preference. It
+// For each segment, the instances that the leader keeps warm, in order of preference. It
 // dispatches to the first one that is warm and healthy.
 using InstanceAssignment = std::vector<std::vector<NodeId>>;
 
@@ -30,7 +30,7 @@ struct DropCount {
   std::uint64_t packet_count = 0;
 };
 
-struct StageReport {
+struct SegmentReport {
   NodeId active_instance;                  // Empty if there is none.
   std::vector<NodeId> warm_instances;      // Includes the active one.
   std::uint64_t pending_record_count = 0;  // Dispatched and not yet committed.
@@ -39,7 +39,7 @@ struct StageReport {
 // Known only to the leader of a partition.
 struct PartitionReport {
   InstanceAssignment assignment;
-  std::vector<StageReport> stages;           // By function.
+  std::vector<SegmentReport> segments;       // By segment.
   ConfigVersion config_version{};            // As of the checkpoint.
   ConfigVersion stamped_config_version{};    // After the last stamped record.
   Time time;                                 // As of the checkpoint.
@@ -87,7 +87,7 @@ struct NodeCounters {
   std::uint64_t processed_record_count = 0;   // Stamped by this store, or run by this instance.
   std::uint64_t refused_record_count = 0;     // Dropped before stamping because a window was full.
   std::uint64_t replayed_record_count = 0;    // Dispatched again after a switch or an election.
-  std::uint64_t instance_failover_count = 0;  // One per partition and function.
+  std::uint64_t instance_failover_count = 0;  // One per partition and segment.
   std::uint64_t instance_move_count = 0;      // Planned switches.
   std::uint64_t moved_record_count = 0;  // In flight at the old instance during planned switches.
   std::uint64_t leader_failover_count = 0;  // Elections won after a leader failed.
@@ -120,8 +120,8 @@ struct NodeReport {
   Duration clock_offset{};
 
   // Only from an instance.
-  std::string requested_function;  // The name given on its command line; empty for a spare.
-  std::optional<std::uint8_t> function_index;
+  std::string requested_segment;  // The name given on its command line; empty for a spare.
+  std::optional<std::uint8_t> segment_index;
   std::vector<ConfigVersion> loading_versions;
   std::vector<ConfigVersion> loaded_versions;
   std::map<ConfigVersion, std::string> load_errors;  // Until it loads, or until ClearLoadError.
@@ -145,7 +145,7 @@ struct JoinCluster {
   ClusterLayout layout;
 };
 
-// Store nodes pass routes on to edges. An instance needs only those of its function's shards.
+// Store nodes pass routes on to edges. An instance needs only those of its segment's shards.
 struct UpdateRoutes {
   static constexpr MessageType kType = MessageType::kUpdateRoutes;
   std::uint64_t cluster_id = 0;
@@ -223,12 +223,12 @@ struct AssignInstances {
 // An instance keeps this many configurations, so no more may be in use at once.
 inline constexpr std::size_t kMaxLoadedVersionCount = 4;
 
-// Makes an instance load a configuration in the background. The first one fixes its function. An
+// Makes an instance load a configuration in the background. The first one fixes its segment. An
 // instance waits for a version that a batch needs, and keeps the last few that it loaded.
-struct LoadFunction {
-  static constexpr MessageType kType = MessageType::kLoadFunction;
+struct LoadSegment {
+  static constexpr MessageType kType = MessageType::kLoadSegment;
   std::uint64_t cluster_id = 0;
-  std::uint8_t function_index = 0;
+  std::uint8_t segment_index = 0;
   PackedBundle bundle;
 };
 
@@ -267,7 +267,7 @@ struct RequestBundle {
 };
 
 // Makes a store node that allows fault injection append no commit entries for `duration`, so that
-// the functions run ahead of the checkpoint. A zero duration ends that.
+// the segments run ahead of the checkpoint. A zero duration ends that.
 struct WithholdCommits {
   static constexpr MessageType kType = MessageType::kWithholdCommits;
   Duration duration{};

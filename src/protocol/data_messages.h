@@ -29,7 +29,7 @@ struct LeaderHeader {
 struct ProbeInstance {
   static constexpr MessageType kType = MessageType::kProbeInstance;
   LeaderHeader header;
-  std::uint8_t function_index = 0;
+  std::uint8_t segment_index = 0;
   ConfigVersion config_version{};  // At the checkpoint.
   // What the leader has sent so far, so that the instance can tell whether it lost a message.
   BatchIndex last_followed_batch = 0;
@@ -45,14 +45,14 @@ struct InstancePosition {
   Generation generation = 0;
   std::uint64_t term = 0;
   std::uint32_t epoch = 0;
-  CacheState state = CacheState::kUnavailable;  // kUnavailable: the function is not loaded.
+  CacheState state = CacheState::kUnavailable;  // kUnavailable: the segment is not loaded.
   BatchIndex finished_batch = 0;   // Both phases and all operations are done up to here.
   BatchIndex processed_batch = 0;  // The process phase is done up to here.
   bool has_gap = false;            // A message of this epoch is missing.
   bool is_cut_from_shard = false;
 };
 
-// Replaces the instance's cache by the function's tables as of the header's checkpoint.
+// Replaces the instance's cache by the segment's tables as of the header's checkpoint.
 struct LoadState {
   static constexpr MessageType kType = MessageType::kLoadState;
   LeaderHeader header;
@@ -65,12 +65,20 @@ struct LoadState {
 // Of all functions' results for one batch, which one log entry, and so one message, must hold.
 inline constexpr std::size_t kMaxBatchResultBytes = kMaxMessageBytes - (std::size_t{16} << 20U);
 
+inline std::size_t count_result_bytes(const std::vector<SharedBytes>& results) {
+  std::size_t byte_count = 0;
+  for (const SharedBytes& result : results) byte_count += result.size();
+  return byte_count;
+}
+
+using PhaseDeltas = std::array<ByteView, kPhaseCount>;
+
 // What one function produced for one batch. Every instance produces the same bytes.
 struct FunctionResult {
   ByteView actions;
   ByteView emitted_bytes;
   ByteView events;
-  std::array<ByteView, kPhaseCount> deltas;
+  PhaseDeltas deltas;
 
   ActionList get_action_list() const { return {actions, emitted_bytes}; }
 };
@@ -81,7 +89,7 @@ struct FollowBatch {
   LeaderHeader header;
   BatchIndex batch = 0;
   Time end_time;
-  std::array<ByteView, kPhaseCount> deltas;
+  std::vector<PhaseDeltas> deltas;  // By function of the segment.
 };
 
 struct ProcessBatch {
@@ -91,7 +99,7 @@ struct ProcessBatch {
   std::uint64_t first_sequence = 0;
   Time end_time;
   ConfigVersion config_version{};  // At the start of the batch.
-  SharedBytes input;  // Records for a function that needs payload; otherwise descriptors.
+  SharedBytes input;  // Records for a segment that needs payload; otherwise descriptors.
   std::vector<ByteView> earlier_actions;  // Of each earlier function.
 };
 
@@ -102,7 +110,8 @@ struct BatchResult {
   Generation generation = 0;
   RecoveryEpoch recovery_epoch = 0;
   BatchIndex batch = 0;
-  SharedBytes result;  // An encoded FunctionResult.
+  std::vector<SharedBytes> results;  // An encoded FunctionResult for each function of the segment.
+  SharedBytes parser_actions;        // Only from a segment that needs payload.
 };
 
 struct DetachInstance {

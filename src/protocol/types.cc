@@ -1,5 +1,7 @@
 #include "protocol/types.h"
 
+#include <algorithm>
+
 #include <fmt/format.h>
 
 #include "runtime/action.h"
@@ -12,17 +14,33 @@ bool ClusterLayout::has_group(const GroupId& group) const {
          group.index < functions[group.function_index].shard_count;
 }
 
+bool ClusterLayout::has_valid_segments() const {
+  std::size_t end = 0;
+  for (const SegmentConfig& segment : segments) {
+    if (segment.first_function != end || segment.end_function <= end) return false;
+    end = segment.end_function;
+  }
+  return end == functions.size();
+}
+
+std::vector<GroupId> ClusterLayout::list_shards(const SegmentConfig& segment) const {
+  std::vector<GroupId> shards;
+  for (std::size_t function = segment.first_function; function < segment.end_function; ++function) {
+    for (std::size_t shard = 0; shard < functions[function].shard_count; ++shard) {
+      shards.push_back(GroupId::for_shard(function, shard));
+    }
+  }
+  return shards;
+}
+
 std::vector<GroupId> ClusterLayout::list_groups() const {
   std::vector<GroupId> groups;
   groups.reserve(partition_count);
   for (std::size_t partition = 0; partition < partition_count; ++partition) {
     groups.push_back(GroupId::for_partition(partition));
   }
-  for (std::size_t function = 0; function < functions.size(); ++function) {
-    for (std::size_t shard = 0; shard < functions[function].shard_count; ++shard) {
-      groups.push_back(GroupId::for_shard(function, shard));
-    }
-  }
+  const SegmentConfig chain{.end_function = static_cast<std::uint8_t>(functions.size())};
+  for (const GroupId& shard : list_shards(chain)) groups.push_back(shard);
   return groups;
 }
 
@@ -39,6 +57,15 @@ std::uint8_t get_function_index(const ClusterLayout& layout, const std::string& 
   }
   throw InputError(
       fmt::format("the chain has no function \"{}\"; it has {}", name, fmt::join(names, ", ")));
+}
+
+std::uint8_t get_segment_index(const ClusterLayout& layout, const std::string& name) {
+  const std::optional<std::uint8_t> index = find_segment(layout.segments, layout.functions, name);
+  return index ? *index : get_function_index(layout, name);  // The second throws.
+}
+
+bool needs_payload(const SegmentConfig& segment, const std::vector<const FunctionType*>& types) {
+  return std::ranges::any_of(segment.select_functions(types), &FunctionType::needs_payload);
 }
 
 DropName get_drop_name(const ClusterLayout& layout, const FunctionRegistry& registry,
@@ -61,6 +88,7 @@ std::vector<const FunctionType*> find_function_types(const ClusterLayout& layout
     throw InputError(fmt::format("the cluster has {} partitions, expected at most {}",
                                  layout.partition_count, kMaxPartitionCount));
   }
+  if (!layout.has_valid_segments()) throw InputError("the segments do not divide the chain");
   std::vector<const FunctionType*> types;
   for (const FunctionConfig& function : layout.functions) {
     types.push_back(&get_function_type(registry, function.type));
@@ -82,6 +110,7 @@ ClusterLayout make_cluster_layout(const ChainConfig& config, ConfigVersion versi
           config.cluster.partition_count,
           config.cluster.window_byte_count,
           config.functions,
+          config.segments,
           version};
 }
 

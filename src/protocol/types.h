@@ -82,12 +82,15 @@ struct ClusterLayout {
   ClockMode clock_mode = ClockMode::kLive;
   std::uint32_t partition_count = 0;
   std::uint64_t window_byte_count = 0;
-  std::vector<FunctionConfig> functions;  // Their instance counts are only the initial ones.
+  std::vector<FunctionConfig> functions;
+  std::vector<SegmentConfig> segments;  // Their instance counts are only the initial ones.
   ConfigVersion initial_config_version{};
   std::uint64_t restored_cluster_id = 0;  // The cluster whose saved state this one started from.
   RestorePoint restore_point;             // Only with a restored_cluster_id.
 
   bool has_group(const GroupId& group) const;
+  bool has_valid_segments() const;
+  std::vector<GroupId> list_shards(const SegmentConfig& segment) const;
 
   // Returns the partitions, then the shards of each function.
   std::vector<GroupId> list_groups() const;
@@ -106,6 +109,12 @@ std::vector<const FunctionType*> find_function_types(const ClusterLayout& layout
 
 // Throws InputError if the chain has no function `name`.
 std::uint8_t get_function_index(const ClusterLayout& layout, const std::string& name);
+
+// Accepts the name of a segment or of one of its functions. Throws InputError.
+std::uint8_t get_segment_index(const ClusterLayout& layout, const std::string& name);
+
+// Returns whether the instances of `segment` receive whole packets instead of descriptors.
+bool needs_payload(const SegmentConfig& segment, const std::vector<const FunctionType*>& types);
 
 struct DropName {
   std::string stage;
@@ -169,7 +178,7 @@ enum class MessageType : std::uint8_t {
   kRemoveReplica,
   kRecoverGroup,
   kAssignInstances,
-  kLoadFunction,
+  kLoadSegment,
   kRequestDocument,
   kClusterDocument,
   kWithholdCommits,

@@ -16,6 +16,14 @@ constexpr std::uint8_t kIsMalformed = 0x40;
 
 }  // namespace
 
+void ParsedBatch::start_batch(std::uint64_t first_sequence, Time end_time) {
+  record_count_ = 0;
+  reloaded_versions_.clear();
+  has_malformed_packets_ = false;
+  next_sequence_ = first_sequence;
+  end_time_ = end_time;
+}
+
 inline ParsedRecord& ParsedBatch::add_record() {
   if (record_count_ == records_.size()) [[unlikely]] {
     if (record_count_ == kMaxBatchRecordCount) {
@@ -41,12 +49,14 @@ inline void ParsedBatch::stamp_record(ParsedRecord& record, RecordKind kind, Tim
   record.packet.sequence = next_sequence_;
   record.packet.is_hairpin = kind == RecordKind::kHairpinPacket;
   next_sequence_ += kind == RecordKind::kTick ? 0 : 1;
+  has_malformed_packets_ |= record.parse_error != ParseError::kNone;
+  if (kind == RecordKind::kReload) [[unlikely]] {
+    reloaded_versions_.push_back(get_reload_version(record.packet.bytes));
+  }
 }
 
 void ParsedBatch::parse_records(ByteView records, std::uint64_t first_sequence, Time end_time) {
-  record_count_ = 0;
-  next_sequence_ = first_sequence;
-  end_time_ = end_time;
+  start_batch(first_sequence, end_time);
   for (ByteReader reader(records); !reader.is_at_end();) {
     const Record input = read_record(reader);
     ParsedRecord& record = add_record();
@@ -64,9 +74,7 @@ void ParsedBatch::parse_records(ByteView records, std::uint64_t first_sequence, 
 
 void ParsedBatch::parse_descriptors(ByteView descriptors, std::uint64_t first_sequence,
                                     Time end_time) {
-  record_count_ = 0;
-  next_sequence_ = first_sequence;
-  end_time_ = end_time;
+  start_batch(first_sequence, end_time);
   std::uint64_t nanoseconds = 0;
   for (ByteReader reader(descriptors); !reader.is_at_end();) {
     const auto flags = reader.read<std::uint8_t>();
@@ -113,6 +121,7 @@ void ParsedBatch::write_descriptors(ByteWriter& writer) const {
 }
 
 void ParsedBatch::write_parser_actions(ByteWriter& writer) const {
+  if (!has_malformed_packets_) return;
   for (std::size_t index = 0; index < record_count_; ++index) {
     if (records_[index].parse_error == ParseError::kNone) continue;
     writer.write(Action{.record_index = static_cast<std::uint16_t>(index),

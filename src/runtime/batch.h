@@ -36,15 +36,20 @@ class ParsedBatch {
   void apply_actions(ActionList actions);
 
   std::span<const ParsedRecord> get_records() const { return {records_.data(), record_count_}; }
+  // Returns the configuration of each reload record.
+  const std::vector<ConfigVersion>& get_reloaded_versions() const { return reloaded_versions_; }
   std::uint64_t get_next_sequence() const { return next_sequence_; }
   Time get_end_time() const { return end_time_; }
 
  private:
+  void start_batch(std::uint64_t first_sequence, Time end_time);
   ParsedRecord& add_record();
   void stamp_record(ParsedRecord& record, RecordKind kind, Time time);
 
   std::vector<ParsedRecord> records_;  // Never shrinks, so that reuse initializes nothing.
   std::size_t record_count_ = 0;
+  std::vector<ConfigVersion> reloaded_versions_;
+  bool has_malformed_packets_ = false;
   std::uint64_t next_sequence_ = 0;
   Time end_time_;
 };

@@ -259,6 +259,9 @@ void StoreNode::join_cluster(const ClusterLayout& layout) {
   try {
     store_.function_types = find_function_types(layout, registry_);
     store_.layout = layout;
+    store_.needs_descriptors = !std::ranges::all_of(layout.segments, [&](const auto& segment) {
+      return needs_payload(segment, store_.function_types);
+    });
     join_error_.clear();
   } catch (const InputError& error) {
     if (std::exchange(join_error_, error.what()) == error.what()) return;

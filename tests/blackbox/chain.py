@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 ALL_FUNCTIONS = ("nat", "scan_detector", "rate_limiter", "ids")
+ONE_SEGMENT = dict.fromkeys(ALL_FUNCTIONS, "chain")
 
 # Each range is a /16, identified by the text that starts its addresses.
 DEFAULT_PLAN_RANGE = "100.64."
@@ -59,6 +60,7 @@ class Chain:
     has_ipv6: bool = False
     settings: Mapping[str, str] = field(default_factory=dict)  # Overrides FUNCTION_SETTINGS.
     extra_rules: str = ""
+    segments: Mapping[str, str] = field(default_factory=dict)  # By function.
 
     def write_config(self, directory: Path) -> Path:
         (directory / "chain.rules").write_text(self.extra_rules + "".join(
@@ -71,7 +73,10 @@ class Chain:
                   f'[network]\nsubscriber_prefixes = ["{DEFAULT_PLAN_RANGE}0.0/10"{ipv6_prefix}]\n')
         for name in self.functions:
             config += (f'\n[[function]]\ntype = "{name}"\ninstances = {self.instance_count}\n'
-                       f'shards = {self.shard_count}\n{settings[name]}')
+                       f'shards = {self.shard_count}\n')
+            if name in self.segments:
+                config += f'segment = "{self.segments[name]}"\n'
+            config += settings[name]
             if name == "scan_detector":
                 # With a live clock, a fault must not delay a reply beyond the timeout.
                 seconds = 600 if self.has_live_clock else ATTEMPT_TIMEOUT_SECONDS

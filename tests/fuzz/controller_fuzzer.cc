@@ -23,9 +23,12 @@ class NullEnvironment final : public Transport, public ControllerStorage {
 ClusterSpec make_spec() {
   const ConfigVersion version{1};
   return {.revision = 1,
-          .layout = {.cluster_id = 1, .partition_count = 2, .functions = {{"f", "f", 2, 1}}},
+          .layout = {.cluster_id = 1,
+                     .partition_count = 2,
+                     .functions = {{"f", "f", 1}},
+                     .segments = {{"f", 0, 1, 2}}},
           .replica_count = 1,
-          .functions = {{2}},
+          .segments = {{2}},
           .config = {version},
           .bundles = {{version, pack_bundle({})}}};
 }
@@ -36,7 +39,7 @@ void send_initial_reports(Controller& controller, MonotonicTime now) {
                               .is_leader = true,
                               .voters = {NodeId{1}},
                               .is_membership_stable = true,
-                              .partition = PartitionReport{.stages = {{}}}};
+                              .partition = PartitionReport{.segments = {{}}}};
   const NodeReport store{.cluster_id = 1, .replicas = {replica}};
   controller.handle_message({1}, CommandSender::encode_message(store).get_view(), now);
   const NodeReport instance{.role = NodeRole::kInstance};

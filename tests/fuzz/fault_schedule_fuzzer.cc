@@ -3,8 +3,8 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace chainkeeper;
-  static const ChainConfig config{
-      .functions = {{"nat", "nat", 2, 0}, {"s", "scan_detector", 2, 1}}};
+  static const ChainConfig config{.functions = {{"nat", "nat", 0}, {"s", "scan_detector", 1}},
+                                  .segments = {{"nat", 0, 1, 2}, {"s", 1, 2, 2}}};
   const std::string text(get_text({data, size}));
   for (const std::string& document :
        {text, "[[fault]]\nat = 0\n" + text,

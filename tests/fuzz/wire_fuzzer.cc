@@ -15,7 +15,7 @@ namespace chainkeeper {
 namespace {
 
 constexpr std::size_t kStoreCount = 3;
-constexpr std::size_t kInstancesPerFunction = 2;
+constexpr std::size_t kInstancesPerSegment = 2;
 constexpr std::uint64_t kClusterId = 1;
 constexpr int kRoundCount = 40;
 constexpr std::size_t kMaxDeliveriesPerRound = 200;
@@ -23,7 +23,8 @@ constexpr std::size_t kMaxDeliveriesPerRound = 200;
 constexpr std::string_view kConfigText = R"(
 cluster.partitions = 1
 network.subscriber_prefixes = ["100.64.0.0/10"]
-function = [{type = "counter"}, {type = "counter", name = "second"}]
+function = [{type = "counter"}, {type = "counter", name = "second", segment = "rest"},
+            {type = "counter", name = "third", segment = "rest"}]
 )";
 
 struct Increment {
@@ -133,9 +134,9 @@ class CorruptedCluster {
       stores.push_back(add_node<StoreNode>(
           registry, StoreOptions{.read_wall_clock = [] { return Time(1000s); }}));
     }
-    InstanceAssignment assignment(layout_.functions.size());
-    for (std::size_t index = 0; index < kInstancesPerFunction * assignment.size(); ++index) {
-      assignment[index / kInstancesPerFunction].push_back(
+    InstanceAssignment assignment(layout_.segments.size());
+    for (std::size_t index = 0; index < kInstancesPerSegment * assignment.size(); ++index) {
+      assignment[index / kInstancesPerSegment].push_back(
           add_node<InstanceNode>(registry, InstanceOptions{.loads_in_background = false}));
     }
     add_node<ClusterClient>(ClusterAccess{layout_, {stores[0].address}},
@@ -193,8 +194,8 @@ class CorruptedCluster {
     }
     for (std::size_t index = 0; index < assignment.size(); ++index) {
       for (const NodeId& instance : assignment[index]) {
-        controller.send_message(instance, LoadFunction{kClusterId, static_cast<std::uint8_t>(index),
-                                                       pack_bundle(bundle)});
+        controller.send_message(instance, LoadSegment{kClusterId, static_cast<std::uint8_t>(index),
+                                                      pack_bundle(bundle)});
       }
     }
   }

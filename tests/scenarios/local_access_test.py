@@ -81,7 +81,7 @@ class LocalAccessTest(ProductTest):
                                   capture_output=True, check=False).returncode
 
         self.assertEqual(run_as_other_user(program, "--version"), 0)
-        for options in ([], ["--etcd", address]):
+        for options in ((), ("--etcd", address)):
             self.assertNotEqual(run_as_other_user(program, "state", *options), 0)
             self.assertNotEqual(run_as_other_user(program, "scale", "nat", "1", *options), 0)
         paths = [path for path in self.cluster_directory.rglob("*") if path.is_file()]

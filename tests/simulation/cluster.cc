@@ -24,7 +24,7 @@ Cluster::Cluster(Settings settings)
   network_.get_conditions() = settings_.network;
   for (int index = 0; index < settings_.store_count; ++index) start_store(index);
   const std::size_t instance_count =
-      settings_.function_types.size() * settings_.instance_count + settings_.spare_count;
+      settings_.count_segments() * settings_.instance_count + settings_.spare_count;
   for (std::size_t index = 0; index < instance_count; ++index) start_instance(index);
   reader_ = &network_.add_process("reader");
   Process& operator_process = network_.add_process("operator");
@@ -212,11 +212,10 @@ Process& Cluster::start_store(std::size_t index) {
 
 Process& Cluster::start_instance(std::size_t index) {
   Process& process = network_.replace_process(instances_, "instance", index);
-  const std::vector<FunctionConfig>& functions = chains_.front().config.functions;
+  const std::vector<SegmentConfig>& segments = chains_.front().config.segments;
   InstanceOptions options{.node = make_node_options(process, index), .loads_in_background = false};
-  const std::size_t function_index = index / settings_.instance_count;
-  if (function_index < functions.size())
-    options.requested_function = functions[function_index].name;
+  const std::size_t segment_index = index / settings_.instance_count;
+  if (segment_index < segments.size()) options.requested_segment = segments[segment_index].name;
   process.start<InstanceNode>(process, settings_.registry, options);
   control_plane_.register_node<InstanceNode>(process);
   return process;

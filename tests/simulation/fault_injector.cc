@@ -25,7 +25,7 @@ void FaultInjector::inject_faults(Duration duration) {
                             &FaultInjector::kill_controller,
                             &FaultInjector::cut_controller_from_etcd,
                             &FaultInjector::stop_etcd,
-                            &FaultInjector::scale_function,
+                            &FaultInjector::scale_segment,
                             &FaultInjector::move_partitions,
                             &FaultInjector::drain_node,
                             &FaultInjector::reload_config}) {
@@ -234,21 +234,21 @@ std::string FaultInjector::stop_etcd() {
   return fmt::format("stop etcd for {} ms, with {} disk", duration / 1ms, kDiskNames[disk]);
 }
 
-std::string FaultInjector::scale_function() {
-  const ScaleRequest request{draw_function(),
+std::string FaultInjector::scale_segment() {
+  const ScaleRequest request{draw_segment(),
                              static_cast<std::uint32_t>(random_.draw_between(1, 4))};
   cluster_.get_operator().send_request(request);
-  return fmt::format("scale function {} to {}", request.function_index, request.instance_count);
+  return fmt::format("scale function {} to {}", request.segment_index, request.instance_count);
 }
 
 std::string FaultInjector::move_partitions() {
-  const std::uint8_t function = draw_function();
+  const std::uint8_t segment = draw_segment();
   const auto partition =
       static_cast<std::uint16_t>(random_.draw_below(cluster_.get_layout().partition_count));
-  send_request([function, partition](const ClusterStatus& status) {
-    return make_move_request(status, function, {partition}, /*target=*/{});
+  send_request([segment, partition](const ClusterStatus& status) {
+    return make_move_request(status, segment, {partition}, /*target=*/{});
   });
-  return fmt::format("move partition {} of function {}", partition, function);
+  return fmt::format("move partition {} of function {}", partition, segment);
 }
 
 std::string FaultInjector::drain_node() {
@@ -285,8 +285,8 @@ void FaultInjector::send_request(
                       });
 }
 
-std::uint8_t FaultInjector::draw_function() {
-  return random_.draw_below(cluster_.get_layout().functions.size());
+std::uint8_t FaultInjector::draw_segment() {
+  return random_.draw_below(cluster_.get_layout().segments.size());
 }
 
 std::string FaultInjector::kill_and_restart(Process& process, std::function<void()> restart) {
@@ -316,8 +316,8 @@ Process& FaultInjector::draw_process() {
   const int choice = random_.draw_between(0, 3);
   if (leader && choice == 0) return *leader->process;
   if (leader && choice == 1 && group.is_partition()) {
-    const StageReport stage = random_.draw_element(leader->report.partition->stages);
-    if (Process* instance = network_.find_process(stage.active_instance)) return *instance;
+    const SegmentReport segment_report = random_.draw_element(leader->report.partition->segments);
+    if (Process* instance = network_.find_process(segment_report.active_instance)) return *instance;
   }
   return *random_.draw_element(network_.get_processes());
 }

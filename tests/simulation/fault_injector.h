@@ -53,7 +53,7 @@ class FaultInjector {
   std::string kill_controller();
   std::string cut_controller_from_etcd();
   std::string stop_etcd();
-  std::string scale_function();
+  std::string scale_segment();
   std::string move_partitions();
   std::string drain_node();
   std::string reload_config();
@@ -61,7 +61,7 @@ class FaultInjector {
   // Sends the request that `make_request` derives from the controller's status, as the CLI does.
   void send_request(std::function<OperatorRequest(const ClusterStatus&)> make_request);
   std::string kill_and_restart(Process& process, std::function<void()> restart);
-  std::uint8_t draw_function();
+  std::uint8_t draw_segment();
   Duration draw_duration();
   // Prefers leaders and active instances, whose failures matter most.
   Process& draw_process();

@@ -52,7 +52,10 @@ Oracle::Oracle(Network& network, const ClusterLayout& layout, const LoadedChain&
     : partitions_(layout.partition_count) {
   const auto payload_type = std::ranges::find(chain.types, true, &FunctionType::needs_payload);
   has_payload_function_ = payload_type != chain.types.end();
-  observed_function_index_ = has_payload_function_ ? payload_type - chain.types.begin() : 0;
+  const std::size_t function_index = has_payload_function_ ? payload_type - chain.types.begin() : 0;
+  for (const SegmentConfig& segment : chain.config.segments) {
+    if (segment.has_function(function_index)) observed_function_index_ = segment.first_function;
+  }
   layout_ = layout;
   network.add_observer([this](const Envelope& envelope) {
     envelope.visit<ProcessBatch>([&](const ProcessBatch& message) {

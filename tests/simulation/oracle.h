@@ -53,7 +53,7 @@ class Oracle {
 
   ClusterLayout layout_;
   bool has_payload_function_;  // Without one, an unanswered packet cannot be verified.
-  std::size_t observed_function_index_;
+  std::size_t observed_function_index_ = 0;  // The first of its segment.
   std::vector<Partition> partitions_;
   bool is_history_intact_ = true;
 };

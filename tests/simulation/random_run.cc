@@ -42,6 +42,11 @@ Settings draw_settings(std::uint64_t seed, int time_scale, Random& random) {
     settings.timeouts.edge_timeout = 150ms;
     settings.allows_lost_outcomes = true;
   }
+  // This generator is separate, so that the segments change no other draw of a seed.
+  Random segment_random(mix_hash(seed, 1));
+  for (std::size_t index = 1; index < settings.function_types.size(); ++index) {
+    if (segment_random.draw_chance(0.6)) settings.joined_functions.insert(index);
+  }
   return settings;
 }
 

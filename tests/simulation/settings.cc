@@ -67,11 +67,16 @@ ConfigBundle make_config_bundle(const Settings& settings, int revision) {
       "# Revision {}\n[cluster]\npartitions = {}\nreplicas = {}\nwindow = {}\n"
       "[network]\nsubscriber_prefixes = [\"100.64.0.0/10\", \"2001:db8::/32\"]\n",
       revision, settings.partition_count, settings.replica_count, settings.window_byte_count);
+  std::size_t first_index = 0;  // Of the segment.
   for (std::size_t index = 0; index < settings.function_types.size(); ++index) {
     const std::string& type = settings.function_types[index];
     bundle.text +=
         fmt::format("[[function]]\ntype = \"{0}\"\nname = \"{0}_{1}\"\ninstances = {2}\n", type,
                     index, settings.instance_count);
+    if (!settings.joined_functions.contains(index)) first_index = index;
+    if (settings.joined_functions.contains(first_index + 1)) {
+      bundle.text += fmt::format("segment = \"segment_{}\"\n", first_index);
+    }
     if (get_function_type(settings.registry, type).create_shared_state) {
       bundle.text += fmt::format("shards = {}\n", settings.shard_count);
     }
@@ -83,12 +88,13 @@ ConfigBundle make_config_bundle(const Settings& settings, int revision) {
 
 std::string to_string(const Settings& settings) {
   return fmt::format(
-      "chain {}, {} partitions, {} replicas on {} stores, {} instances, {} shards, {} edges, "
+      "chain {} in {} segments, {} partitions, {} replicas on {} stores, {} instances, {} shards, "
+      "{} edges, "
       "{} controllers, {} clock, latency {} us",
-      fmt::join(settings.function_types, "+"), settings.partition_count, settings.replica_count,
-      settings.store_count, settings.instance_count, settings.shard_count, settings.edge_count,
-      settings.controller_count, settings.clock_mode == ClockMode::kLive ? "live" : "capture",
-      settings.network.latency / 1us);
+      fmt::join(settings.function_types, "+"), settings.count_segments(), settings.partition_count,
+      settings.replica_count, settings.store_count, settings.instance_count, settings.shard_count,
+      settings.edge_count, settings.controller_count,
+      settings.clock_mode == ClockMode::kLive ? "live" : "capture", settings.network.latency / 1us);
 }
 
 }  // namespace chainkeeper::simulation

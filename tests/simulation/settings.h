@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,10 +18,12 @@ struct Settings {
   std::uint64_t seed = 1;
   FunctionRegistry registry = get_simulated_functions();
   std::vector<std::string> function_types{"digest"};
+  // The functions that are in the segment of their predecessor.
+  std::set<std::size_t> joined_functions;
   int partition_count = 2;
   int replica_count = 3;
   int store_count = 3;
-  int instance_count = 2;  // Of each function.
+  int instance_count = 2;  // Of each segment.
   int spare_count = 0;
   int shard_count = 2;  // Of each function with shared state.
   int edge_count = 1;
@@ -39,6 +42,8 @@ struct Settings {
   Duration mean_burst_interval = 5ms;  // Of each edge.
   int max_burst_packet_count = 8;
   int max_payload_byte_count = 30;
+
+  std::size_t count_segments() const { return function_types.size() - joined_functions.size(); }
 };
 
 // Returns a configuration whose timeouts and limits are small enough to be reached within a

@@ -26,12 +26,13 @@ std::string describe_partition(const Network& network, const PartitionReport& pa
       fmt::format("    configuration {}, {} of {} records committed {}\n",
                   format_version(partition.config_version), partition.committed_record_count,
                   partition.stamped_record_count, partition.alarm);
-  for (std::size_t index = 0; index < partition.stages.size(); ++index) {
-    const StageReport& stage = partition.stages[index];
+  for (std::size_t index = 0; index < partition.segments.size(); ++index) {
+    const SegmentReport& segment_report = partition.segments[index];
     text += fmt::format("    function {}: assigned {}, warm {}, active {}, {} records pending\n",
                         index, format_nodes(network, partition.assignment[index]),
-                        format_nodes(network, stage.warm_instances),
-                        format_nodes(network, {stage.active_instance}), stage.pending_record_count);
+                        format_nodes(network, segment_report.warm_instances),
+                        format_nodes(network, {segment_report.active_instance}),
+                        segment_report.pending_record_count);
   }
   return text;
 }

@@ -67,12 +67,13 @@ void WireMonitor::check_frame(const Envelope& envelope, const EgressHeader& egre
 
 void WireMonitor::check_result(const Process& instance, const BatchResult& result) {
   const std::size_t function_index = function_indexes_.at(&instance);
+  const SharedBytes bytes = encode_to_bytes(result);
   const FirstResult& first = first_results_
                                  .try_emplace({result.partition, result.generation,
                                                result.recovery_epoch, function_index, result.batch},
-                                              &instance, result.result)
+                                              &instance, bytes)
                                  .first->second;
-  require(std::ranges::equal(first.bytes.get_view(), result.result.get_view()),
+  require(std::ranges::equal(first.bytes.get_view(), bytes.get_view()),
           "{} and {} returned different results for batch {} of partition {}",
           first.instance->get_name(), instance.get_name(), result.batch, result.partition);
   if (first.instance != &instance) ++reproduced_count_;

@@ -17,10 +17,10 @@ constexpr Duration kUnknownPositionRetention = 1s;
 
 }  // namespace
 
-CacheReplicator::CacheReplicator(LeaderContext& context, std::size_t function_index,
+CacheReplicator::CacheReplicator(LeaderContext& context, std::size_t segment_index,
                                  const NodeId& instance)
     : context_(context),
-      function_index_(function_index),
+      segment_(context.store.layout.segments[segment_index]),
       instance_(instance),
       epoch_(context.allocate_epoch()),
       progress_time_(context.store.now) {}
@@ -80,10 +80,13 @@ void CacheReplicator::send_deltas(bool is_paced) {
   const BatchIndex paced_last = is_paced ? followed_ + 2 * commit_count : last;
   for (std::size_t extra_byte_count = 0; followed_ < last && extra_byte_count < kCatchUpBytes;) {
     const RetainedBatch& batch = context_.state.get_retained_batch(++followed_);
-    const auto result = decode_from_bytes<FunctionResult>(batch.results[function_index_]);
-    context_.store.transport.send_message(
-        instance_, FollowBatch{make_header(), followed_, batch.end_time, result.deltas});
-    if (followed_ > paced_last) extra_byte_count += batch.results[function_index_].size();
+    FollowBatch message{make_header(), followed_, batch.end_time};
+    message.deltas.reserve(segment_.get_function_count());
+    for (const SharedBytes& result : segment_.select_functions(batch.results)) {
+      message.deltas.push_back(decode_from_bytes<FunctionResult>(result).deltas);
+      if (followed_ > paced_last) extra_byte_count += result.size();
+    }
+    context_.store.transport.send_message(instance_, message);
   }
 }
 
@@ -110,10 +113,10 @@ void CacheReplicator::send_snapshot(bool is_urgent) {
   StoreContext& store = context_.store;
   set_state(State::kUnknown);
   const bool is_busy = store.snapshots.get_offer_count() >= kMaxSnapshotCount ||
-                       context_.state.get_tables(function_index_).has_deferred_deltas();
+                       context_.state.has_deferred_deltas(segment_);
   if (is_busy && !is_urgent) return;
   Snapshot snapshot;
-  context_.state.share_function_pages(function_index_, snapshot);
+  context_.state.share_segment_pages(segment_, snapshot);
   const PartitionSummary& checkpoint = context_.state.get_checkpoint();
   epoch_ = context_.allocate_epoch();
   finished_ = followed_ = checkpoint.batch;

@@ -14,7 +14,7 @@ namespace chainkeeper {
 // `is_urgent` means that packets wait for an instance, so nothing is paced.
 class CacheReplicator {
  public:
-  CacheReplicator(LeaderContext& context, std::size_t function_index, const NodeId& instance);
+  CacheReplicator(LeaderContext& context, std::size_t segment_index, const NodeId& instance);
 
   bool is_warm() const { return state_ == State::kWarm; }
   std::uint32_t get_epoch() const { return epoch_; }
@@ -44,7 +44,7 @@ class CacheReplicator {
   void send_snapshot(bool is_urgent);
 
   LeaderContext& context_;
-  std::uint8_t function_index_;
+  const SegmentConfig& segment_;
   NodeId instance_;
   State state_ = State::kUnknown;
   std::uint32_t epoch_;

@@ -7,14 +7,14 @@
 
 namespace chainkeeper {
 
-// Suspends a partition's stage, with backoff, while the same batches crash one instance after
-// another. An instance has crashed for as long as its process is silent although its host is not:
-// that closes the connection, or acknowledges data for a process that hangs or dumps core. Behind a
-// cut both are silent.
+// Suspends a partition's segment_report, with backoff, while the same batches crash one instance
+// after another. An instance has crashed for as long as its process is silent although its host is
+// not: that closes the connection, or acknowledges data for a process that hangs or dumps core.
+// Behind a cut both are silent.
 class CrashTracker {
  public:
-  CrashTracker(LeaderContext& context, std::size_t function_index)
-      : context_(context), function_index_(function_index) {}
+  CrashTracker(LeaderContext& context, std::size_t segment_index)
+      : context_(context), segment_index_(segment_index) {}
 
   // The active `instance` failed or stalled without returning `first_batch` to `last_batch`.
   void note_failure(const NodeId& instance, BatchIndex first_batch, BatchIndex last_batch);
@@ -43,7 +43,7 @@ class CrashTracker {
   void end_suspension();
 
   LeaderContext& context_;
-  std::size_t function_index_;
+  std::size_t segment_index_;
   std::map<NodeId, FailedInstance> failed_instances_;
   int crash_count_ = 0;
   MonotonicTime next_check_time_;

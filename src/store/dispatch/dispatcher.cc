@@ -16,43 +16,57 @@ constexpr std::size_t kMaxBatchesPerPoll = 32;
 
 Dispatcher::Dispatcher(LeaderContext& context)
     : context_(context), proposed_batch_(context.state.get_checkpoint().batch) {
-  for (std::size_t function = 0; function < context.store.layout.functions.size(); ++function) {
-    stages_.emplace_back(context, function);
+  for (std::size_t segment = 0; segment < context.store.layout.segments.size(); ++segment) {
+    routers_.emplace_back(context, segment);
   }
 }
 
 void Dispatcher::handle_position(const NodeId& from, const InstancePosition& position) {
   if (position.term != context_.term) return;
-  for (StageRouter& stage : stages_) stage.handle_position(from, position);
+  for (SegmentRouter& router : routers_) router.handle_position(from, position);
 }
 
 void Dispatcher::handle_result(const NodeId& from, BatchResult& result) {
   if (result.recovery_epoch != context_.state.get_recovery_epoch()) return;
-  const auto stage = std::ranges::find_if(
-      stages_, [&](const StageRouter& router) { return router.has_link(from); });
-  if (stage == stages_.end() || result.batch > context_.state.get_stamped().batch) return;
-  stage->handle_result(from, result.batch);
-  const std::size_t function_index = stage - stages_.begin();
+  const auto router = std::ranges::find_if(
+      routers_, [&](const SegmentRouter& other) { return other.has_link(from); });
+  if (router == routers_.end() || result.batch > context_.state.get_stamped().batch) return;
+  router->handle_result(from, result.batch);
+  const std::size_t segment_index = router - routers_.begin();
   // An instance can also answer what an earlier leader sent; it is asked again in its turn.
-  if (result.batch != stage->get_accepted_batch() + 1 ||
-      result.batch > get_input_batch(function_index)) {
+  if (result.batch != router->get_accepted_batch() + 1 ||
+      result.batch > get_input_batch(segment_index)) {
     return;
   }
-  const auto decoded = decode_from_bytes<FunctionResult>(result.result);
-  validate_actions(decoded.get_action_list(),
-                   context_.state.get_pending_batch(result.batch).stamp.record_count);
-  for (const ByteView delta : decoded.deltas)
-    context_.state.get_tables(function_index).validate_delta(delta);
-  std::vector<SharedBytes>& results = get_in_flight_batch(result.batch).commit.results;
-  std::size_t byte_count = result.result.size();
-  for (const SharedBytes& earlier : results) byte_count += earlier.size();
+  validate_result(context_.store.layout.segments[segment_index], result);
+  CommitEntry& commit = get_in_flight_batch(result.batch).commit;
+  const std::size_t byte_count =
+      count_result_bytes(commit.results) + count_result_bytes(result.results);
   if (byte_count > kMaxBatchResultBytes) [[unlikely]] {
     return handle_halt(
         {.reason = fmt::format("the results of batch {} have {} bytes, the limit is {}",
                                result.batch, byte_count, kMaxBatchResultBytes)});
   }
-  results.push_back(std::move(result.result));
-  stage->accept_result();
+  std::ranges::move(result.results, std::back_inserter(commit.results));
+  if (!context_.store.needs_descriptors) commit.parser_actions = std::move(result.parser_actions);
+  router->accept_result();
+}
+
+void Dispatcher::validate_result(const SegmentConfig& segment, const BatchResult& result) const {
+  if (result.results.size() != segment.get_function_count()) {
+    throw DecodeError(fmt::format("batch {} has {} results, expected {}", result.batch,
+                                  result.results.size(), segment.get_function_count()));
+  }
+  const std::size_t record_count =
+      context_.state.get_pending_batch(result.batch).stamp.record_count;
+  validate_actions({result.parser_actions.get_view(), {}}, record_count);
+  std::size_t function_index = segment.first_function;
+  for (const SharedBytes& bytes : result.results) {
+    const auto decoded = decode_from_bytes<FunctionResult>(bytes);
+    validate_actions(decoded.get_action_list(), record_count);
+    const ReplicatedTables& tables = context_.state.get_tables(function_index++);
+    for (const ByteView delta : decoded.deltas) tables.validate_delta(delta);
+  }
 }
 
 void Dispatcher::handle_halt(const HaltPartition& halt) {
@@ -63,7 +77,7 @@ void Dispatcher::handle_halt(const HaltPartition& halt) {
 }
 
 void Dispatcher::handle_disconnect(const NodeId& peer) {
-  for (StageRouter& stage : stages_) stage.handle_disconnect(peer);
+  for (SegmentRouter& router : routers_) router.handle_disconnect(peer);
 }
 
 MonotonicTime Dispatcher::poll() {
@@ -72,26 +86,26 @@ MonotonicTime Dispatcher::poll() {
     in_flight_batches_.pop_front();
   }
   MonotonicTime deadline = MonotonicTime::max();
-  for (StageRouter& stage : stages_) deadline = std::min(deadline, stage.poll());
+  for (SegmentRouter& router : routers_) deadline = std::min(deadline, router.poll());
   if (!halt_reason_.empty()) return deadline;
   bool has_more_work = false;
-  for (std::size_t function = 0; function < stages_.size(); ++function) {
-    has_more_work |= dispatch_batches(function);
+  for (std::size_t segment = 0; segment < routers_.size(); ++segment) {
+    has_more_work |= dispatch_batches(segment);
   }
   has_more_work |= propose_commits();
   return has_more_work ? context_.store.now : deadline;
 }
 
 void Dispatcher::fill_report(PartitionReport& report) const {
-  for (const StageRouter& stage : stages_)
-    stage.fill_report(report.stages.emplace_back(), report.alarm);
+  for (const SegmentRouter& router : routers_)
+    router.fill_report(report.segments.emplace_back(), report.alarm);
   if (!halt_reason_.empty()) report.alarm = halt_reason_;
 }
 
 // A batch is in the state only once its stamp entry is committed, so none is dispatched earlier.
-BatchIndex Dispatcher::get_input_batch(std::size_t function_index) const {
-  return function_index == 0 ? context_.state.get_stamped().batch
-                             : stages_[function_index - 1].get_accepted_batch();
+BatchIndex Dispatcher::get_input_batch(std::size_t segment_index) const {
+  return segment_index == 0 ? context_.state.get_stamped().batch
+                            : routers_[segment_index - 1].get_accepted_batch();
 }
 
 // Batches are first needed in order.
@@ -101,22 +115,25 @@ Dispatcher::InFlightBatch& Dispatcher::get_in_flight_batch(BatchIndex batch) {
   }
   const StampedBatch& stamped = context_.state.get_pending_batch(batch);
   CHECK_INVARIANT(!stamped.stamp.has_lost_records(), "batch {} has no records", batch);
+  InFlightBatch& in_flight = in_flight_batches_.emplace_back();
+  in_flight.commit.batch = batch;
+  in_flight.commit.results.reserve(context_.store.layout.functions.size());
+  if (!context_.store.needs_descriptors) return in_flight;
   auto known = context_.descriptions.extract(batch);
   BatchDescription description =
       known ? std::move(known.mapped())
             : describe_batch(stamped.stamp.records.get_view(), context_.store);
-  InFlightBatch& in_flight = in_flight_batches_.emplace_back();
   in_flight.descriptors = std::move(description.descriptors);
-  in_flight.commit = {.batch = batch, .parser_actions = std::move(description.parser_actions)};
-  in_flight.commit.results.reserve(stages_.size());
+  in_flight.commit.parser_actions = std::move(description.parser_actions);
   return in_flight;
 }
 
-bool Dispatcher::dispatch_batches(std::size_t function_index) {
-  StageRouter& stage = stages_[function_index];
-  const BatchIndex input_batch = get_input_batch(function_index);
+bool Dispatcher::dispatch_batches(std::size_t segment_index) {
+  SegmentRouter& router = routers_[segment_index];
+  const SegmentConfig& segment = context_.store.layout.segments[segment_index];
+  const BatchIndex input_batch = get_input_batch(segment_index);
   for (std::size_t count = 0; count < kMaxBatchesPerPoll; ++count) {
-    const std::optional<BatchIndex> batch = stage.get_next_batch();
+    const std::optional<BatchIndex> batch = router.get_next_batch();
     if (!batch || *batch > input_batch) return false;
     const StampedBatch& stamped = context_.state.get_pending_batch(*batch);
     const InFlightBatch& in_flight = get_in_flight_batch(*batch);
@@ -124,14 +141,14 @@ bool Dispatcher::dispatch_batches(std::size_t function_index) {
     message_.first_sequence = stamped.start.next_sequence;
     message_.end_time = stamped.stamp.end_time;
     message_.config_version = stamped.start.config_version;
-    message_.input = context_.store.function_types[function_index]->needs_payload
-                         ? stamped.stamp.records
-                         : in_flight.descriptors;
+    message_.input = needs_payload(segment, context_.store.function_types) ? stamped.stamp.records
+                                                                           : in_flight.descriptors;
     message_.earlier_actions.clear();
-    for (const SharedBytes& result : std::span(in_flight.commit.results).first(function_index)) {
+    for (const SharedBytes& result :
+         std::span(in_flight.commit.results).first(segment.first_function)) {
       message_.earlier_actions.push_back(decode_from_bytes<FunctionResult>(result).actions);
     }
-    stage.dispatch(message_, stamped.stamp.sequence_count);
+    router.dispatch(message_, stamped.stamp.sequence_count);
     message_.input = {};
   }
   return true;
@@ -140,11 +157,11 @@ bool Dispatcher::dispatch_batches(std::size_t function_index) {
 bool Dispatcher::propose_commits() {
   if (context_.store.now < context_.store.withhold_commits_until) return false;
   for (std::size_t count = 0; count < kMaxBatchesPerPoll; ++count) {
-    if (proposed_batch_ == stages_.back().get_accepted_batch()) return false;
+    if (proposed_batch_ == routers_.back().get_accepted_batch()) return false;
     CommitEntry& commit = get_in_flight_batch(++proposed_batch_).commit;
     commit.followed_batch = proposed_batch_ - 1;
-    for (const StageRouter& stage : stages_) {
-      commit.followed_batch = std::min(commit.followed_batch, stage.get_followed_batch());
+    for (const SegmentRouter& router : routers_) {
+      commit.followed_batch = std::min(commit.followed_batch, router.get_followed_batch());
     }
     std::size_t byte_count = 128 + commit.parser_actions.size();
     for (const SharedBytes& result : commit.results) byte_count += result.size();

@@ -4,11 +4,11 @@
 #include <string>
 #include <vector>
 
-#include "store/dispatch/stage_router.h"
+#include "store/dispatch/segment_router.h"
 
 namespace chainkeeper {
 
-// Sends each stamped batch through the functions in turn, holds their results, and proposes the
+// Sends each stamped batch through the segments in turn, holds their results, and proposes the
 // commit entry when the last one has answered. Many batches are in flight at once.
 class Dispatcher {
  public:
@@ -29,15 +29,16 @@ class Dispatcher {
     CommitEntry commit;  // Has the results so far.
   };
 
+  void validate_result(const SegmentConfig& segment, const BatchResult& result) const;
   InFlightBatch& get_in_flight_batch(BatchIndex batch);
-  // Returns the last batch that is ready for a function.
-  BatchIndex get_input_batch(std::size_t function_index) const;
+  // Returns the last batch that is ready for a segment.
+  BatchIndex get_input_batch(std::size_t segment_index) const;
   // These two return true if they stopped with work left.
-  bool dispatch_batches(std::size_t function_index);
+  bool dispatch_batches(std::size_t segment_index);
   bool propose_commits();
 
   LeaderContext& context_;
-  std::vector<StageRouter> stages_;              // By function.
+  std::vector<SegmentRouter> routers_;           // By segment.
   std::deque<InFlightBatch> in_flight_batches_;  // Consecutive, and after the checkpoint.
   BatchIndex proposed_batch_;
   ProcessBatch message_;  // Reused for its vector.

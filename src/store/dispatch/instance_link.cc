@@ -12,11 +12,11 @@ constexpr Duration kIdleProbeInterval = 500ms;
 
 }  // namespace
 
-InstanceLink::InstanceLink(LeaderContext& context, std::size_t function_index, const NodeId& id)
+InstanceLink::InstanceLink(LeaderContext& context, std::size_t segment_index, const NodeId& id)
     : context_(context),
-      function_index_(function_index),
+      segment_index_(segment_index),
       id_(id),
-      cache_(context, function_index, id),
+      cache_(context, segment_index, id),
       health_(context.store.now) {}
 
 bool InstanceLink::is_ready_to_take_over() const {
@@ -133,7 +133,7 @@ void InstanceLink::send_probe() {
   if (is_warm()) send_deltas();
   health_.record_probe(checkpoint.batch, context_.store.now);
   context_.store.transport.send_message(
-      id_, ProbeInstance{cache_.make_header(), function_index_, checkpoint.config_version,
+      id_, ProbeInstance{cache_.make_header(), segment_index_, checkpoint.config_version,
                          is_warm() ? cache_.get_followed_batch() : 0,
                          is_warm() ? window_.get_dispatched_batch() : 0, is_urgent_});
 }

@@ -13,7 +13,7 @@ namespace chainkeeper {
 // only in that it is also sent the batches after the checkpoint.
 class InstanceLink {
  public:
-  InstanceLink(LeaderContext& context, std::size_t function_index, const NodeId& id);
+  InstanceLink(LeaderContext& context, std::size_t segment_index, const NodeId& id);
 
   const NodeId& get_id() const { return id_; }
   bool is_warm() const { return cache_.is_warm(); }
@@ -23,7 +23,7 @@ class InstanceLink {
   // Returns the last batch whose deltas this link will not need, if it needs any.
   std::optional<BatchIndex> get_followed_batch() const;
 
-  // `accepted_batch` is the last batch for which the leader has this function's result.
+  // `accepted_batch` is the last batch for which the leader has this segment's result.
   void activate(BatchIndex accepted_batch);
   void deactivate();
   void penalize() { health_.penalize(context_.store.now); }
@@ -48,7 +48,7 @@ class InstanceLink {
   void send_probe();
 
   LeaderContext& context_;
-  std::uint8_t function_index_;
+  std::uint8_t segment_index_;
   NodeId id_;
   bool is_active_ = false;
   bool is_urgent_ = false;

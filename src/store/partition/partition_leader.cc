@@ -14,7 +14,7 @@ PartitionLeader::PartitionLeader(LeaderContext context)
       dispatcher_(std::in_place, context_) {}
 
 void PartitionLeader::handle_assignment(const InstanceAssignment& assignment) {
-  if (assignment.size() != context_.store.layout.functions.size()) return;
+  if (assignment.size() != context_.store.layout.segments.size()) return;
   std::set<NodeId> ids;
   for (const std::vector<NodeId>& instances : assignment) {
     for (const NodeId& id : instances) {

@@ -31,12 +31,12 @@ PartitionSummary StampedBatch::get_end() const {
           has_reload ? stamp.reloaded_version : start.config_version};
 }
 
-PartitionState::PartitionState(std::size_t function_count, ConfigVersion config_version,
-                               std::uint16_t partition)
+PartitionState::PartitionState(std::size_t function_count, std::size_t segment_count,
+                               ConfigVersion config_version, std::uint16_t partition)
     : partition_(partition),
       checkpoint_{.config_version = config_version},
       tables_(function_count) {
-  core_.assignment.resize(function_count);
+  core_.assignment.resize(segment_count);
 }
 
 PartitionSummary PartitionState::get_stamped() const {
@@ -205,6 +205,11 @@ bool PartitionState::has_deferred_deltas() const {
   return std::ranges::any_of(tables_, &ReplicatedTables::has_deferred_deltas);
 }
 
+bool PartitionState::has_deferred_deltas(const SegmentConfig& segment) const {
+  return std::ranges::any_of(segment.select_functions(tables_),
+                             &ReplicatedTables::has_deferred_deltas);
+}
+
 void PartitionState::apply_deferred_deltas() {
   for (ReplicatedTables& tables : tables_) tables.apply_deferred_deltas();
 }
@@ -266,6 +271,12 @@ Snapshot PartitionState::take_snapshot(bool is_for_replica) {
     share_function_pages(function, snapshot);
   }
   return snapshot;
+}
+
+void PartitionState::share_segment_pages(const SegmentConfig& segment, Snapshot& snapshot) {
+  for (std::size_t index = segment.first_function; index < segment.end_function; ++index) {
+    share_function_pages(index, snapshot);
+  }
 }
 
 void PartitionState::share_function_pages(std::size_t function_index, Snapshot& snapshot) {

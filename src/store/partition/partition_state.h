@@ -48,8 +48,8 @@ struct RetainedBatch {
 // checkpoint: one batch, for all functions.
 class PartitionState final : public StateMachine {
  public:
-  PartitionState(std::size_t function_count, ConfigVersion config_version,
-                 std::uint16_t partition = 0);
+  PartitionState(std::size_t function_count, std::size_t segment_count,
+                 ConfigVersion config_version, std::uint16_t partition = 0);
 
   std::optional<EntryReplacement> apply_entry(LogIndex index, const SharedBytes& entry) override;
   LogIndex get_first_replaceable_index() const override {
@@ -66,8 +66,7 @@ class PartitionState final : public StateMachine {
     versions.insert(versions.end(), {checkpoint_.config_version, get_stamped().config_version});
   }
 
-  // Appends the pages of one function.
-  void share_function_pages(std::size_t function_index, Snapshot& snapshot);
+  void share_segment_pages(const SegmentConfig& segment, Snapshot& snapshot);
 
   const PartitionSummary& get_checkpoint() const { return checkpoint_; }
   PartitionSummary get_stamped() const;
@@ -103,6 +102,7 @@ class PartitionState final : public StateMachine {
 
   // As in ReplicatedTables. A snapshot applies all deferred deltas at once, so it should wait.
   bool has_deferred_deltas() const;
+  bool has_deferred_deltas(const SegmentConfig& segment) const;
   void apply_deferred_deltas();
 
   // The window size of all batches that were ever stamped, and of those that are gone again.
@@ -146,6 +146,7 @@ class PartitionState final : public StateMachine {
     core_.clock_offsets[get_stamped().batch + 1] = entry;
   }
 
+  void share_function_pages(std::size_t function_index, Snapshot& snapshot);
   void discard_incomplete_batches();
   ByteWriter make_store_events(const StampedBatch& batch);
   void apply_results(const StampedBatch& batch, const CommitEntry& entry);

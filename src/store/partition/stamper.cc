@@ -166,9 +166,12 @@ void Stamper::close_batch() {
                   open_header_.record_byte_count);
   std::memcpy(open_entry_.data(), header.data(), header.size());
 
+  ++last_batch_;
   // The records leave this CPU's cache once a follower on the same machine has read them.
-  context_.descriptions[++last_batch_] =
-      describe_batch(open_entry_.get_view().last(open_header_.record_byte_count), context_.store);
+  if (context_.store.needs_descriptors) {
+    context_.descriptions[last_batch_] =
+        describe_batch(open_entry_.get_view().last(open_header_.record_byte_count), context_.store);
+  }
   context_.store.counters.processed_record_count += open_header_.sequence_count;
   last_batch_time_ = context_.store.now;
   if (open_header_.sequence_count > 0) pacer_.note_batch(next_sequence_, last_batch_time_);

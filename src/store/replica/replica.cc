@@ -243,7 +243,8 @@ void Replica::offer_snapshot(const NodeId& to, Term leader_term, const SnapshotM
 
 std::unique_ptr<StateMachine> Replica::make_state(ConfigVersion config_version) {
   if (group_.is_partition()) {
-    return std::make_unique<PartitionState>(store_.layout.functions.size(), config_version,
+    return std::make_unique<PartitionState>(store_.layout.functions.size(),
+                                            store_.layout.segments.size(), config_version,
                                             group_.index);
   }
   return std::make_unique<ShardState>(*store_.function_types[group_.function_index],

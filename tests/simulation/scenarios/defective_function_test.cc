@@ -183,7 +183,7 @@ TEST_F(DefectiveFunctionTest, NewLeaderOfAHaltedPartitionNeverReportsItAsRunning
   for (int step = 0; step < 20'000; ++step) {
     cluster.run_for(100us);
     const PartitionReport report = get_partition_report(0);
-    if (report.alarm.empty() && !report.stages[0].active_instance.is_empty()) ++running_count;
+    if (report.alarm.empty() && !report.segments[0].active_instance.is_empty()) ++running_count;
   }
   ASSERT_GT(wait_for_leader(kFirstPartition).report.term, old_leader.report.term);
   EXPECT_EQ(running_count, 0);

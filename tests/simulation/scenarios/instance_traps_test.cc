@@ -48,7 +48,7 @@ TEST_F(InstanceTrapTest, DetachedInstanceKeepsItsUncommittedResults) {
   });
   cluster.wait_until("its detachment", [&] { return detach_count > 0; });
   cluster.wait_until("its return", [&] {
-    return contains_node(get_partition_report(0).stages[0].warm_instances, instance.get_id());
+    return contains_node(get_partition_report(0).segments[0].warm_instances, instance.get_id());
   });
   EXPECT_EQ(load_count, 0);
   withhold_commits(0s);
@@ -100,7 +100,7 @@ TEST_F(InstanceTrapTest, StreamStateWaitsForItsPatternDatabase) {
   ASSERT_EQ(get_partition_report(0).config_version, old_version);
   // The replacements get the old rules only, and the batches to replay span the reload.
   int withheld_count = 0;
-  drop_if<LoadFunction>([&](const Envelope&, const LoadFunction& load) {
+  drop_if<LoadSegment>([&](const Envelope&, const LoadSegment& load) {
     const bool is_new = compute_config_version(unpack_bundle(load.bundle)) != old_version;
     withheld_count += is_new ? 1 : 0;
     return is_new;
@@ -112,7 +112,7 @@ TEST_F(InstanceTrapTest, StreamStateWaitsForItsPatternDatabase) {
   cluster.run_for(2s);
   ASSERT_GT(withheld_count, 0);
   const PartitionReport report = get_partition_report(0);
-  ASSERT_FALSE(report.stages[0].active_instance.is_empty());
+  ASSERT_FALSE(report.segments[0].active_instance.is_empty());
   EXPECT_EQ(report.config_version, old_version);
 
   const std::size_t alert_count = count_events("\"alert\"");
@@ -141,7 +141,7 @@ TEST_F(InstanceTrapTest, WaitingForShardElectionIsNotAStall) {
       [](const Envelope&, const RaftEnvelope& raft) { return raft.group == kFirstShard; });
   cluster.run_for(1500ms);
   ASSERT_FALSE(cluster.find_leader(kFirstShard));
-  ASSERT_GT(get_partition_report(0).stages[0].pending_record_count, 100);
+  ASSERT_GT(get_partition_report(0).segments[0].pending_record_count, 100);
   cluster.heal();
   ASSERT_GT(wait_for_leader(kFirstShard).report.term, term);
   wait_for_commits(0);

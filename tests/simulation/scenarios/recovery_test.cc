@@ -18,7 +18,7 @@ class ShardRecoveryTest : public Scenario {
   void destroy_shard_during_run_ahead(Cluster& cluster, const GroupId& shard) {
     withhold_commits(60s);
     cluster.run_for(50ms);
-    ASSERT_GT(get_partition_report(0).stages.back().pending_record_count, 0);
+    ASSERT_GT(get_partition_report(0).segments.back().pending_record_count, 0);
     cluster.set_sending(false);
     cluster.run_for(10ms);
     cluster.note_data_loss();

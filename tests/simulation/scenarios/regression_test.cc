@@ -214,7 +214,7 @@ TEST_F(RegressionTest, SlowShardGetsOneRepeatedRequestPerTimeout) {
   });
   cluster.get_network().delay_messages(instance, *wait_for_leader(kFirstShard).process, 1s);
   cluster.run_for(900ms);
-  ASSERT_GT(get_partition_report(0).stages[0].pending_record_count, 500);
+  ASSERT_GT(get_partition_report(0).segments[0].pending_record_count, 500);
   cluster.run_for(300ms);
   EXPECT_EQ(repeat_count, 3);  // After 200, 400 and 800 ms.
   cluster.finish();
@@ -227,9 +227,9 @@ TEST_F(RegressionTest, LostShardRepliesAreAllRecoveredAfterOneTimeout) {
   cluster.run_for(100ms);
   cluster.set_sending(false);
   cluster.get_network().heal();
-  ASSERT_GT(get_partition_report(0).stages[0].pending_record_count, 50);
+  ASSERT_GT(get_partition_report(0).segments[0].pending_record_count, 50);
   cluster.run_for(150ms);
-  EXPECT_EQ(get_partition_report(0).stages[0].pending_record_count, 0);
+  EXPECT_EQ(get_partition_report(0).segments[0].pending_record_count, 0);
   cluster.finish();
 }
 

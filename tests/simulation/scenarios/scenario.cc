@@ -30,10 +30,10 @@ PartitionReport Scenario::get_partition_report(std::uint32_t partition) {
   return *wait_for_leader(GroupId::for_partition(partition)).report.partition;
 }
 
-Process& Scenario::get_active_instance(std::uint32_t partition, std::size_t function_index) {
+Process& Scenario::get_active_instance(std::uint32_t partition, std::size_t segment_index) {
   Process* instance = nullptr;
   cluster_->wait_until("an active instance", [&] {
-    const StageReport stage = get_partition_report(partition).stages.at(function_index);
+    const SegmentReport stage = get_partition_report(partition).segments.at(segment_index);
     instance = cluster_->get_network().find_process(stage.active_instance);
     return instance != nullptr;
   });

@@ -26,7 +26,7 @@ class Scenario : public testing::Test {
 
   HostedReplica wait_for_leader(const GroupId& group);
   PartitionReport get_partition_report(std::uint32_t partition);
-  Process& get_active_instance(std::uint32_t partition, std::size_t function_index = 0);
+  Process& get_active_instance(std::uint32_t partition, std::size_t segment_index = 0);
   std::size_t get_store_index(const Process& store) const;
 
   // Returns the sum of a counter over the live store nodes.

@@ -73,7 +73,8 @@ std::vector<std::string> draw_faults(std::uint64_t seed, const ChainConfig& conf
 }
 
 TEST(RandomFaultTest, DependsOnlyOnTheSeed) {
-  const ChainConfig config{.functions = {{"scan", "scan_detector", 3, 1}}};
+  const ChainConfig config{.functions = {{"scan", "scan_detector", 1}},
+                           .segments = {{"scan", 0, 1, 3}}};
   std::vector<LocalProcess> nodes = make_nodes();
   const std::vector<std::string> expected = draw_faults(1, config, nodes);
   std::ranges::reverse(nodes);
@@ -85,7 +86,8 @@ TEST(RandomFaultTest, DependsOnlyOnTheSeed) {
 TEST(RandomFaultTest, RestartsNeitherHostZeroNorAStoreNodeThatAMajorityNeeds) {
   const auto list_restarts = [](std::uint32_t replica_count) {
     const ChainConfig config{.cluster = {.replica_count = replica_count},
-                             .functions = {{"scan", "scan_detector", 3, 1}}};
+                             .functions = {{"scan", "scan_detector", 1}},
+                             .segments = {{"scan", 0, 1, 3}}};
     std::set<std::string> targets;
     for (const std::string& fault : draw_faults(1, config, make_nodes())) {
       if (fault.starts_with("restart ")) targets.insert(fault.substr(fault.find(' ') + 1));

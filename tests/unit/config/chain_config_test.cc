@@ -69,6 +69,49 @@ class ChainConfigTest : public testing::Test {
        .create_shared_state = [](SharedSetup&) { return nullptr; }}};
 };
 
+std::string make_filters(const std::vector<std::string>& keys) {
+  std::string text = kNetwork;
+  for (char name = 'a'; const std::string& function_keys : keys) {
+    text += "[[function]]\ntype = 'filter'\nname = '" + std::string(1, name++) + "'\n";
+    text += function_keys + "\n";
+  }
+  return text;
+}
+
+TEST_F(ChainConfigTest, JoinsConsecutiveFunctionsOfOneSegment) {
+  using testing::_;
+  const ChainConfig config =
+      load_text(make_filters({"", "segment = 's'", "segment = 's'\ninstances = 5",
+                              "segment = 's'\ninstances = 5\nmax_instances = 7", "segment = 'e'"}))
+          .config;
+  EXPECT_THAT(config.segments,
+              ElementsAre(testing::FieldsAre("a", 0, 1, 2, _),
+                          testing::FieldsAre("s", 1, 4, 5, testing::FieldsAre(5, 7, _, _, _)),
+                          testing::FieldsAre("e", 4, 5, 2, _)));
+  for (const char* name : {"s", "b", "d"}) {
+    EXPECT_EQ(find_segment(config.segments, config.functions, name), 1) << name;
+  }
+  EXPECT_EQ(find_segment(config.segments, config.functions, "f"), std::nullopt);
+}
+
+TEST_F(ChainConfigTest, RefusesAmbiguousSegments) {
+  const auto expect_refusal = [&](const std::vector<std::string>& keys, const std::string& cause) {
+    EXPECT_THAT([&] { load_text(make_filters(keys)); },
+                ThrowsMessage<InputError>(HasSubstr(cause)));
+  };
+  expect_refusal({"segment = 's'", "", "segment = 's'"}, "are not consecutive");
+  expect_refusal({"", "segment = 'a'"}, "names a function outside this segment");
+  expect_refusal({"segment = 'b'", ""}, "names a function outside this segment");
+  expect_refusal({"segment = 'store'"}, "is reserved");
+  expect_refusal({"segment = 's'\ninstances = 2", "segment = 's'\ninstances = 3"}, "differs");
+  EXPECT_THAT(
+      [&] {
+        check_reload(load_text(make_filters({"", ""})).config,
+                     load_text(make_filters({"segment = 'a'", "segment = 'a'"})).config);
+      },
+      ThrowsMessage<InputError>(HasSubstr("the segment of each function")));
+}
+
 TEST_F(ChainConfigTest, AppliesDefaultsAndReportsWarnings) {
   const LoadedChain chain =
       load_text(make_pool_config("\"198.18.0.0/28\"") +
@@ -77,9 +120,8 @@ TEST_F(ChainConfigTest, AppliesDefaultsAndReportsWarnings) {
   EXPECT_EQ(chain.config.plan.partition_count, 16);
   EXPECT_EQ(chain.config.cluster.store_node_count, 5);
   EXPECT_THAT(chain.config.plan.public_prefixes, ElementsAre(*parse_prefix("198.18.0.0/28")));
-  EXPECT_THAT(chain.config.functions,
-              ElementsAre(testing::FieldsAre("translator", "translator", 2, 0, testing::_),
-                          testing::FieldsAre("f2", "filter", 2, 1, testing::_)));
+  EXPECT_THAT(chain.config.functions, ElementsAre(testing::FieldsAre("translator", "translator", 0),
+                                                  testing::FieldsAre("f2", "filter", 1)));
   EXPECT_EQ(timeout_, 150ms);
   EXPECT_THAT(chain.warnings, ElementsAre("chain.toml:9: function[1].timeout: is short"));
 }

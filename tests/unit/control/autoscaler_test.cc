@@ -25,7 +25,7 @@ class AutoscalerTest : public testing::Test {
   // Spreads `total_load` over the NAT's partitions, and records each new instance count.
   void apply_load(double total_load, Duration duration) {
     for (; duration > 0s; duration -= 250ms) {
-      const FunctionStatus nat = cluster.fetch_status().functions[0];
+      const SegmentStatus nat = cluster.fetch_status().segments[0];
       if (counts.back() != nat.instance_count) counts.push_back(nat.instance_count);
       for (const NodeId& id : instances) {
         const double share =
@@ -47,7 +47,7 @@ TEST_F(AutoscalerTest, FollowsARampFromFourToTwelveInstancesAndBack) {
   start_cluster(20);
   for (const double total_load : {1.0, 3.3, 6.3, 11.0, 2.9, 0.4}) apply_load(total_load, 14s);
   EXPECT_THAT(counts, ElementsAre(4, 7, 12, 6, 4));
-  EXPECT_EQ(cluster.wait_until_converged().functions[0].placement.instances.size(), 4);
+  EXPECT_EQ(cluster.wait_until_converged().segments[0].placement.instances.size(), 4);
 }
 
 TEST_F(AutoscalerTest, IgnoresBurstsAndDips) {
@@ -78,7 +78,7 @@ TEST_F(AutoscalerTest, KeepsTheCountWithinTheConfiguredRange) {
   const LoadedChain next = load_test_chain(kScaledPartitionCount, 4, "max_instances = 5");
   cluster.send_request(
       ReloadRequest{chain.version, make_config_revision(next), pack_bundle(next.bundle)});
-  EXPECT_EQ(cluster.wait_until_converged().functions[0].instance_count, 5);
+  EXPECT_EQ(cluster.wait_until_converged().segments[0].instance_count, 5);
 
   for (const char* key : {"max_instances = 3", "min_instances = 5", "scale_in_percent = 36"}) {
     EXPECT_THAT([&] { load_test_chain(kScaledPartitionCount, 4, key); },

@@ -34,10 +34,10 @@ MATCHER_P(IsRejectedWith, text, "") {
 
 auto has_health(GroupHealth health) { return Each(Field(&GroupStatus::health, health)); }
 
-std::vector<NodeId> list_active_instances(const ClusterStatus& status, std::size_t function) {
+std::vector<NodeId> list_active_instances(const ClusterStatus& status, std::size_t segment) {
   std::vector<NodeId> instances;
   for (const GroupStatus& group : status.groups) {
-    if (group.partition) instances.push_back(group.partition->stages[function].active_instance);
+    if (group.partition) instances.push_back(group.partition->segments[segment].active_instance);
   }
   return instances;
 }
@@ -191,7 +191,7 @@ TEST_F(ControllerTest, ScaleAndMoveChangeOnlyThePartitionsThatTheyMust) {
   const ClusterStatus scaled = cluster.wait_until_converged();
   EXPECT_EQ(count_differences(initial, list_active_instances(scaled, 0)), kPartitionCount / 2);
 
-  const auto partitions = choose_partitions(scaled.functions[0].placement, 0.375, {});
+  const auto partitions = choose_partitions(scaled.segments[0].placement, 0.375, {});
   ASSERT_THAT(cluster.send_request(make_move_request(scaled, 0, partitions, {})), IsAccepted());
   cluster.replace_controller();
   const std::vector<NodeId> moved = list_active_instances(cluster.wait_until_converged(), 0);
@@ -200,9 +200,9 @@ TEST_F(ControllerTest, ScaleAndMoveChangeOnlyThePartitionsThatTheyMust) {
               IsRejectedWith("not a running instance"));
 }
 
-TEST_F(ControllerTest, FunctionWithoutInstancesGetsTheNextSpare) {
+TEST_F(ControllerTest, SegmentWithoutInstancesGetsTheNextSpare) {
   const ClusterStatus before = start_cluster(3);
-  const std::vector<Candidate>& own = before.functions[1].placement.instances;
+  const std::vector<Candidate>& own = before.segments[1].placement.instances;
   EXPECT_THAT(cluster.send_request(DrainRequest{{own[0].id, own[1].id}}),
               IsRejectedWith("no instance of scan_detector"));
   for (const Candidate& instance : own) cluster.kill_node(instance.id);
@@ -242,7 +242,7 @@ TEST_F(ControllerTest, AdoptsTheNewestSpecFromStoresWhenEtcdIsOldEmptyOrOfAnothe
   for (const auto& stored : std::vector<std::optional<ClusterSpec>>{old_spec, {}, foreign_spec}) {
     cluster.stored_spec = stored;
     cluster.replace_controller();
-    EXPECT_EQ(cluster.wait_until_converged().functions[0].placement.instances.size(), 3);
+    EXPECT_EQ(cluster.wait_until_converged().segments[0].placement.instances.size(), 3);
     EXPECT_EQ(encode_spec(cluster.stored_spec.value()), expected);
   }
   EXPECT_EQ(count_placement_commands(), 0);
@@ -338,14 +338,14 @@ TEST_F(ControllerTest, KeepsTheLoadErrorOfTheCurrentConfiguration) {
 }
 
 TEST_F(ControllerTest, LoadErrorOfADrainedInstanceDoesNotAbortASlowReload) {
-  const std::vector<Candidate> nats = start_cluster(3).functions[0].placement.instances;
+  const std::vector<Candidate> nats = start_cluster(3).segments[0].placement.instances;
   ASSERT_THAT(cluster.send_request(make_reload(make_unloadable_chain())), IsAccepted());
   cluster.wait_until_converged();
   ASSERT_THAT(cluster.send_request(DrainRequest{{nats[0].id}}), IsAccepted());
   cluster.wait_until_converged();
 
   const LoadedChain next = load_test_chain(kPartitionCount, 2, "udp_timeout = '400s'");
-  cluster.dropped_command = MessageType::kLoadFunction;
+  cluster.dropped_command = MessageType::kLoadSegment;
   ASSERT_THAT(cluster.send_request(make_reload(next)), IsAccepted());
   cluster.run_for(5s);
   cluster.dropped_command.reset();

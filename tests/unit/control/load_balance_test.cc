@@ -195,7 +195,7 @@ class BalancedClusterTest : public testing::Test {
         make_init_request(load_test_chain(kPartitionCount, 3), ClockMode::kCapture, 1, 1));
     initial_status = cluster.wait_until_converged();
     first_leader = initial_status.groups[0].leader;
-    first_nat = initial_status.groups[0].partition->stages[0].active_instance;
+    first_nat = initial_status.groups[0].partition->segments[0].active_instance;
   }
 
   // The partitions of the first leader share their instances.
@@ -223,7 +223,7 @@ class BalancedClusterTest : public testing::Test {
     for (std::uint32_t partition = 0; partition < kPartitionCount; ++partition) {
       const GroupStatus& group = status.groups[partition];
       rates.leaders[group.leader] += packet_counts[partition];
-      rates.nats[group.partition->stages[0].active_instance] += packet_counts[partition];
+      rates.nats[group.partition->segments[0].active_instance] += packet_counts[partition];
     }
     return rates;
   }
@@ -329,11 +329,11 @@ TEST(LoadBalancerTest, BacksOffIfTheOverloadFollowsThePartition) {
   const ClusterStatus status = cluster.wait_until_converged();
   cluster.start_traffic(status, {1, 1});
   std::vector<int> move_seconds;
-  NodeId previous = status.functions[0].placement.partitions[0].active;
+  NodeId previous = status.segments[0].placement.partitions[0].active;
   for (int second = 0; second < 200; ++second) {
-    const NodeId owner = cluster.fetch_status().functions[0].placement.partitions[0].active;
+    const NodeId owner = cluster.fetch_status().segments[0].placement.partitions[0].active;
     if (std::exchange(previous, owner) != owner) move_seconds.push_back(second);
-    for (const Candidate& nat : status.functions[0].placement.instances) {
+    for (const Candidate& nat : status.segments[0].placement.instances) {
       cluster.set_load(nat.id, nat.id == owner ? 0.9 : 0.1);
     }
     cluster.run_for(1s);

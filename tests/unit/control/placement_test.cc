@@ -254,7 +254,7 @@ class InstancePlacementTest : public testing::Test {
     return max_count;
   }
 
-  FunctionPlacement placement;
+  SegmentPlacement placement;
   std::vector<std::uint32_t> leader_slots;
 };
 
@@ -270,7 +270,7 @@ TEST_F(InstancePlacementTest, BalancesWithTheFewestMovesWhileInstancesComeAndGo)
       EXPECT_EQ(place_on(instances), fewest_moves);
       EXPECT_LE(get_spread(count_actives(instances)), 1);
       check_standbys();
-      const FunctionPlacement first = placement;
+      const SegmentPlacement first = placement;
       place_on(instances);
       EXPECT_EQ(placement, first);
       if (random() % 2 == 0 || instances.size() == 1) {
@@ -315,15 +315,15 @@ TEST_F(InstancePlacementTest, PinMovesOnePartitionAndKeepsTheOldInstanceAsStandb
   EXPECT_EQ(place_on(placement.instances), 1);
 }
 
-TEST(InstanceSelectionTest, DealsScarceSparesInTurnAndRespectsRequestedFunctions) {
+TEST(InstanceSelectionTest, DealsScarceSparesInTurnAndRespectsRequestedSegments) {
   std::vector<InstanceCandidate> candidates;
   for (const Candidate& node : make_candidates(5, 2)) candidates.push_back({node});
-  candidates[4].function_index = 1;
-  std::vector<FunctionPlacement> functions(2);
+  candidates[4].segment_index = 1;
+  std::vector<SegmentPlacement> segments(2);
 
-  select_instances(functions, {4, 2}, candidates);
-  EXPECT_EQ(functions[0].instances.size(), 3);
-  EXPECT_THAT(functions[1].instances, ElementsAre(candidates[4].node, candidates[3].node));
+  select_instances(segments, {4, 2}, candidates);
+  EXPECT_EQ(segments[0].instances.size(), 3);
+  EXPECT_THAT(segments[1].instances, ElementsAre(candidates[4].node, candidates[3].node));
 }
 
 TEST(InstanceSelectionTest, ScalingInKeepsTwoDomains) {
@@ -331,10 +331,10 @@ TEST(InstanceSelectionTest, ScalingInKeepsTwoDomains) {
   for (const std::uint64_t domain : {0, 0, 0, 1}) {
     candidates.push_back({{make_id(candidates.size()), domain}, 0});
   }
-  std::vector<FunctionPlacement> functions(1);
-  select_instances(functions, {4}, candidates);
-  select_instances(functions, {2}, candidates);
-  EXPECT_THAT(functions[0].instances, ElementsAre(candidates[0].node, candidates[3].node));
+  std::vector<SegmentPlacement> segments(1);
+  select_instances(segments, {4}, candidates);
+  select_instances(segments, {2}, candidates);
+  EXPECT_THAT(segments[0].instances, ElementsAre(candidates[0].node, candidates[3].node));
 }
 
 TEST(ChoosePartitionsTest, RepeatedMovesToStandbysKeepTheCountsNearlyEven) {
@@ -342,8 +342,8 @@ TEST(ChoosePartitionsTest, RepeatedMovesToStandbysKeepTheCountsNearlyEven) {
   std::vector<std::uint32_t> leader_slots(partition_count);
   std::iota(leader_slots.begin(), leader_slots.end(), 0);
   for (const std::size_t instance_count : {2, 3, 4, 6}) {
-    FunctionPlacement placement{make_candidates(instance_count, 3),
-                                std::vector<InstancePair>(partition_count)};
+    SegmentPlacement placement{make_candidates(instance_count, 3),
+                               std::vector<InstancePair>(partition_count)};
     place_partitions(placement, leader_slots, /*pins=*/{});
     std::map<std::uint16_t, NodeId> pins;
     for (int move = 0; move < 20; ++move) {
@@ -365,8 +365,8 @@ TEST(AssignmentTest, KeepsOldInstancesUntilThePlannedOnesAreActiveAndWarm) {
   const NodeId old_active = make_id(0);
   const NodeId old_standby = make_id(1);
   const InstancePair plan{make_id(2), make_id(3)};
-  const auto get_next = [&](const StageReport& stage) {
-    return get_next_assignment(plan, stage, [](const NodeId&) { return true; });
+  const auto get_next = [&](const SegmentReport& segment_report) {
+    return get_next_assignment(plan, segment_report, [](const NodeId&) { return true; });
   };
 
   EXPECT_THAT(get_next({old_active, {old_active, old_standby}}),

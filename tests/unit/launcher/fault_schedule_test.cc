@@ -12,7 +12,8 @@ namespace {
 using Kind = FaultTarget::Kind;
 
 FaultSchedule parse_faults(std::string_view entries) {
-  const ChainConfig config{.functions = {{"nat", "nat", 2, 0}, {"scan", "scan_detector", 2, 1}}};
+  const ChainConfig config{.functions = {{"nat", "nat", 0}, {"scan", "scan_detector", 1}},
+                           .segments = {{"nat", 0, 1, 2}, {"scan", 1, 2, 2}}};
   return parse_fault_schedule("faults.toml", fmt::format("fault = [{}]", entries), config);
 }
 

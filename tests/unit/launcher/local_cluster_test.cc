@@ -72,7 +72,7 @@ TEST_F(LocalClusterTest, IsReadyWhenTheConstructorReturns) {
   ASSERT_EQ(status.groups.size(), 5);
   EXPECT_TRUE(status.is_redundant());
   for (const GroupStatus& group : std::span(status.groups).first(4)) {
-    const StageReport& stage = group.partition.value().stages.at(0);
+    const SegmentReport& stage = group.partition.value().segments.at(0);
     EXPECT_FALSE(stage.active_instance.is_empty());
     EXPECT_EQ(stage.warm_instances.size(), 2);
   }
@@ -118,7 +118,7 @@ TEST_F(LocalClusterTest, CompletesOperationsWhileEtcdAndTheElectedControllerFail
       .finish();
 
   const ClusterStatus status = wait_until_converged();
-  EXPECT_EQ(status.functions[0].placement.instances.size(), 4);
+  EXPECT_EQ(status.segments[0].placement.instances.size(), 4);
   EXPECT_EQ(status.nodes[0].state, NodeState::kDrained);
   EXPECT_EQ(status.layout->cluster_id, cluster->get_access().layout.cluster_id);
   EXPECT_EQ(read_pids().size(), 10);
@@ -131,7 +131,7 @@ TEST_F(LocalClusterTest, ScaleStartsAReplacementForADrainedInstance) {
       .finish();
   EXPECT_THAT(read_pids(), Contains(Key("scan:2")));
   EXPECT_THAT(read_pids(), Not(Contains(Key("scan:3"))));
-  EXPECT_EQ(wait_until_converged().functions[0].placement.instances.size(), 2);
+  EXPECT_EQ(wait_until_converged().segments[0].placement.instances.size(), 2);
 }
 
 TEST_F(LocalClusterTest, FinishesWithoutAController) {

@@ -11,7 +11,8 @@ TEST(ClusterLayoutTest, RejectsExcessivePartitionAndShardCounts) {
       {.name = "shared", .create_shared_state = [](SharedSetup&) { return nullptr; }}};
   const auto make_layout = [](std::uint32_t partition_count, std::uint32_t shard_count) {
     return ClusterLayout{.partition_count = partition_count,
-                         .functions = {{.type = "shared", .shard_count = shard_count}}};
+                         .functions = {{.type = "shared", .shard_count = shard_count}},
+                         .segments = {{.end_function = 1}}};
   };
   EXPECT_NO_THROW(find_function_types(make_layout(kMaxPartitionCount, kMaxShardCount), registry));
   EXPECT_THROW(find_function_types(make_layout(kMaxPartitionCount + 1, 1), registry), InputError);

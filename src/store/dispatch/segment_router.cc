@@ -1,4 +1,4 @@
-#include "store/dispatch/stage_router.h"
+#include "store/dispatch/segment_router.h"
 
 #include <algorithm>
 
@@ -6,31 +6,31 @@
 
 namespace chainkeeper {
 
-StageRouter::StageRouter(LeaderContext& context, std::size_t function_index)
+SegmentRouter::SegmentRouter(LeaderContext& context, std::size_t segment_index)
     : context_(context),
-      function_index_(function_index),
+      segment_index_(segment_index),
       accepted_batch_(context.state.get_checkpoint().batch),
       dispatched_batch_(context.state.get_stamped().batch),
-      crashes_(context, function_index) {}
+      crashes_(context, segment_index) {}
 
-BatchIndex StageRouter::get_followed_batch() const {
+BatchIndex SegmentRouter::get_followed_batch() const {
   BatchIndex batch = accepted_batch_;
   for (const auto& link : links_)
     batch = std::min(batch, link->get_followed_batch().value_or(batch));
   return batch;
 }
 
-void StageRouter::handle_position(const NodeId& from, const InstancePosition& position) {
+void SegmentRouter::handle_position(const NodeId& from, const InstancePosition& position) {
   if (InstanceLink* link = find_link(from)) {
     link->handle_position(position, accepted_batch_);
   }
 }
 
-void StageRouter::handle_result(const NodeId& from, BatchIndex batch) {
+void SegmentRouter::handle_result(const NodeId& from, BatchIndex batch) {
   if (InstanceLink* link = find_link(from)) link->handle_result(batch);
 }
 
-void StageRouter::handle_disconnect(const NodeId& peer) {
+void SegmentRouter::handle_disconnect(const NodeId& peer) {
   if (active_ != nullptr && active_->get_id() == peer && dispatched_batch_ > accepted_batch_) {
     penalize_active_link();
     has_lost_instance_ = true;
@@ -39,7 +39,7 @@ void StageRouter::handle_disconnect(const NodeId& peer) {
   crashes_.handle_disconnect(peer);
 }
 
-MonotonicTime StageRouter::poll() {
+MonotonicTime SegmentRouter::poll() {
   crashes_.poll();
   update_links();
   MonotonicTime deadline = MonotonicTime::max();
@@ -51,19 +51,19 @@ MonotonicTime StageRouter::poll() {
   return deadline;
 }
 
-std::optional<BatchIndex> StageRouter::get_next_batch() const {
+std::optional<BatchIndex> SegmentRouter::get_next_batch() const {
   if (active_ == nullptr || crashes_.is_suspended()) return std::nullopt;
   return active_->get_next_batch();
 }
 
-void StageRouter::dispatch(ProcessBatch& message, std::size_t record_count) {
+void SegmentRouter::dispatch(ProcessBatch& message, std::size_t record_count) {
   if (message.batch <= dispatched_batch_)
     context_.store.counters.replayed_record_count += record_count;
   dispatched_batch_ = std::max(dispatched_batch_, message.batch);
   active_->dispatch(message);
 }
 
-void StageRouter::fill_report(StageReport& report, std::string& alarm) const {
+void SegmentRouter::fill_report(SegmentReport& report, std::string& alarm) const {
   if (active_ != nullptr) report.active_instance = active_->get_id();
   for (const auto& link : links_) {
     if (link->is_warm()) report.warm_instances.push_back(link->get_id());
@@ -72,13 +72,13 @@ void StageRouter::fill_report(StageReport& report, std::string& alarm) const {
   if (crashes_.has_alarm()) alarm = "suspended: " + crashes_.describe_crashes();
 }
 
-InstanceLink* StageRouter::find_link(const NodeId& id) const {
+InstanceLink* SegmentRouter::find_link(const NodeId& id) const {
   const auto found = std::ranges::find(links_, id, &InstanceLink::get_id);
   return found == links_.end() ? nullptr : found->get();
 }
 
-void StageRouter::update_links() {
-  const std::vector<NodeId>& ids = context_.state.get_assignment()[function_index_];
+void SegmentRouter::update_links() {
+  const std::vector<NodeId>& ids = context_.state.get_assignment()[segment_index_];
   const bool has_unused_link = links_.size() > ids.size() && links_.back().get() != active_;
   if (ids == assigned_ids_ && !has_unused_link) return;
   assigned_ids_ = ids;
@@ -88,7 +88,7 @@ void StageRouter::update_links() {
         old_links, [&](const auto& link) { return link && link->get_id() == id; });
     links_.push_back(found != old_links.end()
                          ? std::move(*found)
-                         : std::make_unique<InstanceLink>(context_, function_index_, id));
+                         : std::make_unique<InstanceLink>(context_, segment_index_, id));
   }
   for (auto& link : old_links) {
     if (!link) continue;
@@ -101,7 +101,7 @@ void StageRouter::update_links() {
   context_.store.reports.note_change();
 }
 
-void StageRouter::select_active_link() {
+void SegmentRouter::select_active_link() {
   NodeCounters& counters = context_.store.counters;
   const bool has_failed = active_ != nullptr && !active_->is_warm();
   if (active_ != nullptr && !has_failed) {
@@ -133,21 +133,21 @@ void StageRouter::select_active_link() {
   switch_to(replacement);
 }
 
-void StageRouter::penalize_active_link() {
+void SegmentRouter::penalize_active_link() {
   active_->penalize();
   if (active_->has_unfinished_batches()) {
     crashes_.note_failure(active_->get_id(), accepted_batch_ + 1, dispatched_batch_);
   }
 }
 
-void StageRouter::note_failover(const InstanceLink& replacement, std::string_view cause) {
+void SegmentRouter::note_failover(const InstanceLink& replacement, std::string_view cause) {
   ++context_.store.counters.instance_failover_count;
   spdlog::info("partition {}: the {} instance {}; switching to {}", context_.partition,
-               context_.store.layout.functions[function_index_].name, cause,
+               context_.store.layout.segments[segment_index_].name, cause,
                to_string(replacement.get_id()));
 }
 
-InstanceLink* StageRouter::find_replacement() const {
+InstanceLink* SegmentRouter::find_replacement() const {
   for (const auto& link : links_) {
     if (link->is_warm() && context_.store.peers.is_alive(link->get_id())) return link.get();
     if (link->awaits_first_position() && !has_lost_instance_) break;
@@ -155,7 +155,7 @@ InstanceLink* StageRouter::find_replacement() const {
   return nullptr;
 }
 
-void StageRouter::switch_to(InstanceLink* link) {
+void SegmentRouter::switch_to(InstanceLink* link) {
   if (link == active_) return;
   if (active_ == nullptr) crashes_.note_replacement();
   if (active_ != nullptr) active_->deactivate();
@@ -164,7 +164,7 @@ void StageRouter::switch_to(InstanceLink* link) {
   context_.store.reports.note_change();
 }
 
-std::uint64_t StageRouter::count_uncommitted_records() const {
+std::uint64_t SegmentRouter::count_uncommitted_records() const {
   const PartitionSummary& checkpoint = context_.state.get_checkpoint();
   if (dispatched_batch_ <= checkpoint.batch) return 0;
   return context_.state.get_pending_batch(dispatched_batch_).get_end().next_sequence -

@@ -1,4 +1,4 @@
-#include "instance/batch_pipeline.h"
+#include "instance/function_pipeline.h"
 
 #include <algorithm>
 #include <set>
@@ -16,62 +16,48 @@ constexpr Duration kMaxResendInterval = 1600ms;
 
 }  // namespace
 
-BatchPipeline::BatchPipeline(InstanceContext& context, const LoadState& load,
-                             ResultHandler handle_result)
+FunctionPipeline::FunctionPipeline(InstanceContext& context, const LoadState& load,
+                                   std::uint8_t function_index)
     : context_(context),
       partition_(load.header.partition),
       generation_(load.header.generation),
       recovery_epoch_(load.header.recovery_epoch),
-      function_index_(*context.loader.get_function_index()),
+      function_index_(function_index),
+      part_index_(function_index - context.get_segment().first_function),
       executor_(
           *context.function_types[function_index_],
           {partition_, function_index_, context.layout.functions[function_index_].shard_count,
            context.layout.random_seed, context.layout.clock_mode == ClockMode::kLive},
-          [&context](ConfigVersion needed) { return context.loader.find_factory(needed); },
+          [this](ConfigVersion needed) {
+            return context_.loader.find_factory(needed, part_index_);
+          },
           load.config_version,
           /*tracks_changes=*/true),
-      handle_result_(std::move(handle_result)),
       finished_(load.header.checkpoint),
       completed_(finished_),
       shard_results_(context.layout.functions[function_index_].shard_count) {}
 
-void BatchPipeline::process_batch(ProcessBatch& message) {
-  std::unique_ptr<OpenBatch> new_batch = context_.free_batches.take_batch();
-  OpenBatch& batch = *new_batch;
-  if (context_.function_types[function_index_]->needs_payload) {
-    batch.parsed.parse_records(message.input.get_view(), message.first_sequence, message.end_time);
-  } else {
-    batch.parsed.parse_descriptors(message.input.get_view(), message.first_sequence,
-                                   message.end_time);
-  }
-  for (const ByteView actions : message.earlier_actions) batch.parsed.apply_actions({actions, {}});
-  if (!has_configs(message, batch.parsed)) return;
-
-  open_batches_.push_back(std::move(new_batch));
-  batch.index = message.batch;
-  batch.input = std::move(message.input);
-  executor_.select_config(message.config_version);
-  executor_.process_batch(batch.parsed, batch.output);
-  context_.counters.processed_record_count +=
-      batch.parsed.get_next_sequence() - message.first_sequence;
+void FunctionPipeline::process_batch(OpenBatch& batch) {
+  CHECK_INVARIANT(batch.index == get_processed_batch() + 1, "batch {} does not follow batch {}",
+                  batch.index, get_processed_batch());
+  open_batches_.push_back(&batch);
+  executor_.select_config(batch.config_version);
+  executor_.process_batch(batch.parsed, get_part(batch).output);
   add_requests(batch, Phase::kProcess);
-  advance();
 }
 
-void BatchPipeline::follow_batch(const FollowBatch& message) {
-  if (open_batches_.empty()) {
-    get_tables().apply_delta(message.deltas[to_index(Phase::kProcess)], message.end_time);
-  }
+void FunctionPipeline::follow_batch(BatchIndex batch, const PhaseDeltas& deltas, Time end_time) {
+  if (batch <= finished_) return;
+  if (open_batches_.empty()) get_tables().apply_delta(deltas[to_index(Phase::kProcess)], end_time);
   if (completed_ == finished_) {
-    get_tables().apply_delta(message.deltas[to_index(Phase::kComplete)], message.end_time);
+    get_tables().apply_delta(deltas[to_index(Phase::kComplete)], end_time);
     ++completed_;
   }
   if (!open_batches_.empty()) retire_first_batch();
   ++finished_;
-  advance();
 }
 
-void BatchPipeline::handle_reply(ShardReply& reply) {
+void FunctionPipeline::handle_reply(ShardReply& reply) {
   const ShardRequestId id = reply.id;
   const ShardStatus status = reply.status;
   // A stale batch is committed, so the partition's leader sends its deltas.
@@ -84,26 +70,26 @@ void BatchPipeline::handle_reply(ShardReply& reply) {
   if (id.is_probe && id.epoch == epoch_ && has_lost_request(id.shard.index)) resend_requests();
 }
 
-void BatchPipeline::accept_reply(ShardReply& reply) {
+void FunctionPipeline::accept_reply(ShardReply& reply) {
   OpenBatch& batch = *open_batches_[reply.id.batch - finished_ - 1];
-  for (OpenBatch::Request& request : batch.requests) {
+  for (FunctionBatch::Request& request : get_part(batch).requests) {
     if (request.phase != reply.id.phase || request.shard != reply.id.shard.index || request.reply)
       continue;
     request.reply = std::move(reply);
-    --batch.unanswered_count;
+    --get_part(batch).unanswered_count;
     --unanswered_count_;
     // A reply for a later batch must not postpone the probe for a lost one.
-    if (&batch == open_batches_.front().get()) progress_time_ = context_.now;
-    return advance();
+    if (&batch == open_batches_.front()) progress_time_ = context_.now;
+    return;
   }
 }
 
-void BatchPipeline::resend_requests() {
+void FunctionPipeline::resend_requests() {
   ++epoch_;
   resend_time_ = context_.now;
   std::set<std::pair<Phase, std::uint16_t>> started_streams;
-  for (const auto& batch : open_batches_) {
-    for (OpenBatch::Request& request : batch->requests) {
+  for (OpenBatch* batch : open_batches_) {
+    for (FunctionBatch::Request& request : get_part(*batch).requests) {
       if (request.reply) continue;
       send_request(*batch, request, started_streams.emplace(request.phase, request.shard).second);
     }
@@ -112,12 +98,12 @@ void BatchPipeline::resend_requests() {
 
 // A shard that is only slow must not get its whole backlog again, so a timeout repeats just the
 // oldest request for each shard.
-void BatchPipeline::send_probes() {
+void FunctionPipeline::send_probes() {
   ++epoch_;
   resend_time_ = context_.now;
   std::set<std::uint16_t> probed_shards;
-  for (const auto& batch : open_batches_) {
-    for (OpenBatch::Request& request : batch->requests) {
+  for (OpenBatch* batch : open_batches_) {
+    for (FunctionBatch::Request& request : get_part(*batch).requests) {
       if (request.reply || !probed_shards.insert(request.shard).second) continue;
       send_request(*batch, request, /*is_oldest=*/true, /*is_probe=*/true);
     }
@@ -126,18 +112,19 @@ void BatchPipeline::send_probes() {
 
 // Requires that `shard` has answered its probe. It answers in order, so no reply to an earlier
 // request is still to come.
-bool BatchPipeline::has_lost_request(std::uint16_t shard) const {
-  return std::ranges::any_of(open_batches_, [&](const auto& batch) {
-    return std::ranges::any_of(batch->requests, [&](const OpenBatch::Request& request) {
-      return request.shard == shard && !request.reply && request.epoch != epoch_;
-    });
+bool FunctionPipeline::has_lost_request(std::uint16_t shard) const {
+  return std::ranges::any_of(open_batches_, [&](OpenBatch* batch) {
+    return std::ranges::any_of(
+        get_part(*batch).requests, [&](const FunctionBatch::Request& request) {
+          return request.shard == shard && !request.reply && request.epoch != epoch_;
+        });
   });
 }
 
-MonotonicTime BatchPipeline::poll() {
+MonotonicTime FunctionPipeline::poll() {
   if (unanswered_count_ == 0) return MonotonicTime::max();
   if (context_.now < progress_time_ + kLocateDelay) return progress_time_ + kLocateDelay;
-  for (const OpenBatch::Request& request : open_batches_.front()->requests) {
+  for (const FunctionBatch::Request& request : get_part(*open_batches_.front()).requests) {
     if (request.reply) continue;
     const GroupId shard = GroupId::for_shard(function_index_, request.shard);
     context_.locator->refresh(shard, context_.now);
@@ -150,37 +137,26 @@ MonotonicTime BatchPipeline::poll() {
   return context_.now + kLocateDelay / 2;
 }
 
-bool BatchPipeline::has_configs(const ProcessBatch& message, const ParsedBatch& parsed) const {
-  const auto is_loaded = [&](ConfigVersion version) {
-    return context_.loader.find_factory(version) != nullptr;
-  };
-  return is_loaded(message.config_version) &&
-         std::ranges::all_of(parsed.get_records(), [&](const ParsedRecord& record) {
-           return record.kind != RecordKind::kReload ||
-                  is_loaded(get_reload_version(record.packet.bytes));
-         });
-}
-
-void BatchPipeline::add_requests(OpenBatch& batch, Phase phase) {
-  const std::vector<ShardOperations>& shards = batch.output.operations[to_index(phase)];
+void FunctionPipeline::add_requests(OpenBatch& batch, Phase phase) {
+  const std::vector<ShardOperations>& shards = get_part(batch).output.operations[to_index(phase)];
   for (std::size_t shard = 0; shard < shards.size(); ++shard) {
     if (shards[shard].count == 0) continue;
     if (unanswered_count_ == 0) progress_time_ = context_.now;
-    batch.requests.push_back({phase, static_cast<std::uint16_t>(shard)});
-    send_request(batch, batch.requests.back(), /*is_oldest=*/unanswered_count_ == 0);
-    ++batch.unanswered_count;
+    get_part(batch).requests.push_back({phase, static_cast<std::uint16_t>(shard)});
+    send_request(batch, get_part(batch).requests.back(), /*is_oldest=*/unanswered_count_ == 0);
+    ++get_part(batch).unanswered_count;
     ++unanswered_count_;
   }
 }
 
-void BatchPipeline::send_request(const OpenBatch& batch, OpenBatch::Request& request,
-                                 bool is_oldest, bool is_probe) {
+void FunctionPipeline::send_request(OpenBatch& batch, FunctionBatch::Request& request,
+                                    bool is_oldest, bool is_probe) {
   request.epoch = epoch_;
   const GroupId shard = GroupId::for_shard(function_index_, request.shard);
   const NodeId& leader = context_.locator->get_location(shard).leader;
   if (leader.is_empty()) return context_.locator->refresh(shard, context_.now);
   const ShardOperations& operations =
-      batch.output.operations[to_index(request.phase)][request.shard];
+      get_part(batch).output.operations[to_index(request.phase)][request.shard];
   context_.shard_requests.send_request(
       leader,
       ShardRequest{{shard, partition_, generation_, recovery_epoch_, request.phase, batch.index,
@@ -192,31 +168,35 @@ void BatchPipeline::send_request(const OpenBatch& batch, OpenBatch::Request& req
       context_.now);
 }
 
-void BatchPipeline::advance() {
+void FunctionPipeline::advance() {
   while (completed_ < get_processed_batch() &&
-         open_batches_[completed_ - finished_]->unanswered_count == 0) {
+         get_part(*open_batches_[completed_ - finished_]).unanswered_count == 0) {
     complete_batch(*open_batches_[completed_ - finished_]);
   }
-  while (finished_ < completed_ && open_batches_.front()->unanswered_count == 0) {
-    SharedBytes result = encode_result(*open_batches_.front());
+  while (finished_ < completed_ && get_part(*open_batches_.front()).unanswered_count == 0) {
+    OpenBatch& batch = *open_batches_.front();
+    get_part(batch).result = encode_result(batch);
     retire_first_batch();
-    handle_result_(++finished_, std::move(result));
+    ++finished_;
   }
 }
 
-void BatchPipeline::complete_batch(OpenBatch& batch) {
+void FunctionPipeline::complete_batch(OpenBatch& batch) {
   std::ranges::fill(shard_results_, ByteView{});
-  for (const OpenBatch::Request& request : batch.requests) {
+  for (const FunctionBatch::Request& request : get_part(batch).requests) {
     shard_results_[request.shard] = request.reply->results.get_view();
   }
-  executor_.complete_batch(batch.parsed, shard_results_, batch.output);
+  executor_.complete_batch(batch.parsed, shard_results_, get_part(batch).output);
+  if (part_index_ + 1 < batch.functions.size()) {
+    batch.parsed.apply_actions(get_part(batch).output.get_action_list());
+  }
   ++completed_;
   add_requests(batch, Phase::kComplete);
 }
 
-SharedBytes BatchPipeline::encode_result(OpenBatch& batch) const {
-  FunctionOutput& output = batch.output;
-  for (const OpenBatch::Request& request : batch.requests) {
+SharedBytes FunctionPipeline::encode_result(OpenBatch& batch) const {
+  FunctionOutput& output = get_part(batch).output;
+  for (const FunctionBatch::Request& request : get_part(batch).requests) {
     encode(output.events,
            LoggedEvent{SharedOrder{function_index_, request.phase, request.shard,
                                    output.operations[to_index(request.phase)][request.shard].count,
@@ -232,14 +212,12 @@ SharedBytes BatchPipeline::encode_result(OpenBatch& batch) const {
                                      result.deltas[1].size());
 }
 
-void BatchPipeline::retire_first_batch() {
-  std::unique_ptr<OpenBatch> batch = std::move(open_batches_.front());
+void FunctionPipeline::retire_first_batch() {
+  FunctionBatch& part = get_part(*open_batches_.front());
   open_batches_.pop_front();
-  unanswered_count_ -= std::exchange(batch->unanswered_count, 0);
-  batch->input = {};
-  batch->requests.clear();
-  batch->output.functions.clear();
-  context_.free_batches.return_batch(std::move(batch));
+  unanswered_count_ -= std::exchange(part.unanswered_count, 0);
+  part.requests.clear();
+  part.output.functions.clear();
 }
 
 }  // namespace chainkeeper

@@ -9,13 +9,13 @@
 
 namespace chainkeeper {
 
-// Chooses which of a function's assigned instances gets a partition's batches. A result is a pure
-// function of the logs, so a switch needs no agreement, and either instance's result is good.
-class StageRouter {
+// Chooses which of a segment's assigned instances gets a partition's batches. A result is a pure
+// segment of the logs, so a switch needs no agreement, and either instance's result is good.
+class SegmentRouter {
  public:
-  StageRouter(LeaderContext& context, std::size_t function_index);
+  SegmentRouter(LeaderContext& context, std::size_t segment_index);
 
-  // The last batch for which the leader has this function's result.
+  // The last batch for which the leader has this segment's result.
   BatchIndex get_accepted_batch() const { return accepted_batch_; }
   void accept_result() { crashes_.note_result(++accepted_batch_); }
 
@@ -32,7 +32,7 @@ class StageRouter {
   void dispatch(ProcessBatch& message, std::size_t record_count);
 
   bool has_link(const NodeId& id) const { return find_link(id) != nullptr; }
-  void fill_report(StageReport& report, std::string& alarm) const;
+  void fill_report(SegmentReport& report, std::string& alarm) const;
 
  private:
   InstanceLink* find_link(const NodeId& id) const;
@@ -45,7 +45,7 @@ class StageRouter {
   std::uint64_t count_uncommitted_records() const;
 
   LeaderContext& context_;
-  std::size_t function_index_;
+  std::size_t segment_index_;
   std::vector<NodeId> assigned_ids_;
   // In order of preference. An active instance that is no longer assigned comes last.
   std::vector<std::unique_ptr<InstanceLink>> links_;

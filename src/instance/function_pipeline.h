@@ -1,8 +1,7 @@
 #pragma once
 
 #include <deque>
-#include <functional>
-#include <memory>
+#include <vector>
 
 #include "instance/instance_context.h"
 #include "runtime/function_executor.h"
@@ -14,44 +13,42 @@ namespace chainkeeper {
 //
 // Invariant: finished <= completed <= processed. The process phase's tables are as of `processed`,
 // the complete phase's as of `completed`, and every operation up to `finished` is committed.
-class BatchPipeline {
+class FunctionPipeline {
  public:
-  // Receives each batch that this pipeline finishes, in order, as an encoded FunctionResult.
-  using ResultHandler = std::function<void(BatchIndex batch, SharedBytes result)>;
-
   // The tables are empty; the caller loads those of `load`. Requires that its configuration is
   // loaded.
-  BatchPipeline(InstanceContext& context, const LoadState& load, ResultHandler handle_result);
+  FunctionPipeline(InstanceContext& context, const LoadState& load, std::uint8_t function_index);
 
   TableSet& get_tables() { return executor_.get_tables(); }
   const TableSet& get_tables() const { return executor_.get_tables(); }
-  Generation get_generation() const { return generation_; }
   BatchIndex get_finished_batch() const { return finished_; }
+  BatchIndex get_completed_batch() const { return completed_; }
   BatchIndex get_processed_batch() const { return finished_ + open_batches_.size(); }
   void set_checkpoint(BatchIndex checkpoint) { checkpoint_ = std::max(checkpoint_, checkpoint); }
 
-  // Requires the batch after the processed one. Does nothing if it needs a configuration that is
-  // not loaded. Throws DecodeError.
-  void process_batch(ProcessBatch& message);
+  // Requires the batch after the processed one, which must exist until it is finished.
+  void process_batch(OpenBatch& batch);
 
-  // Requires the batch after the finished one. Takes from the deltas whichever phases this pipeline
-  // has not run. Throws DecodeError.
-  void follow_batch(const FollowBatch& message);
+  // Requires at most the batch after the finished one. Takes from `deltas` whichever phases this
+  // pipeline has not run. Throws DecodeError.
+  void follow_batch(BatchIndex batch, const PhaseDeltas& deltas, Time end_time);
 
-  // Throws DecodeError.
   void handle_reply(ShardReply& reply);
+
+  // Completes and finishes the batches whose operations are answered. Throws DecodeError.
+  void advance();
+
   void resend_requests();
   MonotonicTime poll();
 
  private:
-  bool has_configs(const ProcessBatch& message, const ParsedBatch& parsed) const;
+  FunctionBatch& get_part(OpenBatch& batch) const { return batch.functions[part_index_]; }
   void add_requests(OpenBatch& batch, Phase phase);
-  void send_request(const OpenBatch& batch, OpenBatch::Request& request, bool is_oldest,
+  void send_request(OpenBatch& batch, FunctionBatch::Request& request, bool is_oldest,
                     bool is_probe = false);
   void send_probes();
   bool has_lost_request(std::uint16_t shard) const;
   void accept_reply(ShardReply& reply);
-  void advance();
   void complete_batch(OpenBatch& batch);
   SharedBytes encode_result(OpenBatch& batch) const;
   void retire_first_batch();
@@ -61,13 +58,13 @@ class BatchPipeline {
   Generation generation_;
   RecoveryEpoch recovery_epoch_;
   std::uint8_t function_index_;
+  std::size_t part_index_;  // In OpenBatch::functions.
   FunctionExecutor executor_;
-  ResultHandler handle_result_;
 
   BatchIndex checkpoint_ = 0;
   BatchIndex finished_;
   BatchIndex completed_;
-  std::deque<std::unique_ptr<OpenBatch>> open_batches_;  // From finished_ + 1.
+  std::deque<OpenBatch*> open_batches_;  // From finished_ + 1.
   std::vector<ByteView> shard_results_;
 
   std::size_t unanswered_count_ = 0;

@@ -1,0 +1,65 @@
+#include "instance/segment_loader.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+namespace chainkeeper {
+
+bool SegmentLoader::is_loaded(ConfigVersion version) const {
+  return std::ranges::find(loaded_, version, &Loaded::version) != loaded_.end();
+}
+
+std::shared_ptr<const FunctionFactory> SegmentLoader::find_factory(ConfigVersion version,
+                                                                   std::size_t offset) const {
+  const auto found = std::ranges::find(loaded_, version, &Loaded::version);
+  return found == loaded_.end() ? nullptr : found->factories[offset];
+}
+
+void SegmentLoader::start_load(std::uint8_t segment_index, const SegmentConfig& segment,
+                               ConfigBundle bundle) {
+  if (segment_index_.value_or(segment_index) != segment_index) return;
+  segment_index_ = segment_index;
+  const ConfigVersion version = compute_config_version(bundle);
+  if (is_loaded(version) || std::ranges::find(loads_, version, &Load::version) != loads_.end())
+    return;
+  auto load = [&registry = registry_, segment, bundle = std::move(bundle)] {
+    Factories factories;
+    for (std::size_t index = segment.first_function; index < segment.end_function; ++index) {
+      factories.push_back(
+          std::make_shared<FunctionFactory>(load_function(bundle, registry, index)));
+    }
+    return factories;
+  };
+  const auto policy = loads_in_background_ ? std::launch::async : std::launch::deferred;
+  loads_.push_back({version, std::async(policy, std::move(load))});
+}
+
+bool SegmentLoader::poll() {
+  if (loads_.empty() || loads_.front().factories.wait_for(0s) == std::future_status::timeout)
+    return false;
+  Load& load = loads_.front();
+  try {
+    loaded_.push_back({load.version, load.factories.get()});
+    if (loaded_.size() > kMaxLoadedVersionCount) loaded_.pop_front();
+    clear_error(load.version);
+  } catch (const InputError& error) {
+    // The controller repeats a load that it still needs, which restores an evicted error.
+    if (errors_.size() == kMaxLoadedVersionCount && !errors_.contains(load.version)) {
+      errors_.erase(errors_.begin());
+    }
+    errors_[load.version] = error.what();
+    spdlog::error("cannot load the function: {}", error.what());
+  }
+  loads_.pop_front();
+  return true;
+}
+
+void SegmentLoader::fill_report(NodeReport& report) const {
+  report.segment_index = segment_index_;
+  for (const Load& load : loads_) report.loading_versions.push_back(load.version);
+  for (const Loaded& loaded : loaded_) report.loaded_versions.push_back(loaded.version);
+  report.load_errors = errors_;
+}
+
+}  // namespace chainkeeper

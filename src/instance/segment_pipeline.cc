@@ -1,0 +1,133 @@
+#include "instance/segment_pipeline.h"
+
+#include <algorithm>
+
+namespace chainkeeper {
+
+SegmentPipeline::SegmentPipeline(InstanceContext& context, const LoadState& load,
+                                 ResultHandler handle_result)
+    : context_(context),
+      segment_(context.get_segment()),
+      needs_payload_(needs_payload(segment_, context.function_types)),
+      header_(load.header),
+      handle_result_(std::move(handle_result)),
+      finished_(load.header.checkpoint) {
+  for (std::size_t index = segment_.first_function; index < segment_.end_function; ++index) {
+    functions_.emplace_back(context, load, index);
+  }
+}
+
+void SegmentPipeline::set_checkpoint(BatchIndex checkpoint) {
+  for (FunctionPipeline& function : functions_) function.set_checkpoint(checkpoint);
+}
+
+void SegmentPipeline::load_piece(SnapshotPiece&& piece) {
+  get_function(piece.function_index)
+      .get_tables()
+      .append_page(piece.table_index, std::move(piece.bytes));
+}
+
+void SegmentPipeline::process_batch(ProcessBatch& message) {
+  CHECK_INVARIANT(message.batch == get_processed_batch() + 1, "batch {} does not follow batch {}",
+                  message.batch, get_processed_batch());
+  std::unique_ptr<OpenBatch> new_batch = context_.free_batches.take_batch();
+  OpenBatch& batch = *new_batch;
+  const auto parse = needs_payload_ ? &ParsedBatch::parse_records : &ParsedBatch::parse_descriptors;
+  (batch.parsed.*parse)(message.input.get_view(), message.first_sequence, message.end_time);
+  for (const ByteView actions : message.earlier_actions) batch.parsed.apply_actions({actions, {}});
+  batch.config_version = message.config_version;
+  if (!has_configs(batch)) return;
+
+  open_batches_.push_back(std::move(new_batch));
+  batch.index = message.batch;
+  batch.input = std::move(message.input);
+  batch.functions.resize(functions_.size());
+  context_.counters.processed_record_count +=
+      batch.parsed.get_next_sequence() - message.first_sequence;
+  advance();
+}
+
+void SegmentPipeline::follow_batch(const FollowBatch& message) {
+  CHECK_INVARIANT(message.batch == finished_ + 1, "the deltas of batch {} do not follow batch {}",
+                  message.batch, finished_);
+  if (message.deltas.size() != functions_.size()) {
+    throw DecodeError(fmt::format("batch {} has the deltas of {} functions, expected {}",
+                                  message.batch, message.deltas.size(), functions_.size()));
+  }
+  for (std::size_t index = 0; index < functions_.size(); ++index) {
+    functions_[index].follow_batch(message.batch, message.deltas[index], message.end_time);
+  }
+  if (!open_batches_.empty()) retire_first_batch();
+  ++finished_;
+  advance();
+}
+
+void SegmentPipeline::handle_reply(ShardReply& reply) {
+  get_function(reply.id.shard.function_index).handle_reply(reply);
+  advance();
+}
+
+void SegmentPipeline::resend_requests() {
+  for (FunctionPipeline& function : functions_) function.resend_requests();
+}
+
+MonotonicTime SegmentPipeline::poll() {
+  if (open_batches_.empty()) return MonotonicTime::max();
+  advance();  // A batch may have waited for a configuration that was unloaded meanwhile.
+  MonotonicTime deadline = MonotonicTime::max();
+  for (FunctionPipeline& function : functions_) deadline = std::min(deadline, function.poll());
+  return deadline;
+}
+
+FunctionPipeline& SegmentPipeline::get_function(std::size_t function_index) {
+  if (!segment_.has_function(function_index)) {
+    throw DecodeError(fmt::format("segment {} has no function {}", segment_.name, function_index));
+  }
+  return functions_[function_index - segment_.first_function];
+}
+
+bool SegmentPipeline::has_configs(const OpenBatch& batch) const {
+  const auto is_loaded = [&](ConfigVersion version) { return context_.loader.is_loaded(version); };
+  return is_loaded(batch.config_version) &&
+         std::ranges::all_of(batch.parsed.get_reloaded_versions(), is_loaded);
+}
+
+void SegmentPipeline::advance() {
+  BatchIndex input_batch = get_processed_batch();
+  BatchIndex finished_batch = input_batch;
+  for (FunctionPipeline& function : functions_) {
+    while (function.get_processed_batch() < input_batch) {
+      OpenBatch& batch = *open_batches_[function.get_processed_batch() - finished_];
+      if (!has_configs(batch)) break;
+      function.process_batch(batch);
+    }
+    function.advance();
+    input_batch = function.get_completed_batch();
+    finished_batch = std::min(finished_batch, function.get_finished_batch());
+  }
+  while (finished_ < finished_batch) {
+    BatchResult result{header_.partition, header_.generation, header_.recovery_epoch, ++finished_};
+    OpenBatch& batch = *open_batches_.front();
+    result.results.reserve(functions_.size());
+    for (FunctionBatch& function : batch.functions) {
+      result.results.push_back(std::move(function.result));
+    }
+    if (needs_payload_) {
+      ByteWriter actions;
+      batch.parsed.write_parser_actions(actions);
+      result.parser_actions = actions.release();
+    }
+    retire_first_batch();
+    handle_result_(std::move(result));
+  }
+}
+
+void SegmentPipeline::retire_first_batch() {
+  std::unique_ptr<OpenBatch> batch = std::move(open_batches_.front());
+  open_batches_.pop_front();
+  batch->input = {};
+  for (FunctionBatch& function : batch->functions) function.result = {};
+  context_.free_batches.return_batch(std::move(batch));
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "instance/function_pipeline.h"
+
+namespace chainkeeper {
+
+// Runs the batches of one partition through the functions of a segment. A batch is parsed once, and
+// enters a function when the previous one has completed it.
+class SegmentPipeline {
+ public:
+  // Receives each batch that every function has finished, in order.
+  using ResultHandler = std::function<void(BatchResult result)>;
+
+  // The tables are empty; the caller loads those of `load`. Requires that its configuration is
+  // loaded.
+  SegmentPipeline(InstanceContext& context, const LoadState& load, ResultHandler handle_result);
+
+  const TableSet& get_tables(std::size_t function_index) const {
+    return functions_.at(function_index - segment_.first_function).get_tables();
+  }
+  Generation get_generation() const { return header_.generation; }
+  BatchIndex get_finished_batch() const { return finished_; }
+  // Returns the last batch that has entered the first function.
+  BatchIndex get_processed_batch() const { return finished_ + open_batches_.size(); }
+  void set_checkpoint(BatchIndex checkpoint);
+
+  // The next four throw DecodeError.
+
+  void load_piece(SnapshotPiece&& piece);
+
+  // Requires the batch after the processed one. Does nothing if it needs a configuration that is
+  // not loaded.
+  void process_batch(ProcessBatch& message);
+
+  // Requires the batch after the finished one.
+  void follow_batch(const FollowBatch& message);
+
+  void handle_reply(ShardReply& reply);
+
+  void resend_requests();
+  MonotonicTime poll();
+
+ private:
+  FunctionPipeline& get_function(std::size_t function_index);
+  bool has_configs(const OpenBatch& batch) const;
+  void advance();
+  void retire_first_batch();
+
+  InstanceContext& context_;
+  const SegmentConfig& segment_;
+  bool needs_payload_;
+  LeaderHeader header_;  // Of the LoadState.
+  ResultHandler handle_result_;
+  BatchIndex finished_;
+  std::deque<FunctionPipeline> functions_;
+  std::deque<std::unique_ptr<OpenBatch>> open_batches_;  // From finished_ + 1.
+};
+
+}  // namespace chainkeeper
