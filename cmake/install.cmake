@@ -5,7 +5,7 @@ install(TARGETS chainkeeper DESTINATION bin COMPONENT runtime)
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system COMPONENT runtime)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME chainkeeper.conf
   COMPONENT runtime)
-install(DIRECTORY examples monitoring packaging/environment DESTINATION share/chainkeeper
+install(DIRECTORY examples monitoring packaging/bird packaging/environment DESTINATION share/chainkeeper
   COMPONENT runtime)
 install(DIRECTORY docs/ journal DESTINATION share/doc/chainkeeper COMPONENT runtime)
 # The manual's relative links follow the source tree, whose layout differs from the installed one.
@@ -49,6 +49,7 @@ set(CPACK_DEBIAN_RUNTIME_DESCRIPTION "The program, its systemd units and its man
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS "etcd-server, systemd | systemd-sysusers")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_RECOMMENDS etcd-client)
+set(CPACK_DEBIAN_RUNTIME_PACKAGE_SUGGESTS bird2)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst)
 
 set(CPACK_DEBIAN_SDK_PACKAGE_NAME chainkeeper-dev)
@@ -58,5 +59,6 @@ string(JOIN ", " CPACK_DEBIAN_SDK_PACKAGE_DEPENDS "chainkeeper (= ${PROJECT_VERS
   libabsl-dev libboost1.81-dev libcli11-dev libcpp-httplib-dev libfmt-dev libjemalloc-dev
   libpcap-dev libpcre2-dev libsodium-dev libspdlog-dev libtomlplusplus-dev
   libbrotli-dev libhyperscan-dev libmagic-dev libnghttp2-dev libssl-dev libzstd-dev
+  libbpf-dev libmnl-dev libxdp-dev
   libxxhash-dev nlohmann-json3-dev zlib1g-dev)
 include(CPack)

@@ -17,6 +17,21 @@ function(chainkeeper_add_module_subdirectories name directory)
   target_sources(chainkeeper_${name} PRIVATE ${sources})
 endfunction()
 
+# Compiles the BPF program STEM.bpf.c at `source`, and adds the object file to chainkeeper_<name> as
+# the constants STEM_bytes and STEM_byte_count.
+function(chainkeeper_embed_bpf_program name source)
+  cmake_path(GET source STEM stem)
+  cmake_path(ABSOLUTE_PATH source)
+  find_program(BPF_COMPILER clang-16 REQUIRED)
+  add_custom_command(OUTPUT ${stem}.o DEPENDS ${source} DEPFILE ${stem}.d VERBATIM
+    COMMAND ${BPF_COMPILER} -target bpf -O2 -g -Wall -Werror -MD -MF ${stem}.d -MT ${stem}.o
+      -ffile-prefix-map=${PROJECT_SOURCE_DIR}=. -isystem /usr/include/${CMAKE_LIBRARY_ARCHITECTURE}
+      -c ${source} -o ${stem}.bpf.o
+    COMMAND ${BPF_COMPILER} "-DPATH=\"${stem}.bpf.o\"" -DBYTES=${stem}_bytes
+      -DBYTE_COUNT=${stem}_byte_count -c ${PROJECT_SOURCE_DIR}/cmake/embed_file.S -o ${stem}.o)
+  target_sources(chainkeeper_${name} PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/${stem}.o)
+endfunction()
+
 # Defines the GoogleTest executable <name>_test from the .cc files in `directory`, and links it to
 # the remaining arguments. The tests' label is the directory's top level in tests/, such as "unit".
 function(chainkeeper_add_test name directory)

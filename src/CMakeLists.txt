@@ -51,7 +51,9 @@ chainkeeper_add_module(instance instance chainkeeper_protocol)
 
 chainkeeper_add_module(edge edge chainkeeper_protocol)
 
-chainkeeper_add_module(gateway gateway chainkeeper_edge)
+chainkeeper_add_module(gateway gateway chainkeeper_edge PkgConfig::bpf PkgConfig::mnl
+  PkgConfig::xdp)
+chainkeeper_embed_bpf_program(gateway gateway/xdp_filter.bpf.c)
 
 chainkeeper_add_module(control control chainkeeper_edge PkgConfig::httplib absl::strings)
 
@@ -70,7 +72,7 @@ else()
   target_link_libraries(chainkeeper_launcher PUBLIC PkgConfig::jemalloc)
 endif()
 
-chainkeeper_add_module(bench bench chainkeeper_traffic chainkeeper_launcher)
+chainkeeper_add_module(bench bench chainkeeper_gateway chainkeeper_traffic chainkeeper_launcher)
 
 chainkeeper_add_module(cli cli chainkeeper_store chainkeeper_instance chainkeeper_gateway
   chainkeeper_launcher chainkeeper_collector chainkeeper_monitoring chainkeeper_bench CLI11::CLI11)

@@ -35,8 +35,9 @@ struct MessageParts {
 }  // namespace
 
 BatchedUdpSocket::BatchedUdpSocket(const SocketAddress& address)
-    : socket_(open_shared_datagram_socket(address)),
-      receive_buffer_(kReceiveSlotCount * kReceiveSlotBytes) {
+    : BatchedUdpSocket(open_shared_datagram_socket(address)) {}
+
+BatchedUdpSocket::BatchedUdpSocket(FileDescriptor socket) : socket_(std::move(socket)) {
   check_system_call(set_option(socket_, SOL_UDP, UDP_GRO, 1), "UDP_GRO");
   check_system_call(set_option(socket_, IPPROTO_IP, IP_RECVTOS, 1), "IP_RECVTOS");
   check_system_call(set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO),
@@ -45,6 +46,7 @@ BatchedUdpSocket::BatchedUdpSocket(const SocketAddress& address)
 
 std::size_t BatchedUdpSocket::receive_datagrams(std::size_t max_count,
                                                 const DatagramHandler& handle_datagram) {
+  receive_buffer_.resize(kReceiveSlotCount * kReceiveSlotBytes);
   std::array<MessageParts, kReceiveSlotCount> parts;
   std::array<mmsghdr, kReceiveSlotCount> messages;
   std::size_t datagram_count = 0;
@@ -148,6 +150,19 @@ void BatchedUdpSocket::handle_failed_run(SendQueue& queue, const Run& run) {
     const std::size_t byte_count = std::min(run.segment_byte_count, run.byte_count - offset);
     send_runs(queue, std::array{Run{run.offset + offset, byte_count, run.ecn, byte_count, 1}});
   }
+}
+
+// With SO_REUSEPORT the kernel could choose the port of another socket, and divert its datagrams.
+FileDescriptor open_send_only_socket(std::uint32_t ip) {
+  FileDescriptor result(
+      check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+  enlarge_socket_buffers(result);
+  set_option(result, SOL_SOCKET, SO_RCVBUF, 0);
+  const sockaddr_in address = to_sockaddr({ip, 0});
+  check_system_call(
+      bind(result.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+      "cannot bind a VXLAN source port");
+  return result;
 }
 
 Route find_route(std::uint32_t source_ip, const SocketAddress& peer) {

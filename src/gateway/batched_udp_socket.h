@@ -24,6 +24,7 @@ class BatchedUdpSocket {
   // Other processes of this user may bind the same address; the kernel then divides the flows among
   // them. Datagrams are never fragmented. Throws std::system_error.
   explicit BatchedUdpSocket(const SocketAddress& address);
+  explicit BatchedUdpSocket(FileDescriptor socket);
 
   int get_descriptor() const { return socket_.get(); }
 
@@ -70,6 +71,10 @@ class BatchedUdpSocket {
   std::uint32_t receive_drop_total_ = 0;
   std::uint64_t send_failure_count_ = 0;
 };
+
+// Returns a UDP socket on a free port of `ip`, with the least receive buffer. Throws
+// std::system_error.
+FileDescriptor open_send_only_socket(std::uint32_t ip);
 
 struct Route {
   std::uint32_t source_ip = 0;

@@ -1,4 +1,4 @@
-// The gateway as a station on the Ethernet segment of a VXLAN interface.
+// Ethernet, and the gateway as a station on a VXLAN segment.
 #pragma once
 
 #include <array>
@@ -17,6 +17,10 @@ inline constexpr MacAddress kGatewayMacAddress{0x02, 0x43, 0x4b, 0x00, 0x00, 0x0
 inline constexpr std::uint16_t kIpv4EtherType = 0x0800;
 inline constexpr std::uint16_t kArpEtherType = 0x0806;
 inline constexpr std::uint16_t kIpv6EtherType = 0x86dd;
+
+inline std::uint16_t get_ether_type(ByteView ip_packet) {
+  return ip_packet[0] >> 4U == 4 ? kIpv4EtherType : kIpv6EtherType;
+}
 
 struct EthernetHeader {
   std::uint16_t get_type() const { return load_big_endian16(type.data()); }

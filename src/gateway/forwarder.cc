@@ -48,16 +48,16 @@ std::optional<IpAddress> read_destination_address(ByteView bytes) {
 }  // namespace
 
 Forwarder::Forwarder(AddressPlan plan, Interfaces& interfaces, RecordSink submit_record,
-                     GatewayCounters& counters)
+                     GatewayCounters& counters, const FragmentLimits& fragment_limits)
     : plan_(std::move(plan)),
       interfaces_(interfaces),
       mtus_{std::min(interfaces.get_mtu(Side::kInside), kMaxPacketBytes),
             std::min(interfaces.get_mtu(Side::kOutside), kMaxPacketBytes)},
       submit_record_(std::move(submit_record)),
       counters_(counters),
-      orderer_([this](ByteView bytes, Direction direction, std::uint64_t /*tag*/) {
-        submit_packet(get_record_kind(direction), bytes);
-      }) {}
+      orderer_([this](ByteView bytes, Direction direction,
+                      std::uint64_t /*tag*/) { submit_packet(get_record_kind(direction), bytes); },
+               fragment_limits) {}
 
 void Forwarder::advance_time(MonotonicTime now) {
   now_ = now.time_since_epoch();
@@ -66,7 +66,7 @@ void Forwarder::advance_time(MonotonicTime now) {
 
 void Forwarder::handle_received_packet(Side side, ByteView bytes) {
   counters_.received[side].add_packet(bytes);
-  const Direction direction = side == Side::kInside ? Direction::kOutbound : Direction::kInbound;
+  const Direction direction = get_ingress_direction(side);
   Packet packet;
   if (parse_packet(bytes, direction, packet) != ParseError::kNone) {
     counters_.add_drops(GatewayDrop::kMalformed);

@@ -16,16 +16,20 @@ class Forwarder {
   using RecordSink = std::function<bool(std::uint32_t partition, const Record& record)>;
 
   Forwarder(AddressPlan plan, Interfaces& interfaces, RecordSink submit_record,
-            GatewayCounters& counters);
+            GatewayCounters& counters, const FragmentLimits& fragment_limits = {});
   Forwarder(const Forwarder&) = delete;
   Forwarder& operator=(const Forwarder&) = delete;
 
   // After a reload, which may add prefixes.
   void set_plan(AddressPlan plan) { plan_ = std::move(plan); }
+  const AddressPlan& get_plan() const { return plan_; }
 
   void advance_time(MonotonicTime now);
   void handle_received_packet(Side side, ByteView bytes);
   void handle_outcome(const Outcome& outcome);
+
+  // For a packet that has passed the checks of this or another forwarder.
+  void submit_packet(RecordKind kind, ByteView bytes);
 
   const FragmentCounters& get_fragment_counters() const { return orderer_.get_counters(); }
 
@@ -35,7 +39,6 @@ class Forwarder {
   std::size_t get_egress_mtu(const Packet& packet) const;
   void handle_oversized_packet(Side side, const Packet& packet, std::size_t mtu);
   bool take_error_token();
-  void submit_packet(RecordKind kind, ByteView bytes);
   void deliver_packet(Direction direction, ByteView bytes);
   void send_packet(Side side, ByteView bytes);
 

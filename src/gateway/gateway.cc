@@ -1,18 +1,16 @@
 #include "gateway/gateway.h"
 
+#include <pthread.h>
+
 #include <algorithm>
 
 #include <nlohmann/json.hpp>
 
-#include "gateway/batched_udp_socket.h"
-#include "packet/headers.h"
-
 namespace chainkeeper {
 namespace {
 
-// The queues of all partitions together hold this much while their leaders are unavailable.
-constexpr std::size_t kTotalQueueBytes = std::size_t{256} << 20U;
-constexpr std::size_t kMinPartitionQueueBytes = std::size_t{1} << 20U;
+constexpr std::size_t kHandoffQueueBytes = std::size_t{32} << 20U;
+constexpr Duration kMaxWorkerWait = 50ms;
 
 Json to_json(const TrafficCounter& counter) {
   return {{"packets", counter.packet_count}, {"bytes", counter.byte_count}};
@@ -25,98 +23,152 @@ std::string format_chain_drop(const ClusterLayout& layout, const FunctionRegistr
   return fmt::format("{}.{}", name.stage, name.reason);
 }
 
-}  // namespace
+struct WorkerCounters {
+  GatewayCounters gateway;
+  FragmentCounters fragments;
+  EdgeCounters edge;
+  std::uint64_t in_flight_count = 0;
+};
 
-Gateway::Gateway(Interfaces& interfaces, GatewayCounters& counters, const ClusterAccess& access,
-                 const AddressPlan& plan)
-    : interfaces_(interfaces),
-      counters_(counters),
-      forwarder_(
-          plan, interfaces,
-          [this](std::uint32_t partition, const Record& record) {
-            return get_edge().submit_record(partition, record);
-          },
-          counters) {
-  open_session(access);
-}
-
-void Gateway::update_cluster(const ClusterAccess& access, const AddressPlan& plan) {
-  if (access.layout.cluster_id != session_->layout.cluster_id) {
-    open_session(access);
-  } else {
-    session_->client.get_locator().add_seeds(access.store_addresses);
-  }
-  forwarder_.set_plan(plan);
-}
-
-void Gateway::run_once(Duration max_wait) {
-  session_->transport.run_once(session_->client, max_wait);
-  forwarder_.advance_time(get_monotonic_time());
-  // Each iteration sends all that it has, so batches grow with the load and add no idle delay.
-  get_edge().flush();
-  interfaces_.flush();
-}
-
-void Gateway::drain(Duration timeout) {
-  is_draining_ = true;
-  const MonotonicTime deadline = get_monotonic_time() + timeout;
-  while (get_edge().get_pending_count() > 0 && get_monotonic_time() < deadline) run_once(10ms);
-  // Acknowledges the last outcomes, which the store would otherwise keep until its edge timeout.
-  session_->client.poll(get_monotonic_time() + 10ms);
-}
-
-Json Gateway::build_report(const FunctionRegistry& registry) {
-  const FragmentCounters& fragments = forwarder_.get_fragment_counters();
-  Json report{{"in_flight", get_edge().get_pending_count()},
-              {"resent", get_edge().get_counters().resent_record_count},
-              {"hairpinned", counters_.hairpin_count},
-              {"fragmented", counters_.fragmented_count},
-              {"too_big_errors", counters_.too_big_error_count},
+Json to_json(const WorkerCounters& worker, const ClusterLayout& layout,
+             const FunctionRegistry& registry) {
+  const GatewayCounters& counters = worker.gateway;
+  Json report{{"in_flight", worker.in_flight_count},
+              {"resent", worker.edge.resent_record_count},
+              {"hairpinned", counters.hairpin_count},
+              {"fragmented", counters.fragmented_count},
+              {"too_big_errors", counters.too_big_error_count},
               {"early_fragments",
-               {{"reordered", fragments.reordered_count},
-                {"timeout", fragments.timeout_count},
-                {"datagram_limit", fragments.datagram_limit_count},
-                {"subscriber_limit", fragments.subscriber_limit_count},
-                {"total_limit", fragments.total_limit_count}}},
+               {{"reordered", worker.fragments.reordered_count},
+                {"timeout", worker.fragments.timeout_count},
+                {"datagram_limit", worker.fragments.datagram_limit_count},
+                {"subscriber_limit", worker.fragments.subscriber_limit_count},
+                {"total_limit", worker.fragments.total_limit_count}}},
               {"chain_drops", Json::object()}};
   for (const Side side : kSides) {
-    report[std::string(get_name(side))] = {{"received", to_json(counters_.received[side])},
-                                           {"sent", to_json(counters_.sent[side])}};
+    report[std::string(get_name(side))] = {{"received", to_json(counters.received[side])},
+                                           {"sent", to_json(counters.sent[side])}};
   }
   for (std::size_t index = 0; index < kGatewayDropNames.size(); ++index) {
-    report["gateway_drops"][std::string(kGatewayDropNames[index])] = counters_.drop_counts[index];
+    report["gateway_drops"][std::string(kGatewayDropNames[index])] = counters.drop_counts[index];
   }
-  for (const auto& [key, count] : counters_.chain_drop_counts) {
-    report["chain_drops"][format_chain_drop(session_->layout, registry, key.first, key.second)] =
-        count;
+  for (const auto& [key, count] : counters.chain_drop_counts) {
+    report["chain_drops"][format_chain_drop(layout, registry, key.first, key.second)] = count;
   }
   return report;
 }
 
-void Gateway::open_session(const ClusterAccess& access) {
-  if (access.store_addresses.empty()) throw std::runtime_error("the cluster has no store node");
-  const Route route = find_route(/*source_ip=*/0, access.store_addresses.front());
-  EdgeOptions options;
-  options.max_datagram_byte_count = route.mtu - ipv4::kMinHeaderBytes - udp::kHeaderBytes;
-  options.max_queued_byte_count =
-      std::clamp(kTotalQueueBytes / access.layout.partition_count, kMinPartitionQueueBytes,
-                 options.max_queued_byte_count);
-  auto session = std::make_unique<Session>(access, route.source_ip, options);
-  if (session_) counters_.add_drops(GatewayDrop::kLostInCluster, get_edge().get_pending_count());
-  session_ = std::move(session);
-
-  get_edge().set_outcome_handler([this](std::uint32_t /*partition*/, const Outcome& outcome) {
-    forwarder_.handle_outcome(outcome);
-  });
-  for (const int descriptor : interfaces_.get_descriptors()) {
-    session_->transport.watch_descriptor(descriptor, [this, descriptor] {
-      if (is_draining_) return;
-      forwarder_.advance_time(get_monotonic_time());
-      interfaces_.receive_packets(descriptor, [this](Side side, ByteView packet) {
-        forwarder_.handle_received_packet(side, packet);
-      });
-    });
+// Adds each number of `report` to the one with the same path in `total`.
+void add_report(Json& total, const Json& report) {
+  if (total.is_null()) {
+    total = report;
+  } else if (report.is_object()) {
+    for (const auto& item : report.items()) add_report(total[item.key()], item.value());
+  } else {
+    total = total.get<std::uint64_t>() + report.get<std::uint64_t>();
   }
+}
+
+}  // namespace
+
+std::size_t choose_gateway_thread_count(std::size_t cpu_count, std::size_t max_count,
+                                        std::uint32_t partition_count) {
+  std::size_t count = std::clamp<std::size_t>(std::min(cpu_count / 4, max_count), 1, 8);
+  while (partition_count % count != 0) --count;
+  return count;
+}
+
+Gateway::Gateway(InterfaceSet& interfaces, const ClusterAccess& access, const AddressPlan& plan,
+                 const GatewayThreadOptions& options)
+    : layout_(access.layout), threads_(options.count) {
+  while (queues_.size() < options.count) queues_.emplace_back(kHandoffQueueBytes);
+  for (std::size_t index = 0; index < options.count; ++index) {
+    threads_[index].worker = std::make_unique<GatewayWorker>(index, queues_, interfaces, access,
+                                                             plan, options.flush_interval);
+  }
+  for (std::size_t index = 0; index < options.count; ++index) {
+    threads_[index].thread = std::jthread([&thread = threads_[index], &queue = queues_[index],
+                                           options](const std::stop_token& token) {
+      const std::stop_callback wake_on_stop(token, [&] { queue.wake_consumer(); });
+      options.prepare_thread();
+      thread.run_until_stopped(token);
+    });
+    pthread_setname_np(threads_[index].thread.native_handle(),
+                       fmt::format("gateway-{}", index).c_str());
+  }
+}
+
+void Gateway::WorkerThread::run_until_stopped(const std::stop_token& token) {
+  try {
+    while (!token.stop_requested()) {
+      worker->run_once(kMaxWorkerWait);
+      if (!has_task) continue;
+      std::packaged_task<void()> own_task = std::move(task);
+      has_task = false;
+      own_task();
+    }
+  } catch (...) {
+    error = std::current_exception();
+    has_failed = true;
+  }
+}
+
+void Gateway::visit_workers(const std::function<void(GatewayWorker&)>& visit) {
+  for (std::size_t index = 0; index < threads_.size(); ++index) {
+    WorkerThread& thread = threads_[index];
+    thread.task = std::packaged_task<void()>([&] { visit(*thread.worker); });
+    std::future<void> result = thread.task.get_future();
+    thread.has_task = true;
+    queues_[index].wake_consumer();
+    while (result.wait_for(kMaxWorkerWait) != std::future_status::ready) {
+      if (thread.has_failed) std::rethrow_exception(thread.error);
+    }
+    result.get();
+  }
+}
+
+void Gateway::throw_if_failed() const {
+  for (const WorkerThread& thread : threads_) {
+    if (thread.has_failed) std::rethrow_exception(thread.error);
+  }
+}
+
+void Gateway::update_cluster(const ClusterAccess& access, const AddressPlan& plan) {
+  layout_ = access.layout;
+  visit_workers([&](GatewayWorker& worker) { worker.update_cluster(access, plan); });
+}
+
+std::uint32_t Gateway::probe_partitions(Duration timeout) {
+  const MonotonicTime start_time = get_monotonic_time() - timeout;
+  std::uint32_t count = 0;
+  visit_workers([&](GatewayWorker& worker) { count += worker.probe_partitions(start_time); });
+  return count;
+}
+
+void Gateway::drain(Duration timeout) {
+  visit_workers(&GatewayWorker::stop_receiving);
+  const MonotonicTime deadline = get_monotonic_time() + timeout;
+  for (; get_monotonic_time() < deadline; std::this_thread::sleep_for(1ms)) {
+    std::int64_t count = 0;
+    visit_workers([&](GatewayWorker& worker) { count += worker.count_unfinished_records(); });
+    if (count == 0) break;
+  }
+  // Acknowledges the last outcomes, which the store would otherwise keep until its edge timeout.
+  visit_workers(
+      [](GatewayWorker& worker) { worker.get_client().poll(get_monotonic_time() + 10ms); });
+}
+
+Json Gateway::build_report(const FunctionRegistry& registry) {
+  std::vector<WorkerCounters> workers;
+  visit_workers([&](GatewayWorker& worker) {
+    const EdgeClient& edge = worker.get_client().get_edge();
+    workers.push_back({worker.get_counters(), worker.get_fragment_counters(), edge.get_counters(),
+                       edge.get_pending_count()});
+  });
+  Json report;
+  for (const WorkerCounters& worker : workers)
+    add_report(report, to_json(worker, layout_, registry));
+  return report;
 }
 
 }  // namespace chainkeeper

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
+#include <memory>
 #include <vector>
 
+#include "chainkeeper/packet.h"
 #include "gateway/counters.h"
 
 namespace chainkeeper {
@@ -13,8 +16,16 @@ inline constexpr std::size_t kMinMtu = 1280;
 // A read loop ends once it has this many packets, so that it does not delay the other direction.
 inline constexpr std::size_t kMaxReceiveBatchPackets = 512;
 
-// The inside and the outside interface of a gateway. They carry complete IP packets with finished
-// checksums, and count what they discard.
+constexpr Direction get_ingress_direction(Side side) {
+  return side == Side::kInside ? Direction::kOutbound : Direction::kInbound;
+}
+
+constexpr Side get_ingress_side(Direction direction) {
+  return direction == Direction::kOutbound ? Side::kInside : Side::kOutside;
+}
+
+// One thread's queues of the inside and the outside interface. They carry complete IP packets with
+// finished checksums, and count what they discard.
 class Interfaces {
  public:
   // `packet` is valid during the call.
@@ -33,6 +44,37 @@ class Interfaces {
   // May hold a copy of `packet` until flush. The packets of one flow keep their order.
   virtual void send_packet(Side side, ByteView packet) = 0;
   virtual void flush() = 0;
+
+ protected:
+  // Does the work of infer_offloads on a received `packet`, and passes on the results.
+  static void deliver_finished_packets(Side side, MutableByteView packet, std::size_t mtu,
+                                       const PacketHandler& handle_packet,
+                                       GatewayCounters& counters);
 };
+
+struct ThreadShare {
+  std::size_t index = 0;
+  std::size_t thread_count = 1;
+};
+
+// What the Interfaces of all threads have in common. It outlives them. One thread calls its
+// methods, which throw InputError or std::system_error.
+class InterfaceSet {
+ public:
+  virtual ~InterfaceSet() = default;
+
+  virtual std::size_t get_max_thread_count() const { return SIZE_MAX; }
+
+  // Call it once for each thread.
+  virtual std::unique_ptr<Interfaces> open_queues(const ThreadShare& share,
+                                                  GatewayCounters& counters) = 0;
+
+  // Follows changes of the host's network. Returns false if a peer is known to be unreachable.
+  virtual bool refresh_links() { return true; }
+};
+
+// For interfaces whose flows the kernel divides among all that `open_interfaces` has returned.
+std::unique_ptr<InterfaceSet> make_interface_set(
+    std::function<std::unique_ptr<Interfaces>(GatewayCounters&)> open_interfaces);
 
 }  // namespace chainkeeper

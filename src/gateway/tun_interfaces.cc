@@ -4,7 +4,6 @@
 #include <net/if.h>
 #include <sched.h>
 #include <sys/ioctl.h>
-#include <sys/socket.h>
 #include <sys/uio.h>
 
 #include <future>
@@ -13,6 +12,7 @@
 #include <linux/if_tun.h>
 
 #include "chainkeeper/config.h"
+#include "gateway/host_network.h"
 #include "gateway/offload.h"
 #include "net/file_descriptor.h"
 #include "packet/headers.h"
@@ -30,6 +30,8 @@ constexpr unsigned kUdpOffloads = 0x20 | 0x40;
 
 struct TunDevice {
   FileDescriptor queue;
+  // Detached. A write to an attached queue moves the flow's replies there, which can reorder them.
+  FileDescriptor send_queue;
   std::size_t mtu = 0;
   bool has_udp_offload = false;
 };
@@ -39,44 +41,40 @@ FileDescriptor open_file(const std::string& path, int flags) {
       check_system_call(open(path.c_str(), flags | O_CLOEXEC), "cannot open " + path));
 }
 
+FileDescriptor attach_queue(const std::string& device) {
+  FileDescriptor queue = open_file("/dev/net/tun", O_RDWR | O_NONBLOCK);
+  ifreq request = make_device_request(device);
+  request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_MULTI_QUEUE | IFF_VNET_HDR;
+  check_system_call(ioctl(queue.get(), TUNSETIFF, &request),
+                    fmt::format("cannot attach to {}, which needs CAP_NET_ADMIN and, if the device "
+                                "exists, \"mode tun multi_queue\"",
+                                device));
+  return queue;
+}
+
 // Leaves the calling thread in the device's namespace.
 TunDevice open_device(const TunOptions& options) {
-  if (options.device.empty() || options.device.size() >= IFNAMSIZ) {
-    throw InputError(fmt::format("device name \"{}\" has {} characters, expected 1 to {}",
-                                 options.device, options.device.size(), IFNAMSIZ - 1));
-  }
+  ifreq request = make_device_request(options.device);
   if (!options.network_namespace.empty()) {
     const FileDescriptor file = open_file("/run/netns/" + options.network_namespace, O_RDONLY);
     check_system_call(setns(file.get(), CLONE_NEWNET),
                       "cannot enter the network namespace " + options.network_namespace);
   }
-  FileDescriptor queue = open_file("/dev/net/tun", O_RDWR | O_NONBLOCK);
-  ifreq request{};
-  options.device.copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_MULTI_QUEUE | IFF_VNET_HDR;
-  check_system_call(ioctl(queue.get(), TUNSETIFF, &request),
-                    fmt::format("cannot attach to {}, which needs CAP_NET_ADMIN and, if the device "
-                                "exists, \"mode tun multi_queue\"",
-                                options.device));
-  check_system_call(ioctl(queue.get(), TUNSETOFFLOAD, kTcpOffloads),
+  TunDevice device{attach_queue(options.device), attach_queue(options.device)};
+  request.ifr_flags = IFF_DETACH_QUEUE;
+  check_system_call(ioctl(device.send_queue.get(), TUNSETQUEUE, &request),
+                    "cannot detach a queue of " + options.device);
+  check_system_call(ioctl(device.queue.get(), TUNSETOFFLOAD, kTcpOffloads),
                     "cannot enable offloads on " + options.device);
-  const bool has_udp_offload = ioctl(queue.get(), TUNSETOFFLOAD, kTcpOffloads | kUdpOffloads) == 0;
-
-  const FileDescriptor control(
-      check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
-  const auto configure = [&](unsigned long operation, std::string_view description) {
-    check_system_call(ioctl(control.get(), operation, &request),
-                      fmt::format("cannot {} of {}", description, options.device));
-  };
+  device.has_udp_offload =
+      ioctl(device.queue.get(), TUNSETOFFLOAD, kTcpOffloads | kUdpOffloads) == 0;
   request.ifr_qlen = kDeviceQueueLength;
-  configure(SIOCSIFTXQLEN, "set the queue length");
+  control_device(SIOCSIFTXQLEN, request, "set the queue length");
   request.ifr_mtu = static_cast<int>(options.mtu);
-  if (options.mtu != 0) configure(SIOCSIFMTU, "set the MTU");
-  configure(SIOCGIFFLAGS, "read the flags");
-  request.ifr_flags |= IFF_UP;
-  configure(SIOCSIFFLAGS, "set the flags");
-  configure(SIOCGIFMTU, "read the MTU");
-  return {std::move(queue), static_cast<std::size_t>(request.ifr_mtu), has_udp_offload};
+  if (options.mtu != 0) control_device(SIOCSIFMTU, request, "set the MTU");
+  set_device_up(options.device, true);
+  device.mtu = get_device_mtu(options.device);
+  return device;
 }
 
 BySide<TunDevice> open_devices(const BySide<TunOptions>& options) {
@@ -143,7 +141,7 @@ class TunInterfaces final : public Interfaces {
           const std::array<iovec, 2> parts{
               {{&header, sizeof(header)},
                {const_cast<std::uint8_t*>(packet.data()), packet.size()}}};
-          if (writev(devices_[side].queue.get(), parts.data(), parts.size()) < 0) {
+          if (writev(devices_[side].send_queue.get(), parts.data(), parts.size()) < 0) {
             counters_.add_drops(GatewayDrop::kSendFailed, count);
           }
         },

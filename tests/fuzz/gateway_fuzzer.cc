@@ -2,6 +2,7 @@
 // go through a Forwarder with an empty chain, a SegmentCoalescer and the neighbor responder.
 #include "gateway/ecn.h"
 #include "gateway/ethernet.h"
+#include "gateway/flow_hash.h"
 #include "gateway/forwarder.h"
 #include "gateway/offload.h"
 
@@ -51,6 +52,7 @@ void forward_chunks(ByteReader reader) {
     if (!decapsulate_ecn(static_cast<Ecn>(header.flags >> 6U), bytes)) continue;
     const OffloadHeader offloads = infer_offloads(bytes, /*mtu=*/128).value_or(header);
     finish_offloads(offloads, bytes, [&](ByteView packet) {
+      hash_flow(packet);
       build_neighbor_reply(kArpEtherType, packet);
       build_neighbor_reply(kIpv6EtherType, packet);
       for (const Side side : kSides) forwarder.handle_received_packet(side, packet);

@@ -76,12 +76,12 @@ class DeploymentTest(ClusterTest):
             ROUTER_MAC, "--stats-interval=100ms")
         self.pids["gateway"] = self.gateway.pid
         self.wait_for_log("gateway", "gateway_drops")
-        self.router.connect((host, port))
+        self.gateway_address = (host, port)
 
     def send_packet(self, packet: Packet, copy_count: int = 1) -> None:
         frame = INSIDE_HEADER + encode_packet(packet)
         for _ in range(copy_count):
-            self.router.send(frame)
+            self.router.sendto(frame, self.gateway_address)
 
     def forward_packet(self, packet: Packet) -> Packet:
         """Sends `packet`, and returns the next packet that leaves the gateway."""

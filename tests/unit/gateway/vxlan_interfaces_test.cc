@@ -2,6 +2,9 @@
 
 #include <poll.h>
 
+#include <map>
+#include <set>
+
 #include <gmock/gmock.h>
 
 #include "chainkeeper/config.h"
@@ -76,7 +79,8 @@ class VxlanInterfacesTest : public testing::Test {
     interfaces_->flush();
     std::vector<PacketBytes> frames;
     while (frames.size() < count && wait_until_readable(peer_.get_descriptor())) {
-      peer_.receive_datagrams(count, [&](const SocketAddress&, Ecn ecn, ByteView datagram) {
+      peer_.receive_datagrams(count, [&](const SocketAddress& from, Ecn ecn, ByteView datagram) {
+        source_ports_.push_back(from.port);
         outer_fields_.push_back(ecn);
         frames.emplace_back(datagram.begin(), datagram.end());
       });
@@ -93,7 +97,8 @@ class VxlanInterfacesTest : public testing::Test {
                                 {{peer_address_.ip + 1, peer_address_.port}, kPeerMac, 2}};
   std::unique_ptr<Interfaces> interfaces_ = open_vxlan_interfaces(address_, options_, counters_);
   std::vector<std::pair<Side, PacketBytes>> received_;
-  std::vector<Ecn> outer_fields_;  // Of the frames that the peer has received.
+  std::vector<Ecn> outer_fields_;            // Of the frames that the peer has received.
+  std::vector<std::uint16_t> source_ports_;  // Likewise.
 };
 
 TEST_F(VxlanInterfacesTest, AcceptsOnlyIpFramesOfThePeerOfTheirSegment) {
@@ -193,6 +198,46 @@ TEST_F(VxlanInterfacesTest, KeepsBoundariesAndOrderOfBatchedPackets) {
     expected_frames.push_back(build_frame(1, kPeerMac, kGatewayMacAddress, kIpv6EtherType, packet));
   }
   EXPECT_TRUE(receive_frames(expected_frames.size()) == expected_frames);
+}
+
+TEST_F(VxlanInterfacesTest, GivesEachFlowOneSourcePortAndUsesMany) {
+  for (const auto& [client, server] :
+       {std::pair{kSubscriber, kServer}, {kSubscriberV6, kServerV6}}) {
+    std::map<std::uint16_t, std::set<std::uint16_t>> ports_by_flow;
+    source_ports_.clear();
+    for (const char* payload : {"", "longer"}) {
+      for (std::uint16_t port = 1000; port < 1200; ++port) {
+        interfaces_->send_packet(Side::kInside, build_packet({.source = server,
+                                                              .destination = {client.address, port},
+                                                              .payload = payload}));
+        ASSERT_EQ(receive_frames(1).size(), 1);
+        ports_by_flow[port].insert(source_ports_.back());
+      }
+    }
+    EXPECT_THAT(ports_by_flow, testing::Each(testing::Pair(testing::_, testing::SizeIs(1))));
+    EXPECT_EQ(std::set(source_ports_.begin(), source_ports_.end()).size(), 16);
+  }
+}
+
+TEST_F(VxlanInterfacesTest, SendsFromTheListeningPortIfThatIsFixed) {
+  options_.inside.has_fixed_source_port = true;
+  interfaces_ = open_vxlan_interfaces(address_, options_, counters_);
+  interfaces_->send_packet(Side::kInside, build_packet({kServer, kSubscriber}));
+  receive_frames(1);
+  EXPECT_THAT(source_ports_, ElementsAre(address_.port));
+}
+
+TEST_F(VxlanInterfacesTest, KeepsTheOrderOfFragmentsAndWholePackets) {
+  const std::string payload(100, 'x');
+  const PacketBytes whole = build_packet({kServer, kSubscriber, kUdp, payload});
+  const std::vector<PacketBytes> fragments = fragment_packet(whole, 64, 7);
+  std::vector<PacketBytes> expected_frames;
+  for (const PacketBytes& packet : {whole, fragments.at(0), fragments.at(1), whole}) {
+    interfaces_->send_packet(Side::kInside, packet);
+    expected_frames.push_back(build_frame(1, kPeerMac, kGatewayMacAddress, kIpv4EtherType, packet));
+  }
+  ASSERT_EQ(receive_frames(4), expected_frames);
+  EXPECT_NE(source_ports_[0], source_ports_[1]);
 }
 
 TEST_F(VxlanInterfacesTest, CountsFramesThatOverflowTheReceiveBuffer) {

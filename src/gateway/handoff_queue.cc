@@ -1,0 +1,54 @@
+#include "gateway/handoff_queue.h"
+
+#include <sys/eventfd.h>
+
+namespace chainkeeper {
+namespace {
+
+constexpr std::size_t kMaxFreeBufferCount = 64;
+
+}  // namespace
+
+HandoffQueue::HandoffQueue(std::size_t max_byte_count)
+    : max_byte_count_(max_byte_count),
+      event_(check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {}
+
+void HandoffQueue::wake_consumer() const { eventfd_write(event_.get(), 1); }
+
+bool HandoffQueue::push_buffer(ByteWriter& buffer) {
+  std::unique_lock lock(mutex_);
+  const bool was_empty = queued_buffers_.empty();
+  const bool has_capacity = queued_byte_count_ < max_byte_count_;
+  if (has_capacity) {
+    queued_byte_count_ += buffer.capacity();
+    queued_buffers_.push_back(std::exchange(buffer, {}));
+    if (!free_buffers_.empty()) {
+      buffer = std::move(free_buffers_.back());
+      free_buffers_.pop_back();
+    }
+  }
+  lock.unlock();
+  buffer.clear();
+  if (was_empty) wake_consumer();
+  return has_capacity;
+}
+
+void HandoffQueue::consume_buffers(absl::FunctionRef<void(ByteView)> consume) {
+  eventfd_t wake_count = 0;
+  eventfd_read(event_.get(), &wake_count);
+  {
+    const std::lock_guard lock(mutex_);
+    consumed_buffers_.swap(queued_buffers_);
+    queued_byte_count_ = 0;
+  }
+  for (const ByteWriter& buffer : consumed_buffers_) consume(buffer.get_view());
+  {
+    const std::lock_guard lock(mutex_);
+    for (ByteWriter& buffer : consumed_buffers_) {
+      if (free_buffers_.size() < kMaxFreeBufferCount) free_buffers_.push_back(std::move(buffer));
+    }
+  }
+  consumed_buffers_.clear();
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+
+#include "base/byte_writer.h"
+#include "net/file_descriptor.h"
+
+namespace chainkeeper {
+
+// Carries buffers from any thread to one event loop, in order, and reuses them.
+class HandoffQueue {
+ public:
+  // `max_byte_count` bounds the capacity of the queued buffers. Throws std::system_error.
+  explicit HandoffQueue(std::size_t max_byte_count);
+
+  // Is readable from a call of push_buffer or wake_consumer until the next of consume_buffers.
+  int get_descriptor() const { return event_.get(); }
+  void wake_consumer() const;
+
+  // Leaves `buffer` empty. Returns false if the queue is full and the content is discarded.
+  bool push_buffer(ByteWriter& buffer);
+
+  // Only for the consumer's thread.
+  void consume_buffers(absl::FunctionRef<void(ByteView)> consume);
+
+ private:
+  std::size_t max_byte_count_;
+  FileDescriptor event_;
+  std::vector<ByteWriter> consumed_buffers_;
+
+  std::mutex mutex_;
+  std::vector<ByteWriter> queued_buffers_;
+  std::size_t queued_byte_count_ = 0;
+  std::vector<ByteWriter> free_buffers_;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,47 @@
+// The kernel's devices, addresses, routes and neighbors, in the network namespace of the calling
+// thread. The functions throw std::system_error.
+#pragma once
+
+#include <net/if.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "gateway/ethernet.h"
+
+namespace chainkeeper {
+
+// Throws InputError unless `device` is a valid name.
+ifreq make_device_request(const std::string& device);
+
+// Calls ioctl. `action` completes the message "cannot ACTION of DEVICE".
+void control_device(unsigned long operation, ifreq& request, std::string_view action);
+
+void set_device_up(const std::string& device, bool is_up);
+bool has_carrier(const std::string& device);
+std::size_t get_device_mtu(const std::string& device);
+std::size_t get_receive_queue_count(const std::string& device);
+
+// Returns nothing unless `device` is an Ethernet device.
+std::optional<MacAddress> get_device_mac(const std::string& device);
+
+std::vector<IpAddress> list_host_addresses();
+
+struct NextHop {
+  std::string device;
+  std::uint32_t ip = 0;  // The destination itself, if it is on the link.
+};
+
+// With `source_ip` 0 the kernel chooses the source.
+NextHop find_next_hop(std::uint32_t source_ip, std::uint32_t destination_ip);
+
+// Returns the address in the neighbor table, if any, and makes the kernel find or confirm it.
+std::optional<MacAddress> resolve_neighbor(const NextHop& next_hop);
+
+// Makes the kernel discard the packets from `device` that are not for this host, until it restarts.
+void forbid_forwarding(const std::string& device);
+
+}  // namespace chainkeeper

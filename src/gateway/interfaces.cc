@@ -1,0 +1,37 @@
+#include "gateway/interfaces.h"
+
+#include "gateway/offload.h"
+
+namespace chainkeeper {
+namespace {
+
+struct KernelInterfaceSet final : InterfaceSet {
+  std::unique_ptr<Interfaces> open_queues(const ThreadShare& /*share*/,
+                                          GatewayCounters& counters) override {
+    return open_interfaces(counters);
+  }
+
+  std::function<std::unique_ptr<Interfaces>(GatewayCounters&)> open_interfaces;
+};
+
+}  // namespace
+
+void Interfaces::deliver_finished_packets(Side side, MutableByteView packet, std::size_t mtu,
+                                          const PacketHandler& handle_packet,
+                                          GatewayCounters& counters) {
+  if (const std::optional<OffloadHeader> offloads = infer_offloads(packet, mtu); !offloads) {
+    handle_packet(side, packet);
+  } else if (!finish_offloads(*offloads, packet,
+                              [&](ByteView segment) { handle_packet(side, segment); })) {
+    counters.add_drops(GatewayDrop::kMalformed);
+  }
+}
+
+std::unique_ptr<InterfaceSet> make_interface_set(
+    std::function<std::unique_ptr<Interfaces>(GatewayCounters&)> open_interfaces) {
+  auto set = std::make_unique<KernelInterfaceSet>();
+  set->open_interfaces = std::move(open_interfaces);
+  return set;
+}
+
+}  // namespace chainkeeper

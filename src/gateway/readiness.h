@@ -1,0 +1,38 @@
+// Tells the host's routing daemon whether the gateway can forward; see packaging/bird.
+#pragma once
+
+#include <cstdint>
+#include <ctime>
+#include <string>
+
+#include "net/file_descriptor.h"
+
+namespace chainkeeper {
+
+enum class Readiness : std::uint8_t {
+  kNone,
+  kPartial,  // Some partitions answer.
+  kFull,
+};
+
+// Owns two devices that carry no traffic: ck-partial is up from kPartial, and ck-full with kFull.
+// The kernel deletes them however the process ends. It also kills a process that has not called
+// set_readiness for some seconds, because a paused gateway would keep attracting traffic.
+class ReadinessDevices {
+ public:
+  // Throws std::system_error, as does set_readiness.
+  ReadinessDevices();
+  ReadinessDevices(const ReadinessDevices&) = delete;
+  ReadinessDevices& operator=(const ReadinessDevices&) = delete;
+  ~ReadinessDevices();
+
+  void set_readiness(Readiness readiness);
+
+ private:
+  FileDescriptor partial_device_;
+  FileDescriptor full_device_;
+  timer_t watchdog_{};
+  Readiness readiness_ = Readiness::kNone;
+};
+
+}  // namespace chainkeeper

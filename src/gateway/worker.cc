@@ -1,0 +1,163 @@
+#include "gateway/worker.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "gateway/batched_udp_socket.h"
+#include "gateway/flow_hash.h"
+#include "packet/parser.h"
+
+namespace chainkeeper {
+namespace {
+
+// The queues of all partitions together hold this much while their leaders are unavailable.
+constexpr std::size_t kTotalQueueBytes = std::size_t{256} << 20U;
+constexpr std::size_t kMinPartitionQueueBytes = std::size_t{1} << 20U;
+
+}  // namespace
+
+GatewayWorker::GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues,
+                             InterfaceSet& interfaces, const ClusterAccess& access,
+                             const AddressPlan& plan, Duration flush_interval)
+    : index_(index),
+      queues_(queues),
+      flush_interval_(flush_interval),
+      interfaces_(interfaces.open_queues({index, queues.size()}, counters_)),
+      forwarder_(plan, *interfaces_, std::bind_front(&GatewayWorker::submit_record, this),
+                 counters_,
+                 {.max_total_byte_count = FragmentLimits().max_total_byte_count / queues.size()}),
+      handoffs_(queues.size()) {
+  open_session(access);
+}
+
+void GatewayWorker::update_cluster(const ClusterAccess& access, const AddressPlan& plan) {
+  if (access.layout.cluster_id != session_->cluster_id) {
+    open_session(access);
+  } else {
+    session_->client.get_locator().add_seeds(access.store_addresses);
+  }
+  forwarder_.set_plan(plan);
+}
+
+void GatewayWorker::run_once(Duration max_wait) {
+  if (has_unflushed_records_)
+    max_wait = std::min(max_wait, next_flush_time_ - get_monotonic_time());
+  session_->transport.run_once(session_->client, max_wait);
+  now_ = get_monotonic_time();
+  forwarder_.advance_time(now_);
+  flush_handoffs();
+  // A packet after a pause leaves at once. Under load, frames are no smaller for a thread that has
+  // time to spare than for one that has none.
+  if (has_unflushed_records_ && now_ >= next_flush_time_) {
+    has_unflushed_records_ = false;
+    next_flush_time_ = now_ + flush_interval_;
+    get_edge().flush();
+    session_->transport.flush();
+  }
+  interfaces_->flush();
+}
+
+std::uint32_t GatewayWorker::probe_partitions(MonotonicTime start_time) {
+  const std::uint32_t partition_count = session_->partitions.size();
+  std::uint32_t answer_count = 0;
+  for (std::uint32_t partition = 0; partition < partition_count; ++partition) {
+    if (choose_sending_thread({}, partition, partition_count, handoffs_.size()) != index_) continue;
+    PartitionProgress& progress = session_->partitions[partition];
+    answer_count += progress.outcome_time >= start_time ? 1 : 0;
+    if (get_edge().get_pending_count(partition) == 0) {
+      progress.awaits_probe = submit_record(partition, {RecordKind::kTick});
+    }
+  }
+  return answer_count;
+}
+
+std::int64_t GatewayWorker::count_unfinished_records() {
+  return handoff_balance_ + static_cast<std::int64_t>(get_edge().get_pending_count());
+}
+
+void GatewayWorker::open_session(const ClusterAccess& access) {
+  if (access.store_addresses.empty()) throw std::runtime_error("the cluster has no store node");
+  const Route route = find_route(/*source_ip=*/0, access.store_addresses.front());
+  EdgeOptions options;
+  options.max_queued_byte_count =
+      std::clamp(kTotalQueueBytes / access.layout.partition_count, kMinPartitionQueueBytes,
+                 options.max_queued_byte_count);
+  auto session = std::make_unique<Session>(access, route.source_ip, options);
+  if (session_) {
+    counters_.add_drops(
+        GatewayDrop::kLostInCluster,
+        get_edge().get_pending_count() -
+            std::ranges::count_if(session_->partitions, &PartitionProgress::awaits_probe));
+  }
+  session_ = std::move(session);
+
+  get_edge().set_outcome_handler([this](std::uint32_t partition, const Outcome& outcome) {
+    PartitionProgress& progress = session_->partitions[partition];
+    progress.outcome_time = now_;
+    if (!std::exchange(progress.awaits_probe, false)) forwarder_.handle_outcome(outcome);
+  });
+  SocketTransport& transport = session_->transport;
+  for (const int descriptor : interfaces_->get_descriptors()) {
+    transport.watch_descriptor(descriptor, [this, descriptor] { receive_packets(descriptor); });
+  }
+  transport.watch_descriptor(queues_[index_].get_descriptor(), [this] { receive_handoffs(); });
+}
+
+void GatewayWorker::receive_packets(int descriptor) {
+  if (!is_receiving_) return;
+  forwarder_.advance_time(get_monotonic_time());
+  interfaces_->receive_packets(descriptor, [this](Side side, ByteView packet) {
+    const Direction direction = get_ingress_direction(side);
+    if (handoffs_.size() == 1 ||
+        !try_hand_off(steer_packet(forwarder_.get_plan(), packet, direction),
+                      {get_record_kind(direction), Time(), packet})) {
+      forwarder_.handle_received_packet(side, packet);
+    }
+  });
+  flush_handoffs();
+}
+
+void GatewayWorker::receive_handoffs() {
+  forwarder_.advance_time(get_monotonic_time());
+  queues_[index_].consume_buffers([this](ByteView records) {
+    for (ByteReader reader(records); !reader.is_at_end(); --handoff_balance_) {
+      const Record record = read_record(reader);
+      if (record.kind == RecordKind::kHairpinPacket) {
+        forwarder_.submit_packet(record.kind, record.body);
+      } else {
+        forwarder_.handle_received_packet(get_ingress_side(get_direction(record.kind)),
+                                          record.body);
+      }
+    }
+  });
+}
+
+bool GatewayWorker::submit_record(std::uint32_t partition, const Record& record) {
+  if (record.kind == RecordKind::kHairpinPacket && try_hand_off(partition, record)) return true;
+  has_unflushed_records_ = true;
+  return get_edge().submit_record(partition, record);
+}
+
+// Returns false if this thread handles the record itself.
+bool GatewayWorker::try_hand_off(std::uint32_t partition, const Record& record) {
+  const std::size_t index = choose_sending_thread(
+      record.body, partition, forwarder_.get_plan().partition_count, handoffs_.size());
+  if (index == index_ || record.body.size() > kMaxPacketBytes) return false;
+  write_record(handoffs_[index].records, record);
+  ++handoffs_[index].record_count;
+  return true;
+}
+
+void GatewayWorker::flush_handoffs() {
+  for (std::size_t index = 0; index < handoffs_.size(); ++index) {
+    const std::uint32_t record_count = std::exchange(handoffs_[index].record_count, 0);
+    if (record_count == 0) continue;
+    if (queues_[index].push_buffer(handoffs_[index].records)) {
+      handoff_balance_ += record_count;
+    } else {
+      counters_.add_drops(GatewayDrop::kQueueFull, record_count);
+    }
+  }
+}
+
+}  // namespace chainkeeper

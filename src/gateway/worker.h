@@ -1,0 +1,95 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "edge/cluster_client.h"
+#include "gateway/forwarder.h"
+#include "gateway/handoff_queue.h"
+#include "net/socket_transport.h"
+
+namespace chainkeeper {
+
+// The event loop of one thread of a gateway. It reads its own queues of the interfaces, hands each
+// packet to the thread that choose_sending_thread names, and carries those that it gets itself
+// through the cluster and out.
+class GatewayWorker {
+ public:
+  // `queues` has one element for each thread, and outlives the worker. Throws std::system_error.
+  GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues, InterfaceSet& interfaces,
+                const ClusterAccess& access, const AddressPlan& plan, Duration flush_interval);
+
+  // Adopts a newer description of the cluster, or a different cluster.
+  void update_cluster(const ClusterAccess& access, const AddressPlan& plan);
+
+  // Waits at most `max_wait` for input, and forwards it.
+  void run_once(Duration max_wait);
+
+  // Ends the reading of the interfaces.
+  void stop_receiving() { is_receiving_ = false; }
+
+  // Sends a tick to each of this thread's partitions that has no record in flight. Returns how many
+  // of those partitions have given an outcome since `start_time`.
+  std::uint32_t probe_partitions(MonotonicTime start_time);
+
+  // The sum for all workers is the number of records in the gateway and in the cluster.
+  std::int64_t count_unfinished_records();
+
+  const NodeId& get_id() const { return session_->transport.get_id(); }
+  ClusterClient& get_client() { return session_->client; }
+  const Interfaces& get_interfaces() const { return *interfaces_; }
+  const GatewayCounters& get_counters() const { return counters_; }
+  const FragmentCounters& get_fragment_counters() const {
+    return forwarder_.get_fragment_counters();
+  }
+
+ private:
+  struct PartitionProgress {
+    MonotonicTime outcome_time = MonotonicTime::min();
+    bool awaits_probe = false;  // The next outcome is that of a tick.
+  };
+
+  struct Session {
+    Session(const ClusterAccess& access, std::uint32_t source_ip, const EdgeOptions& options)
+        : cluster_id(access.layout.cluster_id),
+          transport({source_ip, 0}),
+          client(transport, access, options),
+          partitions(access.layout.partition_count) {}
+
+    std::uint64_t cluster_id;
+    SocketTransport transport;
+    ClusterClient client;
+    std::vector<PartitionProgress> partitions;
+  };
+
+  // The records for one other thread.
+  struct HandoffBatch {
+    ByteWriter records;
+    std::uint32_t record_count = 0;
+  };
+
+  void open_session(const ClusterAccess& access);
+  EdgeClient& get_edge() { return session_->client.get_edge(); }
+  void receive_packets(int descriptor);
+  void receive_handoffs();
+  bool submit_record(std::uint32_t partition, const Record& record);
+  bool try_hand_off(std::uint32_t partition, const Record& record);
+  void flush_handoffs();
+
+  std::size_t index_;
+  std::deque<HandoffQueue>& queues_;
+  Duration flush_interval_;
+  GatewayCounters counters_;
+  std::unique_ptr<Interfaces> interfaces_;
+  Forwarder forwarder_;
+  std::unique_ptr<Session> session_;
+  std::vector<HandoffBatch> handoffs_;  // By thread.
+  std::int64_t handoff_balance_ = 0;    // The records pushed, less those consumed.
+  MonotonicTime now_ = get_monotonic_time();
+  MonotonicTime next_flush_time_;
+  bool has_unflushed_records_ = false;
+  bool is_receiving_ = true;
+};
+
+}  // namespace chainkeeper

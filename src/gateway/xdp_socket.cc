@@ -1,0 +1,146 @@
+#include "gateway/xdp_socket.h"
+
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include <fmt/core.h>
+
+#include "base/invariant.h"
+#include "gateway/ethernet.h"
+#include "net/file_descriptor.h"
+
+namespace chainkeeper {
+namespace {
+
+// The receive ring covers 8 ms without a CPU at 1 Mpps.
+constexpr std::uint32_t kReceiveChunkCount = 8192;
+constexpr std::uint32_t kSendChunkCount = 2048;
+// Frames are sent while they are still in the cache.
+constexpr std::uint32_t kMaxUnsubmittedCount = 64;
+
+std::shared_ptr<std::uint8_t> map_memory(std::size_t byte_count) {
+  void* memory =
+      mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  check_system_call(memory == MAP_FAILED ? -1 : 0, "cannot allocate the AF_XDP buffers");
+  madvise(memory, byte_count, MADV_HUGEPAGE);
+  return {static_cast<std::uint8_t*>(memory), [=](void* start) { munmap(start, byte_count); }};
+}
+
+}  // namespace
+
+XdpSocket::XdpSocket(const std::string& device, std::uint32_t queue_index, std::size_t mtu)
+    : max_frame_byte_count_(sizeof(EthernetHeader) + mtu),
+      chunk_byte_count_(mtu <= 1600 ? 2048 : 4096),
+      memory_(map_memory((kReceiveChunkCount + kSendChunkCount) * chunk_byte_count_)) {
+  // The kernel releases the entries of the fill ring late, so that ring has twice the chunks'
+  // count.
+  const xsk_umem_config umem_config{.fill_size = 2 * kReceiveChunkCount,
+                                    .comp_size = kSendChunkCount,
+                                    .frame_size = static_cast<std::uint32_t>(chunk_byte_count_)};
+  xsk_umem* umem = nullptr;
+  errno = -xsk_umem__create(&umem, memory_.get(),
+                            (kReceiveChunkCount + kSendChunkCount) * chunk_byte_count_, &fill_ring_,
+                            &completion_ring_, &umem_config);
+  check_system_call(-errno,
+                    "cannot register AF_XDP buffers, which needs CAP_NET_RAW and CAP_IPC_LOCK");
+  umem_.reset(umem);
+
+  std::uint32_t first = 0;
+  xsk_ring_prod__reserve(&fill_ring_, kReceiveChunkCount, &first);
+  for (std::uint32_t index = 0; index < kReceiveChunkCount; ++index) {
+    *xsk_ring_prod__fill_addr(&fill_ring_, first + index) = index * chunk_byte_count_;
+  }
+  xsk_ring_prod__submit(&fill_ring_, kReceiveChunkCount);
+  for (std::uint32_t index = 0; index < kSendChunkCount; ++index) {
+    free_send_offsets_.push_back((kReceiveChunkCount + index) * chunk_byte_count_);
+  }
+
+  const xsk_socket_config config{.rx_size = kReceiveChunkCount,
+                                 .tx_size = kSendChunkCount,
+                                 .libxdp_flags = XSK_LIBXDP_FLAGS__INHIBIT_PROG_LOAD,
+                                 .bind_flags = XDP_USE_NEED_WAKEUP};
+  xsk_socket* socket = nullptr;
+  errno = -xsk_socket__create(&socket, device.c_str(), queue_index, umem, &receive_ring_,
+                              &send_ring_, &config);
+  check_system_call(
+      -errno, fmt::format("cannot bind an AF_XDP socket to queue {} of {}", queue_index, device));
+  socket_.reset(socket);
+}
+
+std::size_t XdpSocket::receive_frames(std::size_t max_count,
+                                      absl::FunctionRef<void(MutableByteView)> handle_frame) {
+  constexpr std::uint32_t kPrefetchDistance = 2;
+  std::uint32_t first = 0;
+  std::uint32_t first_fill = 0;
+  const std::uint32_t count = xsk_ring_cons__peek(&receive_ring_, max_count, &first);
+  const std::uint32_t reserved_count = xsk_ring_prod__reserve(&fill_ring_, count, &first_fill);
+  CHECK_INVARIANT(reserved_count == count, "the fill ring has no room for {} chunks", count);
+  for (std::uint32_t index = 0; index < count; ++index) {
+    if (index + kPrefetchDistance < count) {
+      const xdp_desc& later =
+          *xsk_ring_cons__rx_desc(&receive_ring_, first + index + kPrefetchDistance);
+      for (std::size_t offset = 0; offset < later.len; offset += 64) {
+        __builtin_prefetch(memory_.get() + later.addr + offset);
+      }
+    }
+    const xdp_desc& frame = *xsk_ring_cons__rx_desc(&receive_ring_, first + index);
+    handle_frame({memory_.get() + frame.addr, frame.len});
+    *xsk_ring_prod__fill_addr(&fill_ring_, first_fill + index) = frame.addr;
+  }
+  xsk_ring_cons__release(&receive_ring_, count);
+  xsk_ring_prod__submit(&fill_ring_, count);
+  return count;
+}
+
+MutableByteView XdpSocket::append_frame(std::size_t byte_count) {
+  if (unsubmitted_count_ == kMaxUnsubmittedCount || free_send_offsets_.empty()) flush();
+  std::uint32_t index = 0;
+  if (byte_count > max_frame_byte_count_ || free_send_offsets_.empty() ||
+      xsk_ring_prod__reserve(&send_ring_, 1, &index) == 0) {
+    ++send_failure_count_;
+    return {};
+  }
+  const std::uint64_t offset = free_send_offsets_.back();
+  free_send_offsets_.pop_back();
+  *xsk_ring_prod__tx_desc(&send_ring_, index) = {offset, static_cast<std::uint32_t>(byte_count)};
+  ++unsubmitted_count_;
+  return {memory_.get() + offset, byte_count};
+}
+
+void XdpSocket::flush() {
+  if (free_send_offsets_.size() == kSendChunkCount) return;
+  xsk_ring_prod__submit(&send_ring_, std::exchange(unsubmitted_count_, 0));
+  // In copy mode one call sends at most 32 frames. What a busy device leaves waits for the next
+  // flush.
+  std::uint32_t free_count = xsk_prod_nb_free(&send_ring_, kSendChunkCount);
+  while (free_count < kSendChunkCount && xsk_ring_prod__needs_wakeup(&send_ring_) != 0) {
+    if (send(get_descriptor(), nullptr, 0, MSG_DONTWAIT) == 0) break;
+    if (errno == EBUSY) ++send_failure_count_;  // The device has dropped a frame.
+    const std::uint32_t previous_count =
+        std::exchange(free_count, xsk_prod_nb_free(&send_ring_, kSendChunkCount));
+    if (free_count == previous_count) break;
+  }
+  reclaim_sent_chunks();
+}
+
+void XdpSocket::reclaim_sent_chunks() {
+  std::uint32_t first = 0;
+  const std::uint32_t count = xsk_ring_cons__peek(&completion_ring_, kSendChunkCount, &first);
+  for (std::uint32_t index = 0; index < count; ++index) {
+    free_send_offsets_.push_back(*xsk_ring_cons__comp_addr(&completion_ring_, first + index));
+  }
+  xsk_ring_cons__release(&completion_ring_, count);
+  CHECK_INVARIANT(free_send_offsets_.size() <= kSendChunkCount, "{} of {} send chunks are free",
+                  free_send_offsets_.size(), kSendChunkCount);
+}
+
+std::uint64_t XdpSocket::take_receive_drop_count() {
+  xdp_statistics statistics{};
+  socklen_t size = sizeof(statistics);
+  check_system_call(getsockopt(get_descriptor(), SOL_XDP, XDP_STATISTICS, &statistics, &size),
+                    "XDP_STATISTICS");
+  const std::uint64_t total = statistics.rx_dropped + statistics.rx_ring_full;
+  return total - std::exchange(receive_drop_total_, total);
+}
+
+}  // namespace chainkeeper
