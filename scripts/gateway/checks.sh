@@ -43,12 +43,13 @@ check_ping() {
   report ping "IPv4 and IPv6, with 4,000 bytes in fragments"
 }
 
+# check_traceroute BORDER_ADDRESS_PATTERN
 check_traceroute() {
-  local protocol hops expected_hops="100.64.0.1 192.0.2.1 $server_address"
+  local protocol hops expected_hops="100.64.0.1 $1 $server_address"
   for protocol in "" --icmp --tcp; do
     hops=$(run_in handsets traceroute -n -q 1 -N 1 -m 5 -w 10,0,0 $protocol "$server_address" |
       awk 'NR > 1 {print $2}' | xargs)
-    [[ $hops == "$expected_hops" ]] || fail "traceroute $protocol shows $hops, expected $expected_hops"
+    [[ $hops =~ ^$expected_hops$ ]] || fail "traceroute $protocol shows $hops, expected $expected_hops"
   done
   report traceroute "UDP, ICMP and TCP: $hops"
 }

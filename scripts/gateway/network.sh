@@ -10,6 +10,7 @@ readonly public_prefix=198.18.0.0/30 subscriber_prefix=100.64.0.0/10 subscriber_
 readonly router_mac=02:00:00:00:00:01
 chainkeeper=${CHAINKEEPER:-build/release/bin/chainkeeper}
 gateway_pids=()
+gateway_prefix=() # The command that runs a gateway, if any.
 
 fail() {
   echo "FAILED: $*" >&2
@@ -121,7 +122,7 @@ create_network() {
 # start_gateway FLAGS...: its counters go to $work_directory/gateway-INDEX.jsonl.
 start_gateway() {
   local path=$work_directory/gateway-${#gateway_pids[@]}
-  "$chainkeeper" gateway "${gateway_flags[@]}" "$@" >"$path.jsonl" 2>"$path.log" &
+  "${gateway_prefix[@]}" "$chainkeeper" gateway "${gateway_flags[@]}" "$@" >"$path.jsonl" 2>"$path.log" &
   gateway_pids+=($!)
   wait_until "the gateway has started" grep -qs 'is forwarding' "$path.log"
 }

@@ -8,7 +8,7 @@ add_dependencies(chainkeeper_cluster_support chainkeeper)
 
 chainkeeper_add_test(cluster . chainkeeper_cluster_support)
 
-foreach(mode tun vxlan)
+foreach(mode tun vxlan xdp-vxlan xdp-ethernet)
   add_test(NAME GatewayDemo.${mode} COMMAND ${PROJECT_SOURCE_DIR}/scripts/gateway-demo ${mode})
   set_tests_properties(GatewayDemo.${mode} PROPERTIES ENVIRONMENT CHAINKEEPER=$<TARGET_FILE:chainkeeper>
     SKIP_RETURN_CODE 77 RUN_SERIAL ON TIMEOUT 900 LABELS cluster)

@@ -1,0 +1,130 @@
+# shellcheck shell=bash disable=SC2154  # network.sh and hosts.sh set the variables.
+# The checks of gateway-demo on two gateway hosts. Each starts and ends with both in use.
+
+readonly max_loss_milliseconds=300
+
+start_echo_server() {
+  run_in server python3 scripts/gateway/flows.py echo 2>"$work_directory/flows.log" &
+  wait_until "the echo server listens" is_listening server 7007
+}
+
+# measure_loss_during COMMAND...: no connection may break. Sets loss_milliseconds, the most that one
+# flow has lost, and lossy_flow_count.
+measure_loss_during() {
+  local path=$work_directory/flows.jsonl flows_pid
+  : >"$path"
+  nice -n -10 ip netns exec handsets python3 scripts/gateway/flows.py send "$server_address" \
+    "$server_address_v6" >"$path" &
+  flows_pid=$!
+  wait_until "the flows have started" grep -q started "$path"
+  "$@"
+  kill $flows_pid
+  wait $flows_pid || fail "a flow broke during $*"
+  loss_milliseconds=$(tail -n 1 "$path" | jq .max_loss_ms)
+  lossy_flow_count=$(tail -n 1 "$path" | jq .flows_with_loss)
+}
+
+describe_loss() { echo "$lossy_flow_count of 32 flows lost up to $loss_milliseconds ms; no connection broke"; }
+
+# wait_for_gateway_death INDEX
+wait_for_gateway_death() {
+  local status=0
+  { wait "${gateway_pids[${host_gateway_indexes[$1]}]}" || status=$?; } 2>/dev/null
+  ((status == 137)) || fail "the gateway of host $1 exited with status $status, expected SIGKILL"
+}
+
+drain_and_restart_host() {
+  stop_gateway "${host_gateway_indexes[0]}"
+  has_next_hops 11 || fail "the routers use the hosts $(list_next_hops) after host 0 has drained"
+  start_host_gateway 0
+  wait_for_next_hops "10 11"
+}
+
+check_drained_host() {
+  local path=$work_directory/gateway-${host_gateway_indexes[0]}.jsonl
+  measure_loss_during drain_and_restart_host
+  ((lossy_flow_count == 0)) || fail "with a drained host, $(describe_loss)"
+  tail -n 1 "$path" | jq --exit-status '.inside.sent.packets > 50 and .outside.sent.packets > 50' \
+    >/dev/null || fail "the drained host had carried no traffic"
+  report drain "a gateway stopped and started again, and 64 flows lost no packet"
+}
+
+# The routers get neither a TCP reset nor a loss of carrier, so only BFD can tell.
+kill_host() {
+  set_switch_ports 0 host1-1 host1-2
+  kill -KILL "${bird_pids[host1]}"
+  wait "${bird_pids[host1]}" 2>/dev/null || true
+  signal_host_gateway KILL 1
+  wait_for_gateway_death 1
+  wait_for_next_hops 10
+}
+
+check_killed_host() {
+  measure_loss_during kill_host
+  ((lossy_flow_count > 0 && loss_milliseconds <= max_loss_milliseconds)) ||
+    fail "with a killed host, $(describe_loss)"
+  report "host death" "$(describe_loss)"
+  set_switch_ports 3 host1-1 host1-2
+  start_host_bird 1
+  start_host_gateway 1
+  wait_for_next_hops "10 11"
+}
+
+# end_gateway SIGNAL: the watchdog turns SIGSTOP into SIGKILL.
+end_gateway() {
+  signal_host_gateway "$1" 0
+  wait_for_gateway_death 0
+  wait_for_next_hops 11
+}
+
+count_forwarded_packets() {
+  run_in host0 nstat --ignore --noupdate --zeros IpForwDatagrams Ip6OutForwDatagrams |
+    awk '{total += $2} END {print total}'
+}
+
+# A static route sends packets to a host whose kernel has forwarding enabled and a default route.
+check_no_leak_from_host() {
+  local route address next_hop
+  for route in "$server_address 10.1.0.10" "$server_address_v6 fd00:1::10"; do
+    read -r address next_hop <<<"$route"
+    ip -n access route add "$address" via "$next_hop"
+    run_in handsets ping -n -c 2 -i 0.1 -W 0.2 "$address" >/dev/null || true
+    ip -n access route delete "$address"
+  done
+  (($(count_forwarded_packets) == 0)) || fail "the kernel of host 0 forwarded packets past the chain"
+  report "no leak" "a host without its gateway forwards nothing"
+}
+
+check_dead_gateway() {
+  measure_loss_during end_gateway KILL
+  report crash "$(describe_loss)"
+  check_no_leak_from_host
+  start_host_gateway 0
+  wait_for_next_hops "10 11"
+}
+
+check_paused_gateway() {
+  measure_loss_during end_gateway STOP
+  report pause "$(describe_loss)"
+  start_host_gateway 0
+  wait_for_next_hops "10 11"
+}
+
+check_cut_host() {
+  ip -n host0 route add blackhole 127.0.0.0/9
+  wait_for_next_hops 11
+  ip -n host0 route delete blackhole 127.0.0.0/9
+  wait_for_next_hops "10 11"
+  # What a gateway does while one partition does not answer it.
+  ip -n host0 link set ck-full down
+  wait_for_next_hops 11
+  ip -n host1 link set ck-full down
+  wait_for_next_hops "10 11"
+  ip -n host0 link set ck-full up
+  ip -n host1 link set ck-full up
+  set_switch_ports 0 host1-2
+  wait_for_next_hops 10
+  set_switch_ports 3 host1-2
+  wait_for_next_hops "10 11"
+  report cuts "neither router uses a host that is cut off from the cluster or from the other router"
+}
