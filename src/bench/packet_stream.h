@@ -78,6 +78,16 @@ class PacketStream {
     ++outcome_count_;
   }
 
+  // Instead of handle_outcome, for a sender that sees no outcomes: whenever the first returns true
+  // for the packet just written, the second must follow with that packet's translation, in order.
+  bool take_translation_request() {
+    if (awaited_indexes_.empty() || awaited_indexes_.front() >= counters_.packet_count)
+      return false;
+    awaited_indexes_.pop_front();
+    return true;
+  }
+  void add_translation(const Translation& translation) { translations_.push_back(translation); }
+
   // No packet before this time is left.
   Time get_next_time() const { return next_time_; }
 

@@ -49,6 +49,7 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
   add_generate_command(program, registry);
   add_bench_command(program, registry);
   add_cluster_bench_commands(program, registry);
+  add_router_bench_command(program, registry);
   add_run_command(program, registry);
   add_replay_command(program, registry);
   add_verify_command(program, registry);

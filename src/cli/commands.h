@@ -10,6 +10,7 @@ namespace chainkeeper {
 void add_generate_command(Command& program, const FunctionRegistry& registry);
 void add_bench_command(Command& program, const FunctionRegistry& registry);
 void add_cluster_bench_commands(Command& program, const FunctionRegistry& registry);
+void add_router_bench_command(Command& program, const FunctionRegistry& registry);
 void add_run_command(Command& program, const FunctionRegistry& registry);
 void add_replay_command(Command& program, const FunctionRegistry& registry);
 void add_verify_command(Command& program, const FunctionRegistry& registry);

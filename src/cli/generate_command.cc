@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <fstream>
 
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
@@ -48,13 +47,6 @@ ConfigBundle make_matching_chain(const GenerateFlags& flags, const bench::Traffi
   return bench::make_builtin_chain(traffic, options);
 }
 
-void write_file(const std::filesystem::path& path, const std::string& content) {
-  std::ofstream file(path, std::ios::binary);
-  if (!(file << content << std::flush)) {
-    throw InputError(fmt::format("{}: cannot write: {}", path.string(), std::strerror(errno)));
-  }
-}
-
 int run_generate(const GenerateFlags& flags, const FunctionRegistry& registry) {
   check_range("--packets", flags.packet_count, 1, 1e12);
   const bench::TrafficOptions traffic = make_traffic_options(
@@ -70,13 +62,7 @@ int run_generate(const GenerateFlags& flags, const FunctionRegistry& registry) {
                                   ? make_matching_chain(flags, traffic)
                                   : load_chain_and_warn(flags.config_path, registry).bundle;
   const bench::TrafficModel model(traffic, parse_chain_config(bundle, registry).plan);
-  if (!flags.config_output_path.empty()) {
-    write_file(flags.config_output_path, bundle.text);
-    for (const auto& [name, content] : bundle.files) {
-      if (name.starts_with('/')) continue;  // The file of --rules stays where it is.
-      write_file(flags.config_output_path.parent_path() / name, content);
-    }
-  }
+  if (!flags.config_output_path.empty()) write_chain_files(bundle, flags.config_output_path);
 
   CaptureWriter writer(flags.output_path, /*has_nanosecond_times=*/true);
   const bench::StreamCounters counters = bench::generate_capture(

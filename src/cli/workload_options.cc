@@ -2,6 +2,8 @@
 
 #include <charconv>
 #include <cstdlib>
+#include <cstring>
+#include <fstream>
 
 #include <fmt/format.h>
 
@@ -9,6 +11,17 @@
 #include "cli/output.h"
 
 namespace chainkeeper {
+
+namespace {
+
+void write_file(const std::filesystem::path& path, const std::string& content) {
+  std::ofstream file(path, std::ios::binary);
+  if (!(file << content << std::flush)) {
+    throw InputError(fmt::format("{}: cannot write: {}", path.string(), std::strerror(errno)));
+  }
+}
+
+}  // namespace
 
 void add_workload_options(Command& command, WorkloadFlags& flags, std::string_view default_flows) {
   command.add_option("--workload NAME", flags.name,
@@ -39,6 +52,14 @@ bench::TrafficOptions make_traffic_options(const WorkloadFlags& flags,
   const std::uint64_t flow_count = flags.flow_count.value_or(default_flow_count);
   check_range("--flows", flow_count, 1, bench::kMaxFlowCount);
   return {bench::parse_workload(flags.name), flow_count, flags.seed};
+}
+
+void write_chain_files(const ConfigBundle& bundle, const std::filesystem::path& path) {
+  write_file(path, bundle.text);
+  for (const auto& [name, content] : bundle.files) {
+    if (name.starts_with('/')) continue;  // The file of --rules stays where it is.
+    write_file(path.parent_path() / name, content);
+  }
 }
 
 void apply_instance_count(const std::string& text, std::map<std::string, std::uint32_t>& counts) {

@@ -9,6 +9,7 @@
 
 #include "bench/workload.h"
 #include "cli/command.h"
+#include "config/chain_config.h"
 
 namespace chainkeeper {
 
@@ -28,6 +29,9 @@ bench::TrafficOptions make_traffic_options(const WorkloadFlags& flags,
 
 // Returns the rule file of the built-in chain, or an empty path for the generated rules.
 std::filesystem::path choose_rules_path(const WorkloadFlags& flags);
+
+// Writes `bundle` to `path`, and its generated files beside it. Throws InputError.
+void write_chain_files(const ConfigBundle& bundle, const std::filesystem::path& path);
 
 // Applies "N", for every function, or "FUNCTION=N". Throws InputError.
 void apply_instance_count(const std::string& text, std::map<std::string, std::uint32_t>& counts);

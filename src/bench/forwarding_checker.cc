@@ -1,0 +1,160 @@
+#include "bench/forwarding_checker.h"
+
+#include <algorithm>
+#include <array>
+#include <thread>
+
+#include "packet/checksum.h"
+#include "packet/headers.h"
+#include "verify/outcome_summary.h"
+
+namespace chainkeeper::bench {
+namespace {
+
+constexpr std::uint64_t kTagCount = 1U << 16U;
+constexpr std::size_t kIpv6TagOffset = 2;
+constexpr std::size_t kTransportOffset = ipv4::kMinHeaderBytes;
+
+struct PacketIdentity {
+  std::uint64_t digest = 0;  // Never 0.
+  Translation local_endpoint;
+};
+
+bool starts_with_ipv4(ByteView packet) { return packet[0] >> 4U == 4; }
+
+std::size_t get_tag_offset(ByteView packet) {
+  return starts_with_ipv4(packet) ? ipv4::kIdOffset : kIpv6TagOffset;
+}
+
+// A right translation keeps the one's complement sum of each checksum and the fields that change.
+PacketIdentity identify_packet(ByteView packet, Direction direction) {
+  if (!starts_with_ipv4(packet)) return {compute_packet_digest(packet) | 1U};
+  std::array<std::uint8_t, kTransportOffset + tcp::kMinHeaderBytes> headers{};
+  const std::size_t header_byte_count = std::min(headers.size(), packet.size());
+  std::copy_n(packet.data(), header_byte_count, headers.data());
+  const auto take_word = [&](std::size_t offset) {
+    const std::uint32_t word = load_big_endian16(&headers[offset]);
+    store_big_endian16(&headers[offset], 0);
+    return word;
+  };
+  const bool is_outbound = direction == Direction::kOutbound;
+  const std::size_t address_offset = is_outbound ? ipv4::kSourceOffset : ipv4::kDestinationOffset;
+  const std::uint32_t high = take_word(address_offset);
+  const std::uint32_t low = take_word(address_offset + 2);
+  const std::uint32_t port = take_word(kTransportOffset + (is_outbound ? 0 : 2));
+  const std::size_t checksum_offset =
+      headers[ipv4::kProtocolOffset] == kTcp ? tcp::kChecksumOffset : udp::kChecksumOffset;
+  const std::uint64_t ip_sum = (high + low + take_word(ipv4::kChecksumOffset)) % 0xffff;
+  const std::uint64_t transport_sum =
+      (high + low + port + take_word(kTransportOffset + checksum_offset)) % 0xffff;
+  const std::uint64_t digest = mix_hash(compute_packet_digest(packet.subspan(header_byte_count)),
+                                        packet.size() << 32U | ip_sum << 16U | transport_sum);
+  return {hash_bytes(headers, digest) | 1U, {high << 16U | low, static_cast<std::uint16_t>(port)}};
+}
+
+std::uint64_t pack_endpoint(std::uint8_t protocol, const Translation& endpoint) {
+  return std::uint64_t{endpoint.address} << 24U | std::uint64_t{endpoint.port} << 8U | protocol;
+}
+
+}  // namespace
+
+ForwardingCounts& ForwardingCounts::operator+=(const ForwardingCounts& other) {
+  forwarded_count += other.forwarded_count;
+  missing_count += other.missing_count;
+  unmatched_count += other.unmatched_count;
+  mistranslated_count += other.mistranslated_count;
+  reordered_count += other.reordered_count;
+  return *this;
+}
+
+ForwardingChecker::ForwardingChecker(const AddressPlan& plan, std::size_t flow_count)
+    : plan_(plan), packets_(kCapacity), last_arrivals_(kTagCount) {
+  private_endpoints_.reserve(2 * flow_count);
+}
+
+void ForwardingChecker::record_sent_packet(MutableByteView packet, Direction direction,
+                                           bool opens_flow, MonotonicTime due_time) {
+  SentPacket& sent = packets_[sent_count_ % kCapacity];
+  if (sent_count_ >= kCapacity) retire_packet(sent);
+  store_big_endian16(&packet[get_tag_offset(packet)], sent_count_++ % kTagCount);
+  const bool is_ipv4 = starts_with_ipv4(packet);
+  if (is_ipv4) set_ipv4_checksum(packet.first(ipv4::kMinHeaderBytes));
+  const PacketIdentity identity = identify_packet(packet, direction);
+  sent.arrival_number.store(0, std::memory_order_relaxed);
+  sent.sent_endpoint = identity.local_endpoint;
+  sent.due_time = due_time;
+  sent.direction = direction;
+  sent.ipv4_protocol = is_ipv4 ? packet[ipv4::kProtocolOffset] : 0;
+  // The ports follow the addresses.
+  sent.flow_hash = is_ipv4 ? hash_bytes(packet.subspan(ipv4::kSourceOffset, 12))
+                           : hash_bytes(packet.subspan(ipv6::kSourceOffset, 36));
+  sent.opens_flow =
+      opens_flow || (direction == Direction::kOutbound && sent.ipv4_protocol == kTcp &&
+                     packet[kTransportOffset + tcp::kFlagsOffset] == kTcpSyn);
+  sent.digest.store(identity.digest, std::memory_order_release);
+}
+
+std::optional<MonotonicTime> ForwardingChecker::match_received_packet(
+    ByteView packet, Direction direction, std::uint64_t arrival_number) {
+  if (packet.size() < kTransportOffset + udp::kHeaderBytes) return std::nullopt;
+  const PacketIdentity identity = identify_packet(packet, direction);
+  for (std::uint64_t index = load_big_endian16(&packet[get_tag_offset(packet)]); index < kCapacity;
+       index += kTagCount) {
+    SentPacket& sent = packets_[index];
+    std::uint64_t digest = sent.digest;
+    if (digest != identity.digest || !sent.digest.compare_exchange_strong(digest, 0)) continue;
+    const std::optional due_time =
+        sent.direction == direction ? std::optional(sent.due_time) : std::nullopt;
+    sent.received_endpoint = identity.local_endpoint;
+    sent.arrival_number.store(arrival_number, std::memory_order_release);
+    return due_time;
+  }
+  return std::nullopt;
+}
+
+std::optional<Translation> ForwardingChecker::find_arrival(std::uint64_t index) const {
+  const SentPacket& sent = packets_[index % kCapacity];
+  if (sent.arrival_number == 0) return std::nullopt;
+  return sent.received_endpoint;
+}
+
+ForwardingCounts ForwardingChecker::finish_checks() {
+  for (std::uint64_t index = sent_count_ - std::min(sent_count_, kCapacity); index < sent_count_;
+       ++index) {
+    retire_packet(packets_[index % kCapacity]);
+  }
+  return counts_;
+}
+
+void ForwardingChecker::retire_packet(SentPacket& packet) {
+  if (packet.arrival_number == 0 && packet.digest.exchange(0) != 0) {
+    ++counts_.missing_count;
+    return;
+  }
+  while (packet.arrival_number == 0) std::this_thread::yield();
+  ++counts_.forwarded_count;
+  if (packet.ipv4_protocol != 0 && !check_translation(packet)) ++counts_.mistranslated_count;
+  FlowArrival& last = last_arrivals_[packet.flow_hash % kTagCount];
+  if (last.flow_hash == packet.flow_hash && last.arrival_number > packet.arrival_number) {
+    ++counts_.reordered_count;
+  }
+  last = {packet.flow_hash, packet.arrival_number};
+}
+
+bool ForwardingChecker::check_translation(const SentPacket& packet) {
+  const bool is_outbound = packet.direction == Direction::kOutbound;
+  const Translation& public_endpoint =
+      is_outbound ? packet.received_endpoint : packet.sent_endpoint;
+  const std::uint64_t public_key = pack_endpoint(packet.ipv4_protocol, public_endpoint);
+  const std::uint64_t private_key = pack_endpoint(
+      packet.ipv4_protocol, is_outbound ? packet.sent_endpoint : packet.received_endpoint);
+  if (plan_.public_prefixes.empty()) return public_key == private_key;
+  if (packet.opens_flow) {
+    private_endpoints_[public_key] = private_key;
+    return plan_.find_public_index(IpAddress::from_ipv4(public_endpoint.address)).has_value();
+  }
+  const auto found = private_endpoints_.find(public_key);
+  return found != private_endpoints_.end() && found->second == private_key;
+}
+
+}  // namespace chainkeeper::bench

@@ -1,0 +1,260 @@
+#include "bench/router_benchmark.h"
+
+#include <poll.h>
+
+#include <algorithm>
+#include <deque>
+#include <future>
+#include <stdexcept>
+#include <thread>
+
+#include "net/socket_transport.h"
+
+namespace chainkeeper::bench {
+namespace {
+
+// A router learns of a drop only by a timeout.
+constexpr Duration kArrivalTimeout = 2s;
+constexpr Duration kGatewaySilenceTimeout = 20s;
+constexpr Duration kRouterWarmUpDuration = 1s;
+constexpr Duration kRouterPollInterval = 100us;
+constexpr std::uint32_t kMaxRouterBurstCount = 256;
+// In a closed loop, this rate turns the workload's delays into numbers of packets.
+constexpr double kClosedLoopRate = 1e6;
+
+// The main thread sets each time once. They are far in the future until then.
+struct RouterSchedule {
+  std::atomic<MonotonicTime> warm_up_start = MonotonicTime::max();
+  std::atomic<MonotonicTime> timed_start = MonotonicTime::max();
+  std::atomic<MonotonicTime> timed_end = MonotonicTime::max();
+  std::atomic<bool> is_stopped = false;
+};
+
+// One stream, and its packets in flight. Only `checker` and `has_opened` are for other threads.
+class StreamSender {
+ public:
+  StreamSender(RouterStream& stream, const AddressPlan& plan, const RouterTraffic& traffic,
+               const RouterOptions& options)
+      : checker(plan, traffic.flow_count / traffic.streams.size()),
+        stream_(stream),
+        packets_per_second_(options.packets_per_second),
+        window_packet_count_(
+            std::max<std::uint64_t>(options.window_packet_count / traffic.streams.size(), 1)),
+        max_skip_count_(traffic.has_stream_per_partition ? 64 : 0) {}
+
+  // Returns whether more packets could be sent at once.
+  bool send_packets(Interfaces& interfaces, MonotonicTime start, MonotonicTime now) {
+    learn_translations(now);
+    const bool is_opening = now < start;
+    if (is_opening) {
+      has_opened = stream_.get_next_time() >= kOpeningEndTime;
+    } else if (!std::exchange(has_started_, true)) {
+      stream_.set_rate(kOpeningEndTime, packets_per_second_.value_or(kClosedLoopRate));
+    }
+    const bool is_open_loop = packets_per_second_ && !is_opening;
+    Time end = is_opening ? kOpeningEndTime : Time::max();
+    if (is_open_loop) end = kOpeningEndTime + (now - start);
+    const std::uint64_t allowed_count = is_open_loop ? UINT64_MAX : update_window(now);
+    for (std::uint32_t count = 0; count < kMaxRouterBurstCount; ++count) {
+      const auto packet = count < allowed_count ? stream_.write_next(end, buffer_) : std::nullopt;
+      if (!packet) return false;
+      if (packet->awaits_translation) awaited_packets_.push_back({checker.get_sent_count(), now});
+      checker.record_sent_packet(packet->bytes, packet->direction, packet->awaits_translation,
+                                 is_open_loop ? start + (packet->due_time - kOpeningEndTime) : now);
+      interfaces.send_packet(get_ingress_side(packet->direction), packet->bytes);
+    }
+    return true;
+  }
+
+  ForwardingChecker checker;
+  std::atomic<bool> has_opened = false;
+
+ private:
+  struct AwaitedPacket {
+    std::uint64_t index = 0;
+    MonotonicTime send_time;
+  };
+
+  void learn_translations(MonotonicTime now) {
+    for (; !awaited_packets_.empty(); awaited_packets_.pop_front()) {
+      const auto [index, send_time] = awaited_packets_.front();
+      const std::optional<Translation> translation = checker.find_arrival(index);
+      if (!translation && now < send_time + kArrivalTimeout &&
+          checker.get_sent_count() + kMaxRouterBurstCount < index + ForwardingChecker::kCapacity) {
+        return;
+      }
+      stream_.add_translation(translation.value_or(Translation{}));
+    }
+  }
+
+  // Returns the number of packets that the window allows. It moves past dropped packets when one of
+  // the next has arrived, or after a timeout.
+  std::uint64_t update_window(MonotonicTime now) {
+    const std::uint64_t sent_count = checker.get_sent_count();
+    for (std::uint64_t index = window_start_;
+         index < sent_count && index <= window_start_ + max_skip_count_; ++index) {
+      if (!checker.find_arrival(index)) continue;
+      window_start_ = index + 1;
+      progress_time_ = now;
+    }
+    if (window_start_ == sent_count || now >= progress_time_ + kArrivalTimeout) {
+      window_start_ = sent_count;
+      progress_time_ = now;
+    }
+    return window_start_ + window_packet_count_ - sent_count;
+  }
+
+  RouterStream& stream_;
+  std::optional<double> packets_per_second_;
+  std::uint64_t window_packet_count_;
+  std::uint64_t max_skip_count_;
+  std::vector<std::uint8_t> buffer_ = std::vector<std::uint8_t>(kMaxPacketBytes);
+  std::deque<AwaitedPacket> awaited_packets_;
+  std::uint64_t window_start_ = 0;
+  MonotonicTime progress_time_;
+  bool has_started_ = false;
+};
+
+// Sends some of the streams, and receives from its own queues the packets of any.
+class RouterThread {
+ public:
+  RouterThread(InterfaceSet& interfaces, const ThreadShare& share, const RouterTraffic& traffic,
+               std::deque<StreamSender>& senders, const RouterSchedule& schedule)
+      : share_(share),
+        traffic_(traffic),
+        senders_(senders),
+        schedule_(schedule),
+        interfaces_(interfaces.open_queues(share, counters_)) {
+    for (const int descriptor : interfaces_->get_descriptors()) {
+      poll_requests_.push_back({descriptor, POLLIN});
+    }
+  }
+
+  void run_until_stopped() {
+    while (!schedule_.is_stopped) {
+      bool has_more = false;
+      for (std::size_t index = share_.index; index < senders_.size();
+           index += share_.thread_count) {
+        const MonotonicTime now = get_monotonic_time();
+        if (now >= schedule_.timed_end.load()) break;
+        has_more |= senders_[index].send_packets(*interfaces_, schedule_.warm_up_start, now);
+      }
+      interfaces_->flush();
+      // Receiving comes first, because a sender can wait and a full receive queue cannot.
+      for (Duration wait = has_more ? 0us : kRouterPollInterval;
+           receive_packets(wait) >= kMaxReceiveBatchPackets;) {
+        wait = 0us;
+      }
+    }
+  }
+
+  MonotonicTime get_last_arrival_time() const { return last_arrival_time_; }
+
+  void add_results(RouterReport& report) const {
+    report.timed_traffic.packet_count += timed_traffic_.packet_count;
+    report.timed_traffic.byte_count += timed_traffic_.byte_count;
+    report.latencies.merge(latencies_);
+    report.checks.unmatched_count += unmatched_count_;
+    report.router_drop_count += counters_.get_drop_count(GatewayDrop::kReceiveBufferFull) +
+                                counters_.get_drop_count(GatewayDrop::kSendFailed);
+  }
+
+ private:
+  // Returns the number of packets.
+  std::uint64_t receive_packets(Duration max_wait) {
+    const timespec timeout{0, max_wait.count()};
+    if (ppoll(poll_requests_.data(), poll_requests_.size(), &timeout, nullptr) <= 0) return 0;
+    const MonotonicTime now = last_arrival_time_ = get_monotonic_time();
+    const bool is_timed = now >= schedule_.timed_start.load() && now < schedule_.timed_end.load();
+    const std::uint64_t initial_count = arrival_count_;
+    const Interfaces::PacketHandler handle_packet = [&](Side side, ByteView packet) {
+      const Direction direction =
+          side == Side::kInside ? Direction::kInbound : Direction::kOutbound;
+      ForwardingChecker& checker = senders_[traffic_.find_stream(packet, direction)].checker;
+      const auto due_time = checker.match_received_packet(packet, direction, ++arrival_count_);
+      unmatched_count_ += due_time ? 0 : 1;
+      if (!due_time || !is_timed) return;
+      timed_traffic_.add_packet(packet);
+      latencies_.add_sample(now - *due_time);
+    };
+    for (const pollfd& request : poll_requests_) {
+      if (request.revents != 0) interfaces_->receive_packets(request.fd, handle_packet);
+    }
+    return arrival_count_ - initial_count;
+  }
+
+  ThreadShare share_;
+  const RouterTraffic& traffic_;
+  std::deque<StreamSender>& senders_;
+  const RouterSchedule& schedule_;
+  GatewayCounters counters_;
+  std::unique_ptr<Interfaces> interfaces_;
+  std::vector<pollfd> poll_requests_;
+  std::atomic<MonotonicTime> last_arrival_time_ = get_monotonic_time();
+  std::uint64_t arrival_count_ = 0;
+  std::uint64_t unmatched_count_ = 0;
+  TrafficCounter timed_traffic_;
+  LatencyHistogram latencies_;
+};
+
+void run_router_schedule(RouterSchedule& schedule, const std::deque<StreamSender>& senders,
+                         const std::deque<RouterThread>& threads, const RouterOptions& options) {
+  const auto is_silent_for = [&](Duration duration) {
+    return std::ranges::all_of(threads, [&](const RouterThread& thread) {
+      return get_monotonic_time() >= thread.get_last_arrival_time() + duration;
+    });
+  };
+  while (
+      !std::ranges::all_of(senders, [](const auto& sender) { return sender.has_opened.load(); })) {
+    if (is_silent_for(kGatewaySilenceTimeout)) {
+      throw std::runtime_error("no packet returns from the gateways");
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+  const MonotonicTime timed_start = get_monotonic_time() + kRouterWarmUpDuration;
+  schedule.timed_end = timed_start + options.duration;
+  schedule.timed_start = timed_start;
+  schedule.warm_up_start = timed_start - kRouterWarmUpDuration;
+  for (const MonotonicTime time : {timed_start, timed_start + options.duration}) {
+    std::this_thread::sleep_until(time);
+    options.take_sample();
+  }
+  const MonotonicTime deadline = get_monotonic_time() + kGatewaySilenceTimeout;
+  while (!is_silent_for(kArrivalTimeout) && get_monotonic_time() < deadline) {
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
+}  // namespace
+
+RouterReport run_routers(InterfaceSet& interfaces, const AddressPlan& plan, RouterTraffic& traffic,
+                         const RouterOptions& options) {
+  RouterSchedule schedule;
+  std::deque<StreamSender> senders;
+  for (const auto& stream : traffic.streams) senders.emplace_back(*stream, plan, traffic, options);
+  std::deque<RouterThread> threads;
+  for (std::size_t index = 0; index < options.thread_count; ++index) {
+    threads.emplace_back(interfaces, ThreadShare{index, options.thread_count}, traffic, senders,
+                         schedule);
+  }
+  std::deque<std::future<void>> results;
+  try {
+    for (RouterThread& thread : threads) {
+      results.push_back(std::async(std::launch::async, &RouterThread::run_until_stopped, &thread));
+    }
+    run_router_schedule(schedule, senders, threads, options);
+  } catch (...) {
+    schedule.is_stopped = true;  // The destructors of `results` wait for the threads.
+    throw;
+  }
+  schedule.is_stopped = true;
+  for (std::future<void>& result : results) result.get();
+
+  RouterReport report;
+  for (const RouterThread& thread : threads) thread.add_results(report);
+  for (StreamSender& sender : senders) report.checks += sender.checker.finish_checks();
+  for (const auto& stream : traffic.streams) report.sent += stream->get_counters();
+  return report;
+}
+
+}  // namespace chainkeeper::bench

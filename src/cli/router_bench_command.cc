@@ -1,0 +1,144 @@
+#include <ctime>
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "base/parallel.h"
+#include "bench/builtin_chain.h"
+#include "bench/router_benchmark.h"
+#include "cli/commands.h"
+#include "cli/interface_options.h"
+#include "cli/output.h"
+#include "cli/workload_options.h"
+
+namespace chainkeeper {
+namespace {
+
+struct RouterFlags {
+  WorkloadFlags workload;
+  InterfaceOptions interfaces;
+  std::filesystem::path config_path;
+  std::filesystem::path config_output_path;
+  std::optional<std::uint32_t> packet_byte_count;
+  std::optional<double> rate;
+  std::uint32_t window_packet_count = 4096;
+  std::uint32_t thread_count = 1;
+  Duration duration = 20s;
+  std::vector<std::uint32_t> pids;
+};
+
+double read_process_cpu_seconds(pid_t pid) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0) {
+    throw InputError(fmt::format("--watch-pid: there is no process {}", pid));
+  }
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+}
+
+bench::RouterOptions make_router_options(const RouterFlags& flags) {
+  if (flags.interfaces.mode == "tun") {
+    throw InputError("--mode: expected vxlan, xdp-vxlan or xdp-ethernet");
+  }
+  if (flags.duration < 10ms || flags.duration > std::chrono::hours{24}) {
+    throw InputError("--duration: expected 10ms to 24h");
+  }
+  check_range("--rate", flags.rate.value_or(1), 1, 1e9);
+  check_range("--window", flags.window_packet_count, 1, bench::ForwardingChecker::kCapacity / 2.0);
+  check_range("--threads", flags.thread_count, 1, 64);
+  check_range("--packet-size", flags.packet_byte_count.value_or(bench::kFullPacketBytes),
+              bench::kSmallPacketBytes, bench::kFullPacketBytes);
+  return {flags.thread_count, flags.rate, flags.window_packet_count, flags.duration};
+}
+
+Json summarize_router_report(const bench::RouterReport& report, Duration duration) {
+  const bench::ForwardingCounts& checks = report.checks;
+  const auto get_microseconds = [&](double fraction) {
+    return report.latencies.get_quantile(fraction) / 1us;
+  };
+  return {{"checked", checks.forwarded_count > 0 && checks.unmatched_count == 0 &&
+                          checks.mistranslated_count == 0 && checks.reordered_count == 0},
+          {"packets_per_second", report.timed_traffic.packet_count / to_seconds(duration)},
+          {"gigabits_per_second", report.timed_traffic.byte_count * 8e-9 / to_seconds(duration)},
+          {"latency_us",
+           {{"p50", get_microseconds(0.5)},
+            {"p99", get_microseconds(0.99)},
+            {"max", report.latencies.get_max() / 1us}}},
+          {"sent", report.sent.packet_count},
+          {"scanner_probes", report.sent.probe_count},
+          {"over_limit_packets", report.sent.over_limit_count},
+          {"signatures_planted", report.sent.signature_count},
+          {"forwarded", checks.forwarded_count},
+          {"missing", checks.missing_count},
+          {"dropped_by_routers", report.router_drop_count},
+          {"unmatched", checks.unmatched_count},
+          {"mistranslated", checks.mistranslated_count},
+          {"reordered", checks.reordered_count}};
+}
+
+int run_router_bench(const RouterFlags& flags, const FunctionRegistry& registry) {
+  const bench::Workload workload = bench::parse_workload(flags.workload.name);
+  const bench::TrafficOptions traffic_options =
+      make_traffic_options(flags.workload, bench::get_default_flow_count(workload));
+  if (flags.config_path.empty() == flags.config_output_path.empty()) {
+    throw InputError("expected either --config or --write-config");
+  }
+  if (flags.config_path.empty()) {
+    bench::ChainOptions chain = bench::get_default_chain_options(workload, get_usable_cpu_count());
+    chain.rules_path = choose_rules_path(flags.workload);
+    write_chain_files(bench::make_builtin_chain(traffic_options, chain), flags.config_output_path);
+    return kExitSuccess;
+  }
+
+  bench::RouterOptions options = make_router_options(flags);
+  const InterfaceOpener open_interfaces = make_interface_opener(flags.interfaces);
+  const AddressPlan plan = load_chain_file(flags.config_path, registry).config.plan;
+  std::optional<bench::TrafficModel> model;
+  bench::RouterTraffic traffic =
+      flags.packet_byte_count
+          ? bench::make_uniform_traffic(traffic_options, plan, *flags.packet_byte_count,
+                                        options.thread_count)
+          : bench::make_workload_traffic(model.emplace(traffic_options, plan), plan);
+  std::vector<double> cpu_seconds(flags.pids.size());
+  options.take_sample = [&] {  // The second call leaves the differences.
+    for (std::size_t index = 0; index < flags.pids.size(); ++index) {
+      cpu_seconds[index] =
+          read_process_cpu_seconds(static_cast<pid_t>(flags.pids[index])) - cpu_seconds[index];
+    }
+  };
+  Json summary = summarize_router_report(
+      bench::run_routers(*open_interfaces(), plan, traffic, options), flags.duration);
+  summary["cpu_seconds"] = cpu_seconds;
+  print_json(summary);
+  return summary["checked"] == true ? kExitSuccess : kExitFailure;
+}
+
+}  // namespace
+
+void add_router_bench_command(Command& program, const FunctionRegistry& registry) {
+  Command& command = program.add_subcommand(
+      "bench-routers", "Send a workload through running gateways, and check each forwarded packet");
+  auto& flags = command.create_options<RouterFlags>();
+  add_workload_options(command, flags.workload, "4000000");
+  command.add_option("--write-config FILE", flags.config_output_path,
+                     "Only write the workload's built-in chain, for a cluster on the usable CPUs");
+  command.add_option("--config FILE", flags.config_path, "The chain that the cluster runs");
+  command.add_option("--packet-size BYTES", flags.packet_byte_count,
+                     "Instead of the workload, send UDP packets of this size on random flows");
+  command.add_option("--rate PPS", flags.rate,
+                     "Offered packets per second; default: as many as --window allows");
+  command.add_option("--window N", flags.window_packet_count,
+                     "Packets in flight while the flows open, and without --rate; default 4096");
+  command.add_option("--duration TIME", flags.duration, "Length of the timed part; default 20s");
+  command.add_option("--threads N", flags.thread_count, "Default 1");
+  command.add_option("--watch-pid PID", flags.pids,
+                     "Report the CPU time of this process in the timed part; may be repeated");
+  add_interface_options(command, flags.interfaces);
+  command.set_footer(
+      "It plays both routers, so the peers are the gateways. It prints one line of JSON, and "
+      "exits\n"
+      "with 1 if a forwarded packet is wrong. scripts/gateway-load sets up a network for it.");
+  command.set_action([&flags, &registry] { return run_router_bench(flags, registry); });
+}
+
+}  // namespace chainkeeper
