@@ -392,7 +392,9 @@ TEST(LargeClusterTest, ConvergesAndRepairsWithLinearMessages) {
   measure_load("repair");
   EXPECT_TRUE(cluster.wait_until_converged().is_redundant());
   fmt::print("the largest command had {} bytes\n", cluster.max_command_byte_count);
-  EXPECT_LT(cluster.max_command_byte_count, 2000 + 100 * partition_count);
+  // The description of the tables does not depend on the size of the cluster.
+  const std::size_t layout_byte_count = encode_to_bytes(describe_table_layouts(chain)).size();
+  EXPECT_LT(cluster.max_command_byte_count, layout_byte_count + 100 * partition_count - 400);
 }
 
 TEST(ClusterStatusTest, ASilentStoreNodeIsDrainedOnlyIfEveryGroupIsRedundant) {
