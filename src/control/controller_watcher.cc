@@ -54,8 +54,10 @@ void ControllerWatcher::watch_election() {
                       handle_entry);
       delay = kMinRetryDelay;
     } catch (const std::exception& error) {
+      const bool has_connected = dynamic_cast<const EtcdConnectionError*>(&error) == nullptr;
       const Duration elapsed =
-          std::min(get_monotonic_time() - start_time, EtcdClient::kRequestTimeout);
+          !has_connected ? Duration{}
+                         : std::min(get_monotonic_time() - start_time, EtcdClient::kRequestTimeout);
       const Duration previous =
           std::exchange(delay, std::clamp(delay * 5 / 4 + elapsed, kMinRetryDelay,
                                           kMaxRetryDelay + kOverloadDelayFactor * elapsed));

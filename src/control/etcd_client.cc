@@ -61,9 +61,6 @@ std::string describe_refusal(const httplib::Response& response, const Json& repl
 
 std::string describe_failure(httplib::Error error) {
   switch (error) {
-    case httplib::Error::Connection:
-    case httplib::Error::ConnectionTimeout:
-      return "cannot connect";
     case httplib::Error::SSLConnection:
       return "the TLS handshake failed";
     case httplib::Error::SSLLoadingCerts:
@@ -75,13 +72,13 @@ std::string describe_failure(httplib::Error error) {
   }
 }
 
-// etcd is silent on an idle watch for minutes. The probes find a dead host within 8 s, and cost the
-// etcd process nothing.
+// etcd is silent on an idle watch for minutes. The probes end a connection within 3 s of a cut,
+// before the backoff of etcd's retransmissions grows long. They cost the etcd process nothing.
 void enable_keepalive_probes(socket_t socket) {
   for (const auto [level, option, value] : {std::array<int, 3>{SOL_SOCKET, SO_KEEPALIVE, 1},
-                                            {IPPROTO_TCP, TCP_KEEPIDLE, 5},
+                                            {IPPROTO_TCP, TCP_KEEPIDLE, 1},
                                             {IPPROTO_TCP, TCP_KEEPINTVL, 1},
-                                            {IPPROTO_TCP, TCP_KEEPCNT, 3}}) {
+                                            {IPPROTO_TCP, TCP_KEEPCNT, 2}}) {
     setsockopt(socket, level, option, &value, sizeof(value));
   }
 }
@@ -117,10 +114,10 @@ struct EtcdClient::State {
     return *connections[index];
   }
 
+  template <typename Error = EtcdError>
   [[noreturn]] void fail(std::string_view cause) {
     const std::size_t failed_index = std::exchange(index, (index + 1) % endpoints.size());
-    throw EtcdError(
-        fmt::format("etcd at {}: {}", to_string(endpoints[failed_index].address), cause));
+    throw Error(fmt::format("etcd at {}: {}", to_string(endpoints[failed_index].address), cause));
   }
 
   Json post(const std::string& path, const Json& body, Duration timeout = kRequestTimeout) {
@@ -128,6 +125,9 @@ struct EtcdClient::State {
     httplib::Error error{};
     httplib::Request request = make_request(path, body);
     get_connection(timeout).send(request, response, error);
+    if (error == httplib::Error::Connection || error == httplib::Error::ConnectionTimeout) {
+      fail<EtcdConnectionError>("cannot connect");
+    }
     // The gateway ends an error reply with an HTTP trailer, at which httplib fails after it has
     // read the status and the body.
     if (error != httplib::Error::Success && response.status < 400) fail(describe_failure(error));

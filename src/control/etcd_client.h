@@ -38,6 +38,12 @@ class EtcdError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// No connection was made, so the request has cost etcd nothing.
+class EtcdConnectionError : public EtcdError {
+ public:
+  using EtcdError::EtcdError;
+};
+
 struct EtcdEntry {
   std::optional<std::string> value;  // Absent if the key does not exist.
   std::int64_t mod_revision = 0;     // 0 if the key does not exist.

@@ -160,7 +160,11 @@ void EtcdStorage::write_spec(const ClusterSpec& spec) {
 }
 
 void EtcdStorage::write_summary(const ClusterSummary& summary) {
-  commit_fenced(etcd_, id_, {.puts = {{kSummaryKey, encode_etcd_value(summary)}}});
+  // As in write_spec, the guard stops a delayed copy of this request.
+  commit_fenced(
+      etcd_, id_,
+      {.expected_mod_revisions = {{kSummaryKey, etcd_.read_key(kSummaryKey).mod_revision}},
+       .puts = {{kSummaryKey, encode_etcd_value(summary)}}});
 }
 
 void EtcdStorage::write_bundle(ConfigVersion version, const PackedBundle& bundle) {

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
@@ -19,6 +20,9 @@ constexpr std::size_t kMaxHeldMessageCount = 65'536;
 constexpr Duration kHandshakeTimeout = 5s;
 // Two peers that connect to each other within this time keep both connections.
 constexpr Duration kSimultaneousOpenInterval = 500ms;
+constexpr Duration kLinkCheckInterval = 250ms;
+constexpr Duration kMaxBackoffDuration = 750ms;
+constexpr Duration kRouteCheckInterval = 10s;
 constexpr Duration kMaxOutputDelay = 1ms;
 constexpr Duration kAcceptRetryDelay = 500ms;
 constexpr unsigned long kTimerSlackNanoseconds = 1000;
@@ -85,13 +89,18 @@ StreamStatus SocketTransport::get_stream_status(const NodeId& peer) const {
 
 void SocketTransport::disconnect(const NodeId& peer) {
   for (const auto& [descriptor, link] : links_) {
-    if (link->peer == peer) close_link(*link, false);
+    if (link->peer == peer) abort_link(*link);
   }
 }
 
 void SocketTransport::run_once(Node& node, Duration max_wait) {
   MonotonicTime now = get_monotonic_time();
   close_links_after_pause(now);
+  if (now >= link_check_time_) abort_stalled_links(now);
+  if (now >= route_check_time_) {
+    route_check_time_ = now + kRouteCheckInterval;
+    datagrams_.forget_routes();
+  }
   while (!quarantine_.empty() && now >= quarantine_.front().release_time) quarantine_.pop_front();
   if (now >= isolation_end_) isolation_.blocks_input = isolation_.blocks_output = false;
   if (now >= accept_retry_time_) {
@@ -222,6 +231,30 @@ void SocketTransport::continue_handshake(Link& link, ByteView message) {
   }
   links_by_peer_.try_emplace(link.peer, &link);
   for (const MessageBuffer& held : std::exchange(link.held_messages, {})) queue_message(link, held);
+}
+
+// TCP doubles its retransmission timeout, so after a cut it would stay silent for about as long
+// again. The next message opens a new connection instead. The kernel of a peer that is only slow or
+// paused keeps acknowledging. The node is not notified, because it takes that as a sign of a crash.
+void SocketTransport::abort_stalled_links(MonotonicTime now) {
+  link_check_time_ = now + kLinkCheckInterval;
+  for (const auto& [descriptor, link] : links_) {
+    const Duration backoff = now - link->backoff_time.value_or(now);
+    if (get_backoff_silence(descriptor) <= backoff) {
+      link->backoff_time.reset();
+    } else if (backoff >= kMaxBackoffDuration) {
+      abort_link(*link);
+    } else {
+      link->backoff_time = now - backoff;
+    }
+  }
+}
+
+// The kernel discards the unsent output, unless lent pages keep the socket open.
+void SocketTransport::abort_link(Link& link) {
+  const linger reset{.l_onoff = 1, .l_linger = 0};
+  setsockopt(link.connection.get_descriptor(), SOL_SOCKET, SO_LINGER, &reset, sizeof(reset));
+  close_link(link, false);
 }
 
 // The link is destroyed later, in run_once, because a handler may be reading from it.

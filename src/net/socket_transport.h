@@ -81,7 +81,8 @@ class SocketTransport final : public Transport {
     Handshake handshake;
     NodeId peer;  // Empty until the handshake of an accepted connection is complete.
     MonotonicTime creation_time;
-    std::vector<MessageBuffer> held_messages;  // Until the handshake is complete.
+    std::vector<MessageBuffer> held_messages;   // Until the handshake is complete.
+    std::optional<MonotonicTime> backoff_time;  // The peer has acknowledged nothing since then.
     bool awaits_writability = false;
     bool is_closed = false;
   };
@@ -99,6 +100,8 @@ class SocketTransport final : public Transport {
   void destroy_closed_links();
   void quarantine_pages(Connection& connection, MonotonicTime now);
   void close_links_after_pause(MonotonicTime now);
+  void abort_stalled_links(MonotonicTime now);
+  void abort_link(Link& link);
   void close_link(Link& link, bool notifies_node);
   int wait_for_events(std::span<epoll_event> events, MonotonicTime deadline);
   void handle_event(const epoll_event& event, Node& node, MonotonicTime now);
@@ -129,6 +132,8 @@ class SocketTransport final : public Transport {
   Duration wait_time_{};
   bool has_unaccounted_input_ = false;  // The time since last_input_time_ is not in busy_time_.
   MonotonicTime isolation_end_;
+  MonotonicTime link_check_time_;
+  MonotonicTime route_check_time_;
   MonotonicTime accept_retry_time_ = MonotonicTime::max();  // Until then the listener is ignored.
   bool lends_pages_ = false;
   const SharedBytes* input_owner_ = nullptr;

@@ -15,6 +15,8 @@ namespace {
 
 constexpr int kSocketBufferBytes = 32 << 20;
 constexpr int kMinIpv4Mtu = 576;
+constexpr int kMinRetransmissionTimeoutOption = 45;  // TCP_RTO_MIN_US
+constexpr int kMinRetransmissionMicroseconds = 20'000;
 constexpr int kMaxBindAttempts = 100;
 
 // Returns a closed descriptor if the process or the system has too many.
@@ -53,6 +55,9 @@ void configure_stream(const FileDescriptor& socket) {
   // A peer whose host has died sends no FIN. Without probes, an idle connection to it stays open
   // forever, and so does one that waits for that FIN to release its lent pages.
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  // With the default of 200 ms, each lost retransmission stops a partition for that long. Linux
+  // before 6.15 refuses the option; there the route's rto_min has the same effect.
+  set_option(socket, IPPROTO_TCP, kMinRetransmissionTimeoutOption, kMinRetransmissionMicroseconds);
   // BBR paces bursts, and its periodic RTT probe shrinks the window for 200 ms. Reno is always
   // there.
   constexpr std::string_view kCongestionControl = "reno";

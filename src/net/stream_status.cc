@@ -21,12 +21,24 @@ struct ExtendedTcpInfo {
 };
 static_assert(sizeof(tcp_info) == 104);
 
-}  // namespace
-
-void add_socket_status(int descriptor, StreamStatus& status) {
+ExtendedTcpInfo read_tcp_info(int descriptor) {
   ExtendedTcpInfo info{};
   socklen_t size = sizeof(info);
   check_system_call(getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size), "TCP_INFO");
+  return info;
+}
+
+}  // namespace
+
+Duration get_backoff_silence(int descriptor) {
+  const tcp_info info = read_tcp_info(descriptor).base;
+  if (info.tcpi_retransmits == 0 && info.tcpi_probes == 0) return {};
+  if (info.tcpi_state == TCP_SYN_SENT) return Duration::max();
+  return std::chrono::milliseconds(info.tcpi_last_ack_recv);
+}
+
+void add_socket_status(int descriptor, StreamStatus& status) {
+  const ExtendedTcpInfo info = read_tcp_info(descriptor);
   int unread_byte_count = 0;
   check_system_call(ioctl(descriptor, SIOCINQ, &unread_byte_count), "SIOCINQ");
   status.received_byte_count += info.bytes_received;

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "base/monotonic_time.h"
+
 namespace chainkeeper {
 
 // What the kernel knows about the connections to one peer.
@@ -15,5 +17,8 @@ struct StreamStatus {
 
 // Adds the state of the TCP socket `descriptor` to `status`.
 void add_socket_status(int descriptor, StreamStatus& status);
+
+// Returns the time since the peer's last acknowledgement if TCP is backing off, and otherwise zero.
+Duration get_backoff_silence(int descriptor);
 
 }  // namespace chainkeeper
