@@ -44,7 +44,15 @@ change a result, even after a rollback. The charge to the subscriber's budget do
 hit either. On a miss the old bytes and the new ones are fed separately, because Brotli returns no
 output from a call that fails, and one call for both would lose bytes that a hit had produced.
 
+The first version charged only new output. A sender could then repeat a miss of 100 KiB for each byte
+that it sent, or let Brotli fill its window of 16 MiB and fail, and pay for neither. Each segment now
+also pays for the bytes decoded so far, and a Brotli error for the whole window.
+
 ## Result
+
+On `mobile` with all public rules at 4acb40f, the stream parsers and their rules took 30% of the
+detector's samples: 11% in Hyperscan, 5% in decompression, 3% in writing and freeing logs, 2% in JA3
+and other TLS buffers, and 2% in pending rules.
 
 The property tests draw 30 rules and a conversation, and compare one segment with four random cuts,
 reorderings, retransmissions and failovers, each failover on a thread with an empty cache. They passed

@@ -102,6 +102,15 @@ TEST(IdsHandshakeTest, AForgedQuicPacketIsCountedAndHidesNoName) {
   EXPECT_EQ(detector.sum_counter("malformed_messages", "protocol_counters"), 1);
 }
 
+TEST(IdsHandshakeTest, TheFirstBytesOfOverlappingQuicFramesWin) {
+  Detector detector(make_rule("quic", R"(quic.sni; content:"bad.example";)"));
+  const std::string hello = make_client_handshake("bad.example");
+  detector.send_udp(make_quic_initial(kQuicKeys[0], 0, make_crypto_frame(hello, 900, 900)));
+  detector.send_udp(make_quic_initial(
+      kQuicKeys[0], 1, make_crypto_frame(make_client_handshake("not.example"), 0, 9000)));
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+}
+
 TEST(IdsHandshakeTest, MatchesSshBanners) {
   expect_alert_counts("ssh", {"SSH-2.0-PUTTY 1\r\nbinary", "SSH-1.99-other\n"},
                       {{R"(ssh.software; content:"PUTTY 1"; bsize:7;)", 1},

@@ -257,6 +257,31 @@ TEST(IdsHttpTest, DecompressionIsChargedToItsSubscriber) {
   EXPECT_EQ(detector.take_alerts(), kOneAlert);
 }
 
+TEST(IdsHttpTest, OnlyCostlyMessagesUseTheBudgetOfTheirSubscriber) {
+  const auto repeat_text = [](const std::string& text, std::size_t count) {
+    return fmt::to_string(fmt::join(std::vector(count, text), ""));
+  };
+  const std::string gzip_start = kOkLine + "Content-Encoding: gzip\r\n\r\n" +
+                                 compress_content("gzip", std::string(100'000, '.'));
+  const std::string http2_start = make_http2_frame(4, 0, 0, "") + make_http2_frame(1, 4, 1, "\x88");
+  // Each case is the start of a response stream, its next segment, and whether that is charged.
+  const std::vector<std::tuple<std::string, std::string, bool>> cases{
+      {"", make_http_message(kOkLine + repeat_text("Name: value\r\n", 20), std::string(1000, '.')),
+       false},
+      {"", kOkLine + repeat_text("a\n", 650) + "\n", true},
+      {"", repeat_text("HTTP/1.1 204\n\n", 100), true},
+      {gzip_start, "\x1f", true},
+      {kOkLine + "Content-Encoding: br\r\n\r\n", std::string(9, '\xff'), true},
+      {http2_start, repeat_text(make_http2_frame(0, 0, 1, "."), 140), true}};
+  for (const auto& [start, segment, is_charged] : cases) {
+    Detector detector(kEvilFileRule);
+    Connection connection = play_conversation(detector, {"", start});
+    detector.advance_time(std::chrono::seconds(20));
+    connection.write(detector, kIn, segment);
+    EXPECT_EQ(detector.count_rows("ids", "step_budgets"), is_charged ? 1 : 0) << start << segment;
+  }
+}
+
 TEST(IdsHttpTest, MalformedDataIsCountedAndInspectedRaw) {
   for (const std::string& response :
        {kOkLine + "Transfer-Encoding: chunked\r\n\r\nzz evil\r\n",

@@ -11,6 +11,10 @@ constexpr std::size_t kMaxPendingRuleCount = 128;  // In one stream.
 constexpr Position kOverlapBytes = BufferPrefilter::kMaxLiteralBytes - 1;
 constexpr std::int64_t kDecompressedBytesPerStep = 4;
 constexpr std::int64_t kDecoderSetupStepCount = 500;
+// A sender can make the cache of decoders miss, and then the earlier bytes are decoded again.
+constexpr std::int64_t kRedecodedBytesPerStep = 16;
+constexpr std::int64_t kStepsPerBodyPart = 50;
+constexpr std::int64_t kStepsPerPendingRule = 10;
 
 bool grows_with_body(Buffer buffer) {
   return buffer == Buffer::kPayload || get_progress(buffer) >= Progress::kBody;
@@ -56,7 +60,9 @@ void BodyInspector::continue_body(std::uint32_t stream_id, const BodyPart& part)
 
 void BodyInspector::inspect_part(BodyPart part) {
   old_end_ = get_text_end();
-  if (!decode_part(part)) return;
+  const std::int64_t step_count =
+      kStepsPerBodyPart + kStepsPerPendingRule * std::ssize(stream_.pending_rules);
+  if (!stream_.charge_steps(step_count) || !decode_part(part)) return;
   is_last_ = part.is_last || is_truncated_;
   range_ = part.range;
   has_whole_text_ = false;
@@ -89,7 +95,8 @@ bool BodyInspector::decode_part(BodyPart& part) {
     return true;
   }
   encoded_bytes_.clear();
-  if (!stream_.charge_steps(stored.is_empty() ? kDecoderSetupStepCount : 0) ||
+  if (!stream_.charge_steps(stored.is_empty() ? kDecoderSetupStepCount
+                                              : body_->decoded_size / kRedecodedBytesPerStep) ||
       !stream_.read_log(body_->log, stored, encoded_bytes_)) {
     return false;
   }
@@ -271,6 +278,7 @@ HttpMessage* BodyInspector::load_whole_message() {
   if (has_whole_text_) return message_;
   const std::optional<std::string_view> text = load_text(0);
   if (!text || load_message() == nullptr) return nullptr;
+  if (body_->is_multipart && !stream_.charge_steps(count_mime_steps(*text))) return nullptr;
   message_->set_whole_text(*text, is_truncated_);
   has_whole_text_ = true;
   return message_;

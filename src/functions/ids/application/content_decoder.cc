@@ -19,6 +19,7 @@ namespace chainkeeper::ids {
 namespace {
 
 constexpr std::size_t kCachedDecoderCount = 128;
+constexpr std::size_t kMaxBrotliWindowBytes = 16 << 20;
 constexpr char kGzipFirstByte = 0x1f;
 
 using DecoderBlock = std::array<char, 16 << 10>;
@@ -28,6 +29,7 @@ class Decompressor {
   struct Step {
     std::string_view output;
     bool is_malformed = false;
+    std::size_t discarded_size = 0;  // An upper bound of what was decoded before an error.
   };
 
   Decompressor() = default;
@@ -97,7 +99,9 @@ class BrotliDecompressor : public Decompressor {
         error >= BROTLI_DECODER_ERROR_ALLOC_BLOCK_TYPE_TREES) {
       throw std::bad_alloc();
     }
-    if (result == BROTLI_DECODER_RESULT_ERROR) return {.is_malformed = true};
+    if (result == BROTLI_DECODER_RESULT_ERROR) {
+      return {.is_malformed = true, .discarded_size = kMaxBrotliWindowBytes};
+    }
     input.remove_prefix(input.size() - input_size);
     const std::uint8_t* output = BrotliDecoderTakeOutput(state_, &output_size);
     return {get_text({output, output_size})};
@@ -172,7 +176,7 @@ class CachedDecoder {
       const std::size_t input_size = bytes.size();
       const Decompressor::Step step = decompressor_->decompress_block(bytes, block);
       output_ += step.output.substr(0, max_size_ - output_.size());
-      produced_size_ += step.output.size();
+      produced_size_ += step.output.size() + step.discarded_size;
       is_malformed_ = step.is_malformed;
       if (step.output.empty() && bytes.size() == input_size) return;
     }

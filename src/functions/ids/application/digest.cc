@@ -1,11 +1,8 @@
 #include "digest.h"
 
 #include <array>
-#include <iterator>
 #include <new>
-#include <span>
 
-#include <fmt/format.h>
 #include <openssl/evp.h>
 
 namespace chainkeeper::ids {
@@ -17,8 +14,13 @@ void append_digest_text(const EVP_MD* algorithm, std::string_view bytes, std::st
   unsigned size = 0;
   require_openssl_success(
       EVP_Digest(bytes.data(), bytes.size(), digest.data(), &size, algorithm, nullptr) == 1);
-  fmt::format_to(std::back_inserter(text), "{:02x}",
-                 fmt::join(std::span(digest.data(), size), separator));
+  // fmt takes half as long as the hash itself.
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  for (unsigned index = 0; index < size; ++index) {
+    if (index > 0) text += separator;
+    text += kDigits[digest[index] / 16];
+    text += kDigits[digest[index] % 16];
+  }
 }
 
 }  // namespace

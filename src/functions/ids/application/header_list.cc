@@ -53,6 +53,12 @@ void HeaderList::extend_value(Field& field, std::string_view separator, std::str
   field.value = field.joined_value->append(field.value.empty() ? "" : separator).append(text);
 }
 
+std::int64_t count_mime_steps(std::string_view text) {
+  constexpr std::int64_t kBytesPerStep = 4;
+  constexpr std::int64_t kStepsPerLine = 16;
+  return std::ssize(text) / kBytesPerStep + kStepsPerLine * std::ranges::count(text, '\n');
+}
+
 std::optional<std::string_view> find_header_parameter(std::string_view value,
                                                       std::string_view name) {
   take_until(value, ';');

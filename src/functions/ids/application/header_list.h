@@ -1,6 +1,7 @@
 // The header fields of an HTTP message or a MIME entity.
 #pragma once
 
+#include <cstdint>
 #include <deque>
 #include <optional>
 #include <string>
@@ -32,6 +33,9 @@ class HeaderList {
   std::vector<Field> fields_;
   std::deque<std::string> joined_values_;
 };
+
+// Returns what it may cost to parse `text` as header fields, or as the parts of a MIME entity.
+std::int64_t count_mime_steps(std::string_view text);
 
 // Returns the parameter `name` of a value such as `form-data; filename="a.txt"`, without quotes.
 std::optional<std::string_view> find_header_parameter(std::string_view value,

@@ -12,13 +12,12 @@ namespace {
 
 constexpr std::uint32_t kUpgradeStreamId = 1;
 constexpr std::int64_t kStepsPerHttpHead = 100;
-constexpr std::int64_t kHttpHeadBytesPerStep = 4;
 
 }  // namespace
 
 HttpMessage* HttpInspector::inspect_head(std::uint32_t stream_id, std::string_view head,
                                          Range range, Progress first, Progress last) {
-  if (!stream_.charge_steps(kStepsPerHttpHead + std::ssize(head) / kHttpHeadBytesPerStep)) {
+  if (!stream_.charge_steps(kStepsPerHttpHead + count_mime_steps(head))) {
     return nullptr;
   }
   if (!message_.parse_head(head, stream_.is_to_server())) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <optional>
 
 #include "protocol_text.h"
 
@@ -13,7 +15,7 @@ using namespace std::string_view_literals;
 enum class SignatureSender : std::uint8_t { kClient, kServer, kEither };
 
 struct ProtocolSignature {
-  std::string_view prefix;  // '?' is any byte. The case of letters is ignored.
+  std::string_view prefix;  // A later '?' is any byte. The case of letters is ignored.
   Application application = Application::kFailed;
   SignatureSender sender = SignatureSender::kClient;
   bool applies_midway = false;
@@ -68,6 +70,17 @@ constexpr auto kProtocolSignatures = [] {
   });
 }();
 
+// By the first byte of a stream: a bit for each signature that starts with it.
+constexpr auto kSignatureMasks = [] {
+  std::array<std::uint64_t, 256> masks{};
+  for (std::size_t index = 0; index < kProtocolSignatures.size(); ++index) {
+    const char first = kProtocolSignatures[index].prefix[0];
+    for (const unsigned char byte : {first, to_lower(first)})
+      masks[byte] |= std::uint64_t{1} << index;
+  }
+  return masks;
+}();
+
 // Returns `application` if `bytes` start with `prefix`, which is as in ProtocolSignature, and
 // kUnknown if they still may.
 std::optional<Application> match_protocol_prefix(std::string_view bytes, std::string_view prefix,
@@ -97,7 +110,10 @@ Application detect_extension_method(std::string_view bytes) {
 Application detect_application(const StreamStart& start) {
   const auto other_sender =
       start.is_to_server ? SignatureSender::kServer : SignatureSender::kClient;
-  for (const ProtocolSignature& signature : kProtocolSignatures) {
+  if (start.bytes.empty()) return Application::kUnknown;
+  for (std::uint64_t mask = kSignatureMasks[static_cast<unsigned char>(start.bytes[0])]; mask != 0;
+       mask &= mask - 1) {
+    const ProtocolSignature& signature = kProtocolSignatures[std::countr_zero(mask)];
     if (signature.sender == other_sender || (start.is_midway && !signature.applies_midway) ||
         (signature.server_port != 0 && signature.server_port != start.server_port)) {
       continue;

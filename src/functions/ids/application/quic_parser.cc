@@ -58,7 +58,7 @@ void QuicParser::inspect_packet(Inspection& inspection, const InitialPacket& pac
     handshake_.set_progress(kHelloProgress);
     transactions_.match_transaction(handshake_, {}, Progress::kStart, kHelloProgress);
   }
-  if (layout.hello_end == 0 && !layout.has_ended && !received_.is_empty()) {
+  if (layout.hello_end == 0 && !layout.has_ended && !frames_.empty()) {
     append_vector(state_, 1, connection_id_);
     append_vector(state_, 3, crypto_frames_);
   }
@@ -123,21 +123,22 @@ bool QuicParser::add_crypto_frames(std::string_view frames) {
 // Sets hello_bytes_ to the bytes before the first gap. Where frames overlap, the first bytes win.
 void QuicParser::join_crypto_frames() {
   FieldReader reader(crypto_frames_);
-  received_.intervals.clear();
-  hello_bytes_.clear();
+  frames_.clear();
+  Position size = 0;
   while (reader.has_bytes()) {
     const auto offset = static_cast<Position>(reader.read_number(2));
-    const Window frame{.bytes = reader.read_vector(2), .begin = offset};
-    hello_bytes_.resize(std::max(std::ssize(hello_bytes_), frame.get_end()));
-    new_ranges_.assign({offset, frame.get_end()});
-    if (received_.overlaps({offset, frame.get_end()})) new_ranges_.remove(received_);
-    for (const Range& range : new_ranges_.intervals) {
-      std::ranges::copy(frame.get_bytes(range), hello_bytes_.begin() + range.begin);
-      received_.add(range);
-    }
+    size = std::max(
+        size,
+        frames_.emplace_back(Window{.bytes = reader.read_vector(2), .begin = offset}).get_end());
   }
-  const Range* const first = received_.find(0);
-  hello_bytes_.resize(first == nullptr ? 0 : first->end);
+  hello_bytes_.resize(size);
+  is_received_.assign(size + 1, 0);
+  std::ranges::reverse(frames_);
+  for (const Window& frame : frames_) {
+    std::ranges::copy(frame.bytes, hello_bytes_.begin() + frame.begin);
+    std::fill_n(is_received_.begin() + frame.begin, frame.bytes.size(), 1);
+  }
+  hello_bytes_.resize(is_received_.find('\0'));
 }
 
 }  // namespace chainkeeper::ids

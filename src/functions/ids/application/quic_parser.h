@@ -41,8 +41,8 @@ class QuicParser {
   std::string_view connection_id_;
   std::string crypto_frames_;  // Of the current connection: the offset and the data of each.
   std::string hello_bytes_;
-  RangeSet received_;
-  RangeSet new_ranges_;
+  std::string is_received_;  // 1 for each byte of hello_bytes_ that a frame has set.
+  std::vector<Window> frames_;
 };
 
 }  // namespace chainkeeper::ids

@@ -75,7 +75,7 @@ void SmtpParser::add_mail_bytes(std::string_view bytes, bool is_last, Position e
   }
   const auto text = stream_.collect_bytes(state_.message, bytes,
                                           state_.message.size + std::min(bytes.size(), room));
-  if (!text || text->empty()) return;
+  if (!text || text->empty() || !stream_.charge_steps(count_mime_steps(*text))) return;
   mail_.start_message(*text);
   for (const auto& file : files_.extract_files(headers_, headers_.parse_fields(*text))) {
     mail_.add_value(Buffer::kFileName, file.name, Detail::kFileName);
