@@ -26,7 +26,6 @@ Time PartitionTraffic::record_stamp(const Outcome& outcome) {
 
 Time PartitionTraffic::take_stamp_time() {
   if (stamps_.size() > 1 && stamps_[1].next_sequence <= read_count_) stamps_.pop_front();
-  ++read_count_;
   return stamps_.empty() ? Time{} : stamps_.front().time;
 }
 
@@ -38,7 +37,14 @@ void PartitionTraffic::rewind() {
 
 void PartitionTraffic::read_records(ByteWriter& records, std::size_t max_record_count) {
   const auto allocate = [&](RecordKind kind, Time time, std::size_t byte_count) {
-    return append_record(records, kind, uses_live_clock_ ? take_stamp_time() : time, byte_count);
+    const MutableByteView body =
+        append_record(records, kind, uses_live_clock_ ? take_stamp_time() : time, byte_count);
+    if (!refused_sequences_.empty() && refused_sequences_.front() == read_count_) {
+      refused_sequences_.pop_front();
+      mark_payload_omitted(body);
+    }
+    ++read_count_;
+    return body;
   };
   for (std::size_t record_count = 0; record_count < max_record_count;) {
     const bool is_last_rate = next_change_index_ == rate_changes_.size();

@@ -45,6 +45,7 @@ class PartitionTraffic final : public PartitionSource {
       return last_due_time_;
     stream_->handle_outcome(outcome);
     digests_.add_outcome(outcome);
+    if (outcome.is_omission_refused) refused_sequences_.push_back(outcome.sequence);
     return uses_live_clock_ ? record_stamp(outcome) : outcome.time;
   }
 
@@ -73,6 +74,7 @@ class PartitionTraffic final : public PartitionSource {
   std::deque<Time> due_times_;        // Of the packets without an outcome.
   std::deque<StampPosition> stamps_;  // The first sequence with each stamp time.
   std::uint64_t read_count_ = 0;
+  std::deque<std::uint64_t> refused_sequences_;  // See Outcome::is_omission_refused.
 };
 
 }  // namespace chainkeeper::bench

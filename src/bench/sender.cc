@@ -26,7 +26,9 @@ Sender::Sender(const ClusterAccess& access, const SenderOptions& options,
     : flush_interval_(options.flush_interval),
       latency_limit_(options.latency_limit),
       transport_(options.address),
-      client_(transport_, access, {.max_datagram_byte_count = options.max_datagram_byte_count}),
+      client_(transport_, access,
+              {.max_datagram_byte_count = options.max_datagram_byte_count,
+               .ignores_payload_waivers = options.ignores_payload_waivers}),
       partitions_(std::move(partitions)),
       partitions_by_index_(access.layout.partition_count) {
   transport_.set_busy_poll_duration(options.busy_poll_duration);
@@ -122,7 +124,7 @@ void Sender::begin_trial(TrialControl& control) {
   control_ = &control;
   result_ = {};
   initial_counters_ = sum_counters();
-  initial_resent_count_ = client_.get_edge().get_counters().resent_record_count;
+  initial_edge_counters_ = client_.get_edge().get_counters();
   unreported_late_count_ = 0;
   outcome_time_ = get_monotonic_time();
 }
@@ -173,8 +175,11 @@ TrialResult Sender::finish_trial(std::uint64_t unsent_count) {
   }
   result_.set_sent(sum_counters() - initial_counters_, unsent_count);
   result_.traffic.duration = outcome_time_ - control_->wall_start;
-  result_.traffic.resent_count =
-      client_.get_edge().get_counters().resent_record_count - initial_resent_count_;
+  const EdgeCounters& current = client_.get_edge().get_counters();
+  const EdgeCounters& initial = initial_edge_counters_;
+  result_.traffic.resent_count = current.resent_record_count - initial.resent_record_count;
+  result_.traffic.omissions = {current.omissions.record_count - initial.omissions.record_count,
+                               current.omissions.byte_count - initial.omissions.byte_count};
   for (const MonotonicTime end = get_monotonic_time() + 3ms; get_monotonic_time() < end;) {
     transport_.run_once(*this, 1ms);
   }

@@ -29,6 +29,7 @@ struct SenderOptions {
   std::size_t max_datagram_byte_count = kMaxDatagramBytes;
   SocketAddress address = kLoopbackAddress;
   Duration latency_limit = kLatencyLimit;
+  bool ignores_payload_waivers = false;
 };
 
 // What the senders of one trial share.
@@ -88,7 +89,7 @@ class Sender final : private Node {
   TrialControl* control_ = nullptr;
   TrialResult result_;
   StreamCounters initial_counters_;
-  std::uint64_t initial_resent_count_ = 0;
+  EdgeCounters initial_edge_counters_;
   std::uint64_t unreported_late_count_ = 0;
   Duration busy_time_{};
   MonotonicTime datagram_time_;

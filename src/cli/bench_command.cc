@@ -221,6 +221,8 @@ void add_tuning_options(Command& command, BenchFlags& flags) {
   command.add_option("--max-datagram BYTES", flags.max_datagram_byte_count,
                      "Largest UDP payload between generator and cluster; 1 sends each packet "
                      "alone; default 65507, or 1472 for `mobile`");
+  command.add_flag("--no-payload-bypass", flags.sender.ignores_payload_waivers,
+                   "Also send the payload that no function will read");
   command.add_option("--busy-poll TIME", flags.busy_poll_duration,
                      "How long nodes and generator threads poll before they sleep; default 2ms if "
                      "there are enough CPUs to pin them, else 0s");

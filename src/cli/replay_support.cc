@@ -38,6 +38,8 @@ void add_replay_options(Command& command, ReplayArguments& arguments) {
                      "Packets per second (default: as fast as the cluster accepts)");
   command.add_option("--timeout DURATION", arguments.session.progress_timeout,
                      "Give up after this long without progress (default: 20s)");
+  command.add_flag("--no-payload-bypass", arguments.session.edge.ignores_payload_waivers,
+                   "Also send the payload that no function will read");
   command.add_flag("--json", arguments.prints_json, "Print the summary as JSON");
 }
 

@@ -12,6 +12,10 @@ constexpr Duration kFeedbackDelay = 1ms;
 constexpr std::size_t kInitialPayloadBytes = 1472;  // Until the route to the leader is known.
 constexpr std::size_t kBlockBytes = std::size_t{255} << 10U;
 constexpr Duration kProbeInterval = 8ms;
+// Of all partitions together: at most 140 MB, for 500,000 flows or more.
+constexpr std::size_t kMaxWaiverEntryCount = 2'000'000;
+// `flush` reads no clock, so it assumes this delay since the last poll.
+constexpr Duration kMaxWaiverClockLag = 100ms;
 
 // The records in flight exceed the second-level cache, and the hardware's prefetcher stops at each
 // page. This loads the bytes that follow `record` at a fixed distance, which need not exist.
@@ -31,12 +35,16 @@ EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const Cluste
     : transport_(transport),
       locator_(locator),
       cluster_id_(layout.cluster_id),
+      clock_mode_(layout.clock_mode),
       options_(options),
       streams_(layout.partition_count),
       output_{transport} {
   for (std::size_t index = 0; index < streams_.size(); ++index) {
     streams_[index].partition = index;
     set_max_frame_size(streams_[index], kInitialPayloadBytes);
+    if (options.ignores_payload_waivers) continue;
+    streams_[index].waivers =
+        WaiverTable(kMaxWaiverEntryCount / streams_.size(), transport.get_id().incarnation);
   }
 }
 
@@ -147,6 +155,10 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
       stream.link.send_report(/*is_probe=*/false, prepare_output(stream));
     }
     if (stream.feedback_deadline) deadline = std::min(deadline, *stream.feedback_deadline);
+    if (const auto time = get_live_time(); time && stream.waivers.get_entry_count() > 0) {
+      stream.waivers.advance_time(*time);
+      deadline = std::min(deadline, now + kMaxWaiverClockLag);
+    }
   }
   return deadline;
 }
@@ -186,7 +198,12 @@ void EdgeClient::send_frames(Stream& stream) {
     send_frame(stream, *frame);
 }
 
-void EdgeClient::send_frame(Stream& stream, const Frame& frame) {
+void EdgeClient::send_frame(Stream& stream, Frame& frame) {
+  if (frame.sent_bytes.empty()) {
+    frame.sent_bytes =
+        stream.waivers.omit_payloads(frame.bytes, kIngressFrameHeaderBytes, frame.end,
+                                     get_live_time(kMaxWaiverClockLag), counters_.omissions);
+  }
   if (frame.end <= stream.transmitted) counters_.resent_record_count += frame.end - frame.first;
   stream.transmitted = std::max(stream.transmitted, frame.end);
   stream.sent = frame.end;
@@ -195,8 +212,8 @@ void EdgeClient::send_frame(Stream& stream, const Frame& frame) {
   encode(frame_header_, IngressFrameHeader{frame.first, /*has_more=*/frame.end < stream.appended});
   CHECK_INVARIANT(frame_header_.size() == kIngressFrameHeaderBytes, "header has {} bytes",
                   frame_header_.size());
-  std::ranges::copy(frame_header_.get_view(), frame.bytes.get_mutable_data());
-  stream.link.send_frame(frame.bytes, now_, prepare_output(stream));
+  std::ranges::copy(frame_header_.get_view(), frame.sent_bytes.get_mutable_data());
+  stream.link.send_frame(frame.sent_bytes, now_, prepare_output(stream));
 }
 
 // The caller sends at least one datagram.
@@ -231,6 +248,8 @@ bool EdgeClient::adopt_leader(Stream& stream, Generation generation, std::uint64
   stream.sent = stream.stamped;
   if (was_recovered) {
     stream.stamps = {};
+    stream.reload_end_sequence = 0;
+    stream.waivers.withdraw_all();
     report_lost_records(stream, stream.transmitted);
   }
   return true;
@@ -272,6 +291,10 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
     throw DecodeError(fmt::format("an egress frame starts at record {}, expected at most {}",
                                   header.first, stream.received));
   }
+  if (header.reload_end_sequence > stream.reload_end_sequence) {
+    stream.reload_end_sequence = header.reload_end_sequence;
+    stream.waivers.withdraw_all();
+  }
   MergedActions merged_actions(reader.get_remaining());
   const EdgeSequence end = std::min(header.first + header.record_count, stream.stamped);
   for (EdgeSequence sequence = header.first; sequence < end; ++sequence) {
@@ -289,10 +312,21 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
           .kind = record.kind, .time = stamps.min_time, .sequence = stamps.first_sequence};
       stamps.first_sequence += record.kind == RecordKind::kTick ? 0 : 1;
       merged_actions.apply_next(body, outcome, generated_packets_);
+      if (outcome.waiver != nullptr && outcome.sequence >= stream.reload_end_sequence) {
+        stream.waivers.apply_waiver(*outcome.waiver, sequence,
+                                    get_live_time().value_or(outcome.time),
+                                    header.payload_stage_mask);
+      }
       handle_outcome_(stream.partition, outcome);
     });
   }
   if (!stream.feedback_deadline) stream.feedback_deadline = now_ + kFeedbackDelay;
+}
+
+// With a live clock the edge does not know the next stamp time, so waivers expire by its own clock.
+std::optional<Time> EdgeClient::get_live_time(Duration offset) const {
+  if (clock_mode_ != ClockMode::kLive) return std::nullopt;
+  return Time{now_.time_since_epoch() + offset};
 }
 
 void EdgeClient::report_lost_records(Stream& stream, EdgeSequence end) {

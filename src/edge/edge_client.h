@@ -10,6 +10,7 @@
 #include "protocol/edge_frames.h"
 #include "protocol/group_locator.h"
 #include "runtime/outcome.h"
+#include "runtime/waiver_table.h"
 
 namespace chainkeeper {
 
@@ -19,12 +20,16 @@ struct EdgeOptions {
   std::size_t max_datagram_byte_count = kMaxDatagramBytes;
   // The bound, for each partition, on the records that are queued and not yet stamped.
   std::size_t max_queued_byte_count = std::size_t{16} << 20U;
+  // Also sends the payloads that the functions have waived. It gains nothing, and exists to measure
+  // the bypass; see journal/payload-bypass.md.
+  bool ignores_payload_waivers = false;
 };
 
 struct EdgeCounters {
   std::uint64_t resent_record_count = 0;     // A resent segment counts as one.
   std::uint64_t repeated_outcome_count = 0;  // Received again and discarded.
   std::uint64_t lost_record_count = 0;       // Reported with Verdict::kLost.
+  OmissionCounters omissions;
 };
 
 // Receives exactly one outcome for each appended record, in the order of appending within its
@@ -76,7 +81,8 @@ class EdgeClient {
   struct Frame {
     EdgeSequence first = 0;
     EdgeSequence end = 0;
-    SharedBytes bytes;  // Starts with room for the header.
+    SharedBytes bytes;       // Starts with room for the header.
+    SharedBytes sent_bytes;  // The same without the waived payloads, from the first transmission.
   };
 
   struct Stream {
@@ -104,6 +110,8 @@ class EdgeClient {
     EdgeSequence received = 0;
     std::size_t received_offset = kIngressFrameHeaderBytes;  // In the first frame.
     BatchStamps stamps;  // Advanced past the records of that batch that have outcomes.
+    WaiverTable waivers;
+    std::uint64_t reload_end_sequence = 0;
     std::optional<MonotonicTime> feedback_deadline;
     MonotonicTime progress_time;
     MonotonicTime probe_time;
@@ -112,12 +120,13 @@ class EdgeClient {
   void set_max_frame_size(Stream& stream, std::size_t path_payload_byte_count) const;
   static void close_frame(Stream& stream);
   void send_frames(Stream& stream);
-  void send_frame(Stream& stream, const Frame& frame);
+  void send_frame(Stream& stream, Frame& frame);
   StreamOutput& prepare_output(Stream& stream);
   bool adopt_leader(Stream& stream, Generation generation, std::uint64_t term,
                     const SocketAddress& leader);
   static void record_stamped_frames(Stream& stream, EdgeSequence stamped);
   void receive_outcomes(Stream& stream, ByteView frame);
+  std::optional<Time> get_live_time(Duration offset = {}) const;
   template <typename Visitor>
   void retire_record(Stream& stream, Visitor visit);
   void report_lost_records(Stream& stream, EdgeSequence end);
@@ -125,6 +134,7 @@ class EdgeClient {
   Transport& transport_;
   GroupLocator& locator_;
   std::uint64_t cluster_id_;
+  ClockMode clock_mode_;
   EdgeOptions options_;
   OutcomeHandler handle_outcome_ = [](std::uint32_t, const Outcome&) {};
   std::vector<Stream> streams_;  // By partition.

@@ -70,6 +70,8 @@ struct EgressFrameHeader {
   EdgeSequence first = 0;
   std::uint16_t record_count = 0;
   BatchStamps stamps;
+  std::uint32_t payload_stage_mask = 0;   // The stages that must all waive a payload.
+  std::uint64_t reload_end_sequence = 0;  // A reload has withdrawn the waivers of earlier stamps.
 };
 
 // What precedes the segment in a datagram.
@@ -81,7 +83,7 @@ static_assert(static_cast<std::uint8_t>(IngressContinuation::kType) == kContinua
 
 // With the FrameSize.
 inline constexpr std::size_t kIngressFrameHeaderBytes = 13;
-inline constexpr std::size_t kEgressFrameHeaderBytes = 46;
+inline constexpr std::size_t kEgressFrameHeaderBytes = 58;
 
 // Replaces the content of `writer`.
 template <typename Header>

@@ -28,21 +28,22 @@ bool can_start_connection(const Packet& packet) {
 }  // namespace
 
 SharedBytes WaiverTable::omit_payloads(const SharedBytes& frame, std::size_t prefix_byte_count,
-                                       std::uint64_t end, std::optional<Time> live_time) {
+                                       std::uint64_t end, std::optional<Time> live_time,
+                                       OmissionCounters& counters) {
   omissions_.clear();
   for (ByteReader reader(frame.get_view().subspan(prefix_byte_count));
        !entries_.empty() && !reader.is_at_end();) {
     const Record record = read_record(reader);
     ++next_record_number_;
-    time_ = std::max(time_, live_time.value_or(record.time));
-    if (time_ >= latest_expiry_ || record.kind > RecordKind::kTick) [[unlikely]] {
+    advance_time(live_time.value_or(record.time));
+    if (record.kind > RecordKind::kTick) [[unlikely]] {
       withdraw_all();
     } else if (is_packet(record.kind)) {
       examine_packet(record);
     }
   }
   next_record_number_ = end;
-  return omissions_.empty() ? frame : copy_without_omissions(frame, prefix_byte_count);
+  return omissions_.empty() ? frame : copy_without_omissions(frame, prefix_byte_count, counters);
 }
 
 void WaiverTable::apply_waiver(const PayloadWaiver& waiver, std::uint64_t record_number, Time time,
@@ -70,6 +71,11 @@ void WaiverTable::apply_waiver(const PayloadWaiver& waiver, std::uint64_t record
     entry.barrier_indexes[index] = hash % kBarrierSlotCount;
   }
   if (knows_later_barriers) entries_.insert_or_assign(flow_hash, entry);
+}
+
+void WaiverTable::advance_time(Time time) {
+  time_ = std::max(time_, time);
+  if (time_ >= latest_expiry_) withdraw_all();
 }
 
 std::uint64_t WaiverTable::hash_flow(const FlowKey& flow, Direction direction) const {
@@ -108,13 +114,14 @@ bool WaiverTable::is_waived(const Packet& packet) const {
 }
 
 SharedBytes WaiverTable::copy_without_omissions(const SharedBytes& frame,
-                                                std::size_t prefix_byte_count) {
+                                                std::size_t prefix_byte_count,
+                                                OmissionCounters& counters) const {
   std::size_t omitted_byte_count = 0;
   for (const Omission& omission : omissions_) {
     omitted_byte_count += omission.body_byte_count - omission.header_byte_count;
   }
-  counters_.omitted_record_count += omissions_.size();
-  counters_.omitted_byte_count += omitted_byte_count;
+  counters.record_count += omissions_.size();
+  counters.byte_count += omitted_byte_count;
 
   SharedBytes result = SharedBytes::allocate(frame.size() - omitted_byte_count);
   const std::uint8_t* input = frame.data() + prefix_byte_count;

@@ -4,7 +4,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
-#include <utility>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
@@ -14,6 +13,11 @@
 #include "runtime/record.h"
 
 namespace chainkeeper {
+
+struct OmissionCounters {
+  std::uint64_t record_count = 0;
+  std::uint64_t byte_count = 0;
+};
 
 // The payload waivers that one edge holds for one partition. Record numbers are the edge's own.
 //
@@ -32,23 +36,20 @@ class WaiverTable {
   // this one, after `prefix_byte_count` other bytes. Returns `frame`, or a copy without the waived
   // payloads whose prefix is uninitialized. `live_time` replaces the times of the records.
   SharedBytes omit_payloads(const SharedBytes& frame, std::size_t prefix_byte_count,
-                            std::uint64_t end, std::optional<Time> live_time);
+                            std::uint64_t end, std::optional<Time> live_time,
+                            OmissionCounters& counters);
 
   // Applies the waiver of the record `record_number`, whose time is `time`. It takes effect only if
   // it comes from every stage of `payload_stage_mask`.
   void apply_waiver(const PayloadWaiver& waiver, std::uint64_t record_number, Time time,
                     std::uint32_t payload_stage_mask);
 
+  // Frees the table once all its entries have expired.
+  void advance_time(Time time);
+
   void withdraw_all() { entries_.clear(); }
 
   std::size_t get_entry_count() const { return entries_.size(); }
-
-  struct Counters {
-    std::uint64_t omitted_record_count = 0;
-    std::uint64_t omitted_byte_count = 0;
-  };
-  // Returns the counts since the previous call.
-  Counters take_counters() { return std::exchange(counters_, {}); }
 
  private:
   // A waiver, or an address pair whose barriers are recorded.
@@ -69,7 +70,8 @@ class WaiverTable {
   std::uint64_t hash_address_pair(const IpAddress& local, const IpAddress& remote) const;
   void examine_packet(const Record& record);
   bool is_waived(const Packet& packet) const;
-  SharedBytes copy_without_omissions(const SharedBytes& frame, std::size_t prefix_byte_count);
+  SharedBytes copy_without_omissions(const SharedBytes& frame, std::size_t prefix_byte_count,
+                                     OmissionCounters& counters) const;
   bool reserve_entries();
 
   std::size_t max_entry_count_;
@@ -83,7 +85,6 @@ class WaiverTable {
   Time latest_expiry_;
   Time next_sweep_time_;
   std::vector<Omission> omissions_;
-  Counters counters_;
 };
 
 }  // namespace chainkeeper

@@ -91,9 +91,10 @@ class Harness::Implementation {
     Partition& partition = partitions[partition_index];
     const std::uint64_t first_record_number = partition.next_record_number;
     partition.next_record_number += count_records(records.get_view());
+    OmissionCounters omissions;
     const SharedBytes stamped_records = partition.waivers.omit_payloads(
         SharedBytes::copy_from(records.get_view()),
-        /*prefix_byte_count=*/0, partition.next_record_number, time);
+        /*prefix_byte_count=*/0, partition.next_record_number, time, omissions);
     full_batch_.parse_records(stamped_records.get_view(), partition.next_sequence, time);
     ByteWriter descriptors;
     full_batch_.write_descriptors(descriptors);

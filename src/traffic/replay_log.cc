@@ -46,8 +46,8 @@ void ReplayLog::write_entries(OutputFile& file) const {
       const auto& [outcome, packet] = entries[index];
       const Time time = get_stamp_time(entries[index]);
       entry_bytes.clear();
-      replayer_.write_body(
-          packet, append_history_entry(entry_bytes, outcome, packet.kind, time, packet.byte_count));
+      write_body(packet,
+                 append_history_entry(entry_bytes, outcome, packet.kind, time, packet.byte_count));
       file.write(entry_bytes.get_view());
     }
   }
@@ -58,7 +58,12 @@ void ReplayLog::write_record(const std::deque<Entry>& entries, std::size_t index
   prefetch_packets(entries, index);
   const SentPacket& packet = entries[index].packet;
   const Time time = get_stamp_time(entries[index]);
-  replayer_.write_body(packet, append_record(records, packet.kind, time, packet.byte_count));
+  write_body(packet, append_record(records, packet.kind, time, packet.byte_count));
+}
+
+void ReplayLog::write_body(const SentPacket& packet, MutableByteView record_body) const {
+  replayer_.write_body(packet, record_body);
+  if (packet.is_omission_refused) mark_payload_omitted(record_body);
 }
 
 void ReplayLog::prefetch_packets(const std::deque<Entry>& entries, std::size_t index) const {

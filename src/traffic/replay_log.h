@@ -21,6 +21,7 @@ class ReplayLog {
 
   void add_entry(std::uint32_t partition, const SentPacket& packet, const Outcome& outcome) {
     entries_[partition].push_back({summarize_outcome(outcome), packet});
+    entries_[partition].back().packet.is_omission_refused = outcome.is_omission_refused;
   }
 
   // The log must outlive the source. Sources may be used in different threads.
@@ -38,6 +39,7 @@ class ReplayLog {
   class Source;
 
   void write_record(const std::deque<Entry>& entries, std::size_t index, ByteWriter& records) const;
+  void write_body(const SentPacket& packet, MutableByteView record_body) const;
   void prefetch_packets(const std::deque<Entry>& entries, std::size_t index) const;
   Time get_stamp_time(const Entry& entry) const;
 

@@ -28,7 +28,7 @@ ReplaySession::ReplaySession(const LoadedChain& chain, Capture capture, const Cl
       options_(options),
       is_interrupted_(is_interrupted),
       transport_(options.listen_address),
-      client_(transport_, access),
+      client_(transport_, access, options.edge),
       edge_(client_.get_edge()),
       replayer_(chain, std::move(capture), get_replay_options(options, layout_), *this,
                 [this, &output](std::uint32_t partition, const SentPacket& packet,
@@ -95,6 +95,7 @@ void ReplaySession::read_final_state() {
 TrafficTotals ReplaySession::get_totals() {
   TrafficTotals totals = replayer_.get_totals();
   totals.resent_count = edge_.get_counters().resent_record_count;
+  totals.omissions = edge_.get_counters().omissions;
   return totals;
 }
 

@@ -13,6 +13,7 @@ namespace chainkeeper {
 
 struct SessionOptions {
   ReplayOptions replay;
+  EdgeOptions edge;
   SocketAddress listen_address{.ip = 0x7f000001};
   Duration progress_timeout = 20s;
   bool is_new_cluster = true;  // No record has been stamped, and the session is its only client.

@@ -53,6 +53,7 @@ struct SentPacket {
   ReplyDecision decision;
   std::uint16_t byte_count = 0;
   RecordKind kind = RecordKind::kTick;
+  bool is_omission_refused = false;  // Set by ReplayLog.
 };
 
 // Sends a capture through a cluster, and plays its remote hosts. It performs no I/O. Which records

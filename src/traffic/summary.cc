@@ -63,6 +63,8 @@ void TrafficTotals::merge(const TrafficTotals& other) {
   dropped_count += other.dropped_count;
   generated_count += other.generated_count;
   resent_count += other.resent_count;
+  omissions.record_count += other.omissions.record_count;
+  omissions.byte_count += other.omissions.byte_count;
   byte_count += other.byte_count;
   for (const auto& [cause, count] : other.drop_counts) drop_counts[cause] += count;
   latency.merge(other.latency);
@@ -83,6 +85,8 @@ Json make_traffic_summary(const LoadedChain& chain, const TrafficTotals& traffic
                         {"lost_before_stamp", traffic.offered_count - traffic.stamped_count},
                         {"generated", traffic.generated_count},
                         {"resent", traffic.resent_count}};
+  summary["payload_bypass"] = {{"packets", traffic.omissions.record_count},
+                               {"bytes", traffic.omissions.byte_count}};
   Json& drops = summary["drops"] = Json::object();
   for (const auto& [cause, count] : traffic.drop_counts) {
     drops[get_stage_name(chain.config, cause.first)]
@@ -127,6 +131,10 @@ std::string format_summary(const Json& summary) {
     for (const auto& [reason, count] : reasons.items()) {
       text += fmt::format("  dropped   {} by {}: {}\n", count.dump(), function, reason);
     }
+  }
+  if (get_count("/payload_bypass/packets") > 0) {
+    text += fmt::format("bypass      {} payload bytes of {} packets stayed at the edge\n",
+                        get_count("/payload_bypass/bytes"), get_count("/payload_bypass/packets"));
   }
   text += fmt::format("rate        {:.0f} packets/s, {:.3f} Gbit/s, for {:.3f} s\n",
                       get_number("/packets_per_second"), get_number("/gbits_per_second"),

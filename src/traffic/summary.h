@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/control_messages.h"
+#include "runtime/waiver_table.h"
 #include "traffic/latency_histogram.h"
 #include "verify/verifier.h"
 
@@ -20,6 +21,7 @@ struct TrafficTotals {
   std::uint64_t dropped_count = 0;
   std::uint64_t generated_count = 0;
   std::uint64_t resent_count = 0;
+  OmissionCounters omissions;
   std::uint64_t byte_count = 0;  // The IP bytes of the forwarded and the dropped packets.
   std::map<std::pair<std::uint8_t, std::uint8_t>, std::uint64_t> drop_counts;  // By stage, reason.
   LatencyHistogram latency;

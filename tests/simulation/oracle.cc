@@ -19,6 +19,7 @@ bool is_same_record(ByteView encoded, const Record& record, bool has_packet_body
   ByteReader reader(encoded);
   const Record expected = read_record(reader);
   if (record.kind != expected.kind || record.time != expected.time) return false;
+  if (record.is_payload_omitted) return get_text(expected.body).starts_with(get_text(record.body));
   return (is_packet(record.kind) && !has_packet_body) ||
          std::ranges::equal(record.body, expected.body);
 }
@@ -73,7 +74,7 @@ void Oracle::add_outcome(std::uint32_t partition, const Record& record, const Ou
           "partition {}: sequence {} is stamped before its capture time", partition,
           outcome.sequence);
   if (record.kind == RecordKind::kTick) return;
-  const Record stamped{record.kind, outcome.time, record.body};
+  const Record stamped{record.kind, outcome.time, record.body, outcome.is_omission_refused};
   ByteWriter entry;
   write_history_entry(entry, stamped, outcome);
   const bool is_new =

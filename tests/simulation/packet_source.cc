@@ -15,8 +15,12 @@ constexpr std::uint32_t kRemoteSequence = 7000;
 
 }  // namespace
 
-PacketSource::PacketSource(std::uint64_t seed, int max_payload_byte_count)
-    : random_(seed), max_payload_byte_count_(max_payload_byte_count), flows_(kFlowCount) {
+PacketSource::PacketSource(std::uint64_t seed, int max_payload_byte_count,
+                           int max_flow_packet_count)
+    : random_(seed),
+      max_payload_byte_count_(max_payload_byte_count),
+      max_flow_packet_count_(max_flow_packet_count),
+      flows_(kFlowCount) {
   while (text_.size() < kText.size() + max_payload_byte_count) text_ += kText;
 }
 
@@ -75,7 +79,8 @@ void PacketSource::start_flow(Flow& flow) {
   }
   spec.source.port = random_.draw_between(2000, 2020);
   spec.destination.port = random_.draw_between(80, 83);
-  flow = {spec, random_.draw_below(kText.size()), random_.draw_element({1, 1, 4, 12})};
+  flow = {spec, random_.draw_below(kText.size()),
+          random_.draw_element({1, 1, 4, max_flow_packet_count_})};
 }
 
 PacketBytes PacketSource::continue_flow(Flow& flow) {

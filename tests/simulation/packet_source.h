@@ -18,7 +18,7 @@ struct SourcePacket {
 // middle of IDS signatures, replies to the translated addresses, scans, fragments and garbage.
 class PacketSource {
  public:
-  PacketSource(std::uint64_t seed, int max_payload_byte_count);
+  PacketSource(std::uint64_t seed, int max_payload_byte_count, int max_flow_packet_count);
 
   SourcePacket generate_packet();
 
@@ -40,6 +40,7 @@ class PacketSource {
 
   Random random_;
   int max_payload_byte_count_;
+  int max_flow_packet_count_;
   std::string text_;  // Repeats one phrase, so a payload can start at any offset of it.
   std::vector<Flow> flows_;
   std::deque<SourcePacket> queued_packets_;

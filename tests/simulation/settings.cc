@@ -81,7 +81,9 @@ ConfigBundle make_config_bundle(const Settings& settings, int revision) {
       bundle.text += fmt::format("shards = {}\n", settings.shard_count);
     }
     bundle.text += format_function_keys(type, revision);
-    if (type == "ids") bundle.files["simulation.rules"] = fmt::format(kRules, revision % 3);
+    if (type != "ids") continue;
+    bundle.text += fmt::format("stream_depth = {}\n", settings.stream_depth * (revision + 1));
+    bundle.files["simulation.rules"] = fmt::format(kRules, revision % 3);
   }
   return bundle;
 }

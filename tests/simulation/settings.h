@@ -42,6 +42,8 @@ struct Settings {
   Duration mean_burst_interval = 5ms;  // Of each edge.
   int max_burst_packet_count = 8;
   int max_payload_byte_count = 30;
+  int max_flow_packet_count = 12;
+  int stream_depth = 1 << 20;  // Of the IDS. Revision n has n + 1 times this depth.
 
   std::size_t count_segments() const { return function_types.size() - joined_functions.size(); }
 };

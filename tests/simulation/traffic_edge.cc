@@ -13,7 +13,7 @@ TrafficEdge::TrafficEdge(Transport& transport, const ClusterAccess& access, cons
       read_capture_clock_(std::move(read_capture_clock)),
       client_(transport, access, {.max_datagram_byte_count = settings.max_datagram_byte_count}),
       random_(transport.get_id().incarnation),
-      source_(random_.draw(), settings.max_payload_byte_count),
+      source_(random_.draw(), settings.max_payload_byte_count, settings.max_flow_packet_count),
       pending_records_(plan.partition_count) {
   get_client().set_outcome_handler([this](std::uint32_t partition, const Outcome& outcome) {
     handle_outcome(partition, outcome);

@@ -35,6 +35,19 @@ inline void check_descriptor_round_trip(const Packet& packet) {
       "a descriptor of {} bytes does not reproduce its packet", writer.size());
 }
 
+// The headers of a TCP or UDP packet describe it as the whole packet does.
+inline void check_headers_alone(const Packet& packet) {
+  if ((packet.protocol != kTcp && packet.protocol != kUdp) || packet.is_fragment() ||
+      packet.payload.empty() || &packet.payload.back() != &packet.bytes.back()) {
+    return;
+  }
+  const ByteView headers = packet.bytes.first(packet.bytes.size() - packet.payload.size());
+  Packet parsed;
+  CHECK_INVARIANT(parse_headers(headers, packet.direction, parsed) == ParseError::kNone &&
+                      get_descriptor_fields(parsed) == get_descriptor_fields(packet),
+                  "{} bytes of headers do not reproduce their packet", headers.size());
+}
+
 // `bytes` is the result of translating `original` to `address`.
 inline void check_rewritten_packet(const Packet& original, ByteView bytes, std::uint32_t address) {
   Packet rewritten;
@@ -62,6 +75,7 @@ inline bool check_packet_properties(ByteView bytes, Direction direction, std::ui
                                     std::uint16_t port) {
   const AddressPlan plan{.partition_count = 4096};
   Packet packet;
+  parse_headers(bytes, direction, packet);
   const bool is_valid = parse_packet(bytes, direction, packet) == ParseError::kNone;
   const std::uint32_t partition = steer_packet(plan, bytes, direction);
   std::vector<std::uint8_t> rewritten(bytes.begin(), bytes.end());
@@ -73,6 +87,7 @@ inline bool check_packet_properties(ByteView bytes, Direction direction, std::ui
                   "partition {} is not that of {}", partition,
                   to_string(packet.flow.local_address));
   check_descriptor_round_trip(packet);
+  check_headers_alone(packet);
   if (packet.is_fragment()) parse_reassembled(packet, packet.payload);
   if (!packet.is_ipv4()) {
     CHECK_INVARIANT(std::ranges::equal(rewritten, bytes), "an IPv6 packet changed");

@@ -198,7 +198,9 @@ void EdgeServer::release_batch(Edge& edge, const StampedBatch& batch) {
     const std::size_t byte_count = frame.size();
     frame.truncate(sizeof(FrameSize));
     encode(frame, EgressFrameHeader{stamp.first_edge_sequence + index,
-                                    static_cast<std::uint16_t>(end_index - index), stamps});
+                                    static_cast<std::uint16_t>(end_index - index), stamps,
+                                    get_payload_stage_mask(context_.store.function_types),
+                                    context_.state.get_reload_end_sequence()});
     CHECK_INVARIANT(frame.size() == kEgressFrameHeaderBytes, "header has {} bytes", frame.size());
     edge.stream.send_frame(SharedBytes::copy_from({frame.data(), byte_count}), context_.store.now,
                            prepare_output(edge));
