@@ -1,6 +1,5 @@
 #include <atomic>
 #include <csignal>
-#include <thread>
 
 #include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
@@ -8,6 +7,7 @@
 #include "base/parallel.h"
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
+#include "cli/gateway_reporter.h"
 #include "cli/interface_options.h"
 #include "cli/monitoring_options.h"
 #include "cli/output.h"
@@ -31,6 +31,7 @@ struct GatewayOptions {
   ClusterOptions cluster;
   MonitoringOptions monitoring;
   InterfaceOptions interfaces;
+  std::string name;
   std::optional<std::uint32_t> thread_count;
   Duration flush_interval = GatewayThreadOptions().flush_interval;
   bool announces = false;
@@ -76,6 +77,12 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
                   {thread_count, options.flush_interval, use_prefaulted_heap});
   std::optional<ReadinessDevices> readiness;
   if (options.announces) readiness.emplace();
+  // A local cluster that replaces another has an etcd of its own.
+  std::optional<GatewayReporter> reporter;
+  const auto start_reporter = [&](const ClusterAccess& access) {
+    reporter.emplace(gateway, registry, get_etcd_endpoints(options.cluster), access, options.name);
+  };
+  start_reporter(cluster.access);
   ClusterWatcher watcher(cluster, [&] { return get_etcd_endpoints(options.cluster); });
   for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
     std::signal(number, [](int) { is_stop_requested = true; });
@@ -90,7 +97,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
   };
   MonotonicTime report_time = get_monotonic_time();
   while (!is_stop_requested) {
-    std::this_thread::sleep_for(kGatewayPollInterval);
+    reporter->run_for(kGatewayPollInterval);
     gateway.throw_if_failed();
     const bool reaches_peers = interfaces->refresh_links();
     if (readiness) {
@@ -102,7 +109,9 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
     }
     if (const auto update = watcher.take_update()) {
       require_live_clock(update->access);
+      const bool is_replaced = update->access.layout.cluster_id != gateway.get_layout().cluster_id;
       gateway.update_cluster(update->access, update->plan);
+      if (is_replaced) start_reporter(update->access);
     }
     const MonotonicTime now = get_monotonic_time();
     if (options.stats_interval > 0s && now >= report_time + options.stats_interval) {
@@ -112,7 +121,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
   }
   if (readiness) {
     readiness->set_readiness(Readiness::kNone);
-    std::this_thread::sleep_for(options.withdraw_duration.value_or(2s));
+    reporter->run_for(options.withdraw_duration.value_or(2s));
   }
   gateway.drain(kDrainTimeout);
   print_report();
@@ -128,6 +137,7 @@ void add_gateway_command(Command& program, const FunctionRegistry& registry) {
   add_cluster_options(command, options.cluster);
   add_monitoring_options(command, options.monitoring);
   add_interface_options(command, options.interfaces);
+  command.add_option("--name NAME", options.name, "The name in `status` (default gateway@HOST)");
   command.add_option("--threads N", options.thread_count,
                      "Forwarding threads (default: at most 8, and one for every 4 CPUs)");
   command.add_option("--flush-interval TIME", options.flush_interval,

@@ -57,7 +57,8 @@ std::vector<NodeId> find_nodes(const ClusterStatus& status, const std::string& n
   for (const NodeStatus& node : status.nodes) {
     const bool is_named = node.name == name || node.name == node_name ||
                           node.failure_domain == name || to_string(node.id.address) == name;
-    if (is_named && node.state != NodeState::kDead && node.state != NodeState::kForeign) {
+    if (is_named && node.role != NodeRole::kGateway && node.state != NodeState::kDead &&
+        node.state != NodeState::kForeign) {
       nodes.push_back(node.id);
     }
   }

@@ -91,6 +91,26 @@ void print_nodes(const Json& nodes, const std::string& role) {
   print_table(rows);
 }
 
+void print_gateways(const Json& nodes) {
+  TextTable rows{{"GATEWAY", "STATE", "PACKETS/S", "PACKETS", "DROPPED", "RESENT", "IN FLIGHT",
+                  "MEAN DELAY", "MAX DELAY"}};
+  for (const Json& node : nodes) {
+    if (node["role"] != "gateway") continue;
+    std::uint64_t drop_count = 0;
+    for (const Json& count : node.at("gateway_drops")) drop_count += count.get<std::uint64_t>();
+    const auto format_delay = [&](const char* field) {
+      return fmt::format("{:.1f} ms", node["delay_us"][field].get<double>() / 1000);
+    };
+    rows.push_back({format_cell(node["name"]), format_cell(node["state"]),
+                    format_cell(node["packets_per_second"]), format_cell(node["packets"]),
+                    std::to_string(drop_count), format_cell(node.at("resent")),
+                    format_cell(node.at("in_flight")), format_delay("mean"), format_delay("max")});
+  }
+  if (rows.size() == 1) return;
+  fmt::print("\n");
+  print_table(rows);
+}
+
 void print_spare_store_note(const Json& status) {
   const auto is_spare_store = [](const Json& node) {
     return node["role"] == "store" && node["state"] == "spare";
@@ -130,6 +150,7 @@ void print_status(const Json& status, bool lists_partitions) {
   print_nodes(status["nodes"], "store");
   print_spare_store_note(status);
   print_nodes(status["nodes"], "instance");
+  print_gateways(status["nodes"]);
   if (!lists_partitions || !status.contains("partitions")) return;
   fmt::print("\n");
   print_partitions(status["partitions"], status["functions"]);

@@ -23,7 +23,22 @@ Json make_name_json(const ClusterStatus& status, const NodeId& id) {
   return id.is_empty() ? Json() : Json(get_node_name(status, id));
 }
 
+Json make_gateway_json(const NodeStatus& node) {
+  Json json = Json::parse(node.gateway.counters_json);
+  json.update({{"name", node.name},
+               {"role", "gateway"},
+               {"address", to_string(node.id.address)},
+               {"failure_domain", node.failure_domain},
+               {"state", kNodeStateNames.at(static_cast<std::size_t>(node.state))},
+               {"packets", node.counters.processed_record_count},
+               {"packets_per_second", node.records_per_second},
+               {"delay_us",
+                {{"mean", node.gateway.mean_delay / 1us}, {"max", node.gateway.max_delay / 1us}}}});
+  return json;
+}
+
 Json make_node_json(const ClusterStatus& status, const NodeStatus& node) {
+  if (node.role == NodeRole::kGateway) return make_gateway_json(node);
   const bool is_store = node.role == NodeRole::kStore;
   const NodeCounters& counters = node.counters;
   Json json = {{"name", node.name},

@@ -52,6 +52,7 @@ class ProblemList {
     add_affected_subscribers();
     add_failed_links();
     add_unreported_nodes();
+    add_gateway_problems();
     add_group_problem([](auto& group) { return group.health == GroupHealth::kDegraded; },
                       fmt::format("fewer than {} replicas. A spare or restarted store node "
                                   "restores them",
@@ -148,6 +149,19 @@ class ProblemList {
     if (status_.unreported_nodes.empty()) return;
     problems_.push_back(fmt::format("the controller is cut off from {}, which other nodes reach",
                                     format_nodes(status_.unreported_nodes)));
+  }
+
+  void add_gateway_problems() {
+    for (const NodeStatus& node : status_.nodes) {
+      if (node.role != NodeRole::kGateway) continue;
+      if (node.is_silent) {
+        problems_.push_back(
+            fmt::format("{} is cut off from the controller, or its host is down", node.name));
+      } else if (node.state == NodeState::kInUse && node.gateway.max_delay >= kMinOutageDuration) {
+        problems_.push_back(fmt::format("{}: packets are delayed by up to {} ms", node.name,
+                                        node.gateway.max_delay / 1ms));
+      }
+    }
   }
 
   void add_alarms() {

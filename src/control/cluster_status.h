@@ -38,6 +38,9 @@ struct NodeStatus {
   NodeCounters counters;
   std::string error;
   std::uint8_t load_percent = 0;  // The busy share of its event loop.
+  GatewayReport gateway;
+  bool is_silent =
+      false;  // It is dead, but its connection did not close as that of a process does.
 };
 
 enum class GroupHealth : std::uint8_t {
@@ -75,7 +78,7 @@ struct SegmentStatus {
 };
 
 struct ClusterStatus {
-  std::vector<NodeStatus> nodes;  // Store nodes, then instances, ordered by name.
+  std::vector<NodeStatus> nodes;  // Store nodes, instances and gateways, each ordered by name.
   // Absent before `init`, and so are the fields below.
   std::optional<ClusterLayout> layout;
   std::uint32_t replica_count = 0;

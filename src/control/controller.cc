@@ -214,7 +214,8 @@ bool Controller::supersedes_spec(std::uint64_t cluster_id, std::uint64_t revisio
   if (cluster_id == spec_->layout.cluster_id) return revision > spec_->revision;
   // An old disk of etcd can describe an earlier cluster, of which no node is left.
   return std::ranges::none_of(registry_.get_nodes(), [&](const auto& entry) {
-    return entry.second.is_alive && entry.second.report.cluster_id == spec_->layout.cluster_id;
+    return entry.second.is_live_server() &&
+           entry.second.report.cluster_id == spec_->layout.cluster_id;
   });
 }
 
@@ -354,7 +355,9 @@ std::optional<ControlReply> Controller::answer_request(const OperatorRequest& re
   const auto* init = std::get_if<InitRequest>(&request);
   const bool is_status = std::holds_alternative<StatusRequest>(request);
   const bool skips_settling = !spec_ && init != nullptr && init->node_count > 0;
-  if (skips_settling ? registry_.get_nodes().size() < init->node_count : !is_ready) {
+  const std::size_t server_count = std::ranges::count_if(
+      registry_.get_nodes(), [](const auto& entry) { return entry.second.is_live_server(); });
+  if (skips_settling ? server_count < init->node_count : !is_ready) {
     return make_unavailable_reply("the controller is still collecting the nodes' reports");
   }
   if (is_status) return ControlReply{.status = describe_cluster(view)};

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kDisconnectTimeout = 300ms;
 constexpr Duration kDeadNodeRetention = 3600s;
+// A silent gateway counts as a problem for this long.
+constexpr Duration kDeadGatewayRetention = 300s;
 constexpr Duration kRateInterval = 1s;
 
 void update_rate(KnownNode& node, MonotonicTime now) {
@@ -87,8 +89,10 @@ void NodeRegistry::expire_nodes(MonotonicTime now) {
   }
   std::erase_if(nodes_, [&](const auto& entry) {
     const KnownNode& node = entry.second;
+    const Duration retention =
+        node.report.role == NodeRole::kGateway ? kDeadGatewayRetention : kDeadNodeRetention;
     return !node.is_alive &&
-           (!dead_names.contains(node.report.name) || now >= node.expiry_time + kDeadNodeRetention);
+           (!dead_names.contains(node.report.name) || now >= node.expiry_time + retention);
   });
 }
 

@@ -32,6 +32,9 @@ struct KnownNode {
     return report.cluster_id == cluster_id || report.cluster_id == 0;
   }
 
+  // A gateway is only a client, and follows whichever cluster runs.
+  bool is_live_server() const { return is_alive && report.role != NodeRole::kGateway; }
+
   Candidate make_candidate() const {
     return {id, hash_bytes(get_text_bytes(report.failure_domain))};
   }

@@ -180,7 +180,7 @@ class SpecEditor {
 
 void check_nodes_are_new(const NodeRegistry& registry) {
   for (const auto& [id, node] : registry.get_nodes()) {
-    if (!node.is_alive || node.report.cluster_id == 0) continue;
+    if (!node.is_live_server() || node.report.cluster_id == 0) continue;
     throw InputError(fmt::format("{} at {} already belongs to cluster {:016x}", node.report.name,
                                  to_string(id.address), node.report.cluster_id));
   }

@@ -97,6 +97,7 @@ class NodeUsage {
   NodeState get_state(const ClusterView& view, const KnownNode& node, bool is_redundant) const {
     if (!node.is_alive) return NodeState::kDead;
     if (!node.is_member_of(view.get_cluster_id())) return NodeState::kForeign;
+    if (node.report.role == NodeRole::kGateway) return NodeState::kInUse;
     const bool is_used = used_nodes_.contains(node.id);
     const bool is_store = node.report.role == NodeRole::kStore;
     if (view.is_drained(node.id)) {
@@ -142,7 +143,7 @@ void describe_node_usage(const ClusterView& view, const Placement& placement,
     node.segment_index = view.get_segment_index(known.report);
     if (node.segment_index.value_or(0) >= view.spec.segments.size()) {
       node.segment_index.reset();
-      if (node.state == NodeState::kForeign || node.role == NodeRole::kStore) continue;
+      if (node.state == NodeState::kForeign || node.role != NodeRole::kInstance) continue;
       node.error = fmt::format("the chain has no function \"{}\"", known.report.requested_segment);
     }
   }
@@ -215,7 +216,9 @@ ClusterStatus build_status(const NodeRegistry& registry) {
          .records_per_second = node.is_alive ? node.records_per_second : 0,
          .counters = report.counters,
          .error = report.load_errors.empty() ? "" : report.load_errors.begin()->second,
-         .load_percent = static_cast<std::uint8_t>(node.is_alive ? 100 * node.load : 0)});
+         .load_percent = static_cast<std::uint8_t>(node.is_alive ? 100 * node.load : 0),
+         .gateway = report.gateway,
+         .is_silent = !node.is_alive && !node.is_disconnected});
   }
   std::ranges::stable_sort(status.nodes, [](const NodeStatus& left, const NodeStatus& right) {
     return left.role != right.role ? left.role < right.role : is_name_less(left.name, right.name);

@@ -138,6 +138,10 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
   MonotonicTime deadline = MonotonicTime::max();
   for (Stream& stream : streams_) {
     if (stream.closed > stream.received) {
+      for (auto frame = stream.frames.rbegin(); frame != stream.frames.rend() && !frame->time;
+           ++frame) {
+        frame->time = now;
+      }
       send_frames(stream);
       if (!stream.leader || now - stream.progress_time >= kProbeInterval) {
         const GroupId group = GroupId::for_partition(stream.partition);
@@ -278,6 +282,8 @@ void EdgeClient::retire_record(Stream& stream, Visitor visit) {
   visit(record, MutableByteView{body, record.body.size()});
   if (stream.received < stream.frames.front().end) return;
   record_stamped_frames(stream, stream.received);
+  const Frame& retired = stream.frames.front();
+  delays_.add_delay(now_ - retired.time.value_or(now_), retired.end - retired.first);
   stream.frames.pop_front();
   --stream.stamped_frame_count;
   stream.received_offset = kIngressFrameHeaderBytes;

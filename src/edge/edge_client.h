@@ -4,8 +4,10 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <utility>
 #include <vector>
 
+#include "edge/delay_summary.h"
 #include "protocol/datagram_stream.h"
 #include "protocol/edge_frames.h"
 #include "protocol/group_locator.h"
@@ -72,6 +74,8 @@ class EdgeClient {
   }
 
   const EdgeCounters& get_counters() const { return counters_; }
+  // Returns the delays since the previous call.
+  DelaySummary take_delays() { return std::exchange(delays_, {}); }
 
   void handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now);
   void handle_new_leader(const GroupLocation& location, MonotonicTime now);
@@ -81,7 +85,8 @@ class EdgeClient {
   struct Frame {
     EdgeSequence first = 0;
     EdgeSequence end = 0;
-    SharedBytes bytes;       // Starts with room for the header.
+    SharedBytes bytes;                  // Starts with room for the header.
+    std::optional<MonotonicTime> time;  // Of the first poll after it was closed.
     SharedBytes sent_bytes;  // The same without the waived payloads, from the first transmission.
   };
 
@@ -142,6 +147,7 @@ class EdgeClient {
   ByteWriter frame_header_;
   ByteWriter generated_packets_;
   EdgeCounters counters_;
+  DelaySummary delays_;
   MonotonicTime now_;
 };
 

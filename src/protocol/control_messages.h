@@ -18,7 +18,7 @@
 
 namespace chainkeeper {
 
-enum class NodeRole : std::uint8_t { kStore, kInstance };
+enum class NodeRole : std::uint8_t { kStore, kInstance, kGateway };
 
 // For each segment, the instances that the leader keeps warm, in order of preference. It
 // dispatches to the first one that is warm and healthy.
@@ -94,6 +94,13 @@ struct NodeCounters {
   std::uint64_t divergence_count = 0;  // Comparisons in which the replicas of a group differed.
 };
 
+struct GatewayReport {
+  std::string counters_json = "{}";  // As the gateway prints them.
+  // The time of packets in the cluster, over the last second. The maximum includes waiting ones.
+  Duration mean_delay{};
+  Duration max_delay{};
+};
+
 // A node sends this to its controller regularly and soon after a change, and answers
 // RequestReport with it.
 struct NodeReport {
@@ -126,6 +133,8 @@ struct NodeReport {
   std::vector<ConfigVersion> loaded_versions;
   std::map<ConfigVersion, std::string> load_errors;  // Until it loads, or until ClearLoadError.
   std::uint32_t cached_partition_count = 0;
+
+  GatewayReport gateway;  // Only from a gateway.
 };
 
 struct RequestReport {

@@ -33,6 +33,40 @@ class GatewayTest(DeploymentTest):
             "state", "--function=rate_limiter", "--table=subscribers", "--json"))
         return sum(row["value"]["passed_packets"] for row in rows)
 
+    def wait_for_gateway_status(self, health: str, state: str, packet_count: int) -> Json:
+        def list_gateways(status: Json) -> list[Json]:
+            return [node for node in status["nodes"] if node["role"] == "gateway"]
+
+        return list_gateways(self.wait_for_status(
+            lambda status: status["health"] == health
+            and [(node["state"], node["packets"]) for node in list_gateways(status)]
+            == [(state, packet_count)], f"the cluster was {health} with a {state} gateway"))[0]
+
+    def test_status_follows_the_gateway(self) -> None:
+        self.forward_packet(make_packet(5000, b""))
+        gateway = self.wait_for_gateway_status("healthy", "in_use", 1)
+        self.assertEqual(gateway["inside"]["received"], {"packets": 1, "bytes": 28})
+        self.assertRegex(self.run_command("status"), r"GATEWAY .*DELAY\ngateway@127\S+ +in_use")
+
+        self.pause_processes("instance:0")
+        self.send_packet(make_packet(5000, b""))
+        self.wait_for_status(lambda status: any(
+            problem.startswith(f"{gateway['name']}: packets are delayed")
+            for problem in status["problems"]), "the delay was a problem")
+        gateway = self.wait_for_gateway_status("unavailable", "in_use", 2)
+        self.assertEqual(gateway["in_flight"], 1)
+        self.assertGreaterEqual(gateway["delay_us"]["max"], 1_000_000)
+        self.send_signal(SIGCONT, "instance:0")
+        self.wait_for_gateway_status("healthy", "in_use", 2)
+
+        self.pause_processes("gateway")
+        self.wait_for_gateway_status("degraded", "dead", 2)
+        self.gateway.kill()
+        self.gateway.wait()
+        self.wait_for_gateway_status("healthy", "dead", 2)
+        self.start_gateway()
+        self.wait_for_gateway_status("healthy", "in_use", 0)
+
     def test_crash_loses_only_the_packets_in_flight(self) -> None:
         ports = range(5000, 5020)
         translated_packets = [self.forward_packet(make_packet(port, b"")) for port in ports]

@@ -1,0 +1,72 @@
+#include "cli/gateway_reporter.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include <nlohmann/json.hpp>
+
+#include "base/json_text.h"
+#include "control/controller_client.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr Duration kReportedDelayWindow = 1s;
+
+}  // namespace
+
+GatewayReporter::GatewayReporter(Gateway& gateway, const FunctionRegistry& registry,
+                                 const EtcdEndpoints& etcd, const ClusterAccess& access,
+                                 std::string name)
+    : gateway_(gateway),
+      registry_(registry),
+      name_(std::move(name)),
+      transport_(find_source_address(access.store_addresses.at(0))),
+      watcher_(etcd, [this](const NodeId& controller) {
+        tasks_.post_task([this, controller] { reports_.set_controller(controller); });
+      }) {
+  if (name_.empty())
+    name_ = "gateway@" + to_string(IpAddress::from_ipv4(transport_.get_id().address.ip));
+}
+
+void GatewayReporter::run_for(Duration duration) {
+  MessageReceiver receiver([&](const NodeId& from, ByteView message) {
+    dispatch(
+        message, [&](const RequestReport&) { transport_.send_message(from, make_report()); },
+        [&](const LimitReports& command) { reports_.set_min_interval(command.min_interval); });
+  });
+  MonotonicTime now = get_monotonic_time();
+  for (const MonotonicTime end = now + duration; now < end; now = get_monotonic_time()) {
+    if (reports_.take_turn(now)) transport_.send_message(reports_.get_controller(), make_report());
+    transport_.run_once(receiver, end - now);
+  }
+}
+
+NodeReport GatewayReporter::make_report() {
+  NodeReport report{.role = NodeRole::kGateway,
+                    .name = name_,
+                    .cluster_id = gateway_.get_layout().cluster_id,
+                    .min_report_interval = reports_.get_min_interval()};
+  const MonotonicTime now = get_monotonic_time();
+  DelaySummary& new_delays = recent_delays_.emplace_back(now, DelaySummary{}).second;
+  gateway_.visit_workers([&](GatewayWorker& worker) {
+    ClusterClient& client = worker.get_client();
+    new_delays.add_summary(client.get_edge().take_delays());
+    std::ranges::copy(client.get_locator().list_stalled_groups(now),
+                      std::back_inserter(report.stalled_groups));
+  });
+  while (recent_delays_.front().first < now - kReportedDelayWindow) recent_delays_.pop_front();
+  DelaySummary delays;
+  for (const auto& [time, summary] : recent_delays_) delays.add_summary(summary);
+  for (const StalledGroup& stall : report.stalled_groups) delays.add_delay(stall.duration, 0);
+
+  const Json counters = gateway_.build_report(registry_);
+  for (const Side side : kSides) {
+    report.counters.processed_record_count +=
+        counters[std::string(get_name(side))]["received"]["packets"].get<std::uint64_t>();
+  }
+  report.gateway = {format_json_line(counters), delays.get_mean(), delays.get_max()};
+  return report;
+}
+
+}  // namespace chainkeeper
