@@ -88,6 +88,11 @@ Range find_redundant_range(std::string_view bytes) {
 
 }  // namespace
 
+bool LiteralScanner::is_database_literal(const Literal& literal) {
+  return literal.bytes.size() >= 3 &&
+         literal.bytes.find_first_not_of(literal.bytes[0]) != std::string::npos;
+}
+
 LiteralScanner::LiteralScanner(const std::vector<Literal>& literals) {
   // hs_compile_lit_multi takes a literal that starts with a zero byte for an empty one.
   std::vector<std::string> expressions;
@@ -97,7 +102,7 @@ LiteralScanner::LiteralScanner(const std::vector<Literal>& literals) {
   std::vector<unsigned> indexes;
   for (std::uint32_t index = 0; index < literals.size(); ++index) {
     const Literal& literal = literals[index];
-    if (literal.bytes.size() < kMinDatabaseBytes) {
+    if (!is_database_literal(literal)) {
       short_literals_.emplace_back(literal, index);
       continue;
     }

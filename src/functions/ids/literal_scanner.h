@@ -19,8 +19,9 @@ class LiteralScanner {
  public:
   static constexpr std::size_t kMaxLiteralBytes = 32;
 
-  // Shorter literals halve the speed of Hyperscan, so each is searched by itself.
-  static constexpr std::size_t kMinDatabaseBytes = 3;
+  // False for a literal that is searched by itself: one of under 3 bytes halves Hyperscan's speed,
+  // and one that repeats a byte makes it confirm every offset of padding.
+  static bool is_database_literal(const Literal& literal);
 
   // Requires 1 to kMaxLiteralBytes in each literal.
   explicit LiteralScanner(const std::vector<Literal>& literals);
@@ -29,7 +30,7 @@ class LiteralScanner {
   // depend on the CPU.
   void scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
 
-  // As scan, for the literals of at least kMinDatabaseBytes.
+  // As scan, for the literals for which is_database_literal holds.
   void scan_database(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
 
  private:

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <span>
 #include <tuple>
 #include <utility>
 
@@ -178,19 +177,6 @@ void choose_triggers(Stage& stage) {
   }
 }
 
-bool has_trigger_below(const Stage& stage, std::size_t byte_count) {
-  return std::ranges::any_of(
-      stage.triggers, [&](const Literal& trigger) { return trigger.bytes.size() < byte_count; });
-}
-
-// A short trigger slows the scan of every packet. Few flows reach a later stage, so it is cheaper
-// to try that stage on each of their segments.
-void remove_short_triggers(Chain& chain) {
-  for (Stage& stage : std::span(chain.stages).subspan(1)) {
-    if (has_trigger_below(stage, kMinSelectiveBytes)) stage.triggers.clear();
-  }
-}
-
 // `is_whole_rule` makes one stage, which runs from the start of the buffer.
 Chain make_chain(CheckList checks, bool is_whole_rule, bool can_split) {
   Chain chain;
@@ -311,7 +297,6 @@ MatchPlan make_match_plan(std::vector<PayloadCheck> checks) {
   propagate_lookbehind(plan);
   for (Chain& chain : plan.chains) {
     for (Stage& stage : chain.stages) choose_triggers(stage);
-    remove_short_triggers(chain);
   }
   std::ranges::stable_sort(plan.chains, {}, [](const Chain& chain) {
     const bool is_regex = chain.stages.front().checks.front().get_if<Regex>() != nullptr;

@@ -56,7 +56,8 @@ NibbleMatcher::NibbleMatcher(const std::vector<Literal>& literals,
     const std::uint32_t mask = 0xdfdfdfdf >> (8 * (kPrefixBytes - std::min(size, kPrefixBytes)));
     buckets_[bucket].push_back(
         {load_prefix_word(literals[index].bytes) & mask, mask, literals[index], index});
-    if (size < LiteralScanner::kMinDatabaseBytes) short_entries_.push_back(buckets_[bucket].back());
+    if (!LiteralScanner::is_database_literal(literals[index]))
+      short_entries_.push_back(buckets_[bucket].back());
     min_literal_size_ = std::min(min_literal_size_, size);
     for (std::size_t limit = std::min(size, kPrefixBytes); limit <= kPrefixBytes; ++limit) {
       fitting_buckets_[limit] |= 1U << bucket;
@@ -84,9 +85,29 @@ double NibbleMatcher::estimate_hit_rate(const Tables& tables, std::size_t bucket
   return rate;
 }
 
+// Returns by how much `literal` would raise that probability with wide_tables_.
+double NibbleMatcher::estimate_wide_increase(const Literal& literal, std::size_t bucket) const {
+  double old_rate = 1;
+  double new_rate = 1;
+  for (std::size_t offset = 0; offset < kPrefixBytes; ++offset) {
+    const auto has_bucket = [&](unsigned bits) { return (bits >> bucket & 1U) != 0; };
+    const auto& table = wide_tables_[offset];
+    const auto count = static_cast<double>(std::ranges::count_if(table, has_bucket));
+    old_rate *= count / 128;
+    if (offset >= literal.bytes.size()) continue;
+    const bool is_new = !has_bucket(table[literal.bytes[offset] & 127]);
+    new_rate *= (count + (is_new ? 1 + literal.ignores_case : 0)) / 128;
+  }
+  return new_rate - old_rate;
+}
+
 std::size_t NibbleMatcher::choose_bucket(const Literal& literal) const {
   std::array<double, kBucketCount> increases{};
   for (std::size_t bucket = 0; bucket < kBucketCount; ++bucket) {
+    if (level_ == VectorLevel::kAvx512Vbmi) {
+      increases[bucket] = estimate_wide_increase(literal, bucket);
+      continue;
+    }
     Tables tables = tables_;
     add_prefix(tables, literal, bucket);
     increases[bucket] = estimate_hit_rate(tables, bucket) - estimate_hit_rate(tables_, bucket);

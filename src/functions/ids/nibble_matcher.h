@@ -50,6 +50,7 @@ class NibbleMatcher {
   static void visit_prefix_bytes(const Literal& literal, Visitor visit);
   static void add_prefix(Tables& tables, const Literal& literal, std::size_t bucket);
   static double estimate_hit_rate(const Tables& tables, std::size_t bucket);
+  double estimate_wide_increase(const Literal& literal, std::size_t bucket) const;
   std::size_t choose_bucket(const Literal& literal) const;
   std::size_t scan_blocks(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
   std::size_t scan_wide_blocks(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;

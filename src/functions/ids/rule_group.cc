@@ -20,8 +20,12 @@ bool has_narrow_ports(const Rule& rule) {
 
 bool is_selective(const Literal& literal) { return literal.bytes.size() >= kMinSelectiveBytes; }
 
+// Hyperscan finds a literal by its last 8 bytes, so they must not all be padding.
 Literal truncate_literal(Literal literal) {
   literal.bytes.resize(std::min(literal.bytes.size(), kMaxTriggerBytes));
+  const std::size_t run_offset = literal.bytes.find_last_not_of(literal.bytes.back()) + 1;
+  literal.bytes.resize(
+      std::min(literal.bytes.size(), std::max(run_offset + 2, kMinCutLiteralBytes)));
   return literal;
 }
 
@@ -31,7 +35,27 @@ bool needs_packet_probe(const Rule& rule, const Probe& probe, const Content* con
   return content->literal.bytes.size() == 1 && has_narrow_ports(rule);
 }
 
+bool has_trigger_below(const Stage& stage, std::size_t byte_count) {
+  return std::ranges::any_of(
+      stage.triggers, [&](const Literal& trigger) { return trigger.bytes.size() < byte_count; });
+}
+
 }  // namespace
+
+// A trigger that is too short for the TextFilter slows the scan of ciphertext, and few flows reach
+// a stage after a selective one. In web pages, however, long first stages such as "<script" are
+// common.
+void remove_short_triggers(Rule& rule) {
+  const bool sees_most_flows = !has_narrow_ports(rule) && (rule.applications & ~kHttpVersions) != 0;
+  for (Chain& chain : rule.payload_plan.chains) {
+    const bool is_rarely_reached =
+        sees_most_flows && !has_trigger_below(chain.stages.front(), kMinSelectiveBytes);
+    for (Stage& stage : std::span(chain.stages).subspan(1)) {
+      if (has_trigger_below(stage, is_rarely_reached ? kMinCutLiteralBytes : kMinSelectiveBytes))
+        stage.triggers.clear();
+    }
+  }
+}
 
 // A short literal slows the scan of every packet, so a probe replaces it where the position or the
 // ports make the probe rare.

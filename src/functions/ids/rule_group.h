@@ -28,6 +28,9 @@ struct StageTrigger {
   std::uint8_t stage_index = 0;
 };
 
+// Leaves some later stages without triggers, so that a stream which has reached them polls them.
+void remove_short_triggers(Rule& rule);
+
 // Whether a probe selects the first stage of `chain`, rather than its triggers.
 bool needs_stream_probe(const Rule& rule, const Chain& chain);
 

@@ -31,7 +31,8 @@ bool applies_to(const Rule& rule, RuleProtocol protocol) {
 RuleSet::RuleSet(std::vector<Rule> rules, const std::vector<Prefix>& subscriber_prefixes)
     : rules_(std::move(rules)), subscribers_(make_address_set(subscriber_prefixes)) {
   for (std::uint32_t index = 0; index < rules_.size(); ++index) {
-    const Rule& rule = rules_[index];
+    Rule& rule = rules_[index];
+    remove_short_triggers(rule);
     signature_indexes_.emplace(rule.signature.get_key(), index);
     if (!rule.sections.empty()) buffer_index_.add_rule(rule, index);
   }
@@ -68,12 +69,13 @@ void RuleSet::compile_groups(NetworkGroups& groups) {
 }
 
 void RuleSet::index_stream_rules() {
+  std::vector<KeyIndex::Entry> stream_rules;
   std::vector<KeyIndex::Entry> polled_stages;
   for (std::uint32_t index = 0; index < rules_.size(); ++index) {
     const Rule& rule = rules_[index];
     const std::uint64_t rule_key = rule.text_hash & kRuleKeyMask;
     if (!rule.matches_streams() && rule.progress < Progress::kBody) continue;
-    stream_rule_indexes_.emplace(rule_key, index);
+    stream_rules.push_back({rule_key, index});
     for (std::size_t chain_index = 0; const Chain& chain : rule.payload_plan.chains) {
       for (std::size_t stage_index = 1; stage_index <= chain.stages.size(); ++stage_index) {
         const bool is_polled = stage_index < chain.stages.size()
@@ -85,6 +87,7 @@ void RuleSet::index_stream_rules() {
       ++chain_index;
     }
   }
+  stream_rule_indexes_ = KeyIndex(std::move(stream_rules));
   polled_stages_ = KeyIndex(std::move(polled_stages));
 }
 
@@ -103,8 +106,8 @@ void RuleSet::add_payload_groups(RuleProtocol protocol, bool has_http_rules) {
 }
 
 std::optional<std::uint32_t> RuleSet::find_stream_rule(std::uint64_t rule_key) const {
-  const auto found = stream_rule_indexes_.find(rule_key);
-  return found == stream_rule_indexes_.end() ? std::nullopt : std::optional(found->second);
+  const auto entries = stream_rule_indexes_.find_entries(rule_key);
+  return entries.empty() ? std::nullopt : std::optional(entries[0].value);
 }
 
 const Signature* RuleSet::find_signature(std::uint64_t signature_key) const {

@@ -75,7 +75,7 @@ class RuleSet {
   std::array<std::array<NetworkGroups, 2>, 5>
       payload_groups_;  // By get_group_index and is_to_server.
   BufferIndex buffer_index_;
-  std::unordered_map<std::uint64_t, std::uint32_t> stream_rule_indexes_;
+  KeyIndex stream_rule_indexes_;
   KeyIndex polled_stages_;
   std::unordered_map<std::uint64_t, std::uint32_t> signature_indexes_;
 };

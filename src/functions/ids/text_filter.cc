@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "block_search.h"
-#include "literal_search.h"
+#include "literal_scanner.h"
 
 namespace chainkeeper::ids {
 namespace {
@@ -54,7 +54,7 @@ struct RunTest {
 }  // namespace
 
 bool TextFilter::accepts_literal(const Literal& literal) {
-  return literal.bytes.size() >= kRunBytes &&
+  return literal.bytes.size() >= kRunBytes && LiteralScanner::is_database_literal(literal) &&
          std::all_of(literal.bytes.begin(), literal.bytes.begin() + kRunBytes,
                      [](std::uint8_t byte) { return byte < 0x80; });
 }
