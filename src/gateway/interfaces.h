@@ -45,6 +45,9 @@ class Interfaces {
   virtual void send_packet(Side side, ByteView packet) = 0;
   virtual void flush() = 0;
 
+  // Returns whether a busy device has left packets for a later flush.
+  virtual bool has_unsent_packets() const { return false; }
+
  protected:
   // Does the work of infer_offloads on a received `packet`, and passes on the results.
   static void deliver_finished_packets(Side side, MutableByteView packet, std::size_t mtu,

@@ -13,6 +13,7 @@ namespace {
 // The queues of all partitions together hold this much while their leaders are unavailable.
 constexpr std::size_t kTotalQueueBytes = std::size_t{256} << 20U;
 constexpr std::size_t kMinPartitionQueueBytes = std::size_t{1} << 20U;
+constexpr Duration kSendRetryInterval = 100us;
 
 }  // namespace
 
@@ -42,6 +43,7 @@ void GatewayWorker::update_cluster(const ClusterAccess& access, const AddressPla
 void GatewayWorker::run_once(Duration max_wait) {
   if (has_unflushed_records_)
     max_wait = std::min(max_wait, next_flush_time_ - get_monotonic_time());
+  if (interfaces_->has_unsent_packets()) max_wait = std::min(max_wait, kSendRetryInterval);
   session_->transport.run_once(session_->client, max_wait);
   now_ = get_monotonic_time();
   forwarder_.advance_time(now_);

@@ -41,6 +41,7 @@ class XdpVxlanInterfaces final : public VxlanFraming {
   }
 
   void flush() override { queues_.flush(); }
+  bool has_unsent_packets() const override { return queues_.has_unsent_frames(); }
 
  private:
   MutableByteView append_datagram(Side side, std::size_t byte_count, Ecn ecn,
@@ -96,6 +97,7 @@ class XdpEthernetInterfaces final : public Interfaces {
   }
 
   void flush() override { queues_.flush(); }
+  bool has_unsent_packets() const override { return queues_.has_unsent_frames(); }
 
  private:
   BySide<std::size_t> mtus_;

@@ -145,6 +145,10 @@ MutableByteView XdpQueues::append_payload(Side side, std::uint16_t ether_type,
   return frame.subspan(sizeof(header));
 }
 
+bool XdpQueues::has_unsent_frames() const {
+  return std::ranges::any_of(send_sockets_, &XdpSocket::has_unsent_frames);
+}
+
 void XdpQueues::flush() {
   for (XdpSocket* socket : send_sockets_) {
     socket->flush();

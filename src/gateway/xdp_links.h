@@ -70,6 +70,7 @@ class XdpQueues {
   // once. Returns an empty view, and counts a drop, if the frame cannot be sent.
   MutableByteView append_payload(Side side, std::uint16_t ether_type, std::size_t byte_count);
   void flush();
+  bool has_unsent_frames() const;
 
  private:
   struct Queue {

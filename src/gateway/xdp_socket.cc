@@ -12,9 +12,9 @@
 namespace chainkeeper {
 namespace {
 
-// The receive ring covers 8 ms without a CPU at 1 Mpps.
+// Each covers a stall of 8 ms at 1 Mpps.
 constexpr std::uint32_t kReceiveChunkCount = 8192;
-constexpr std::uint32_t kSendChunkCount = 2048;
+constexpr std::uint32_t kSendChunkCount = 8192;
 // Frames are sent while they are still in the cache.
 constexpr std::uint32_t kMaxUnsubmittedCount = 64;
 
@@ -108,17 +108,18 @@ MutableByteView XdpSocket::append_frame(std::size_t byte_count) {
 }
 
 void XdpSocket::flush() {
+  has_unsent_frames_ = false;
   if (free_send_offsets_.size() == kSendChunkCount) return;
   xsk_ring_prod__submit(&send_ring_, std::exchange(unsubmitted_count_, 0));
   // In copy mode one call sends at most 32 frames. What a busy device leaves waits for the next
   // flush.
   std::uint32_t free_count = xsk_prod_nb_free(&send_ring_, kSendChunkCount);
-  while (free_count < kSendChunkCount && xsk_ring_prod__needs_wakeup(&send_ring_) != 0) {
+  while (!has_unsent_frames_ && free_count < kSendChunkCount && xsk_ring_prod__needs_wakeup(&send_ring_) != 0) {
     if (send(get_descriptor(), nullptr, 0, MSG_DONTWAIT) == 0) break;
     if (errno == EBUSY) ++send_failure_count_;  // The device has dropped a frame.
     const std::uint32_t previous_count =
         std::exchange(free_count, xsk_prod_nb_free(&send_ring_, kSendChunkCount));
-    if (free_count == previous_count) break;
+    has_unsent_frames_ = free_count == previous_count;
   }
   reclaim_sent_chunks();
 }

@@ -35,6 +35,7 @@ class XdpSocket {
   // and counts a failure, if the frame exceeds the MTU or the device accepts no more.
   MutableByteView append_frame(std::size_t byte_count);
   void flush();
+  bool has_unsent_frames() const { return has_unsent_frames_; }
 
   // Each returns the number of frames that were lost since its previous call.
   std::uint64_t take_receive_drop_count();
@@ -54,6 +55,7 @@ class XdpSocket {
   std::unique_ptr<xsk_socket, void (*)(xsk_socket*)> socket_{nullptr, xsk_socket__delete};
   std::vector<std::uint64_t> free_send_offsets_;  // A stack, so that few chunks occupy the cache.
   std::uint32_t unsubmitted_count_ = 0;
+  bool has_unsent_frames_ = false;
   std::uint64_t receive_drop_total_ = 0;
   std::uint64_t send_failure_count_ = 0;
 };
