@@ -49,14 +49,15 @@ check_drained_host() {
   report drain "a gateway stopped and started again, and 64 flows lost no packet"
 }
 
-# The routers get neither a TCP reset nor a loss of carrier, so only BFD can tell.
+# The routers get neither a TCP reset nor a loss of carrier, so only BFD can tell. The processes end
+# after that, because their teardown holds a lock that these routers need too, in the shared kernel.
 kill_host() {
   set_switch_ports 0 host1-1 host1-2
+  wait_for_next_hops 10
   kill -KILL "${bird_pids[host1]}"
   wait "${bird_pids[host1]}" 2>/dev/null || true
   signal_host_gateway KILL 1
   wait_for_gateway_death 1
-  wait_for_next_hops 10
 }
 
 check_killed_host() {
@@ -110,21 +111,32 @@ check_paused_gateway() {
   wait_for_next_hops "10 11"
 }
 
+# change_port_rules NAMESPACE add|delete "PORT..."
+change_port_rules() {
+  local port
+  for port in $3; do ip -n "$1" rule "$2" to 127.0.0.1 ipproto udp dport "$port" blackhole; done
+}
+
+# shellcheck disable=SC2016  # A variable of jq.
 check_cut_host() {
   ip -n host0 route add blackhole 127.0.0.0/9
   wait_for_next_hops 11
   ip -n host0 route delete blackhole 127.0.0.0/9
   wait_for_next_hops "10 11"
-  # What a gateway does while one partition does not answer it.
-  ip -n host0 link set ck-full down
+  wait_until "the status has the replicas of partition 0" query_status \
+    '[(.partitions[0].voters as $names | .nodes[] | select(.name | IN($names[]))).address | split(":")[1]] | join(" ")'
+  change_port_rules host0 add "$status_value"
   wait_for_next_hops 11
-  ip -n host1 link set ck-full down
+  # Both hosts stay in use when neither reaches that partition.
+  change_port_rules host1 add "$status_value"
   wait_for_next_hops "10 11"
-  ip -n host0 link set ck-full up
-  ip -n host1 link set ck-full up
+  change_port_rules host0 delete "$status_value"
+  wait_for_next_hops 10
+  change_port_rules host1 delete "$status_value"
+  wait_for_next_hops "10 11"
   set_switch_ports 0 host1-2
   wait_for_next_hops 10
   set_switch_ports 3 host1-2
   wait_for_next_hops "10 11"
-  report cuts "neither router uses a host that is cut off from the cluster or from the other router"
+  report cuts "neither router uses a host that is cut off from the cluster, a partition or the other router"
 }

@@ -129,4 +129,4 @@ start_host_gateway() {
 signal_host_gateway() { kill "-$1" "${gateway_pids[${host_gateway_indexes[$2]}]}"; }
 
 # set_switch_ports STATE PORT...: state 0 discards frames but keeps the carrier, and 3 forwards.
-set_switch_ports() { printf "link set dev %s state $1\n" "${@:2}" | bridge -n switch -batch -; }
+set_switch_ports() { printf "link set dev %s state $1\n" "${@:2}" | nice -n -20 bridge -n switch -batch -; }

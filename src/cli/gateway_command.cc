@@ -33,7 +33,7 @@ struct GatewayOptions {
   InterfaceOptions interfaces;
   std::string name;
   std::optional<std::uint32_t> thread_count;
-  Duration flush_interval = GatewayThreadOptions().flush_interval;
+  WorkerOptions worker;
   bool announces = false;
   std::optional<Duration> withdraw_duration;
   Duration stats_interval = 60s;
@@ -43,7 +43,8 @@ std::atomic<bool> is_stop_requested = false;
 
 void check_gateway_options(const GatewayOptions& options) {
   check_range("--threads", options.thread_count.value_or(1), 1, kMaxGatewayThreadCount);
-  if (options.flush_interval > 100ms) throw InputError("--flush-interval: expected 0s to 100ms");
+  if (options.worker.flush_interval > 100ms)
+    throw InputError("--flush-interval: expected 0s to 100ms");
   if (options.withdraw_duration && !options.announces) {
     throw InputError("--withdraw-time needs --announce");
   }
@@ -74,7 +75,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
   const std::size_t thread_count = options.thread_count.value_or(choose_gateway_thread_count(
       get_usable_cpu_count(), interfaces->get_max_thread_count(), cluster.plan.partition_count));
   Gateway gateway(*interfaces, cluster.access, cluster.plan,
-                  {thread_count, options.flush_interval, use_prefaulted_heap});
+                  {thread_count, options.worker, use_prefaulted_heap});
   std::optional<ReadinessDevices> readiness;
   if (options.announces) readiness.emplace();
   // A local cluster that replaces another has an etcd of its own.
@@ -140,8 +141,10 @@ void add_gateway_command(Command& program, const FunctionRegistry& registry) {
   command.add_option("--name NAME", options.name, "The name in `status` (default gateway@HOST)");
   command.add_option("--threads N", options.thread_count,
                      "Forwarding threads (default: at most 8, and one for every 4 CPUs)");
-  command.add_option("--flush-interval TIME", options.flush_interval,
+  command.add_option("--flush-interval TIME", options.worker.flush_interval,
                      "Under load, how long a packet may wait for a larger batch (default 500us)");
+  command.add_flag("--no-payload-bypass", options.worker.ignores_payload_waivers,
+                   "Also send the payload that no function will read");
   command.add_flag("--announce", options.announces,
                    "Tell the host's routing daemon when this gateway can forward");
   command.add_option("--withdraw-time TIME", options.withdraw_duration,

@@ -35,6 +35,8 @@ Json to_json(const WorkerCounters& worker, const ClusterLayout& layout,
   const GatewayCounters& counters = worker.gateway;
   Json report{{"in_flight", worker.in_flight_count},
               {"resent", worker.edge.resent_record_count},
+              {"bypassed_packets", worker.edge.omissions.record_count},
+              {"bypassed_bytes", worker.edge.omissions.byte_count},
               {"hairpinned", counters.hairpin_count},
               {"fragmented", counters.fragmented_count},
               {"too_big_errors", counters.too_big_error_count},
@@ -83,8 +85,8 @@ Gateway::Gateway(InterfaceSet& interfaces, const ClusterAccess& access, const Ad
     : layout_(access.layout), threads_(options.count) {
   while (queues_.size() < options.count) queues_.emplace_back(kHandoffQueueBytes);
   for (std::size_t index = 0; index < options.count; ++index) {
-    threads_[index].worker = std::make_unique<GatewayWorker>(index, queues_, interfaces, access,
-                                                             plan, options.flush_interval);
+    threads_[index].worker =
+        std::make_unique<GatewayWorker>(index, queues_, interfaces, access, plan, options.worker);
   }
   for (std::size_t index = 0; index < options.count; ++index) {
     threads_[index].thread = std::jthread([&thread = threads_[index], &queue = queues_[index],

@@ -15,8 +15,7 @@ inline constexpr std::size_t kMaxGatewayThreadCount = 64;
 
 struct GatewayThreadOptions {
   std::size_t count = 1;
-  // The least time between two flushes of a thread's partly filled frames.
-  Duration flush_interval = 500us;
+  WorkerOptions worker;
   std::function<void()> prepare_thread = [] {};
 };
 

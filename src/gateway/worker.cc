@@ -19,10 +19,10 @@ constexpr Duration kSendRetryInterval = 100us;
 
 GatewayWorker::GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues,
                              InterfaceSet& interfaces, const ClusterAccess& access,
-                             const AddressPlan& plan, Duration flush_interval)
+                             const AddressPlan& plan, const WorkerOptions& options)
     : index_(index),
       queues_(queues),
-      flush_interval_(flush_interval),
+      options_(options),
       interfaces_(interfaces.open_queues({index, queues.size()}, counters_)),
       forwarder_(plan, *interfaces_, std::bind_front(&GatewayWorker::submit_record, this),
                  counters_,
@@ -52,7 +52,7 @@ void GatewayWorker::run_once(Duration max_wait) {
   // time to spare than for one that has none.
   if (has_unflushed_records_ && now_ >= next_flush_time_) {
     has_unflushed_records_ = false;
-    next_flush_time_ = now_ + flush_interval_;
+    next_flush_time_ = now_ + options_.flush_interval;
     get_edge().flush();
     session_->transport.flush();
   }
@@ -80,7 +80,7 @@ std::int64_t GatewayWorker::count_unfinished_records() {
 void GatewayWorker::open_session(const ClusterAccess& access) {
   if (access.store_addresses.empty()) throw std::runtime_error("the cluster has no store node");
   const Route route = find_route(/*source_ip=*/0, access.store_addresses.front());
-  EdgeOptions options;
+  EdgeOptions options{.ignores_payload_waivers = options_.ignores_payload_waivers};
   options.max_queued_byte_count =
       std::clamp(kTotalQueueBytes / access.layout.partition_count, kMinPartitionQueueBytes,
                  options.max_queued_byte_count);

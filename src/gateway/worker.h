@@ -11,6 +11,12 @@
 
 namespace chainkeeper {
 
+struct WorkerOptions {
+  // The least time between two flushes of the partly filled frames.
+  Duration flush_interval = 500us;
+  bool ignores_payload_waivers = false;  // As in EdgeOptions.
+};
+
 // The event loop of one thread of a gateway. It reads its own queues of the interfaces, hands each
 // packet to the thread that choose_sending_thread names, and carries those that it gets itself
 // through the cluster and out.
@@ -18,7 +24,7 @@ class GatewayWorker {
  public:
   // `queues` has one element for each thread, and outlives the worker. Throws std::system_error.
   GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues, InterfaceSet& interfaces,
-                const ClusterAccess& access, const AddressPlan& plan, Duration flush_interval);
+                const ClusterAccess& access, const AddressPlan& plan, const WorkerOptions& options);
 
   // Adopts a newer description of the cluster, or a different cluster.
   void update_cluster(const ClusterAccess& access, const AddressPlan& plan);
@@ -79,7 +85,7 @@ class GatewayWorker {
 
   std::size_t index_;
   std::deque<HandoffQueue>& queues_;
-  Duration flush_interval_;
+  WorkerOptions options_;
   GatewayCounters counters_;
   std::unique_ptr<Interfaces> interfaces_;
   Forwarder forwarder_;

@@ -22,7 +22,8 @@ XdpFilter::XdpFilter(const std::string& device, const MacAddress& device_mac,
                      const SocketAddress& tunnel_address)
     : object_(bpf_object__open_mem(xdp_filter_bytes, xdp_filter_byte_count, nullptr),
               bpf_object__close),
-      link_(nullptr, bpf_link__destroy) {
+      link_(nullptr, bpf_link__destroy),
+      selects_tunnel_(tunnel_address.port != 0) {
   check_system_call(object_ ? bpf_object__load(object_.get()) : -1,
                     "cannot load the XDP program, which needs CAP_BPF and CAP_NET_ADMIN");
   XdpSettings settings{htonl(tunnel_address.ip), htons(tunnel_address.port)};
@@ -40,6 +41,7 @@ void XdpFilter::add_socket(std::uint32_t queue_index, int descriptor) {
 }
 
 void XdpFilter::update_host_addresses() {
+  if (selects_tunnel_) return;
   const std::vector<IpAddress> old_addresses =
       std::exchange(host_addresses_, list_host_addresses());
   if (old_addresses == host_addresses_) return;

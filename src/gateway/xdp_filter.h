@@ -30,6 +30,7 @@ class XdpFilter {
 
   std::unique_ptr<bpf_object, void (*)(bpf_object*)> object_;
   std::unique_ptr<bpf_link, int (*)(bpf_link*)> link_;
+  bool selects_tunnel_;
   std::vector<IpAddress> host_addresses_;
 };
 

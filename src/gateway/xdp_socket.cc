@@ -114,7 +114,8 @@ void XdpSocket::flush() {
   // In copy mode one call sends at most 32 frames. What a busy device leaves waits for the next
   // flush.
   std::uint32_t free_count = xsk_prod_nb_free(&send_ring_, kSendChunkCount);
-  while (!has_unsent_frames_ && free_count < kSendChunkCount && xsk_ring_prod__needs_wakeup(&send_ring_) != 0) {
+  while (!has_unsent_frames_ && free_count < kSendChunkCount &&
+         xsk_ring_prod__needs_wakeup(&send_ring_) != 0) {
     if (send(get_descriptor(), nullptr, 0, MSG_DONTWAIT) == 0) break;
     if (errno == EBUSY) ++send_failure_count_;  // The device has dropped a frame.
     const std::uint32_t previous_count =

@@ -174,6 +174,8 @@ void add_gateway_metrics(const Json& report, MetricSet& metrics) {
                      report.at("in_flight"));
   metrics.add_sample("gateway_resent_packets_total", "Packets sent to a leader again.",
                      report.at("resent"));
+  metrics.add_sample("gateway_bypassed_bytes_total", "Payload that stayed at the gateway.",
+                     report.at("bypassed_bytes"));
   metrics.add_sample("gateway_hairpinned_packets_total", "Packets between two subscribers.",
                      report.at("hairpinned"));
   metrics.add_sample("gateway_fragmented_packets_total", "Packets split to fit an MTU.",

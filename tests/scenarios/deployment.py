@@ -63,7 +63,7 @@ class DeploymentTest(ClusterTest):
         wait_until(lambda: text in (self.directory / f"{name}.log").read_text(),
                    f'{name} logged "{text}"')
 
-    def start_gateway(self) -> None:
+    def start_gateway(self, *flags: str) -> None:
         """Starts a VXLAN gateway. One socket is the router on both of its sides."""
         self.router = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
         self.router.bind(("127.0.0.1", 0))
@@ -73,7 +73,7 @@ class DeploymentTest(ClusterTest):
         self.gateway = self.start_command(
             "gateway", "gateway", "--mode=vxlan", f"--listen={host}:{port}", "--inside-peer", peer,
             "--outside-peer", peer, "--inside-peer-mac", ROUTER_MAC, "--outside-peer-mac",
-            ROUTER_MAC, "--stats-interval=100ms")
+            ROUTER_MAC, "--stats-interval=100ms", *flags)
         self.pids["gateway"] = self.gateway.pid
         self.wait_for_log("gateway", "gateway_drops")
         self.gateway_address = (host, port)

@@ -1,14 +1,15 @@
 """A gateway loses only the packets that it holds when it crashes, and counts those it drops."""
 
 import json
+import socket
 import time
 from signal import SIGCONT
 
 from ..blackbox.chain import Chain
 from ..blackbox.fixture import TIMEOUT_SECONDS, wait_until
-from ..blackbox.packets import UDP, Packet
+from ..blackbox.packets import UDP, Packet, decode_packet, encode_fragment
 from ..blackbox.record import Json, parse_json_lines
-from .deployment import DeploymentTest
+from .deployment import INSIDE_HEADER, DeploymentTest
 
 
 def make_packet(source_port: int, payload: bytes) -> Packet:
@@ -121,6 +122,38 @@ class GatewayTest(DeploymentTest):
         self.assertEqual({reason for reason, count in counters["gateway_drops"].items() if count},
                          {"queue_full", "receive_buffer_full"})
         self.assertEqual(self.read_stored_packet_count(), counters["outside"]["sent"]["packets"])
+
+
+class ThreadsTest(DeploymentTest):
+    def receive_ip_packet(self) -> bytes:
+        return self.router.recv(65536)[len(INSIDE_HEADER):]
+
+    def test_hairpins_and_fragments_cross_threads_in_order(self) -> None:
+        self.start_cluster(
+            Chain(("nat",), partition_count=3, instance_count=1, has_live_clock=True), [])
+        self.start_gateway("--threads=5")
+        subscribers = [(f"100.64.0.{index}", 5000) for index in range(1, 13)]
+        public_endpoints = [self.forward_packet(Packet(UDP, source, ("192.0.2.1", 4000))).source
+                            for source in subscribers]
+        payloads = [bytes([index]) for index in range(50)]
+        for index, source in enumerate(subscribers):
+            for payload in payloads:
+                self.send_packet(Packet(UDP, source, public_endpoints[index - 1], payload=payload))
+            self.assertEqual(
+                [decode_packet(self.receive_ip_packet()) for _ in payloads],
+                [Packet(UDP, public_endpoints[index], subscribers[index - 1], payload=payload)
+                 for payload in payloads])
+
+        # Each fragment has its own outer source port, so different threads read them.
+        for source in subscribers:
+            packet = Packet(UDP, source, ("192.0.2.1", 4000), payload=bytes(56), identification=7)
+            for offset in (48, 32, 16, 0):
+                with socket.socket(type=socket.SOCK_DGRAM) as sender:
+                    sender.bind(("127.0.0.1", 0))
+                    sender.sendto(INSIDE_HEADER + encode_fragment(packet, offset, 16),
+                                  self.gateway_address)
+            self.assertCountEqual([self.receive_ip_packet()[7] * 8 for _ in range(4)],
+                                  [0, 16, 32, 48])
 
 
 class ReplacedClusterTest(DeploymentTest):
