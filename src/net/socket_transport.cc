@@ -214,7 +214,11 @@ void SocketTransport::queue_message(Link& link, const MessageBuffer& message) {
     unflushed_descriptors_.push_back(link.connection.get_descriptor());
   }
   link.connection.queue_message(message);
-  if (link.connection.get_queued_byte_count() > kMaxQueuedBytes) close_link(link, true);
+  if (link.connection.get_queued_byte_count() > kMaxQueuedBytes) {
+    spdlog::warn("closing the connection to {}: more than {} bytes wait to be sent",
+                 to_string(link.handshake.get_peer()), kMaxQueuedBytes);
+    close_link(link, true);
+  }
 }
 
 void SocketTransport::continue_handshake(Link& link, ByteView message) {
