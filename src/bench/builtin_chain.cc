@@ -40,13 +40,16 @@ subscriber_prefixes = ["{}", "{}"]
                      kIpv6Subscribers);
 }
 
+std::string format_function(const std::string& type, const ChainOptions& options) {
+  return fmt::format("\n[[function]]\ntype = \"{}\"\n{}instances = {}", type,
+                     options.layout == Layout::kCombined ? "segment = \"chain\"\n" : "",
+                     options.instance_counts.at(type));
+}
+
 std::string format_nat(const TrafficOptions& traffic, const ChainOptions& options) {
   const std::uint64_t address_count =
       std::clamp<std::uint64_t>(get_subscriber_count(traffic) / 24, 4096, 131'072);
-  return fmt::format(R"(
-[[function]]
-type = "nat"
-instances = {}
+  return fmt::format(R"({}
 public_prefixes = ["198.18.0.0/{}"]
 port_block_size = 512
 max_blocks_per_subscriber = 64
@@ -55,22 +58,19 @@ max_flows_per_partition = {row_limit}
 max_subscribers_per_partition = {row_limit}
 tcp_transitory_timeout = "{timeout}s"
 )",
-                     options.instance_counts.at("nat"), 32 - std::bit_width(address_count - 1),
+                     format_function("nat", options), 32 - std::bit_width(address_count - 1),
                      fmt::arg("timeout", options.tcp_transitory_timeout.count()),
                      fmt::arg("row_limit", get_partition_row_limit(traffic, options)));
 }
 
 std::string format_scan_detector(const TrafficOptions& traffic, const ChainOptions& options) {
-  return fmt::format(R"(
-[[function]]
-type = "scan_detector"
-instances = {}
+  return fmt::format(R"({}
 shards = {}
 threshold = {}
 max_subscriber_flows = {row_limit}
 max_remote_flows = {row_limit}
 )",
-                     options.instance_counts.at("scan_detector"), options.shard_count,
+                     format_function("scan_detector", options), options.shard_count,
                      options.scan_threshold,
                      fmt::arg("row_limit", get_partition_row_limit(traffic, options)));
 }
@@ -88,10 +88,7 @@ std::string format_rate_limiter(const TrafficOptions& traffic, const ChainOption
   }
   const auto megabits_per_second =
       std::max<std::uint64_t>(50, std::ceil(1.5 * top_share * kMaxMegabitsPerSecond));
-  return fmt::format(R"(
-[[function]]
-type = "rate_limiter"
-instances = {}
+  return fmt::format(R"({}
 shards = {}
 rate = "{}Mbit/s"
 burst = "{}kB"
@@ -109,7 +106,7 @@ prefixes = ["{}"]
 rate = "{}kbit/s"
 burst = {}
 )",
-                     options.instance_counts.at("rate_limiter"), options.shard_count,
+                     format_function("rate_limiter", options), options.shard_count,
                      megabits_per_second, megabits_per_second * 20,
                      get_partition_row_limit(traffic, options),
                      format_class_prefix(kIpv4Subscribers, SubscriberClass::kAggregate),
@@ -124,16 +121,13 @@ std::string format_ids(const TrafficOptions& traffic, const ChainOptions& option
   for (const auto& [name, content] : bundle.files) {
     names << (names.tellp() == 0 ? "" : ", ") << toml::value(name);
   }
-  return fmt::format(R"(
-[[function]]
-type = "ids"
-instances = {}
+  return fmt::format(R"({}
 rules = [{}]
 stream_depth = {}
 max_flows = {row_limit}
 max_flows_per_host = {row_limit}
 )",
-                     options.instance_counts.at("ids"), names.str(), kStreamDepthBytes,
+                     format_function("ids", options), names.str(), kStreamDepthBytes,
                      fmt::arg("row_limit", get_partition_row_limit(traffic, options)));
 }
 
@@ -147,7 +141,7 @@ std::string add_rule_file(ConfigBundle& bundle, const std::filesystem::path& pat
 }  // namespace
 
 // Store nodes get about half of the cores, in equal numbers on the three hosts.
-ChainOptions get_default_chain_options(Workload workload, std::uint32_t core_count) {
+ChainOptions get_default_chain_options(Workload workload, std::uint32_t core_count, Layout layout) {
   const std::uint32_t store_node_count = 3 * std::max(core_count / 8, 1U);
   ChainOptions options{.partition_count = std::max(store_node_count, 6U) * 2,
                        .store_node_count = store_node_count};
@@ -163,6 +157,7 @@ ChainOptions get_default_chain_options(Workload workload, std::uint32_t core_cou
     return options;
   }
   options.instance_counts = {{"nat", 4}, {"scan_detector", 4}, {"rate_limiter", 4}, {"ids", 4}};
+  options.layout = layout;
   if (!is_large_machine) return options;
   // Short packets leave the store nodes little to copy, so the functions get more of the CPUs.
   const bool has_long_packets = workload == Workload::kOperator || workload == Workload::kMobile;
@@ -170,6 +165,10 @@ ChainOptions get_default_chain_options(Workload workload, std::uint32_t core_cou
   // One partition per store node gives the largest batches. The last replica set holds only the
   // shards, whose leaders have the most peers.
   options.partition_count = options.store_node_count - 3;
+  if (layout == Layout::kCombined) {
+    for (auto& [function, count] : options.instance_counts) count = options.partition_count;
+    return options;
+  }
   options.instance_counts["ids"] = store_node_count / 2;
   if (workload == Workload::kConnections) options.instance_counts["nat"] = store_node_count / 2;
   return options;

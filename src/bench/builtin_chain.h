@@ -12,11 +12,17 @@
 
 namespace chainkeeper::bench {
 
+enum class Layout : std::uint8_t {
+  kCombined,  // Every instance runs all functions.
+  kSeparate,  // Each function has its own instances.
+};
+
 struct ChainOptions {
   std::uint32_t partition_count = 0;
   std::uint32_t store_node_count = 0;
   std::uint32_t shard_count = 1;                         // Of each function with shared state.
   std::map<std::string, std::uint32_t> instance_counts;  // By function.
+  Layout layout = Layout::kSeparate;
   std::uint32_t scan_threshold = 100;
   // Closed connections expire within a run, so that it measures the cost of their removal too.
   std::chrono::seconds tcp_transitory_timeout{5};
@@ -25,7 +31,8 @@ struct ChainOptions {
   std::filesystem::path rules_path;
 };
 
-ChainOptions get_default_chain_options(Workload workload, std::uint32_t core_count);
+ChainOptions get_default_chain_options(Workload workload, std::uint32_t core_count,
+                                       Layout layout = Layout::kSeparate);
 
 // The plans, the pool and the quotas grow with the flow count, so that only scanners and throttled
 // subscribers lose packets, up to twice the target rate. Throws InputError.

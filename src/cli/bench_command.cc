@@ -38,6 +38,7 @@ struct BenchFlags {
   std::optional<std::uint32_t> partition_count;
   std::optional<std::uint32_t> store_node_count;
   std::optional<std::uint32_t> shard_count;
+  std::string layout;
   std::vector<std::string> instance_counts;
   std::optional<std::uint32_t> thread_count;
   bench::SenderOptions sender;
@@ -61,7 +62,9 @@ Duration parse_trial_duration(const std::string& text) {
 
 bench::ChainOptions make_chain_options(const BenchFlags& flags, bench::Workload workload,
                                        std::uint32_t core_count) {
-  bench::ChainOptions options = bench::get_default_chain_options(workload, core_count);
+  bench::ChainOptions options = bench::get_default_chain_options(
+      workload, core_count,
+      choose_layout(flags.layout, flags.instance_counts, bench::Layout::kCombined));
   // Several partitions per thread even out their loads.
   if (flags.runs_in_process) options.partition_count = 4 * core_count;
   options.partition_count =
@@ -71,7 +74,7 @@ bench::ChainOptions make_chain_options(const BenchFlags& flags, bench::Workload 
   options.shard_count =
       check_range("--shards", flags.shard_count.value_or(options.shard_count), 1, 64);
   for (const std::string& text : flags.instance_counts) {
-    apply_instance_count(text, options.instance_counts);
+    apply_instance_count(text, options);
   }
   options.rules_path = choose_rules_path(flags.workload);
   return options;
@@ -86,9 +89,10 @@ LoadedChain load_bench_chain(const BenchFlags& flags, const bench::TrafficOption
     return chain;
   }
   if (flags.partition_count || flags.store_node_count || flags.shard_count ||
-      !flags.instance_counts.empty()) {
+      !flags.instance_counts.empty() || !flags.layout.empty()) {
     throw InputError(
-        "with --config, set --partitions, --store-nodes, --shards and --instances in that file");
+        "with --config, set --partitions, --store-nodes, --shards, --layout and --instances in "
+        "that file");
   }
   LoadedChain chain = load_chain_file(flags.config_path, registry);
   if (!flags.workload.rules_path.empty()) {
@@ -207,6 +211,9 @@ int run_bench(const BenchFlags& flags, const FunctionRegistry& registry) {
 void add_tuning_options(Command& command, BenchFlags& flags) {
   command.add_option("--partitions N", flags.partition_count, "Default: from the core count");
   command.add_option("--store-nodes N", flags.store_node_count, "Default: from the core count");
+  command.add_option("--layout NAME", flags.layout,
+                     "combined: each instance runs all functions; separate: one function. Default: "
+                     "combined, unless --instances names a function");
   command.add_option("--instances [FUNCTION=]N", flags.instance_counts,
                      "Instances of every function or of one; default 4, more for some "
                      "functions from 32 cores, or 20 for `shared`");

@@ -26,6 +26,7 @@ struct CoordinatorFlags {
   WorkloadFlags workload;
   std::uint32_t partition_count = 0;
   std::uint32_t shard_count = 1;
+  std::string layout;
   std::vector<std::string> instance_counts;
   std::string scenario;
   bench::ClusterBenchmarkOptions benchmark{.duration = 20s,
@@ -72,15 +73,19 @@ void apply_defaults(CoordinatorFlags& flags) {
 
 LoadedChain load_builtin_chain(const CoordinatorFlags& flags, const bench::TrafficOptions& traffic,
                                const FunctionRegistry& registry) {
-  bench::ChainOptions options = bench::get_default_chain_options(traffic.workload, 1);
+  bench::ChainOptions options = bench::get_default_chain_options(
+      traffic.workload, 1,
+      choose_layout(flags.layout, flags.instance_counts, bench::Layout::kSeparate));
   options.partition_count = flags.partition_count;
   options.shard_count = flags.shard_count;
   options.rules_path = choose_rules_path(flags.workload);
   for (const std::string& text : flags.instance_counts) {
-    apply_instance_count(text, options.instance_counts);
+    apply_instance_count(text, options);
   }
   std::uint64_t instance_count = 0;
-  for (const auto& [function, count] : options.instance_counts) instance_count += count;
+  for (const auto& [function, count] : options.instance_counts) {
+    instance_count = count + (options.layout == bench::Layout::kSeparate ? instance_count : 0);
+  }
   if (flags.benchmark.node_count < instance_count + 3) {
     throw InputError(fmt::format("--nodes: {} is less than {} instances and 3 store nodes",
                                  flags.benchmark.node_count, instance_count));
@@ -134,6 +139,9 @@ void add_coordinator_command(Command& program, const FunctionRegistry& registry)
   command.add_required_option("--generators N", options.generator_count,
                               "`bench-generator` processes to wait for");
   command.add_required_option("--partitions N", flags.partition_count, "Such as 2 per store node");
+  command.add_option(
+      "--layout NAME", flags.layout,
+      "combined: each instance runs all functions; separate: one function. Default: separate");
   command.add_option("--instances [FUNCTION=]N", flags.instance_counts,
                      "Instances of every function or of one; default 4, or 20 for `shared`");
   command.add_option("--shards N", flags.shard_count,

@@ -62,7 +62,22 @@ void write_chain_files(const ConfigBundle& bundle, const std::filesystem::path& 
   }
 }
 
-void apply_instance_count(const std::string& text, std::map<std::string, std::uint32_t>& counts) {
+bench::Layout choose_layout(const std::string& name,
+                            const std::vector<std::string>& instance_counts,
+                            bench::Layout default_layout) {
+  if (name == "combined") return bench::Layout::kCombined;
+  if (name == "separate") return bench::Layout::kSeparate;
+  if (!name.empty())
+    throw InputError(fmt::format("--layout: '{}' is not combined or separate", name));
+  const auto names_function = [](const std::string& text) {
+    return text.find('=') != std::string::npos;
+  };
+  return std::ranges::any_of(instance_counts, names_function) ? bench::Layout::kSeparate
+                                                              : default_layout;
+}
+
+void apply_instance_count(const std::string& text, bench::ChainOptions& options) {
+  std::map<std::string, std::uint32_t>& counts = options.instance_counts;
   const std::size_t separator = text.find('=');
   const std::string function = separator == std::string::npos ? "" : text.substr(0, separator);
   const char* end = text.data() + text.size();
@@ -74,7 +89,8 @@ void apply_instance_count(const std::string& text, std::map<std::string, std::ui
         text));
   }
   for (auto& [name, function_count] : counts) {
-    if (function.empty() || name == function) function_count = count;
+    if (function.empty() || name == function || options.layout == bench::Layout::kCombined)
+      function_count = count;
   }
 }
 

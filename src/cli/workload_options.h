@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "bench/builtin_chain.h"
 #include "bench/workload.h"
 #include "cli/command.h"
 #include "config/chain_config.h"
@@ -33,8 +34,14 @@ std::filesystem::path choose_rules_path(const WorkloadFlags& flags);
 // Writes `bundle` to `path`, and its generated files beside it. Throws InputError.
 void write_chain_files(const ConfigBundle& bundle, const std::filesystem::path& path);
 
-// Applies "N", for every function, or "FUNCTION=N". Throws InputError.
-void apply_instance_count(const std::string& text, std::map<std::string, std::uint32_t>& counts);
+// Without a `name`, an entry FUNCTION=N of `instance_counts` selects separate instances. Throws
+// InputError.
+bench::Layout choose_layout(const std::string& name,
+                            const std::vector<std::string>& instance_counts,
+                            bench::Layout default_layout);
+
+// Applies "N", for every function, or "FUNCTION=N", for that function's segment. Throws InputError.
+void apply_instance_count(const std::string& text, bench::ChainOptions& options);
 
 // Returns `value`. Throws InputError, which names `flag`, if it is outside the range.
 double check_range(std::string_view flag, double value, double minimum, double maximum);
