@@ -84,7 +84,8 @@ class Run {
         output_(directory_, arguments.replay.input_path, chain_, capture_.has_nanosecond_times),
         store_{kRandomSeed, chain_.bundle} {}
 
-  int execute() {
+  // Returns the exit status, or nothing if a verified result depends on the timing of a waiver.
+  std::optional<int> execute() {
     auto cluster = std::make_unique<LocalCluster>(
         chain_, LocalClusterOptions{.processes_path = directory_ / "processes.json",
                                     .log_directory = directory_ / "logs",
@@ -102,6 +103,8 @@ class Run {
     const TrafficTotals traffic = session.get_totals();
     store_.history = session.take_history();
     if (!verification_.violation) verify_log(session.get_log(), traffic, interrupt.get_flag());
+    if (verification_.is_verified() && session.get_log().has_refused_omission())
+      return std::nullopt;
 
     Json summary = make_summary(chain_, traffic, cluster_totals_, store_.history.final_snapshots,
                                 verification_);
@@ -206,6 +209,18 @@ class Run {
   VerificationResult verification_;
 };
 
+int execute_run(RunArguments arguments, const FunctionRegistry& registry) {
+  bool& ignores_waivers = arguments.replay.session.edge.ignores_payload_waivers;
+  // A pipe cannot be read twice.
+  std::error_code error;
+  ignores_waivers |= !std::filesystem::is_regular_file(arguments.replay.input_path, error);
+  if (const std::optional<int> status = Run(arguments, registry).execute()) return *status;
+  print_warnings(
+      {"a function needed a waived payload, so the run is repeated with --no-payload-bypass"});
+  ignores_waivers = true;
+  return Run(arguments, registry).execute().value();
+}
+
 }  // namespace
 
 void add_run_command(Command& program, const FunctionRegistry& registry) {
@@ -223,7 +238,7 @@ void add_run_command(Command& program, const FunctionRegistry& registry) {
   command.set_footer(
       "Exit status: 0 if verified; 1 if a promise was broken or the run did not finish; 2 for bad "
       "input.");
-  command.set_action([&arguments, &registry] { return Run(arguments, registry).execute(); });
+  command.set_action([&arguments, &registry] { return execute_run(arguments, registry); });
 }
 
 }  // namespace chainkeeper

@@ -1,6 +1,7 @@
 #include "runtime/waiver_table.h"
 
 #include <algorithm>
+#include <span>
 
 #include "packet/parser.h"
 
@@ -9,6 +10,7 @@ namespace {
 
 constexpr std::size_t kBarrierSlotCount = 2048;
 constexpr std::size_t kEntriesPerWaiver = 3;
+constexpr std::size_t kLookupGroupSize = 16;
 constexpr std::uint32_t kWaivedSequenceCount = 1U << 30U;
 constexpr Duration kSweepInterval = std::chrono::seconds(1);
 
@@ -33,13 +35,13 @@ SharedBytes WaiverTable::omit_payloads(const SharedBytes& frame, std::size_t pre
   omissions_.clear();
   for (ByteReader reader(frame.get_view().subspan(prefix_byte_count));
        !entries_.empty() && !reader.is_at_end();) {
-    const Record record = read_record(reader);
-    ++next_record_number_;
-    advance_time(live_time.value_or(record.time));
-    if (record.kind > RecordKind::kTick) [[unlikely]] {
-      withdraw_all();
-    } else if (is_packet(record.kind)) {
-      examine_packet(record);
+    std::size_t count = 0;
+    while (count < group_.size() && !reader.is_at_end()) read_candidate(reader, group_[count++]);
+    for (const Candidate& candidate : std::span(group_).first(count)) {
+      ++next_record_number_;
+      advance_time(live_time.value_or(candidate.record.time));
+      if (candidate.is_parsed) examine_packet(candidate);
+      if (candidate.record.kind > RecordKind::kTick) withdraw_all();
     }
   }
   next_record_number_ = end;
@@ -87,11 +89,21 @@ std::uint64_t WaiverTable::hash_address_pair(const IpAddress& local,
   return hash_value(std::array{local, remote}, hash_seed_);
 }
 
-void WaiverTable::examine_packet(const Record& record) {
-  Packet packet;
-  if (parse_packet(record.body, get_direction(record.kind), packet) != ParseError::kNone) return;
-  if (is_omittable(packet)) {
-    if (!is_waived(packet) || !has_valid_checksum(packet)) return;
+void WaiverTable::read_candidate(ByteReader& reader, Candidate& candidate) const {
+  auto& [record, packet, flow_hash, is_parsed] = candidate;
+  record = read_record(reader);
+  is_parsed = is_packet(record.kind) &&
+              parse_packet(record.body, get_direction(record.kind), packet) == ParseError::kNone;
+  flow_hash.reset();
+  if (!is_parsed || !is_omittable(packet)) return;
+  flow_hash = hash_flow(packet.flow, packet.direction);
+  entries_.prefetch(*flow_hash);
+}
+
+void WaiverTable::examine_packet(const Candidate& candidate) {
+  const auto& [record, packet, flow_hash, is_parsed] = candidate;
+  if (flow_hash) {
+    if (!is_waived(*flow_hash, packet.tcp_sequence) || !has_valid_checksum(packet)) return;
     omissions_.push_back({record.body.data() - kRecordHeaderBytes,
                           static_cast<std::uint16_t>(packet.payload.data() - record.body.data()),
                           static_cast<std::uint16_t>(record.body.size())});
@@ -102,12 +114,11 @@ void WaiverTable::examine_packet(const Record& record) {
   }
 }
 
-bool WaiverTable::is_waived(const Packet& packet) const {
-  const auto found = entries_.find(hash_flow(packet.flow, packet.direction));
+bool WaiverTable::is_waived(std::uint64_t flow_hash, std::uint32_t tcp_sequence) const {
+  const auto found = entries_.find(flow_hash);
   if (found == entries_.end()) return false;
   const Entry& entry = found->second;
-  return time_ < entry.expiry &&
-         packet.tcp_sequence - entry.first_tcp_sequence < kWaivedSequenceCount &&
+  return time_ < entry.expiry && tcp_sequence - entry.first_tcp_sequence < kWaivedSequenceCount &&
          std::ranges::all_of(entry.barrier_indexes, [&](std::uint16_t index) {
            return barrier_ends_[index] <= entry.first_record_number;
          });
@@ -138,12 +149,15 @@ SharedBytes WaiverTable::copy_without_omissions(const SharedBytes& frame,
 
 // Returns whether a waiver fits.
 bool WaiverTable::reserve_entries() {
-  if (time_ >= next_sweep_time_) {
+  const auto is_full = [&] { return entries_.size() + kEntriesPerWaiver > max_entry_count_; };
+  if (entries_.size() > 2 * swept_entry_count_ || (is_full() && time_ >= next_sweep_time_)) {
     absl::erase_if(entries_, [&](const auto& item) { return item.second.expiry <= time_; });
+    swept_entry_count_ = entries_.size();
     next_sweep_time_ = time_ + kSweepInterval;
   }
-  if (entries_.size() + kEntriesPerWaiver > max_entry_count_) return false;
+  if (is_full()) return false;
   barrier_ends_.resize(kBarrierSlotCount);
+  group_.resize(kLookupGroupSize);
   return true;
 }
 

@@ -60,6 +60,13 @@ class WaiverTable {
     std::array<std::uint16_t, 2> barrier_indexes{};
   };
 
+  struct Candidate {
+    Record record;
+    Packet packet;
+    std::optional<std::uint64_t> flow_hash;  // If the packet is omittable.
+    bool is_parsed = false;
+  };
+
   struct Omission {
     const std::uint8_t* record = nullptr;
     std::uint16_t header_byte_count = 0;
@@ -68,8 +75,9 @@ class WaiverTable {
 
   std::uint64_t hash_flow(const FlowKey& flow, Direction direction) const;
   std::uint64_t hash_address_pair(const IpAddress& local, const IpAddress& remote) const;
-  void examine_packet(const Record& record);
-  bool is_waived(const Packet& packet) const;
+  void read_candidate(ByteReader& reader, Candidate& candidate) const;
+  void examine_packet(const Candidate& candidate);
+  bool is_waived(std::uint64_t flow_hash, std::uint32_t tcp_sequence) const;
   SharedBytes copy_without_omissions(const SharedBytes& frame, std::size_t prefix_byte_count,
                                      OmissionCounters& counters) const;
   bool reserve_entries();
@@ -83,7 +91,9 @@ class WaiverTable {
   std::uint64_t next_record_number_ = 0;
   Time time_;
   Time latest_expiry_;
-  Time next_sweep_time_;
+  Time next_sweep_time_;  // For a full table. Any other is swept when it has doubled.
+  std::size_t swept_entry_count_ = 0;
+  std::vector<Candidate> group_;  // Their lookups overlap.
   std::vector<Omission> omissions_;
 };
 

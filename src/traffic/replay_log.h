@@ -22,7 +22,10 @@ class ReplayLog {
   void add_entry(std::uint32_t partition, const SentPacket& packet, const Outcome& outcome) {
     entries_[partition].push_back({summarize_outcome(outcome), packet});
     entries_[partition].back().packet.is_omission_refused = outcome.is_omission_refused;
+    has_refused_omission_ |= outcome.is_omission_refused;
   }
+
+  bool has_refused_omission() const { return has_refused_omission_; }
 
   // The log must outlive the source. Sources may be used in different threads.
   std::unique_ptr<PartitionSource> make_source(std::uint32_t partition) const;
@@ -45,6 +48,7 @@ class ReplayLog {
 
   const Replayer& replayer_;
   bool knows_stamp_times_;
+  bool has_refused_omission_ = false;
   std::vector<std::deque<Entry>> entries_;  // By partition.
 };
 

@@ -76,5 +76,38 @@ TEST_F(PayloadBypassTest, ChangesNoResultAtAnyRateOrThroughFailovers) {
   EXPECT_EQ(verification.exit_status, 0) << verification.standard_error;
 }
 
+TEST_F(PayloadBypassTest, RepeatsARunInWhichTheNatReassignsAWaivedPort) {
+  write_file("bypass.rules", R"(pass udp any 2002 -> any any (sid:1;)
+                                alert udp any any -> any any (content:"evil"; sid:2;))");
+  const std::string payload = "evil" + std::string(96, '.');
+  const Endpoint server = make_endpoint("203.0.113.1", 5000);
+  const auto make_client = [](std::uint16_t port) { return make_endpoint("100.64.0.1", port); };
+  // Port 2000 keeps the block, whose other public port passes from port 2002 to port 2004.
+  std::vector<TimedPacket> packets{{0s, build_packet({make_client(2000), server})},
+                                   {0s, build_packet({make_client(2002), server})}};
+  packets.resize(60, {0s, build_packet({server, make_client(2002), kUdp, payload})});
+  packets.push_back({800ms, build_packet({make_client(2000), server})});
+  packets.push_back({1500ms, build_packet({make_client(2004), server})});
+  packets.push_back({1500ms, build_packet({server, make_client(2004), kUdp, payload})});
+
+  const RunResult result = run_chain(R"(
+      cluster = {partitions = 1}
+      network = {subscriber_prefixes = ["100.64.0.0/10"]}
+      [[function]]
+      type = "nat"
+      public_prefixes = ["198.18.0.0/28"]
+      port_block_size = 2
+      udp_timeout = "1s"
+      [[function]]
+      type = "ids"
+      rules = ["bypass.rules"])",
+                                     write_capture("input.pcap", packets), "", {"--rate", "30"});
+
+  ASSERT_TRUE(is_verified(result));
+  EXPECT_THAT(result.standard_error, testing::HasSubstr("the run is repeated"));
+  EXPECT_EQ(result.read_egress().size(), packets.size());
+  EXPECT_EQ(result.read_events("alert").size(), 1);
+}
+
 }  // namespace
 }  // namespace chainkeeper
