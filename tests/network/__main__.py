@@ -56,7 +56,8 @@ def run_in_sandbox(case: Case) -> Result:
 
 def run_matrix(cases: list[Case], job_count: int) -> int:
     print("| Case | Longest delay (s) | Traffic back (s) | Controller back (s) "
-          "| Collector back (s) | Lost | Health | Result |\n" + "| --- " * 8 + "|", flush=True)
+          "| Collector back (s) | Dropped by the fault | Lost | Health | Result |\n"
+          + "| --- " * 9 + "|", flush=True)
     passed_count = 0
     with ThreadPoolExecutor(job_count) as executor:
         for case, result in zip(cases, executor.map(run_in_sandbox, cases)):
@@ -64,8 +65,9 @@ def run_matrix(cases: list[Case], job_count: int) -> int:
             print(f"| {case.name} | {result.max_delay_seconds:.3f} "
                   f"| {result.traffic_recovery_seconds:.3f} "
                   f"| {result.controller_recovery_seconds:.1f} "
-                  f"| {result.collector_recovery_seconds:.1f} | {result.lost_count} "
-                  f"| {result.health} | {'; '.join(result.failures) or 'passed'} |", flush=True)
+                  f"| {result.collector_recovery_seconds:.1f} | {result.dropped_count} "
+                  f"| {result.lost_count} | {result.health} "
+                  f"| {'; '.join(result.failures) or 'passed'} |", flush=True)
     print(f"\n{passed_count} of {len(cases)} cases passed.")
     return int(passed_count < len(cases))
 

@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from itertools import combinations
 
+from .topology import MTU
+
 ROLES = ("gateway", "leader", "follower", "shard_leader", "instance", "controller", "collector",
          "etcd")
 # These exchange no packets.
@@ -33,6 +35,7 @@ class Case:
     kind: str
     expressions: tuple[str | None, str | None] = (None, None)
     pauses_first_role: bool = False
+    path_mtu: int = MTU
     may_stop_traffic: bool = False
     max_delay_seconds: float = 1
     max_recovery_seconds: float = 3
@@ -61,6 +64,7 @@ def list_cases() -> list[Case]:
           for role in ("leader", "controller", "collector", "etcd")),
         *(Case(role, "", "pause", pauses_first_role=True) for role in ROLES[1:]),
         Case("all", "all", "fragments", ("ip frag-off & 0x3fff != 0", None)),
+        Case("all", "all", "mtu", path_mtu=1200),
         Case("all", "all", "loss", (match_randomly(5), None)),
         Case("gateway", "stores", "loss", (match_randomly(5),) * 2, requests_per_second=2000),
         Case("gateway", "stores", "loss_burst", (match_randomly(10),) * 2,

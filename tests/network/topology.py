@@ -68,6 +68,12 @@ class Network:
             f"add rule bed faults {expression} counter name dropped drop\n"
             for expression in expressions))
 
+    def set_path_mtu(self, mtu: int) -> None:
+        """The router answers a larger packet with an ICMP error."""
+        run_in("router", "ip", "-batch", "-", script="".join(
+            f"route replace {address} dev port{index} mtu lock {mtu}\n"
+            for index, address in enumerate(self.addresses.values())))
+
     def read_packet_count(self, counter: str) -> int:
         listing = json.loads(run_in("router", "nft", "--json", "list", "counter", "bed", counter))
         return int(listing["nftables"][-1]["counter"]["packets"])

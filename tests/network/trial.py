@@ -13,6 +13,7 @@ from ..blackbox.fixture import wait_until
 from ..blackbox.record import Json
 from .cases import Case
 from .cluster import Cluster
+from .topology import MTU
 from .traffic import Traffic
 
 CONTROL_RECOVERY_SECONDS = 3
@@ -37,6 +38,7 @@ class Result:
     traffic_recovery_seconds: float = math.nan
     controller_recovery_seconds: float = math.nan
     collector_recovery_seconds: float = math.nan
+    dropped_count: int = 0  # By the fault. It is 0 if the roles exchange no such packets.
     lost_count: int = 0
     health: str = "none"  # At the end of the fault.
     failures: list[str] = field(default_factory=list)
@@ -86,6 +88,7 @@ class Trial:
             f"{network.match_traffic(*hosts)} {expression}"
             for hosts, expression in zip((self.sides, self.sides[::-1]), self.case.expressions)
             if expression is not None)
+        network.set_path_mtu(self.case.path_mtu)
         self.signal_paused_role(signal.SIGSTOP)
         self.write_log(f"the fault between {self.sides} started")
         duration = self.case.fixed_duration_seconds or self.settings.duration_seconds
@@ -93,6 +96,7 @@ class Trial:
         status = executor.submit(self.cluster.get_status)
         time.sleep(duration * 0.25)
         network.set_drop_rules([])
+        network.set_path_mtu(MTU)
         self.signal_paused_role(signal.SIGCONT)
         self.heal_time = time.monotonic()
         self.fault_status = status.result() if status.done() else {}
@@ -129,6 +133,9 @@ class Trial:
                 and live_nodes >= {*self.cluster.stores, *self.cluster.instances})
 
     def check_test_bed(self) -> None:
+        self.result.dropped_count = self.cluster.network.read_packet_count("dropped")
+        self.result.failures += [f"{host} exited" for host, process
+                                 in self.cluster.processes.items() if process.poll() is not None]
         if count := self.cluster.network.read_packet_count("oversized"):
             self.result.failures.append(f"{count} packets above the MTU reached the router")
 
