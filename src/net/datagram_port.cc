@@ -23,7 +23,7 @@ constexpr std::size_t kMaxDatagramBytesPerReceive = std::size_t{1} << 20U;
 
 // The tag covers both addresses, the size and this many bytes: every header, and all of a control
 // datagram. Hashing the packets too would cost more than the four functions together.
-constexpr std::size_t kAuthenticatedBytes = 224;
+constexpr std::size_t kAuthenticatedBytes = 256;
 
 constexpr std::array<std::uint8_t, kMaxSegmentBytes> kPadding{};
 

@@ -273,6 +273,30 @@ TEST_F(SocketTransportTest, DeliversSegmentedDatagramsWithTheirOwnSizesInOrder) 
   EXPECT_EQ(receiver.datagram_sizes, expected_sizes);
 }
 
+TEST_F(SocketTransportTest, PadsADatagramOnlyUpToItsOwnLimit) {
+  const FileDescriptor socket = open_shared_datagram_socket(kLoopback);
+  const std::vector<std::uint8_t> bytes(1400, kFirstBulkDatagramType);
+  const std::vector<std::pair<std::size_t, std::size_t>> sizes_and_limits{
+      {1400, 1400}, {300, 1400}, {1400, 1400}, {100, 500},
+      {1400, 1400}, {1000, 0},   {700, 0},     {1200, 0}};
+  for (const SocketAddress& to :
+       {get_local_address(socket), receiver.transport->get_id().address}) {
+    for (const auto& [byte_count, limit] : sizes_and_limits) {
+      sender.transport->send_bulk_datagram(
+          to, {ByteView(bytes).first(24), ByteView(bytes).first(byte_count - 24), limit});
+    }
+  }
+  std::vector<ssize_t> wire_sizes;
+  ASSERT_TRUE(run_until([&] {
+    const ssize_t byte_count = recv(socket.get(), nullptr, 0, MSG_TRUNC);
+    if (byte_count > 0) wire_sizes.push_back(byte_count);
+    return std::min(wire_sizes.size(), receiver.datagram_sizes.size()) == sizes_and_limits.size();
+  }));
+  EXPECT_EQ(wire_sizes, (std::vector<ssize_t>{1402, 1402, 1402, 102, 1402, 1002, 702, 1202}));
+  EXPECT_EQ(receiver.datagram_sizes,
+            (std::vector<std::size_t>{1400, 300, 1400, 100, 1400, 1000, 700, 1200}));
+}
+
 class ClusterKeyTest : public SocketTransportTest {
  protected:
   ClusterKeyTest() {

@@ -1,0 +1,17 @@
+# One case for each mechanism. The tolerance suits two slow cores, and each limit with it is still
+# shorter than what the fault costs without that mechanism.
+function(chainkeeper_add_fault_cases duration_seconds)
+  foreach(case IN LISTS ARGN)
+    add_test(NAME FaultMatrix.${case} COMMAND ${PROJECT_SOURCE_DIR}/scripts/fault-matrix ${case}
+      --program $<TARGET_FILE:chainkeeper> --duration ${duration_seconds} --tolerance 3)
+    set_tests_properties(FaultMatrix.${case} PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 8 TIMEOUT 900
+      LABELS cluster)
+  endforeach()
+endfunction()
+
+if(NOT CHAINKEEPER_SANITIZE)
+  chainkeeper_add_fault_cases(7 all-all-fragments gateway-stores-large gateway-leader-full
+    gateway-stores-full leader-function-tcp shard_leader-function-full rack_a-rack_b-full)
+  # TCP's retransmissions from 200 ms on would come after 13 and 26 s.
+  chainkeeper_add_fault_cases(15 controller-all-full collector-all-full)
+endif()
