@@ -64,10 +64,11 @@ class Cluster:
                            f"{self.network.addresses[host]}:7000", *options)
 
     def start_process(self, host: str, *arguments: Argument) -> None:
+        # Linux divides the CPUs among sessions, so in one all hosts would share one process's part.
         with (self.directory / f"{host}.log").open("wb") as log:
             self.processes[host] = subprocess.Popen(
                 ["ip", "netns", "exec", host, *map(str, arguments)], env=self.environment,
-                stdout=log, stderr=log)
+                stdout=log, stderr=log, start_new_session=True)
 
     def run_command(self, *arguments: Argument) -> subprocess.CompletedProcess[str]:
         with (self.directory / "operator.log").open("ab") as log:
