@@ -59,9 +59,15 @@ std::optional<NodeId> FallbackReplicas::find_node(const ClusterView& view, const
       return remote_links_.verify(store, link, now);
     };
     const std::ptrdiff_t count = std::ranges::count_if(leader.missing_links, has_link);
-    return has_link({group.leader.node}) ? count : 0;
+    if (!has_link({group.leader.node}) || count == 0) return std::ptrdiff_t{0};
+    return count + std::ranges::count_if(leader.client_links, has_link);
   };
-  std::ptrdiff_t best_count = 0;
+  // A link in doubt counts as usable for the leader.
+  const std::vector<FailedLink>& failed_links =
+      view.registry.find_live_node(group.leader.node)->report.failed_links;
+  std::ptrdiff_t best_count = std::ranges::count_if(leader.client_links, [&](const PeerLink& link) {
+    return std::ranges::count(failed_links, link.peer, &FailedLink::peer) == 0;
+  });
   for (const NodeId& voter : leader.caught_up_voters) {
     best_count = std::max(best_count, count_links(voter));
   }

@@ -39,7 +39,7 @@ bool runs_unreported(const ClusterView& view, const GroupView& group) {
     const std::vector<ReplicaReport>& replicas = view.registry.get_nodes().at(id).report.replicas;
     const auto replica = std::ranges::find(replicas, group.group, &ReplicaReport::group);
     return replica != replicas.end() && replica->generation == group.generation &&
-           has_majority(replica->voters, is_running);
+           (replica->is_leader || has_majority(replica->voters, is_running));
   });
 }
 

@@ -21,6 +21,7 @@ void ClusterClient::handle_message(const NodeId& from, ByteView message, Monoton
   if (answer_probe_message(transport_, from, message)) return;
   dispatch(
       message, [&](const EventChunk& chunk) { event_reader_.handle_chunk(chunk, now); },
+      [&](const StreamGroupLocation& answer) { handle_location(answer.location, now); },
       [&](const SnapshotOffer& offer) { snapshot_reader_.handle_offer(from, offer, now); },
       [&](Pieces pieces) { snapshot_reader_.handle_pieces(from, pieces, now); });
 }
@@ -32,11 +33,13 @@ void ClusterClient::handle_datagram(const SocketAddress& from, ByteView datagram
     return;
   }
   if (answer_probe_datagram(transport_, from, datagram)) return;
-  dispatch(datagram, [&](const GroupLocation& location) {
-    if (locator_.handle_location(location) && location.group.is_partition()) {
-      edge_.handle_new_leader(location, now);
-    }
-  });
+  dispatch(datagram, [&](const GroupLocation& location) { handle_location(location, now); });
+}
+
+void ClusterClient::handle_location(const GroupLocation& location, MonotonicTime now) {
+  if (locator_.handle_location(location) && location.group.is_partition()) {
+    edge_.handle_new_leader(location, now);
+  }
 }
 
 MonotonicTime ClusterClient::poll(MonotonicTime now) {

@@ -34,6 +34,8 @@ class ClusterClient final : public Node {
   MonotonicTime poll(MonotonicTime now) override;
 
  private:
+  void handle_location(const GroupLocation& location, MonotonicTime now);
+
   Transport& transport_;
   GroupLocator locator_;
   EdgeClient edge_;

@@ -87,6 +87,7 @@ MonotonicTime EventReader::poll(MonotonicTime now) {
     const GroupId group = GroupId::for_partition(partition);
     const bool has_leader = !locator_.get_location(group).leader.is_empty();
     if (log.awaits_reply || !has_leader) locator_.refresh(group, now);
+    if (log.awaits_reply) locator_.record_wait(group, Channel::kStream, now - log.silence, now);
     if (has_leader &&
         (!log.awaits_reply || now - log.request_time >= kReplyTimeoutFactor * interval)) {
       send_request(partition, now);

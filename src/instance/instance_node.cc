@@ -42,6 +42,7 @@ NodeReport InstanceNode::make_report() const {
   report.busy_time = context_.transport.get_busy_time();
   report.heap_byte_count = options_.node.get_heap_byte_count();
   report.failed_links = context_.peers.list_failed_links();
+  report.peer_silences = context_.shard_requests.list_silences(context_.now);
   if (context_.locator) report.stalled_groups = context_.locator->list_stalled_groups(context_.now);
   for (const auto& [partition, cache] : caches_) {
     if (!cache.is_loaded()) continue;
@@ -68,9 +69,11 @@ void InstanceNode::handle_datagram(const SocketAddress& from, ByteView datagram,
                                    MonotonicTime now) {
   context_.now = now;
   if (context_.peers.handle_datagram(from, datagram, now)) return;
-  dispatch(datagram, [&](const GroupLocation& location) {
-    if (context_.locator && context_.locator->handle_location(location)) resend_shard_requests();
-  });
+  dispatch(datagram, [&](const GroupLocation& location) { handle_location(location); });
+}
+
+void InstanceNode::handle_location(const GroupLocation& location) {
+  if (context_.locator && context_.locator->handle_location(location)) resend_shard_requests();
 }
 
 void InstanceNode::handle_disconnect(const NodeId& peer, MonotonicTime now) {
@@ -120,7 +123,7 @@ bool InstanceNode::handle_data_message(const NodeId& from, ByteView message) {
                               [&](PartitionCache& cache) { cache.handle_follow(batch); });
       },
       [&](ShardReply reply) {
-        context_.shard_requests.handle_reply(from);
+        context_.shard_requests.handle_reply(from, context_.now);
         const auto found = caches_.find(reply.id.partition);
         if (found == caches_.end()) return;
         run_on_cache(found->second, [&](PartitionCache& cache) { cache.handle_reply(reply); });
@@ -148,6 +151,7 @@ void InstanceNode::handle_control_message(const NodeId& from, ByteView message) 
   };
   dispatch(
       message, [&](const RequestReport&) { context_.transport.send_message(from, make_report()); },
+      [&](const StreamGroupLocation& answer) { handle_location(answer.location); },
       [&](const JoinCluster& command) { join_cluster(command.layout); },
       [&](const LimitReports& command) { reports_.set_min_interval(command.min_interval); },
       [&](const UpdateRoutes& command) {

@@ -37,6 +37,7 @@ class InstanceNode final : public Node {
   bool handle_data_message(const NodeId& from, ByteView message);
   void handle_control_message(const NodeId& from, ByteView message);
   void join_cluster(const ClusterLayout& layout);
+  void handle_location(const GroupLocation& location);
   void resend_shard_requests();
   // Calls `visit(GroupId)` for each shard that this instance uses.
 

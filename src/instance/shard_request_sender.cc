@@ -25,16 +25,25 @@ void ShardRequestSender::send_request(const NodeId& leader_id, const ShardReques
   encode(message, request);
 }
 
-void ShardRequestSender::handle_reply(const NodeId& from) {
+void ShardRequestSender::handle_reply(const NodeId& from, MonotonicTime now) {
   const auto found = leaders_.find(from);
-  if (found != leaders_.end()) found->second.unanswered_time.reset();
+  if (found == leaders_.end()) return;
+  found->second.unanswered_time.reset();
+  found->second.reply_time = now;
+}
+
+std::map<NodeId, Duration> ShardRequestSender::list_silences(MonotonicTime now) const {
+  std::map<NodeId, Duration> silences;
+  for (const auto& [id, leader] : leaders_) silences[id] = now - leader.reply_time;
+  return silences;
 }
 
 MonotonicTime ShardRequestSender::poll(MonotonicTime now) {
   MonotonicTime deadline = MonotonicTime::max();
   for (auto& [id, leader] : leaders_) deadline = std::min(deadline, poll_leader(id, leader, now));
   std::erase_if(leaders_, [&](const auto& entry) {
-    return now >= entry.second.unanswered_time.value_or(now) + kFormerLeaderRetention;
+    const Leader& leader = entry.second;
+    return now >= leader.unanswered_time.value_or(leader.reply_time) + kFormerLeaderRetention;
   });
   return deadline;
 }

@@ -18,7 +18,9 @@ class ShardRequestSender {
 
   void send_request(const NodeId& leader, const ShardRequest& request, MonotonicTime now);
 
-  void handle_reply(const NodeId& from);
+  void handle_reply(const NodeId& from, MonotonicTime now);
+  // Returns the time since the last reply of each leader.
+  std::map<NodeId, Duration> list_silences(MonotonicTime now) const;
 
   // Returns the next deadline.
   MonotonicTime poll(MonotonicTime now);
@@ -26,6 +28,7 @@ class ShardRequestSender {
  private:
   struct Leader {
     std::optional<MonotonicTime> unanswered_time;  // Of the first write since the last reply.
+    MonotonicTime reply_time;
     std::vector<MessageBuffer> held_requests;
   };
 

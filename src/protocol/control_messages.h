@@ -79,6 +79,7 @@ struct ReplicaReport {
   PauseEpoch pause_epoch = 0;
   bool is_flushed = false;  // Every stamped batch is committed, and every event is collected.
   std::vector<PeerLink> missing_links;   // The leader's failed links that traffic waits for.
+  std::vector<PeerLink> client_links;    // Its other links to clients, if any link is missing.
   std::uint64_t loaded_piece_count = 0;  // Of the snapshot that it is fetching.
 };
 

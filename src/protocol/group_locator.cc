@@ -25,11 +25,10 @@ constexpr Duration kMaxNoticeInterval = 400ms;
 
 }  // namespace
 
-std::set<SocketAddress> GroupLocator::Group::list_member_addresses() const {
-  std::set<SocketAddress> addresses;
-  for (const NodeId& member : location.members) addresses.insert(member.address);
-  for (const NodeId& member : hinted_members) addresses.insert(member.address);
-  return addresses;
+std::set<NodeId> GroupLocator::Group::list_members() const {
+  std::set<NodeId> members(location.members.begin(), location.members.end());
+  members.insert(hinted_members.begin(), hinted_members.end());
+  return members;
 }
 
 void GroupLocator::add_seeds(const std::vector<SocketAddress>& seeds) {
@@ -64,7 +63,8 @@ void GroupLocator::refresh(const GroupId& group_id, MonotonicTime now) {
       now + std::clamp(std::max((now - group.first_query_time) / 16, group.confirmed_interval),
                        kMinQueryInterval, kMaxQueryInterval);
 
-  std::set<SocketAddress> addresses = group.list_member_addresses();
+  std::set<SocketAddress> addresses;
+  for (const NodeId& member : group.list_members()) addresses.insert(member.address);
   if (!seeds_.empty() && (addresses.empty() || now - *group.unresolved_time >= kSeedDelay)) {
     addresses.insert(seeds_[next_seed_++ % seeds_.size()]);
   }
@@ -82,9 +82,14 @@ void GroupLocator::record_wait(const GroupId& group_id, Channel channel,
   group.stall_end = now + kMinStallDuration;
   if (now < group.next_notice_time) return;
   group.next_notice_time = now + std::min((now - progress_time) / 2, kMaxNoticeInterval);
-  for (const SocketAddress& address : group.list_member_addresses()) {
+  const bool is_unresolved = now - group.unresolved_time.value_or(now) >= kMinStallDuration / 2;
+  for (const NodeId& member : group.list_members()) {
     transport_.send_datagram(
-        address, ClientWaiting{cluster_id_, group_id, transport_.get_id().incarnation, channel});
+        member.address,
+        ClientWaiting{cluster_id_, group_id, transport_.get_id().incarnation, channel});
+    if (is_unresolved && channel == Channel::kStream) {
+      transport_.send_message(member, StreamLocateGroup{{cluster_id_, group_id}});
+    }
   }
 }
 

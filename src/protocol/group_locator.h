@@ -29,6 +29,17 @@ struct GroupLocation {
   bool is_following = false;  // The sender is a follower, and has a live leader in `term`.
 };
 
+// The same exchange for a client whose data takes the stream, if datagrams do not pass.
+struct StreamLocateGroup {
+  static constexpr MessageType kType = MessageType::kStreamLocateGroup;
+  LocateGroup query;
+};
+
+struct StreamGroupLocation {
+  static constexpr MessageType kType = MessageType::kStreamGroupLocation;
+  GroupLocation location;
+};
+
 // To the members of a group whose answer is long overdue. They then check their links to the
 // client.
 struct ClientWaiting {
@@ -88,7 +99,7 @@ class GroupLocator {
     MonotonicTime stall_end;  // Unless record_wait is called again.
     MonotonicTime next_notice_time;
 
-    std::set<SocketAddress> list_member_addresses() const;
+    std::set<NodeId> list_members() const;
   };
 
   static void confirm_leader(Group& group);

@@ -25,7 +25,6 @@ void StreamMonitor::Direction::record_status(const StreamStatus& receiver) {
 
 bool StreamMonitor::verify(MonotonicTime now) {
   if (now >= next_verification_time_ && !is_blocked_) {
-    next_verification_time_ = now + kVerificationInterval;
     needs_padding_ = true;
     request_probe();
   }
@@ -54,6 +53,7 @@ void StreamMonitor::handle_report(const StreamReport& report) {
 void StreamMonitor::handle_disconnect() {
   if (!std::exchange(is_blocked_, true)) request_probe();
   awaits_pong_ = awaits_report_ = false;
+  needs_padding_ = true;
   outbound_ = inbound_ = {};
 }
 
@@ -74,7 +74,9 @@ void StreamMonitor::poll(std::uint64_t heartbeat, bool is_peer_silent, Monotonic
     transport_.send_datagram(peer_.address,
                              StreamQuery{peer_.incarnation, transport_.get_id().incarnation});
   }
-  const bool is_padded = std::exchange(needs_padding_, false) || is_blocked_;
+  const bool is_padded =
+      std::exchange(needs_padding_, false) || (is_blocked_ && now >= next_verification_time_);
+  if (is_padded) next_verification_time_ = now + kVerificationInterval;
   transport_.send_message(peer_, StreamPing{heartbeat, is_padded ? kProbePadding : ByteView{}});
 }
 

@@ -188,11 +188,13 @@ enum class MessageType : std::uint8_t {
   kLimitReports,
   kClearLoadError,
 
-  kStreamPing = 58,
+  kStreamPing = 56,
   kStreamPong,
   kLinkQuery,
   kLinkAnswer,
   kRelayedClientWaiting,
+  kStreamLocateGroup,
+  kStreamGroupLocation,
 
   kFirstControllerMessage = 64,  // The controller's own requests and replies start here.
 };

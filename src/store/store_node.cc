@@ -178,6 +178,11 @@ bool StoreNode::handle_link_message(const NodeId& from, ByteView message) {
              [&](LinkAnswer answer) {
                store_.remote_links.handle_answer(from, std::move(answer), store_.now);
              },
+             [&](const StreamLocateGroup& request) {
+               Replica* replica = find_replica(request.query.group);
+               if (replica == nullptr || !is_own_cluster(request.query.cluster_id)) return;
+               store_.transport.send_message(from, StreamGroupLocation{replica->get_location()});
+             },
              [&](const RelayedClientWaiting& notice) {
                if (Replica* replica = find_replica(notice.group)) {
                  replica->get_leader_selector().record_waiting_client(notice.client);

@@ -205,7 +205,13 @@ Process& Cluster::start_store(std::size_t index) {
           .allows_fault_injection = true,
           .read_wall_clock = [this, index,
                               skew] { return get_wall_time() + skew + host_clock_offsets_[index]; },
-          .save_suspended_batch = settings_.save_suspended_batch});
+          .save_suspended_batch =
+              [this](std::uint32_t partition, BatchIndex batch, ByteView records) {
+                ++saved_batch_count_;
+                if (settings_.save_suspended_batch) {
+                  settings_.save_suspended_batch(partition, batch, records);
+                }
+              }});
   control_plane_.register_node<StoreNode>(process);
   return process;
 }
@@ -225,6 +231,7 @@ Process& Cluster::start_edge(std::size_t index) {
   Process& process = network_.replace_process(edges_, "edge", index);
   process.start<TrafficEdge>(process, make_access(), chains_.front().config.plan, settings_,
                              *oracle_, [this] { return get_wall_time(); });
+  control_plane_.register_node<TrafficEdge>(process);
   return process;
 }
 

@@ -78,6 +78,8 @@ class Cluster {
   std::vector<HostedReplica> list_replicas(const GroupId& group) const;
   std::optional<HostedReplica> find_leader(const GroupId& group) const;
   bool is_fully_redundant() const;
+  // Returns the number of batches that store nodes have saved as the cause of crashes.
+  std::uint64_t get_saved_batch_count() const { return saved_batch_count_; }
 
   // Returns whether every group keeps a majority of each membership that may still take effect.
   bool can_lose_store(const Process& store) const;
@@ -138,6 +140,7 @@ class Cluster {
   OperatorClient* operator_ = nullptr;
   ClusterStatus last_status_;
   Duration fault_end_time_{};
+  std::uint64_t saved_batch_count_ = 0;
   std::optional<HistoryCollector> collector_;
   StoreHistory saved_history_;  // As of the last restore.
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "simulation/fault_injector.h"
+#include "simulation/progress_oracle.h"
 
 namespace chainkeeper::simulation {
 namespace {
@@ -76,6 +77,11 @@ RunResult run_seed(std::uint64_t seed) {
       injector.inject_faults(300ms);
       cluster.require_progress();
     } else {
+      if (random.draw_chance(0.2)) {
+        cluster.heal();
+        const PartialFault fault = draw_partial_fault(cluster, random);
+        check_progress(cluster, fault, /*kills_controllers=*/random.draw_chance(0.3));
+      }
       result.verified_record_count = cluster.finish().record_count;
     }
   } catch (const std::exception& error) {

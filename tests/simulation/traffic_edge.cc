@@ -1,13 +1,16 @@
 #include "simulation/traffic_edge.h"
 
 #include "packet/parser.h"
+#include "protocol/control_messages.h"
 #include "simulation/require.h"
 
 namespace chainkeeper::simulation {
 
 TrafficEdge::TrafficEdge(Transport& transport, const ClusterAccess& access, const AddressPlan& plan,
                          const Settings& settings, Oracle& oracle, CaptureClock read_capture_clock)
-    : plan_(plan),
+    : transport_(transport),
+      cluster_id_(access.layout.cluster_id),
+      plan_(plan),
       settings_(settings),
       oracle_(oracle),
       read_capture_clock_(std::move(read_capture_clock)),
@@ -34,12 +37,28 @@ TrafficEdge::~TrafficEdge() {
   }
 }
 
+Duration TrafficEdge::get_longest_wait() const {
+  Duration wait{};
+  for (const std::deque<PendingRecord>& records : pending_records_) {
+    if (!records.empty()) wait = std::max(wait, read_capture_clock_() - records.front().time);
+  }
+  return wait;
+}
+
 MonotonicTime TrafficEdge::poll(MonotonicTime now) {
   if (is_sending_ && now >= next_burst_time_) {
     next_burst_time_ = now + random_.draw_between(1us, 2 * settings_.mean_burst_interval);
     send_burst();
   }
   get_client().flush();
+  if (reports_.take_turn(now)) {
+    transport_.send_message(
+        reports_.get_controller(),
+        NodeReport{.role = NodeRole::kGateway,
+                   .name = to_string(transport_.get_id().address),
+                   .cluster_id = cluster_id_,
+                   .stalled_groups = client_.get_locator().list_stalled_groups(now)});
+  }
   return std::min(client_.poll(now), is_sending_ ? next_burst_time_ : MonotonicTime::max());
 }
 

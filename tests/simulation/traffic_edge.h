@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "edge/cluster_client.h"
+#include "protocol/report_schedule.h"
 #include "simulation/oracle.h"
 #include "simulation/packet_source.h"
 #include "simulation/settings.h"
@@ -20,10 +21,14 @@ class TrafficEdge final : public Node {
   // Tells the oracle that the outstanding records will get no outcome.
   ~TrafficEdge() override;
 
+  // The edge then reports its stalled partitions, as a gateway does.
+  void set_controller(const NodeId& controller) { reports_.set_controller(controller); }
   void set_sending(bool is_sending) { is_sending_ = is_sending; }
   void set_outcome_observer(OutcomeHandler observer) { observe_outcome_ = std::move(observer); }
   void submit_record(std::uint32_t partition, RecordKind kind, ByteView body = {});
 
+  // Returns the age of the oldest record without an outcome. The wall clock must not have stepped.
+  Duration get_longest_wait() const;
   EdgeClient& get_client() { return client_.get_edge(); }
 
   void handle_message(const NodeId& from, ByteView message, MonotonicTime now) override {
@@ -47,6 +52,9 @@ class TrafficEdge final : public Node {
   void send_burst();
   void handle_outcome(std::uint32_t partition, const Outcome& outcome);
 
+  Transport& transport_;
+  std::uint64_t cluster_id_;
+  ReportSchedule reports_{200ms};
   const AddressPlan& plan_;
   const Settings& settings_;
   Oracle& oracle_;

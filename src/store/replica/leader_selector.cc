@@ -24,8 +24,10 @@ const InstanceAssignment& get_assigned_instances(const PartitionState* partition
 }  // namespace
 
 void LeaderSelector::record_waiting_client(const PeerLink& link) {
-  if (Client* client = find_or_add_client(link))
-    client->wait_end = store_.now + kClientWaitLifetime;
+  Client* client = find_or_add_client(link);
+  if (client == nullptr) return;
+  has_new_wait_ |= store_.now >= client->wait_end;
+  client->wait_end = store_.now + kClientWaitLifetime;
 }
 
 // The controller repeats its command for as long as it wants the transfer.
@@ -63,6 +65,14 @@ void LeaderSelector::poll(const PartitionState* partition) {
   }
 }
 
+void LeaderSelector::fill_report(const PartitionState* partition, ReplicaReport& report) const {
+  if (missing_links_.empty()) return;
+  report.missing_links = missing_links_;
+  for (const PeerLink& link : list_clients(partition)) {
+    if (std::ranges::count(missing_links_, link) == 0) report.client_links.push_back(link);
+  }
+}
+
 LeaderSelector::Client* LeaderSelector::find_or_add_client(const PeerLink& link) {
   auto found = clients_.find(link);
   if (found == clients_.end()) {
@@ -92,9 +102,14 @@ std::set<PeerLink> LeaderSelector::list_clients(const PartitionState* partition)
 // Returns the failed links that traffic waits for.
 std::vector<PeerLink> LeaderSelector::list_missing_links(const PartitionState* partition) {
   std::vector<PeerLink> links;
-  const auto is_alive = [&](const NodeId& instance) { return store_.peers.is_alive(instance); };
+  const bool has_new_wait = std::exchange(has_new_wait_, false);
+  const auto is_alive = [&](const NodeId& instance) {
+    // A standby's link would otherwise carry its first full-size segment only after a failover.
+    if (has_new_wait) store_.peers.verify({instance});
+    return store_.peers.is_alive(instance);
+  };
   for (const std::vector<NodeId>& instances : get_assigned_instances(partition)) {
-    if (std::ranges::any_of(instances, is_alive)) continue;
+    if (std::ranges::count_if(instances, is_alive) > 0) continue;
     for (const NodeId& instance : instances) links.push_back({instance});
   }
   for (const auto& [link, client] : clients_) {

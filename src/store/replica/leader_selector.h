@@ -29,7 +29,7 @@ class LeaderSelector {
 
   // These two are for the ready leader. `partition` is null for a shard.
   void poll(const PartitionState* partition);
-  const std::vector<PeerLink>& get_missing_links() const { return missing_links_; }
+  void fill_report(const PartitionState* partition, ReplicaReport& report) const;
 
  private:
   using LinkPredicate = std::function<bool(const PeerLink&)>;
@@ -67,6 +67,7 @@ class LeaderSelector {
   // It outlives a term, so that a new leader knows the client that it took over for.
   std::map<PeerLink, Client> clients_;
   Term term_ = 0;
+  bool has_new_wait_ = false;          // Since the last poll.
   std::uint64_t heartbeat_count_ = 0;  // At the last poll.
   std::vector<PeerLink> missing_links_;
   MonotonicTime best_time_;  // When no follower was last better.

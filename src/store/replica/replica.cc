@@ -212,7 +212,10 @@ ReplicaReport Replica::make_report() const {
     state_->fill_report(report);
   }
   if (download_) report.loaded_piece_count = download_->loaded_piece_count;
-  if (is_leading()) report.missing_links = leader_selector_.get_missing_links();
+  if (is_leading()) {
+    leader_selector_.fill_report(partition_leader_ ? &partition_leader_->get_state() : nullptr,
+                                 report);
+  }
   if (report.partition) partition_leader_->fill_report(*report.partition);
   return report;
 }

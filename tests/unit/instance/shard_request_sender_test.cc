@@ -41,7 +41,7 @@ class ShardRequestSenderTest : public testing::Test {
 TEST_F(ShardRequestSenderTest, DelaysNoRequestToAFastLeader) {
   send_after(0ms, 1);
   send_after(500us, 2);
-  sender.handle_reply(leader);
+  sender.handle_reply(leader, now);
   send_after(5ms, 3);
   EXPECT_EQ(transport.batches, (Batches{1, 2, 3}));
 }
@@ -51,7 +51,7 @@ TEST_F(ShardRequestSenderTest, SendsHeldRequestsInOrderWhenASlowLeaderReplies) {
   send_after(2ms, 2);
   send_after(2ms, 3);
   EXPECT_EQ(transport.batches, Batches{1});
-  sender.handle_reply(leader);
+  sender.handle_reply(leader, now);
   send_after(0ms, 4);
   EXPECT_EQ(transport.batches, (Batches{1, 2, 3, 4}));
 }

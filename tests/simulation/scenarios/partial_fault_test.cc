@@ -1,0 +1,224 @@
+// Traffic avoids failed links. check_progress has the limits.
+#include <gmock/gmock.h>
+
+#include "simulation/progress_oracle.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+struct CutKind {
+  const char* name = "";
+  PacketClass packets = PacketClass::kAll;
+  bool is_one_way = false;
+  bool is_reversed = false;
+
+  friend std::ostream& operator<<(std::ostream& stream, const CutKind& kind) {
+    return stream << kind.name;
+  }
+};
+
+class PartialFaultTest : public Scenario, public testing::WithParamInterface<CutKind> {
+ protected:
+  using Processes = std::vector<Process*>;
+
+  PartialFaultTest() {
+    settings.mean_burst_interval = 30ms;
+    settings.max_burst_packet_count = 80;  // So that each link carries large messages.
+  }
+
+  Processes list_voters(Cluster& cluster, const GroupId& group) {
+    Processes voters;
+    for (const NodeId& voter : wait_for_leader(group).report.voters) {
+      voters.push_back(cluster.get_network().find_process(voter));
+    }
+    return voters;
+  }
+
+  // `remedy` is expected if the cut affects `channel`. A failover must work without a controller.
+  static void check_cut(Cluster& cluster, Processes first, Processes second, Remedy remedy,
+                        Channel channel = Channel::kStream) {
+    const CutKind& kind = GetParam();
+    if (kind.is_reversed) std::swap(first, second);
+    const bool is_harmless = kind.packets != PacketClass::kAll &&
+                             (kind.packets == PacketClass::kUdp) == (channel == Channel::kStream);
+    const ProgressResult result =
+        check_progress(cluster, {first, second, kind.packets, kind.is_one_way},
+                       /*kills_controllers=*/remedy == Remedy::kFailover);
+    EXPECT_EQ(result.remedy, is_harmless ? Remedy::kFailover : remedy);
+    if (is_harmless && kind.packets != PacketClass::kLarge) {
+      EXPECT_LT(result.longest_delay, 20ms);
+    }
+    RecordProperty("longest_delay_ms", static_cast<int>(result.longest_delay / 1ms));
+    cluster.finish();
+  }
+};
+
+TEST_P(PartialFaultTest, LeaderCutFromItsActiveInstance) {
+  Cluster& cluster = start_cluster();
+  check_cut(cluster, {wait_for_leader(kFirstPartition).process}, {&get_active_instance(0)},
+            Remedy::kFailover);
+}
+
+TEST_P(PartialFaultTest, LeaderCutFromAllInstances) {
+  Cluster& cluster = start_cluster();
+  check_cut(cluster, {wait_for_leader(kFirstPartition).process}, cluster.get_instances(),
+            Remedy::kFailover);
+}
+
+TEST_P(PartialFaultTest, LeaderCutFromItsFollowers) {
+  Cluster& cluster = start_cluster();
+  Process* leader = wait_for_leader(kFirstPartition).process;
+  Processes followers = cluster.get_stores();
+  std::erase(followers, leader);
+  check_cut(cluster, {leader}, followers, Remedy::kFailover);
+}
+
+TEST_P(PartialFaultTest, LeaderCutFromOneOfTwoEdges) {
+  settings.edge_count = 2;
+  Cluster& cluster = start_cluster();
+  check_cut(cluster, {wait_for_leader(kFirstPartition).process}, {cluster.get_edges()[0]},
+            Remedy::kFailover, Channel::kDatagrams);
+}
+
+TEST_P(PartialFaultTest, ShardLeaderCutFromAllInstances) {
+  Cluster& cluster = start_cluster();
+  check_cut(cluster, {wait_for_leader(kFirstShard).process}, cluster.get_instances(),
+            Remedy::kFailover);
+}
+
+TEST_P(PartialFaultTest, ActiveInstanceCutFromEveryReplicaOfItsShard) {
+  settings.store_count = 6;
+  settings.partition_count = 3;
+  Cluster& cluster = start_cluster();
+  const Processes voters = list_voters(cluster, kFirstShard);
+  ASSERT_THAT(voters, testing::Not(testing::Contains(wait_for_leader(kFirstPartition).process)));
+  check_cut(cluster, voters, {&get_active_instance(0)}, Remedy::kFailover);
+}
+
+TEST_P(PartialFaultTest, TwoOfThreeRacksCutFromEachOther) {
+  settings.partition_count = 3;
+  Cluster& cluster = start_cluster();
+  const Processes& stores = cluster.get_stores();
+  const Processes& instances = cluster.get_instances();
+  check_cut(cluster, {stores[0], instances[0]}, {stores[1], instances[1], cluster.get_edges()[0]},
+            Remedy::kFailover,
+            GetParam().packets == PacketClass::kUdp ? Channel::kDatagrams : Channel::kStream);
+}
+
+TEST_P(PartialFaultTest, SpareReplacesInstancesThatNoStoreNodeReaches) {
+  settings.spare_count = 1;
+  Cluster& cluster = start_cluster();
+  check_cut(cluster, cluster.get_stores(), {cluster.get_instances()[0], cluster.get_instances()[1]},
+            Remedy::kController);
+}
+
+TEST_P(PartialFaultTest, GroupsGetAReplicaThatReachesTheInstances) {
+  settings.store_count = 4;
+  Cluster& cluster = start_cluster();
+  const Processes voters = list_voters(cluster, kFirstPartition);
+  check_cut(cluster, voters, cluster.get_instances(), Remedy::kController);
+  cluster.run_for(5s);
+  EXPECT_THAT(list_voters(cluster, kFirstPartition), testing::UnorderedElementsAreArray(voters));
+}
+
+TEST_P(PartialFaultTest, PartitionsGetAReplicaThatReachesTheEdge) {
+  settings.store_count = 4;
+  Cluster& cluster = start_cluster();
+  check_cut(cluster, list_voters(cluster, kFirstPartition), cluster.get_edges(),
+            Remedy::kController, Channel::kDatagrams);
+}
+
+TEST_P(PartialFaultTest, StatusNamesTheLinkIfNoStoreNodeReachesAnInstance) {
+  Cluster& cluster = start_cluster();
+  check_cut(cluster, cluster.get_stores(), cluster.get_instances(), Remedy::kNone);
+}
+
+TEST_P(PartialFaultTest, StatusNamesTheLinkIfNoStoreNodeReachesTheEdge) {
+  Cluster& cluster = start_cluster();
+  check_cut(cluster, cluster.get_stores(), cluster.get_edges(), Remedy::kNone, Channel::kDatagrams);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , PartialFaultTest,
+    testing::Values(CutKind{"Full"}, CutKind{.name = "Forward", .is_one_way = true},
+                    CutKind{.name = "Reverse", .is_one_way = true, .is_reversed = true},
+                    CutKind{"Tcp", PacketClass::kTcp}, CutKind{"Udp", PacketClass::kUdp},
+                    CutKind{"Large", PacketClass::kLarge}),
+    testing::PrintToStringParamName());
+
+using LinkHealthTest = Scenario;
+
+TEST_F(LinkHealthTest, RepairLeavesASpareThatIsCutOffAndStatusSaysWhy) {
+  settings.store_count = 5;
+  Cluster& cluster = start_cluster();
+  const std::vector<Process*> stores = cluster.get_stores();
+  for (const Process* member : {stores[1], stores[2]}) {
+    cluster.get_network().block(*member, *stores[3], PacketClass::kTcp, 60s);
+  }
+  cluster.get_network().kill(*stores[0]);
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.is_fully_redundant());
+  EXPECT_THAT(
+      cluster.call_controller(StatusRequest{}).status->find_node(stores[3]->get_id())->error,
+      testing::StartsWith("a repair stalled, because it is cut off from store:"));
+  cluster.finish();
+}
+
+TEST_F(LinkHealthTest, GroupsAreNotLostWhileOnlyTheControllerIsCutOff) {
+  Cluster& cluster = start_cluster();
+  for (const Process* store : cluster.get_stores()) {
+    cluster.get_network().block(*store, *cluster.get_control_plane().find_elected_controller(),
+                                PacketClass::kAll, 60s);
+  }
+  cluster.run_for(3s);
+  const ClusterStatus status = *cluster.call_controller(StatusRequest{}).status;
+  EXPECT_EQ(status.unreported_nodes.size(), 3);
+  EXPECT_THAT(status.groups,
+              testing::Each(testing::Field(&GroupStatus::health, GroupHealth::kUnreported)));
+  cluster.finish();
+}
+
+TEST_F(LinkHealthTest, InstancesFindANewShardLeaderWithoutDatagrams) {
+  Cluster& cluster = start_cluster();
+  for (const Process* store : cluster.get_stores()) {
+    for (const Process* instance : cluster.get_instances()) {
+      cluster.get_network().block(*instance, *store, PacketClass::kUdp, 60s);
+    }
+  }
+  cluster.run_for(1s);
+  cluster.get_network().kill(*wait_for_leader(kFirstShard).process);
+  cluster.run_for(1s);
+  EXPECT_LT(cluster.get_edge(0).get_longest_wait(), 20ms);
+  cluster.finish();
+}
+
+TEST_F(LinkHealthTest, LeaderCutFromTheEventReaderHandsOver) {
+  Cluster& cluster = start_cluster();
+  const Process* leader = wait_for_leader(kFirstPartition).process;
+  const Process* reader =
+      *std::ranges::find(cluster.get_network().get_processes(), "reader", &Process::get_name);
+  cluster.get_network().block(*leader, *reader, PacketClass::kTcp, 60s);
+  cluster.run_for(1s);
+  const HostedReplica successor = wait_for_leader(kFirstPartition);
+  EXPECT_NE(successor.process, leader);
+  cluster.run_for(5s);
+  EXPECT_EQ(wait_for_leader(kFirstPartition).report.term, successor.report.term);
+  cluster.finish();
+}
+
+TEST_F(LinkHealthTest, PausedEdgeMovesNoLeader) {
+  Cluster& cluster = start_cluster();
+  const std::uint64_t term = wait_for_leader(kFirstPartition).report.term;
+  for (int count = 1; count <= 10; ++count) {
+    withhold_commits(200ms);  // The edge then reports that it waits.
+    cluster.run_for(150ms);
+    cluster.get_edges()[0]->pause(count * 70ms);
+    cluster.run_for(1s);
+  }
+  EXPECT_EQ(wait_for_leader(kFirstPartition).report.term, term);
+  cluster.finish();
+}
+
+}  // namespace
+}  // namespace chainkeeper::simulation
