@@ -4,6 +4,8 @@
 #include <array>
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
 namespace chainkeeper {
 namespace {
 
@@ -45,6 +47,10 @@ void StreamMonitor::handle_report(const StreamReport& report) {
   outbound_.record_status(report.status);
   inbound_.record_status(transport_.get_stream_status(peer_));
   if (std::max(outbound_.idle_count, inbound_.idle_count) >= kMaxIdleReportCount) {
+    if (!is_blocked_) {
+      spdlog::warn("the connection to {} delivers nothing, although heartbeats pass",
+                   to_string(peer_));
+    }
     reset_connection();
   }
 }

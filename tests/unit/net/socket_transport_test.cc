@@ -80,6 +80,28 @@ class SocketTransportTest : public testing::Test {
   RecordingNode receiver;
 };
 
+TEST_F(SocketTransportTest, StreamStatusCountsBytesThatTheProcessHasNotRead) {
+  const NodeId sender_id = sender.transport->get_id();
+  const NodeId receiver_id = receiver.transport->get_id();
+  EXPECT_FALSE(sender.transport->get_stream_status(receiver_id).is_acknowledged);
+  sender.transport->send_message(receiver_id, make_payload("first"));
+  ASSERT_TRUE(run_until([&] { return !receiver.messages.empty(); }));
+  const StreamStatus before = receiver.transport->get_stream_status(sender_id);
+  EXPECT_FALSE(before.has_unread_input);
+
+  sender.transport->send_message(receiver_id, make_payload(std::string(1000, 'x')));
+  sender.transport->flush();
+  for (const MonotonicTime end = get_monotonic_time() + 60s;
+       !sender.transport->get_stream_status(receiver_id).is_acknowledged;) {
+    ASSERT_LT(get_monotonic_time(), end);
+    std::this_thread::sleep_for(1ms);
+  }
+
+  const StreamStatus after = receiver.transport->get_stream_status(sender_id);
+  EXPECT_TRUE(after.has_unread_input);
+  EXPECT_NEAR(after.received_byte_count - before.received_byte_count, 1000, 32);
+}
+
 TEST_F(SocketTransportTest, ReadsHeartbeatsBetweenTwoSlowMessages) {
   RecordingNode other_sender;
   const auto send_messages = [&] {
