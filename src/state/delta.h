@@ -113,12 +113,8 @@ inline std::uint32_t extend_slot_count(std::uint32_t slot_count, std::uint32_t s
 inline void prefetch_row_change(const RowStore& rows, const RowChange& change,
                                 PrefetchQueue& queue) {
   if (change.word_mask == 0) return rows.prefetch_row(change.slot, queue);
-  const std::size_t first = std::countr_zero(change.word_mask);
-  const std::size_t last = std::bit_width(change.word_mask) - 1;
-  rows.prefetch_word(change.slot, first * detail::kWordBytes, queue);
-  if (last - first > 8)
-    rows.prefetch_word(change.slot, (first + last) / 2 * detail::kWordBytes, queue);
-  rows.prefetch_word(change.slot, last * detail::kWordBytes, queue);
+  rows.prefetch_words(change.slot, std::countr_zero(change.word_mask),
+                      std::bit_width(change.word_mask) - 1, queue);
 }
 
 }  // namespace chainkeeper

@@ -3,7 +3,6 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <span>
 
 namespace chainkeeper {
 
@@ -15,36 +14,47 @@ class PrefetchQueue {
   PrefetchQueue() = default;
   PrefetchQueue(const PrefetchQueue&) = delete;
   PrefetchQueue& operator=(const PrefetchQueue&) = delete;
-  ~PrefetchQueue() { flush(); }
+  ~PrefetchQueue() {
+    if (count_ != 0) prefetch_ranges();
+  }
 
   void add_address(const void* address) {
     static constexpr std::uintptr_t kZero = 0;
-    add_relative_address(kZero, reinterpret_cast<std::uintptr_t>(address));
+    add_range(kZero, reinterpret_cast<std::uintptr_t>(address), 0);
   }
 
-  // `base` is read in the burst too, because it is often a cache miss itself. It must stay valid
-  // for the life of the queue.
-  void add_relative_address(const std::uintptr_t& base, std::uintptr_t offset) {
-    if (count_ == addresses_.size()) flush();
-    addresses_[count_++] = {&base, offset};
+  // Adds the bytes from `base + offset` to `base + offset + distance`, inclusive. `base` is read in
+  // the burst too, because it is often a cache miss itself. It must stay valid for the life of the
+  // queue.
+  void add_range(const std::uintptr_t& base, std::uintptr_t offset, std::uintptr_t distance) {
+    if (count_ == ranges_.size()) [[unlikely]] {
+      prefetch_ranges();
+    }
+    ranges_[count_++] = {&base, offset, distance};
   }
+
+  // Empties the queue, and waits for its cache lines. The CPU may discard a prefetch, which costs
+  // a later read a whole miss. A later write does not wait, so it needs only the destructor.
+  void load_ranges();
 
  private:
-  struct Address {
+  struct Range {
     const std::uintptr_t* base;
     std::uintptr_t offset;
+    std::uintptr_t distance;
+
+    const std::uint8_t* get_first_byte() const {
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      return reinterpret_cast<const std::uint8_t*>(*base + offset);
+    }
   };
 
-  void flush() {
-    for (const auto [base, offset] : std::span(addresses_).first(count_)) {
-      // NOLINTNEXTLINE(performance-no-int-to-ptr)
-      __builtin_prefetch(reinterpret_cast<const void*>(*base + offset));
-    }
-    count_ = 0;
-  }
+  template <typename Visitor>
+  void take_cache_lines(Visitor visit);
+  void prefetch_ranges();
 
-  std::size_t count_ = 0;
-  std::array<Address, 256> addresses_;
+  std::uint32_t count_ = 0;
+  std::array<Range, 256> ranges_;
 };
 
 }  // namespace chainkeeper

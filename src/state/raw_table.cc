@@ -123,8 +123,7 @@ Time RawTable::find_next_deadline(Time now, ExpiryPrefetcher prefetcher) {
 void RawTable::load_next_timers(ExpiryPrefetcher prefetcher) {
   const std::span<const std::uint32_t> slots = timers_.take_next_slots();
   for (PrefetchQueue queue; const std::uint32_t slot : slots) {
-    rows_.prefetch_word(slot, 0, queue);
-    rows_.prefetch_word(slot, key_byte_count_, queue);
+    rows_.prefetch_words(slot, 0, key_byte_count_ / kWordBytes, queue);
   }
   for (const std::uint32_t slot : slots) {
     const Time deadline = get_timer_deadline(rows_.get_row(slot));

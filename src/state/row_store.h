@@ -27,20 +27,17 @@ class RowStore : public detail::PageDirectory {
   }
 
   // These do nothing if there is no row in `slot`. No page may be added while `queue` exists.
-  void prefetch_word(std::uint32_t slot, std::size_t byte_offset, PrefetchQueue& queue) const {
+  void prefetch_words(std::uint32_t slot, std::size_t first_index, std::size_t last_index,
+                      PrefetchQueue& queue) const {
     if (slot >= get_slot_count()) return;
     // kSharedFlag moves the address only within the word.
-    queue.add_relative_address(addresses_[slot / kPageRowCount],
-                               slot % kPageRowCount * row_byte_count_ + byte_offset);
+    queue.add_range(addresses_[slot / kPageRowCount],
+                    slot % kPageRowCount * row_byte_count_ + first_index * detail::kWordBytes,
+                    (last_index - first_index) * detail::kWordBytes);
   }
 
   void prefetch_row(std::uint32_t slot, PrefetchQueue& queue) const {
-    for (std::size_t offset = 0; offset < row_byte_count_; offset += kCacheLineBytes) {
-      prefetch_word(slot, offset, queue);
-    }
-    if (!std::has_single_bit(row_byte_count_)) {
-      prefetch_word(slot, row_byte_count_ - detail::kWordBytes, queue);
-    }
+    prefetch_words(slot, 0, row_byte_count_ / detail::kWordBytes - 1, queue);
   }
 
   // Grows the array if necessary. The result is valid until share_pages().

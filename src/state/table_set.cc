@@ -67,6 +67,7 @@ void TableSet::prefetch_found_rows() {
   for (const Entry& entry : entries_) entry.table->prefetch_buckets();
   PrefetchQueue queue;
   for (Entry& entry : entries_) entry.table->prefetch_found_rows(queue);
+  queue.load_ranges();
 }
 
 void TableSet::prefetch_free_rows() {
