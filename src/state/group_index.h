@@ -1,59 +1,60 @@
 #pragma once
 
-#include <bit>
-#include <cstddef>
+#include <array>
 #include <cstdint>
-#include <utility>
+#include <memory>
 #include <vector>
 
 #include "state/chunked_vector.h"
+#include "state/slot_allocator.h"
 
 namespace chainkeeper {
 
-// Maps a hash to any number of slots: each bucket is a doubly linked list, so that insertion and
-// erasure take constant time however many slots share a hash.
+// Maps the hash of a group to any number of slots.
+//
+// Until the first query, an insertion only stores the hash by slot. Each query scans those hashes,
+// and moves one chunk of slots into doubly linked lists, one per hash, which later queries follow
+// instead. So no query reads the whole table, and a table without queries maintains no lists.
 class GroupIndex {
  public:
-  explicit GroupIndex(std::size_t slot_count) : heads_(std::bit_ceil(slot_count / 2 + 1), kEnd) {}
+  using Hash = std::uint16_t;
 
-  // Returns whether `slot_count` slots need an index with more buckets.
-  bool is_overloaded(std::size_t slot_count) const { return slot_count > 16 * heads_.size(); }
-
-  void insert(std::uint32_t hash, std::uint32_t slot) {
-    while (links_.size() <= slot) links_.push_back({});
-    const std::uint32_t next = std::exchange(heads_[get_bucket(hash)], slot);
-    links_[slot] = {kEnd, next};
-    if (next != kEnd) links_[next].previous = slot;
+  void insert(Hash hash, std::uint32_t slot);
+  void erase(std::uint32_t slot) {
+    if (slot < links_.size()) unlink_slot(slot);
   }
 
-  // Requires that `slot` was inserted with `hash`.
-  void erase(std::uint32_t hash, std::uint32_t slot) {
-    const auto [previous, next] = links_[slot];
-    (previous == kEnd ? heads_[get_bucket(hash)] : links_[previous].next) = next;
-    if (next != kEnd) links_[next].previous = previous;
-  }
-
-  // Returns the slots of `hash`, and those of other hashes in its bucket.
-  std::vector<std::uint32_t> find_slots(std::uint32_t hash) const {
-    std::vector<std::uint32_t> slots;
-    for (std::uint32_t slot = heads_[get_bucket(hash)]; slot != kEnd; slot = links_[slot].next) {
-      slots.push_back(slot);
-    }
-    return slots;
-  }
+  // Returns the slots of `hash` in any order. The used `slots` must be the inserted ones.
+  std::vector<std::uint32_t> find_slots(Hash hash, const SlotAllocator& slots);
 
  private:
   static constexpr std::uint32_t kEnd = ~std::uint32_t{0};
+  static constexpr std::uint32_t kChunkSlotCount = 2048;
+
+  using Chunk = std::array<Hash, kChunkSlotCount>;
 
   struct Link {
     std::uint32_t previous = kEnd;
     std::uint32_t next = kEnd;
   };
 
-  std::size_t get_bucket(std::uint32_t hash) const { return hash & (heads_.size() - 1); }
+  struct Insertion {
+    std::uint32_t slot = 0;
+    Hash hash = 0;
+  };
 
-  std::vector<std::uint32_t> heads_;
-  ChunkedVector<Link> links_;  // By slot.
+  Hash& get_hash(std::uint32_t slot) {
+    return (*chunks_[slot / kChunkSlotCount])[slot % kChunkSlotCount];
+  }
+  void store_pending_hashes();
+  void link_next_chunk(const SlotAllocator& slots);
+  void link_slot(std::uint32_t slot);
+  void unlink_slot(std::uint32_t slot);
+
+  std::vector<std::unique_ptr<Chunk>> chunks_;  // A free slot has any hash.
+  std::vector<std::uint32_t> heads_;            // By hash.
+  ChunkedVector<Link> links_;                   // By slot, for the linked chunks, which come first.
+  std::vector<Insertion> pending_;  // Into unlinked chunks; stored together, so their misses overlap.
 };
 
 }  // namespace chainkeeper

@@ -63,7 +63,7 @@ RawRow RawTable::insert_row(const std::uint8_t* key, std::uint32_t hash, Time de
                                 static_cast<std::uint64_t>(deadline.time_since_epoch().count()));
   std::memcpy(row.data + kWordBytes, key, key_byte_count_);
   index_.insert(hash, slot);
-  if (group_index_) group_index_->insert(hash_row_group(row.data), slot);
+  add_to_group(slot, row.data);
   slots_.mark_used(slot);
   schedule_row(slot, deadline);
   ++insertion_count_;
@@ -73,7 +73,7 @@ RawRow RawTable::insert_row(const std::uint8_t* key, std::uint32_t hash, Time de
 void RawTable::erase_row(RawRow row) {
   if (!is_used(row.data)) throw std::logic_error("Row::erase was called on an erased row");
   index_.erase(hash_row(row.data), row.slot);
-  if (group_index_) group_index_->erase(hash_row_group(row.data), row.slot);
+  group_index_.erase(row.slot);
   slots_.mark_free(row.slot);
   const std::uint64_t opened_flag = load_word(row.data) & kOpenedFlag;
   std::memset(row.data, 0, get_row_byte_count());
@@ -261,17 +261,13 @@ void RawTable::visit_rows(const std::function<void(std::uint32_t, ByteView)>& vi
 }
 
 void RawTable::set_group_function(detail::GroupFunction get_group) {
-  get_group_ = std::move(get_group);
+  if (std::exchange(get_group_, std::move(get_group))) return;
+  visit_rows([&](std::uint32_t slot, ByteView row) { add_to_group(slot, row.data()); });
 }
 
 void RawTable::visit_group(std::uint64_t group, const std::function<void(RawRow)>& visit) {
   if (!get_group_) throw std::logic_error("Table::visit_group requires set_group_function");
-  if (!group_index_ || group_index_->is_overloaded(get_row_count())) {
-    GroupIndex& index = group_index_.emplace(get_row_count());
-    visit_rows(
-        [&](std::uint32_t slot, ByteView row) { index.insert(hash_row_group(row.data()), slot); });
-  }
-  std::vector<std::uint32_t> slots = group_index_->find_slots(mix_hash(hash_seed_, group));
+  std::vector<std::uint32_t> slots = group_index_.find_slots(mix_hash(hash_seed_, group), slots_);
   std::erase_if(slots, [&](std::uint32_t slot) {
     return get_group_(rows_.get_row(slot) + kWordBytes) != group;
   });
@@ -302,8 +298,8 @@ void RawTable::sort_by_key(std::vector<std::uint32_t>& slots) const {
   });
 }
 
-std::uint32_t RawTable::hash_row_group(const std::uint8_t* row) const {
-  return mix_hash(hash_seed_, get_group_(row + kWordBytes));
+void RawTable::add_to_group(std::uint32_t slot, const std::uint8_t* row) {
+  if (get_group_) group_index_.insert(mix_hash(hash_seed_, get_group_(row + kWordBytes)), slot);
 }
 
 std::uint32_t RawTable::hash_row(const std::uint8_t* row) const {
@@ -312,9 +308,7 @@ std::uint32_t RawTable::hash_row(const std::uint8_t* row) const {
 
 void RawTable::queue_index_change(std::uint32_t slot, const std::uint8_t* row, bool is_insertion) {
   append_fields(index_changes_, hash_row(row), slot, is_insertion);
-  if (!group_index_) return;
-  is_insertion ? group_index_->insert(hash_row_group(row), slot)
-               : group_index_->erase(hash_row_group(row), slot);
+  is_insertion ? add_to_group(slot, row) : group_index_.erase(slot);
 }
 
 void RawTable::apply_index_changes() {

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <vector>
 
 #include <absl/functional/function_ref.h>
@@ -96,7 +95,7 @@ class RawTable {
   };
 
   std::uint32_t hash_row(const std::uint8_t* row) const;
-  std::uint32_t hash_row_group(const std::uint8_t* row) const;
+  void add_to_group(std::uint32_t slot, const std::uint8_t* row);
   void visit_in_key_order(std::vector<std::uint32_t>& slots,
                           const std::function<void(detail::RawRow)>& visit);
   void sort_by_key(std::vector<std::uint32_t>& slots) const;
@@ -112,8 +111,7 @@ class RawTable {
   RowStore rows_;
   detail::SlotIndex index_;
   detail::GroupFunction get_group_;
-  // Built by the first visit_group, so that a table that is never asked does not maintain it.
-  std::optional<GroupIndex> group_index_;
+  GroupIndex group_index_;  // Empty without get_group_.
   SlotAllocator slots_;
   TimerQueue timers_;
   std::vector<IndexChange> index_changes_;  // Applied together, so that their misses overlap.

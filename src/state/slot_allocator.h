@@ -36,6 +36,10 @@ class SlotAllocator {
     }
   }
 
+  bool is_used(std::uint32_t slot) const {
+    return slot / 64 < used_.size() && (used_[slot / 64] & get_bit(slot)) != 0;
+  }
+
   void mark_used(std::uint32_t slot) {
     const std::size_t word = slot / 64;
     if (word >= used_.size()) {
