@@ -235,27 +235,37 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
   auto call = output.calls.begin();
   auto completion = output.completions.begin();
 
-  const auto run_completion = [&](std::uint64_t sequence, const ParsedRecord* record) {
-    const Packet* packet = record != nullptr && is_packet(record->kind) ? &record->packet : nullptr;
+  const auto read_results = [&] {
     callback_results_.clear();
     for (const auto end = call + completion->call_count; call != end; ++call) {
       callback_results_.push_back(read_call_result(output, *call, result_readers_));
     }
-    const std::uint64_t salt = packet == nullptr && !callback_results_.empty()
-                                   ? hash_bytes(callback_results_.front().operation_bytes)
-                                   : 0;
-    context.begin_callback(completion->record_index, sequence, completion->time, packet, salt);
+    return std::span<const OperationResult>(callback_results_);
+  };
+  // Most deferred packets have called nothing.
+  const auto complete_packet = [&](const Packet& packet) {
+    std::span<const OperationResult> packet_results;
+    if (completion->call_count != 0) packet_results = read_results();
+    context.begin_callback(completion->record_index, packet.sequence, completion->time, &packet);
     if (completion->is_dropped) context.mark_dropped();
+    ++completion;
+    if (!context.admit_packet(batch.get_next_sequence())) return;
+    run_guarded(context,
+                [&] { (*bound)->function->complete_packet(packet, packet_results, context); });
+  };
+  // `record` is null for a timer.
+  const auto complete_control = [&](std::uint64_t sequence, const ParsedRecord* record) {
+    const std::span<const OperationResult> control_results = read_results();
+    context.begin_callback(
+        completion->record_index, sequence, completion->time, nullptr,
+        control_results.empty() ? 0 : hash_bytes(control_results.front().operation_bytes));
     context.set_in_command(record != nullptr && record->kind == RecordKind::kCommand);
     run_guarded(context, [&] {
-      if (packet != nullptr) {
-        if (!context.admit_packet(batch.get_next_sequence())) return;
-        (*bound)->function->complete_packet(*packet, callback_results_, context);
-      } else if (record != nullptr && record->kind == RecordKind::kRelease) {
+      if (record != nullptr && record->kind == RecordKind::kRelease) {
         (*bound)->function->complete_release(load_unaligned<IpAddress>(record->packet.bytes.data()),
-                                             callback_results_, context);
+                                             control_results, context);
       } else {
-        (*bound)->function->complete_timer(callback_results_, context);
+        (*bound)->function->complete_timer(control_results, context);
       }
     });
     context.set_in_command(false);
@@ -277,7 +287,7 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
     };
     while (has_completion() && completion->is_timer) {
       run_timers(Phase::kComplete, **bound, index, sequence, completion->time, context);
-      run_completion(sequence, nullptr);
+      complete_control(sequence, nullptr);
     }
     const Time time = is_end ? batch.get_end_time() : records[index].packet.time;
     if (tables_.has_due_rows(Phase::kComplete, time)) {
@@ -285,7 +295,9 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
     }
     if (is_end) return context.report_discarded_events();
     if (records[index].kind == RecordKind::kReload) ++bound;
-    if (has_completion()) run_completion(sequence, &records[index]);
+    if (!has_completion()) continue;
+    is_packet(records[index].kind) ? complete_packet(records[index].packet)
+                                   : complete_control(sequence, &records[index]);
   }
 }
 
