@@ -1,5 +1,8 @@
 #include "packet/checksum.h"
 
+#include <algorithm>
+#include <array>
+
 #include "chainkeeper/packet.h"
 #include "packet/headers.h"
 
@@ -10,37 +13,53 @@ namespace {
 constexpr std::size_t kBlockBytes = 64;
 using Block [[gnu::vector_size(kBlockBytes)]] = std::uint64_t;
 
-// Returns the sum of the 32-bit words of `block_count` blocks.
-[[gnu::always_inline]] inline std::uint64_t sum_blocks(const std::uint8_t* bytes,
-                                                       std::size_t block_count) {
-  Block sums{};
-  for (std::size_t index = 0; index < block_count; ++index) {
+// The block at offset n selects the last n bytes of another.
+constexpr auto kTailMasks = [] {
+  std::array<std::uint8_t, 2 * kBlockBytes> masks{};
+  std::fill(masks.begin() + kBlockBytes, masks.end(), 0xff);
+  return masks;
+}();
+
+// Requires at least one block. The last block overlaps its predecessor, so that the tail needs no
+// loop, whose length would be unpredictable.
+[[gnu::always_inline]] inline std::uint64_t sum_blocks(ByteView bytes) {
+  const std::size_t even_byte_count = bytes.size() / 2 * 2;
+  Block sums;  // Modulo 2^64; the high halves are subtracted at the end.
+  Block mask;
+  std::memcpy(&sums, &bytes[even_byte_count - kBlockBytes], kBlockBytes);
+  std::memcpy(&mask, &kTailMasks[even_byte_count % kBlockBytes], kBlockBytes);
+  sums &= mask;
+  Block high_sums = sums >> 32U;
+#pragma clang loop unroll(disable)
+  for (std::size_t index = 0; index < bytes.size() / kBlockBytes; ++index) {
     Block block;
-    std::memcpy(&block, bytes + index * kBlockBytes, kBlockBytes);
-    sums += (block & 0xffffffffU) + (block >> 32U);
+    std::memcpy(&block, &bytes[index * kBlockBytes], kBlockBytes);
+    sums += block;
+    high_sums += block >> 32U;
   }
-  return __builtin_reduce_add(sums);
+  return __builtin_reduce_add(sums - (high_sums << 32U) + high_sums) +
+         bytes.size() % 2 * bytes.back();
 }
 
 #ifdef __x86_64__
-[[gnu::target("avx2,tune=haswell")]] std::uint64_t sum_blocks_with_avx2(const std::uint8_t* bytes,
-                                                                        std::size_t block_count) {
-  return sum_blocks(bytes, block_count);
+[[gnu::target("avx2,tune=haswell")]] std::uint64_t sum_blocks_with_avx2(ByteView bytes) {
+  return sum_blocks(bytes);
 }
 #endif
 
-std::uint64_t sum_blocks_on_this_cpu(const std::uint8_t* bytes, std::size_t block_count) {
+std::uint64_t sum_blocks_on_this_cpu(ByteView bytes) {
 #ifdef __x86_64__
-  if (__builtin_cpu_supports("avx2")) return sum_blocks_with_avx2(bytes, block_count);
+  if (__builtin_cpu_supports("avx2")) return sum_blocks_with_avx2(bytes);
 #endif
-  return sum_blocks(bytes, block_count);
+  return sum_blocks(bytes);
 }
 
 }  // namespace
 
 std::uint64_t sum_words(ByteView bytes) {
-  std::size_t offset = bytes.size() / kBlockBytes * kBlockBytes;
-  std::uint64_t sum = offset == 0 ? 0 : sum_blocks_on_this_cpu(bytes.data(), offset / kBlockBytes);
+  if (bytes.size() >= kBlockBytes) return sum_blocks_on_this_cpu(bytes);
+  std::size_t offset = 0;
+  std::uint64_t sum = 0;
 #pragma clang loop vectorize(disable) unroll(disable)
   for (; offset + 8 <= bytes.size(); offset += 8) {
     const auto words = load_unaligned<std::uint64_t>(bytes.data() + offset);
