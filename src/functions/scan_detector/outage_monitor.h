@@ -15,7 +15,11 @@ class OutageMonitor {
  public:
   OutageMonitor(TableSetup& setup, const Settings& settings);
 
-  void prefetch_subscriber(HostId subscriber) { reputations_.prefetch(subscriber); }
+  // Prefetches the rows of record_answer.
+  void prefetch_rows(const Packet& packet) {
+    reputations_.prefetch(get_host_id(packet.flow.local_address));
+    if (packet.is_translated) address_estimators_.prefetch(packet.public_address);
+  }
 
   // `packet` answers an attempt of its local end in time.
   void record_answer(const Packet& packet, Time now);

@@ -35,9 +35,7 @@ class ScanDetector final : public Function {
   bool prefetch_rows(const Packet& packet, int /*round*/) override {
     const PacketKind kind = classify_packet(packet);
     if (kind == PacketKind::kOther) return false;
-    if (kind == PacketKind::kAnswer && !packet.is_outbound()) {
-      outage_monitor_.prefetch_subscriber(get_host_id(packet.flow.local_address));
-    }
+    if (kind == PacketKind::kAnswer && !packet.is_outbound()) outage_monitor_.prefetch_rows(packet);
     subscriber_attempts_.prefetch_flow(packet.flow);
     // Behind a NAT, only the probes that it dropped start remote flows.
     if (packet.drop_state == DropState::kUnreachable || !packet.is_translated)
