@@ -184,8 +184,8 @@ class Table {
   }
 
   // Calls `void(Row)` for each row of `group`, in the order of the keys' bytes. `visit` may erase
-  // any row, and must insert none in this table. The first call on an instance reads every row to
-  // build an index, which is not replicated. Later calls read little more than the group.
+  // any row, and must insert none in this table. An instance's first calls also scan two bytes for
+  // each row, while they build an index in steps. Later calls read little more than the group.
   template <typename Group, typename Visitor>
   void visit_group(Group group, Visitor visit) {
     detail::visit_group(table_, static_cast<std::uint64_t>(group),

@@ -54,7 +54,8 @@ class GroupIndex {
   std::vector<std::unique_ptr<Chunk>> chunks_;  // A free slot has any hash.
   std::vector<std::uint32_t> heads_;            // By hash.
   ChunkedVector<Link> links_;                   // By slot, for the linked chunks, which come first.
-  std::vector<Insertion> pending_;  // Into unlinked chunks; stored together, so their misses overlap.
+  std::vector<Insertion>
+      pending_;  // Into unlinked chunks; stored together, so their misses overlap.
 };
 
 }  // namespace chainkeeper

@@ -34,7 +34,7 @@ class PrefetchQueue {
   }
 
   // Empties the queue, and waits for its cache lines. The CPU may discard a prefetch, which costs
-  // a later read a whole miss. A later write does not wait, so it needs only the destructor.
+  // a later read a whole miss. Applying a delta is faster with the destructor alone.
   void load_ranges();
 
  private:

@@ -174,5 +174,15 @@ TEST(ChecksumTest, MatchesExampleOfRfc1071AndBytewiseSum) {
   EXPECT_EQ(sum % 0xffff, 0);
 }
 
+TEST(ChecksumTest, MatchesBytewiseSumForEverySize) {
+  PacketBytes bytes;
+  std::uint64_t expected_sum = 0;
+  while (bytes.size() <= 1500) {
+    ASSERT_EQ(sum_words(bytes) % 0xffff, expected_sum % 0xffff) << bytes.size();
+    bytes.push_back(mix_hash(0, bytes.size()));
+    expected_sum += bytes.back() << (bytes.size() % 2 == 0 ? 8U : 0U);
+  }
+}
+
 }  // namespace
 }  // namespace chainkeeper
