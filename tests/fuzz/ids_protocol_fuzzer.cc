@@ -55,14 +55,17 @@ std::vector<std::pair<Direction, std::string>> make_valid_streams() {
 }
 
 AlertCounts finish_flows(Detector& detector) {
-  detector.advance_time(std::chrono::hours(5));
+  // Short timeouts keep a long run from reaching the end of the clock.
+  detector.advance_time(std::chrono::seconds(20));
   if (detector.count_expiring_rows() != 0) std::abort();
   return detector.take_alerts();
 }
 
 void run_protocols(FuzzedDataProvider& input) {
-  static Detector detector(make_buffer_rules(),
-                           {.settings = "body_depth = 1024", .partition_count = 1});
+  static Detector detector(
+      make_buffer_rules(),
+      {.settings = "body_depth = 1024\ntcp_timeout = '9s'\nunanswered_timeout = '9s'",
+       .partition_count = 1});
   static const auto valid_streams = make_valid_streams();
   auto [direction, stream] =
       valid_streams[input.ConsumeIntegral<std::uint8_t>() % valid_streams.size()];
