@@ -50,6 +50,7 @@ void Matcher::start_packet(Inspection& inspection) {
   destination_address_ = to_number(packet.get_destination_address());
   source_port_ = has_ports ? packet.get_source_port() : 0;
   destination_port_ = has_ports ? packet.get_destination_port() : 0;
+  networks_ = rules_.classify_addresses(source_address_, destination_address_);
   select_group();
   matches_.clear();
   parser_step_count_ = 0;
@@ -59,13 +60,13 @@ void Matcher::start_packet(Inspection& inspection) {
 
 void Matcher::select_group() {
   has_http_rules_ = may_be_http(inspection_->flow.application);
-  group_ =
-      &rules_.get_payload_group(get_rule_protocol(inspection_->packet), has_http_rules_,
-                                inspection_->is_to_server(), source_address_, destination_address_);
+  group_ = &rules_.get_payload_group(get_rule_protocol(inspection_->packet), has_http_rules_,
+                                     inspection_->is_to_server(), networks_);
   ports_ = group_->select_ports(source_port_, destination_port_);
 }
 
 void Matcher::match_headers(bool has_new_payload) {
+  if (!group_->has_header_rules()) return;
   header_rules_.clear();
   ports_.select_rules(&PortRules::header_probes, {}, header_rules_);
   group_->select_address_rules(source_address_, destination_address_, header_rules_);
@@ -92,7 +93,7 @@ bool Matcher::select_rules(const Window& window) {
   // Whether the scan reports the literals of other ports depends on the CPU.
   return !stream_rules_.empty() ||
          std::ranges::any_of(selection_.stages, [&](const StageTrigger& stage) {
-           return matches_endpoints(rules_.get_rule(stage.rule_index));
+           return matches_endpoints(stage.rule_index);
          });
 }
 
@@ -221,7 +222,9 @@ bool Matcher::charge_steps(std::int64_t step_count) {
   return false;
 }
 
-bool Matcher::matches_endpoints(const Rule& rule) const {
+bool Matcher::matches_endpoints(std::uint32_t rule_index) const {
+  if (const auto is_match = rules_.match_networks(rule_index, networks_)) return *is_match;
+  const Rule& rule = rules_.get_rule(rule_index);
   const auto matches_pair = [&](const EndpointSet& source, const EndpointSet& destination) {
     return destination.contains(destination_address_, destination_port_) &&
            source.contains(source_address_, source_port_);
@@ -275,8 +278,7 @@ std::optional<Range> Matcher::find_in_buffer(const MatchPlan& plan, const Window
 void Matcher::filter_rules(RuleIndexes& rule_indexes) const {
   if (rule_indexes.empty()) return;
   sort_unique(rule_indexes);
-  std::erase_if(rule_indexes,
-                [&](std::uint32_t index) { return !matches_endpoints(rules_.get_rule(index)); });
+  std::erase_if(rule_indexes, [&](std::uint32_t index) { return !matches_endpoints(index); });
 }
 
 // Only a positive chain that can match anywhere may be idle: the search of another can also show

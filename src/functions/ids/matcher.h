@@ -97,7 +97,7 @@ class Matcher {
   bool matches_pattern(const BufferPattern& pattern, std::string_view bytes, bool is_open = false);
 
  private:
-  bool matches_endpoints(const Rule& rule) const;
+  bool matches_endpoints(std::uint32_t rule_index) const;
   bool has_stream_match(std::uint32_t rule_index) const;
   void start_search(std::size_t byte_count);
   void charge_search();
@@ -117,6 +117,7 @@ class Matcher {
   StepBudget step_budget_;
   Inspection* inspection_ = nullptr;
   const RuleGroup* group_ = nullptr;
+  NetworkPair networks_ = 0;
   bool has_http_rules_ = false;  // Of group_.
   PortSelection ports_;          // Of group_.
   __uint128_t source_address_ = 0;

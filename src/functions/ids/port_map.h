@@ -1,14 +1,15 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <deque>
 #include <vector>
 
 namespace chainkeeper::ids {
 
-// A sparse map from ports to values, whose addresses are stable. A lookup is two loads without a
-// branch, which an ephemeral port would make unpredictable.
+// A sparse map from ports to values, whose addresses are stable. The lookup of an ephemeral port
+// usually ends at a bitmap that stays in the CPU cache.
 template <typename Value>
 class PortMap {
  public:
@@ -18,6 +19,7 @@ class PortMap {
       page_index = pages_.size();
       pages_.emplace_back();
     }
+    is_page_used_.set(port / kPageSize);
     Value*& value = pages_[page_index][port % kPageSize];
     if (value == nullptr) value = &values_.emplace_back();
     return *value;
@@ -25,12 +27,14 @@ class PortMap {
 
   // Returns null if `port` has no value.
   const Value* find(std::uint16_t port) const {
+    if (!is_page_used_[port / kPageSize]) return nullptr;
     return pages_[page_indexes_[port / kPageSize]][port % kPageSize];
   }
 
  private:
   static constexpr std::size_t kPageSize = 64;
 
+  std::bitset<65'536 / kPageSize> is_page_used_;
   std::array<std::uint16_t, 65'536 / kPageSize> page_indexes_{};
   std::vector<std::array<Value*, kPageSize>> pages_{1};  // The first page stays empty.
   std::deque<Value> values_;

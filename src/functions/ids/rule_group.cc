@@ -30,7 +30,10 @@ Literal truncate_literal(Literal literal) {
 }
 
 bool needs_packet_probe(const Rule& rule, const Probe& probe, const Content* content) {
-  if (content == nullptr || probe.tests_first_byte()) return true;
+  if (content == nullptr) return true;
+  // A short guard, such as the type of a TLS record, is often the same in every flow.
+  if (probe.tests_first_byte())
+    return probe.guard_mask > UINT32_MAX >> 8U || !TextFilter::accepts_literal(content->literal);
   if (probe.guard_mask != 0) return !is_selective(content->literal);
   return content->literal.bytes.size() == 1 && has_narrow_ports(rule);
 }
@@ -122,6 +125,7 @@ void RuleGroup::add_stream_rule(const Rule& rule, std::uint32_t rule_index) {
 
 void RuleGroup::add_packet_rule(const Rule& rule, std::uint32_t rule_index) {
   const Probe probe = make_probe(rule.payload_plan, rule_index);
+  has_header_rules_ |= rule.payload_plan.chains.empty();
   if (rule.payload_plan.chains.empty()) return add_probe(rule, &PortRules::header_probes, probe);
   const Content* content = rule.payload_plan.find_best_content();
   if (needs_packet_probe(rule, probe, content))
@@ -130,6 +134,7 @@ void RuleGroup::add_packet_rule(const Rule& rule, std::uint32_t rule_index) {
 }
 
 void RuleGroup::add_address_rule(const Rule& rule, std::uint32_t rule_index, bool is_by_source) {
+  has_header_rules_ = true;
   const NumberSet& addresses = *(is_by_source ? rule.source : rule.destination).addresses;
   if (is_by_source || rule.is_bidirectional) by_source_address_.add_rule(addresses, rule_index);
   if (!is_by_source || rule.is_bidirectional)

@@ -90,6 +90,8 @@ class RuleGroup {
     return selection;
   }
 
+  bool has_header_rules() const { return has_header_rules_; }
+
   void select_address_rules(__uint128_t source, __uint128_t destination,
                             RuleIndexes& rule_indexes) const {
     by_source_address_.select_rules(source, rule_indexes);
@@ -113,6 +115,7 @@ class RuleGroup {
   void assign_matchers(const std::map<PortRules*, std::vector<std::uint32_t>>& literal_indexes);
 
   std::shared_ptr<const PayloadScanner> scanner_;
+  bool has_header_rules_ = false;
   PortRules most_ports_;
   AddressIndex by_source_address_;
   AddressIndex by_destination_address_;

@@ -33,6 +33,7 @@ RuleSet::RuleSet(std::vector<Rule> rules, const std::vector<Prefix>& subscriber_
   for (std::uint32_t index = 0; index < rules_.size(); ++index) {
     Rule& rule = rules_[index];
     remove_short_triggers(rule);
+    network_matches_.push_back(compute_network_matches(rule));
     signature_indexes_.emplace(rule.signature.get_key(), index);
     if (!rule.sections.empty()) buffer_index_.add_rule(rule, index);
   }
@@ -58,14 +59,10 @@ RuleSet::RuleSet(std::vector<Rule> rules, const std::vector<Prefix>& subscriber_
 // The groups share one scanner, which takes a third of the time to compile.
 void RuleSet::compile_groups(NetworkGroups& groups) {
   std::set<Literal> literals;
-  for (auto& by_destination : groups) {
-    for (const RuleGroup& group : by_destination) group.collect_literals(literals);
-  }
+  for (const RuleGroup& group : groups) group.collect_literals(literals);
   const auto scanner =
       std::make_shared<const PayloadScanner>(std::vector(literals.begin(), literals.end()));
-  for (auto& by_destination : groups) {
-    for (RuleGroup& group : by_destination) group.compile(scanner);
-  }
+  for (RuleGroup& group : groups) group.compile(scanner);
 }
 
 void RuleSet::index_stream_rules() {
@@ -122,47 +119,58 @@ void RuleSet::add_payload_rule(std::uint32_t index, RuleProtocol protocol, Netwo
   const bool sees_packets =
       !sees_stream || (rule.payload_plan.is_anchored() && !rule.sees_only_stream);
   const bool has_no_payload = rule.payload_plan.chains.empty();
-  const bool is_by_source = has_no_payload && is_indexed(rule.source);
-  const bool is_by_address = is_by_source || (has_no_payload && is_indexed(rule.destination));
-  const auto can_match = [&](bool is_first_subscriber, bool is_second_subscriber) {
-    return can_contain(rule.source, is_first_subscriber) &&
-           can_contain(rule.destination, is_second_subscriber);
-  };
-  for (const bool is_from_subscriber : {false, true}) {
-    for (const bool is_to_subscriber : {false, true}) {
-      if (!can_match(is_from_subscriber, is_to_subscriber) &&
-          !(rule.is_bidirectional && can_match(is_to_subscriber, is_from_subscriber))) {
-        continue;
-      }
-      RuleGroup& group = groups[is_from_subscriber][is_to_subscriber];
-      if (sees_stream) group.add_stream_rule(rule, index);
-      if (is_by_address) group.add_address_rule(rule, index, is_by_source);
-      if (sees_packets && !is_by_address) group.add_packet_rule(rule, index);
-    }
+  const bool is_by_source =
+      has_no_payload && summarize_addresses(rule.source).is_indexed &&
+      (!summarize_addresses(rule.destination).is_indexed ||
+       rule.source.addresses->count_values() <= rule.destination.addresses->count_values());
+  const bool is_by_address =
+      is_by_source || (has_no_payload && summarize_addresses(rule.destination).is_indexed);
+  for (std::size_t networks = 0; networks < groups.size(); ++networks) {
+    if (match_networks(index, networks) == false) continue;
+    RuleGroup& group = groups[networks];
+    if (sees_stream) group.add_stream_rule(rule, index);
+    if (is_by_address) group.add_address_rule(rule, index, is_by_source);
+    if (sees_packets && !is_by_address) group.add_packet_rule(rule, index);
   }
 }
 
-// A set with most subscribers, such as $HOME_NET, would select its rules for most packets.
-bool RuleSet::is_indexed(const EndpointSet& endpoint) {
-  const auto [result, is_new] = is_indexed_results_.try_emplace(endpoint.addresses.get());
-  if (!is_new || !AddressIndex::is_selective(*endpoint.addresses)) return result->second;
-  const auto has_subscribers = [&](const auto& subscribers) {
-    const auto* enclosing = endpoint.addresses->find(subscribers.begin);
-    return enclosing != nullptr && enclosing->end >= subscribers.end;
-  };
-  return result->second = !has_subscribers(subscribers_.intervals.front());
+const RuleSet::AddressSummary& RuleSet::summarize_addresses(const EndpointSet& endpoint) {
+  const auto [entry, is_new] = address_summaries_.try_emplace(endpoint.addresses.get());
+  if (!is_new) return entry->second;
+  __uint128_t subscriber_count = 0;
+  for (const auto& addresses : endpoint.addresses->intervals) {
+    auto subscribers = std::ranges::upper_bound(subscribers_.intervals, addresses.begin, {},
+                                                &Interval<__uint128_t>::end);
+    for (; subscribers != subscribers_.intervals.end() && subscribers->begin < addresses.end;
+         ++subscribers) {
+      subscriber_count += subscribers->intersect(addresses).get_size();
+    }
+  }
+  const __uint128_t other_count = endpoint.addresses->count_values() - subscriber_count;
+  // A set with most subscribers, such as $HOME_NET, would select its rules for most packets.
+  return entry->second = {{other_count > 0, subscriber_count > 0},
+                          {other_count == kAddressLimit - subscriber_count_,
+                           subscriber_count == subscriber_count_},
+                          subscriber_count <= subscriber_count_ / 2 &&
+                              AddressIndex::is_selective(*endpoint.addresses)};
 }
 
-bool RuleSet::can_contain(const EndpointSet& endpoint, bool is_subscriber) {
-  const auto [result, is_new] =
-      can_contain_results_.try_emplace({endpoint.addresses.get(), is_subscriber});
-  if (!is_new) return result->second;
-  return result->second =
-             std::ranges::any_of(endpoint.addresses->intervals, [&](const auto& addresses) {
-               if (is_subscriber) return subscribers_.overlaps(addresses);
-               const auto* enclosing = subscribers_.find(addresses.begin);
-               return enclosing == nullptr || enclosing->end < addresses.end;
-             });
+RuleSet::NetworkMatches RuleSet::compute_network_matches(const Rule& rule) {
+  const AddressSummary& source = summarize_addresses(rule.source);
+  const AddressSummary& destination = summarize_addresses(rule.destination);
+  const bool has_all_ports = rule.source.ports->count_values() == kPortLimit &&
+                             rule.destination.ports->count_values() == kPortLimit;
+  NetworkMatches matches;
+  for (const unsigned first : {0, 1}) {
+    for (const unsigned second : {0, 1}) {
+      const unsigned bits =
+          (1U << (2 * first + second)) | (rule.is_bidirectional ? 1U << (2 * second + first) : 0);
+      if (source.has_some[first] && destination.has_some[second]) matches.possible |= bits;
+      if (source.has_all[first] && destination.has_all[second] && has_all_ports)
+        matches.certain |= bits;
+    }
+  }
+  return matches;
 }
 
 }  // namespace chainkeeper::ids

@@ -19,6 +19,9 @@ constexpr bool may_be_http(Application application) {
   return application == Application::kUnknown || has_application(kHttpVersions, application);
 }
 
+// 2 if the source is a subscriber, plus 1 if the destination is.
+using NetworkPair = std::uint8_t;
+
 class RuleSet {
  public:
   RuleSet(std::vector<Rule> rules, const std::vector<Prefix>& subscriber_prefixes);
@@ -40,16 +43,38 @@ class RuleSet {
 
   // `protocol` is kIp for a packet that is not TCP, UDP or ICMP.
   const RuleGroup& get_payload_group(RuleProtocol protocol, bool has_http_rules, bool is_to_server,
-                                     __uint128_t source, __uint128_t destination) const {
-    return payload_groups_[get_group_index(protocol, has_http_rules)][is_to_server]
-                          [subscribers_.contains(source)][subscribers_.contains(destination)];
+                                     NetworkPair networks) const {
+    return payload_groups_[get_group_index(protocol, has_http_rules)][is_to_server][networks];
+  }
+
+  NetworkPair classify_addresses(__uint128_t source, __uint128_t destination) const {
+    return 2 * subscribers_.contains(source) + subscribers_.contains(destination);
+  }
+
+  // Returns whether the rule's addresses and ports match, if `networks` alone decides that.
+  std::optional<bool> match_networks(std::uint32_t index, NetworkPair networks) const {
+    const auto& [possible, certain] = network_matches_[index];
+    if ((((possible ^ certain) >> networks) & 1U) != 0) return std::nullopt;
+    return ((certain >> networks) & 1U) != 0;
   }
 
   const BufferIndex& get_buffer_index() const { return buffer_index_; }
 
  private:
-  // Indexed by whether the source, then the destination, is a subscriber.
-  using NetworkGroups = std::array<std::array<RuleGroup, 2>, 2>;
+  using NetworkGroups = std::array<RuleGroup, 4>;  // By NetworkPair.
+
+  // Each has a bit for each NetworkPair.
+  struct NetworkMatches {
+    std::uint8_t possible = 0;
+    std::uint8_t certain = 0;
+  };
+
+  // How a set of addresses relates to the subscribers. The arrays are by whether an address is one.
+  struct AddressSummary {
+    std::array<bool, 2> has_some{};
+    std::array<bool, 2> has_all{};
+    bool is_indexed = false;  // By an AddressIndex.
+  };
 
   static std::size_t get_group_index(RuleProtocol protocol, bool has_http_rules) {
     return protocol == RuleProtocol::kTcp && has_http_rules ? 4
@@ -65,13 +90,14 @@ class RuleSet {
   void index_stream_rules();
   void add_payload_groups(RuleProtocol protocol, bool has_http_rules);
   void add_payload_rule(std::uint32_t index, RuleProtocol protocol, NetworkGroups& groups);
-  bool is_indexed(const EndpointSet& endpoint);
-  bool can_contain(const EndpointSet& endpoint, bool is_subscriber);
+  const AddressSummary& summarize_addresses(const EndpointSet& endpoint);
+  NetworkMatches compute_network_matches(const Rule& rule);
 
   std::vector<Rule> rules_;
   NumberSet subscribers_;
-  std::map<const NumberSet*, bool> is_indexed_results_;
-  std::map<std::pair<const NumberSet*, bool>, bool> can_contain_results_;  // By its arguments.
+  __uint128_t subscriber_count_ = subscribers_.count_values();
+  std::map<const NumberSet*, AddressSummary> address_summaries_;
+  std::vector<NetworkMatches> network_matches_;  // By rule index.
   std::array<std::array<NetworkGroups, 2>, 5>
       payload_groups_;  // By get_group_index and is_to_server.
   BufferIndex buffer_index_;
