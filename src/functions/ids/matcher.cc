@@ -24,7 +24,8 @@ const Literal* find_plain_literal(const MatchPlan& plan) {
 }
 
 constexpr std::int64_t kSearchSetupStepCount = 12;
-constexpr std::int64_t kScannedBytesPerStep = 4;
+constexpr std::int64_t kScannedBytesPerStep = 3;
+constexpr Position kUnchargedRetainedBytes = 256;
 
 RuleProtocol get_rule_protocol(const Packet& packet) {
   if (packet.protocol == kTcp) return RuleProtocol::kTcp;
@@ -121,7 +122,12 @@ Position Matcher::match_stream(const Window& window, std::vector<PartialMatch>& 
   charge_search_steps(std::ssize(window.bytes) / kScannedBytesPerStep +
                       std::ssize(partial_matches));
   select_stream_rules(partial_matches);
-  return advance_rules(window, partial_matches);
+  const Position resume_position = advance_rules(window, partial_matches);
+  // Each later segment would search the retained bytes again.
+  const Position min_position = window.get_end() - kUnchargedRetainedBytes;
+  if (resume_position >= min_position || charge_search_steps(0)) return resume_position;
+  inspection_->record_limit(&Counters::step_limit_hits);
+  return min_position;
 }
 
 Position Matcher::advance_rules(const Window& window, std::vector<PartialMatch>& partial_matches) {
@@ -250,9 +256,9 @@ void Matcher::start_search(std::size_t byte_count) {
   search_state_.step_budget = step_limit_;
 }
 
-void Matcher::charge_search_steps(std::int64_t step_count) {
+bool Matcher::charge_search_steps(std::int64_t step_count) {
   const std::int64_t old_count = std::exchange(search_step_count_, search_step_count_ + step_count);
-  step_budget_.charge_total(inspection_->packet, old_count, search_step_count_);
+  return step_budget_.charge_total(inspection_->packet, old_count, search_step_count_);
 }
 
 void Matcher::charge_search() {

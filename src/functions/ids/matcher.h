@@ -101,7 +101,7 @@ class Matcher {
   bool has_stream_match(std::uint32_t rule_index) const;
   void start_search(std::size_t byte_count);
   void charge_search();
-  void charge_search_steps(std::int64_t step_count);
+  bool charge_search_steps(std::int64_t step_count);
   void finish_search(const PlanSearch& search);
   std::optional<Range> find_in_buffer(const MatchPlan& plan, const Window& window);
   void select_payload_rules(const Window& window);

@@ -67,12 +67,14 @@ RegexAutomaton::States RegexAutomaton::follow_transitions(const Transitions& tra
   return result;
 }
 
-RegexAutomaton::Result RegexAutomaton::run_forwards(std::string_view bytes) const {
+RegexAutomaton::Result RegexAutomaton::run_forwards(std::string_view bytes,
+                                                    std::int64_t& step_budget) const {
   const ByteView data = get_text_bytes(bytes);
   Result result;
   States allowed = root_.first;
   std::size_t offset = 0;
-  for (; offset < data.size() && allowed != 0 && !result.may_be_complete; ++result.step_count) {
+  for (; offset < data.size() && allowed != 0 && !result.may_be_complete && step_budget >= 0;
+       --step_budget) {
     const States states = allowed & states_by_byte_[data[offset++]];
     result.may_be_complete = (states & root_.last) != 0;
     allowed = follow_transitions(successors_, states);
@@ -81,23 +83,24 @@ RegexAutomaton::Result RegexAutomaton::run_forwards(std::string_view bytes) cons
       ++offset;
   }
   if (allowed != 0) result.start = 0;
-  result.step_count += offset / kLoopBytesPerStep;
+  step_budget -= offset / kLoopBytesPerStep;
   return result;
 }
 
-RegexAutomaton::Result RegexAutomaton::run_backwards(std::string_view bytes) const {
+RegexAutomaton::Result RegexAutomaton::run_backwards(std::string_view bytes,
+                                                     std::int64_t& step_budget) const {
   const ByteView data = get_text_bytes(bytes);
   Result result;
   States allowed = ~States{0};
   std::size_t offset = data.size();
-  for (; offset > 0; ++result.step_count) {
+  for (; offset > 0 && step_budget >= 0; --step_budget) {
     const States states = allowed & states_by_byte_[data[--offset]];
     if (states == 0) break;
     allowed = follow_transitions(predecessors_, states);
     while (offset > 0 && (allowed & states_by_byte_[data[offset - 1]]) == states) --offset;
     if ((states & root_.first) != 0) result.start = offset;
   }
-  result.step_count += (data.size() - offset) / kLoopBytesPerStep;
+  step_budget -= (data.size() - offset) / kLoopBytesPerStep;
   return result;
 }
 

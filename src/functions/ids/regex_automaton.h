@@ -23,7 +23,6 @@ class RegexAutomaton {
   struct Result {
     std::optional<std::size_t> start;  // Of the first match that may be unfinished at the end.
     bool may_be_complete = false;      // Only from run_forwards.
-    std::int64_t step_count = 0;
   };
 
   // Returns nothing if the pattern needs over 64 states, or may match no bytes.
@@ -33,11 +32,13 @@ class RegexAutomaton {
   // Whether every start that it returns is that of an unfinished match.
   bool is_exact() const { return is_exact_; }
 
+  // Both subtract their work from `step_budget`. The result is void if that is then negative.
+
   // For a match that starts at the first byte.
-  Result run_forwards(std::string_view bytes) const;
+  Result run_forwards(std::string_view bytes, std::int64_t& step_budget) const;
 
   // For a match that starts anywhere. It usually reads only the last few bytes.
-  Result run_backwards(std::string_view bytes) const;
+  Result run_backwards(std::string_view bytes, std::int64_t& step_budget) const;
 
  private:
   using States = std::uint64_t;

@@ -245,8 +245,9 @@ Regex::Result Regex::search(const Subject& subject, std::size_t start_offset,
   }
   const RegexAutomaton* automaton = find_head_automaton();
   if (automaton == nullptr) return search_with_pcre2(subject, start_offset, step_budget);
-  const auto head = is_anchored_ ? automaton->run_forwards(rest) : automaton->run_backwards(rest);
-  step_budget -= head.step_count;
+  const auto head = is_anchored_ ? automaton->run_forwards(rest, step_budget)
+                                 : automaton->run_backwards(rest, step_budget);
+  if (step_budget < 0) return {};
   if (head.may_be_complete) return search_with_pcre2(subject, start_offset, step_budget);
   // No match is complete, and an unfinished one ends within the head.
   if (!head.start || !subject.can_grow) return {};

@@ -14,9 +14,9 @@ constexpr std::uint32_t kMaxBucketCount = 100'000;
 
 std::int64_t count_free_steps(const Packet& packet) { return 2000 + std::ssize(packet.payload); }
 
-// Enough for a few literal searches, so that an exhausted budget hides no simple signature.
+// Enough for two literal searches, so that an exhausted budget hides no simple signature.
 std::int64_t count_min_steps(std::size_t window_size) {
-  return 64 + static_cast<std::int64_t>(window_size) / 16;
+  return 12 + static_cast<std::int64_t>(window_size) / 64;
 }
 
 std::int64_t count_max_steps(std::size_t window_size) {

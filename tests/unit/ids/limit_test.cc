@@ -220,6 +220,32 @@ TEST(IdsLimitTest, StreamDepthAppliesToEachDirectionOfQuicButNotToOtherUdp) {
   }
 }
 
+TEST(IdsLimitTest, ManyCheapSearchesOfOnePacketAreChargedTogether) {
+  std::string rules;
+  for (int id = 2; id < 40; ++id)
+    rules += make_rule("udp", R"(content:"a"; content:"b"; within:1;)", id);
+  Detector detector(rules + make_rule("udp", R"(content:"evil";)"),
+                    {.settings = kUnlimitedAlerts, .partition_count = 1});
+  const std::string costly_payload = "b" + std::string(600, 'a') + "evil";
+  detector.send_udp(costly_payload);
+  EXPECT_EQ(detector.count_rows("ids", "step_budgets"), 1);
+  for (int count = 1; count < 400; ++count) detector.send_udp(costly_payload);
+  EXPECT_GT(detector.sum_counter("step_limit_hits"), 0);
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 400}})) << "a literal is always found";
+}
+
+TEST(IdsLimitTest, TinySegmentsPayForTheRetainedBytes) {
+  Detector detector(make_rule("tcp", R"(content:"start"; content:"end"; within:8000;)"),
+                    {.partition_count = 1});
+  Connection connection = open_connection(detector);
+  const std::string text = "start" + std::string(7000, '.');
+  connection.write(detector, kOut, text.substr(0, 3000) + "end");
+  EXPECT_EQ(detector.count_rows("ids", "step_budgets"), 0);
+  connection.write(detector, kOut, text + "end", /*segment_size=*/1);
+  EXPECT_EQ(detector.count_rows("ids", "step_budgets"), 1);
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 2}}));
+}
+
 TEST(IdsLimitTest, RowSizeDependsOnProtocolAndIpVersion) {
   Detector detector(make_evil_rule(), {.partition_count = 1});
   const auto measure_row_bytes = [&](Endpoint source, Endpoint destination, std::uint8_t protocol) {
