@@ -92,11 +92,16 @@ wait_for_download_progress() {
   wait_until "the download continues after $1" has_downloaded $(($(count_download_bytes) + 32 * mebibyte))
 }
 
+# signal_node SIGNAL NAME
+signal_node() {
+  kill "-$1" "$(jq --arg name "$2" '.[] | select(.name == $name).pid' "$CHAINKEEPER_CLUSTER_DIR/processes.json")"
+}
+
 # kill_node STATUS_QUERY: kills the node that the query names.
 kill_node() {
   wait_until "the status has $1" query_status "$1"
   local name=$status_value
-  kill -KILL "$(jq --arg name "$name" '.[] | select(.name == $name).pid' "$CHAINKEEPER_CLUSTER_DIR/processes.json")"
+  signal_node KILL "$name"
   wait_for_download_progress "the death of $name"
   killed_nodes+=("$name")
 }

@@ -13,7 +13,8 @@ start_echo_server() {
 measure_loss_during() {
   local path=$work_directory/flows.jsonl flows_pid
   : >"$path"
-  nice -n -10 ip netns exec handsets python3 scripts/gateway/flows.py send "$server_address" \
+  # A sender that waited for a CPU would count that time as lost.
+  chrt --rr 1 ip netns exec handsets python3 scripts/gateway/flows.py send "$server_address" \
     "$server_address_v6" >"$path" &
   flows_pid=$!
   wait_until "the flows have started" grep -q started "$path"
@@ -125,6 +126,7 @@ check_cut_host() {
   wait_for_next_hops "10 11"
   wait_until "the status has the replicas of partition 0" query_status \
     '[(.partitions[0].voters as $names | .nodes[] | select(.name | IN($names[]))).address | split(":")[1]] | join(" ")'
+  signal_node STOP controller # It would move the partition to a store node that the hosts reach.
   change_port_rules host0 add "$status_value"
   wait_for_next_hops 11
   # Both hosts stay in use when neither reaches that partition.
@@ -134,6 +136,7 @@ check_cut_host() {
   wait_for_next_hops 10
   change_port_rules host1 delete "$status_value"
   wait_for_next_hops "10 11"
+  signal_node CONT controller
   set_switch_ports 0 host1-2
   wait_for_next_hops 10
   set_switch_ports 3 host1-2

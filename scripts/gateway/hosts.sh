@@ -25,11 +25,12 @@ connect_to_switch() {
 }
 
 # start_bird NAMESPACE: reads the configuration from standard input.
+# shellcheck disable=SC2034  # failover_checks.sh uses bird_pids.
 start_bird() {
   local path=$work_directory/bird-$1
   { echo 'log stderr all;' && cat; } >"$path.conf"
-  # BFD must not wait for a CPU.
-  nice -n -20 ip netns exec "$1" bird -f -c "$path.conf" -s "$path.socket" 2>>"$path.log" &
+  # BFD must not wait for a CPU. A nice value counts only within its session.
+  chrt --rr 2 ip netns exec "$1" bird -f -c "$path.conf" -s "$path.socket" 2>>"$path.log" &
   bird_pids[$1]=$!
 }
 
@@ -129,4 +130,4 @@ start_host_gateway() {
 signal_host_gateway() { kill "-$1" "${gateway_pids[${host_gateway_indexes[$2]}]}"; }
 
 # set_switch_ports STATE PORT...: state 0 discards frames but keeps the carrier, and 3 forwards.
-set_switch_ports() { printf "link set dev %s state $1\n" "${@:2}" | nice -n -20 bridge -n switch -batch -; }
+set_switch_ports() { printf "link set dev %s state $1\n" "${@:2}" | chrt --rr 2 bridge -n switch -batch -; }

@@ -136,9 +136,10 @@ stop_gateway() {
 # is_listening NAMESPACE PORT
 is_listening() { [[ -n $(run_in "$1" ss -Hltn "sport = $2") ]]; }
 
+# start_cluster CONFIG
 start_cluster() {
   export CHAINKEEPER_CLUSTER_DIR=$work_directory/cluster
-  "$chainkeeper" up --config scripts/gateway/chain.toml >/dev/null
+  "$chainkeeper" up --config "$1" >/dev/null
 }
 
 # start_iperf_server PORT: it ends with the sandbox.

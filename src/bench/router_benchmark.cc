@@ -17,7 +17,7 @@ namespace {
 constexpr Duration kArrivalTimeout = 2s;
 constexpr Duration kGatewaySilenceTimeout = 20s;
 constexpr Duration kRouterWarmUpDuration = 1s;
-constexpr Duration kRouterPollInterval = 100us;
+constexpr Duration kRouterPollInterval = 50us;
 constexpr std::uint32_t kMaxRouterBurstCount = 256;
 // In a closed loop, this rate turns the workload's delays into numbers of packets.
 constexpr double kClosedLoopRate = 1e6;
@@ -140,10 +140,10 @@ class RouterThread {
         has_more |= senders_[index].send_packets(*interfaces_, schedule_.warm_up_start, now);
       }
       interfaces_->flush();
+      // A thread that waited on its sockets would be woken by the gateway's CPU, at its expense.
+      if (!has_more) std::this_thread::sleep_for(kRouterPollInterval);
       // Receiving comes first, because a sender can wait and a full receive queue cannot.
-      for (Duration wait = has_more ? 0us : kRouterPollInterval;
-           receive_packets(wait) >= kMaxReceiveBatchPackets;) {
-        wait = 0us;
+      while (receive_packets() >= kMaxReceiveBatchPackets) {
       }
     }
   }
@@ -161,9 +161,8 @@ class RouterThread {
 
  private:
   // Returns the number of packets.
-  std::uint64_t receive_packets(Duration max_wait) {
-    const timespec timeout{0, max_wait.count()};
-    if (ppoll(poll_requests_.data(), poll_requests_.size(), &timeout, nullptr) <= 0) return 0;
+  std::uint64_t receive_packets() {
+    if (poll(poll_requests_.data(), poll_requests_.size(), /*timeout=*/0) <= 0) return 0;
     const MonotonicTime now = last_arrival_time_ = get_monotonic_time();
     const bool is_timed = now >= schedule_.timed_start.load() && now < schedule_.timed_end.load();
     const std::uint64_t initial_count = arrival_count_;
