@@ -142,13 +142,17 @@ bool Matcher::prune_partial_matches(std::vector<PartialMatch>& partial_matches,
                                     Position next_window_begin) const {
   // A cursor at stage 0 only keeps the previous occurrence from matching again.
   std::erase_if(partial_matches, [&](const PartialMatch& item) {
-    return (item.stage_index == 0 && item.position <= next_window_begin) ||
-           !rules_.find_stream_rule(item.rule_key);
+    return item.stage_index == 0 && item.position <= next_window_begin;
   });
   return std::ranges::any_of(partial_matches, [&](const PartialMatch& item) {
     return item.stage_index == 0 ||
            rules_.find_polled_rule(item.rule_key, item.chain_index, item.stage_index);
   });
+}
+
+void Matcher::remove_obsolete_matches(std::vector<PartialMatch>& partial_matches) const {
+  std::erase_if(partial_matches,
+                [&](const PartialMatch& item) { return !rules_.find_stream_rule(item.rule_key); });
 }
 
 void Matcher::match_isolated(const Window& window, bool defers_flowbit_rules) {

@@ -70,6 +70,9 @@ class Matcher {
   bool prune_partial_matches(std::vector<PartialMatch>& partial_matches,
                              Position next_window_begin) const;
 
+  // Removes the partial matches of the rules that a reload has removed.
+  void remove_obsolete_matches(std::vector<PartialMatch>& partial_matches) const;
+
   // Matches a part of a stream without the state of the bytes around it. An open window leaves out
   // the rules that any earlier byte can refute. If `defers_flowbit_rules`, the rules with flowbits
   // are left out too, and the stream's has_deferred_rules records that.

@@ -116,7 +116,8 @@ Window StreamInspector::make_window(Position position, std::size_t context_size)
 }
 
 void StreamInspector::load_partial_matches(const Inspection& inspection) {
-  buffers_.load(inspection.get_owner(), BlobKind::kPartialMatches, partial_matches_);
+  buffers_.load(inspection.get_owner(), BlobKind::kPartialMatches, stored_partial_matches_);
+  partial_matches_ = stored_partial_matches_;
 }
 
 // Returns the first position that the next window needs.
@@ -137,7 +138,12 @@ void StreamInspector::retain_bytes(Inspection& inspection, const Window& window,
       retained_begin < tail_begin ? window.get_bytes({retained_begin, end}) : "";
   const bool is_polled = matcher_.prune_partial_matches(partial_matches_, retained_begin);
   inspection.get_stream().needs_polling = is_polled || !retained.empty();
-  if (!buffers_.store(owner, BlobKind::kPartialMatches, partial_matches_) ||
+  const bool has_changed = partial_matches_.size() != stored_partial_matches_.size() ||
+                           (!partial_matches_.empty() &&
+                            std::memcmp(partial_matches_.data(), stored_partial_matches_.data(),
+                                        partial_matches_.size() * sizeof(PartialMatch)) != 0);
+  if (has_changed) matcher_.remove_obsolete_matches(partial_matches_);
+  if ((has_changed && !buffers_.store(owner, BlobKind::kPartialMatches, partial_matches_)) ||
       !buffers_.store(owner, BlobKind::kRetainedBytes, retained)) {
     inspection.record_limit(&Counters::buffer_limit_hits);
     buffers_.erase(owner, BlobKind::kRetainedBytes);

@@ -44,6 +44,7 @@ class StreamInspector {
   ApplicationInspector& applications_;
   std::vector<char> window_bytes_;
   std::vector<PartialMatch> partial_matches_;
+  std::vector<PartialMatch> stored_partial_matches_;
 };
 
 }  // namespace chainkeeper::ids
