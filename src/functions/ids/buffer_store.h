@@ -33,6 +33,10 @@ enum class RareBlobKind : std::uint8_t {
   kUnconfirmedBytes,
   kUnconfirmedMatches,
   kUrgentPosition,
+  kInlineEnds,  // These three are the matcher's state for a stream with its urgent bytes.
+  kInlineBytes,
+  kInlinePartialMatches,
+  kAmbiguousSegments,  // A key has room for no further kind.
 };
 
 // Returns the index of a blob's bit in Allocation::blob_mask.

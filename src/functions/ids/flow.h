@@ -97,7 +97,8 @@ struct Flow {
   std::uint8_t is_hairpin : 1 = 0;
   std::uint8_t has_timestamp_row : 1 = 0;
   std::uint8_t has_rare_blobs : 1 = 0;  // It has had a blob of a RareBlobKind.
-  std::uint8_t reserved : 3 = 0;
+  std::uint8_t has_had_gap : 1 = 0;     // Set only in a flow with TCP options.
+  std::uint8_t reserved : 2 = 0;
 
   Stream& get_stream(Direction direction) { return streams[static_cast<int>(direction)]; }
   const Stream& get_stream(Direction direction) const {

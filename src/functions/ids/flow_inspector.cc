@@ -28,6 +28,7 @@ FlowInspector::FlowInspector(TableSetup& setup, const Settings& settings, const 
       timestamps_(setup),
       quic_depths_(setup, settings),
       unconfirmed_(buffers),
+      ambiguous_(buffers),
       applications_(setup, settings, rules, buffers, matcher),
       reassembler_(settings, buffers, matcher, applications_),
       actions_(settings, rules, buffers, reporter) {}
@@ -97,6 +98,11 @@ void FlowInspector::inspect_unconfirmed(Inspection& inspection, bool has_bad_che
 bool FlowInspector::accept_segment(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   if (inspection.get_stream().get_next_position() - kOrigin >= settings_.stream_depth) return true;
+  if (inspection.flow.has_rare_blobs && ambiguous_.conflicts_with_segment(inspection))
+      [[unlikely]] {
+    inspection.context.drop(DropReason::kAmbiguousTimestamp);
+    return false;
+  }
   const TimestampAge age = timestamps_.check_segment(inspection);
   // RFC 9293 section 3.10.7.4.
   const bool lacks_ack = (packet.tcp_flags & (kTcpAck | kTcpSyn | kTcpRst)) == 0;
@@ -105,6 +111,9 @@ bool FlowInspector::accept_segment(Inspection& inspection) {
     return true;
   }
   if (age == TimestampAge::kAmbiguous) {
+    // The retransmission that filled a gap may have overtaken this segment.
+    if (inspection.flow.has_had_gap && !lacks_ack && ambiguous_.add_segment(inspection))
+      return true;
     inspection.context.drop(DropReason::kAmbiguousTimestamp);
   } else {
     inspect_unconfirmed(inspection, /*has_bad_checksum=*/false);
@@ -156,9 +165,11 @@ void FlowInspector::inspect_acknowledgement(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   const Direction direction = reverse_direction(packet.direction);
   const Stream& peer = inspection.flow.get_stream(direction);
-  if (inspection.flow.has_rare_blobs && (packet.tcp_flags & kTcpAck) != 0 &&
-      peer.get_position(packet.tcp_acknowledgement) > peer.get_next_position() + peer.has_fin) {
-    confirm_bytes(inspection, direction);
+  if (inspection.flow.has_rare_blobs && (packet.tcp_flags & kTcpAck) != 0) {
+    ambiguous_.release_acknowledged(inspection);
+    if (peer.get_position(packet.tcp_acknowledgement) > peer.get_next_position() + peer.has_fin) {
+      confirm_bytes(inspection, direction);
+    }
   }
   reassembler_.record_acknowledgement(inspection);
   if (!inspection.flow.is_undecided(direction)) [[likely]] {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "ambiguous_segments.h"
 #include "flow_table.h"
 #include "quic_depth_table.h"
 #include "reassembler.h"
@@ -68,6 +69,7 @@ class FlowInspector {
   TimestampTable timestamps_;
   QuicDepthTable quic_depths_;
   UnconfirmedBytes unconfirmed_;
+  AmbiguousSegments ambiguous_;
   ApplicationInspector applications_;
   Reassembler reassembler_;
   RuleActions actions_;

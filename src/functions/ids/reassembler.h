@@ -34,7 +34,7 @@ class Reassembler {
         matcher_(matcher),
         applications_(applications),
         streams_(settings, buffers, matcher, applications),
-        urgent_filter_(settings, buffers, matcher, streams_) {}
+        urgent_filter_(buffers, matcher, streams_) {}
 
   // Records the packet's acknowledgement for the gaps of the opposite stream.
   void record_acknowledgement(const Inspection& inspection);

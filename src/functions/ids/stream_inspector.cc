@@ -94,6 +94,32 @@ bool StreamInspector::conflicts_with_delivered(const Inspection& inspection, Pos
   return !overlap.is_empty() && context.get_bytes(overlap) != segment.get_bytes(overlap);
 }
 
+void StreamInspector::fork_stream(const Inspection& inspection, StreamFork& fork) {
+  load_context(inspection);
+  load_partial_matches(inspection);
+  fork = {inspection.get_stream().get_next_position(), window_bytes_, partial_matches_};
+}
+
+void StreamInspector::deliver_to_fork(StreamFork& fork, std::string_view bytes) {
+  window_bytes_ = fork.retained_bytes;
+  window_bytes_.insert(window_bytes_.end(), bytes.begin(), bytes.end());
+  const Window window = make_window(fork.end, fork.retained_bytes.size());
+  matcher_.select_rules(window);
+  const Position retained_begin =
+      get_retained_begin(window, matcher_.match_stream(window, fork.partial_matches));
+  matcher_.prune_partial_matches(fork.partial_matches, retained_begin);
+  matcher_.remove_obsolete_matches(fork.partial_matches);
+  fork.end = window.get_end();
+  fork.retained_bytes.assign(window_bytes_.end() - (fork.end - retained_begin),
+                             window_bytes_.end());
+}
+
+Position StreamInspector::get_retained_begin(const Window& window, Position resume_position) const {
+  const Position end = window.get_end();
+  const Position needed_begin = std::max(resume_position, end - settings_.match_span);
+  return std::max(window.begin, std::min(needed_begin, end - static_cast<Position>(kTailBytes)));
+}
+
 // Sets window_bytes_ to the known bytes before the next position.
 void StreamInspector::load_context(const Inspection& inspection) {
   const Stream& stream = inspection.get_stream();
@@ -131,11 +157,10 @@ void StreamInspector::retain_bytes(Inspection& inspection, const Window& window,
                                    Position resume_position) {
   const BufferOwner owner = inspection.get_owner();
   const Position end = window.get_end();
-  const Position tail_begin = std::max(window.begin, end - static_cast<Position>(kTailBytes));
-  const Position retained_begin =
-      std::min(tail_begin, std::max({resume_position, window.begin, end - settings_.match_span}));
-  const std::string_view retained =
-      retained_begin < tail_begin ? window.get_bytes({retained_begin, end}) : "";
+  const Position retained_begin = get_retained_begin(window, resume_position);
+  const std::string_view retained = end - retained_begin > static_cast<Position>(kTailBytes)
+                                        ? window.get_bytes({retained_begin, end})
+                                        : "";
   const bool is_polled = matcher_.prune_partial_matches(partial_matches_, retained_begin);
   inspection.get_stream().needs_polling = is_polled || !retained.empty();
   const bool has_changed = partial_matches_.size() != stored_partial_matches_.size() ||

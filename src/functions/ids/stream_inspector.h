@@ -10,6 +10,13 @@
 
 namespace chainkeeper::ids {
 
+// The matcher's state for another reading of a stream.
+struct StreamFork {
+  Position end = 0;
+  std::vector<char> retained_bytes;  // They end at `end`.
+  std::vector<PartialMatch> partial_matches;
+};
+
 // Each method applies to the stream of the inspected packet.
 class StreamInspector {
  public:
@@ -31,7 +38,14 @@ class StreamInspector {
   bool conflicts_with_delivered(const Inspection& inspection, Position begin,
                                 std::string_view bytes);
 
+  // Copies the state at the next position.
+  void fork_stream(const Inspection& inspection, StreamFork& fork);
+
+  // Matches the raw stream rules against `bytes`, which continue `fork`.
+  void deliver_to_fork(StreamFork& fork, std::string_view bytes);
+
  private:
+  Position get_retained_begin(const Window& window, Position resume_position) const;
   void load_context(const Inspection& inspection);
   Window make_window(Position position, std::size_t context_size) const;
   void load_partial_matches(const Inspection& inspection);

@@ -1,7 +1,9 @@
 #include "urgent_filter.h"
 
 #include <algorithm>
+#include <set>
 #include <span>
+#include <utility>
 
 namespace chainkeeper::ids {
 namespace {
@@ -39,36 +41,83 @@ bool UrgentFilter::reaches_urgent_byte(const Inspection& inspection, std::string
   return offset >= 0 && offset < std::ssize(bytes);
 }
 
-// A receiver with SO_OOBINLINE reads the urgent byte, so the matches that include it count too.
+// A receiver with SO_OOBINLINE reads urgent bytes, so from the first one on that reading is matched
+// too.
 void UrgentFilter::deliver_both_readings(Inspection& inspection, std::string_view bytes,
-                                         bool is_payload) {
-  const Stream before = inspection.get_stream();
-  const Position position = before.get_next_position();
-  const Range urgent_byte{urgent_position_[0], urgent_position_[0] + 1};
-  scratch_bytes_.assign(bytes).erase(urgent_byte.begin - position, 1);
-  if (!scratch_bytes_.empty()) streams_.deliver(inspection, scratch_bytes_, /*is_payload=*/false);
-
-  std::vector<Match>& matches = matcher_.get_matches();
-  const std::ptrdiff_t known_count = std::ssize(matches);
-  scratch_bytes_.assign(before.tail.data(), before.tail_size).append(bytes);
-  const Position begin = position - before.tail_size;
-  matcher_.match_isolated({.bytes = scratch_bytes_,
-                           .begin = begin,
-                           .origin = kOrigin,
-                           .is_continuation = before.tail_size == kTailBytes && begin != kOrigin,
-                           .is_open = true,
-                           .match_span = settings_.match_span});
-  const auto is_redundant = [&](const Match& match) {
-    return !match.range.overlaps(urgent_byte) ||
-           std::ranges::any_of(std::span(matches).first(known_count), [&](const Match& known) {
-             return known.rule_index == match.rule_index && known.range.overlaps(match.range);
-           });
-  };
-  matches.erase(std::remove_if(matches.begin() + known_count, matches.end(), is_redundant),
-                matches.end());
+                                         bool is_payload, RangeSet& held) {
+  const Position position = inspection.get_stream().get_next_position();
+  const bool has_urgent_byte = reaches_urgent_byte(inspection, bytes);
+  if (!load_inline_reading(inspection)) {
+    if (!has_urgent_byte) return streams_.deliver(inspection, bytes, is_payload);
+    streams_.fork_stream(inspection, inline_reading_);
+  }
+  const std::ptrdiff_t first_match_index = std::ssize(matcher_.get_matches());
+  scratch_bytes_ = bytes;
+  if (has_urgent_byte) scratch_bytes_.erase(urgent_position_[0] - position, 1);
+  if (!scratch_bytes_.empty()) {
+    streams_.deliver(inspection, scratch_bytes_, is_payload && !has_urgent_byte);
+  }
+  match_inline_reading(bytes, position, first_match_index);
+  store_inline_reading(inspection);
+  if (!has_urgent_byte) return;
   if (is_payload) {
     matcher_.match_payload({.bytes = bytes, .begin = position, .is_open = true},
                            {position, kUnbounded});
+  }
+  remove_position(inspection, held);
+}
+
+bool UrgentFilter::load_inline_reading(const Inspection& inspection) {
+  const BufferOwner owner = inspection.get_owner();
+  buffers_.load(owner, RareBlobKind::kInlineEnds, inline_ends_);
+  if (inline_ends_.empty() ||
+      inline_ends_[0].stream_end != inspection.get_stream().get_next_position()) {
+    return false;
+  }
+  inline_reading_.end = inline_ends_[0].inline_end;
+  buffers_.load(owner, RareBlobKind::kInlineBytes, inline_reading_.retained_bytes);
+  buffers_.load(owner, RareBlobKind::kInlinePartialMatches, inline_reading_.partial_matches);
+  return true;
+}
+
+void UrgentFilter::store_inline_reading(Inspection& inspection) {
+  const BufferOwner owner = inspection.get_owner();
+  inline_ends_ = {{inspection.get_stream().get_next_position(), inline_reading_.end}};
+  if (!buffers_.store(owner, RareBlobKind::kInlineBytes, inline_reading_.retained_bytes) ||
+      !buffers_.store(owner, RareBlobKind::kInlinePartialMatches,
+                      inline_reading_.partial_matches) ||
+      !buffers_.store(owner, RareBlobKind::kInlineEnds, inline_ends_)) {
+    inspection.record_limit(&Counters::buffer_limit_hits);
+    buffers_.erase(owner, RareBlobKind::kInlineEnds);
+  }
+}
+
+// An occurrence in both readings counts once: each match from `first_match_index` on cancels one
+// inline match of its rule, preferably one with the same end.
+void UrgentFilter::match_inline_reading(std::string_view bytes, Position position,
+                                        std::ptrdiff_t first_match_index) {
+  std::vector<Match>& matches = matcher_.get_matches();
+  std::multiset<std::pair<std::uint32_t, Position>> known_ends;  // With the rule's index.
+  for (const Match& match : std::span(matches).subspan(first_match_index)) {
+    known_ends.emplace(match.rule_index, match.range.end);
+  }
+  const std::ptrdiff_t known_count = std::ssize(matches);
+  const Position removed_byte_count = inline_reading_.end - position;
+  streams_.deliver_to_fork(inline_reading_, bytes);
+  for (Match& match : std::span(matches).subspan(known_count)) {
+    match.range = {match.range.begin - removed_byte_count, match.range.end - removed_byte_count};
+  }
+  // An urgent byte in `bytes` moves the later ends by one.
+  for (const Position max_distance : {Position{1}, inline_reading_.end}) {
+    const auto is_known = [&](const Match& match) {
+      const auto known = known_ends.lower_bound({match.rule_index, match.range.end - max_distance});
+      if (known == known_ends.upper_bound({match.rule_index, match.range.end + max_distance}))
+        return false;
+      known_ends.erase(known);
+      return true;
+    };
+    matches.erase(std::remove_if(matches.begin() + known_count, matches.end(), is_known),
+                  matches.end());
   }
 }
 

@@ -55,6 +55,48 @@ TEST(IdsDiscardedBytesTest, ReorderedAndUnnegotiatedTimestampsAreNotStale) {
             ".a");
 }
 
+// Sends the bytes 0 to 9. A retransmission with the timestamp 1001 fills a gap in them.
+void open_with_retransmission(Detector& detector) {
+  open_with_timestamps(detector, 1000);
+  detector.send(make_timestamped_segment({}, kOut, 5, 1000, "evil "));
+  detector.send(make_timestamped_segment({}, kOut, 0, 1001, "....."));
+}
+
+TEST(IdsDiscardedBytesTest, SegmentsThatARetransmissionOvertookAreForwardedAndJoined) {
+  Detector detector(make_evil_rule());
+  open_with_retransmission(detector);
+  EXPECT_EQ(trace_packets(detector, {make_timestamped_segment({}, kOut, 14, 1000, "ature"),
+                                     make_timestamped_segment({}, kOut, 10, 1000, "sign"),
+                                     make_timestamped_segment({}, kOut, 12, 1002, "gnature..")}),
+            ".a.");
+  expect_no_rows_after_expiry(detector);
+}
+
+TEST(IdsDiscardedBytesTest, NoOtherBytesReplaceAnOvertakenSegmentUntilItIsAcknowledged) {
+  Detector detector(make_evil_rule());
+  open_with_retransmission(detector);
+  const HarnessInput replacement = make_timestamped_segment({}, kOut, 10, 1002, "signature");
+  EXPECT_EQ(
+      trace_packets(
+          detector,
+          {make_timestamped_segment({}, kOut, 10, 1000, "sign....."), replacement,
+           make_timestamped_segment({.sent_byte_counts = {14, 0}}, kIn, 0, 6, ""), replacement,
+           make_timestamped_segment({.sent_byte_counts = {19, 0}}, kIn, 0, 6, ""), replacement}),
+      ".d.d..");
+}
+
+TEST(IdsDiscardedBytesTest, CopiesOfOvertakenSegmentsAreBounded) {
+  Detector detector(make_evil_rule());
+  open_with_retransmission(detector);
+  const std::string payload(1024, '.');
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_EQ(detector.send(make_timestamped_segment({}, kOut, 10 + index * 1024, 1000, payload))
+                  .is_forwarded,
+              index < 16);
+  }
+  expect_no_rows_after_expiry(detector);
+}
+
 TEST(IdsDiscardedBytesTest, AStaleSegmentThatIsAcknowledgedJoinsTheStream) {
   Detector detector(make_evil_rule());
   open_with_timestamps(detector, 1000);
@@ -107,12 +149,13 @@ TEST(IdsDiscardedBytesTest, OneValidChecksumAmongOffloadedOnesKeepsTheFlow) {
 }
 
 TEST(IdsDiscardedBytesTest, AnUrgentByteHidesNoSignatureInAnyCutAndOrder) {
-  Detector detector(make_evil_rule());
-  for (std::uint16_t seed = 1; seed <= 300; ++seed) {
+  Detector detector(make_evil_rule(), {.settings = kUnlimitedAlerts});
+  for (std::uint16_t seed = 1; seed <= 3000; ++seed) {
     std::mt19937 random(seed);
     std::string stream = "..evil signature..evil signature";
     const std::int64_t urgent_offset = 3 + static_cast<std::int64_t>(random() % 28);
-    stream.insert(urgent_offset, "#");
+    // In the other seeds the urgent byte is one of the signature's own.
+    if (seed <= 300 || seed > 2000) stream.insert(urgent_offset, "#");
     const Connection connection = open_connection(detector, {kClient.address, seed});
     std::vector<HarnessInput> segments;
     for (std::int64_t offset = 0; offset < std::ssize(stream);) {
@@ -138,6 +181,22 @@ TEST(IdsDiscardedBytesTest, ASignatureThatIncludesTheUrgentByteAlertsOnce) {
     detector.send(make_urgent_segment(connection, 0, "..evil signature..", pointer));
     EXPECT_EQ(detector.take_alerts(), kOneAlert) << pointer;
   }
+}
+
+TEST(IdsDiscardedBytesTest, SignaturesOfOnlyUrgentBytesAlertOnce) {
+  Detector detector(make_evil_rule() +
+                    make_rule("tcp", R"(content:"evil"; content:"ure"; distance:0;)", 2));
+  const Connection connection = open_connection(detector);
+  std::int64_t offset = 0;
+  for (const char byte : std::string("evil signature")) {
+    detector.send(make_urgent_segment(connection, offset++, std::string(1, byte), 1));
+    detector.fail_over();
+  }
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}}));
+  detector.send(connection.make_segment(kOut, offset + 1, "evil signature"));
+  detector.send(connection.make_segment(kOut, offset, "."));
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}}));
+  expect_no_rows_after_expiry(detector);
 }
 
 std::vector<PacketBytes> make_fragments(std::string payload, std::uint32_t ip_id,
