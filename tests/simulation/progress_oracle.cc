@@ -13,8 +13,8 @@ namespace {
 constexpr Duration kMaxFailoverDelay = 1s;
 constexpr Duration kMaxControllerDelay = 5s;
 constexpr Duration kMaxHealingDelay = 3s;
-// Shorter than the detection of a blocked stream.
-constexpr Duration kMaxSettledDelay = 300ms;
+// Below Timeouts::stall_timeout, which is the least that a return to a failed link costs.
+constexpr Duration kMaxSettledDelay = 200ms;
 // It covers the penalty of a failed instance, and the controller's attempts to move leaders back.
 constexpr Duration kSettledDuration = 3s;
 constexpr Duration kMaxStatusLag = 1500ms;
