@@ -34,14 +34,29 @@ Processes take_subset(Processes& processes, Random& random) {
   return subset;
 }
 
+// Returns nothing for a spare that may run any segment.
+std::optional<std::size_t> find_segment(const Cluster& cluster, const Process& instance) {
+  const NodeReport report = instance.get_node<InstanceNode>().make_report();
+  if (report.requested_segment.empty()) return report.segment_index;
+  return get_segment_index(cluster.get_layout(), report.requested_segment);
+}
+
 // Processes on one side of a fault have equal links, so a search tries one of each side.
 enum class Side : std::uint8_t { kNeither, kSender, kReceiver };
 using Sides = std::set<Side>;
 
 class PlacementSearch {
  public:
-  PlacementSearch(Cluster& cluster, const PartialFault& fault, bool uses_controller)
+  // The digits of `spare_choice`, in the base of the segment count, are the segments of the spares.
+  PlacementSearch(Cluster& cluster, const PartialFault& fault, bool uses_controller,
+                  std::size_t spare_choice = 0)
       : cluster_(cluster), fault_(fault), uses_controller_(uses_controller) {
+    const std::size_t segment_count = cluster.get_layout().segments.size();
+    for (const Process* instance : cluster.get_instances()) {
+      const std::optional<std::size_t> segment = find_segment(cluster, *instance);
+      instance_segments_[instance] = segment.value_or(spare_choice % segment_count);
+      if (!segment) spare_choice /= segment_count;
+    }
     for (const GroupId& group : cluster.get_layout().list_groups()) {
       const ReplicaReport report = cluster.find_leader(group)->report;
       leader_sides_[group] = list_leader_sides(report.voters);
@@ -103,8 +118,7 @@ class PlacementSearch {
   Sides list_instance_sides(const std::vector<NodeId>& assigned, std::size_t segment) const {
     Sides sides;
     for (const Process* instance : cluster_.get_instances()) {
-      const NodeReport report = instance->get_node<InstanceNode>().make_report();
-      if (uses_controller_ ? report.segment_index.value_or(segment) == segment
+      if (uses_controller_ ? instance_segments_.at(instance) == segment
                            : contains_node(assigned, instance->get_id())) {
         sides.insert(get_side(instance->get_id()));
       }
@@ -139,6 +153,7 @@ class PlacementSearch {
   Cluster& cluster_;
   const PartialFault& fault_;
   bool uses_controller_;
+  std::map<const Process*, std::size_t> instance_segments_;
   std::map<GroupId, Sides> leader_sides_;
   std::map<GroupId, std::vector<Sides>> instance_sides_;  // By partition and segment.
   std::vector<GroupId> shards_;
@@ -185,9 +200,16 @@ Remedy find_remedy(Cluster& cluster, const PartialFault& fault) {
   if (PlacementSearch(cluster, fault, /*uses_controller=*/false).has_placement()) {
     return Remedy::kFailover;
   }
-  return PlacementSearch(cluster, fault, /*uses_controller=*/true).has_placement()
-             ? Remedy::kController
-             : Remedy::kNone;
+  std::size_t choice_count = 1;
+  for (const Process* instance : cluster.get_instances()) {
+    if (!find_segment(cluster, *instance)) choice_count *= cluster.get_layout().segments.size();
+  }
+  for (std::size_t choice = 0; choice < choice_count; ++choice) {
+    if (PlacementSearch(cluster, fault, /*uses_controller=*/true, choice).has_placement()) {
+      return Remedy::kController;
+    }
+  }
+  return Remedy::kNone;
 }
 
 }  // namespace chainkeeper::simulation

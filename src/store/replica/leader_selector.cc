@@ -154,8 +154,8 @@ std::optional<NodeId> LeaderSelector::find_better_leader(const PartitionState* p
     }
   }
   const auto is_usable = [&](const PeerLink& link) { return store_.peers.is_usable(link); };
-  if (!best_voter || best_coverage <= compute_coverage(partition, is_usable)) return std::nullopt;
-  return best_voter;
+  // This is computed without a candidate too, because the controller needs the failed links.
+  return best_coverage > compute_coverage(partition, is_usable) ? best_voter : std::nullopt;
 }
 
 bool LeaderSelector::verify_transfer(const PartitionState* partition, TransferRequest& request) {

@@ -1,4 +1,7 @@
 // Traffic avoids failed links. check_progress has the limits.
+#include <set>
+#include <vector>
+
 #include <gmock/gmock.h>
 
 #include "simulation/progress_oracle.h"
@@ -204,6 +207,22 @@ TEST_F(LinkHealthTest, LeaderCutFromTheEventReaderHandsOver) {
   EXPECT_NE(successor.process, leader);
   cluster.run_for(5s);
   EXPECT_EQ(wait_for_leader(kFirstPartition).report.term, successor.report.term);
+  cluster.finish();
+}
+
+TEST_F(LinkHealthTest, CutsOfTwoInstancesOnTheSameBatchAreNoCrashes) {
+  Cluster& cluster = start_cluster();
+  std::set<const Process*> cut_instances;
+  observe<ProcessBatch>([&](const Envelope& envelope, const ProcessBatch& batch) {
+    if (batch.header.partition == 0 && cut_instances.insert(envelope.to).second) {
+      cluster.get_network().isolate(*envelope.to, 3s, /*holds_messages=*/true);
+    }
+  });
+  cluster.run_for(2s);
+  ASSERT_EQ(cut_instances.size(), 2);
+  EXPECT_EQ(get_partition_report(0).alarm, "");
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_saved_batch_count(), 0);
   cluster.finish();
 }
 
