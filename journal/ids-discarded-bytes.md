@@ -19,6 +19,10 @@ Incomplete datagrams filled the quota that TCP reassembly needs.
 
 Linux accepts a timestamp that is one tick old, and some systems accept zero. A sender could split
 a signature over such segments and overwrite them before the ACK, so those two cases are dropped.
+That also dropped ordinary segments that a retransmission had overtaken: 18 in 7,500, with 3% loss and
+10% reordering. Since dc38bcc they join the stream if the flow has had a gap, and a copy is kept until
+the ACK, so that the overwrite is what is dropped. Without a gap the old segment is still dropped,
+because only then does the signature behind it raise its alert.
 
 The flow row had 56 unused bits, and two timestamps need 64. A truncated timestamp lets the sender
 choose one that looks current. They are in a second table, 32 B for each flow that uses them, which
@@ -30,7 +34,8 @@ open the overwrite above to every sender. The conflict raises an anomaly.
 ## Urgent bytes
 
 A default socket removes the byte and `SO_OOBINLINE` keeps it, so both readings are matched: the
-first in the stream, the second within the segment. Leaving a hole in the positions would break
+first in the stream, the second at first only within the segment. That missed 37 of 44 signatures that
+8ec9552 found, so since dc38bcc the matcher's state forks at the first urgent byte. Leaving a hole in the positions would break
 anchors and protocol detection, so the stream's origin moves by one. Held bytes must then move too.
 That is bounded at 16 KiB, or a 41-byte packet could rewrite 256 KiB of rows.
 

@@ -295,3 +295,54 @@ An unsynced control file did not survive on any machine. Unlike in the fifth che
 and `up` restored the second set, which is correct too. SIGSTOP probably arrived after the directory's sync had
 begun. The seven machines had one core each, and two more attempts on two cores had the same result. So this check
 did not cover a rename that is undone. The power loss before the rename leaves the same manifest in effect.
+
+## Seventh check: answers under default settings
+
+Commit 75c9d56, through its commands, with new captures, rules and seeds, on a machine with a load
+average of 50 to 155. Each figure is one run unless a count is given. The IDS and NAT cases also ran on 8ec9552.
+
+| Area | Result |
+| --- | --- |
+| Stamp time | Nine allocations, around a pause with a replaced store node, `down` and `up`, two rolling restarts and a `recover`: each stamp lay between the client's sending and its receipt |
+| Look-ups | Each of the nine named its subscriber, and had one event and one alert. An old directory, a new one and a time five months ahead gave status 3; both directories together answered |
+| Scan detector | No event for 120 answers after 3.5 s at 2 to 5,000 attempts per second, 11 outages after earlier traffic (one answer per subscriber suffices), or DHT. Scanners 0, 1 and 5 s after an outage, and four storms, were all blocked |
+| Rule meaning, traffic between subscribers, rule spellings, capture formats, reloads | As specified |
+| NAT and fragments | No drop in 2,800 connections at 10 per second, beside idle and half-closed flows; 200 of 200 signatures after 5,000 incomplete datagrams. `subscriber release` ended a block and a lease |
+| Congestion marks; local access | All 16 combinations of RFC 6040; another user's `status` was refused |
+| The 215 public captures, with one `alert` rule | No new drop |
+| Released documentation | Its chain files pass `check`, each flag of its 30 commands exists, and its SDK examples pass a syntax check against today's headers |
+
+A restored etcd and diverged replicas were not checked again; the latter has no command that causes it.
+
+### Findings
+
+| Finding | State |
+| --- | --- |
+| Ordinary reordering lost 18 in 7,500 segments as `ambiguous_timestamp` | Fixed in dc38bcc; see [ids-discarded-bytes.md](ids-discarded-bytes.md) |
+| 37 of 44 signatures that include an urgent byte and span two segments were missed | Fixed in dc38bcc |
+| `alert_flood` had one or two failovers in 17 of 19 runs, and a small capture none in 8. The probable cause is a batch that outlasts the 50 ms failure timeout | Open. Its test uses long timeouts, so it covers only other causes |
+| An outage with no earlier answer to anybody blocks 20 of 20 subscribers, and one that only three subscribers see blocks those | Open. Until it ends, its packets equal those of scanners |
+| A subscriber with no earlier answer and over 100 overdue ones loses its new flows until they arrive: 0.5 s for answers after 3.5 s, and about 2 s for 20 attempts per second with answers after 10 s | As specified; each block was withdrawn |
+| 40 of 48 subscribers stop their other traffic and scan: none is blocked in 25 s | Open. It equals an outage for those 40 |
+| 4,500 packets in three weeks take 35 s instead of 3.9 s, since each gap costs about ten round trips | Accepted: the old skew was 524 s. Longer steps would let timers exceed the skew |
+| With a paused collector, `save` times out although no event is pending, and traffic resumes | Intended, and in the changelog |
+
+The first model of reordering had a receiver that accepted stale timestamps, and 3 of 3,000 signatures
+were still missed: an unconfirmed segment is kept only if it is in order. With Linux's rule none is.
+
+### Changes to existing tests, 8ec9552 to dc38bcc
+
+| Test | Verdict |
+| --- | --- |
+| Scan detector S1, S2, S3, S8: 3 s became 3.75 s | Required for the event, but the block may not be later. S3 again requires it at 3 s |
+| S8's halved limits | As strict: the keys changed their meaning, and the table still has 10,000 rows |
+| `failure_ratio` in S2, S7, both LAN scans and both models | Required; the old rule is still tested |
+| `FloodsOfFragmentsAndSegments…` | Looser, and required: fragments have a fourth account, and one hit now evicts many datagrams. The neighbour's assertions are unchanged |
+| `N9LeavesOthersUnharmed…` | Stricter: the same row count, and the victim must receive too |
+| `PartitionClockAhead…` | As strict: one replica keeps the skew, which it still asserts |
+| The collector's `test_partition_stops_instead_of_discarding_events` | Required. Two tests replace it, with exact counts of records and of discarded events; they do not compare the events' content |
+| `LargeClusterTest` | As strict for the part that grows: the released table layouts took about 2,330 B of a manifest, against the 2,400 B that were subtracted |
+| `SlowShardGetsOneRepeatedRequestPerTimeout`, the other simulator scenarios | As strict: the same assertions. The random runs gained checks |
+| `ResetsOnlyAConnectionThatStaysSilent`, the literal filters' tests, the TLS fuzzer | Removed with their code; the successors are tested |
+| IDS actions, thresholds and rule files; bad captures; units; the default skew | Required by the new meaning |
+| Unlimited alerts in the IDS property tests; the archive's tests | As strict, or required by the archive's coverage |

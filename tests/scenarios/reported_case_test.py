@@ -9,6 +9,7 @@ from collections import Counter
 from pathlib import Path
 
 from ..blackbox.fixture import ProductTest
+from .deployment import DeploymentTest
 
 REPORTS_DIRECTORY = os.environ.get("CHAINKEEPER_REPORTS", "")
 
@@ -77,3 +78,23 @@ class ReportedCaseTest(ProductTest):
     def test_records_before_a_truncated_one_are_read(self) -> None:
         self.run_case("truncated_last_record")
         self.assertEqual((self.alert_counts, self.summary["packets"]["forwarded"]), ({1: 1}, 7))
+
+
+@unittest.skipUnless(REPORTS_DIRECTORY, "CHAINKEEPER_REPORTS is not set")
+class AlertFloodTest(DeploymentTest):
+    def test_alert_flood_causes_no_failover(self) -> None:
+        """The long timeouts leave only the causes that do not depend on the machine's load."""
+        case_directory = Path(REPORTS_DIRECTORY, "alert_flood")
+        self.start_etcd(self.reserve_etcd_urls())
+        self.initialize_cluster(case_directory / "chain.toml", 2, "--failure-timeout=10s",
+                                "--stall-timeout=60s")
+        self.run_command("replay", "--input", case_directory / "input.pcap", "--output-dir",
+                         self.output_directory)
+        self.assertEqual(self.read_summary()["packets"]["forwarded"], 401)
+        status = self.wait_for_status(
+            lambda status: (status["partitions"][0].get("packets"),
+                            status["partitions"][0].get("lag_packets")) == (401, 0),
+            "the leader reported every packet as committed")
+        failover_counts = [node["instance_failovers"] + node["leader_failovers"]
+                           for node in status["nodes"] if node["name"].startswith("store")]
+        self.assertEqual(failover_counts, [0, 0, 0])
