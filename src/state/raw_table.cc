@@ -122,6 +122,7 @@ Time RawTable::find_next_deadline(Time now, ExpiryPrefetcher prefetcher) {
 // Most of these timers are outdated, since their rows were extended or erased.
 void RawTable::load_next_timers(ExpiryPrefetcher prefetcher) {
   const std::span<const std::uint32_t> slots = timers_.take_next_slots();
+  for (const std::uint32_t slot : slots) slots_.prefetch(slot);
   for (PrefetchQueue queue; const std::uint32_t slot : slots) {
     rows_.prefetch_words(slot, 0, key_byte_count_ / kWordBytes, queue);
   }
@@ -312,7 +313,10 @@ void RawTable::queue_index_change(std::uint32_t slot, const std::uint8_t* row, b
 }
 
 void RawTable::apply_index_changes() {
-  for (const IndexChange& change : index_changes_) index_.prefetch(change.hash);
+  for (const IndexChange& change : index_changes_) {
+    index_.prefetch(change.hash);
+    slots_.prefetch(change.slot);
+  }
   for (const auto [hash, slot, is_insertion] : index_changes_) {
     if (is_insertion) {
       index_.insert(hash, slot);

@@ -40,6 +40,10 @@ class SlotAllocator {
     return slot / 64 < used_.size() && (used_[slot / 64] & get_bit(slot)) != 0;
   }
 
+  void prefetch(std::uint32_t slot) const {
+    if (slot / 64 < used_.size()) __builtin_prefetch(&used_[slot / 64]);
+  }
+
   void mark_used(std::uint32_t slot) {
     const std::size_t word = slot / 64;
     if (word >= used_.size()) {
