@@ -188,7 +188,14 @@ bool PacketStream::plan_train() {
 
 std::uint32_t PacketStream::choose_flow_index() {
   const std::uint32_t later_index = random_.generate_below(hosts_.flow_count);
-  __builtin_prefetch(&flows_[later_index], /*rw=*/1);
+  // Half of the upcoming flows at once, so that their page walks overlap.
+  const std::size_t half_count = upcoming_indexes_.size() / 2;
+  if (chosen_count_ % half_count == 0) {
+    const std::size_t first = (chosen_count_ + half_count) % upcoming_indexes_.size();
+    for (const std::uint32_t index : std::span(upcoming_indexes_).subspan(first, half_count)) {
+      __builtin_prefetch(&flows_[index], /*rw=*/1);
+    }
+  }
   return std::exchange(upcoming_indexes_[chosen_count_++ % upcoming_indexes_.size()], later_index);
 }
 
