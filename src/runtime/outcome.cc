@@ -56,30 +56,41 @@ void validate_actions(ActionList actions, std::size_t record_count) {
 std::size_t merge_actions(std::span<const ActionList> stages, std::size_t first_index,
                           std::size_t record_count, ByteWriter& writer,
                           std::size_t max_byte_count) {
-  std::array<std::size_t, kMaxFunctionCount + 1> cursors{};
-  const auto get_record_index = [&](std::size_t stage) -> std::size_t {
-    return cursors[stage] < stages[stage].size() ? stages[stage][cursors[stage]].record_index
-                                                 : record_count;
+  // Only the stages that have actions left. Usually just the NAT has many.
+  struct Cursor {
+    std::size_t stage = 0;
+    std::size_t action_index = 0;
+    std::size_t record_index = 0;  // Of that action; `record_count` after the last.
   };
+  const auto make_cursor = [&](std::size_t stage, std::size_t index) {
+    const ActionList& actions = stages[stage];
+    return Cursor{stage, index,
+                  index < actions.size() ? actions[index].record_index : record_count};
+  };
+  std::array<Cursor, kMaxFunctionCount + 1> cursors;
+  std::size_t cursor_count = 0;
   std::size_t record_index = record_count;
   for (std::size_t stage = 0; stage < stages.size(); ++stage) {
-    cursors[stage] = stages[stage].count_before(first_index);
-    record_index = std::min(record_index, get_record_index(stage));
+    const Cursor cursor = make_cursor(stage, stages[stage].count_before(first_index));
+    if (cursor.record_index < record_count) cursors[cursor_count++] = cursor;
+    record_index = std::min(record_index, cursor.record_index);
   }
   while (record_index < record_count) {
     const std::size_t offset = writer.size();
     std::size_t next_index = record_count;
-    for (std::size_t stage = 0; stage < stages.size(); ++stage) {
-      for (; get_record_index(stage) == record_index; ++cursors[stage]) {
-        Action action = stages[stage][cursors[stage]];
+    for (Cursor& cursor : std::span(cursors).first(cursor_count)) {
+      while (cursor.record_index == record_index) {
+        const ActionList& actions = stages[cursor.stage];
+        Action action = actions[cursor.action_index];
         action.record_index -= first_index;
-        action.stage = stage;
+        action.stage = cursor.stage;
         writer.write(action);
         if (action.kind == ActionKind::kEmit) [[unlikely]] {
-          writer.write_bytes(stages[stage].emitted_bytes.subspan(action.address, action.port));
+          writer.write_bytes(actions.emitted_bytes.subspan(action.address, action.port));
         }
+        cursor = make_cursor(cursor.stage, cursor.action_index + 1);
       }
-      next_index = std::min(next_index, get_record_index(stage));
+      next_index = std::min(next_index, cursor.record_index);
     }
     if (writer.size() > max_byte_count) {
       if (record_index == first_index) return first_index + 1;
