@@ -34,6 +34,13 @@ RuleProtocol get_rule_protocol(const Packet& packet) {
                                                                 : RuleProtocol::kIp;
 }
 
+// Most payload rules are only for HTTP, so the other streams have groups without them.
+bool may_be_http(const Inspection& inspection) {
+  const Application application = inspection.flow.application;
+  return application == Application::kUnknown ? !inspection.get_stream().is_unparsed
+                                              : has_application(kHttpVersions, application);
+}
+
 auto find_partial_matches(const std::vector<PartialMatch>& partial_matches,
                           std::uint64_t rule_key) {
   return std::ranges::equal_range(
@@ -60,7 +67,7 @@ void Matcher::start_packet(Inspection& inspection) {
 }
 
 void Matcher::select_group() {
-  has_http_rules_ = may_be_http(inspection_->flow.application);
+  has_http_rules_ = may_be_http(*inspection_);
   group_ = &rules_.get_payload_group(get_rule_protocol(inspection_->packet), has_http_rules_,
                                      inspection_->is_to_server(), networks_);
   ports_ = group_->select_ports(source_port_, destination_port_);
@@ -84,7 +91,7 @@ void Matcher::match_headers(bool has_new_payload) {
 
 bool Matcher::select_rules(const Window& window) {
   // This packet may have revealed the flow's protocol.
-  if (has_http_rules_ != may_be_http(inspection_->flow.application)) select_group();
+  if (has_http_rules_ != may_be_http(*inspection_)) select_group();
   selection_.stages.clear();
   selection_.packet_rules.clear();
   group_->scan(window.bytes, ports_, literal_indexes_, selection_);

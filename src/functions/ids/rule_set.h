@@ -14,11 +14,6 @@
 
 namespace chainkeeper::ids {
 
-// Most payload rules are only for HTTP, so the other flows have groups without them.
-constexpr bool may_be_http(Application application) {
-  return application == Application::kUnknown || has_application(kHttpVersions, application);
-}
-
 // 2 if the source is a subscriber, plus 1 if the destination is.
 using NetworkPair = std::uint8_t;
 

@@ -49,6 +49,20 @@ struct RunTest {
   __m256i alphabet;
   std::size_t span_byte_count = kRunBytes;
 };
+
+struct WideRunTest {
+  static constexpr std::size_t kStride = RunTest::kStride;
+
+  [[gnu::target("avx512vbmi")]] std::uint64_t test_block(const char* block) const {
+    const __m512i input = _mm512_loadu_si512(block);
+    const __m512i members = _mm512_permutex2var_epi8(_mm512_load_si512(alphabet), input,
+                                                     _mm512_load_si512(alphabet + 64));
+    return find_runs(_mm512_movepi8_mask(members & ~input));
+  }
+
+  const std::uint8_t* alphabet;
+  std::size_t span_byte_count = kRunBytes;
+};
 #endif
 
 }  // namespace
@@ -60,7 +74,10 @@ bool TextFilter::accepts_literal(const Literal& literal) {
 }
 
 TextFilter::TextFilter(const std::vector<Literal>& literals, VectorLevel level) : level_(level) {
-  const auto add_byte = [&](std::uint8_t byte) { alphabet_[byte % 16] |= 1U << (byte / 16U); };
+  const auto add_byte = [&](std::uint8_t byte) {
+    alphabet_[byte % 16] |= 1U << (byte / 16U);
+    wide_alphabet_[byte] = 0x80;
+  };
   for (const Literal& literal : literals) {
     if (!accepts_literal(literal)) continue;
     for (const char byte : literal.bytes.substr(0, kRunBytes)) {
@@ -72,7 +89,8 @@ TextFilter::TextFilter(const std::vector<Literal>& literals, VectorLevel level) 
 
 bool TextFilter::may_have_literal(std::string_view bytes, const KeyIndex& prefixes) const {
 #ifdef __x86_64__
-  if (level_ >= VectorLevel::kAvx2) return test_blocks(bytes, prefixes);
+  if (level_ == VectorLevel::kAvx512Vbmi) return test_wide_blocks(bytes, prefixes);
+  if (level_ == VectorLevel::kAvx2) return test_blocks(bytes, prefixes);
 #endif
   return true;
 }
@@ -83,6 +101,12 @@ bool TextFilter::may_have_literal(std::string_view bytes, const KeyIndex& prefix
   const RunTest test{_mm256_broadcastsi128_si256(
       _mm_loadu_si128(reinterpret_cast<const __m128i*>(alphabet_.data())))};
   return search_blocks(bytes, test, make_run_visitor(bytes, prefixes)) != std::string_view::npos;
+}
+
+[[gnu::target("avx512vbmi")]] bool TextFilter::test_wide_blocks(std::string_view bytes,
+                                                                const KeyIndex& prefixes) const {
+  return search_blocks(bytes, WideRunTest{wide_alphabet_.data()},
+                       make_run_visitor(bytes, prefixes)) != std::string_view::npos;
 }
 #endif
 

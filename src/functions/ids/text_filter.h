@@ -28,7 +28,9 @@ class TextFilter {
 
  private:
   bool test_blocks(std::string_view bytes, const KeyIndex& prefixes) const;
+  bool test_wide_blocks(std::string_view bytes, const KeyIndex& prefixes) const;
 
+  alignas(64) std::array<std::uint8_t, 128> wide_alphabet_{};  // By byte: the top bit. For AVX-512.
   VectorLevel level_;
   std::array<std::uint8_t, 16> alphabet_{};  // By low nibble: one bit for each high nibble.
 };
