@@ -1,52 +1,42 @@
-// Finds which of many literals occur in a buffer.
+// Finds which of many literals occur in a buffer, with Hyperscan.
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <string_view>
+#include <utility>
 #include <vector>
 
-#include "key_index.h"
 #include "payload_check.h"
-#include "vector_level.h"
+
+struct hs_database;
 
 namespace chainkeeper::ids {
 
-// Immutable, and safe to share between threads. Each literal of 3 or more bytes has a *key*: up to
-// 8 of its bytes, without their case. One table lookup for each 3 bytes of the buffer rules out
-// nearly every offset as the start of a key. journal/ids-prefilter.md compares this with Hyperscan.
+// Immutable, and safe to share between threads.
 class LiteralScanner {
  public:
   static constexpr std::size_t kMaxLiteralBytes = 32;
 
+  // False for a literal that is searched by itself: one of under 3 bytes halves Hyperscan's speed,
+  // and one that repeats a byte makes it confirm every offset of padding.
+  static bool is_database_literal(const Literal& literal);
+
   // Requires 1 to kMaxLiteralBytes in each literal.
-  explicit LiteralScanner(std::vector<Literal> literals, VectorLevel level = detect_vector_level());
+  explicit LiteralScanner(const std::vector<Literal>& literals);
 
-  const std::vector<Literal>& get_literals() const { return literals_; }
-
-  // Appends the indexes of the literals that occur in `bytes`, in any order and with repeats.
+  // Appends the indexes of the literals that occur in `bytes`. Their order and their repeats may
+  // depend on the CPU.
   void scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
 
-  static bool is_database_literal(const Literal& /*literal*/) { return true; }
-  void scan_database(std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
-    scan(bytes, indexes);
-  }
+  // As scan, for the literals for which is_database_literal holds.
+  void scan_database(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
 
  private:
-  void scan_keys(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
-  void scan_keys_with_avx2(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
-  void confirm_key(std::string_view bytes, std::size_t offset, std::size_t tier,
-                   std::vector<std::uint32_t>& indexes) const;
-
-  std::vector<Literal> literals_;
-  VectorLevel level_;
-  std::vector<std::uint32_t> keyless_indexes_;  // These are searched one by one.
-  std::vector<std::uint16_t>
-      gram_masks_;  // By hash. Each bit stands for one offset in the keys of a tier.
-  int hash_shift_ = 0;
-  std::array<KeyIndex, 5> keys_;           // By tier: literal indexes.
-  std::vector<std::uint8_t> key_offsets_;  // By literal index.
+  std::vector<std::pair<Literal, std::uint32_t>> short_literals_;  // With their indexes.
+  std::shared_ptr<hs_database> database_;
+  std::uint64_t scratch_version_ = 0;  // The first one that fits database_.
 };
 
 // Sorts `indexes`, and removes repeats.
