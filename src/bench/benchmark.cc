@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <ctime>
+#include <numeric>
 #include <stdexcept>
 
 #include <fmt/format.h>
@@ -21,6 +22,8 @@ namespace {
 // some seconds to prefault their heaps after that growth.
 constexpr Duration kSettlingDuration = 8s;
 constexpr double kInitialRatePerCore = 25'000;
+constexpr double kReferenceRatePerCore = 100'000;
+constexpr Duration kBriefTrialDuration = 2s;
 constexpr double kFaultLoad = 0.7;
 constexpr Duration kProgressInterval = std::chrono::seconds{5};
 
@@ -68,10 +71,15 @@ class Session {
       measure_at_rate(rate, /*has_faults=*/&rate == &options_.rates.back(), report);
     }
     if (options_.rates.empty()) {
-      report.highest_rate =
+      SearchReport& search = report.search.emplace();
+      measure_busy_time(search);
+      const SearchResult result =
           search_rate(initial_rate, options_.duration,
                       [&](const TrialPlan& plan) { return run_search_trial(plan, report); });
+      report.highest_rate = result.highest_rate;
+      search.is_disturbed = result.is_disturbed;
       const double rate = report.measurement.plan.packets_per_second;
+      search.saturation_rate = measure_saturation_rate(rate);
       if (!options_.faults.empty()) measure_at_rate(kFaultLoad * rate, /*has_faults=*/true, report);
     }
     report.totals = generator_.get_totals();
@@ -108,16 +116,47 @@ class Session {
     if (!crashes.empty()) throw std::runtime_error(fmt::format("{}", fmt::join(crashes, "\n")));
   }
 
-  bool run_search_trial(const TrialPlan& plan, Report& report) {
+  TrialVerdict run_search_trial(const TrialPlan& plan, Report& report) {
     Measurement measurement = measure_trial(plan, /*injector=*/nullptr);
     const bool holds = measurement.result.meets_limit();
+    const bool is_disturbed = measurement.is_disturbed();
     if (holds || !plan.stops_on_failure) report.measurement = std::move(measurement);
     // A failed trial can end within milliseconds. Without a recovery, one stall would fail the next
     // ones too.
     if (!holds)
       generator_.run_trial(
           {plan.packets_per_second / 2, std::min(kWarmUpDuration, options_.duration)});
-    return holds;
+    if (holds) return TrialVerdict::kHolds;
+    return is_disturbed ? TrialVerdict::kDisturbed : TrialVerdict::kFails;
+  }
+
+  Measurement measure_briefly(double packets_per_second) {
+    return measure_trial({packets_per_second, std::min(kBriefTrialDuration, options_.duration)},
+                         /*injector=*/nullptr);
+  }
+
+  void measure_busy_time(SearchReport& search) {
+    search.reference_rate = kReferenceRatePerCore * options_.core_count;
+    const Measurement measurement = measure_briefly(search.reference_rate);
+    Duration busy_time{};
+    for (const auto& [role, times] : measurement.busy_times) {
+      busy_time = std::reduce(times.begin(), times.end(), busy_time);
+    }
+    search.busy_time_per_packet =
+        busy_time / std::max<std::int64_t>(measurement.result.sent.packet_count, 1);
+  }
+
+  // Raises the offered rate until the cluster falls behind, and lets it recover.
+  double measure_saturation_rate(double held_rate) {
+    double carried_rate = 0;
+    for (double rate = held_rate; rate == held_rate || carried_rate > 0.95 * rate;) {
+      rate *= 1.5;
+      const TrialResult result = measure_briefly(rate).result;
+      carried_rate =
+          std::max(carried_rate, result.sent.packet_count / to_seconds(result.traffic.duration));
+    }
+    generator_.run_trial({held_rate / 2, std::min(kBriefTrialDuration, options_.duration)});
+    return carried_rate;
   }
 
   void measure_at_rate(double packets_per_second, bool has_faults, Report& report) {
@@ -139,12 +178,16 @@ class Session {
   Measurement measure_trial(const TrialPlan& plan, FaultInjector* injector) {
     const std::vector<NodeReport> before = cluster_->collect_reports();
     const std::map<std::string, double> cpu_seconds_before = get_cpu_seconds();
+    const StealMeter steal_meter;
     Measurement measurement{plan, generator_.run_trial(plan, [injector](double fraction) {
                               if (injector != nullptr) injector->report_progress(fraction);
                             })};
     std::map<std::string, double> cpu_seconds = get_cpu_seconds();
     for (const auto& [role, seconds] : cpu_seconds_before) cpu_seconds[role] -= seconds;
-    print_trial(plan, measurement.result);
+    measurement.stolen_share = steal_meter.get_stolen_share();
+    print_trial(plan, measurement.result,
+                fmt::format(", {:.1f}% of the CPU time withheld{}", 100 * measurement.stolen_share,
+                            measurement.is_disturbed() ? ": disturbed" : ""));
     if (injector != nullptr) injector->finish();
     const std::vector<NodeReport> after = cluster_->collect_reports();
     const auto count_increase = [&](std::uint64_t ReplicaReport::*count) {

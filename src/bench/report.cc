@@ -117,6 +117,24 @@ void add_random_faults(const RandomFaultLog& log, const std::vector<LateSecond>&
   }
 }
 
+void add_search(const SearchReport& search, Json& summary) {
+  summary["search"] = {{"disturbed", search.is_disturbed},
+                       {"reference_packets_per_second", search.reference_rate},
+                       {"busy_ns_per_packet", search.busy_time_per_packet.count()},
+                       {"saturation_packets_per_second", search.saturation_rate}};
+}
+
+std::string format_search(const Json& search) {
+  return fmt::format(
+      "search      {} ns of busy time per packet at {:.0f} packets/s; saturates at {:.0f}\n{}",
+      search.at("busy_ns_per_packet").get<std::int64_t>(),
+      search.at("reference_packets_per_second").get<double>(),
+      search.at("saturation_packets_per_second").get<double>(),
+      search.at("disturbed") == true
+          ? "  incomplete: the host withheld CPU time in every trial of the last rate\n"
+          : "");
+}
+
 std::string format_memory(const Json& memory) {
   if (memory.at("flat").is_null()) return "";
   std::string text = fmt::format("  flat after the first {} s: {}\n", kMemoryWarmUpDuration / 1s,
@@ -230,6 +248,9 @@ Json make_report_summary(const LoadedChain& chain, const TrafficOptions& traffic
     add_random_faults(*report.random_faults, measurement.result.late_seconds, summary);
   }
   if (report.highest_rate) summary["highest_packets_per_second"] = *report.highest_rate;
+  summary["stolen_cpu_share"] = measurement.stolen_share;
+  summary["disturbed"] = measurement.is_disturbed();
+  if (report.search) add_search(*report.search, summary);
   return summary;
 }
 
@@ -257,6 +278,7 @@ std::string format_report_summary(const Json& summary) {
   text += fmt::format("memory      {:.0f} B per flow and replica\n",
                       get_number("/store_bytes_per_flow_and_replica"));
   text += format_memory(summary.at("memory"));
+  if (summary.contains("search")) text += format_search(summary.at("search"));
   if (summary.contains("soak")) text += format_soak(summary.at("soak"));
   text += fmt::format("failovers   {:.0f} of instances, {:.0f} leader elections\n",
                       get_number("/instance_failovers"), get_number("/leader_failovers"));

@@ -10,6 +10,7 @@
 #include "bench/memory_monitor.h"
 #include "bench/observations.h"
 #include "bench/random_faults.h"
+#include "bench/steal_meter.h"
 #include "bench/trial.h"
 
 namespace chainkeeper::bench {
@@ -30,15 +31,27 @@ struct Measurement {
   std::uint64_t shared_operation_count = 0;
   std::uint64_t suppressed_operation_count = 0;
   std::vector<MemorySample> memory_samples;
+  double stolen_share = 0;  // Of the CPU time, by the host.
+
+  bool is_disturbed() const { return stolen_share > kMaxStolenShare; }
+};
+
+// How a search ended, and two figures that noise moves little.
+struct SearchReport {
+  bool is_disturbed = false;
+  double reference_rate = 0;
+  Duration busy_time_per_packet{};  // Of all roles, at reference_rate.
+  double saturation_rate = 0;
 };
 
 struct Report {
   Measurement measurement;  // The timed part.
   TrialResult totals;       // Of everything that was sent.
   Observations observations;
-  std::uint64_t flow_count = 0;                    // Established at the end.
-  std::uint64_t state_byte_count = 0;              // Of one replica of every group, at the end.
-  std::optional<double> highest_rate;              // Set by a search that found one.
+  std::uint64_t flow_count = 0;        // Established at the end.
+  std::uint64_t state_byte_count = 0;  // Of one replica of every group, at the end.
+  std::optional<double> highest_rate;  // Set by a search that found one.
+  std::optional<SearchReport> search;
   std::optional<VerificationResult> verification;  // Absent for a run in one process.
   std::optional<RandomFaultLog> random_faults;     // Of a soak test.
   bool uses_live_clock = false;

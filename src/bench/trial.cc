@@ -47,14 +47,15 @@ bool TrialResult::meets_limit() const {
          static_cast<double>(late_count) <= kMaxLateShare * static_cast<double>(sent.packet_count);
 }
 
-void print_trial(const TrialPlan& plan, const TrialResult& result) {
+void print_trial(const TrialPlan& plan, const TrialResult& result, std::string_view suffix) {
   fmt::print(
       stderr,
-      "{:>12.0f} packets/s for {:>4.1f} s: p50 {:.2f} ms, p99 {:.2f} ms, max {:.1f} ms: {}\n",
+      "{:>12.0f} packets/s for {:>4.1f} s: p50 {:.2f} ms, p99 {:.2f} ms, max {:.1f} ms: {}{}\n",
       plan.packets_per_second, to_milliseconds(result.traffic.duration) / 1000,
       to_milliseconds(result.traffic.latency.get_quantile(0.5)),
       to_milliseconds(result.traffic.latency.get_quantile(0.99)),
-      to_milliseconds(result.traffic.latency.get_max()), result.meets_limit() ? "holds" : "fails");
+      to_milliseconds(result.traffic.latency.get_max()), result.meets_limit() ? "holds" : "fails",
+      suffix);
 }
 
 }  // namespace chainkeeper::bench

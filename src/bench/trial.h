@@ -5,6 +5,7 @@
 #include <chrono>
 #include <cstdint>
 #include <map>
+#include <string_view>
 #include <vector>
 
 #include "bench/packet_stream.h"
@@ -59,6 +60,6 @@ struct TrialResult {
 };
 
 // Prints one line to standard error.
-void print_trial(const TrialPlan& plan, const TrialResult& result);
+void print_trial(const TrialPlan& plan, const TrialResult& result, std::string_view suffix = {});
 
 }  // namespace chainkeeper::bench

@@ -1,6 +1,10 @@
 #include "bench/rate_search.h"
 
+#include <sstream>
+
 #include <gtest/gtest.h>
+
+#include "bench/steal_meter.h"
 
 namespace chainkeeper::bench {
 namespace {
@@ -19,12 +23,12 @@ Search run_search(double probe_capacity, double sustained_capacity) {
   Search search;
   std::optional<TrialPlan> last_held;
   search.rate = search_rate(800'000, 20s, [&](const TrialPlan& plan) {
-    search.trials.push_back(plan);
-    const bool holds =
-        plan.packets_per_second <= (plan.duration == 20s ? sustained_capacity : probe_capacity);
-    if (holds) last_held = plan;
-    return holds;
-  });
+                  search.trials.push_back(plan);
+                  const bool holds = plan.packets_per_second <=
+                                     (plan.duration == 20s ? sustained_capacity : probe_capacity);
+                  if (holds) last_held = plan;
+                  return holds ? TrialVerdict::kHolds : TrialVerdict::kFails;
+                }).highest_rate;
   if (search.rate) {
     EXPECT_EQ(last_held.value().packets_per_second, search.rate);
     EXPECT_EQ(last_held.value().duration, 20s);
@@ -67,6 +71,35 @@ TEST(RateSearchTest, EndsWithACompleteTrialIfNoRateHolds) {
     EXPECT_EQ(search.trials.back().packets_per_second, kMinSearchRate);
     EXPECT_FALSE(search.trials.back().stops_on_failure);
   }
+}
+
+TEST(RateSearchTest, RepeatsDisturbedTrials) {
+  int trial_count = 0;
+  const SearchResult result = search_rate(800'000, 20s, [&](const TrialPlan& plan) {
+    if (++trial_count % 3 != 0) return TrialVerdict::kDisturbed;
+    return plan.packets_per_second <= 4'500'000 ? TrialVerdict::kHolds : TrialVerdict::kFails;
+  });
+  EXPECT_FALSE(result.is_disturbed);
+  EXPECT_EQ(result.highest_rate, run_search(4'500'000, 4'500'000).rate);
+}
+
+TEST(RateSearchTest, NeverDescendsOnDisturbedTrialsAndSaysSo) {
+  TrialPlan last_plan;
+  const SearchResult result = search_rate(800'000, 20s, [&](const TrialPlan& plan) {
+    EXPECT_EQ(plan.packets_per_second, 800'000);
+    last_plan = plan;
+    return TrialVerdict::kDisturbed;
+  });
+  EXPECT_TRUE(result.is_disturbed);
+  EXPECT_FALSE(result.highest_rate);
+  EXPECT_FALSE(last_plan.stops_on_failure);
+}
+
+TEST(StealMeterTest, ReadsTheEighthColumnAndIgnoresGuestTime) {
+  std::istringstream input("cpu  100 2 30 800 4 5 6 53 70 1\ncpu0 1 1 1 1 1 1 1 1 1 1\n");
+  const CpuTicks ticks = parse_cpu_ticks(input);
+  EXPECT_EQ(ticks.total, 1000);
+  EXPECT_EQ(ticks.stolen, 53);
 }
 
 }  // namespace
