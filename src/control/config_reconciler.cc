@@ -114,7 +114,8 @@ const SharedBytes& ConfigReconciler::get_load_message(std::uint64_t cluster_id,
                                                       std::uint8_t segment_index) {
   SharedBytes& message = load_messages_[{version, segment_index}];
   if (message.empty()) {
-    message = CommandSender::encode_message(LoadSegment{cluster_id, segment_index, bundle});
+    message =
+        CommandSender::encode_message(LoadSegment{cluster_id, segment_index, version, bundle});
   }
   return message;
 }

@@ -27,7 +27,8 @@ FunctionPipeline::FunctionPipeline(InstanceContext& context, const LoadState& lo
       executor_(
           *context.function_types[function_index_],
           {partition_, function_index_, context.layout.functions[function_index_].shard_count,
-           context.layout.random_seed, context.layout.clock_mode == ClockMode::kLive},
+           context.layout.random_seed, context.layout.clock_mode == ClockMode::kLive,
+           [&context] { context.busy_responder.answer_heartbeats(); }},
           [this](ConfigVersion needed) {
             return context_.loader.find_factory(needed, part_index_);
           },

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "instance/busy_responder.h"
 #include "instance/segment_loader.h"
 #include "instance/shard_links.h"
 #include "instance/shard_request_sender.h"
@@ -80,6 +81,7 @@ struct InstanceContext {
   std::optional<GroupLocator> locator;              // Set when the instance joins a cluster.
   std::optional<ShardLinks> shard_links;            // Set with `locator`.
   ShardRequestSender shard_requests{transport};
+  BusyResponder busy_responder{transport};
   NodeCounters counters;
   MonotonicTime now;
   BatchPool free_batches;

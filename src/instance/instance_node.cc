@@ -89,6 +89,13 @@ void InstanceNode::resend_shard_requests() {
 
 MonotonicTime InstanceNode::poll(MonotonicTime now) {
   context_.now = now;
+  for (const auto& [from, datagram] : context_.busy_responder.take_deferred_datagrams()) {
+    try {
+      handle_datagram(from, datagram.get_view(), now);
+    } catch (const DecodeError& error) {
+      spdlog::debug("discarding a datagram: {}", error.what());
+    }
+  }
   if (context_.loader.poll()) reports_.note_change();
   context_.peers.poll(now);  // Its links need no more heartbeats than one per kPollInterval.
   for (const GroupId& shard : shards_) {
@@ -164,9 +171,7 @@ void InstanceNode::handle_control_message(const NodeId& from, ByteView message) 
         if (!is_own_cluster(command.cluster_id) ||
             command.segment_index >= context_.layout.segments.size())
           return;
-        context_.loader.start_load(command.segment_index,
-                                   context_.layout.segments[command.segment_index],
-                                   unpack_bundle(command.bundle));
+        context_.loader.start_load(command, context_.layout.segments[command.segment_index]);
         shards_ = context_.layout.list_shards(context_.get_segment());
         reports_.note_change();
       },

@@ -4,7 +4,23 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/byte_reader.h"
+
 namespace chainkeeper {
+namespace {
+
+// Throws InputError.
+ConfigBundle unpack_command_bundle(const LoadSegment& command) {
+  try {
+    ConfigBundle bundle = unpack_bundle(command.bundle);
+    if (compute_config_version(bundle) == command.version) return bundle;
+  } catch (const DecodeError& error) {
+    throw InputError(fmt::format("the configuration is damaged: {}", error.what()));
+  }
+  throw InputError("the configuration does not have the version that the controller named");
+}
+
+}  // namespace
 
 bool SegmentLoader::is_loaded(ConfigVersion version) const {
   return std::ranges::find(loaded_, version, &Loaded::version) != loaded_.end();
@@ -16,14 +32,14 @@ std::shared_ptr<const FunctionFactory> SegmentLoader::find_factory(ConfigVersion
   return found == loaded_.end() ? nullptr : found->factories[offset];
 }
 
-void SegmentLoader::start_load(std::uint8_t segment_index, const SegmentConfig& segment,
-                               ConfigBundle bundle) {
-  if (segment_index_.value_or(segment_index) != segment_index) return;
-  segment_index_ = segment_index;
-  const ConfigVersion version = compute_config_version(bundle);
+void SegmentLoader::start_load(const LoadSegment& command, const SegmentConfig& segment) {
+  if (segment_index_.value_or(command.segment_index) != command.segment_index) return;
+  segment_index_ = command.segment_index;
+  const ConfigVersion version = command.version;
   if (is_loaded(version) || std::ranges::find(loads_, version, &Load::version) != loads_.end())
     return;
-  auto load = [&registry = registry_, segment, bundle = std::move(bundle)] {
+  auto load = [&registry = registry_, segment, command] {
+    const ConfigBundle bundle = unpack_command_bundle(command);
     Factories factories;
     for (std::size_t index = segment.first_function; index < segment.end_function; ++index) {
       factories.push_back(

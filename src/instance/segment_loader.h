@@ -28,7 +28,7 @@ class SegmentLoader {
                                                       std::size_t offset) const;
 
   // The first call fixes the segment; a call for another one is ignored.
-  void start_load(std::uint8_t segment_index, const SegmentConfig& segment, ConfigBundle bundle);
+  void start_load(const LoadSegment& command, const SegmentConfig& segment);
 
   // Returns true if a load has ended.
   bool poll();

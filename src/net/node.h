@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <cstdint>
 
+#include <absl/functional/function_ref.h>
+
 #include "base/codec.h"
 #include "base/monotonic_time.h"
 #include "base/node_id.h"
@@ -65,6 +67,11 @@ class Transport {
   // Returns the time that the event loop has spent on input and on the work that follows from it.
   // Waiting does not count, whether the loop sleeps or polls.
   virtual Duration get_busy_time() const { return {}; }
+
+  // A handler that may take long calls this often. About once per millisecond it sends the queued
+  // output, and passes the control datagrams that have arrived to `handle` instead of the Node.
+  virtual void interrupt_long_handler(
+      absl::FunctionRef<void(const SocketAddress&, ByteView)> /*handle*/) {}
 
   // It costs system calls, so it is for a link in doubt.
   virtual StreamStatus get_stream_status(const NodeId& /*peer*/) const { return {}; }

@@ -121,16 +121,24 @@ void SocketTransport::run_once(Node& node, Duration max_wait) {
   wait_time_ += now - wait_start;
   has_unaccounted_input_ = event_count > 0;
   if (event_count > 0) last_input_time_ = now;
-  MonotonicTime flush_time = now;
+  interruption_time_ = now;
   for (const epoll_event& event : std::span(events).first(event_count)) {
     // A backlog must neither keep the next node idle, nor make this one look dead.
-    if (now = get_monotonic_time(); now - flush_time > kMaxOutputDelay) {
-      flush_time = now;
-      receive_datagrams(sockets_.control_datagrams.get(), node, now);
-      flush();
-    }
+    now = get_monotonic_time();
+    interrupt_long_handler([&](const SocketAddress& from, ByteView datagram) {
+      node.handle_datagram(from, datagram, now);
+    });
     handle_event(event, node, now);
   }
+}
+
+void SocketTransport::interrupt_long_handler(
+    absl::FunctionRef<void(const SocketAddress&, ByteView)> handle) {
+  const MonotonicTime now = get_monotonic_time();
+  if (now - interruption_time_ <= kMaxOutputDelay) return;
+  interruption_time_ = now;
+  receive_datagrams(sockets_.control_datagrams.get(), handle);
+  flush();
 }
 
 void SocketTransport::handle_event(const epoll_event& event, Node& node, MonotonicTime now) {
@@ -148,7 +156,9 @@ void SocketTransport::handle_event(const epoll_event& event, Node& node, Monoton
   } else if (const auto watcher = watchers_.find(descriptor); watcher != watchers_.end()) {
     watcher->second();
   } else {
-    receive_datagrams(descriptor, node, now);
+    receive_datagrams(descriptor, [&](const SocketAddress& from, ByteView datagram) {
+      node.handle_datagram(from, datagram, now);
+    });
   }
 }
 
@@ -340,10 +350,11 @@ void SocketTransport::handle_link_message(Link& link, ByteView message, Node& no
   if (!is_injection && !isolation_.blocks_input) node.handle_message(link.peer, message, now);
 }
 
-void SocketTransport::receive_datagrams(int descriptor, Node& node, MonotonicTime now) {
+void SocketTransport::receive_datagrams(
+    int descriptor, absl::FunctionRef<void(const SocketAddress&, ByteView)> handle) {
   datagrams_.receive(descriptor, scratch_, [&](const SocketAddress& from, ByteView datagram) {
     try {
-      if (!isolation_.blocks_input) node.handle_datagram(from, datagram, now);
+      if (!isolation_.blocks_input) handle(from, datagram);
     } catch (const DecodeError& error) {
       spdlog::debug("discarding a datagram: {}", error.what());
     }

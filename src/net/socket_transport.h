@@ -50,6 +50,8 @@ class SocketTransport final : public Transport {
   // Returns the time that run_once has spent asleep or polling.
   Duration get_wait_time() const { return wait_time_; }
   StreamStatus get_stream_status(const NodeId& peer) const override;
+  void interrupt_long_handler(
+      absl::FunctionRef<void(const SocketAddress&, ByteView)> handle) override;
   void disconnect(const NodeId& peer) override;
 
   // Polls `node`, writes its output, waits for input until the node's deadline or at most
@@ -108,7 +110,8 @@ class SocketTransport final : public Transport {
   void set_interest(int operation, int descriptor, std::uint32_t events);
   void receive_messages(Link& link, Node& node, MonotonicTime now);
   void handle_link_message(Link& link, ByteView message, Node& node, MonotonicTime now);
-  void receive_datagrams(int descriptor, Node& node, MonotonicTime now);
+  void receive_datagrams(int descriptor,
+                         absl::FunctionRef<void(const SocketAddress&, ByteView)> handle);
 
   std::optional<ClusterKey> key_;
   NodeSockets sockets_;
@@ -139,6 +142,7 @@ class SocketTransport final : public Transport {
   const SharedBytes* input_owner_ = nullptr;
   Duration busy_poll_duration_{};
   MonotonicTime last_input_time_;
+  MonotonicTime interruption_time_;  // The last interruption of handlers, or the end of the wait.
 };
 
 inline MonotonicTime get_monotonic_time() { return std::chrono::steady_clock::now(); }

@@ -239,6 +239,7 @@ struct LoadSegment {
   static constexpr MessageType kType = MessageType::kLoadSegment;
   std::uint64_t cluster_id = 0;
   std::uint8_t segment_index = 0;
+  ConfigVersion version{};  // Of `bundle`, which takes too long to unpack on the event loop.
   PackedBundle bundle;
 };
 

@@ -80,6 +80,7 @@ void CallbackContext::refuse_packet(std::uint64_t end_sequence) {
 }
 
 void CallbackContext::write_event(std::string json, EventKind kind, std::uint64_t count) {
+  count_step();
   encode(output_.events,
          LoggedEvent{FunctionEvent{static_cast<std::uint8_t>(position_.function_index), phase_,
                                    std::move(json), kind, count}});

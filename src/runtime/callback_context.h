@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "base/append.h"
 #include "chainkeeper/context.h"
@@ -17,6 +18,8 @@ struct FunctionPosition {
   std::uint32_t shard_count = 0;
   std::uint64_t random_seed = 0;  // The cluster's key for Context::generate_random.
   bool has_live_clock = false;
+  // If set, it runs after every few callbacks and events. It must not affect any result.
+  std::function<void()> report_progress;
 };
 
 // The Context of one phase of one batch. It collects what the callbacks do in a FunctionOutput.
@@ -36,6 +39,7 @@ class CallbackContext final : public Context {
   // packet callback. `salt` distinguishes the random values of callbacks with the same stamp.
   void begin_callback(std::size_t record_index, std::uint64_t sequence, Time time,
                       const Packet* packet, std::uint64_t salt = 0) {
+    count_step();
     set_time(std::max(get_time(), time));
     record_index_ = record_index;
     sequence_ = sequence;
@@ -94,6 +98,13 @@ class CallbackContext final : public Context {
   void waive_payload(Duration lifetime) override;
 
  private:
+  void count_step() {
+    constexpr std::uint32_t kStepsPerReport = 32;
+    if (++step_count_ % kStepsPerReport == 0 && position_.report_progress) [[unlikely]] {
+      position_.report_progress();
+    }
+  }
+
   void issue_operation(std::uint8_t code, std::uint64_t shard_key, ByteView operation,
                        Delivery delivery) override;
   void drop_packet(std::uint8_t reason, DropState state) override;
@@ -107,6 +118,7 @@ class CallbackContext final : public Context {
 
   const FunctionPosition& position_;
   Phase phase_;
+  std::uint32_t step_count_ = UINT32_MAX;  // The first step reports, since batches may be short.
   ResultLimiter& limiter_;
   FunctionOutput& output_;
   std::uint64_t discarded_event_count_ = 0;

@@ -194,8 +194,9 @@ class CorruptedCluster {
     }
     for (std::size_t index = 0; index < assignment.size(); ++index) {
       for (const NodeId& instance : assignment[index]) {
-        controller.send_message(instance, LoadSegment{kClusterId, static_cast<std::uint8_t>(index),
-                                                      pack_bundle(bundle)});
+        controller.send_message(instance,
+                                LoadSegment{kClusterId, static_cast<std::uint8_t>(index),
+                                            compute_config_version(bundle), pack_bundle(bundle)});
       }
     }
   }
