@@ -63,9 +63,8 @@ int append_literal_index(unsigned index, unsigned long long /*from*/, unsigned l
   return 0;
 }
 
-// Returns a long range of `bytes` that repeats 8 bytes, as zero padding does, and has at least
-// kMaxLiteralBytes + 8 of such bytes before and after it. Every literal that overlaps it then also
-// occurs outside it. Without one, returns an empty range at the end.
+}  // namespace
+
 Range find_redundant_range(std::string_view bytes) {
   constexpr Position kPeriod = 8;
   constexpr Position kMargin = LiteralScanner::kMaxLiteralBytes + kPeriod;
@@ -85,8 +84,6 @@ Range find_redundant_range(std::string_view bytes) {
   }
   return {size, size};
 }
-
-}  // namespace
 
 bool LiteralScanner::is_database_literal(const Literal& literal) {
   return literal.bytes.size() >= 3 &&
@@ -129,23 +126,20 @@ LiteralScanner::LiteralScanner(const std::vector<Literal>& literals) {
 }
 
 void LiteralScanner::scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
-  for (const auto& [literal, index] : short_literals_) {
-    if (find_literal(bytes, literal) != std::string_view::npos) indexes.push_back(index);
-  }
-  scan_database(bytes, indexes);
+  scan_distinct_parts(bytes, [&](std::string_view part) {
+    for (const auto& [literal, index] : short_literals_) {
+      if (find_literal(part, literal) != std::string_view::npos) indexes.push_back(index);
+    }
+    scan_database(part, indexes);
+  });
 }
 
 void LiteralScanner::scan_database(std::string_view bytes,
                                    std::vector<std::uint32_t>& indexes) const {
   if (!database_) return;
-  hs_scratch_t* const scratch = get_thread_scratch(scratch_version_);
-  while (!bytes.empty()) {
-    // Hyperscan would confirm its candidates at each offset of a redundant range.
-    const Range redundant = find_redundant_range(bytes);
-    require_hyperscan_success(hs_scan(database_.get(), bytes.data(), redundant.begin, 0, scratch,
-                                      append_literal_index, &indexes));
-    bytes.remove_prefix(redundant.end);
-  }
+  require_hyperscan_success(hs_scan(database_.get(), bytes.data(), bytes.size(), 0,
+                                    get_thread_scratch(scratch_version_), append_literal_index,
+                                    &indexes));
 }
 
 void sort_unique(std::vector<std::uint32_t>& indexes) {

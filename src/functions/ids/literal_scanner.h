@@ -30,7 +30,8 @@ class LiteralScanner {
   // depend on the CPU.
   void scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
 
-  // As scan, for the literals for which is_database_literal holds.
+  // As scan, in one of scan_distinct_parts, and for the literals for which is_database_literal
+  // holds.
   void scan_database(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
 
  private:
@@ -38,6 +39,22 @@ class LiteralScanner {
   std::shared_ptr<hs_database> database_;
   std::uint64_t scratch_version_ = 0;  // The first one that fits database_.
 };
+
+// Returns a long range of `bytes` that repeats 8 bytes, as zero padding does, and has at least
+// kMaxLiteralBytes + 8 of such bytes before and after it. Every literal that overlaps it then also
+// occurs outside it. Without one, returns an empty range at the end.
+Range find_redundant_range(std::string_view bytes);
+
+// Calls `scan(part)` for the parts of `bytes` between such ranges, in which a search would have a
+// candidate at every offset.
+template <typename Scan>
+void scan_distinct_parts(std::string_view bytes, Scan scan) {
+  while (!bytes.empty()) {
+    const Range redundant = find_redundant_range(bytes);
+    scan(bytes.substr(0, redundant.begin));
+    bytes.remove_prefix(redundant.end);
+  }
+}
 
 // Sorts `indexes`, and removes repeats.
 void sort_unique(std::vector<std::uint32_t>& indexes);

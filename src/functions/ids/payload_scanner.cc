@@ -41,8 +41,10 @@ void PayloadScanner::scan(std::string_view bytes, std::span<const NibbleMatcher*
   if (text_filter_.may_have_literal(bytes, prefixes_) ||
       !std::ranges::all_of(matchers, scan_other_literals)) {
     indexes.clear();
-    scanner_.scan_database(bytes, indexes);
-    for (const NibbleMatcher* matcher : matchers) matcher->search_short_literals(bytes, indexes);
+    scan_distinct_parts(bytes, [&](std::string_view part) {
+      scanner_.scan_database(part, indexes);
+      for (const NibbleMatcher* matcher : matchers) matcher->search_short_literals(part, indexes);
+    });
     append_cut_literals(bytes, indexes);
   }
   sort_unique(indexes);
@@ -50,8 +52,12 @@ void PayloadScanner::scan(std::string_view bytes, std::span<const NibbleMatcher*
 
 void PayloadScanner::append_cut_literals(std::string_view bytes,
                                          std::vector<std::uint32_t>& indexes) const {
-  for (auto size = std::min(bytes.size(), kMaxTriggerBytes - 1); size >= kMinCutLiteralBytes;
-       --size) {
+  if (bytes.size() < kMinCutLiteralBytes) return;
+  bytes.remove_prefix(bytes.size() - std::min(bytes.size(), kMaxTriggerBytes - 1));
+  const std::size_t padding_size = bytes.size() - (bytes.find_last_not_of(bytes.back()) + 1);
+  for (auto size = bytes.size(); size >= kMinCutLiteralBytes; --size) {
+    // Within padding, the shortest suffix finds all that the longer ones do.
+    if (size <= padding_size) size = kMinCutLiteralBytes;
     const std::string_view suffix(bytes.end() - size, size);
     for (const auto& entry : prefixes_.find_entries(make_prefix_key(suffix.data()))) {
       if (starts_with_cut_literal(suffix, literals_[entry.value])) indexes.push_back(entry.value);

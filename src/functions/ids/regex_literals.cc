@@ -79,7 +79,7 @@ RequiredLiterals choose_literals(const RegexNode& sequence, bool avoids_start) {
     const bool is_literal =
         child.kind == RegexNode::Kind::kByte && !child.is_optional && !child.is_repeated;
     const bool extends_best = is_literal && !run.empty() && best.child_count == count - 1;
-    run = is_literal ? run + child.byte : "";
+    is_literal ? run.push_back(child.byte) : run.clear();
     std::vector<std::string> literals = is_literal ? std::vector{run} : list_group_literals(child);
     if (literals.empty() || run.size() > kMaxRequiredLiteralBytes) continue;
     const std::size_t size = std::ranges::min(literals, {}, &std::string::size).size();

@@ -46,7 +46,7 @@ TEST(IdsRegexTest, FindsEveryMatchAndRetainsItsStartInEveryPrefix) {
     for (int count = 0; count < 20; ++count) {
       std::string text(1 + random() % 12, ' ');
       std::ranges::generate(text, [&] { return "aabbcA \n"[random() % 8]; });
-      SCOPED_TRACE("/" + pattern + "/" + flags + " in " + text);
+      SCOPED_TRACE(testing::Message() << "/" << pattern << "/" << flags << " in " << text);
       const Regex::Result expected = search_text(reference, text, false);
       const Regex::Result actual = search_text(regex, text, false);
       ASSERT_EQ(actual.outcome, expected.outcome);
