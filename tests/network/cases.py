@@ -67,8 +67,9 @@ def list_cases() -> list[Case]:
         Case("all", "all", "mtu", path_mtu=1200),
         Case("all", "all", "loss", (match_randomly(5), None)),
         Case("gateway", "stores", "loss", (match_randomly(5),) * 2, requests_per_second=2000),
+        # It lasts long enough that IP fragments would fill the kernel's 4 MB for reassembly.
         Case("gateway", "stores", "loss_burst", (match_randomly(10),) * 2,
-             max_recovery_seconds=0.3, fixed_duration_seconds=1, requests_per_second=4000),
+             max_recovery_seconds=0.3, fixed_duration_seconds=4, requests_per_second=4000),
         Case("all", "all", "loss_burst", (match_randomly(10), None), max_delay_seconds=1.3,
              max_recovery_seconds=0.3, fixed_duration_seconds=1, requests_per_second=4000),
     ]

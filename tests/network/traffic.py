@@ -2,6 +2,7 @@
 
 import select
 import socket
+import struct
 import threading
 import time
 from dataclasses import dataclass
@@ -19,7 +20,8 @@ INDEX_BYTE_COUNT = 4
 PAYLOAD_BYTE_COUNT = MTU - 28
 ACTIVE_SUBSCRIBER_COUNT = 24
 NEW_SUBSCRIBERS_PER_SECOND = 10  # Each gives the collector an event.
-SO_RCVBUFFORCE = 33
+SO_RCVBUFFORCE, SO_TIMESTAMPNS = 33, 35
+TIMESPEC = struct.Struct("qq")
 
 
 @dataclass
@@ -41,6 +43,7 @@ class Traffic:
         self.requests_per_second = requests_per_second
         self.transits: list[Transit] = []
         self.received_count = 0
+        self.wall_clock_offset = time.time() - time.monotonic()
         self.errors: list[str] = []
         self.newest_subscriber = ""
         self.translations: dict[Endpoint, Endpoint] = {}
@@ -49,6 +52,7 @@ class Traffic:
         self.stop_request = threading.Event()
         self.socket = socket.socket(type=socket.SOCK_DGRAM)
         self.socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 256 << 20)
+        self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         self.socket.bind(ROUTER_ENDPOINT)
 
     def exchange_packets(self) -> None:
@@ -81,7 +85,7 @@ class Traffic:
                            GATEWAY_ENDPOINT)
 
     def receive_packet(self) -> None:
-        frame = self.socket.recv(65536)
+        frame, ancillary_data, _, _ = self.socket.recvmsg(65536, socket.CMSG_SPACE(TIMESPEC.size))
         data = frame[len(INSIDE_HEADER):]
         packet = decode_packet(data)
         index = int.from_bytes(packet.payload[:INDEX_BYTE_COUNT])
@@ -89,7 +93,9 @@ class Traffic:
         if transit.receive_time is not None:
             self.errors.append(f"packet {index} left twice")
             return
-        transit.receive_time = time.monotonic()
+        # The kernel's timestamp excludes the time that a burst waits for this thread.
+        seconds, nanoseconds = TIMESPEC.unpack(ancillary_data[0][2])
+        transit.receive_time = seconds + nanoseconds / 1e9 - self.wall_clock_offset
         flow = transit.subscriber, transit.is_outbound
         if self.last_indexes[flow] > index:
             self.errors.append(f"packet {index} left after packet {self.last_indexes[flow]}")
