@@ -36,10 +36,10 @@ Time get_timer_deadline(const std::uint8_t* row) {
 }  // namespace
 
 RawTable::RawTable(std::size_t key_byte_count, std::size_t value_byte_count, bool tracks_changes,
-                   Time& earliest_deadline)
+                   PhaseSummary& summary)
     : key_byte_count_(detail::round_up_to_words(key_byte_count)),
       tracks_changes_(tracks_changes),
-      earliest_deadline_(earliest_deadline),
+      summary_(summary),
       hash_seed_(get_hash_seed()),
       rows_(kWordBytes + key_byte_count_ + detail::round_up_to_words(value_byte_count)) {}
 
@@ -47,6 +47,7 @@ RawRow RawTable::open_row(std::uint32_t slot) {
   std::uint8_t* row = rows_.get_mutable_row(slot);
   if (tracks_changes_ && (load_word(row) & kOpenedFlag) == 0) {
     opened_slots_.push_back(slot);
+    summary_.opened_byte_count += kWordBytes + get_row_byte_count();
     original_rows_.write_bytes({row, get_row_byte_count()});
     store_unaligned(row, load_word(row) | kOpenedFlag);
   }
@@ -82,7 +83,7 @@ void RawTable::erase_row(RawRow row) {
 
 void RawTable::schedule_row(std::uint32_t slot, Time deadline) {
   timers_.schedule(slot, deadline);
-  earliest_deadline_ = std::min(earliest_deadline_, deadline);
+  summary_.earliest_deadline = std::min(summary_.earliest_deadline, deadline);
 }
 
 void RawTable::prefetch_buckets() const {

@@ -16,15 +16,21 @@
 
 namespace chainkeeper {
 
+// What the tables of one phase maintain together, so that no packet has to ask each of them.
+struct PhaseSummary {
+  Time earliest_deadline = kNever;    // A lower bound.
+  std::size_t opened_byte_count = 0;  // An upper bound of the row changes in the next delta.
+};
+
 // The rows of one table, with the structures derived from them: index, free slots and timers.
 class RawTable {
  public:
   using ExpiryPrefetcher = absl::FunctionRef<void(const std::uint8_t* row)>;
 
-  // `earliest_deadline` is lowered to every deadline that the table schedules. If `tracks_changes`,
-  // the caller must call write_delta regularly.
+  // The table adds to `summary` every deadline that it schedules and every row that it opens. If
+  // `tracks_changes`, the caller must call write_delta regularly.
   RawTable(std::size_t key_byte_count, std::size_t value_byte_count, bool tracks_changes,
-           Time& earliest_deadline);
+           PhaseSummary& summary);
 
   detail::TableLookup get_lookup() { return {index_, rows_, prefetch_list_, hash_seed_}; }
   detail::RawRow open_row(std::uint32_t slot);
@@ -81,10 +87,6 @@ class RawTable {
   }
   std::size_t get_key_byte_count() const { return key_byte_count_; }
   std::size_t get_row_count() const { return index_.size(); }
-  // Returns an upper bound of the size of the row changes in the next delta.
-  std::size_t count_opened_bytes() const {
-    return original_rows_.size() + opened_slots_.size() * detail::kWordBytes;
-  }
   std::size_t get_row_byte_count() const { return rows_.get_row_byte_count(); }
 
  private:
@@ -106,7 +108,7 @@ class RawTable {
 
   std::size_t key_byte_count_;  // Padded to whole words.
   bool tracks_changes_;
-  Time& earliest_deadline_;
+  PhaseSummary& summary_;
   std::uint64_t hash_seed_;
   RowStore rows_;
   detail::SlotIndex index_;

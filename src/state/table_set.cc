@@ -16,10 +16,9 @@ TableSetup::Declaration& TableSet::declare_table(TableDeclarations& declarations
     throw std::logic_error(fmt::format("a function has at most {} tables", kMaxTableCount));
   }
   if (index == entries_.size()) {
-    entries_.push_back(
-        {std::string(name), phase,
-         std::make_unique<RawTable>(key_byte_count, value_byte_count, tracks_changes_,
-                                    earliest_deadlines_[to_index(phase)])});
+    entries_.push_back({std::string(name), phase,
+                        std::make_unique<RawTable>(key_byte_count, value_byte_count,
+                                                   tracks_changes_, summaries_[to_index(phase)])});
   } else if (entries_[index].name != name) {
     throw std::logic_error(fmt::format("table {} is declared as '{}', but was '{}'", index, name,
                                        entries_[index].name));
@@ -45,7 +44,7 @@ inline Time TableSet::find_next_deadline(std::size_t table_index, Time now,
 void TableSet::expire_rows(Phase phase, Time now,
                            const std::function<void(std::size_t, detail::RawRow)>& handler,
                            const TableDeclarations* declarations) {
-  Time& earliest = earliest_deadlines_[to_index(phase)];
+  Time& earliest = summaries_[to_index(phase)].earliest_deadline;
   while (true) {
     earliest = kNever;
     std::size_t earliest_index = 0;
@@ -75,15 +74,8 @@ void TableSet::prefetch_free_rows() {
   for (Entry& entry : entries_) entry.table->prefetch_free_rows(queue);
 }
 
-std::size_t TableSet::count_opened_bytes(Phase phase) const {
-  std::size_t byte_count = 0;
-  for (const Entry& entry : entries_) {
-    if (entry.phase == phase) byte_count += entry.table->count_opened_bytes();
-  }
-  return byte_count;
-}
-
 void TableSet::write_delta(Phase phase, ByteWriter& writer) {
+  summaries_[to_index(phase)].opened_byte_count = 0;
   for (std::size_t index = 0; index < entries_.size(); ++index) {
     if (entries_[index].phase == phase) entries_[index].table->write_delta(index, writer);
   }

@@ -43,7 +43,7 @@ class TableSet {
                                          Phase phase);
 
   bool has_due_rows(Phase phase, Time now) const {
-    return earliest_deadlines_[to_index(phase)] <= now;
+    return summaries_[to_index(phase)].earliest_deadline <= now;
   }
 
   // Expires the rows of `phase` that are due at `now`, in (deadline, table, key) order, and calls
@@ -58,7 +58,9 @@ class TableSet {
   void prefetch_free_rows();
 
   // Returns an upper bound of the size of the row changes in the next delta.
-  std::size_t count_opened_bytes(Phase phase) const;
+  std::size_t count_opened_bytes(Phase phase) const {
+    return summaries_[to_index(phase)].opened_byte_count;
+  }
   void write_delta(Phase phase, ByteWriter& writer);
 
   // `time` is the end time of the delta's batch. Throws DecodeError.
@@ -83,7 +85,7 @@ class TableSet {
 
   bool tracks_changes_;
   std::vector<Entry> entries_;
-  std::array<Time, kPhaseCount> earliest_deadlines_{kNever, kNever};  // Lower bounds.
+  std::array<PhaseSummary, kPhaseCount> summaries_;
 };
 
 }  // namespace chainkeeper

@@ -282,5 +282,19 @@ TEST(FlowKeyTableTest, MaxRowCountBoundsBothIpVersionsTogether) {
   EXPECT_TRUE(flows.insert(keys[1]));
 }
 
+TEST(TableSetTest, CountsEachOpenedRowOnceUntilTheDelta) {
+  constexpr std::size_t kChangeBytes = 48;  // A row of five words, and a change header.
+  Tables tables;
+  tables.table.insert({1});
+  tables.table.insert({2});
+  tables.table.find({1});
+  EXPECT_EQ(tables.set.count_opened_bytes(Phase::kProcess), 2 * kChangeBytes);
+  EXPECT_EQ(tables.set.count_opened_bytes(Phase::kComplete), 0);
+
+  tables.take_delta();
+  tables.table.find({1});
+  EXPECT_EQ(tables.set.count_opened_bytes(Phase::kProcess), kChangeBytes);
+}
+
 }  // namespace
 }  // namespace chainkeeper
