@@ -49,7 +49,9 @@ NodeReport GatewayReporter::make_report() {
                     .min_report_interval = reports_.get_min_interval()};
   const MonotonicTime now = get_monotonic_time();
   DelaySummary& new_delays = recent_delays_.emplace_back(now, DelaySummary{}).second;
+  std::vector<NodeId> worker_ids;
   gateway_.visit_workers([&](GatewayWorker& worker) {
+    worker_ids.push_back(worker.get_id());
     ClusterClient& client = worker.get_client();
     new_delays.add_summary(client.get_edge().take_delays());
     std::ranges::copy(client.get_locator().list_stalled_groups(now),
@@ -65,7 +67,7 @@ NodeReport GatewayReporter::make_report() {
     report.counters.processed_record_count +=
         counters[std::string(get_name(side))]["received"]["packets"].get<std::uint64_t>();
   }
-  report.gateway = {format_json_line(counters), delays.get_mean(), delays.get_max()};
+  report.gateway = {format_json_line(counters), delays.get_mean(), delays.get_max(), worker_ids};
   return report;
 }
 

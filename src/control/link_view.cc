@@ -5,22 +5,36 @@
 #include "protocol/report_schedule.h"
 
 namespace chainkeeper {
+namespace {
+
+// Returns the live node that has the transport `id`, or nullptr.
+const KnownNode* find_owner(const NodeRegistry& registry,
+                            const std::map<NodeId, NodeId>& gateways_by_worker, const NodeId& id) {
+  const auto gateway = gateways_by_worker.find(id);
+  return registry.find_live_node(gateway == gateways_by_worker.end() ? id : gateway->second);
+}
+
+}  // namespace
 
 LinkView::LinkView(const NodeRegistry& registry) {
   constexpr Duration kMinFaultDuration = 500ms;
-  const bool has_dead_node = std::ranges::any_of(
-      registry.get_nodes(), [](const auto& entry) { return !entry.second.is_alive; });
+  bool has_dead_node = false;
+  std::map<NodeId, NodeId> gateways_by_worker;
+  for (const auto& [id, node] : registry.get_nodes()) {
+    has_dead_node |= !node.is_alive;
+    for (const NodeId& worker : node.report.gateway.worker_ids) gateways_by_worker[worker] = id;
+  }
   for (const auto& [id, node] : registry.get_nodes()) {
     if (!node.is_alive) continue;
     if (has_dead_node) add_unreported_nodes(registry, node);
     for (const FailedLink& link : node.report.failed_links) {
-      const KnownNode* peer = registry.find_live_node(link.peer);
+      const KnownNode* peer = find_owner(registry, gateways_by_worker, link.peer);
       // A peer that has not reported since the link failed may be dead.
       if (peer == nullptr || link.duration < kMinFaultDuration ||
           peer->report_time < node.report_time - link.duration / 2) {
         continue;
       }
-      failed_links_.try_emplace(std::minmax(id, link.peer), LinkStatus{id, link.peer, link.fault});
+      failed_links_.try_emplace(std::minmax(id, peer->id), LinkStatus{id, peer->id, link.fault});
     }
   }
 }

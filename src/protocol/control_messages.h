@@ -100,6 +100,7 @@ struct GatewayReport {
   // The time of packets in the cluster, over the last second. The maximum includes waiting ones.
   Duration mean_delay{};
   Duration max_delay{};
+  std::vector<NodeId> worker_ids;  // The edges that store nodes see.
 };
 
 // A node sends this to its controller regularly and soon after a change, and answers
