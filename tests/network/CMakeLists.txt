@@ -14,4 +14,9 @@ if(NOT CHAINKEEPER_SANITIZE)
     gateway-stores-full leader-function-tcp shard_leader-function-full rack_a-rack_b-full)
   # TCP's retransmissions from 200 ms on would come after 13 and 26 s.
   chainkeeper_add_fault_cases(15 controller-all-full collector-all-full)
+
+  add_test(NAME ModelCheck.RandomFaultsUnderLoss WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+    COMMAND python3 -m tests.network.model_check)
+  set_tests_properties(ModelCheck.RandomFaultsUnderLoss PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 8
+    TIMEOUT 900 LABELS cluster ENVIRONMENT CHAINKEEPER=$<TARGET_FILE:chainkeeper>)
 endif()

@@ -17,10 +17,8 @@ from pathlib import Path
 
 from ..blackbox.fixture import PROGRAM
 from .cases import Case, list_cases
-from .topology import SANDBOX_COMMAND, can_create_sandbox
+from .topology import EXIT_SKIPPED, SANDBOX_COMMAND, can_create_sandbox
 from .trial import Result, Settings, Trial
-
-EXIT_SKIPPED = 77
 
 
 def parse_arguments() -> argparse.Namespace:

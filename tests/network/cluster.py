@@ -3,12 +3,13 @@
 import json
 import os
 import subprocess
+from dataclasses import replace
 from pathlib import Path
 
-from ..blackbox.chain import ALL_FUNCTIONS, Chain
+from ..blackbox.chain import Chain
 from ..blackbox.fixture import Argument, wait_until
 from ..blackbox.record import Json
-from ..scenarios.deployment import ROUTER_MAC
+from ..blackbox.router import ROUTER_MAC
 from .topology import MTU, Network
 
 RACKS = "abc"
@@ -20,12 +21,16 @@ FAULTED_FUNCTIONS = ("rate_limiter", "ids")
 
 
 class Cluster:
-    def __init__(self, program: Path, directory: Path, store_count: int) -> None:
+    def __init__(self, program: Path, directory: Path, store_count: int, chain: Chain = Chain(),
+                 has_standby_collector: bool = False) -> None:
         self.program = program
         self.directory = directory
         self.stores = [f"store-{index}" for index in range(store_count)]
-        self.instances = [f"{function}-{index}" for function in ALL_FUNCTIONS for index in (0, 1)]
-        hosts = [*self.stores, *self.instances, "etcd", "controller", "collector", "gateway"]
+        self.chain = replace(chain, partition_count=2 * store_count, has_live_clock=True)
+        segments = dict.fromkeys(chain.segments.get(name, name) for name in chain.functions)
+        self.instances = [f"{segment}-{index}" for segment in segments for index in (0, 1)]
+        self.collectors = ["collector", "standby"][:1 + has_standby_collector]
+        hosts = [*self.stores, *self.instances, "etcd", "controller", *self.collectors, "gateway"]
         self.racks = {host: RACKS[index % len(RACKS)] for index, host in enumerate(hosts)}
         self.network = Network("gateway", [*hosts[:-1], "operator"])
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -33,7 +38,7 @@ class Cluster:
                             if not name.startswith("CHAINKEEPER_")}
         self.environment.update(CHAINKEEPER_ETCD=f"http://{self.network.addresses['etcd']}:2379")
 
-    def start_processes(self) -> None:
+    def start_processes(self, *gateway_flags: str) -> None:
         self.run_command("keygen", self.directory / "key").check_returncode()
         self.environment["CHAINKEEPER_KEY_FILE"] = str(self.directory / "key")
         url = self.environment["CHAINKEEPER_ETCD"]
@@ -47,11 +52,12 @@ class Cluster:
                             host.split("-")[0])
         wait_until(lambda: len(self.get_status().get("nodes", []))
                    == len(self.stores) + len(self.instances), "all nodes registered")
-        chain = Chain(partition_count=2 * len(self.stores), has_live_clock=True)
-        self.run_command("init", "--config", chain.write_config(self.directory)).check_returncode()
-        self.start_process("collector", self.program, "collector", "--events-dir=/run/events")
+        config_path = self.chain.write_config(self.directory)
+        self.run_command("init", "--config", config_path).check_returncode()
+        for host in self.collectors:
+            self.start_process(host, self.program, "collector", f"--events-dir=/run/{host}")
         self.start_process(
-            "gateway", self.program, "gateway", "--mode=vxlan", "--listen",
+            "gateway", self.program, "gateway", "--mode=vxlan", *gateway_flags, "--listen",
             GATEWAY_ENDPOINT[0], *(f"--{side}-{flag}" for side in ("inside", "outside") for flag in
                                    (f"peer={ROUTER_ENDPOINT[0]}", f"peer-mac={ROUTER_MAC}",
                                     f"mtu={MTU}")))
@@ -82,7 +88,7 @@ class Cluster:
 
     def has_collected(self, subscriber: str) -> bool:
         return any(f'"{subscriber}"' in path.read_text()
-                   for path in Path("/run/events").glob("*.jsonl"))
+                   for path in Path("/run/collector").glob("*.jsonl"))
 
     def find_roles(self) -> dict[str, list[str]]:
         """Returns the hosts of each role. The three store roles are on different nodes."""

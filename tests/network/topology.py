@@ -6,6 +6,7 @@ import subprocess
 from collections.abc import Iterable
 
 MTU = 1500
+EXIT_SKIPPED = 77
 # The kernel removes all that the first process of these namespaces has created when it ends.
 SANDBOX_COMMAND = ("unshare", "--pid", "--mount", "--net", "--mount-proc", "--fork", "--kill-child")
 ROUTER_ADDRESS = "10.0.0.254"
@@ -61,6 +62,13 @@ class Network:
         sources, destinations = (",".join(self.addresses[host] for host in hosts)
                                  for hosts in (senders, receivers))
         return f"ip saddr {{ {sources} }} ip daddr {{ {destinations} }}"
+
+    def match_cut(self, first: list[str], second: list[str],
+                  expressions: tuple[str | None, str | None]) -> list[str]:
+        """`expressions` select the packets from `first` to `second`, and the reverse ones."""
+        return [f"{self.match_traffic(*hosts)} {expression}"
+                for hosts, expression in zip(((first, second), (second, first)), expressions)
+                if expression is not None]
 
     def set_drop_rules(self, expressions: Iterable[str]) -> None:
         """Replaces the rules atomically. A sender gets no error for a dropped packet."""

@@ -9,18 +9,16 @@ from dataclasses import dataclass
 
 from ..blackbox.chain import AGGREGATE_PLAN_RANGE, POOL_RANGE, format_address
 from ..blackbox.packets import UDP, Endpoint, Packet, decode_packet, encode_packet, reverse_packet
-from ..scenarios.deployment import INSIDE_HEADER
+from ..blackbox.router import INSIDE_HEADER, OUTSIDE_HEADER, SO_RCVBUFFORCE, VNI_OFFSET
 from .cluster import GATEWAY_ENDPOINT, ROUTER_ENDPOINT
 from .topology import MTU
 
-VNI_OFFSET = 6
-OUTSIDE_HEADER = INSIDE_HEADER[:VNI_OFFSET] + b"\2" + INSIDE_HEADER[VNI_OFFSET + 1:]
 SERVER = ("192.0.2.1", 4000)
 INDEX_BYTE_COUNT = 4
 PAYLOAD_BYTE_COUNT = MTU - 28
 ACTIVE_SUBSCRIBER_COUNT = 24
 NEW_SUBSCRIBERS_PER_SECOND = 10  # Each gives the collector an event.
-SO_RCVBUFFORCE, SO_TIMESTAMPNS = 33, 35
+SO_TIMESTAMPNS = 35
 TIMESPEC = struct.Struct("qq")
 
 

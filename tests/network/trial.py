@@ -20,6 +20,7 @@ CONTROL_RECOVERY_SECONDS = 3
 # Traffic continues for this long after the heal, while leaderships and instances return.
 OBSERVATION_SECONDS = 4
 RECOVERY_TIMEOUT_SECONDS = 10
+EDGE_TIMEOUT_SECONDS = 30  # A leader then discards the outcomes of a silent gateway.
 
 
 @dataclass(frozen=True)
@@ -85,9 +86,7 @@ class Trial:
         self.sides = [roles[self.case.first_role], roles.get(self.case.second_role, [])]
         self.fault_time = time.monotonic()
         network.set_drop_rules(
-            f"{network.match_traffic(*hosts)} {expression}"
-            for hosts, expression in zip((self.sides, self.sides[::-1]), self.case.expressions)
-            if expression is not None)
+            network.match_cut(self.sides[0], self.sides[1], self.case.expressions))
         network.set_path_mtu(self.case.path_mtu)
         self.signal_paused_role(signal.SIGSTOP)
         self.write_log(f"the fault between {self.sides} started")
@@ -134,6 +133,8 @@ class Trial:
 
     def check_test_bed(self) -> None:
         self.result.dropped_count = self.cluster.network.read_packet_count("dropped")
+        if self.case.kind in ("full", "loss", "loss_burst") and not self.result.dropped_count:
+            self.result.failures.append("the fault dropped no packet")
         self.result.failures += [f"{host} exited" for host, process
                                  in self.cluster.processes.items() if process.poll() is not None]
         if count := self.cluster.network.read_packet_count("oversized"):
@@ -157,8 +158,11 @@ class Trial:
         max_delay_seconds = self.case.max_delay_seconds + self.settings.tolerance_seconds
         if self.case.may_stop_traffic and result.max_delay_seconds > max_delay_seconds:
             self.check_outage_report()
-            return
-        self.check_time("the longest delay", result.max_delay_seconds, self.case.max_delay_seconds)
+            if result.max_delay_seconds >= EDGE_TIMEOUT_SECONDS and "gateway" in self.sides[0]:
+                return
+        else:
+            self.check_time("the longest delay", result.max_delay_seconds,
+                            self.case.max_delay_seconds)
         if result.lost_count:
             result.failures.append(f"{result.lost_count} packets were lost")
 

@@ -6,10 +6,7 @@ from pathlib import Path
 from ..blackbox.fixture import TIMEOUT_SECONDS, Argument, ClusterTest, wait_until
 from ..blackbox.packets import Packet, decode_packet, encode_packet
 from ..blackbox.record import Json
-
-ROUTER_MAC = "02:00:00:00:00:01"
-# RFC 7348 section 5: VNI 1, and then an Ethernet header for IPv4 from the router to the gateway.
-INSIDE_HEADER = bytes.fromhex("08000000 00000100 02434b000000 020000000001 0800")
+from ..blackbox.router import INSIDE_HEADER, ROUTER_MAC
 
 
 def list_groups(status: Json) -> list[Json]:

@@ -9,8 +9,9 @@ from signal import SIGCONT
 from ..blackbox.chain import DEFAULT_PLAN_RANGE, format_address
 from ..blackbox.fixture import PROGRAM, read_pids
 from ..blackbox.packets import UDP, Packet, decode_packet, write_capture
+from ..blackbox.router import INSIDE_HEADER
 from ..blackbox.traffic import make_frames
-from .deployment import INSIDE_HEADER, DeploymentTest
+from .deployment import DeploymentTest
 
 # The ports of defective_program.cc. A packet causes 100 kB of events or records, or 256 kB of rows.
 EVENT_FLOOD_PORT, RECORD_FLOOD_PORT, ROW_FLOOD_PORT = 19, 20, 21

@@ -9,7 +9,8 @@ from ..blackbox.chain import Chain
 from ..blackbox.fixture import TIMEOUT_SECONDS, wait_until
 from ..blackbox.packets import UDP, Packet, decode_packet, encode_fragment
 from ..blackbox.record import Json, parse_json_lines
-from .deployment import INSIDE_HEADER, DeploymentTest
+from ..blackbox.router import INSIDE_HEADER
+from .deployment import DeploymentTest
 
 
 def make_packet(source_port: int, payload: bytes) -> Packet:

@@ -15,7 +15,8 @@ from typing import NamedTuple
 from ..blackbox.chain import DEFAULT_PLAN_RANGE, format_address
 from ..blackbox.fixture import wait_until
 from ..blackbox.packets import UDP, Endpoint, Packet, decode_packet
-from .deployment import INSIDE_HEADER, DeploymentTest
+from ..blackbox.router import INSIDE_HEADER
+from .deployment import DeploymentTest
 
 LEASE_SECONDS = 0.8
 SEND_INTERVAL_SECONDS = 0.05
