@@ -1,5 +1,8 @@
 # The intrusion detector's literal prefilter
 
+[ids-text-speed.md](ids-text-speed.md) continues this: Hyperscan has replaced the gram filter and the
+hash table.
+
 ## Problem
 
 With 5,000 generated rules, Vectorscan took about half of the detector's time (31% of the samples of

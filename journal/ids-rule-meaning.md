@@ -1,63 +1,38 @@
-# What a rule's action covers
+# Reading rules as Suricata does
 
 ## Problem
 
-Rules loaded, and then dropped traffic that Suricata forwards. We had assumed that every `drop`
-blocks its flow and that thresholds limit only alerts. A server name allowlist dropped the ACK of
-every handshake. Traffic between two subscribers alerted twice.
+One malformed rule stopped a whole feed, several valid spellings counted as malformed, and some payload
+keywords meant something else than in Suricata. The known cases came from reports, so more were likely.
 
-## Method
+## Finding the differences
 
-Five differences had been reported. To find the rest, we read Suricata 7.0.10's source, and ran it
-with `--simulate-ips` beside `chainkeeper run` on generated captures. Each case was one to three
-random rules (action, header, `flow`, packet keywords, variables, rates, `dns.query`) and three
-flows of TCP, UDP, DNS or ICMP. We compared the verdict and the alerts of every packet. Stream
-contents were left out, because we deliberately count them differently.
+Suricata's content inspection and its `byte_*` keywords were read against ours (b577fc2). Then 2,000 random
+rules of one to three payload keywords ran on 60 random datagrams each, in Suricata 7.0.10 and here:
+19,204 alerts against 19,513, with 39 rules that differed. There were three causes, and ours is kept for
+each, because it is what the keyword's documentation says:
 
-| Program | Keywords | Cases | With any difference | With another verdict |
-| --- | --- | --- | --- | --- |
-| 8ec9552 | Those of 8ec9552 | 600 | 248 | 195 |
-| b101a6b | The same | 600 | 3 | 3 |
-| b101a6b | Also `xbits`, `flowint`, `ttl` | 3,000 | 17 | 11 |
+- A negated `endswith`, where Suricata looks only at the first occurrence.
+- A range of `distance` and `within` that lies wholly before the buffer.
+- A `byte_jump` to exactly the end of the buffer, which later versions of Suricata accept too.
 
-Of the 17, Suricata matched `flow:to_server` on an ICMP reply in 12, let a packet's `pass` hide a
-flow's `pass` in 4, and tested a host bit before the rule that set it in 1. We kept our results, and
-the manual lists them.
+## What stops a load
 
-## Decisions
+Skipping every bad line would let an error page replace a feed. So the load still fails for a file in
+which no line resembles a rule, and if nothing loads although some rule is malformed. An empty or
+truncated download passes both tests, so `reload` compares the counts. It loads the running
+configuration again for that. Storing the count would have changed the saved format, and would be wrong
+after an upgrade that supports more keywords.
 
-**Rule types.** Suricata gives each rule a type, and the type decides whether the action covers the
-flow. `classify_rule` does the same (b246bdf). One surprise: a negated address, and so
-`$EXTERNAL_NET`, makes an address rule match every packet. We follow that.
+## Negations
 
-**Blocklists after a reload.** Matching address rules only on a flow's first packets would leave
-open flows untouched by a new blocklist. A reload counter in each row would fit in two or three
-bits, and would miss a flow that is idle for exactly that many reloads. Instead, address rules with
-a verdict are tried on every packet, unless a `pass` has matched in the flow. Without that
-exception, "pass the handshake, drop everything" dropped what Suricata forwards.
+A negated content that had occurred once disabled its rule for the rest of the stream, so one harmless
+request hid every later attack on a connection. Suricata forgets it with its chunk. Following the latest
+occurrence would cost a search and a replicated write for each. Instead an occurrence hides the rest of
+its block of half of `match_span`, and the next block: one search per 4 KiB, with a result that no cut
+changes.
 
-**Between subscribers.** Options:
+## Many prefixes
 
-1. Skip the second pass. The receiver's row then lacks half of the flow, so flowbits fail; and
-   behind the NAT only the second pass is `$EXTERNAL_NET -> $HOME_NET`.
-2. Let the client's partition inspect both directions. If one of the two rows expires first, each
-   side can take the other for the client, and nobody inspects.
-3. Inspect both passes, and let a rule act on the second only if its addresses could not have
-   matched on the first. It needs no agreement, and costs nothing until a rule matches. Chosen.
-
-**Counts in a blocked flow.** Whether a threshold has blocked a flow is known only to the store.
-Later matches of that flow were still counted, which shifted the counts of other flows. Ignoring
-every match of a blocked flow was wrong too: the comparison showed that it lost the second rule of
-the blocking packet. The store now ignores them only once a later packet has tested the block.
-
-**Release.** A count `by_both` has two addresses, so no index by one address finds all rows of a
-subscriber. A release instead increments a generation that is part of the keys, and the old rows
-expire unread.
-
-## Result
-
-Of 200 cases of Suricata's test suite, 185 pass, against 47 before, in the unit test and through
-`run` alike. Most of that gain is from new keywords. The target was 190. Four more would pass if the
-capture reader turned IPv6 packets with IPv4-mapped addresses into IPv4, but `run` would then forward
-what a gateway drops. We also considered decapsulating ERSPAN for two cases, and did not: an inner
-flow has no subscriber to charge.
+`check` with 10,000 subscriber prefixes was stopped after 25 s. It compared each interval of
+`$EXTERNAL_NET` with each prefix, for each rule. A binary search, once for each distinct set, took 0.4 s.

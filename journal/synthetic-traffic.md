@@ -50,3 +50,25 @@ and a test of 2 s ended 36 connections short of 142,857. SYNs now come first.
 The first in-process run started its clock right after the opening. It covered 0.6 s of traffic,
 half of it before any handshake was due, and showed a mean of 822 B. It now has the same warm-up as a
 cluster run, and shows 801 B.
+
+## Real protocols
+
+`operator` has random payload and no flow that reaches the stream depth, so it hid what the IDS costs on
+text, and what skipping long flows would save. `mobile` (f07cb4c) keeps its subscribers.
+
+- **Bytes beyond the first MiB.** With 4 million flows, drawn sizes would need minutes to reach 70%. So
+  one flow in 1,000 sends its first MiB during the opening, and never ends.
+- **Shares.** Each kind of train is sent while it is below its share of the bytes so far. Only the table
+  of packet sizes needed tuning.
+- **Payload** is copied from 512 exchanges of each protocol. A TLS flow needs no state for its records:
+  its initial sequence number is chosen so that they start at multiples of 16,384.
+- **The live clock.** The verifier needs each batch's stamp time, so the generator records it. The
+  opening runs as fast as the cluster allows, which would stretch its handshake delay of 300 ms past the
+  scan detector's timeout; there it is 2 ms.
+
+Suricata 7.0.10 identified every TLS, QUIC, HTTP and DNS flow that had payload in 400,000 packets, with no anomaly.
+
+With `bench --in-process --threads 1 --partitions 2 --flows 200000 --rate 400000` on a busy machine, and
+before any tuning, the IDS took 6,380 and 5,909 ns per packet (`operator`: 457 and 483). The generator
+took 248 and 252 ns (121 and 127), so it is not yet as cheap. The guess is cache misses in its 20 MB of
+content; that was not measured.
