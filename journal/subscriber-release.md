@@ -32,8 +32,22 @@ three runs on a loaded machine:
 | 250,000 | 10 to 14 ms | 49 to 59 µs |
 | 1,000,000 | 55 to 122 ms | 57 to 69 µs |
 
-The first column is a pause of one instance, once per table and partition, and again after a failover. If
-releases become routine, maintaining the index from the start would remove it.
+The first column was a pause of one instance, once per table and partition, and again after a failover.
+
+Commit 1c35912 removes it with the tags that the table above rejects. An insertion stores a 16-bit hash of its group by
+slot. A query scans the hashes that are not yet in the lists, and moves 2,048 slots into them, so the linear cost ends
+after 500 queries per million rows. The longest batch among the first 200 releases at a million flows, in CPU time:
+
+| | NAT | Scan detector | IDS | All functions |
+| --- | --- | --- | --- | --- |
+| Before, three runs | 37 to 40 ms | 27 to 40 ms | 27 to 69 ms | 54 to 109 ms |
+| After, three of five runs | 1.0 to 1.7 ms | 0.3 to 0.4 ms | 0.5 to 0.8 ms | 1.7 to 2.6 ms |
+
+The other two runs had a batch of 10 and 11 ms, which a third run with their seed did not have. That is the duration of a
+huge page fault here ([table-memory-access.md](table-memory-access.md)), but I did not confirm the cause.
+
+I expected the store of a hash to be free, since nothing waits for it. It cost `connections` 6 to 8% of its user time, about
+200 ns per row. Stored 64 at a time after their prefetches, the hashes cost it 1 to 2%, and `operator` about 1%.
 
 Released blocks leave the subscriber's list. Otherwise the next holder, which has the same address,
 would take them during their reuse delay and receive the previous holder's traffic.
