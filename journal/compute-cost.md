@@ -80,7 +80,7 @@ altered those hashes. Times are in ns per packet; lists are runs with different 
 
 ### Before and after
 
-The last column includes the IDS's first-byte filter for protocol detection (fcc7cf3).
+The last column includes other work on the IDS, such as the first-byte filter of protocol detection (fcc7cf3).
 
 | | | 8ec9552 | cf68d68 | With the kept changes, but for b124637 |
 | --- | --- | --- | --- | --- |

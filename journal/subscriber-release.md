@@ -43,7 +43,7 @@ after 500 queries per million rows. The longest batch among the first 200 releas
 | Before, three runs | 37 to 40 ms | 27 to 40 ms | 27 to 69 ms | 54 to 109 ms |
 | After, three of five runs | 1.0 to 1.7 ms | 0.3 to 0.4 ms | 0.5 to 0.8 ms | 1.7 to 2.6 ms |
 
-The other two runs had a batch of 10 and 11 ms, which a third run with their seed did not have. That is the duration of a
+The other two runs had a batch of 10 and 11 ms, which a repeat of one of them did not have. That is the duration of a
 huge page fault here ([table-memory-access.md](table-memory-access.md)), but I did not confirm the cause.
 
 I expected the store of a hash to be free, since nothing waits for it. It cost `connections` 6 to 8% of its user time, about
