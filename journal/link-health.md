@@ -100,8 +100,11 @@ Its oracle searches all placements, and shares no code with the nodes.
 | 2004138 | Each replica reached one of two edges, and the controller counted only the missing one | It counts all clients (75c9d56) |
 | 3003350 and three more | A leader without followers never probed dead edges, which then counted in its favour | It probes them (825e27c) |
 | 3002930 | The oracle was wrong: it took an instance that was reserved for another function for a spare | It reads the reservation (825e27c) |
+| 81001981 | The oracle took a late first use of a shard for a return to the failed link | That use has the 1 s of a first failover |
+| 81003128 | The network model delivered the close of a connection seconds after its cut was healed, which was a second fault | A heal discards it |
 
-Seeds 4,000,000 to 4,007,999 then passed. The planted bugs were temporary edits of 825e27c:
+Seeds 4,000,000 to 4,007,999 passed at 825e27c. The planted bugs were temporary edits of
+that commit:
 
 | Bug | Failures in seeds 1 to 300 | First seed | Failed scenarios |
 | --- | --- | --- | --- |

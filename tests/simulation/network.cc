@@ -180,6 +180,7 @@ void Network::reset_connection(Process& first, Process& second) {
 }
 
 void Network::heal() {
+  heal_time_ = scheduler_.get_time();
   filter_ = nullptr;
   conditions_ = {.latency = conditions_.latency, .jitter = conditions_.jitter};
   for (std::vector<Link>& row : links_) {
@@ -261,7 +262,7 @@ void Network::schedule_arrival(const Envelope& envelope, Link& link) {
     last_time = time = std::max(time, last_time);
   }
   scheduler_.schedule_at(
-      time, [this, envelope, is_datagram, connection_count = link.connection_count] {
+      time, [this, envelope, is_datagram, send_time, connection_count = link.connection_count] {
         Process& receiver = *envelope.to;
         if (envelope.kind == InputKind::kMessage) {
           if (receiver.refuses_connections_)
@@ -269,6 +270,11 @@ void Network::schedule_arrival(const Envelope& envelope, Link& link) {
           Link& current = get_link(*envelope.from, receiver);
           if (connection_count != current.connection_count) return;
           current.received_byte_count += envelope.bytes.size();
+        }
+        // The notice of a closed connection, which a cut held, must not outlast the heal.
+        if (envelope.kind == InputKind::kDisconnect && send_time < heal_time_ &&
+            scheduler_.get_time() > heal_time_ + kMaxDelayAfterHealing) {
+          return;
         }
         if (!receiver.is_alive() || (is_datagram && envelope.from->is_output_discarded_)) return;
         receiver.inputs_.push_back(envelope);

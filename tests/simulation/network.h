@@ -210,6 +210,7 @@ class Network {
   std::vector<Process*> latest_processes_;  // By address.
   std::vector<std::vector<Link>> links_;    // By the addresses of the sender and the receiver.
   Filter filter_;
+  Duration heal_time_{};
   std::vector<Observer> send_observers_;
   std::vector<Observer> delivery_observers_;
   std::uint64_t trace_digest_ = 0;

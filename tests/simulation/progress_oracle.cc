@@ -1,6 +1,9 @@
 #include "simulation/progress_oracle.h"
 
 #include <algorithm>
+#include <memory>
+#include <set>
+#include <utility>
 
 #include <spdlog/spdlog.h>
 
@@ -35,6 +38,19 @@ class ProgressOracle {
         if (!fault_.is_one_way) network.block(*receiver, *sender, fault_.packets, duration);
       }
     }
+    network.add_observer([fault = fault_, uses = shard_uses_,
+                          &scheduler = cluster_.get_scheduler()](const Envelope& envelope) {
+      const auto is_cut = [&](const Process* from, const Process* to) {
+        return std::ranges::count(fault.senders, from) > 0 &&
+               std::ranges::count(fault.receivers, to) > 0;
+      };
+      envelope.visit<ShardRequest>([&](const ShardRequest& request) {
+        if ((is_cut(envelope.from, envelope.to) || is_cut(envelope.to, envelope.from)) &&
+            uses->pairs.emplace(envelope.from, request.id.shard).second) {
+          uses->failover_end = scheduler.get_time() + kMaxFailoverDelay;
+        }
+      });
+    });
   }
 
   void run_for(Duration duration, Duration max_delay, std::string_view phase) {
@@ -42,7 +58,8 @@ class ProgressOracle {
       cluster_.run_for(kProgressCheckInterval);
       const Duration delay = get_current_delay();
       longest_delay_ = std::max(longest_delay_, delay);
-      if (delay > max_delay) {
+      const bool is_first_use = cluster_.get_scheduler().get_time() < shard_uses_->failover_end;
+      if (delay > max_delay && !(is_first_use && delay <= kMaxFailoverDelay)) {
         report_violation(fmt::format("a record waited for over {} ms {}", max_delay / 1ms, phase));
       }
       if (cluster_.get_saved_batch_count() != saved_batch_count_) {
@@ -67,6 +84,12 @@ class ProgressOracle {
   }
 
  private:
+  // An instance that rarely uses a shard meets the fault late. That failover is its first too.
+  struct ShardUses {
+    std::set<std::pair<const Process*, GroupId>> pairs;  // That have used a failed link.
+    Duration failover_end{};
+  };
+
   Duration get_current_delay() const {
     Duration delay{};
     for (const Process* edge : cluster_.get_edges()) {
@@ -83,6 +106,7 @@ class ProgressOracle {
   Cluster& cluster_;
   const PartialFault& fault_;
   std::uint64_t saved_batch_count_ = cluster_.get_saved_batch_count();
+  std::shared_ptr<ShardUses> shard_uses_ = std::make_shared<ShardUses>();
   Duration longest_delay_{};
   ClusterStatus status_;
 };
