@@ -102,6 +102,7 @@ Its oracle searches all placements, and shares no code with the nodes.
 | 3002930 | The oracle was wrong: it took an instance that was reserved for another function for a spare | It reads the reservation (825e27c) |
 | 81001981 | The oracle took a late first use of a shard for a return to the failed link | That use has the 1 s of a first failover |
 | 81003128 | The network model delivered the close of a connection seconds after its cut was healed, which was a second fault | A heal discards it |
+| 5001400 | An instance was cut from the leader of two shards. Only the first moved, so the partition stalled again when it returned to that instance | A failed link is reported to every shard of that leader |
 
 Seeds 4,000,000 to 4,007,999 passed at 825e27c. The planted bugs were temporary edits of
 that commit:

@@ -80,8 +80,15 @@ void GroupLocator::record_wait(const GroupId& group_id, Channel channel,
   group.channel = channel;
   group.stall_start = progress_time;
   group.stall_end = now + kMinStallDuration;
+  notify_members(group_id, channel, progress_time, now);
+}
+
+void GroupLocator::notify_members(const GroupId& group_id, Channel channel,
+                                  MonotonicTime progress_time, MonotonicTime now) {
+  Group& group = groups_[group_id];
   if (now < group.next_notice_time) return;
-  group.next_notice_time = now + std::min((now - progress_time) / 2, kMaxNoticeInterval);
+  group.next_notice_time =
+      now + std::clamp((now - progress_time) / 2, kMinStallDuration / 2, kMaxNoticeInterval);
   const bool is_unresolved = now - group.unresolved_time.value_or(now) >= kMinStallDuration / 2;
   for (const NodeId& member : group.list_members()) {
     transport_.send_datagram(

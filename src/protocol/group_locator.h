@@ -78,6 +78,9 @@ class GroupLocator {
   // `progress_time`. A leader that cannot reach this client then hands over to one that can.
   void record_wait(const GroupId& group, Channel channel, MonotonicTime progress_time,
                    MonotonicTime now);
+  // The same for a failed link that traffic will need, but may not be waiting for yet.
+  void notify_members(const GroupId& group, Channel channel, MonotonicTime progress_time,
+                      MonotonicTime now);
   bool is_stalled(const GroupId& group, MonotonicTime now) const;
   std::vector<StalledGroup> list_stalled_groups(MonotonicTime now) const;
 
