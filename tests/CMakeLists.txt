@@ -23,6 +23,8 @@ target_link_libraries(traffic_test PRIVATE chainkeeper_launcher)
 target_link_libraries(collector_test PRIVATE chainkeeper_launcher)
 # It examines ten million packets.
 set_source_files_properties(unit/bench/traffic_test.cc PROPERTIES COMPILE_OPTIONS -O2)
+# Unoptimized, its 1,000 randomized runs take minutes with sanitizers.
+target_compile_options(raft_test PRIVATE -O1)
 
 add_subdirectory(cluster)
 foreach(module control launcher)
