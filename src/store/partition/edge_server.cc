@@ -13,8 +13,9 @@ namespace {
 constexpr Duration kFeedbackDelay = 3ms;
 constexpr Duration kAcknowledgeDelay = 5ms;
 constexpr Duration kEdgeProbeInterval = 8ms;
-// An edge that fills half of the window and stays silent must not stop the other edges for long.
+// Silent edges whose outcomes fill half of the window must not stop the other edges for long.
 constexpr Duration kBlockingEdgeTimeout = 2s;
+constexpr Duration kBlockingCheckInterval = 50ms;  // A check visits each of their batches.
 // A new leader announces itself to the edges that were active within this time.
 constexpr Duration kRecentSessionAge = 10s;
 constexpr std::size_t kMaxEdgeCount = 4096;
@@ -229,7 +230,7 @@ void EdgeServer::send_report(Edge& edge, bool is_probe) {
   edge.stream.send_report(is_probe, prepare_output(edge));
 }
 
-bool EdgeServer::has_expired(const Edge& edge) const {
+bool EdgeServer::has_expired(const Edge& edge) {
   const Duration silence = context_.store.now - edge.last_frame_time;
   const Duration timeout = context_.store.options.node.timeouts.edge_timeout;
   if (silence < std::min(timeout, kBlockingEdgeTimeout)) return false;
@@ -239,7 +240,25 @@ bool EdgeServer::has_expired(const Edge& edge) const {
   const bool has_active_edge = std::ranges::any_of(edges_, [&](const auto& other) {
     return context_.store.now - other.second.last_frame_time < kBlockingEdgeTimeout / 4;
   });
-  return has_active_edge && stamper_.is_window_half_full() && !get_session(edge.id).batches.empty();
+  if (!has_active_edge || !stamper_.is_window_half_full() || get_session(edge.id).batches.empty() ||
+      context_.store.now < next_blocking_check_time_) {
+    return false;
+  }
+  // If uncommitted batches fill the window, discarding outcomes would help no other edge.
+  if (count_silent_edge_bytes() >= context_.store.layout.window_byte_count / 2) return true;
+  next_blocking_check_time_ = context_.store.now + kBlockingCheckInterval;
+  return false;
+}
+
+std::uint64_t EdgeServer::count_silent_edge_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const auto& [id, edge] : edges_) {
+    if (context_.store.now - edge.last_frame_time < kBlockingEdgeTimeout) continue;
+    for (const StampedBatch& batch : get_session(id).batches) {
+      byte_count += batch.get_window_byte_count();
+    }
+  }
+  return byte_count;
 }
 
 }  // namespace chainkeeper

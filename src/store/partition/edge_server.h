@@ -53,7 +53,8 @@ class EdgeServer {
   void release_batch(Edge& edge, const StampedBatch& batch);
   StreamOutput& prepare_output(Edge& edge);
   void send_report(Edge& edge, bool is_probe);
-  bool has_expired(const Edge& edge) const;
+  bool has_expired(const Edge& edge);
+  std::uint64_t count_silent_edge_bytes() const;
 
   LeaderContext& context_;
   Stamper stamper_;
@@ -61,6 +62,7 @@ class EdgeServer {
   StreamOutput output_;
   // Above every offset of an expired edge's stream, which that edge may still remember.
   std::uint64_t first_stream_offset_ = 0;
+  MonotonicTime next_blocking_check_time_;
 };
 
 }  // namespace chainkeeper

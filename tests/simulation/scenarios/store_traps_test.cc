@@ -176,6 +176,27 @@ TEST_F(StoreTrapTest, DeadEdgeDoesNotBlockTheWindow) {
   cluster.finish();
 }
 
+TEST_F(StoreTrapTest, SilentEdgeKeepsItsOutcomesIfUncommittedBatchesFillTheWindow) {
+  settings.partition_count = 1;
+  settings.edge_count = 2;
+  settings.mean_burst_interval = 500us;
+  Cluster& cluster = start_cluster();
+  const Process& silent_edge = *cluster.get_edges()[1];
+  drop_if<EgressHeader>(
+      [&](const Envelope& envelope, const EgressHeader&) { return envelope.to == &silent_edge; });
+  cluster.run_for(5ms);
+  for (const Process* store : cluster.get_stores()) {
+    cluster.get_network().block(silent_edge, *store, PacketClass::kAll, 60s);
+  }
+  cluster.run_for(20ms);
+  withhold_commits(60s);
+  cluster.wait_until("a full window",
+                     [&] { return sum_counter(&NodeCounters::refused_record_count) > 0; });
+  cluster.run_for(2500ms);
+  withhold_commits(0s);
+  cluster.finish();  // It fails if an outcome is lost.
+}
+
 TEST_F(StoreTrapTest, RunAheadThatFillsTheWindowDrains) {
   settings.mean_burst_interval = 500us;
   Cluster& cluster = start_cluster();
