@@ -153,12 +153,13 @@ class PartitionPlacer {
            (!has_several_domains_ || instances_[instance].domain != instances_[active].domain);
   }
 
+  // An instance with no active partition is the best standby: a failover overloads nothing.
   std::uint32_t choose_standby(std::uint32_t partition, std::uint32_t quota) {
     const std::vector<int>& links = get_link_counts(partition);
     return find_cheapest(instances_.size(), [&](std::uint32_t index) {
       const std::uint32_t count = standby_counts_[index];
-      return std::tuple(!can_be_standby(partition, index), std::max(count + 1, quota),
-                        links[index] == 0, count);
+      return std::tuple(!can_be_standby(partition, index), active_counts_[index] > 0,
+                        std::max(count + 1, quota), links[index] == 0, count);
     });
   }
 
@@ -176,7 +177,8 @@ class PartitionPlacer {
       set_standby(partition, choose_standby(partition, quota));
     }
     for (const std::uint32_t partition : order_) {
-      if (standby_counts_[standbys_[partition]] <= quota) continue;
+      const std::uint32_t standby = standbys_[partition];
+      if (standby_counts_[standby] <= quota || active_counts_[standby] == 0) continue;
       const std::uint32_t instance = choose_standby(partition, quota);
       if (standby_counts_[instance] < quota) set_standby(partition, instance);
     }

@@ -315,6 +315,20 @@ TEST_F(InstancePlacementTest, PinMovesOnePartitionAndKeepsTheOldInstanceAsStandb
   EXPECT_EQ(place_on(placement.instances), 1);
 }
 
+TEST(StandbyPlacementTest, InstancesBeyondThePartitionCountTakeEveryStandby) {
+  SegmentPlacement placement{make_candidates(13, 3), std::vector<InstancePair>(11)};
+  std::vector<std::uint32_t> leader_slots(11);
+  std::iota(leader_slots.begin(), leader_slots.end(), 0);
+  place_partitions(placement, leader_slots, {});
+  const SegmentPlacement first = placement;
+  for (const InstancePair& pair : placement.partitions) {
+    EXPECT_FALSE(pair.standby.is_empty());
+    EXPECT_EQ(std::ranges::count(placement.partitions, pair.standby, &InstancePair::active), 0);
+  }
+  place_partitions(placement, leader_slots, {});
+  EXPECT_EQ(placement, first);
+}
+
 TEST(InstanceSelectionTest, DealsScarceSparesInTurnAndRespectsRequestedSegments) {
   std::vector<InstanceCandidate> candidates;
   for (const Candidate& node : make_candidates(5, 2)) candidates.push_back({node});
