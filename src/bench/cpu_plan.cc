@@ -37,6 +37,13 @@ std::uint32_t count_nodes_without_shards(const ChainConfig& config) {
 
 }  // namespace
 
+std::uint32_t choose_thread_count(const ChainConfig& config, std::uint32_t core_count) {
+  const std::uint32_t preferred_count = config.cluster.partition_count / 2;
+  std::uint32_t cpu_count = preferred_count + config.cluster.store_node_count + 1;
+  for (const SegmentConfig& segment : config.segments) cpu_count += segment.instance_count;
+  return std::max({cpu_count <= core_count ? preferred_count : 0, core_count / 8, 1U});
+}
+
 std::optional<CpuPlan> plan_dedicated_cpus(const LoadedChain& chain, std::uint32_t thread_count,
                                            const std::vector<std::uint32_t>& cpus) {
   std::vector<bool> is_dedicated(chain.config.cluster.store_node_count, true);

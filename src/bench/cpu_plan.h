@@ -14,6 +14,9 @@ struct CpuPlan {
   std::vector<std::uint32_t> service_cpus;  // For the controller, etcd and background threads.
 };
 
+// Returns one generator thread per 8 cores, or one per two partitions if no node needs those CPUs.
+std::uint32_t choose_thread_count(const ChainConfig& config, std::uint32_t core_count);
+
 // Gives a CPU of its own to each store node, generator thread and instance that reads payload, and
 // leaves one for the controller and etcd. The other instances share the rest, at most two to a CPU.
 // If `cpus` is too short for that, store nodes that lead one partition and hold no shard share too.

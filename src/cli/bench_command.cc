@@ -43,6 +43,7 @@ struct BenchFlags {
   std::optional<std::uint32_t> thread_count;
   bench::SenderOptions sender;
   std::optional<std::uint32_t> max_datagram_byte_count;
+  std::optional<Duration> flush_interval;
   std::optional<Duration> busy_poll_duration;
   bool pins_cpus = false;
 };
@@ -103,23 +104,22 @@ LoadedChain load_bench_chain(const BenchFlags& flags, const bench::TrafficOption
   return chain;
 }
 
-bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags,
-                                               const std::vector<std::uint32_t>& cpus) {
+bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags, const ChainConfig& config,
+                                               std::uint32_t core_count) {
   for (const double rate : flags.rates) check_range("--rate", rate, 1, 1e9);
   if (flags.is_soak &&
       (flags.rates.empty() || flags.runs_in_process || !flags.faults_path.empty())) {
     throw InputError("--soak needs --rate, and excludes --faults and --in-process");
   }
   const bench::Workload workload = bench::parse_workload(flags.workload.name);
-  if (flags.sender.flush_interval < 1us || flags.sender.flush_interval > 100ms) {
+  if (flags.flush_interval && (*flags.flush_interval < 1us || *flags.flush_interval > 100ms)) {
     throw InputError("--flush-interval: expected 1us to 100ms");
   }
-  const std::uint32_t core_count = cpus.size();
-  const std::uint32_t thread_count =
-      check_range("--threads",
-                  flags.thread_count.value_or(flags.runs_in_process ? core_count
-                                                                    : std::max(core_count / 8, 1U)),
-                  1, 1024);
+  const std::uint32_t thread_count = check_range(
+      "--threads",
+      flags.thread_count.value_or(
+          flags.runs_in_process ? core_count : bench::choose_thread_count(config, core_count)),
+      1, 1024);
   bench::BenchmarkOptions options{
       .rates = flags.rates,
       .duration = parse_trial_duration(flags.duration),
@@ -170,14 +170,17 @@ void assign_cpus(const BenchFlags& flags, const LoadedChain& chain,
   }
   options.cluster.busy_poll_duration = options.generator.sender.busy_poll_duration =
       flags.busy_poll_duration.value_or(plan ? kBusyPollDuration : 0ms);
+  Duration& flush_interval = options.generator.sender.flush_interval;
+  flush_interval = flags.flush_interval.value_or(plan ? flush_interval / 2 : flush_interval);
 }
 
 int run_bench(const BenchFlags& flags, const FunctionRegistry& registry) {
   const bench::Workload workload = bench::parse_workload(flags.workload.name);
   const bench::TrafficOptions traffic =
       make_traffic_options(flags.workload, bench::get_default_flow_count(workload));
-  bench::BenchmarkOptions options = make_benchmark_options(flags, list_usable_cpus());
-  const LoadedChain chain = load_bench_chain(flags, traffic, options.core_count, registry);
+  const std::uint32_t core_count = list_usable_cpus().size();
+  const LoadedChain chain = load_bench_chain(flags, traffic, core_count, registry);
+  bench::BenchmarkOptions options = make_benchmark_options(flags, chain.config, core_count);
   assign_cpus(flags, chain, options);
   if (!options.service_cpus.empty()) plan_heaps(chain.config.cluster, traffic.flow_count, options);
   if (!flags.faults_path.empty()) {
@@ -220,11 +223,11 @@ void add_tuning_options(Command& command, BenchFlags& flags) {
   command.add_option("--shards N", flags.shard_count,
                      "Shards of the scan detector and of the rate limiter; default 1, or from the "
                      "core count for `shared`");
-  command.add_option(
-      "--threads N", flags.thread_count,
-      "Generator threads; default one per 8 cores, or one per core with --in-process");
-  command.add_option("--flush-interval TIME", flags.sender.flush_interval,
-                     "How often the generator sends the packets that are due; default 500us");
+  command.add_option("--threads N", flags.thread_count,
+                     "Generator threads; default from the core count");
+  command.add_option("--flush-interval TIME", flags.flush_interval,
+                     "How often the generator sends the packets that are due; default 250us if "
+                     "there are enough CPUs to pin it, else 500us");
   command.add_option("--max-datagram BYTES", flags.max_datagram_byte_count,
                      "Largest UDP payload between generator and cluster; 1 sends each packet "
                      "alone; default 65507, or 1472 for `mobile`");

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include <gtest/gtest.h>
 
@@ -45,6 +46,21 @@ TEST(CpuPlanTest, StoreNodesWithShardsKeepDedicatedCpus) {
   for (std::size_t index = 18; index < 24; ++index) {
     EXPECT_EQ(std::ranges::count(plan.node_cpus, plan.node_cpus[index]), 1);
   }
+}
+
+TEST(CpuPlanTest, CombinedLayoutGivesEveryNodeAndThreadItsOwnCpu) {
+  const ChainOptions options =
+      get_default_chain_options(Workload::kOperator, 32, Layout::kCombined);
+  const LoadedChain chain =
+      load_chain(make_builtin_chain({Workload::kOperator, 30'000, /*seed=*/3}, options),
+                 get_builtin_functions());
+  std::vector<std::uint32_t> cpus(32);
+  std::iota(cpus.begin(), cpus.end(), 0);
+  const CpuPlan plan =
+      plan_dedicated_cpus(chain, choose_thread_count(chain.config, 32), cpus).value_or(CpuPlan{});
+
+  EXPECT_EQ(plan.generator_cpus.size(), 6);
+  EXPECT_EQ(std::set(plan.node_cpus.begin(), plan.node_cpus.end()).size(), 24);
 }
 
 TEST(CpuPlanTest, SmallMachineHasNoPlan) {
