@@ -13,7 +13,6 @@ class ByteWriter {
  public:
   ByteWriter() = default;
   explicit ByteWriter(std::size_t capacity) : buffer_(SharedBytes::allocate(capacity)) {}
-  explicit ByteWriter(SharedBytes buffer) : buffer_(std::move(buffer)) {}
   ByteWriter(ByteWriter&& other) noexcept
       : buffer_(std::move(other.buffer_)), size_(std::exchange(other.size_, 0)) {}
   ByteWriter& operator=(ByteWriter&& other) noexcept {

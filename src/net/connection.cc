@@ -7,7 +7,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/batch_buffers.h"
 #include "net/node.h"
 
 namespace chainkeeper {
@@ -87,8 +86,7 @@ bool Connection::handle_buffered_input(const MessageHandler& handle) {
     writer_.release_read_bytes(header.read_byte_count);
     input = input.subspan(sizeof(FrameHeader));
     if (header.message_byte_count > input.size()) {
-      const SharedBytes buffer = allocate_batch_buffer(header.message_byte_count);
-      large_message_ = buffer.slice(buffer.get_view().first(header.message_byte_count));
+      large_message_ = SharedBytes::allocate(header.message_byte_count);
       large_message_offset_ = input.size();
       std::memcpy(large_message_.get_mutable_data(), input.data(), input.size());
       input = input.last(0);

@@ -4,7 +4,6 @@
 
 #include "runtime/event.h"
 
-#include "base/batch_buffers.h"
 #include "chainkeeper/detail/stamp_delay.h"
 
 namespace chainkeeper {
@@ -140,7 +139,7 @@ void Stamper::open_batch(const StampEntry& header, std::size_t expected_byte_cou
   open_header_ = header;
   accepted_byte_count_ += kBatchOverheadBytes;
   open_time_ = context_.store.now;
-  open_entry_ = ByteWriter(allocate_batch_buffer(get_header_byte_count() + expected_byte_count));
+  open_entry_.reserve(get_header_byte_count() + expected_byte_count);
   open_entry_.extend(get_header_byte_count());
 }
 
@@ -176,10 +175,8 @@ void Stamper::close_batch() {
   context_.store.counters.processed_record_count += open_header_.sequence_count;
   last_batch_time_ = context_.store.now;
   if (open_header_.sequence_count > 0) pacer_.note_batch(next_sequence_, last_batch_time_);
-  // An entry must not hold much more memory than it counts for in the window. The reused
-  // buffers are few.
-  const bool is_sparse = open_entry_.size() * 4 < open_entry_.capacity() &&
-                         open_entry_.capacity() != kBatchBufferBytes;
+  // An entry must not hold much more memory than it counts for in the window.
+  const bool is_sparse = open_entry_.size() * 4 < open_entry_.capacity();
   previous_entry_byte_count_ = open_entry_.size();
   SharedBytes entry = open_entry_.release();
   context_.proposals.push_back(is_sparse ? SharedBytes::copy_from(entry.get_view())
