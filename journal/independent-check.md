@@ -320,7 +320,7 @@ A restored etcd and diverged replicas were not checked again; the latter has no 
 | --- | --- |
 | Ordinary reordering lost 18 in 7,500 segments as `ambiguous_timestamp` | Fixed in dc38bcc; see [ids-discarded-bytes.md](ids-discarded-bytes.md) |
 | 37 of 44 signatures that include an urgent byte and span two segments were missed | Fixed in dc38bcc |
-| `alert_flood` had one or two failovers in 17 of 19 runs, and a small capture none in 8. The probable cause is a batch that outlasts the 50 ms failure timeout | Open. Its test uses long timeouts, so it covers only other causes |
+| `alert_flood` had one or two failovers in 17 of 19 runs, and a small capture none in 8. The probable cause is a batch that outlasts the 50 ms failure timeout | Fixed in 0265079: none in 30 runs with the default timeouts, at a load average of 36 on 32 cores. Its scenario keeps long timeouts, since starvation alone can exceed 50 ms; `BusyResponderTest` covers the mechanism |
 | An outage with no earlier answer to anybody blocks 20 of 20 subscribers, and one that only three subscribers see blocks those | Open. Until it ends, its packets equal those of scanners |
 | A subscriber with no earlier answer and over 100 overdue ones loses its new flows until they arrive: 0.5 s for answers after 3.5 s, and about 2 s for 20 attempts per second with answers after 10 s | As specified; each block was withdrawn |
 | 40 of 48 subscribers stop their other traffic and scan: none is blocked in 25 s | Open. It equals an outage for those 40 |
