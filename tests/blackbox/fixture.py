@@ -82,7 +82,9 @@ class ProductTest(unittest.TestCase):
 
     def reserve_udp_address(self) -> tuple[str, int]:
         # The port is reserved only for TCP, so it needs an address that no other UDP socket has.
-        return "127.0.0.2", self.reserve_port()
+        # A gateway binds its source ports on its own address, so no two gateways may share one.
+        port = self.reserve_port()
+        return f"127.254.{port >> 8}.{port & 0xff}", port
 
     def write_input(self, chain: Chain, frames: Iterable[Frame]) -> None:
         self.chain = chain
