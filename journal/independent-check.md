@@ -346,3 +346,70 @@ were still missed: an unconfirmed segment is kept only if it is in order. With L
 | `ResetsOnlyAConnectionThatStaysSilent`, the literal filters' tests, the TLS fuzzer | Removed with their code; the successors are tested |
 | IDS actions, thresholds and rule files; bad captures; units; the default skew | Required by the new meaning |
 | Unlimited alerts in the IDS property tests; the archive's tests | As strict, or required by the archive's coverage |
+
+## Eighth check: partial failures
+
+Segments, link health, the edge's datagram stream, the payload bypass, gateway threads and standby collectors
+were new. A model that wrote none of them checked 6e968af, and then 48aa5f9, on one machine with a load average of
+30 to 105. `docs/promise-checks.md` has the second pass. The soak and the runs on separate machines were not
+repeated; [their last results](checks-of-8ec9552.md) moved here from that page.
+
+### The models behind a gateway
+
+The record had always come from the replayer, and the fault matrix checked only delivery. So no check compared
+state with the models on the operator's real path. In a13d849 a client plays both routers. It keeps only one
+direction of a flow in flight, so the sequential models hold although flows overtake each other. A router sees no
+stamps or verdicts: 11 of the 14 checks apply, and each flow's order and the gateway's drop counts replace the rest.
+
+All 26 runs passed, with 2.2 million packets, a quarter of them without payload. Each of eight corruptions of a
+record failed the expected check. The two collectors' files together had up to 267 repeated alerts, which `events`
+listed once. Two runs reused a waived connection's ports for new connections with split signatures, and missed none.
+At 10% loss with cuts of up to 2 s, a run's longest delay was 0.9 to 6.6 s. Some of those cuts leave no
+placement, so that is not compared with a limit. At 25% loss it was 13.9 s, and only 9,058 packets were sent in the run.
+
+With the chain in one segment, 23 of 26 tests passed. The other three do not apply: two name an instance by
+its function, and `control-plane-dead` then kills all three instances without a controller. With one kill it passed.
+
+### Reported faults
+
+| Fault | 8ec9552 | Now |
+| --- | --- | --- |
+| The content of rule 2012092, 200 times in each segment | 560,000 alerts from 2,800 segments, and bystanders waited 3.2 s | 2,048 alerts from 81,200 segments in 21 s. In two runs no failover, and waits of up to 100 and 134 ms |
+| DNS alerts with no collector | The partition stopped after 136,000 | All 160,000 passed: 73,088 written and 86,912 counted |
+| `alert_flood` with default timeouts | Not run | No failover in eight runs |
+| A spare store node and a spare instance that lack a function | Not run | 21 groups were repaired within 0.8 s, whether the good spares came before or after the death. `status` named both |
+| etcd returns with an old copy under traffic, and then a controller | Not run | All 4,617 packets of the newer address plan passed |
+
+### Simulator
+
+| Seeds | Commit | Failures |
+| --- | --- | --- |
+| 5,000 from 81000001, and 8,000 from 81100001 | 6e968af | Four delays above 200 ms after a failover; two lost outcomes |
+| 16,000 from 81200001 | 15f3628 | 81200451, 81211191 |
+| 6,000 from 81300001 | 48aa5f9 | 81301286 |
+
+- **Fixed in 15f3628: stamped packets were lost.** A leader discarded the outcomes of an edge that was silent for 2 s
+  whenever the window was half full. In seeds 81104219 and 81105177 that edge blocked nobody: a scripted test loses
+  its outcomes once uncommitted batches fill the window. The rule, which 8ec9552 has too, now counts only the silent edges' outcomes. A
+  running total would have changed the replicated state, so the leader sums them, at most every 50 ms.
+- The four delays pass since 3d0b30e and 1fd9b23; see [link-health.md](link-health.md).
+- **Open: 81200451 and 81301286 exceed the 1 s of a failover,** with 1.09 and 1.11 s. In both, one segment uses several
+  shards whose leaders it cannot reach, and they hand over one after another. The limit was not changed.
+- **Open: 81211191 has delays above 1 s for 7 s after the heal.** Traffic flows, and the delay falls steadily from
+  4.9 s, which fits a load near the simulated cluster's capacity. The oracle does not tell that from a stall.
+
+With the time limits removed, the last three seeds verify.
+
+### Changes to existing tests
+
+| Change | Judgement |
+| --- | --- |
+| 5527a71, BIRD and the demo's sender have real-time priority | Accepted: the 300 ms limit is unchanged, no gateway or node gains priority, and the manual asks the same for BIRD. The figure does not hold for a busy host without it |
+| 5527a71, six store nodes, and a paused controller during the cut | Required: the check needs one partition to stay unreachable while others answer. No test has the controller's move and the routers' reaction together |
+| 5d37a6b, a dead host's processes end after the routes have moved | As strict: its ports are already cut |
+| The demo's crash and pause of a gateway | **Weak:** the loss is printed, with no limit |
+| `cases.py` | No limit was ever relaxed. Every avoidable cut has 1 s, never 5 s. The burst of loss grew from 1 to 4 s, which is stricter, and receive times come from the kernel. `ctest` adds 3 s, so there only the simulator enforces 1 s |
+| `trial.py` | **Two gaps, closed in a13d849:** an unavoidable outage could lose any number of packets, and a cut that dropped nothing passed |
+| 724734f, the oracle's 300 ms after a failover became 200 ms | Stricter |
+| 3d0b30e, a shard's first use over a failed link has 1 s; a heal discards held disconnects | Looser, and accepted: the promise is 1 s, and a repeated use keeps 200 ms. The planted bugs were not run again by this check |
+| The oracle's check of the status | **Weak:** any stall and any link satisfy it. The matrix checks the health and both names. The simulator's partial cuts omit collectors and etcd |
