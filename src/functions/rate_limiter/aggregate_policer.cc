@@ -12,8 +12,9 @@ constexpr std::chrono::seconds kSubscriberBucketRetention{60};
 // Returns the time until the partition's lower bound, which `operation` is charged to, is full.
 Duration get_refill_duration(const PolicePacket& operation) {
   TokenBucket lower_bound = operation.lower_bound;
-  lower_bound.take_saturating(operation.byte_count, operation.stamp_time);
-  return lower_bound.get_full_time(operation.stamp_time) - operation.stamp_time;
+  const Time stamp_time = std::clamp(operation.stamp_time, Time{}, kNever);
+  lower_bound.take_saturating(operation.byte_count, stamp_time);
+  return lower_bound.get_full_time(stamp_time) - stamp_time;
 }
 
 }  // namespace
@@ -47,7 +48,7 @@ Verdict AggregatePolicer::police_packet(const PolicePacket& operation, Time now)
   Time deadline = now + kSubscriberBucketRetention;
   // A lower bound that was charged for a dropped packet must not replace the row until it is full.
   if (verdict != Verdict::kPass || !is_lower_bound_exact)
-    deadline += get_refill_duration(operation);
+    deadline = std::min(deadline, kNever) + get_refill_duration(operation);
   if (!row) row = subscriber_buckets_.insert(key, deadline);
   if (row) {
     *row = bucket;
