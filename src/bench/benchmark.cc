@@ -146,17 +146,21 @@ class Session {
         busy_time / std::max<std::int64_t>(measurement.result.sent.packet_count, 1);
   }
 
-  // Raises the offered rate until the cluster falls behind, and lets it recover.
+  // Raises the offered rate until the cluster falls behind, and lets it recover. The steps start
+  // small, because a deep backlog lowers the rate that the cluster carries.
   double measure_saturation_rate(double held_rate) {
-    double carried_rate = 0;
-    for (double rate = held_rate; rate == held_rate || carried_rate > 0.95 * rate;) {
-      rate *= 1.5;
+    double carried_rate = held_rate;
+    double step = 1.1;
+    double highest_rate = 0;
+    for (double rate = held_rate; carried_rate > 0.95 * rate;) {
+      rate *= step;
+      step = std::min(step + 0.05, 2.0);
       const TrialResult result = measure_briefly(rate).result;
-      carried_rate =
-          std::max(carried_rate, result.sent.packet_count / to_seconds(result.traffic.duration));
+      carried_rate = result.sent.packet_count / to_seconds(result.traffic.duration);
+      highest_rate = std::max(highest_rate, carried_rate);
     }
     generator_.run_trial({held_rate / 2, std::min(kBriefTrialDuration, options_.duration)});
-    return carried_rate;
+    return highest_rate;
   }
 
   void measure_at_rate(double packets_per_second, bool has_faults, Report& report) {
