@@ -44,6 +44,14 @@ class GatewayTest(DeploymentTest):
             and [(node["state"], node["packets"]) for node in list_gateways(status)]
             == [(state, packet_count)], f"the cluster was {health} with a {state} gateway"))[0]
 
+    def test_outer_congestion_mark_is_not_discarded(self) -> None:
+        """RFC 6040: a marked packet whose sender does not support ECN is dropped."""
+        congestion_experienced = 3
+        self.router.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, congestion_experienced)
+        self.send_packet(make_packet(5000, b"marked"))
+        self.router.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, 0)
+        self.assertEqual(self.forward_packet(make_packet(5000, b"unmarked")).payload, b"unmarked")
+
     def test_status_follows_the_gateway(self) -> None:
         self.forward_packet(make_packet(5000, b""))
         gateway = self.wait_for_gateway_status("healthy", "in_use", 1)
