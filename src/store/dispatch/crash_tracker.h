@@ -7,7 +7,7 @@
 
 namespace chainkeeper {
 
-// Suspends a partition's segment_report, with backoff, while the same batches crash one instance
+// Suspends a partition's segment, with backoff, while the same batches crash one instance
 // after another. An instance has crashed for as long as its process is silent although its host is
 // not: that closes the connection, or acknowledges data for a process that hangs or dumps core.
 // Behind a cut both are silent.

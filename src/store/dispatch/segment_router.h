@@ -10,7 +10,7 @@
 namespace chainkeeper {
 
 // Chooses which of a segment's assigned instances gets a partition's batches. A result is a pure
-// segment of the logs, so a switch needs no agreement, and either instance's result is good.
+// function of the logs, so a switch needs no agreement, and either instance's result is good.
 class SegmentRouter {
  public:
   SegmentRouter(LeaderContext& context, std::size_t segment_index);
