@@ -310,7 +310,10 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
       continue;
     }
     BatchStamps& stamps = stream.stamps;
-    if (stamps.batch != header.stamps.batch) stamps = header.stamps;
+    if (stamps.batch != header.stamps.batch ||
+        stamps.first_record_index != header.stamps.first_record_index) {
+      stamps = header.stamps;
+    }
     stream.progress_time = now_;
     retire_record(stream, [&](const Record& record, MutableByteView body) {
       stamps.min_time = std::max(stamps.min_time, std::min(record.time, stamps.max_time));

@@ -43,9 +43,10 @@ struct IngressFrameHeader {
   bool has_more = false;  // Another frame follows at once, and should join the same batch.
 };
 
-// With these and its own records, an edge derives each record's stamp.
+// With these and its own records, an edge derives the stamps of one run of records in a batch.
 struct BatchStamps {
   BatchIndex batch = 0;
+  std::uint16_t first_record_index = 0;  // Of the run, in the batch.
   std::uint64_t first_sequence = 0;
   // A record has its own time, but at least that of the previous one, within these bounds.
   Time min_time;
@@ -65,7 +66,7 @@ struct EgressHeader {
   bool is_window_full = false;
 };
 
-// Follows the FrameSize, and is followed by the merged actions of records of one committed batch.
+// Follows the FrameSize, and is followed by the merged actions of committed records of one run.
 struct EgressFrameHeader {
   EdgeSequence first = 0;
   std::uint16_t record_count = 0;
@@ -83,7 +84,9 @@ static_assert(static_cast<std::uint8_t>(IngressContinuation::kType) == kContinua
 
 // With the FrameSize.
 inline constexpr std::size_t kIngressFrameHeaderBytes = 13;
-inline constexpr std::size_t kEgressFrameHeaderBytes = 58;
+inline constexpr std::size_t kEgressFrameHeaderBytes = 60;
+inline constexpr std::size_t kMaxEgressActionBytes =
+    kMaxDatagramBytes - kDatagramTrailerBytes - kEgressHeaderBytes - kEgressFrameHeaderBytes;
 
 // Replaces the content of `writer`.
 template <typename Header>

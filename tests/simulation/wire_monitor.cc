@@ -56,13 +56,17 @@ void WireMonitor::check_frame(const Envelope& envelope, const EgressHeader& egre
           "P1: {} released batch {} of partition {} before a majority had its commit entry",
           envelope.from->get_name(), header.stamps.batch, egress.partition);
   // The batch index is the sender's claim; the edge derives its sequences from `first_sequence`.
+  // Each earlier record of the batch has one sequence, or none if it is a tick.
   const auto dispatched = partition.first_sequences.find(header.stamps.batch);
-  require(dispatched != partition.first_sequences.end() &&
-              dispatched->second == header.stamps.first_sequence,
-          "P1: {} released batch {} of partition {} with first sequence {}, which no leader "
-          "dispatched",
-          envelope.from->get_name(), header.stamps.batch, egress.partition,
-          header.stamps.first_sequence);
+  const auto next = partition.first_sequences.find(header.stamps.batch + 1);
+  require(
+      dispatched != partition.first_sequences.end() &&
+          header.stamps.first_sequence - dispatched->second <= header.stamps.first_record_index &&
+          (next == partition.first_sequences.end() || header.stamps.first_sequence <= next->second),
+      "P1: {} released batch {} of partition {} with first sequence {}, which no leader "
+      "dispatched",
+      envelope.from->get_name(), header.stamps.batch, egress.partition,
+      header.stamps.first_sequence);
 }
 
 void WireMonitor::check_result(const Process& instance, const BatchResult& result) {

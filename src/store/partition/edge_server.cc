@@ -1,10 +1,8 @@
 #include "store/partition/edge_server.h"
 
 #include <algorithm>
-#include <array>
 
-#include "protocol/data_messages.h"
-#include "runtime/outcome.h"
+#include "runtime/payload_waiver.h"
 
 namespace chainkeeper {
 namespace {
@@ -15,12 +13,10 @@ constexpr Duration kAcknowledgeDelay = 5ms;
 constexpr Duration kEdgeProbeInterval = 8ms;
 // Silent edges whose outcomes fill half of the window must not stop the other edges for long.
 constexpr Duration kBlockingEdgeTimeout = 2s;
-constexpr Duration kBlockingCheckInterval = 50ms;  // A check visits each of their batches.
+constexpr Duration kBlockingCheckInterval = 50ms;  // A check visits each of their frames.
 // A new leader announces itself to the edges that were active within this time.
 constexpr Duration kRecentSessionAge = 10s;
 constexpr std::size_t kMaxEdgeCount = 4096;
-constexpr std::size_t kMaxEgressFrameBytes =
-    kMaxDatagramBytes - kDatagramTrailerBytes - kEgressHeaderBytes;
 
 }  // namespace
 
@@ -134,7 +130,7 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
 MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   const MonotonicTime now = context_.store.now;
   const EdgeSession& session = get_session(edge.id);
-  release_batches(edge, session);
+  release_frames(edge, session);
   MonotonicTime deadline = MonotonicTime::max();
 
   if (edge.reported_stamped < session.stamped && !edge.feedback_deadline) {
@@ -149,7 +145,7 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   }
   if (edge.feedback_deadline) deadline = *edge.feedback_deadline;
 
-  if (!session.batches.empty() && session.batches.back().get_edge_end() > edge.acknowledged) {
+  if (!session.frames.empty() && session.frames.back().end > edge.acknowledged) {
     const Duration interval = std::max(kEdgeProbeInterval, (now - edge.last_frame_time) / 8);
     if (now - edge.last_send_time >= interval) send_report(edge, /*is_probe=*/true);
     deadline = std::min(deadline, edge.last_send_time + interval);
@@ -165,49 +161,33 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   return deadline;
 }
 
-// P1: a session holds only batches whose commit entry is on a majority.
-void EdgeServer::release_batches(Edge& edge, const EdgeSession& session) {
+// P1: a session holds only outcomes whose commit entry is on a majority.
+void EdgeServer::release_frames(Edge& edge, const EdgeSession& session) {
   if (edge.max_datagram_byte_count == 0) return;
   if (edge.stream.has_lost_segments()) edge.stream.resend_lost_segments(prepare_output(edge));
   edge.released = std::max({edge.released, edge.acknowledged, session.acknowledged});
-  if (session.batches.empty() || session.batches.back().get_edge_end() <= edge.released) return;
-  for (auto batch = std::ranges::upper_bound(session.batches, edge.released, {},
-                                             &StampedBatch::get_edge_end);
-       batch != session.batches.end() && edge.stream.can_send_frame(); ++batch) {
-    release_batch(edge, *batch);
+  if (session.frames.empty() || session.frames.back().end <= edge.released) return;
+  for (auto frame = std::ranges::upper_bound(session.frames, edge.released, {}, &OutcomeFrame::end);
+       frame != session.frames.end() && edge.stream.can_send_frame(); ++frame) {
+    release_frame(edge, *frame);
   }
 }
 
-void EdgeServer::release_batch(Edge& edge, const StampedBatch& batch) {
-  std::array<ActionList, kMaxFunctionCount + 1> stages{
-      {{batch.commit.parser_actions.get_view(), {}}}};
-  std::size_t stage_count = 1;
-  for (const SharedBytes& result : batch.commit.results) {
-    stages[stage_count++] = decode_from_bytes<FunctionResult>(result).get_action_list();
+void EdgeServer::release_frame(Edge& edge, const OutcomeFrame& outcomes) {
+  EgressFrameHeader header{outcomes.first,
+                           static_cast<std::uint16_t>(outcomes.end - outcomes.first),
+                           outcomes.stamps, get_payload_stage_mask(context_.store.function_types),
+                           context_.state.get_reload_end_sequence()};
+  if (context_.store.layout.clock_mode == ClockMode::kLive) {
+    header.stamps.min_time = header.stamps.max_time;
   }
-  const StampEntry& stamp = batch.stamp;
-  const bool is_live = context_.store.layout.clock_mode == ClockMode::kLive;
-  const BatchStamps stamps{batch.get_index(), batch.start.next_sequence,
-                           is_live ? stamp.end_time : batch.start.time, stamp.end_time};
-  ByteWriter& frame = context_.store.scratch_bytes;
-  std::size_t index = edge.released - std::min(edge.released, stamp.first_edge_sequence);
-  while (index < stamp.record_count && edge.stream.can_send_frame()) {
-    frame.clear();
-    frame.extend(kEgressFrameHeaderBytes);
-    const std::size_t end_index = merge_actions(std::span(stages).first(stage_count), index,
-                                                stamp.record_count, frame, kMaxEgressFrameBytes);
-    const std::size_t byte_count = frame.size();
-    frame.truncate(sizeof(FrameSize));
-    encode(frame, EgressFrameHeader{stamp.first_edge_sequence + index,
-                                    static_cast<std::uint16_t>(end_index - index), stamps,
-                                    get_payload_stage_mask(context_.store.function_types),
-                                    context_.state.get_reload_end_sequence()});
-    CHECK_INVARIANT(frame.size() == kEgressFrameHeaderBytes, "header has {} bytes", frame.size());
-    edge.stream.send_frame(SharedBytes::copy_from({frame.data(), byte_count}), context_.store.now,
-                           prepare_output(edge));
-    index = end_index;
-    edge.released = stamp.first_edge_sequence + index;
-  }
+  ByteWriter frame(kEgressFrameHeaderBytes + outcomes.actions.size());
+  frame.write(FrameSize{});
+  encode(frame, header);
+  CHECK_INVARIANT(frame.size() == kEgressFrameHeaderBytes, "header has {} bytes", frame.size());
+  frame.write_bytes(outcomes.actions.get_view());
+  edge.stream.send_frame(frame.release(), context_.store.now, prepare_output(edge));
+  edge.released = outcomes.end;
 }
 
 // The caller sends at least one datagram.
@@ -240,7 +220,7 @@ bool EdgeServer::has_expired(const Edge& edge) {
   const bool has_active_edge = std::ranges::any_of(edges_, [&](const auto& other) {
     return context_.store.now - other.second.last_frame_time < kBlockingEdgeTimeout / 4;
   });
-  if (!has_active_edge || !stamper_.is_window_half_full() || get_session(edge.id).batches.empty() ||
+  if (!has_active_edge || !stamper_.is_window_half_full() || get_session(edge.id).frames.empty() ||
       context_.store.now < next_blocking_check_time_) {
     return false;
   }
@@ -254,9 +234,7 @@ std::uint64_t EdgeServer::count_silent_edge_bytes() const {
   std::uint64_t byte_count = 0;
   for (const auto& [id, edge] : edges_) {
     if (context_.store.now - edge.last_frame_time < kBlockingEdgeTimeout) continue;
-    for (const StampedBatch& batch : get_session(id).batches) {
-      byte_count += batch.get_window_byte_count();
-    }
+    for (const OutcomeFrame& frame : get_session(id).frames) byte_count += frame.window_byte_count;
   }
   return byte_count;
 }

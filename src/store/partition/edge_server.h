@@ -49,8 +49,8 @@ class EdgeServer {
   Edge& get_or_add_edge(EdgeId id, const SocketAddress& address);
   bool accept_frame(Edge& edge, ByteView frame);
   MonotonicTime poll_edge(Edge& edge);
-  void release_batches(Edge& edge, const EdgeSession& session);
-  void release_batch(Edge& edge, const StampedBatch& batch);
+  void release_frames(Edge& edge, const EdgeSession& session);
+  void release_frame(Edge& edge, const OutcomeFrame& outcomes);
   StreamOutput& prepare_output(Edge& edge);
   void send_report(Edge& edge, bool is_probe);
   bool has_expired(const Edge& edge);

@@ -14,19 +14,30 @@ namespace chainkeeper {
 // An edge's incarnation; 0 for the ticks that a leader creates.
 using EdgeId = std::uint64_t;
 
-// Fixes the order and the times of one batch: consecutive records of one edge.
-struct StampEntry {
+// Consecutive records of one edge within a batch.
+struct RecordRun {
   EdgeId edge = 0;
   SocketAddress edge_address;
   EdgeSequence first_edge_sequence = 0;
   EdgeSequence acknowledged = 0;  // As in AcknowledgeEntry.
   std::uint32_t record_count = 0;
   std::uint32_t sequence_count = 0;  // The records that are not ticks.
+  std::uint32_t record_byte_count = 0;
+  Time end_time;
+
+  EdgeSequence get_edge_end() const { return first_edge_sequence + record_count; }
+};
+
+// Fixes the order and the times of one batch. Its counts are the sums over `runs`.
+struct StampEntry {
+  std::uint32_t record_count = 0;
+  std::uint32_t sequence_count = 0;
   Time end_time;
   ConfigVersion reloaded_version{};  // Of the last reload record; zero if there is none.
   std::uint32_t record_byte_count = 0;
   // Removed from the log once the batch is committed, so a deferred follower never receives them.
   SharedBytes records;
+  std::vector<RecordRun> runs;  // In the order of `records`; at least one.
 
   bool has_lost_records() const { return records.size() < record_byte_count; }
 };

@@ -7,20 +7,26 @@
 
 #include "protocol/data_messages.h"
 #include "runtime/event.h"
+#include "runtime/outcome.h"
 
 namespace chainkeeper {
 namespace {
 
 constexpr std::size_t kMaxRetainedBytes = std::size_t{64} << 20U;
+constexpr std::size_t kRetainedBatchOverheadBytes = 1024;
 constexpr std::size_t kMaxSessionCount = 4096;
 
 // Distinguishes the internal pieces of a snapshot, in their table_index.
 enum InternalPiece : std::uint8_t { kCorePiece, kBufferPiece };
 
 std::size_t count_bytes(const RetainedBatch& batch) {
-  std::size_t byte_count = kBatchOverheadBytes;
+  std::size_t byte_count = kRetainedBatchOverheadBytes;
   for (const SharedBytes& result : batch.results) byte_count += result.size();
   return byte_count;
+}
+
+std::uint64_t get_window_byte_count(const RecordRun& run) {
+  return run.record_byte_count + kRunOverheadBytes;
 }
 
 }  // namespace
@@ -70,28 +76,31 @@ std::optional<EntryReplacement> PartitionState::apply_entry(LogIndex index,
 void PartitionState::apply_stamp(LogIndex index, StampEntry& entry) {
   const PartitionSummary start = get_stamped();
   CHECK_INVARIANT(entry.end_time >= start.time, "batch {} goes back in time", start.batch + 1);
-  if (entry.edge != 0) {
-    if (!core_.sessions.contains(entry.edge)) evict_idle_session();
-    EdgeSession& session = core_.sessions[entry.edge];
-    CHECK_INVARIANT(entry.first_edge_sequence >= session.stamped,
-                    "edge sequence {} is stamped again; the session is at {}",
-                    entry.first_edge_sequence, session.stamped);
-    // The edge skips records only if this partition has lost them, or has forgotten the session.
-    const bool has_skipped = entry.first_edge_sequence > session.stamped;
-    session.address = entry.edge_address;
-    session.stamped = entry.first_edge_sequence + entry.record_count;
-    session.last_time = entry.end_time;
-    apply(
-        AcknowledgeEntry{entry.edge, has_skipped ? entry.first_edge_sequence : entry.acknowledged});
+  for (const RecordRun& run : entry.runs) {
+    core_.stamped_byte_count += get_window_byte_count(run);
+    if (run.edge != 0) add_to_session(run);
   }
   if (entry.reloaded_version != ConfigVersion{}) {
     core_.reload_end_sequence = start.next_sequence + entry.sequence_count;
   }
   core_.pending_batches.push_back({start, index, std::move(entry)});
-  core_.stamped_byte_count += core_.pending_batches.back().get_window_byte_count();
 }
 
-EntryReplacement PartitionState::apply_commit(CommitEntry& entry) {
+void PartitionState::add_to_session(const RecordRun& run) {
+  if (!core_.sessions.contains(run.edge)) evict_idle_session();
+  EdgeSession& session = core_.sessions[run.edge];
+  CHECK_INVARIANT(run.first_edge_sequence >= session.stamped,
+                  "edge sequence {} is stamped again; the session is at {}",
+                  run.first_edge_sequence, session.stamped);
+  // The edge skips records only if this partition has lost them, or has forgotten the session.
+  const bool has_skipped = run.first_edge_sequence > session.stamped;
+  session.address = run.edge_address;
+  session.stamped = run.get_edge_end();
+  session.last_time = run.end_time;
+  apply(AcknowledgeEntry{run.edge, has_skipped ? run.first_edge_sequence : run.acknowledged});
+}
+
+EntryReplacement PartitionState::apply_commit(const CommitEntry& entry) {
   CHECK_INVARIANT(entry.batch == checkpoint_.batch + 1 && !core_.pending_batches.empty(),
                   "commit entry is for batch {}, the checkpoint is {}", entry.batch,
                   checkpoint_.batch);
@@ -101,16 +110,7 @@ EntryReplacement PartitionState::apply_commit(CommitEntry& entry) {
   apply_results(batch, entry);
   retain_deltas(entry);
   batch.stamp.records = {};
-  EntryReplacement replacement{batch.log_index, encode_to_bytes(PartitionEntry{batch.stamp})};
-
-  const auto session = core_.sessions.find(batch.stamp.edge);
-  if (session == core_.sessions.end() || batch.get_edge_end() <= session->second.acknowledged) {
-    free_batch(batch);
-  } else {
-    batch.commit = std::move(entry);
-    session->second.batches.push_back(std::move(batch));
-  }
-  return replacement;
+  return {batch.log_index, encode_to_bytes(PartitionEntry{std::move(batch.stamp)})};
 }
 
 void PartitionState::apply(const AcknowledgeEntry& entry) {
@@ -118,10 +118,9 @@ void PartitionState::apply(const AcknowledgeEntry& entry) {
   if (found == core_.sessions.end()) return;
   EdgeSession& session = found->second;
   session.acknowledged = std::max(session.acknowledged, std::min(entry.sequence, session.stamped));
-  while (!session.batches.empty() &&
-         session.batches.front().get_edge_end() <= session.acknowledged) {
-    free_batch(session.batches.front());
-    session.batches.pop_front();
+  while (!session.frames.empty() && session.frames.front().end <= session.acknowledged) {
+    core_.freed_byte_count += session.frames.front().window_byte_count;
+    session.frames.pop_front();
   }
 }
 
@@ -145,7 +144,10 @@ void PartitionState::discard_incomplete_batches() {
   std::deque<StampedBatch>& batches = core_.pending_batches;
   const auto first = std::ranges::find_if(
       batches, [](const StampedBatch& batch) { return batch.stamp.has_lost_records(); });
-  std::for_each(first, batches.end(), [&](const StampedBatch& batch) { free_batch(batch); });
+  for (auto batch = first; batch != batches.end(); ++batch) {
+    for (const RecordRun& run : batch->stamp.runs)
+      core_.freed_byte_count += get_window_byte_count(run);
+  }
   batches.erase(first, batches.end());
   core_.reload_end_sequence = std::min(core_.reload_end_sequence, get_stamped().next_sequence);
 }
@@ -187,11 +189,42 @@ void PartitionState::apply_results(const StampedBatch& batch, const CommitEntry&
   ByteWriter store_events = make_store_events(batch);  // It can change the position's generation.
   core_.event_log.append(partition_, get_event_position(), std::move(store_events),
                          std::span(events).first(results.size()));
-  count_drops(kParserStage, {entry.parser_actions.get_view(), {}});
+  std::array<ActionList, kMaxFunctionCount + 1> stages;
+  stages[kParserStage] = {entry.parser_actions.get_view(), {}};
   for (std::size_t function = 0; function < results.size(); ++function) {
-    count_drops(function + 1, results[function].get_action_list());
+    stages[function + 1] = results[function].get_action_list();
     for (const ByteView delta : results[function].deltas) tables_[function].apply_delta(delta);
   }
+  for (std::size_t stage = 0; stage <= results.size(); ++stage) count_drops(stage, stages[stage]);
+  store_outcomes(batch, std::span(stages).first(results.size() + 1));
+}
+
+void PartitionState::store_outcomes(const StampedBatch& batch, std::span<const ActionList> stages) {
+  BatchStamps stamps{.batch = batch.get_index(),
+                     .first_sequence = batch.start.next_sequence,
+                     .max_time = batch.start.time};
+  for (const RecordRun& run : batch.stamp.runs) {
+    stamps.min_time = std::exchange(stamps.max_time, run.end_time);
+    const std::size_t end_index = stamps.first_record_index + run.record_count;
+    const auto session = core_.sessions.find(run.edge);
+    if (session == core_.sessions.end() || run.get_edge_end() <= session->second.acknowledged) {
+      core_.freed_byte_count += get_window_byte_count(run);
+    } else {
+      for (std::size_t index = stamps.first_record_index; index < end_index;) {
+        const EdgeSequence first = run.get_edge_end() - (end_index - index);
+        merged_actions_.clear();
+        index = merge_actions(stages, index, end_index, merged_actions_, kMaxEgressActionBytes);
+        session->second.frames.push_back({first, run.get_edge_end() - (end_index - index), stamps,
+                                          index == end_index ? get_window_byte_count(run) : 0,
+                                          SharedBytes::copy_from(merged_actions_.get_view())});
+      }
+    }
+    stamps.first_record_index = end_index;
+    stamps.first_sequence += run.sequence_count;
+  }
+  CHECK_INVARIANT(stamps.first_record_index == batch.stamp.record_count,
+                  "the runs of batch {} have {} of its {} records", stamps.batch,
+                  stamps.first_record_index, batch.stamp.record_count);
 }
 
 void PartitionState::count_drops(std::size_t stage, ActionList actions) {
@@ -234,25 +267,17 @@ void PartitionState::evict_idle_session() {
   if (core_.sessions.size() < kMaxSessionCount) return;
   const auto oldest = std::ranges::min_element(
       core_.sessions, {}, [](const auto& session) { return session.second.last_time; });
-  for (const StampedBatch& batch : oldest->second.batches) free_batch(batch);
+  apply(AcknowledgeEntry{oldest->first, oldest->second.stamped});
   core_.sessions.erase(oldest);
-}
-
-void PartitionState::free_batch(const StampedBatch& batch) {
-  core_.freed_byte_count += batch.get_window_byte_count();
 }
 
 // The large buffers travel as pieces of their own, by reference.
 std::vector<SharedBytes*> PartitionState::list_buffers(Core& core) {
   std::vector<SharedBytes*> buffers;
-  const auto add_batches = [&](std::deque<StampedBatch>& batches) {
-    for (StampedBatch& batch : batches) {
-      buffers.push_back(&batch.stamp.records);
-      for (SharedBytes& result : batch.commit.results) buffers.push_back(&result);
-    }
-  };
-  add_batches(core.pending_batches);
-  for (auto& [edge, session] : core.sessions) add_batches(session.batches);
+  for (StampedBatch& batch : core.pending_batches) buffers.push_back(&batch.stamp.records);
+  for (auto& [edge, session] : core.sessions) {
+    for (OutcomeFrame& frame : session.frames) buffers.push_back(&frame.actions);
+  }
   for (LoggedBatch& batch : core.event_log.batches) buffers.push_back(&batch.events);
   return buffers;
 }

@@ -13,21 +13,27 @@
 
 namespace chainkeeper {
 
-// What a batch counts for in the window beyond its records.
-inline constexpr std::size_t kBatchOverheadBytes = 1024;
+// What a run counts for in the window beyond its records.
+inline constexpr std::size_t kRunOverheadBytes = 1024;
 
+// A batch that is not yet committed.
 struct StampedBatch {
   PartitionSummary start;  // The partition's position before this batch.
   LogIndex log_index = 0;  // Of the stamp entry.
-  StampEntry stamp;        // Has no records once the batch is committed.
-  CommitEntry commit;      // Set once the batch is committed.
+  StampEntry stamp;
 
   BatchIndex get_index() const { return start.batch + 1; }
-  EdgeSequence get_edge_end() const { return stamp.first_edge_sequence + stamp.record_count; }
   PartitionSummary get_end() const;
-  std::uint64_t get_window_byte_count() const {
-    return stamp.record_byte_count + kBatchOverheadBytes;
-  }
+};
+
+// The outcomes of committed records of one run that fit one egress frame. They share no buffer with
+// the batch, so an edge that does not acknowledge them retains nothing of other edges.
+struct OutcomeFrame {
+  EdgeSequence first = 0;
+  EdgeSequence end = 0;
+  BatchStamps stamps;
+  std::uint64_t window_byte_count = 0;  // That of the run in its last frame, and else 0.
+  SharedBytes actions;                  // From merge_actions.
 };
 
 struct EdgeSession {
@@ -35,7 +41,7 @@ struct EdgeSession {
   EdgeSequence stamped = 0;
   EdgeSequence acknowledged = 0;
   Time last_time;
-  std::deque<StampedBatch> batches;  // Committed, and not completely acknowledged.
+  std::deque<OutcomeFrame> frames;  // Not completely acknowledged.
 };
 
 // The deltas of a committed batch, kept for standbys.
@@ -135,7 +141,8 @@ class PartitionState final : public StateMachine {
   static std::vector<SharedBytes*> list_buffers(Core& core);
 
   void apply_stamp(LogIndex index, StampEntry& entry);
-  EntryReplacement apply_commit(CommitEntry& entry);
+  void add_to_session(const RecordRun& run);
+  EntryReplacement apply_commit(const CommitEntry& entry);
   void apply(const AcknowledgeEntry& entry);
   void apply(const AcknowledgeEventsEntry& entry);
   void apply(AssignEntry& entry) { core_.assignment = std::move(entry.assignment); }
@@ -150,10 +157,10 @@ class PartitionState final : public StateMachine {
   void discard_incomplete_batches();
   ByteWriter make_store_events(const StampedBatch& batch);
   void apply_results(const StampedBatch& batch, const CommitEntry& entry);
+  void store_outcomes(const StampedBatch& batch, std::span<const ActionList> stages);
   void count_drops(std::size_t stage, ActionList actions);
   void retain_deltas(const CommitEntry& entry);
   void evict_idle_session();
-  void free_batch(const StampedBatch& batch);
 
   std::uint16_t partition_;
   PartitionSummary checkpoint_;
@@ -162,6 +169,7 @@ class PartitionState final : public StateMachine {
   std::deque<RetainedBatch> retained_batches_;
   std::size_t retained_byte_count_ = 0;
   std::uint64_t total_retained_byte_count_ = 0;
+  ByteWriter merged_actions_;
   std::deque<SharedBytes*> unloaded_buffers_;  // Of core_, while a snapshot is being loaded.
 };
 

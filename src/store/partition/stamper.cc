@@ -16,15 +16,16 @@ constexpr Duration kTickInterval = 100ms;
 
 // The encoded size of a StampEntry before its records, which is the same for all.
 std::size_t get_header_byte_count() {
-  static const std::size_t byte_count = encode_to_bytes(PartitionEntry{StampEntry{}}).size();
+  static const std::size_t byte_count = encode_to_bytes(PartitionEntry{StampEntry{}}).size() -
+                                        encode_to_bytes(StampEntry{}.runs).size();
   return byte_count;
 }
 
 // Returns the age of the oldest batch that is not committed, or that `edge` has not acknowledged.
 Duration get_queueing_delay(const PartitionState& state, EdgeId edge, Time now) {
   const auto session = state.get_sessions().find(edge);
-  if (session != state.get_sessions().end() && !session->second.batches.empty()) {
-    return now - session->second.batches.front().stamp.end_time;
+  if (session != state.get_sessions().end() && !session->second.frames.empty()) {
+    return now - session->second.frames.front().stamps.max_time;
   }
   const BatchIndex checkpoint = state.get_checkpoint().batch;
   if (state.get_stamped().batch == checkpoint) return Duration::zero();
@@ -53,21 +54,21 @@ bool Stamper::is_window_half_full() const {
   return get_window_byte_count() >= context_.store.layout.window_byte_count / 2;
 }
 
-std::size_t Stamper::add_records(const StampEntry& header, ByteView records, bool has_more) {
+std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool has_more) {
   const std::size_t record_count = count_records(records);
-  const bool continues_batch =
-      !open_entry_.empty() && header.edge == open_header_.edge &&
-      header.first_edge_sequence == open_header_.first_edge_sequence + open_header_.record_count &&
-      open_entry_.size() + records.size() <= kMaxBatchBytes &&
-      open_header_.record_count + record_count <= kMaxBatchRecordCount;
-  if (!continues_batch) {
+  std::vector<RecordRun>& runs = open_header_.runs;
+  if (open_entry_.size() + std::span(runs).size_bytes() + records.size() > kMaxBatchBytes ||
+      open_header_.record_count + record_count > kMaxBatchRecordCount) {
+    close_batch();
+  }
+  if (runs.empty() || runs.back().edge != run.edge ||
+      runs.back().get_edge_end() != run.first_edge_sequence) {
     const std::size_t expected_byte_count =
         std::min(previous_entry_byte_count_ * 5 / 4, kMaxBatchBytes);
-    open_batch(header, std::max(records.size(), expected_byte_count));
+    open_run(run, std::max(records.size(), expected_byte_count));
   }
   awaits_more_ = has_more;
-  open_header_.acknowledged = header.acknowledged;
-  open_header_.record_count += record_count;
+  const std::uint64_t first_sequence = next_sequence_;
   accepted_byte_count_ += records.size();
 
   const bool is_live = context_.store.layout.clock_mode == ClockMode::kLive;
@@ -79,12 +80,19 @@ std::size_t Stamper::add_records(const StampEntry& header, ByteView records, boo
     if (!is_live) time_ = std::clamp(record.time, time_, kNever - Duration{1});
     if (record.time != time_) set_record_time(copy + offset, time_);
     if (record.kind == RecordKind::kTick) continue;
-    ++open_header_.sequence_count;
     ++next_sequence_;
     if (record.kind == RecordKind::kReload) {
       stamp_reload({copy + offset + kRecordHeaderBytes, record.body.size()});
     }
   }
+  RecordRun& last_run = runs.back();
+  last_run.acknowledged = run.acknowledged;
+  last_run.record_count += record_count;
+  last_run.sequence_count += next_sequence_ - first_sequence;
+  last_run.record_byte_count += records.size();
+  last_run.end_time = time_;
+  open_header_.record_count += record_count;
+  open_header_.sequence_count += next_sequence_ - first_sequence;
   return record_count;
 }
 
@@ -117,7 +125,7 @@ MonotonicTime Stamper::poll() {
                        accepted_byte_count_ == context_.state.get_stamped_byte_count() &&
                        context_.state.get_stamped().batch == context_.state.get_checkpoint().batch;
   if (is_idle && context_.store.layout.clock_mode == ClockMode::kLive && has_capacity()) {
-    open_batch({}, 0);
+    open_run({}, 0);
   }
   close_batch();
   return MonotonicTime::max();
@@ -127,19 +135,19 @@ std::uint64_t Stamper::get_window_byte_count() const {
   return accepted_byte_count_ - context_.state.get_freed_byte_count();
 }
 
-// With a live clock all records of a batch have one time, as BatchStamps requires.
-void Stamper::open_batch(const StampEntry& header, std::size_t expected_byte_count) {
-  close_batch();
+// Also opens a batch with room for `expected_byte_count`, if none is open. With a live clock all
+// records of a run have one time, as BatchStamps requires.
+void Stamper::open_run(const RecordRun& run, std::size_t expected_byte_count) {
   if (context_.store.layout.clock_mode == ClockMode::kLive) {
     time_ = std::max(time_, context_.clock.get_time(context_.store.now));
-    report_clock_offset();
-    time_ =
-        detail::encode_stamp_delay(time_, get_queueing_delay(context_.state, header.edge, time_));
+    if (open_entry_.empty()) report_clock_offset();
+    time_ = detail::encode_stamp_delay(time_, get_queueing_delay(context_.state, run.edge, time_));
   }
-  open_header_ = header;
-  accepted_byte_count_ += kBatchOverheadBytes;
+  open_header_.runs.push_back(run);
+  accepted_byte_count_ += kRunOverheadBytes;
+  if (!open_entry_.empty()) return;
   open_time_ = context_.store.now;
-  open_entry_.reserve(get_header_byte_count() + expected_byte_count);
+  open_entry_.reserve(get_header_byte_count() + expected_byte_count + 2 * sizeof(RecordRun));
   open_entry_.extend(get_header_byte_count());
 }
 
@@ -154,7 +162,7 @@ void Stamper::report_clock_offset() {
   context_.propose(ClockOffsetEntry{offset});
 }
 
-// The header is written in front of the records, so that they are copied only once.
+// The other fields are written around the records, so that those are copied only once.
 void Stamper::close_batch() {
   if (open_entry_.empty()) return;
   open_header_.record_byte_count = open_entry_.size() - get_header_byte_count();
@@ -162,19 +170,23 @@ void Stamper::close_batch() {
   ByteWriter& header = context_.store.scratch_bytes;
   header.clear();
   encode(header, PartitionEntry{open_header_});
-  store_unaligned(header.data() + header.size() - sizeof(std::uint32_t),
+  const std::size_t records_offset = get_header_byte_count();
+  store_unaligned(header.data() + records_offset - sizeof(std::uint32_t),
                   open_header_.record_byte_count);
-  std::memcpy(open_entry_.data(), header.data(), header.size());
+  std::memcpy(open_entry_.data(), header.data(), records_offset);
+  open_entry_.write_bytes(header.get_view().subspan(records_offset));
 
   ++last_batch_;
   // The records leave this CPU's cache once a follower on the same machine has read them.
   if (context_.store.needs_descriptors) {
-    context_.descriptions[last_batch_] =
-        describe_batch(open_entry_.get_view().last(open_header_.record_byte_count), context_.store);
+    context_.descriptions[last_batch_] = describe_batch(
+        open_entry_.get_view().subspan(records_offset, open_header_.record_byte_count),
+        context_.store);
   }
   context_.store.counters.processed_record_count += open_header_.sequence_count;
   last_batch_time_ = context_.store.now;
   if (open_header_.sequence_count > 0) pacer_.note_batch(next_sequence_, last_batch_time_);
+  open_header_ = {};
   // An entry must not hold much more memory than it counts for in the window.
   const bool is_sparse = open_entry_.size() * 4 < open_entry_.capacity();
   previous_entry_byte_count_ = open_entry_.size();

@@ -5,7 +5,7 @@
 
 namespace chainkeeper {
 
-// Gathers the records that a leader accepts into batches, assigns their times, and proposes them.
+// Gathers the records of all edges into batches, assigns their times, and proposes them.
 class Stamper {
  public:
   explicit Stamper(LeaderContext& context);
@@ -14,10 +14,10 @@ class Stamper {
   bool has_capacity() const;
   bool is_window_half_full() const;
 
-  // Adds `records`, which `header` describes up to its record count. Returns their number. With
+  // Adds `records`, which `run` describes up to its record count. Returns their number. With
   // `has_more` the batch waits briefly for further records. Throws DecodeError and then adds
   // nothing.
-  std::size_t add_records(const StampEntry& header, ByteView records, bool has_more);
+  std::size_t add_records(const RecordRun& run, ByteView records, bool has_more);
 
   // PartitionState::get_stamped_byte_count reaches this once all records added so far are stamped.
   std::uint64_t get_accepted_byte_count() const { return accepted_byte_count_; }
@@ -30,7 +30,7 @@ class Stamper {
 
  private:
   std::uint64_t get_window_byte_count() const;
-  void open_batch(const StampEntry& header, std::size_t expected_byte_count);
+  void open_run(const RecordRun& run, std::size_t expected_byte_count);
   void report_clock_offset();
   void close_batch();
   void stamp_reload(MutableByteView body);

@@ -7,11 +7,13 @@ namespace {
 
 void stamp_next_record(PartitionState& state, EdgeId edge, EdgeSequence edge_sequence = 0) {
   const PartitionSummary stamped = state.get_stamped();
-  const StampEntry entry{.edge = edge,
-                         .first_edge_sequence = edge_sequence,
-                         .record_count = 1,
-                         .sequence_count = 1,
-                         .end_time = stamped.time + 1ms};
+  const RecordRun run{.edge = edge,
+                      .first_edge_sequence = edge_sequence,
+                      .record_count = 1,
+                      .sequence_count = 1,
+                      .end_time = stamped.time + 1ms};
+  const StampEntry entry{
+      .record_count = 1, .sequence_count = 1, .end_time = run.end_time, .runs = {run}};
   state.apply_entry(stamped.batch + 1, encode_to_bytes(PartitionEntry{entry}));
 }
 
