@@ -4,6 +4,8 @@
 #include <sodium.h>
 #include <sys/stat.h>
 
+#include <cstdlib>
+
 #include <fmt/core.h>
 
 #include "base/invariant.h"
@@ -73,25 +75,16 @@ AuthenticationTag ClusterKey::compute_tag(Purpose purpose,
   return tag;
 }
 
-bool ClusterKey::verify_tag(const AuthenticationTag& tag, Purpose purpose,
-                            std::initializer_list<ByteView> parts) const {
-  return crypto_verify_16(tag.data(), compute_tag(purpose, parts).data()) == 0;
-}
-
-AuthenticationTag DatagramKey::compute_tag(ByteView input) const {
-  static_assert(sizeof(secret_) == crypto_shorthash_siphashx24_KEYBYTES);
-  static_assert(sizeof(AuthenticationTag) == crypto_shorthash_siphashx24_BYTES);
-  AuthenticationTag tag{};
-  crypto_shorthash_siphashx24(tag.data(), input.data(), input.size(), secret_.data());
-  return tag;
-}
-
-bool DatagramKey::verify_tag(const AuthenticationTag& tag, ByteView input) const {
-  return crypto_verify_16(tag.data(), compute_tag(input).data()) == 0;
-}
-
 void set_process_key(const std::optional<ClusterKey>& key) { process_key = key; }
 
 const std::optional<ClusterKey>& get_process_key() { return process_key; }
+
+bool is_packet_authentication_enabled() {
+  const char* variable = std::getenv(kAuthenticatePacketsVariable);
+  const std::string_view value = variable != nullptr ? variable : "";
+  if (value.empty() || value == "0" || value == "1") return value == "1";
+  throw InputError(
+      fmt::format("${} is \"{}\", expected 0 or 1", kAuthenticatePacketsVariable, value));
+}
 
 }  // namespace chainkeeper

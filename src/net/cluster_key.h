@@ -16,7 +16,7 @@ using AuthenticationTag = std::array<std::uint8_t, 16>;
 class ClusterKey {
  public:
   // Separates the uses of the key, so that a tag for one is useless for another.
-  enum class Purpose : std::uint8_t { kInitiator, kAcceptor, kDatagram, kDocument };
+  enum class Purpose : std::uint8_t { kConnection, kWholeDatagram, kDatagramHeader, kDocument };
 
   // The file holds 64 hexadecimal digits, and must not be accessible to other users. Throws
   // InputError, whose message never has the content.
@@ -28,32 +28,22 @@ class ClusterKey {
   // Keyed BLAKE2b of `purpose` and the joined `parts`.
   AuthenticationTag compute_tag(Purpose purpose, std::initializer_list<ByteView> parts) const;
 
-  // Takes the same time wherever the tags differ.
-  bool verify_tag(const AuthenticationTag& tag, Purpose purpose,
-                  std::initializer_list<ByteView> parts) const;
-
  private:
   ClusterKey() = default;
 
   std::array<std::uint8_t, 32> secret_{};
 };
 
-// Authenticates datagrams with SipHash-2-4, which is made for short input, under a derived key.
-class DatagramKey {
- public:
-  explicit DatagramKey(const ClusterKey& key)
-      : secret_(key.compute_tag(ClusterKey::Purpose::kDatagram, {})) {}
-
-  AuthenticationTag compute_tag(ByteView input) const;
-  // Takes the same time wherever the tags differ.
-  bool verify_tag(const AuthenticationTag& tag, ByteView input) const;
-
- private:
-  AuthenticationTag secret_;
-};
-
 // A process serves one cluster. Set its key before any thread or transport exists.
 void set_process_key(const std::optional<ClusterKey>& key);
 const std::optional<ClusterKey>& get_process_key();
+
+// If this variable is 1, the process authenticates its packets, batches and replication whole, as
+// it does commands. That is off because of its CPU cost (journal/authentication.md). Turn it on if
+// someone untrusted can alter the traffic between gateways, store nodes and instances.
+inline constexpr const char* kAuthenticatePacketsVariable = "CHAINKEEPER_AUTHENTICATE_PACKETS";
+
+// Throws InputError unless the variable is unset, empty, 0 or 1.
+bool is_packet_authentication_enabled();
 
 }  // namespace chainkeeper

@@ -20,6 +20,8 @@ class Connection {
   int get_descriptor() const { return socket_.get(); }
   std::size_t get_queued_byte_count() const { return writer_.get_queued_byte_count(); }
 
+  void disable_lending() { writer_.disable_lending(); }
+
   // Returns true if the input may lie in memory of the peer.
   bool reads_lent_pages() const { return reads_lent_pages_; }
 
@@ -57,7 +59,7 @@ class Connection {
 
   FileDescriptor socket_;
   StreamWriter writer_;
-  std::size_t max_message_byte_count_ = 256;
+  std::size_t max_message_byte_count_ = 1024;
   bool reads_lent_pages_ = false;
   std::uint32_t read_byte_count_ = 0;
   std::uint32_t reported_byte_count_ = 0;

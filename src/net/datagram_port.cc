@@ -21,10 +21,6 @@ constexpr std::size_t kBuffersPerCall = 8;
 constexpr std::size_t kMaxBuffersPerReceive = 256;
 constexpr std::size_t kMaxDatagramBytesPerReceive = std::size_t{1} << 20U;
 
-// The tag covers both addresses, the size and this many bytes: every header, and all of a control
-// datagram. Hashing the packets too would cost more than the four functions together.
-constexpr std::size_t kAuthenticatedBytes = 256;
-
 constexpr std::array<std::uint8_t, kMaxSegmentBytes> kPadding{};
 
 struct alignas(cmsghdr) ControlBuffer {
@@ -32,33 +28,6 @@ struct alignas(cmsghdr) ControlBuffer {
 };
 
 iovec to_iovec(ByteView bytes) { return {const_cast<std::uint8_t*>(bytes.data()), bytes.size()}; }
-
-// The bytes that a tag covers.
-class TagInput {
- public:
-  TagInput(const SocketAddress& from, const SocketAddress& to, const BulkDatagram& datagram) {
-    const Prefix prefix{from.ip, to.ip, std::uint32_t{from.port} << 16U | to.port,
-                        static_cast<std::uint32_t>(datagram.size())};
-    store_unaligned(bytes_.data(), prefix);
-    const std::size_t max_byte_count =
-        sizeof(prefix) + (datagram.header[0] == kContinuationDatagramType
-                              ? kAuthenticatedContinuationBytes
-                              : kAuthenticatedBytes);
-    for (const ByteView part : {datagram.header, datagram.body}) {
-      const std::size_t count = std::min(part.size(), max_byte_count - byte_count_);
-      std::copy_n(part.data(), count, bytes_.data() + byte_count_);
-      byte_count_ += count;
-    }
-  }
-
-  ByteView get_view() const { return {bytes_.data(), byte_count_}; }
-
- private:
-  using Prefix = std::array<std::uint32_t, 4>;
-
-  std::array<std::uint8_t, sizeof(Prefix) + kAuthenticatedBytes> bytes_;
-  std::size_t byte_count_ = sizeof(Prefix);
-};
 
 }  // namespace
 
@@ -140,8 +109,7 @@ void DatagramPort::write_trailer(const SocketAddress& to, const BulkDatagram& da
                                  std::uint8_t* trailer) const {
   store_unaligned(trailer, static_cast<DatagramSize>(datagram.size()));
   if (!key_) return;
-  store_unaligned(trailer + sizeof(DatagramSize),
-                  key_->compute_tag(TagInput(address_, to, datagram).get_view()));
+  store_unaligned(trailer + sizeof(DatagramSize), key_->compute_tag(address_, to, datagram));
 }
 
 // Returns false if the kernel refuses the request, and not only has a full buffer.
@@ -201,7 +169,7 @@ void DatagramPort::receive_segment(const SocketAddress& from, ByteView segment,
   const ByteView datagram = segment.first(byte_count);
   if (!key_ ||
       key_->verify_tag(load_unaligned<AuthenticationTag>(trailer.data() + sizeof(DatagramSize)),
-                       TagInput(from, address_, {datagram}).get_view())) {
+                       from, address_, datagram)) {
     handle(from, datagram);
   }
 }

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/byte_writer.h"
-#include "net/cluster_key.h"
+#include "net/datagram_key.h"
 #include "net/node.h"
 #include "net/sockets.h"
 

@@ -1,21 +1,23 @@
 #pragma once
 
-#include <array>
+#include <memory>
 #include <optional>
 
 #include "base/node_id.h"
 #include "net/cluster_key.h"
 #include "net/message_buffer.h"
+#include "net/tls_session.h"
 
 namespace chainkeeper {
 
-// The start of a connection. The initiator names both incarnations. With a cluster key each side
-// then proves that it has the key, by a tag over both sides' random nonces, so a recorded
-// connection cannot be replayed.
+// The start of a connection. The initiator names both incarnations. With a cluster key a TLS
+// handshake follows, whose pre-shared key is derived from the cluster key and those names.
 class Handshake {
  public:
-  // `peer` is empty for an accepted connection. `key` may be null, and must outlive the object.
-  Handshake(const NodeId& self, const NodeId& peer, const ClusterKey* key);
+  // `peer` is empty for an accepted connection. `key` may be null, and must outlive the object. If
+  // both ends have `allows_plaintext`, TLS ends with its handshake.
+  Handshake(const NodeId& self, const NodeId& peer, const ClusterKey* key,
+            bool allows_plaintext = false);
 
   // Returns the initiator's first message.
   MessageBuffer start();
@@ -28,39 +30,28 @@ class Handshake {
   bool is_misdirected() const { return state_ == State::kMisdirected; }
   const NodeId& get_peer() const { return peer_; }
 
- private:
-  using Nonce = std::array<std::uint8_t, 16>;
+  // Returns the session for all later messages, or null for plaintext. Requires is_complete().
+  std::unique_ptr<TlsSession> take_tls_session() { return std::move(tls_); }
 
-  enum class State : std::uint8_t {
-    kAwaitsHello,
-    kAwaitsChallenge,
-    kAwaitsProof,
-    kComplete,
-    kMisdirected
-  };
+ private:
+  enum class State : std::uint8_t { kAwaitsHello, kAwaitsTls, kComplete, kMisdirected };
 
   struct Hello {
     std::uint64_t magic = 0;
     NodeId sender;
     std::uint64_t receiver_incarnation = 0;
-    std::optional<Nonce> nonce;  // Present if the sender has a key.
+    bool has_key = false;  // If so, the TLS ClientHello follows in the same message.
   };
 
-  struct Challenge {
-    Nonce nonce{};
-    AuthenticationTag tag{};
-  };
-
-  std::optional<MessageBuffer> handle_hello(ByteView message);
-  AuthenticationTag compute_tag(ClusterKey::Purpose purpose) const;
-  void check_tag(const AuthenticationTag& tag, ClusterKey::Purpose purpose) const;
+  void handle_hello(const Hello& hello);
+  void start_tls(const Hello& hello, bool is_client);
 
   NodeId self_;
   NodeId peer_;
   const ClusterKey* key_;
+  bool allows_plaintext_;
   State state_ = State::kAwaitsHello;
-  SharedBytes hello_;
-  Nonce acceptor_nonce_{};
+  std::unique_ptr<TlsSession> tls_;
 };
 
 }  // namespace chainkeeper

@@ -36,6 +36,7 @@ struct BulkDatagram {
   ByteView body;
   // The transport may pad it to this size, to send it together with larger ones.
   std::size_t max_padded_byte_count = 0;
+  bool is_authenticated_whole = false;  // Otherwise its tag may cover only the headers.
 };
 
 // Messages usually arrive once and in order, but may be lost, repeated or reordered. A message

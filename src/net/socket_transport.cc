@@ -189,7 +189,8 @@ SocketTransport::Link& SocketTransport::add_link(FileDescriptor socket, const No
   set_interest(EPOLL_CTL_ADD, descriptor, EPOLLIN);
   Link& link = *(links_[descriptor] = std::make_unique<Link>(
                      Connection(std::move(socket), lends_pages_),
-                     Handshake(id_, peer, key_ ? &*key_ : nullptr), peer, get_monotonic_time()));
+                     Handshake(id_, peer, key_ ? &*key_ : nullptr, allows_plaintext_), peer,
+                     get_monotonic_time()));
   return link;
 }
 
@@ -223,7 +224,11 @@ void SocketTransport::queue_message(Link& link, const MessageBuffer& message) {
   if (link.connection.get_queued_byte_count() == 0) {
     unflushed_descriptors_.push_back(link.connection.get_descriptor());
   }
-  link.connection.queue_message(message);
+  if (link.tls && message.size() > 0) {
+    link.connection.queue_message(link.tls->encrypt_message(message));
+  } else {
+    link.connection.queue_message(message);
+  }
   if (link.connection.get_queued_byte_count() > kMaxQueuedBytes) {
     spdlog::warn("closing the connection to {}: more than {} bytes wait to be sent",
                  to_string(link.handshake.get_peer()), kMaxQueuedBytes);
@@ -236,6 +241,9 @@ void SocketTransport::continue_handshake(Link& link, ByteView message) {
   if (link.handshake.is_misdirected()) close_link(link, false);
   if (!link.handshake.is_complete()) return;
   link.peer = link.handshake.get_peer();
+  link.tls = link.handshake.take_tls_session();
+  // A forged receipt would release lent pages early, and expose their next content.
+  if (link.tls) link.connection.disable_lending();
   link.connection.allow_large_messages();
   // The peer has abandoned the older connection, whose close a cut may hide for many seconds.
   if (const auto old = links_by_peer_.find(link.peer);
@@ -342,6 +350,12 @@ void SocketTransport::receive_messages(Link& link, Node& node, MonotonicTime now
 void SocketTransport::handle_link_message(Link& link, ByteView message, Node& node,
                                           MonotonicTime now) {
   if (!link.handshake.is_complete()) return continue_handshake(link, message);
+  SharedBytes plaintext;
+  if (link.tls) {
+    plaintext = link.tls->decrypt_message(message);
+    message = plaintext.get_view();
+    input_owner_ = &plaintext;
+  }
   const bool is_injection = dispatch(message, [&](const InjectIsolation& isolation) {
     if (!allows_fault_injection_) return;
     isolation_ = isolation;

@@ -66,6 +66,9 @@ class SocketTransport final : public Transport {
   // and must not destroy this object while a peer may still read.
   void enable_zero_copy() { lends_pages_ = true; }
 
+  // Makes new connections to peers that have called this too use TLS only for their handshake.
+  void allow_plaintext() { allows_plaintext_ = true; }
+
   // A failed connection does not prove that its peer has stopped reading. So lent pages are kept
   // for twice this time afterwards, and a loop that was paused for longer closes its connections to
   // lenders. All processes on one kernel need the same value.
@@ -85,6 +88,7 @@ class SocketTransport final : public Transport {
     MonotonicTime creation_time;
     std::vector<MessageBuffer> held_messages;   // Until the handshake is complete.
     std::optional<MonotonicTime> backoff_time;  // The peer has acknowledged nothing since then.
+    std::unique_ptr<TlsSession> tls;            // Null during the handshake, and for plaintext.
     bool awaits_writability = false;
     bool is_closed = false;
   };
@@ -139,6 +143,7 @@ class SocketTransport final : public Transport {
   MonotonicTime route_check_time_;
   MonotonicTime accept_retry_time_ = MonotonicTime::max();  // Until then the listener is ignored.
   bool lends_pages_ = false;
+  bool allows_plaintext_ = false;
   const SharedBytes* input_owner_ = nullptr;
   Duration busy_poll_duration_{};
   MonotonicTime last_input_time_;

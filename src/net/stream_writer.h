@@ -20,6 +20,7 @@ class StreamWriter {
   StreamWriter(int socket, bool lends_pages) : socket_(socket), lends_pages_(lends_pages) {}
 
   bool lends_pages() const { return lends_pages_; }
+  void disable_lending() { lends_pages_ = false; }
 
   void queue(ByteView header, const MessageBuffer& message);
   std::size_t get_queued_byte_count() const {

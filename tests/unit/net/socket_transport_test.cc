@@ -401,6 +401,19 @@ TEST_F(ClusterKeyTest, RefusesARecordedHandshake) {
   EXPECT_THROW(second_acceptor.handle_message(proof.get_view()), DecodeError);
 }
 
+TEST_F(ClusterKeyTest, DeliversMessagesOfAnySizeThroughTls) {
+  sender.transport->enable_zero_copy();
+  std::vector<std::string> expected{"", std::string(5'000'000, 'a')};
+  for (std::size_t size = 16'360; size < 16'400; ++size) expected.emplace_back(size, 'b');
+  for (const std::string& text : expected) {
+    sender.transport->send_message(receiver.transport->get_id(), make_payload(text));
+  }
+  ASSERT_TRUE(run_until([&] { return receiver.messages.size() == expected.size(); }));
+  EXPECT_TRUE(receiver.messages == expected);
+  receiver.transport->send_message(receiver.last_sender, make_payload("reply"));
+  EXPECT_TRUE(run_until([&] { return !sender.messages.empty(); }));
+}
+
 TEST_F(ClusterKeyTest, RefusesAnExposedAddressWithoutAKey) {
   EXPECT_THROW(SocketTransport({0xc0000201, 0}, false, std::nullopt), InputError);
 }

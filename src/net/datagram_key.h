@@ -1,0 +1,30 @@
+#pragma once
+
+#include "net/cluster_key.h"
+#include "net/node.h"
+
+namespace chainkeeper {
+
+// Authenticates datagrams. A tag covers both addresses, the size, and either every byte or only the
+// headers. The sender chooses; the lowest bit of the tag says which, and each has its own key.
+class DatagramKey {
+ public:
+  explicit DatagramKey(const ClusterKey& key);
+
+  AuthenticationTag compute_tag(const SocketAddress& from, const SocketAddress& to,
+                                const BulkDatagram& datagram) const;
+
+  // Takes the same time wherever the tags differ.
+  bool verify_tag(const AuthenticationTag& tag, const SocketAddress& from, const SocketAddress& to,
+                  ByteView datagram) const;
+
+ private:
+  AuthenticationTag compute_tag(const SocketAddress& from, const SocketAddress& to,
+                                const BulkDatagram& datagram, bool is_whole) const;
+
+  ClusterKey key_;
+  AuthenticationTag header_key_;
+  bool authenticates_packets_ = is_packet_authentication_enabled();
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,184 @@
+#include "net/tls_session.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+#include <string_view>
+
+#include "base/byte_reader.h"
+#include "base/invariant.h"
+
+namespace chainkeeper {
+namespace {
+
+using MessageSize = std::uint32_t;
+
+constexpr std::size_t kMaxRecordPlaintextBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr std::size_t kRecordOverheadBytes = 22;  // The header, the content type and the tag.
+constexpr std::string_view kKeyIdentity = "chainkeeper";
+constexpr std::string_view kPlaintextProtocolList = "\x09plaintext";  // RFC 7301 section 3.1.
+
+const TlsSession::Options& get_options(const SSL* ssl) {
+  return *static_cast<const TlsSession::Options*>(SSL_get_app_data(ssl));
+}
+
+unsigned copy_key(SSL* ssl, const char* /*identity*/, unsigned char* key, unsigned /*capacity*/) {
+  return std::ranges::copy(get_options(ssl).pre_shared_key, key).out - key;
+}
+
+unsigned copy_identity_and_key(SSL* ssl, const char* /*hint*/, char* identity,
+                               unsigned identity_capacity, unsigned char* key, unsigned capacity) {
+  identity[kKeyIdentity.copy(identity, identity_capacity - 1)] = '\0';
+  return copy_key(ssl, identity, key, capacity);
+}
+
+int select_protocol(SSL* ssl, const unsigned char** selected, unsigned char* selected_size,
+                    const unsigned char* offered, unsigned offered_size, void* /*argument*/) {
+  if (!get_options(ssl).allows_plaintext ||
+      get_text(ByteView(offered, offered_size)) != kPlaintextProtocolList) {
+    return SSL_TLSEXT_ERR_NOACK;
+  }
+  *selected = offered + 1;
+  *selected_size = offered[0];
+  return SSL_TLSEXT_ERR_OK;
+}
+
+SSL_CTX* create_context() {
+  // Other threads may still use their connections while the process exits.
+  OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  SSL_CTX* context = SSL_CTX_new(TLS_method());
+  CHECK_INVARIANT(context != nullptr &&
+                      SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+                      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
+                      SSL_CTX_set1_groups_list(context, "X25519") == 1,
+                  "OpenSSL does not offer TLS 1.3 with AES-128-GCM and X25519");
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_psk_client_callback(context, copy_identity_and_key);
+  SSL_CTX_set_psk_server_callback(context, copy_key);
+  SSL_CTX_set_alpn_select_cb(context, select_protocol, nullptr);
+  return context;
+}
+
+SSL* create_connection() {
+  static SSL_CTX* const context = create_context();
+  SSL* ssl = SSL_new(context);
+  CHECK_INVARIANT(ssl != nullptr, "SSL_new failed");
+  SSL_set_bio(ssl, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  return ssl;
+}
+
+// Throws DecodeError unless the call that returned `result` succeeded, or needs more input.
+void check_tls_result(const SSL* ssl, int result, std::string_view cause) {
+  if (result == 1 || SSL_get_error(ssl, result) == SSL_ERROR_WANT_READ) return;
+  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
+  ERR_clear_error();
+  throw DecodeError(fmt::format("{} (TLS: {})", cause, reason != nullptr ? reason : "closed"));
+}
+
+}  // namespace
+
+TlsSession::TlsSession(const Options& options)
+    : options_(options), ssl_(create_connection(), SSL_free) {
+  SSL_set_app_data(ssl_.get(), &options_);
+  (options.is_client ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
+  if (options.is_client && options.allows_plaintext) {
+    SSL_set_alpn_protos(ssl_.get(), get_text_bytes(kPlaintextProtocolList).data(),
+                        kPlaintextProtocolList.size());
+  }
+}
+
+bool TlsSession::continue_handshake(ByteView input, MessageBuffer& output) {
+  BIO_write(SSL_get_rbio(ssl_.get()), input.data(), input.size());
+  ERR_clear_error();
+  const int result = SSL_do_handshake(ssl_.get());
+  check_tls_result(ssl_.get(), result, "the peer has a different cluster key");
+  // A server can ignore the key and present a certificate instead.
+  if (result == 1 && SSL_session_reused(ssl_.get()) != 1) {
+    throw DecodeError("the peer has not used the cluster key");
+  }
+  ByteWriter records;
+  take_output(records);
+  output.write_bytes(records.get_view());
+  return result == 1;
+}
+
+bool TlsSession::has_negotiated_plaintext() const {
+  const unsigned char* protocol = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(ssl_.get(), &protocol, &size);
+  return size != 0;
+}
+
+// The size is encrypted too, because the frame around the records is not authenticated.
+MessageBuffer TlsSession::encrypt_message(const MessageBuffer& message) {
+  const std::size_t byte_count = sizeof(MessageSize) + message.size();
+  ByteWriter records(byte_count +
+                     (byte_count / kMaxRecordPlaintextBytes + 1) * kRecordOverheadBytes);
+  ByteWriter plaintext(std::min(byte_count, kMaxRecordPlaintextBytes));
+  plaintext.write(static_cast<MessageSize>(message.size()));
+  message.visit_parts([&](ByteView part) {
+    while (plaintext.size() + part.size() > kMaxRecordPlaintextBytes) {
+      const std::size_t free_byte_count = kMaxRecordPlaintextBytes - plaintext.size();
+      plaintext.write_bytes(part.first(free_byte_count));
+      part = part.subspan(free_byte_count);
+      write_records(plaintext.get_view(), records);
+      plaintext.clear();
+    }
+    plaintext.write_bytes(part);
+  });
+  write_records(plaintext.get_view(), records);
+  MessageBuffer output;
+  output.write_shared_bytes(records.release());
+  return output;
+}
+
+SharedBytes TlsSession::decrypt_message(ByteView records) {
+  std::array<std::uint8_t, sizeof(MessageSize)> prefix{};
+  const std::size_t record_byte_count = records.size();
+  read_plaintext(records, prefix);
+  const auto byte_count = load_unaligned<MessageSize>(prefix.data());
+  if (byte_count > record_byte_count) {
+    throw DecodeError(
+        fmt::format("a frame of {} bytes has a message of {}", record_byte_count, byte_count));
+  }
+  SharedBytes message = SharedBytes::allocate(byte_count);
+  read_plaintext(records, {message.get_mutable_data(), byte_count});
+  if (!records.empty() || BIO_ctrl_pending(SSL_get_rbio(ssl_.get())) != 0) {
+    throw DecodeError("a frame continues after the TLS records of its message");
+  }
+  return message;
+}
+
+void TlsSession::write_records(ByteView plaintext, ByteWriter& output) {
+  CHECK_INVARIANT(SSL_write(ssl_.get(), plaintext.data(), plaintext.size()) > 0,
+                  "SSL_write of {} bytes failed", plaintext.size());
+  take_output(output);
+}
+
+// OpenSSL gets one full record at a time, so that its input buffer stays small.
+void TlsSession::read_plaintext(ByteView& records, MutableByteView plaintext) {
+  ERR_clear_error();
+  while (!plaintext.empty()) {
+    if (SSL_pending(ssl_.get()) == 0) {
+      if (records.empty()) throw DecodeError("a frame ends within the TLS records of its message");
+      const std::size_t input_byte_count =
+          std::min(records.size(), kMaxRecordPlaintextBytes + kRecordOverheadBytes);
+      BIO_write(SSL_get_rbio(ssl_.get()), records.data(), input_byte_count);
+      records = records.subspan(input_byte_count);
+    }
+    std::size_t byte_count = 0;
+    const int result = SSL_read_ex(ssl_.get(), plaintext.data(), plaintext.size(), &byte_count);
+    check_tls_result(ssl_.get(), result, "a message is not authentic");
+    plaintext = plaintext.subspan(byte_count);
+  }
+}
+
+void TlsSession::take_output(ByteWriter& output) {
+  BIO* buffer = SSL_get_wbio(ssl_.get());
+  const std::size_t byte_count = BIO_ctrl_pending(buffer);
+  BIO_read(buffer, output.extend(byte_count), byte_count);
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+
+#include "net/cluster_key.h"
+#include "net/message_buffer.h"
+
+namespace chainkeeper {
+
+// One end of a TLS 1.3 connection with a pre-shared key (RFC 8446 section 2.2), without I/O.
+class TlsSession {
+ public:
+  struct Options {
+    AuthenticationTag pre_shared_key{};
+    bool is_client = false;
+    bool allows_plaintext = false;
+  };
+
+  explicit TlsSession(const Options& options);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+
+  // Appends the records for the peer to `output`. Returns true once the peer has proved that it has
+  // the key. Throws DecodeError.
+  bool continue_handshake(ByteView input, MessageBuffer& output);
+
+  // The remaining methods require a complete handshake.
+
+  // Returns true if both ends have `allows_plaintext`.
+  bool has_negotiated_plaintext() const;
+
+  MessageBuffer encrypt_message(const MessageBuffer& message);
+  // Throws DecodeError unless `records` is the peer's next result of encrypt_message.
+  SharedBytes decrypt_message(ByteView records);
+
+ private:
+  void write_records(ByteView plaintext, ByteWriter& output);
+  void read_plaintext(ByteView& records, MutableByteView plaintext);
+  void take_output(ByteWriter& output);
+
+  Options options_;  // OpenSSL's callbacks hold its address.
+  std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
+};
+
+}  // namespace chainkeeper
