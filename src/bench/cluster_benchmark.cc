@@ -48,26 +48,6 @@ std::vector<std::uint64_t> list_group_increases(const ClusterStatus& before,
   return counts;
 }
 
-Json describe_late_seconds(const TrialResult& result) {
-  Json seconds = Json::array();
-  for (std::size_t index = 0; index < result.late_seconds.size(); ++index) {
-    LatePackets total;
-    Json partitions = Json::array();
-    for (const auto& [partition, late] : result.late_seconds[index]) {
-      total.merge(late);
-      partitions.push_back({{"partition", partition},
-                            {"packets", late.packet_count},
-                            {"max_latency_us", late.max_latency / 1us}});
-    }
-    if (total.packet_count == 0) continue;
-    seconds.push_back({{"second", index},
-                       {"packets", total.packet_count},
-                       {"max_latency_us", total.max_latency / 1us},
-                       {"partitions", std::move(partitions)}});
-  }
-  return seconds;
-}
-
 class CoordinatedSession {
  public:
   CoordinatedSession(const LoadedChain& chain, const TrafficModel& model,

@@ -213,6 +213,26 @@ std::vector<std::string> check_expected_counts(const LoadedChain& chain, const R
   return errors;
 }
 
+Json describe_late_seconds(const TrialResult& result) {
+  Json seconds = Json::array();
+  for (std::size_t index = 0; index < result.late_seconds.size(); ++index) {
+    LatePackets total;
+    Json partitions = Json::array();
+    for (const auto& [partition, late] : result.late_seconds[index]) {
+      total.merge(late);
+      partitions.push_back({{"partition", partition},
+                            {"packets", late.packet_count},
+                            {"max_latency_us", late.max_latency / 1us}});
+    }
+    if (total.packet_count == 0) continue;
+    seconds.push_back({{"second", index},
+                       {"packets", total.packet_count},
+                       {"max_latency_us", total.max_latency / 1us},
+                       {"partitions", std::move(partitions)}});
+  }
+  return seconds;
+}
+
 std::vector<std::string> check_soak(const Report& report) {
   std::vector<std::string> errors;
   if (!report.random_faults) return errors;
@@ -243,6 +263,7 @@ Json make_report_summary(const LoadedChain& chain, const TrafficOptions& traffic
     return summary;
   }
   summary["store_bytes_per_flow_and_replica"] = divide(report.state_byte_count, report.flow_count);
+  summary["late_seconds"] = describe_late_seconds(measurement.result);
   add_memory(measurement.memory_samples, summary);
   if (report.random_faults) {
     add_random_faults(*report.random_faults, measurement.result.late_seconds, summary);

@@ -61,6 +61,9 @@ struct Report {
 // chain: alerts for planted signatures, and drops over the throttled plan's limit.
 std::vector<std::string> check_expected_counts(const LoadedChain& chain, const Report& report);
 
+// Lists each second of a trial in which late packets were due, with their number and longest delay.
+Json describe_late_seconds(const TrialResult& result);
+
 // Returns a message for each reason why a soak test fails although it is verified.
 std::vector<std::string> check_soak(const Report& report);
 

@@ -17,11 +17,12 @@ namespace {
 using Kind = FaultTarget::Kind;
 
 // In the order of FaultAction.
-constexpr std::array<std::string_view, 9> kActionNames{
-    "kill", "restart",          "pause", "isolate",  "scale",
-    "move", "withhold_commits", "drain", "add_store"};
+constexpr std::array<std::string_view, 11> kActionNames{
+    "kill",  "restart",   "pause",    "isolate",      "scale", "move", "withhold_commits",
+    "drain", "add_store", "throttle", "random_pauses"};
 constexpr std::uint32_t kMaxControllerCount = 5;
 constexpr Duration kMaxDuration = 3600s;
+constexpr Duration kMinPausePeriod = 1ms;
 
 // Reads the faults in the order in which they happen, because `scale` and `add_store` create
 // processes that later faults can name.
@@ -88,6 +89,12 @@ class FaultParser {
       if (target_ != "store") reject_target("expected \"store\" for this action");
       return {Kind::kAllStores, target_};
     }
+    if (target_ == "nodes") {
+      if (action != FaultAction::kThrottle && action != FaultAction::kRandomPauses) {
+        reject_target("only throttle and random_pauses apply to all nodes");
+      }
+      return {Kind::kAllNodes, target_};
+    }
     if (std::optional<FaultTarget> target = parse_control_plane()) {
       if (action == FaultAction::kDrain) reject_target("only nodes and hosts can be drained");
       return std::move(*target);
@@ -148,6 +155,8 @@ class FaultParser {
         [[fallthrough]];
       case FaultAction::kPause:
       case FaultAction::kWithholdCommits:
+      case FaultAction::kThrottle:
+      case FaultAction::kRandomPauses:
         require_key("duration");
         [[fallthrough]];
       case FaultAction::kRestart:
@@ -158,14 +167,28 @@ class FaultParser {
         require_key("instances");
         fault.instance_count = table_->get_integer("instances", 0, 1, kMaxInstanceCount);
         break;
-      case FaultAction::kMove:
-        require_key("fraction");
-        fault.fraction = table_->get_number("fraction", 0, 0, 1);
-        if (fault.fraction == 0) table_->reject("fraction", "must be above 0");
-        break;
       default:
         break;
     }
+    if (fault.action == FaultAction::kMove || fault.action == FaultAction::kThrottle) {
+      require_key("fraction");
+      fault.fraction = table_->get_number("fraction", 0, 0, 1);
+      if (fault.fraction == 0) table_->reject("fraction", "must be above 0");
+    }
+    if (fault.action == FaultAction::kThrottle) fault.period = read_period(50ms);
+    if (fault.action == FaultAction::kRandomPauses) {
+      fault.period = read_period(1s);
+      fault.pause_duration = table_->get_duration("pause", 10ms);
+      if (fault.pause_duration >= fault.period) table_->reject("pause", "must be below period");
+    }
+  }
+
+  Duration read_period(Duration default_period) const {
+    const Duration period = table_->get_duration("period", default_period);
+    if (period < kMinPausePeriod || period > kMaxDuration) {
+      table_->reject("period", "must be between 1ms and 1h");
+    }
+    return period;
   }
 
   void count_new_processes(const Fault& fault) {

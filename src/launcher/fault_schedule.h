@@ -20,6 +20,8 @@ enum class FaultAction : std::uint8_t {
   kWithholdCommits,
   kDrain,
   kAddStore,
+  kThrottle,
+  kRandomPauses,
 };
 
 struct FaultTarget {
@@ -31,6 +33,7 @@ struct FaultTarget {
     kActiveController,  // The elected one.
     kSegment,           // `name` is that of the segment `index`.
     kAllStores,
+    kAllNodes,  // Every store node and instance.
   };
 
   Kind kind = Kind::kProcess;
@@ -47,7 +50,9 @@ struct Fault {
   Duration duration{};
   IsolationDirection direction = IsolationDirection::kBoth;
   std::uint32_t instance_count = 0;  // Only for kScale.
-  double fraction = 0;               // Only for kMove.
+  double fraction = 0;  // Of the partitions for kMove; of each period that kThrottle lets run.
+  Duration period{};    // Between the starts of two pauses; for kRandomPauses, the mean.
+  Duration pause_duration{};  // Only for kRandomPauses.
 };
 
 // Ordered by `at`, then by position in the file.

@@ -60,6 +60,9 @@ std::vector<LocalProcess> find_target_processes(const LocalCluster& cluster,
     if (is_leader) return process.kind == ProcessKind::kStore && process.id == leader;
     if (target.kind == Kind::kHost) return process.host == target.index;
     if (target.kind == Kind::kAllStores) return process.kind == ProcessKind::kStore;
+    if (target.kind == Kind::kAllNodes) {
+      return process.kind == ProcessKind::kStore || process.kind == ProcessKind::kInstance;
+    }
     return process.spec.name == target.name;
   };
   std::vector<LocalProcess> processes = cluster.list_processes();

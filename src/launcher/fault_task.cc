@@ -1,5 +1,8 @@
 #include "launcher/fault_task.h"
 
+#include <algorithm>
+#include <random>
+
 #include <spdlog/spdlog.h>
 
 #include "launcher/fault_targets.h"
@@ -24,6 +27,19 @@ bool is_control_plane(const LocalProcess& process) {
 bool has_lost_group(const ClusterStatus& status) {
   return std::ranges::any_of(
       status.groups, [](const GroupStatus& group) { return group.health == GroupHealth::kLost; });
+}
+
+// Returns the length of a process's next pause if `is_paused`, and otherwise the time until then.
+Duration draw_phase_duration(const Fault& fault, bool is_paused, std::mt19937& random) {
+  const auto scale = [](Duration duration, double factor) {
+    return std::chrono::duration_cast<Duration>(duration * factor);
+  };
+  if (fault.action == FaultAction::kThrottle) {
+    return scale(fault.period, is_paused ? 1 - fault.fraction : fault.fraction);
+  }
+  if (is_paused) return fault.pause_duration;
+  return scale(fault.period - fault.pause_duration,
+               std::uniform_real_distribution(0.0, 2.0)(random));
 }
 
 ClusterStatus wait_for_layout(ControllerClient& client) {
@@ -75,6 +91,9 @@ void FaultTask::run_action() {
   if (fault_.action == FaultAction::kWithholdCommits) {
     return send_for_duration(targets, WithholdCommits{fault_.duration});
   }
+  if (fault_.action == FaultAction::kThrottle || fault_.action == FaultAction::kRandomPauses) {
+    return pause_repeatedly(targets);
+  }
   // To its clients, a stopped etcd is the same as one that is cut off.
   if (fault_.action == FaultAction::kPause || targets.front().kind == ProcessKind::kEtcd) {
     return pause_processes(targets);
@@ -110,6 +129,35 @@ void FaultTask::pause_processes(const std::vector<LocalProcess>& processes) {
   injection_.set_value();
   context_.cancellation.wait_for(fault_.duration);
   for (const LocalProcess& process : processes) context_.cluster.resume_process(process);
+}
+
+void FaultTask::pause_repeatedly(const std::vector<LocalProcess>& processes) {
+  struct Target {
+    const LocalProcess* process = nullptr;
+    MonotonicTime signal_time;
+    bool is_paused = false;
+  };
+  std::mt19937 random(generate_random_id());
+  const MonotonicTime start_time = get_monotonic_time();
+  const MonotonicTime end_time = start_time + fault_.duration;
+  std::vector<Target> targets;
+  targets.reserve(processes.size());
+  for (const LocalProcess& process : processes) {
+    targets.push_back({&process, start_time + draw_phase_duration(fault_, false, random)});
+  }
+  injection_.set_value();
+  while (true) {
+    Target& next = *std::ranges::min_element(targets, {}, &Target::signal_time);
+    const auto status = context_.cancellation.wait_until(std::min(next.signal_time, end_time));
+    if (status == std::future_status::ready || next.signal_time >= end_time) break;
+    next.is_paused = !next.is_paused;
+    next.is_paused ? context_.cluster.pause_process(*next.process)
+                   : context_.cluster.resume_process(*next.process);
+    next.signal_time += draw_phase_duration(fault_, next.is_paused, random);
+  }
+  for (const Target& target : targets) {
+    if (target.is_paused) context_.cluster.resume_process(*target.process);
+  }
 }
 
 template <typename Message>

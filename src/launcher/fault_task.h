@@ -41,6 +41,7 @@ class FaultTask {
   std::vector<LocalProcess> wait_for_targets() const;
   void restart_processes(const std::vector<LocalProcess>& processes);
   void pause_processes(const std::vector<LocalProcess>& processes);
+  void pause_repeatedly(const std::vector<LocalProcess>& processes);
   template <typename Message>
   void send_for_duration(const std::vector<LocalProcess>& processes, const Message& message);
   void scale_segment(ControllerClient& client, std::uint32_t count);

@@ -39,6 +39,18 @@ TEST(FaultScheduleTest, OrdersFaultsAndLetsThemNameProcessesThatEarlierOnesStart
   EXPECT_EQ(get_controller_count(schedule), 3);
 }
 
+TEST(FaultScheduleTest, ReadsTheTimingOfRepeatedPauses) {
+  const FaultSchedule schedule = parse_faults(R"(
+    {at = 0, action = "throttle", target = "nat:0", duration = "5s", fraction = 0.1},
+    {at = 1, action = "random_pauses", target = "nodes", duration = "9s", pause = "3ms"})");
+
+  EXPECT_EQ(schedule[0].fraction, 0.1);
+  EXPECT_EQ(schedule[0].period, 50ms);
+  EXPECT_EQ(schedule[1].target.kind, Kind::kAllNodes);
+  EXPECT_EQ(schedule[1].period, 1s);
+  EXPECT_EQ(schedule[1].pause_duration, 3ms);
+}
+
 TEST(FaultScheduleTest, RecognizesEachKindOfTarget) {
   for (const auto& [target, kind] :
        std::map<std::string, Kind>{{"etcd", Kind::kProcess},
@@ -72,6 +84,12 @@ TEST(FaultScheduleTest, NamesTheFileTheKeyAndTheCauseOfAnError) {
        "target.*name of a function"},
       {R"(at = 0, action = "scale", target = "nat", instances = 0)", "instances"},
       {R"(at = 0, action = "move", target = "nat", fraction = 0)", "fraction.*above 0"},
+      {R"(at = 0, action = "kill", target = "nodes")", "target.*only throttle"},
+      {R"(at = 0, action = "throttle", target = "nodes", duration = "1s")", "fraction.*required"},
+      {R"(at = 0, action = "random_pauses", target = "nodes", duration = "1s", period = "0s")",
+       "period.*1ms"},
+      {R"(at = 0, action = "random_pauses", target = "nodes", duration = "1s", pause = "1s")",
+       "pause.*below period"},
       {R"(at = 0, action = "drain", target = "etcd")", "target.*only nodes"},
       {R"(at = 0, action = "withhold_commits", target = "nat:0", duration = "1s")", "target"}};
   for (const auto& [keys, pattern] : expected_errors) {
