@@ -68,6 +68,10 @@ void InstanceNode::handle_message(const NodeId& from, ByteView message, Monotoni
 void InstanceNode::handle_datagram(const SocketAddress& from, ByteView datagram,
                                    MonotonicTime now) {
   context_.now = now;
+  // A store node asks this when its connection to the instance is late.
+  dispatch(datagram, [&](const StreamQuery&) {
+    if (context_.shard_links) context_.shard_links->check_all_links(now);
+  });
   if (context_.peers.handle_datagram(from, datagram, now)) return;
   dispatch(datagram, [&](const GroupLocation& location) { handle_location(location); });
 }

@@ -17,18 +17,28 @@ void ShardLinks::handle_disconnect(const GroupId& shard, const NodeId& peer, Mon
   peers_.is_alive(peer);
 }
 
+void ShardLinks::check_all_links(MonotonicTime now) {
+  constexpr Duration kCheckDuration = 500ms;  // PeerMonitor finds any fault within this time.
+  if (now >= check_end_) {
+    check_start_ = now;
+    probed_leaders_.clear();
+  }
+  check_end_ = now + kCheckDuration;
+}
+
 bool ShardLinks::poll(const GroupId& shard, MonotonicTime now) {
-  const bool is_stalled = locator_.is_stalled(shard, now);
-  if (failure_times_.empty() && !is_stalled) return false;
+  if (locator_.is_stalled(shard, now)) check_all_links(now);
+  if (now >= check_end_ && !failure_times_.contains(shard)) return false;
   const NodeId leader = locator_.get_location(shard).leader;
-  // A batch uses its shards in turn, and would otherwise wait for one handover after another.
-  const bool has_failed = std::ranges::any_of(failure_times_, [&](const auto& entry) {
-    return locator_.get_location(entry.first).leader == leader;
-  });
-  if (!is_stalled && !has_failed) return false;
-  if (!leader.is_empty() && peers_.is_alive(leader)) return failure_times_.erase(shard) > 0;
-  failure_times_.try_emplace(shard, now);
+  if (!leader.is_empty() && peers_.is_alive(leader)) {
+    if (probed_leaders_.insert(leader).second) peers_.verify({leader});
+    // The leader hands over only on its own verdict, so it must start its check now too.
+    locator_.notify_members(shard, Channel::kStream, check_start_, now);
+    return failure_times_.erase(shard) > 0;
+  }
   locator_.refresh(shard, now);
+  if (leader.is_empty() && !locator_.is_stalled(shard, now)) return false;
+  failure_times_.try_emplace(shard, now);
   locator_.notify_members(shard, Channel::kStream, failure_times_[shard], now);
   return false;
 }

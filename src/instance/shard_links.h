@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/group_locator.h"
 #include "protocol/peer_monitor.h"
@@ -8,7 +9,7 @@
 namespace chainkeeper {
 
 // An instance's links to the leaders of its shards. A shard can have hundreds of clients, so a link
-// is monitored only while replies are overdue or it has failed.
+// is monitored only while some link to a store node is in doubt, or while it has failed.
 class ShardLinks {
  public:
   ShardLinks(PeerMonitor& peers, GroupLocator& locator) : peers_(peers), locator_(locator) {}
@@ -16,6 +17,9 @@ class ShardLinks {
   // Returns whether a link has stayed failed for longer than the shard needs to change its leader.
   bool is_cut_off(MonotonicTime now) const;
 
+  // Checks the links to all shards for a while. A batch uses its shards in turn, and would
+  // otherwise wait for one detection and handover after another.
+  void check_all_links(MonotonicTime now);
   // Call it before PeerMonitor::handle_disconnect.
   void handle_disconnect(const GroupId& shard, const NodeId& peer, MonotonicTime now);
   // Returns true if the link works again, and requests may have been lost.
@@ -25,6 +29,9 @@ class ShardLinks {
   PeerMonitor& peers_;
   GroupLocator& locator_;
   std::map<GroupId, MonotonicTime> failure_times_;
+  MonotonicTime check_start_;
+  MonotonicTime check_end_;
+  std::set<NodeId> probed_leaders_;  // With full-size segments, in this check.
 };
 
 }  // namespace chainkeeper

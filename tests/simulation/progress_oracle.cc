@@ -9,6 +9,7 @@
 
 #include "simulation/require.h"
 #include "simulation/state_description.h"
+#include "store/store_node.h"
 
 namespace chainkeeper::simulation {
 namespace {
@@ -68,6 +69,19 @@ class ProgressOracle {
     }
   }
 
+  // While windows are full, their size and the load decide how fast a backlog can shrink. This
+  // waits for as long as that is so, and the backlog does shrink.
+  void drain_full_windows() {
+    for (Duration delay = get_current_delay(); delay > kMaxFailoverDelay;) {
+      const std::uint64_t refused_count = count_refused_records();
+      run_for(1s, Duration::max(), "");
+      if (count_refused_records() == refused_count || get_current_delay() >= delay) {
+        report_violation(fmt::format("a record waited for {} ms after the heal", delay / 1ms));
+      }
+      delay = get_current_delay();
+    }
+  }
+
   void check_status() {
     if (get_current_delay() < kMaxStatusLag) return;
     status_ = *cluster_.call_controller(StatusRequest{}).status;
@@ -96,6 +110,14 @@ class ProgressOracle {
       delay = std::max(delay, edge->get_node<TrafficEdge>().get_longest_wait());
     }
     return delay;
+  }
+
+  std::uint64_t count_refused_records() const {
+    std::uint64_t count = 0;
+    for (const Process* store : cluster_.get_stores()) {
+      count += store->get_node<StoreNode>().make_report().counters.refused_record_count;
+    }
+    return count;
   }
 
   [[noreturn]] void report_violation(std::string_view description) const {
@@ -140,7 +162,7 @@ ProgressResult check_progress(Cluster& cluster, const PartialFault& fault, bool 
   const ProgressResult result{remedy, oracle.get_longest_delay()};
   oracle.run_for(is_avoidable ? 1s : kMaxHealingDelay, is_avoidable ? max_delay : Duration::max(),
                  "after the heal");
-  oracle.run_for(kProgressCheckInterval, kMaxFailoverDelay, "after the heal");
+  oracle.drain_full_windows();
   return result;
 }
 

@@ -90,6 +90,16 @@ TEST_P(PartialFaultTest, ShardLeaderCutFromAllInstances) {
             Remedy::kFailover);
 }
 
+TEST_P(PartialFaultTest, LeadersOfAPartitionAndOfSeveralShardsCutFromAllInstances) {
+  settings.function_types = {"digest", "digest", "digest"};
+  settings.joined_functions = {1, 2};
+  settings.partition_count = 1;
+  Cluster& cluster = start_cluster();
+  Processes leaders{wait_for_leader(kFirstPartition).process, wait_for_leader(kFirstShard).process};
+  ASSERT_NE(leaders[0], leaders[1]);
+  check_cut(cluster, std::move(leaders), cluster.get_instances(), Remedy::kFailover);
+}
+
 TEST_P(PartialFaultTest, ActiveInstanceCutFromEveryReplicaOfItsShard) {
   settings.store_count = 6;
   settings.partition_count = 3;
