@@ -83,11 +83,14 @@ bool EdgeClient::submit_record(std::uint32_t partition, const Record& record) {
 }
 
 void EdgeClient::flush() {
-  for (Stream& stream : streams_) {
-    if (stream.closed == stream.appended) continue;
-    close_frame(stream);
-    send_frames(stream);
-  }
+  for (const Stream& stream : streams_) flush_partition(stream.partition);
+}
+
+void EdgeClient::flush_partition(std::uint32_t partition) {
+  Stream& stream = streams_[partition];
+  if (stream.closed == stream.appended) return;
+  close_frame(stream);
+  send_frames(stream);
 }
 
 std::uint64_t EdgeClient::get_pending_count() const {

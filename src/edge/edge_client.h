@@ -61,6 +61,7 @@ class EdgeClient {
 
   // Sends the partly filled frames. Nothing else does, so the caller chooses the batch size.
   void flush();
+  void flush_partition(std::uint32_t partition);
 
   // Returns the number of records without an outcome, in one partition or in all.
   std::uint64_t get_pending_count(std::uint32_t partition) const {

@@ -167,6 +167,11 @@ void SocketTransport::watch_descriptor(int descriptor, std::function<void()> on_
   watchers_[descriptor] = std::move(on_readable);
 }
 
+void SocketTransport::unwatch_descriptor(int descriptor) {
+  set_interest(EPOLL_CTL_DEL, descriptor, 0);
+  watchers_.erase(descriptor);
+}
+
 void SocketTransport::flush() {
   datagrams_.flush();
   for (const int descriptor : unflushed_descriptors_) {

@@ -76,6 +76,8 @@ class SocketTransport final : public Transport {
 
   // Calls `on_readable` from run_once whenever `descriptor` is readable.
   void watch_descriptor(int descriptor, std::function<void()> on_readable);
+  // Not from within run_once.
+  void unwatch_descriptor(int descriptor);
 
   // Writes the queued messages. run_once does this too.
   void flush();
