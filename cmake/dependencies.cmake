@@ -22,6 +22,4 @@ pkg_check_modules(pcre2 REQUIRED IMPORTED_TARGET libpcre2-8)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(xdp REQUIRED IMPORTED_TARGET libxdp)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
-# Not Vectorscan, which has the same interface but misses matches (journal/ids-prefilter.md).
-pkg_check_modules(hyperscan REQUIRED IMPORTED_TARGET libhs<5.4.3)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)

@@ -58,7 +58,7 @@ set(CPACK_DEBIAN_SDK_DESCRIPTION "The headers and static libraries for writing f
 string(JOIN ", " CPACK_DEBIAN_SDK_PACKAGE_DEPENDS "chainkeeper (= ${PROJECT_VERSION})" pkg-config
   libabsl-dev libboost1.81-dev libcli11-dev libcpp-httplib-dev libfmt-dev libjemalloc-dev
   libpcap-dev libpcre2-dev libsodium-dev libspdlog-dev libtomlplusplus-dev
-  libbrotli-dev libhyperscan-dev libmagic-dev libnghttp2-dev libssl-dev libzstd-dev
+  libbrotli-dev libmagic-dev libnghttp2-dev libssl-dev libzstd-dev
   libbpf-dev libmnl-dev libxdp-dev
   libxxhash-dev nlohmann-json3-dev zlib1g-dev)
 include(CPack)

@@ -18,14 +18,18 @@ struct Literal {
   friend auto operator<=>(const Literal&, const Literal&) = default;
 };
 
-// Whether `text` is a prefix of `literal`, or all of it. Requires that it is not longer.
-inline bool is_prefix_of(std::string_view text, const Literal& literal) {
+// Compares `text` with as many `bytes` of a literal.
+inline bool equals_literal_bytes(std::string_view text, const char* bytes, bool ignores_case) {
   // Nearly every comparison ends within a few bytes, sooner than a call of memcmp would.
   for (std::size_t index = 0; index < text.size(); ++index) {
-    if ((literal.ignores_case ? to_lower(text[index]) : text[index]) != literal.bytes[index])
-      return false;
+    if ((ignores_case ? to_lower(text[index]) : text[index]) != bytes[index]) return false;
   }
   return true;
+}
+
+// Whether `text` is a prefix of `literal`, or all of it. Requires that it is not longer.
+inline bool is_prefix_of(std::string_view text, const Literal& literal) {
+  return equals_literal_bytes(text, literal.bytes.data(), literal.ignores_case);
 }
 
 inline bool starts_with_literal(std::string_view text, const Literal& literal) {

@@ -26,7 +26,7 @@ PayloadScanner::PayloadScanner(std::vector<Literal> literals, VectorLevel level)
       level_(level),
       prefixes_(index_prefixes(literals_)),
       text_filter_(literals_, level),
-      scanner_(literals_) {}
+      scanner_(literals_, level) {}
 
 NibbleMatcher PayloadScanner::make_matcher(std::vector<std::uint32_t> indexes) const {
   return {literals_, std::move(indexes), level_};

@@ -20,7 +20,7 @@ bool has_narrow_ports(const Rule& rule) {
 
 bool is_selective(const Literal& literal) { return literal.bytes.size() >= kMinSelectiveBytes; }
 
-// Hyperscan finds a literal by its last 8 bytes, so they must not all be padding.
+// Padding at the end of a literal makes it hardly more selective.
 Literal truncate_literal(Literal literal) {
   literal.bytes.resize(std::min(literal.bytes.size(), kMaxTriggerBytes));
   const std::size_t run_offset = literal.bytes.find_last_not_of(literal.bytes.back()) + 1;

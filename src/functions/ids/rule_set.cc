@@ -1,7 +1,6 @@
 #include "rule_set.h"
 
 #include <algorithm>
-#include <future>
 #include <utility>
 
 #include "rule_conditions.h"
@@ -41,22 +40,13 @@ RuleSet::RuleSet(std::vector<Rule> rules, const std::vector<Prefix>& subscriber_
   for (const RuleProtocol protocol : kProtocols)
     add_payload_groups(protocol, /*has_http_rules=*/false);
   add_payload_groups(RuleProtocol::kTcp, /*has_http_rules=*/true);
-  // Hyperscan takes over a second for the public rules, so large sets compile in parallel.
-  const auto policy = rules_.size() < 1000 ? std::launch::deferred : std::launch::async;
-  std::vector<std::future<void>> tasks;
   for (auto& by_role : payload_groups_) {
-    for (NetworkGroups& groups : by_role)
-      tasks.push_back(std::async(policy, compile_groups, std::ref(groups)));
+    for (NetworkGroups& groups : by_role) compile_groups(groups);
   }
-  for (BufferPrefilter* prefilter : buffer_index_.list_prefilters()) {
-    tasks.push_back(std::async(prefilter->count_literals() < 500 ? std::launch::deferred : policy,
-                               &BufferPrefilter::compile, prefilter));
-  }
-  // The deferred tasks come last, and run while the others do.
-  for (; !tasks.empty(); tasks.pop_back()) tasks.back().get();
+  buffer_index_.compile();
 }
 
-// The groups share one scanner, which takes a third of the time to compile.
+// The groups share one scanner, so that their tables take less of the cache.
 void RuleSet::compile_groups(NetworkGroups& groups) {
   std::set<Literal> literals;
   for (const RuleGroup& group : groups) group.collect_literals(literals);

@@ -67,7 +67,7 @@ TEST(LiteralScannerTest, FindsTheSameLiteralsAsADirectSearch) {
       if (literal.ignores_case) literal.bytes = change_case(literal.bytes, to_lower);
     }
     const auto level = std::min(static_cast<VectorLevel>(seed / 12), detect_vector_level());
-    const LiteralScanner buffer_scanner(literals);
+    const LiteralScanner buffer_scanner(literals, level);
     const PayloadScanner scanner(literals, level);
     std::vector<std::uint32_t> indexes;
     for (std::uint32_t index = 0; index < literals.size(); ++index) {

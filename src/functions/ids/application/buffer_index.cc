@@ -95,15 +95,13 @@ void BufferIndex::add_rule(const Rule& rule, std::uint32_t rule_index) {
   }
 }
 
-std::vector<BufferPrefilter*> BufferIndex::list_prefilters() {
-  std::vector<BufferPrefilter*> prefilters;
+void BufferIndex::compile() {
   for (auto& by_direction : rules_) {
     for (MessageRules& rules : by_direction) {
-      for (auto& [buffer, prefilter] : rules.prefilters) prefilters.push_back(&prefilter);
-      prefilters.push_back(&rules.body_prefilter);
+      for (auto& [buffer, prefilter] : rules.prefilters) prefilter.compile();
+      rules.body_prefilter.compile();
     }
   }
-  return prefilters;
 }
 
 }  // namespace chainkeeper::ids

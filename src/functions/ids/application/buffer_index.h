@@ -19,7 +19,6 @@ class BufferPrefilter {
   static constexpr std::size_t kMaxLiteralBytes = LiteralScanner::kMaxLiteralBytes;
 
   void add_rule(Literal literal, std::uint32_t rule_index);
-  std::size_t count_literals() const { return pending_literals_.size(); }
   void compile();
 
   // Appends the rules whose literal occurs in `bytes`. `scratch` is overwritten.
@@ -47,8 +46,8 @@ class BufferIndex {
   // `rule` has sections.
   void add_rule(const Rule& rule, std::uint32_t rule_index);
 
-  // The caller compiles each of these, after the last rule was added.
-  std::vector<BufferPrefilter*> list_prefilters();
+  // Call once, after the last rule was added.
+  void compile();
 
   const MessageRules& get_rules(Application application, bool is_to_server) const {
     if (application == Application::kHttp2) application = Application::kHttp;
