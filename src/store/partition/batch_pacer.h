@@ -12,19 +12,36 @@ namespace chainkeeper {
 // stamp, each function and the commit. A batch costs some 20 messages whatever its size, so larger
 // batches relieve a cluster whose latency grows with its load, and add only a fraction to that
 // latency.
+//
+// One edge spaces its frames itself. Those of several edges arrive at any time, so the leader
+// spaces their batches as widely, and more for each run, which costs it two datagrams.
 class BatchPacer {
  public:
   explicit BatchPacer(std::size_t function_count) : step_count_(function_count + 2) {}
 
-  MonotonicTime get_next_batch_time() const { return batch_time_ + 2 * latency_ / step_count_; }
+  MonotonicTime get_next_batch_time() const {
+    const Duration shared_interval =
+        edge_change_count_ == 0
+            ? Duration::zero()
+            : std::min(kMinSharedInterval + edge_change_count_ * kIntervalPerRun,
+                       kMaxSharedInterval);
+    return batch_time_ + std::max(2 * latency_ / step_count_, shared_interval);
+  }
+
+  // Call it for each run of the open batch.
+  void record_run(std::uint64_t edge) {
+    if (last_edge_.value_or(edge) != edge) ++edge_change_count_;
+    last_edge_ = edge;
+  }
 
   // `end_sequence` follows the last record of the batch.
-  void note_batch(std::uint64_t end_sequence, MonotonicTime now) {
+  void record_batch(std::uint64_t end_sequence, MonotonicTime now) {
     batch_time_ = now;
+    edge_change_count_ = 0;
     if (!sample_) sample_ = {end_sequence, now};
   }
 
-  void note_checkpoint(std::uint64_t next_sequence, MonotonicTime now) {
+  void record_checkpoint(std::uint64_t next_sequence, MonotonicTime now) {
     if (!sample_ || next_sequence < sample_->end_sequence) return;
     latency_ = smooth_delay(latency_, std::min(now - sample_->time, kMaxLatency), /*weight=*/4);
     sample_.reset();
@@ -32,6 +49,9 @@ class BatchPacer {
 
  private:
   static constexpr Duration kMaxLatency = 30ms;
+  static constexpr Duration kMinSharedInterval = 500us;
+  static constexpr Duration kIntervalPerRun = 25us;
+  static constexpr Duration kMaxSharedInterval = 1ms;
 
   struct Sample {
     std::uint64_t end_sequence = 0;
@@ -40,6 +60,8 @@ class BatchPacer {
 
   int step_count_;
   MonotonicTime batch_time_;
+  std::optional<std::uint64_t> last_edge_;
+  int edge_change_count_ = 0;  // Since batch_time_.
   std::optional<Sample> sample_;
   Duration latency_{};  // Smoothed, from the proposal of a batch to its commit.
 };

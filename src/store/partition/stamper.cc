@@ -66,6 +66,7 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
     const std::size_t expected_byte_count =
         std::min(previous_entry_byte_count_ * 5 / 4, kMaxBatchBytes);
     open_run(run, std::max(records.size(), expected_byte_count));
+    pacer_.record_run(run.edge);
   }
   awaits_more_ = has_more;
   const std::uint64_t first_sequence = next_sequence_;
@@ -115,7 +116,7 @@ void Stamper::set_pause_epoch(PauseEpoch epoch) {
 
 MonotonicTime Stamper::poll() {
   const MonotonicTime now = context_.store.now;
-  pacer_.note_checkpoint(context_.state.get_checkpoint().next_sequence, now);
+  pacer_.record_checkpoint(context_.state.get_checkpoint().next_sequence, now);
   if (!open_entry_.empty()) {
     const MonotonicTime close_time = std::max(pacer_.get_next_batch_time(), open_time_) +
                                      (awaits_more_ ? kMaxBurstDuration : 0s);
@@ -185,7 +186,7 @@ void Stamper::close_batch() {
   }
   context_.store.counters.processed_record_count += open_header_.sequence_count;
   last_batch_time_ = context_.store.now;
-  if (open_header_.sequence_count > 0) pacer_.note_batch(next_sequence_, last_batch_time_);
+  if (open_header_.sequence_count > 0) pacer_.record_batch(next_sequence_, last_batch_time_);
   open_header_ = {};
   // An entry must not hold much more memory than it counts for in the window.
   const bool is_sparse = open_entry_.size() * 4 < open_entry_.capacity();

@@ -10,10 +10,10 @@ class BatchPacerTest : public testing::Test {
   // Passes one batch through the chain, and returns the interval that then follows a batch.
   Duration commit_batch(Duration latency) {
     const MonotonicTime start = now_;
-    pacer_.note_batch(++sequence_, start);
+    pacer_.record_batch(++sequence_, start);
     now_ += latency;
-    pacer_.note_checkpoint(sequence_ - 1, now_ - latency / 2);
-    pacer_.note_checkpoint(sequence_, now_);
+    pacer_.record_checkpoint(sequence_ - 1, now_ - latency / 2);
+    pacer_.record_checkpoint(sequence_, now_);
     return pacer_.get_next_batch_time() - start;
   }
 
@@ -44,6 +44,20 @@ TEST_F(BatchPacerTest, OneFailoverBarelyChangesTheInterval) {
   commit_batches(1500us);
 
   EXPECT_LT(commit_batch(500ms), 750us);
+}
+
+TEST_F(BatchPacerTest, IntervalGrowsWithTheRunsOfOtherEdges) {
+  const auto get_interval = [&] { return pacer_.get_next_batch_time() - MonotonicTime(); };
+  pacer_.record_run(/*edge=*/1);
+  pacer_.record_run(/*edge=*/1);
+  EXPECT_EQ(get_interval(), 0us);
+  pacer_.record_run(/*edge=*/2);
+  EXPECT_EQ(get_interval(), 525us);
+  for (std::uint64_t edge = 3; edge < 100; ++edge) pacer_.record_run(edge);
+  EXPECT_EQ(get_interval(), 1ms);
+  pacer_.record_batch(/*end_sequence=*/100, MonotonicTime());
+  pacer_.record_run(/*edge=*/99);
+  EXPECT_EQ(get_interval(), 0us);
 }
 
 TEST_F(BatchPacerTest, IntervalIsBounded) { EXPECT_NEAR(commit_batches(2s) / 1us, 10'000, 1); }
