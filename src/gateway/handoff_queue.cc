@@ -17,9 +17,15 @@ void HandoffQueue::wake_consumer() const { eventfd_write(event_.get(), 1); }
 
 bool HandoffQueue::push_buffer(ByteWriter& buffer) {
   std::unique_lock lock(mutex_);
-  const bool was_empty = queued_buffers_.empty();
-  const bool has_capacity = queued_byte_count_ < max_byte_count_;
-  if (has_capacity) {
+  const bool needs_wake_up = queued_buffers_.empty() && !is_polled_;
+  // Nearly empty buffers would otherwise fill the queue during a short stall of the consumer.
+  const bool is_merged =
+      queued_byte_count_ > max_byte_count_ / 4 &&
+      queued_buffers_.back().size() + buffer.size() <= queued_buffers_.back().capacity();
+  const bool has_capacity = is_merged || queued_byte_count_ < max_byte_count_;
+  if (is_merged) {
+    queued_buffers_.back().write_bytes(buffer.get_view());
+  } else if (has_capacity) {
     queued_byte_count_ += buffer.capacity();
     queued_buffers_.push_back(std::exchange(buffer, {}));
     if (!free_buffers_.empty()) {
@@ -29,8 +35,14 @@ bool HandoffQueue::push_buffer(ByteWriter& buffer) {
   }
   lock.unlock();
   buffer.clear();
-  if (was_empty) wake_consumer();
+  if (needs_wake_up) wake_consumer();
   return has_capacity;
+}
+
+void HandoffQueue::set_polled(bool is_polled) {
+  const std::lock_guard lock(mutex_);
+  is_polled_ = is_polled;
+  if (!is_polled && !queued_buffers_.empty()) wake_consumer();
 }
 
 void HandoffQueue::consume_buffers(absl::FunctionRef<void(ByteView)> consume) {

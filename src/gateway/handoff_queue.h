@@ -10,7 +10,8 @@
 
 namespace chainkeeper {
 
-// Carries buffers from any thread to one event loop, in order, and reuses them.
+// Carries buffers from any thread to one event loop, in order, and reuses them. It may concatenate
+// them.
 class HandoffQueue {
  public:
   // `max_byte_count` bounds the capacity of the queued buffers. Throws std::system_error.
@@ -22,6 +23,9 @@ class HandoffQueue {
 
   // Leaves `buffer` empty. Returns false if the queue is full and the content is discarded.
   bool push_buffer(ByteWriter& buffer);
+
+  // While `is_polled`, push_buffer does not wake the consumer.
+  void set_polled(bool is_polled);
 
   // Only for the consumer's thread.
   void consume_buffers(absl::FunctionRef<void(ByteView)> consume);
@@ -35,6 +39,7 @@ class HandoffQueue {
   std::vector<ByteWriter> queued_buffers_;
   std::size_t queued_byte_count_ = 0;
   std::vector<ByteWriter> free_buffers_;
+  bool is_polled_ = false;
 };
 
 }  // namespace chainkeeper

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <stdexcept>
+#include <thread>
 
 #include "gateway/batched_udp_socket.h"
 #include "gateway/flow_hash.h"
@@ -14,6 +15,11 @@ namespace {
 constexpr std::size_t kTotalQueueBytes = std::size_t{256} << 20U;
 constexpr std::size_t kMinPartitionQueueBytes = std::size_t{1} << 20U;
 constexpr Duration kSendRetryInterval = 100us;
+constexpr int kPollsPerFlushInterval = 4;
+constexpr Duration kMaxPollInterval = 250us;  // One poll reads at most kMaxReceiveBatchPackets.
+// A thread polls after a period in which its packets had at most this mean spacing.
+constexpr Duration kLoadPeriod = 2ms;
+constexpr Duration kMaxPolledPacketSpacing = 40us;
 
 }  // namespace
 
@@ -41,22 +47,47 @@ void GatewayWorker::update_cluster(const ClusterAccess& access, const AddressPla
 }
 
 void GatewayWorker::run_once(Duration max_wait) {
-  if (has_unflushed_records_)
-    max_wait = std::min(max_wait, next_flush_time_ - get_monotonic_time());
+  if (is_polling_) {
+    std::this_thread::sleep_until(next_poll_time_);
+    next_poll_time_ = get_monotonic_time() +
+                      std::min(options_.flush_interval / kPollsPerFlushInterval, kMaxPollInterval);
+    max_wait = 0s;
+  }
+  max_wait = std::min(max_wait, session_->flushes.get_deadline() - get_monotonic_time());
   if (interfaces_->has_unsent_packets()) max_wait = std::min(max_wait, kSendRetryInterval);
   session_->transport.run_once(session_->client, max_wait);
+  if (is_polling_) {
+    for (const int descriptor : descriptors_) receive_packets(descriptor);
+    if (handoffs_.size() > 1) receive_handoffs();
+  }
   now_ = get_monotonic_time();
   forwarder_.advance_time(now_);
   flush_handoffs();
-  // A packet after a pause leaves at once. Under load, frames are no smaller for a thread that has
-  // time to spare than for one that has none.
-  if (has_unflushed_records_ && now_ >= next_flush_time_) {
-    has_unflushed_records_ = false;
-    next_flush_time_ = now_ + options_.flush_interval;
-    get_edge().flush();
-    session_->transport.flush();
-  }
+  session_->flushes.flush_due_partitions(now_, get_edge());
+  session_->transport.flush();
   interfaces_->flush();
+  choose_input_mode();
+}
+
+void GatewayWorker::choose_input_mode() {
+  const Duration period = now_ - load_period_start_;
+  if (period < kLoadPeriod) return;
+  load_period_start_ = now_;
+  const bool is_loaded = std::exchange(load_packet_count_, 0) * kMaxPolledPacketSpacing >= period;
+  if (is_loaded != is_polling_) set_polling(is_loaded);
+}
+
+void GatewayWorker::set_polling(bool is_polling) {
+  is_polling_ = is_polling;
+  queues_[index_].set_polled(is_polling);
+  for (const int descriptor : descriptors_) {
+    if (is_polling) {
+      session_->transport.unwatch_descriptor(descriptor);
+    } else {
+      session_->transport.watch_descriptor(descriptor,
+                                           [this, descriptor] { receive_packets(descriptor); });
+    }
+  }
 }
 
 std::uint32_t GatewayWorker::probe_partitions(MonotonicTime start_time) {
@@ -84,7 +115,8 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
   options.max_queued_byte_count =
       std::clamp(kTotalQueueBytes / access.layout.partition_count, kMinPartitionQueueBytes,
                  options.max_queued_byte_count);
-  auto session = std::make_unique<Session>(access, route.source_ip, options);
+  auto session =
+      std::make_unique<Session>(access, route.source_ip, options, options_.flush_interval);
   if (session_) {
     counters_.add_drops(
         GatewayDrop::kLostInCluster,
@@ -98,17 +130,16 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
     progress.outcome_time = now_;
     if (!std::exchange(progress.awaits_probe, false)) forwarder_.handle_outcome(outcome);
   });
-  SocketTransport& transport = session_->transport;
-  for (const int descriptor : interfaces_->get_descriptors()) {
-    transport.watch_descriptor(descriptor, [this, descriptor] { receive_packets(descriptor); });
-  }
-  transport.watch_descriptor(queues_[index_].get_descriptor(), [this] { receive_handoffs(); });
+  set_polling(false);
+  session_->transport.watch_descriptor(queues_[index_].get_descriptor(),
+                                       [this] { receive_handoffs(); });
 }
 
 void GatewayWorker::receive_packets(int descriptor) {
   if (!is_receiving_) return;
   forwarder_.advance_time(get_monotonic_time());
   interfaces_->receive_packets(descriptor, [this](Side side, ByteView packet) {
+    ++load_packet_count_;
     const Direction direction = get_ingress_direction(side);
     if (handoffs_.size() == 1 ||
         !try_hand_off(steer_packet(forwarder_.get_plan(), packet, direction),
@@ -124,6 +155,7 @@ void GatewayWorker::receive_handoffs() {
   queues_[index_].consume_buffers([this](ByteView records) {
     for (ByteReader reader(records); !reader.is_at_end(); --handoff_balance_) {
       const Record record = read_record(reader);
+      ++load_packet_count_;
       if (record.kind == RecordKind::kHairpinPacket) {
         forwarder_.submit_packet(record.kind, record.body);
       } else {
@@ -136,7 +168,7 @@ void GatewayWorker::receive_handoffs() {
 
 bool GatewayWorker::submit_record(std::uint32_t partition, const Record& record) {
   if (record.kind == RecordKind::kHairpinPacket && try_hand_off(partition, record)) return true;
-  has_unflushed_records_ = true;
+  session_->flushes.add_record(partition);
   return get_edge().submit_record(partition, record);
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "edge/cluster_client.h"
+#include "gateway/flush_schedule.h"
 #include "gateway/forwarder.h"
 #include "gateway/handoff_queue.h"
 #include "net/socket_transport.h"
@@ -12,14 +13,16 @@
 namespace chainkeeper {
 
 struct WorkerOptions {
-  // The least time between two flushes of the partly filled frames.
-  Duration flush_interval = 500us;
+  Duration flush_interval = 500us;       // As in FlushSchedule.
   bool ignores_payload_waivers = false;  // As in EdgeOptions.
 };
 
 // The event loop of one thread of a gateway. It reads its own queues of the interfaces, hands each
 // packet to the thread that choose_sending_thread names, and carries those that it gets itself
 // through the cluster and out.
+//
+// Under load it polls on a timer instead of waiting for input, as a network driver does. No sender
+// then pays for waking it, and the kernel has no wait queue to notify for each packet.
 class GatewayWorker {
  public:
   // `queues` has one element for each thread, and outlives the worker. Throws std::system_error.
@@ -57,16 +60,19 @@ class GatewayWorker {
   };
 
   struct Session {
-    Session(const ClusterAccess& access, std::uint32_t source_ip, const EdgeOptions& options)
+    Session(const ClusterAccess& access, std::uint32_t source_ip, const EdgeOptions& options,
+            Duration flush_interval)
         : cluster_id(access.layout.cluster_id),
           transport({source_ip, 0}),
           client(transport, access, options),
-          partitions(access.layout.partition_count) {}
+          partitions(access.layout.partition_count),
+          flushes(access.layout.partition_count, flush_interval) {}
 
     std::uint64_t cluster_id;
     SocketTransport transport;
     ClusterClient client;
     std::vector<PartitionProgress> partitions;
+    FlushSchedule flushes;
   };
 
   // The records for one other thread.
@@ -77,6 +83,8 @@ class GatewayWorker {
 
   void open_session(const ClusterAccess& access);
   EdgeClient& get_edge() { return session_->client.get_edge(); }
+  void choose_input_mode();
+  void set_polling(bool is_polling);
   void receive_packets(int descriptor);
   void receive_handoffs();
   bool submit_record(std::uint32_t partition, const Record& record);
@@ -88,13 +96,16 @@ class GatewayWorker {
   WorkerOptions options_;
   GatewayCounters counters_;
   std::unique_ptr<Interfaces> interfaces_;
+  std::vector<int> descriptors_ = interfaces_->get_descriptors();
   Forwarder forwarder_;
   std::unique_ptr<Session> session_;
   std::vector<HandoffBatch> handoffs_;  // By thread.
   std::int64_t handoff_balance_ = 0;    // The records pushed, less those consumed.
   MonotonicTime now_ = get_monotonic_time();
-  MonotonicTime next_flush_time_;
-  bool has_unflushed_records_ = false;
+  MonotonicTime next_poll_time_;
+  MonotonicTime load_period_start_ = now_;
+  std::int64_t load_packet_count_ = 0;  // Received or handed over since load_period_start_.
+  bool is_polling_ = false;
   bool is_receiving_ = true;
 };
 

@@ -67,7 +67,7 @@ TEST(HandoffQueueTest, DiscardsBuffersBeyondItsBound) {
   HandoffQueue queue(/*max_byte_count=*/2000);
   const auto push_kilobyte = [&] {
     ByteWriter buffer(/*capacity=*/1000);
-    buffer.write(0);
+    buffer.write(std::array<std::uint8_t, 1000>{});
     const bool is_queued = queue.push_buffer(buffer);
     EXPECT_TRUE(buffer.empty());
     return is_queued;
@@ -79,6 +79,32 @@ TEST(HandoffQueueTest, DiscardsBuffersBeyondItsBound) {
   queue.consume_buffers([&](ByteView) { ++count; });
   EXPECT_EQ(count, 2);
   EXPECT_TRUE(push_kilobyte());
+}
+
+TEST(HandoffQueueTest, ConcatenatesSparseBuffersOfABacklog) {
+  HandoffQueue queue(/*max_byte_count=*/2000);
+  for (int index = 0; index < 500; ++index) {
+    ByteWriter buffer(/*capacity=*/1000);
+    buffer.write(index);
+    ASSERT_TRUE(queue.push_buffer(buffer));
+  }
+  int count = 0;
+  queue.consume_buffers([&](ByteView bytes) {
+    for (ByteReader reader(bytes); !reader.is_at_end();) EXPECT_EQ(reader.read<int>(), count++);
+  });
+  EXPECT_EQ(count, 500);
+}
+
+TEST(HandoffQueueTest, WakesAPollingConsumerOnlyWhenItStopsPolling) {
+  HandoffQueue queue(SIZE_MAX);
+  pollfd request{queue.get_descriptor(), POLLIN};
+  queue.set_polled(true);
+  ByteWriter buffer;
+  buffer.write(0);
+  queue.push_buffer(buffer);
+  EXPECT_EQ(poll(&request, 1, /*timeout=*/0), 0);
+  queue.set_polled(false);
+  EXPECT_EQ(poll(&request, 1, /*timeout=*/0), 1);
 }
 
 TEST(HandoffQueueTest, WakesTheConsumerForEveryBufferAndKeepsEachProducersOrder) {
