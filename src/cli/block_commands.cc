@@ -23,7 +23,7 @@ int run_block_command(const BlockOptions& options, const std::string& action) {
   const std::string address = format_host_key(source);
   ClusterSession session(get_etcd_endpoints(options.cluster));
   const std::size_t detector =
-      select_function(session.cluster.access.layout, "scan_detector", options.function);
+      select_function(session.cluster.chain, "scan_detector", options.function);
   const Json command = {{"action", action}, {"address", address}};
   auto [result, events] =
       execute_function_command(session, source, detector, command, options.timeout);

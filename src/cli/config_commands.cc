@@ -46,7 +46,8 @@ bool is_reload_complete(const ClusterStatus& status, ConfigVersion version) {
                                  ? "a later reload has replaced this one"
                                  : "the configuration is unchanged: " + status.reload_error);
   }
-  return status.is_active_in_all_partitions(version);
+  return status.is_active_in_all_partitions(version) &&
+         status.layout->functions == status.config.chain.functions;
 }
 
 int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
@@ -100,9 +101,9 @@ std::vector<std::string> list_ignored_changes(const ChainConfig& current, const 
   if (next.cluster.window_byte_count != current.cluster.window_byte_count) {
     warnings.emplace_back("cluster.window keeps the value that it had at `init`");
   }
-  for (std::size_t index = 0; index < next.segments.size(); ++index) {
-    const SegmentConfig& segment = next.segments[index];
-    if (segment.instance_count == current.segments[index].instance_count ||
+  for (const SegmentConfig& segment : next.segments) {
+    const auto index = find_segment(current.segments, segment.name);
+    if (!index || segment.instance_count == current.segments[*index].instance_count ||
         segment.scaling.is_enabled())
       continue;
     warnings.push_back(fmt::format("`reload` does not change instances; run `scale {} {}`",
@@ -125,8 +126,7 @@ int run_reload(const ConfigOptions& options, const FunctionRegistry& registry) {
   }
   print_warnings(list_ignored_changes(current, chain.config));
 
-  session.client.send_request(
-      ReloadRequest{current_version, make_config_revision(chain), pack_bundle(chain.bundle)});
+  session.client.send_request(make_reload_request(chain, current_version));
   session.client.wait_for_status(
       [&](const ClusterStatus& status) { return is_reload_complete(status, chain.version); },
       "every partition used the new configuration; the reload continues");

@@ -83,7 +83,7 @@ ControlResult execute_control_record(ClusterSession& session, const IpAddress& a
   std::vector<Json> events = select_stamp_events(event_texts, result.stamp);
   if (outcome->verdict == Verdict::kDrop) {
     throw InputError(fmt::format(
-        "{}: {}", session.cluster.access.layout.functions.at(outcome->drop_stage - 1).name,
+        "{}: {}", get_drop_name(session.cluster.access.layout, {}, outcome->drop_stage, 0).stage,
         find_error_message(events)));
   }
   if (!events.empty() || reader.get_missed_count() == missed_count)
@@ -92,16 +92,15 @@ ControlResult execute_control_record(ClusterSession& session, const IpAddress& a
 }
 
 ControlResult execute_function_command(ClusterSession& session, const IpAddress& address,
-                                       std::size_t function_index, const Json& command,
+                                       FunctionId function_id, const Json& command,
                                        Duration timeout) {
   const std::string text = format_json_line(command);
   if (text.size() >= kMaxPacketBytes) {
     throw InputError(fmt::format("the command has {} bytes, and the limit is {}", text.size(),
                                  kMaxPacketBytes - 1));
   }
-  return execute_control_record(session, address,
-                                {RecordKind::kCommand, {}, make_command_body(function_index, text)},
-                                timeout);
+  return execute_control_record(
+      session, address, {RecordKind::kCommand, {}, make_command_body(function_id, text)}, timeout);
 }
 
 IpAddress parse_host_address(const std::string& text) {
@@ -112,13 +111,11 @@ IpAddress parse_host_address(const std::string& text) {
   throw InputError(fmt::format("\"{}\" is not one IP address or one IPv6 /64", text));
 }
 
-std::size_t select_function(const ClusterLayout& layout, std::string_view type,
-                            std::string_view name) {
-  std::vector<std::size_t> matches;
-  for (std::size_t index = 0; index < layout.functions.size(); ++index) {
-    const FunctionConfig& function = layout.functions[index];
+FunctionId select_function(const Chain& chain, std::string_view type, std::string_view name) {
+  std::vector<FunctionId> matches;
+  for (const FunctionConfig& function : chain.functions) {
     if ((type.empty() || function.type == type) && (name.empty() || function.name == name)) {
-      matches.push_back(index);
+      matches.push_back(function.id);
     }
   }
   if (matches.size() == 1) return matches.front();

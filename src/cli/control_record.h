@@ -23,17 +23,16 @@ struct ControlResult {
 ControlResult execute_control_record(ClusterSession& session, const IpAddress& address,
                                      const Record& record, Duration timeout);
 
-// The same for a command to the function at `function_index`.
+// The same for a command to the function with `function_id`.
 ControlResult execute_function_command(ClusterSession& session, const IpAddress& address,
-                                       std::size_t function_index, const Json& command,
+                                       FunctionId function_id, const Json& command,
                                        Duration timeout);
 
 // Accepts one IP address or one IPv6 /64. Throws InputError.
 IpAddress parse_host_address(const std::string& text);
 
-// Returns the index of the only function that has `type` and `name`. An empty one matches all.
+// Returns the ID of the only function that has `type` and `name`. An empty one matches all.
 // Throws InputError.
-std::size_t select_function(const ClusterLayout& layout, std::string_view type,
-                            std::string_view name);
+FunctionId select_function(const Chain& chain, std::string_view type, std::string_view name);
 
 }  // namespace chainkeeper

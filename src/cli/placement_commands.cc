@@ -44,7 +44,7 @@ int run_scale(const PlacementOptions& options) {
   OperatorSession session(options);
   const std::uint8_t segment = get_segment_index(*session.status.layout, options.segment);
   const ScaleRequest request{segment, options.instance_count};
-  check_scale_request(request, session.status.config);
+  check_scale_request(request, *session.status.layout, session.status.config);
   if (const auto local = find_local_endpoints(options.cluster)) {
     const std::uint32_t drained_count = session.status.count_drained_instances(segment);
     const std::vector<NodeId> started =

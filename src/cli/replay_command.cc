@@ -31,7 +31,7 @@ int replay_to_cluster(const ReplayCommandArguments& arguments, const FunctionReg
   const ReplayArguments& replay = arguments.replay;
   const EtcdEndpoints etcd = get_etcd_endpoints(arguments.cluster);
   const RunningCluster cluster = find_cluster(etcd);
-  const LoadedChain chain = load_chain(fetch_config_bundle(etcd, cluster.config_version), registry);
+  const LoadedChain chain = load_running_chain(etcd, cluster, registry);
   Capture capture = load_input(replay, chain);
   RunOutput output(replay.output_directory, replay.input_path, chain, capture.has_nanosecond_times);
 
@@ -40,8 +40,8 @@ int replay_to_cluster(const ReplayCommandArguments& arguments, const FunctionReg
   ReplaySession session(chain, std::move(capture), cluster.access, replay.session, output,
                         interrupt.get_flag());
   const std::optional<std::string> error = run_session(session, arguments.skips_record);
-  const RecordedStore store{cluster.access.layout.random_seed, chain.bundle,
-                            session.take_history()};
+  const RecordedStore store{cluster.access.layout.random_seed, chain.bundle, session.take_history(),
+                            chain.config.functions};
   if (!error && !arguments.skips_record) output.write_record(session.get_log(), store);
 
   Json summary = make_traffic_summary(chain, session.get_totals());

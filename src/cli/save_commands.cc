@@ -22,7 +22,8 @@ SavedSetId get_set_id(const ClusterStatus& status) {
 }
 
 bool has_one_config(const ClusterStatus& status) {
-  return !status.pending_version && status.is_active_in_all_partitions(status.config.version);
+  return !status.pending_version && status.layout->functions == status.config.chain.functions &&
+         status.is_active_in_all_partitions(status.config.version);
 }
 
 void check_can_save(const ClusterStatus& status, const StateDirectory& directory) {

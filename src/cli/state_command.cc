@@ -31,7 +31,7 @@ bool may_have_rows(const StateOptions& options, const RunningCluster& cluster,
                    const GroupId& group) {
   if (!group.is_partition()) {
     return !options.function ||
-           *options.function == cluster.access.layout.functions[group.function_index].name;
+           *options.function == cluster.access.layout.find_function(group.function_id)->name;
   }
   const AddressPlan& plan = cluster.plan;
   const bool is_local = options.address && (plan.is_subscriber(*options.address) ||
@@ -114,8 +114,7 @@ int run_state(const StateOptions& options, const FunctionRegistry& registry) {
   ClusterSession session(etcd);
   const ClusterLayout& layout = session.cluster.access.layout;
   if (options.function) get_function_index(layout, *options.function);
-  const LoadedChain chain =
-      load_chain(fetch_config_bundle(etcd, session.cluster.config_version), registry);
+  const LoadedChain chain = load_running_chain(etcd, session.cluster, registry);
   if (options.table) check_table_name(options, chain);
 
   std::vector<GroupId> groups = layout.list_groups();

@@ -25,7 +25,20 @@ std::uint64_t sum_field(const Json& objects, const char* field) {
   return sum;
 }
 
-void print_overview(const Json& status) {
+std::string format_chain(const ClusterStatus& status) {
+  const std::vector<std::string> function_names = status.config.chain.list_function_names();
+  std::vector<std::string> segments;
+  for (const SegmentConfig& segment : status.config.chain.segments) {
+    const auto names = segment.select_functions(function_names);
+    const bool is_own_name = names.size() == 1 && names.front() == segment.name;
+    segments.push_back(fmt::format("{}{} x{}", segment.name,
+                                   is_own_name ? "" : fmt::format(" ({})", fmt::join(names, ", ")),
+                                   status.get_segment(segment.name).placement.instances.size()));
+  }
+  return fmt::format("{}", fmt::join(segments, " > "));
+}
+
+void print_overview(const ClusterStatus& cluster, const Json& status) {
   const Json& partitions = status["partitions"];
   std::uint64_t redundant_count = 0;
   for (const Json& groups : {partitions, status["shards"]}) {
@@ -35,26 +48,14 @@ void print_overview(const Json& status) {
   for (const Json& node : status["nodes"]) {
     if (node["role"] == "store") stores.push_back(node);
   }
-  std::vector<std::string> segments;
-  std::vector<std::string> names;
-  const Json& functions = status["functions"];
-  for (auto function = functions.begin(); function != functions.end(); ++function) {
-    names.push_back(function->at("name"));
-    const std::string segment = function->at("segment");
-    if (function + 1 != functions.end() && (function + 1)->at("segment") == segment) continue;
-    const std::string members =
-        names == std::vector{segment} ? "" : fmt::format(" ({})", fmt::join(names, ", "));
-    segments.push_back(
-        fmt::format("{}{} x{}", segment, members, format_cell(function->at("instances"))));
-    names.clear();
-  }
+
   print_table(
       {{"Cluster",
         fmt::format("{}, configuration {}{}", format_cell(status["cluster_id"]),
                     format_cell(status["config_version"]),
                     status.contains("pending_config_version") ? ", loading another" : "")},
        {"Health", format_cell(status["health"])},
-       {"Chain", fmt::format("{}", fmt::join(segments, " > "))},
+       {"Chain", format_chain(cluster)},
        {"Redundancy",
         fmt::format("{} of {} groups have {} replicas", redundant_count,
                     partitions.size() + status["shards"].size(), format_cell(status["replicas"]))},
@@ -139,9 +140,9 @@ void print_partitions(const Json& partitions, const Json& functions) {
   print_table(rows);
 }
 
-void print_status(const Json& status, bool lists_partitions) {
+void print_status(const ClusterStatus& cluster, const Json& status, bool lists_partitions) {
   if (status.contains("cluster_id")) {
-    print_overview(status);
+    print_overview(cluster, status);
   } else {
     fmt::print("There is no cluster yet. `chainkeeper init` creates one from these nodes.\n");
   }
@@ -183,7 +184,7 @@ int run_status(const StatusOptions& options, const FunctionRegistry& registry) {
   if (options.prints_json) {
     print_json(json);
   } else {
-    print_status(json, options.lists_partitions);
+    print_status(status, json, options.lists_partitions);
   }
   const ClusterHealth health = get_cluster_health(status);
   const bool is_available = health == ClusterHealth::kHealthy || health == ClusterHealth::kDegraded;

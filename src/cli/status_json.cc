@@ -78,10 +78,11 @@ Json make_group_json(const ClusterStatus& status, const GroupStatus& group) {
           {"state_bytes", group.state_byte_count}};
 }
 
-Json make_stages_json(const ClusterStatus& status, const PartitionReport& report) {
+Json make_instances_json(const ClusterStatus& status, const PartitionReport& report) {
   Json instances = Json::object();
   for (std::size_t index = 0; index < report.segments.size(); ++index) {
     const SegmentReport& segment_report = report.segments[index];
+    if (!segment_report.is_in_chain) continue;
     Json standbys = Json::array();
     for (const NodeId& warm : segment_report.warm_instances) {
       if (warm != segment_report.active_instance) standbys.push_back(get_node_name(status, warm));
@@ -103,7 +104,7 @@ Json make_partition_json(const ClusterStatus& status, const GroupStatus& group) 
   const PartitionReport& report = *group.partition;
   const std::uint64_t stamped_count = report.stamped_record_count;
   json.update(
-      {{"instances", make_stages_json(status, report)},
+      {{"instances", make_instances_json(status, report)},
        {"config_version", format_version(report.config_version)},
        {"time", format_time(report.time)},
        {"packets", stamped_count},
@@ -148,7 +149,7 @@ void add_groups(const ClusterStatus& status, Json& json) {
       continue;
     }
     Json& shard = json["shards"].emplace_back(make_group_json(status, group));
-    shard.update({{"function", status.layout->functions.at(group.group.function_index).name},
+    shard.update({{"function", status.layout->find_function(group.group.function_id)->name},
                   {"shard", group.group.index},
                   {"operations", group.shared_operation_count}});
   }
@@ -177,10 +178,9 @@ Json make_status_json(const ClusterStatus& status, const FunctionRegistry& regis
                {"drops", make_drops_json(status, registry)}});
   if (status.pending_version)
     json["pending_config_version"] = format_version(*status.pending_version);
-  for (std::size_t index = 0; index < status.segments.size(); ++index) {
-    const SegmentStatus& segment = status.segments[index];
-    const SegmentConfig& config = status.layout->segments[index];
-    for (const FunctionConfig& function : config.select_functions(status.layout->functions)) {
+  for (const SegmentConfig& config : status.config.chain.segments) {
+    const SegmentStatus& segment = status.get_segment(config.name);
+    for (const FunctionConfig& function : config.select_functions(status.config.chain.functions)) {
       json["functions"].push_back({{"name", function.name},
                                    {"type", function.type},
                                    {"segment", config.name},

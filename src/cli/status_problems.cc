@@ -23,6 +23,7 @@ constexpr Duration kMinReportedStallDuration = 300ms;
 
 bool has_no_instance(const GroupStatus& group, std::size_t segment) {
   return group.partition && segment < group.partition->segments.size() &&
+         group.partition->segments[segment].is_in_chain &&
          group.partition->segments[segment].active_instance.is_empty();
 }
 

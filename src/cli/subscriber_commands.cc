@@ -41,7 +41,7 @@ int run_set_plan(const AddressOptions& options) {
   ClusterSession session(get_etcd_endpoints(options.cluster));
   require_subscriber(session, address);
   const std::size_t limiter =
-      select_function(session.cluster.access.layout, "rate_limiter", options.function);
+      select_function(session.cluster.chain, "rate_limiter", options.function);
   const Json command = {
       {"action", "set_plan"}, {"address", subscriber}, {"plan", options.argument}};
   Json result = execute_function_command(session, address, limiter, command, options.timeout).stamp;
@@ -69,7 +69,7 @@ int run_function_command(const AddressOptions& options) {
   const Json command = parse_command_json(options.argument);
   if (options.function.empty()) throw InputError("FUNCTION is empty");
   ClusterSession session(get_etcd_endpoints(options.cluster));
-  const std::size_t function = select_function(session.cluster.access.layout, "", options.function);
+  const std::size_t function = select_function(session.cluster.chain, "", options.function);
   auto [result, events] =
       execute_function_command(session, address, function, command, options.timeout);
   result["function"] = options.function;

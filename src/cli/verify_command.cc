@@ -33,7 +33,8 @@ std::uint64_t count_stamped_records(const SnapshotMap& snapshots) {
 int verify_directory(const VerifyArguments& arguments, const FunctionRegistry& registry) {
   const std::filesystem::path directory = find_record(arguments.directory);
   const RecordedStore store = read_recorded_store(directory);
-  const LoadedChain chain = load_chain(store.bundle, registry);
+  LoadedChain chain = load_chain(store.bundle, registry);
+  if (!store.functions.empty()) copy_function_ids(store.functions, chain.config.functions);
   const VerificationResult result =
       verify_record(directory, store, chain,
                     make_verifier_options(count_stamped_records(store.history.final_snapshots) -

@@ -115,6 +115,8 @@ void read_function(ConfigReader& reader, const FunctionRegistry& registry, Chain
   FunctionConfig function{read_function_name(reader, type, config.functions), type.name};
   if (type.create_shared_state)
     function.shard_count = reader.get_integer("shards", 1, 1, kMaxShardCount);
+  function.needs_payload = type.needs_payload;
+  function.id = config.functions.size();
   config.functions.push_back(std::move(function));
 }
 
@@ -160,23 +162,6 @@ void check_unchanged(std::string_view key, const T& current, const T& next) {
   throw InputError(
       fmt::format("{} cannot change in a running chain: it is {}, and the new value is {}", key,
                   current, next));
-}
-
-std::string format_functions(const ChainConfig& config) {
-  std::vector<std::string> functions;
-  functions.reserve(config.functions.size());
-  for (const FunctionConfig& function : config.functions) {
-    functions.push_back(fmt::format("{} ({})", function.name, function.type));
-  }
-  return fmt::format("[{}]", fmt::join(functions, ", "));
-}
-
-std::string format_segments(const ChainConfig& config) {
-  std::vector<std::string_view> names;
-  for (const SegmentConfig& segment : config.segments) {
-    names.insert(names.end(), segment.get_function_count(), segment.name);
-  }
-  return fmt::format("[{}]", fmt::join(names, ", "));
 }
 
 }  // namespace
@@ -236,12 +221,7 @@ void check_reload(const ChainConfig& current, const ChainConfig& next) {
   check_unchanged("cluster.partitions", current.cluster.partition_count,
                   next.cluster.partition_count);
   check_unchanged("cluster.replicas", current.cluster.replica_count, next.cluster.replica_count);
-  check_unchanged("the list of functions", format_functions(current), format_functions(next));
-  check_unchanged("the segment of each function", format_segments(current), format_segments(next));
-  for (std::size_t index = 0; index < current.functions.size(); ++index) {
-    check_unchanged(fmt::format("function[{}].shards", index), current.functions[index].shard_count,
-                    next.functions[index].shard_count);
-  }
+  check_chain_change(current.get_chain(), next.get_chain());
   const std::vector<Prefix>& prefixes = current.plan.public_prefixes;
   const auto changed_prefix = std::ranges::mismatch(prefixes, next.plan.public_prefixes).in1;
   if (changed_prefix != prefixes.end()) {
@@ -269,13 +249,16 @@ void check_item_counts(const ConfigBundle& current, const LoadedChain& next,
 }
 
 const FunctionType& get_function_type(const FunctionRegistry& registry, std::string_view name) {
-  std::vector<std::string_view> known_names;
-  for (const FunctionType& type : registry) {
-    if (type.name == name) return type;
-    known_names.push_back(type.name);
-  }
+  const auto type = std::ranges::find(registry, name, &FunctionType::name);
+  if (type != registry.end()) return *type;
   throw InputError(fmt::format("unknown function type \"{}\"; the known types are {}", name,
-                               fmt::join(known_names, ", ")));
+                               fmt::join(list_type_names(registry), ", ")));
+}
+
+std::vector<std::string> list_type_names(const FunctionRegistry& registry) {
+  std::vector<std::string> names(registry.size());
+  std::ranges::transform(registry, names.begin(), &FunctionType::name);
+  return names;
 }
 
 }  // namespace chainkeeper

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "chainkeeper/function.h"
-#include "config/segment_config.h"
+#include "config/chain.h"
 
 namespace chainkeeper {
 
@@ -33,15 +33,15 @@ struct ClusterConfig {
   std::uint64_t window_byte_count = std::uint64_t{64} << 20U;
 };
 
-inline constexpr std::size_t kMaxFunctionCount = 16;
 inline constexpr std::uint32_t kMaxPartitionCount = 4096;
-inline constexpr std::uint32_t kMaxShardCount = 64;
 
 struct ChainConfig {
   ClusterConfig cluster;
   AddressPlan plan;
   std::vector<FunctionConfig> functions;
   std::vector<SegmentConfig> segments;
+
+  Chain get_chain() const { return {functions, segments}; }
 };
 
 // A fully validated configuration with its functions ready to run.
@@ -70,8 +70,8 @@ ChainConfig parse_chain_config(const ConfigBundle& bundle, const FunctionRegistr
 FunctionFactory load_function(const ConfigBundle& bundle, const FunctionRegistry& registry,
                               std::size_t function_index);
 
-// Checks that a running chain can change from `current` to `next`: the same partitions, functions,
-// segments and shards, and public prefixes only appended.
+// Checks that a running chain can change from `current` to `next`: the same partitions and
+// replicas, public prefixes only appended, and as in check_chain_change.
 void check_reload(const ChainConfig& current, const ChainConfig& next);
 
 // Checks that `next` keeps at least half of the items, such as rules, of each key of `current`.
@@ -79,5 +79,7 @@ void check_item_counts(const ConfigBundle& current, const LoadedChain& next,
                        const FunctionRegistry& registry);
 
 const FunctionType& get_function_type(const FunctionRegistry& registry, std::string_view name);
+
+std::vector<std::string> list_type_names(const FunctionRegistry& registry);
 
 }  // namespace chainkeeper

@@ -31,6 +31,12 @@ auto read_common_value(std::span<ConfigReader* const> readers, std::string_view 
   return value ? *value : read(*readers.front());
 }
 
+template <typename Range, typename Value, typename Projection>
+std::optional<std::size_t> find_index(const Range& range, const Value& value, Projection project) {
+  const auto found = std::ranges::find(range, value, project);
+  return found == range.end() ? std::nullopt : std::optional<std::size_t>(found - range.begin());
+}
+
 void read_instance_counts(std::span<ConfigReader* const> readers, SegmentConfig& segment) {
   const auto read_integer = [&](std::string_view key, std::int64_t default_value,
                                 std::int64_t minimum, std::int64_t maximum) {
@@ -111,6 +117,21 @@ std::optional<std::uint8_t> find_segment(const std::vector<SegmentConfig>& segme
     if (segments[index].name == name || segments[index].has_function(function_index)) return index;
   }
   return std::nullopt;
+}
+
+std::optional<std::uint8_t> find_segment(const std::vector<SegmentConfig>& segments,
+                                         std::string_view name) {
+  return find_index(segments, name, &SegmentConfig::name);
+}
+
+std::optional<std::size_t> find_function_index(std::span<const FunctionConfig> functions,
+                                               FunctionId id) {
+  return find_index(functions, id, &FunctionConfig::id);
+}
+
+std::optional<std::size_t> find_function_index(std::span<const FunctionConfig> functions,
+                                               std::string_view name) {
+  return find_index(functions, name, &FunctionConfig::name);
 }
 
 }  // namespace chainkeeper

@@ -27,12 +27,22 @@ struct ScalingPolicy {
   friend bool operator==(const ScalingPolicy&, const ScalingPolicy&) = default;
 };
 
+// Names a function for as long as it is in a cluster's chain, whatever its index there. A
+// configuration file's functions have their indexes as IDs, until a controller assigns others.
+using FunctionId = std::uint8_t;
+inline constexpr FunctionId kNoFunctionId = 0xff;
+
 struct FunctionConfig {
   std::string name;
   std::string type;
   std::uint32_t shard_count = 0;  // shards: 1 (default) to 64; 0 if the type has no shared state
+  bool needs_payload = false;     // As in its FunctionType.
+  FunctionId id = 0;
+
+  friend bool operator==(const FunctionConfig&, const FunctionConfig&) = default;
 };
 
+// A segment has no state of its own, so its name is its ID.
 struct SegmentConfig {
   std::string name;  // segment; default the name of its only function
   std::uint8_t first_function = 0;
@@ -63,5 +73,14 @@ std::vector<SegmentConfig> read_segments(const std::vector<ConfigReader*>& reade
 std::optional<std::uint8_t> find_segment(const std::vector<SegmentConfig>& segments,
                                          const std::vector<FunctionConfig>& functions,
                                          std::string_view name);
+
+// Accepts only the name of a segment.
+std::optional<std::uint8_t> find_segment(const std::vector<SegmentConfig>& segments,
+                                         std::string_view name);
+
+std::optional<std::size_t> find_function_index(std::span<const FunctionConfig> functions,
+                                               FunctionId id);
+std::optional<std::size_t> find_function_index(std::span<const FunctionConfig> functions,
+                                               std::string_view name);
 
 }  // namespace chainkeeper

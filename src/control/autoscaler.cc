@@ -46,7 +46,10 @@ std::map<std::uint8_t, std::uint32_t> Autoscaler::choose_instance_counts(
     const ClusterView& view, const Placement& placement, const std::vector<bool>& is_converged,
     MonotonicTime now) {
   std::map<std::uint8_t, std::uint32_t> counts;
-  for (const auto& [segment, policy] : view.spec.config.scaling_policies) {
+  for (const SegmentConfig& config : view.spec.config.chain.segments) {
+    const ScalingPolicy& policy = config.scaling;
+    if (!policy.is_enabled()) continue;
+    const std::uint8_t segment = *find_segment(view.spec.layout.segments, config.name);
     const SegmentPlacement& current = placement.segments[segment];
     const std::uint32_t old_count = view.spec.segments[segment].instance_count;
     const double total_load = sum_loads(view, current);

@@ -66,7 +66,8 @@ RunningCluster find_cluster(const EtcdEndpoints& etcd) {
   return {{summary->layout, summary->store_addresses},
           summary->config.version,
           summary->config.plan,
-          summary->revision};
+          summary->revision,
+          summary->config.chain};
 }
 
 bool can_find_cluster(const EtcdEndpoints& etcd, std::uint64_t cluster_id) {
@@ -80,6 +81,13 @@ bool can_find_cluster(const EtcdEndpoints& etcd, std::uint64_t cluster_id) {
 ConfigBundle fetch_config_bundle(const EtcdEndpoints& etcd, ConfigVersion version) {
   return unpack_bundle(read_from_any_endpoint(
       etcd, [&](EtcdClient& client) { return read_bundle(client, version); }));
+}
+
+LoadedChain load_running_chain(const EtcdEndpoints& etcd, const RunningCluster& cluster,
+                               const FunctionRegistry& registry) {
+  LoadedChain chain = load_chain(fetch_config_bundle(etcd, cluster.config_version), registry);
+  copy_function_ids(cluster.chain.functions, chain.config.functions);
+  return chain;
 }
 
 }  // namespace chainkeeper

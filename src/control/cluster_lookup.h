@@ -15,6 +15,7 @@ struct RunningCluster {
   ConfigVersion config_version{};
   AddressPlan plan;
   std::uint64_t revision = 0;  // Of the ClusterSpec.
+  Chain chain;                 // Of `config_version`.
 };
 
 RunningCluster find_cluster(const EtcdEndpoints& etcd);
@@ -25,5 +26,9 @@ bool can_find_cluster(const EtcdEndpoints& etcd, std::uint64_t cluster_id);
 
 // `version` is the cluster's current version.
 ConfigBundle fetch_config_bundle(const EtcdEndpoints& etcd, ConfigVersion version);
+
+// Loads the configuration of `cluster`, with the IDs that its functions have there.
+LoadedChain load_running_chain(const EtcdEndpoints& etcd, const RunningCluster& cluster,
+                               const FunctionRegistry& registry);
 
 }  // namespace chainkeeper

@@ -12,22 +12,18 @@ constexpr std::uint32_t kSpecFormat = 2;
 constexpr std::uint32_t kMaxReplicaCount = 5;
 
 bool is_valid_layout(const ClusterLayout& layout) {
-  const auto has_valid_shards = [](const FunctionConfig& function) {
-    return function.shard_count <= kMaxShardCount;
-  };
   return layout.cluster_id != 0 && layout.partition_count > 0 &&
-         layout.partition_count <= kMaxPartitionCount &&
-         layout.functions.size() <= kMaxFunctionCount && layout.has_valid_segments() &&
-         std::ranges::all_of(layout.functions, has_valid_shards);
+         layout.partition_count <= kMaxPartitionCount && layout.get_chain().is_valid();
 }
 
 }  // namespace
 
-void check_scaling_policies(const ConfigRevision& config, std::size_t segment_count) {
-  for (const auto& [segment, policy] : config.scaling_policies) {
-    if (segment >= segment_count || policy.min_instance_count == 0 || !policy.is_enabled() ||
-        policy.scale_out_percent == 0) {
-      throw DecodeError(fmt::format("the scaling policy of segment {} is invalid", segment));
+void check_config_revision(const ConfigRevision& config) {
+  if (!config.chain.is_valid()) throw DecodeError("the chain has invalid segments, shards or IDs");
+  for (const SegmentConfig& segment : config.chain.segments) {
+    const ScalingPolicy& policy = segment.scaling;
+    if (policy.is_enabled() && (policy.min_instance_count == 0 || policy.scale_out_percent == 0)) {
+      throw DecodeError(fmt::format("the scaling policy of segment {} is invalid", segment.name));
     }
   }
 }
@@ -44,8 +40,12 @@ void check_spec(const ClusterSpec& spec) {
   require(spec.bundles.contains(spec.config.version), "config");
   require(!spec.pending_config || spec.bundles.contains(spec.pending_config->version),
           "pending_config");
-  check_scaling_policies(spec.config, spec.segments.size());
-  if (spec.pending_config) check_scaling_policies(*spec.pending_config, spec.segments.size());
+  for (const ConfigRevision& config : {spec.config, spec.pending_config.value_or(spec.config)}) {
+    check_config_revision(config);
+    for (const SegmentConfig& segment : config.chain.segments) {
+      require(find_segment(spec.layout.segments, segment.name).has_value(), "chain");
+    }
+  }
   for (const auto& [group, origin] : spec.origins) require(!origin.voters.empty(), "origins");
 }
 

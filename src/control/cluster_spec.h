@@ -38,7 +38,7 @@ struct SegmentSpec {
 struct ConfigRevision {
   ConfigVersion version{};
   AddressPlan plan;
-  std::map<std::uint8_t, ScalingPolicy> scaling_policies;  // The enabled ones, by segment.
+  Chain chain;
 };
 
 struct ClusterSpec {
@@ -59,13 +59,15 @@ struct ClusterSpec {
 
   PauseEpoch pause_epoch = 0;
   std::set<std::string> state_directories;  // Those that may hold a set of the current pause.
-  TableLayouts table_layouts;               // As the program that ran `init` declares them.
+  TableLayouts table_layouts;  // As the program that added each function declares them.
+
+  FunctionId next_function_id = 0;
 
   Generation get_generation(const GroupId& group) const;
 };
 
 // Throws DecodeError.
-void check_scaling_policies(const ConfigRevision& config, std::size_t segment_count);
+void check_config_revision(const ConfigRevision& config);
 
 // Throws DecodeError unless the fields of `spec` are consistent.
 void check_spec(const ClusterSpec& spec);

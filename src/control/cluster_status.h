@@ -109,6 +109,11 @@ struct ClusterStatus {
     });
   }
 
+  // Accepts the name of a segment or of one of its functions. Throws InputError.
+  const SegmentStatus& get_segment(const std::string& name) const {
+    return segments.at(get_segment_index(*layout, name));
+  }
+
   // Returns nullptr if the node is unknown.
   const NodeStatus* find_node(const NodeId& id) const;
 };

@@ -100,8 +100,10 @@ bool ClusterView::is_candidate(const NodeId& node) const {
 bool ClusterView::is_cut_off(const NodeId& instance, std::size_t segment_index,
                              std::size_t partition) const {
   if (!links.has_failed_links()) return false;
+  const auto functions =
+      spec.layout.segments[segment_index].select_functions(spec.layout.functions);
   const auto is_cut_shard = [&](const GroupView& shard) {
-    return spec.layout.segments[segment_index].has_function(shard.group.function_index) &&
+    return find_function_index(functions, shard.group.function_id) &&
            links.is_cut(instance, shard.leader.node);
   };
   return links.is_cut(instance, groups[partition].leader.node) ||
@@ -119,7 +121,10 @@ bool ClusterView::needs_version(const NodeId& instance, ConfigVersion version) c
 }
 
 std::optional<std::uint8_t> ClusterView::get_segment_index(const NodeReport& instance) const {
-  if (instance.segment_index || instance.requested_segment.empty()) return instance.segment_index;
+  if (!instance.segment.empty()) {
+    return find_segment(spec.layout.segments, instance.segment).value_or(kUnknownSegment);
+  }
+  if (instance.requested_segment.empty()) return std::nullopt;
   return find_segment(spec.layout.segments, spec.layout.functions, instance.requested_segment)
       .value_or(kUnknownSegment);
 }

@@ -77,7 +77,8 @@ std::optional<RunningCluster> confirm_cluster(const RunningCluster& cluster) {
       transport, finder.get_member(), RequestDocument{}, kStoreReplyTimeout);
   if (!document || document->revision <= cluster.revision) return cluster;
   const ClusterSpec spec = decode_spec(document->content.get_view());
-  return RunningCluster{cluster.access, spec.config.version, spec.config.plan, spec.revision};
+  return RunningCluster{cluster.access, spec.config.version, spec.config.plan, spec.revision,
+                        spec.config.chain};
 }
 
 ClusterWatcher::ClusterWatcher(RunningCluster cluster, std::function<EtcdEndpoints()> get_endpoints)

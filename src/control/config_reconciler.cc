@@ -1,5 +1,7 @@
 #include "control/config_reconciler.h"
 
+#include "control/chain_change.h"
+
 namespace chainkeeper {
 namespace {
 
@@ -16,6 +18,14 @@ bool contains_version(const std::vector<ConfigVersion>& versions, ConfigVersion 
 bool lacks_version(const NodeReport& instance, ConfigVersion version) {
   return !contains_version(instance.loaded_versions, version) &&
          !contains_version(instance.loading_versions, version);
+}
+
+void unload_removed_segments(const ClusterView& view, CommandSender& sender) {
+  for (const KnownNode* instance : view.instances) {
+    const std::string& segment = instance->report.segment;
+    if (segment.empty() || find_segment(view.spec.layout.segments, segment)) continue;
+    sender.send_command(instance->id, UnloadSegment{view.get_cluster_id(), segment});
+  }
 }
 
 void clear_obsolete_errors(const ClusterView& view, CommandSender& sender) {
@@ -35,6 +45,7 @@ bool ConfigReconciler::reconcile_config(const ClusterView& view, const Placement
   observe_spec(view.spec, now);
   const bool is_replicated = replicator_.replicate_bundles(view, sender);
   clear_obsolete_errors(view, sender);
+  if (is_spec_published) unload_removed_segments(view, sender);
   is_loaded_ = load_segments(view, placement, sender);
   is_active_ = activate_config(view, is_spec_published, now);
   if (is_loaded_) load_messages_.clear();
@@ -48,6 +59,7 @@ std::optional<ClusterSpec> ConfigReconciler::advance_reload(const ClusterView& v
     ClusterSpec next = spec;
     std::erase_if(next.bundles,
                   [&](const auto& item) { return item.first != spec.config.version; });
+    reduce_layout(next);
     return next;
   }
   const ConfigVersion version = spec.pending_config->version;
@@ -58,15 +70,23 @@ std::optional<ClusterSpec> ConfigReconciler::advance_reload(const ClusterView& v
     return report.load_errors.contains(version) && !report.loaded_versions.empty() &&
            view.needs_version(instance->id, version);
   });
-  if (!is_loaded_ && failed == view.instances.end()) return std::nullopt;
+  std::string error;
+  if (const std::optional<GroupId> shard = find_lost_pending_shard(view)) {
+    error = spec.layout.format_group(*shard) + " lost its store nodes as it started";
+  } else if (!is_loaded_ && failed != view.instances.end()) {
+    const NodeReport& report = (*failed)->report;
+    error = fmt::format("{}: {}", report.name, report.load_errors.at(version));
+  } else if (!is_loaded_ || !is_pending_chain_ready(view)) {
+    return std::nullopt;
+  }
   ClusterSpec next = spec;
   next.pending_config.reset();
-  if (is_loaded_) {
+  next.reload_error = error;
+  if (error.empty()) {
     next.config = *spec.pending_config;
   } else {
-    const NodeReport& report = (*failed)->report;
-    next.reload_error = fmt::format("{}: {}", report.name, report.load_errors.at(version));
     next.bundles.erase(version);
+    if (has_pending_chain_change(spec)) reduce_layout(next);
   }
   return next;
 }
@@ -98,8 +118,7 @@ bool ConfigReconciler::load_segments(const ClusterView& view, const Placement& p
             byte_count > kMaxUnacknowledgedBundleByteCount) {
           continue;
         }
-        const SharedBytes& message =
-            get_load_message(view.get_cluster_id(), version, *bundle, segment);
+        const SharedBytes& message = get_load_message(view.spec.layout, version, *bundle, segment);
         sender.send_encoded_command(node->id, static_cast<std::uint64_t>(version), message);
         byte_count += message.size();
       }
@@ -108,14 +127,18 @@ bool ConfigReconciler::load_segments(const ClusterView& view, const Placement& p
   return is_loaded;
 }
 
-const SharedBytes& ConfigReconciler::get_load_message(std::uint64_t cluster_id,
+const SharedBytes& ConfigReconciler::get_load_message(const ClusterLayout& layout,
                                                       ConfigVersion version,
                                                       const PackedBundle& bundle,
                                                       std::uint8_t segment_index) {
   SharedBytes& message = load_messages_[{version, segment_index}];
   if (message.empty()) {
-    message =
-        CommandSender::encode_message(LoadSegment{cluster_id, segment_index, version, bundle});
+    const SegmentConfig& segment = layout.segments[segment_index];
+    LoadSegment command{layout.cluster_id, segment.name, {}, version, bundle};
+    for (const FunctionConfig& function : segment.select_functions(layout.functions)) {
+      command.function_names.push_back(function.name);
+    }
+    message = CommandSender::encode_message(command);
   }
   return message;
 }
@@ -143,8 +166,9 @@ bool ConfigReconciler::activate_config(const ClusterView& view, bool is_spec_pub
     if (edge_->get_edge().get_pending_count(partition) > 0) {
       next_submit_times_[partition] = now + kResubmitDelay;
     } else if (now >= next_submit_times_[partition]) {
-      const ConditionalReload reload{version, report->committed_record_count};
-      edge_->get_edge().submit_record(partition, {RecordKind::kReload, {}, get_bytes(reload)});
+      const SharedBytes reload = encode_to_bytes(
+          ConditionalReload{version, report->committed_record_count, view.spec.config.chain});
+      edge_->get_edge().submit_record(partition, {RecordKind::kReload, {}, reload.get_view()});
       next_submit_times_[partition] = now + kResubmitDelay;
     }
   }

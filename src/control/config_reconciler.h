@@ -29,6 +29,8 @@ class ConfigReconciler {
   // no longer in use.
   std::optional<ClusterSpec> advance_reload(const ClusterView& view) const;
 
+  void handle_layout_change() { load_messages_.clear(); }
+
   // Throws DecodeError.
   void handle_bundle(const StoredBundle& bundle) { replicator_.handle_bundle(bundle); }
 
@@ -38,7 +40,7 @@ class ConfigReconciler {
  private:
   void observe_spec(const ClusterSpec& spec, MonotonicTime now);
   bool load_segments(const ClusterView& view, const Placement& placement, CommandSender& sender);
-  const SharedBytes& get_load_message(std::uint64_t cluster_id, ConfigVersion version,
+  const SharedBytes& get_load_message(const ClusterLayout& layout, ConfigVersion version,
                                       const PackedBundle& bundle, std::uint8_t segment_index);
   bool activate_config(const ClusterView& view, bool is_spec_published, MonotonicTime now);
 

@@ -49,6 +49,18 @@ std::vector<const KnownNode*> list_spec_holders(const ClusterView& view,
   return holders;
 }
 
+// Returns whether every store node has the functions of the layout.
+bool publish_functions(const ClusterView& view, CommandSender& sender) {
+  const std::uint64_t hash = hash_functions(view.spec.layout);
+  bool is_published = true;
+  for (const KnownNode* store : view.stores) {
+    if (store->report.cluster_id == 0 || store->report.functions_hash == hash) continue;
+    sender.send_command(store->id, JoinCluster{view.spec.layout, view.spec.revision});
+    is_published = false;
+  }
+  return is_published;
+}
+
 PauseEpoch get_latest_pause_epoch(const ClusterView& view) {
   PauseEpoch epoch = 0;
   for (const GroupView& group : view.groups) {
@@ -252,6 +264,7 @@ void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
   // A pause that only etcd knows of could be lost with its disk, and would then never end.
   is_converged &= is_published && reconcile_pause(view, sender_);
   // An unconfirmed spec may be older than the configuration that the partitions run.
+  if (is_published && is_spec_confirmed_) is_converged &= publish_functions(view, sender_);
   is_converged &= config_reconciler_->reconcile_config(
       view, placement, is_published && is_spec_confirmed_, sender_, now);
   is_converged &= route_publisher_.publish_routes(view, sender_, now);
@@ -321,7 +334,14 @@ void Controller::set_spec(ClusterSpec spec) {
     planner_.reset();
     config_reconciler_.emplace(transport_);
     route_publisher_ = {};
+  } else if (spec_->layout.functions != spec.layout.functions) {
+    // These keep groups and segments by index.
+    planner_.reset();
+    config_reconciler_->handle_layout_change();
+    route_publisher_ = {};
+    autoscaler_ = {};
   }
+  registry_.set_segments(spec.layout.segments);
   const SharedBytes content = SharedBytes::copy_from(get_text_bytes(encode_spec(spec)));
   document_message_ = CommandSender::encode_message(
       ClusterDocument{spec.layout.cluster_id, spec.revision, content});

@@ -8,12 +8,12 @@
 namespace chainkeeper {
 
 ConfigRevision make_config_revision(const LoadedChain& chain) {
-  ConfigRevision revision{chain.version, chain.config.plan};
-  for (std::size_t index = 0; index < chain.config.segments.size(); ++index) {
-    const ScalingPolicy& policy = chain.config.segments[index].scaling;
-    if (policy.is_enabled()) revision.scaling_policies[index] = policy;
-  }
-  return revision;
+  return {chain.version, chain.config.plan, chain.config.get_chain()};
+}
+
+ReloadRequest make_reload_request(const LoadedChain& chain, ConfigVersion replaced_version) {
+  return {replaced_version, make_config_revision(chain), pack_bundle(chain.bundle),
+          describe_table_layouts(chain)};
 }
 
 InitRequest make_init_request(const LoadedChain& chain, ClockMode clock_mode,

@@ -47,6 +47,7 @@ struct ReloadRequest {
   ConfigVersion replaced_version{};  // The one that the sender checked `config` against.
   ConfigRevision config;
   PackedBundle bundle;
+  TableLayouts table_layouts;  // Only those of added functions count.
 };
 
 struct RecoverRequest {
@@ -87,6 +88,8 @@ struct ControlReply {
 };
 
 ConfigRevision make_config_revision(const LoadedChain& chain);
+
+ReloadRequest make_reload_request(const LoadedChain& chain, ConfigVersion replaced_version);
 
 InitRequest make_init_request(const LoadedChain& chain, ClockMode clock_mode,
                               std::uint64_t cluster_id, std::uint64_t random_seed);

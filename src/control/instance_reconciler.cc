@@ -69,7 +69,8 @@ std::vector<bool> reconcile_assignments(const ClusterView& view,
       const auto is_usable = [&](const NodeId& node) {
         const KnownNode* known = view.registry.find_live_node(node);
         if (known == nullptr) return contains_node(segment_report.warm_instances, node);
-        return known->report.segment_index == segment && !known->report.loaded_versions.empty();
+        return known->report.segment == view.spec.layout.segments[segment].name &&
+               !known->report.loaded_versions.empty();
       };
       const InstancePair& plan = segments[segment].partitions[partition];
       next.push_back(get_next_assignment(plan, segment_report, is_usable));
@@ -77,14 +78,17 @@ std::vector<bool> reconcile_assignments(const ClusterView& view,
         return view.is_cut_off(node, segment, partition);
       };
       add_fallback_instances(view, partition, is_usable, is_cut_off, next.back());
-      if (next.back().empty()) next.back() = current[segment];
+      if (next.back().empty() && segment_report.is_in_chain) next.back() = current[segment];
       if (next.back() != current[segment] || !is_plan_running(plan, segment_report)) {
         is_converged[segment] = false;
       }
     }
     if (next == current) continue;
-    sender.send_command(view.groups[partition].leader.node,
-                        AssignInstances{view.get_cluster_id(), partition, std::move(next)});
+    AssignInstances command{view.get_cluster_id(), partition};
+    for (std::size_t segment = 0; segment < next.size(); ++segment) {
+      command.assignment[view.spec.layout.segments[segment].name] = std::move(next[segment]);
+    }
+    sender.send_command(view.groups[partition].leader.node, command);
   }
   return is_converged;
 }

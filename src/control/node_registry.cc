@@ -31,7 +31,32 @@ void update_rate(KnownNode& node, MonotonicTime now) {
 
 }  // namespace
 
+void NodeRegistry::set_segments(std::vector<SegmentConfig> segments) {
+  segments_ = std::move(segments);
+  for (auto& [id, node] : nodes_) align_segments(node.report);
+}
+
+void NodeRegistry::align_segments(NodeReport& report) const {
+  for (ReplicaReport& replica : report.replicas) {
+    if (!replica.partition || segments_.empty()) continue;
+    PartitionReport& partition = *replica.partition;
+    const auto names = std::exchange(partition.segment_names, {});
+    auto assignment = std::exchange(partition.assignment, {});
+    auto segments = std::exchange(partition.segments, {});
+    // The additional last elements stand for each segment that the partition lacks.
+    assignment.resize(names.size() + 1);
+    segments.resize(names.size() + 1, {.is_in_chain = false});
+    for (const SegmentConfig& segment : segments_) {
+      const std::size_t index = std::ranges::find(names, segment.name) - names.begin();
+      partition.segment_names.push_back(segment.name);
+      partition.assignment.push_back(assignment[index]);
+      partition.segments.push_back(segments[index]);
+    }
+  }
+}
+
 void NodeRegistry::record_report(const NodeId& from, NodeReport report, MonotonicTime now) {
+  align_segments(report);
   const auto [position, is_new] = nodes_.try_emplace(from);
   KnownNode& node = position->second;
   if (is_new) {

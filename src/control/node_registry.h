@@ -45,6 +45,9 @@ class NodeRegistry {
  public:
   explicit NodeRegistry(Duration node_timeout) : node_timeout_(node_timeout) {}
 
+  // Puts the segments of every PartitionReport, also of later ones, in the order of `segments`.
+  void set_segments(std::vector<SegmentConfig> segments);
+
   void record_report(const NodeId& from, NodeReport report, MonotonicTime now);
 
   // Shortens the node's timeout, because a closed connection usually means a dead process. Returns
@@ -71,8 +74,10 @@ class NodeRegistry {
 
  private:
   Duration get_timeout(const KnownNode& node) const;
+  void align_segments(NodeReport& report) const;
 
   Duration node_timeout_;
+  std::vector<SegmentConfig> segments_;
   std::map<NodeId, KnownNode> nodes_;
 };
 

@@ -30,11 +30,12 @@ void start_group(const ClusterView& view, const GroupView& group, const GroupOri
   for (const NodeId& voter : origin.voters) {
     if (group.has_replica_on(voter) || view.registry.find_live_node(voter) == nullptr) continue;
     if (origin.has_survivor) {
-      sender.send_command(voter, RecoverGroup{view.get_cluster_id(), group.group, generation});
+      sender.send_command(voter, RecoverGroup{view.get_cluster_id(), group.group, generation,
+                                              view.spec.config.version, view.spec.config.chain});
     } else {
-      sender.send_command(
-          voter, BootstrapGroup{view.get_cluster_id(), group.group, generation, origin.voters,
-                                origin.config_version, origin.snapshot_source});
+      sender.send_command(voter, BootstrapGroup{view.get_cluster_id(), group.group, generation,
+                                                origin.voters, origin.config_version,
+                                                origin.snapshot_source, view.spec.config.chain});
     }
   }
 }

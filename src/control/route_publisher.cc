@@ -36,7 +36,8 @@ bool RoutePublisher::publish_routes(const ClusterView& view, CommandSender& send
     publish(*store, has_base ? change_message_ : store_message_);
   }
   for (const KnownNode* instance : view.instances) {
-    const std::size_t segment = instance->report.segment_index.value_or(kUnknownSegment);
+    const std::size_t segment =
+        find_segment(view.spec.layout.segments, instance->report.segment).value_or(kUnknownSegment);
     if (segment < instance_messages_.size()) publish(*instance, instance_messages_[segment]);
   }
   return is_published;
@@ -70,11 +71,11 @@ std::vector<GroupRoute> RoutePublisher::observe_routes(const ClusterView& view) 
 void RoutePublisher::encode_routes(const ClusterView& view) {
   store_message_ = make_message(view, routes_);
   instance_messages_.clear();
-  for (std::size_t segment = 0; segment < view.spec.segments.size(); ++segment) {
+  for (const SegmentConfig& segment : view.spec.layout.segments) {
+    const auto functions = segment.select_functions(view.spec.layout.functions);
     std::vector<GroupRoute> shard_routes;
     for (const GroupRoute& route : routes_) {
-      if (view.spec.layout.segments[segment].has_function(route.group.function_index))
-        shard_routes.push_back(route);
+      if (find_function_index(functions, route.group.function_id)) shard_routes.push_back(route);
     }
     instance_messages_.push_back(make_message(view, std::move(shard_routes)));
   }

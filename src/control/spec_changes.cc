@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "control/chain_change.h"
 #include "control/replica_reconciler.h"
 #include "control/status_builder.h"
 #include "raft/membership.h"
@@ -26,8 +27,8 @@ class SpecEditor {
   }
 
   void operator()(const ScaleRequest& request) {
-    check_scale_request(request, next_.config);
     get_segment(request.segment_index) = {.instance_count = request.instance_count};
+    check_scale_request(request, next_.layout, next_.config);
   }
 
   void operator()(const MoveRequest& request) {
@@ -69,10 +70,12 @@ class SpecEditor {
     if (next_.pending_config && !is_in_use(next_.pending_config->version)) {
       next_.bundles.erase(next_.pending_config->version);
     }
+    if (has_pending_chain_change(next_)) reduce_layout(next_);
     next_.pending_config.reset();
     if (version == next_.config.version) return;
-    check_scaling_policies(request.config, next_.segments.size());
+    check_config_revision(request.config);
     next_.pending_config = request.config;
+    extend_layout(view_, placement_, request.table_layouts, next_);
     next_.bundles[version] = request.bundle;
     next_.reload_error.clear();
     if (next_.bundles.size() > kMaxLoadedVersionCount) {
@@ -195,7 +198,8 @@ ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& re
                    .replica_count = request.replica_count,
                    .config = request.config,
                    .bundles = {{version, request.bundle}},
-                   .table_layouts = request.table_layouts};
+                   .table_layouts = request.table_layouts,
+                   .next_function_id = static_cast<FunctionId>(request.layout.functions.size())};
   for (const SegmentConfig& segment : request.layout.segments) {
     spec.segments.push_back({segment.instance_count});
   }
@@ -215,14 +219,16 @@ ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& re
   return spec;
 }
 
-void check_scale_request(const ScaleRequest& request, const ConfigRevision& config) {
+void check_scale_request(const ScaleRequest& request, const ClusterLayout& layout,
+                         const ConfigRevision& config) {
   if (request.instance_count == 0 || request.instance_count > kMaxInstanceCount) {
     throw InputError(fmt::format("the instance count is {}, expected 1 to {}",
                                  request.instance_count, kMaxInstanceCount));
   }
-  if (const auto found = config.scaling_policies.find(request.segment_index);
-      found != config.scaling_policies.end()) {
-    const ScalingPolicy& policy = found->second;
+  const auto index =
+      find_segment(config.chain.segments, layout.segments[request.segment_index].name);
+  if (index && config.chain.segments[*index].scaling.is_enabled()) {
+    const ScalingPolicy& policy = config.chain.segments[*index].scaling;
     if (request.instance_count < policy.min_instance_count ||
         request.instance_count > policy.max_instance_count) {
       throw InputError(fmt::format(

@@ -11,7 +11,8 @@ namespace chainkeeper {
 ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& registry);
 
 // Throws InputError if the count is outside 1 to kMaxInstanceCount or the scaling policy's range.
-void check_scale_request(const ScaleRequest& request, const ConfigRevision& config);
+void check_scale_request(const ScaleRequest& request, const ClusterLayout& layout,
+                         const ConfigRevision& config);
 
 // `next` starts as a copy of `view.spec`.
 void apply_request(const OperatorRequest& request, const ClusterView& view,

@@ -34,6 +34,12 @@ struct SnapshotHeader {
   GroupId group;
 };
 
+GroupId to_stored_group(const ClusterLayout& layout, const GroupId& group) {
+  if (group.is_partition()) return group;
+  return GroupId::for_shard(find_function_index(layout.functions, group.function_id).value(),
+                            group.index);
+}
+
 template <typename... Parts>
 void write_checked_file(const std::filesystem::path& path, const Parts&... parts) {
   ByteWriter content;
@@ -125,16 +131,25 @@ Snapshot StateDirectory::read_snapshot(const Manifest& manifest, const GroupId& 
   return std::move(snapshot);
 }
 
+// A set names each function by its index in the chain, which is its ID in the restored cluster.
 void StateDirectory::write_snapshot(const Manifest& manifest, const GroupId& group,
-                                    const Snapshot& snapshot) const {
-  write_checked_file(get_snapshot_path(manifest, group), SnapshotHeader{manifest.id, group},
+                                    Snapshot snapshot) const {
+  for (SnapshotPiece& piece : snapshot) {
+    if (piece.kind != PieceKind::kPage) continue;
+    piece.function_id = find_function_index(manifest.layout.functions, piece.function_id).value();
+  }
+  write_checked_file(get_snapshot_path(manifest, group),
+                     SnapshotHeader{manifest.id, to_stored_group(manifest.layout, group)},
                      snapshot);
 }
 
 void StateDirectory::write_manifest(const Manifest& manifest) const {
-  write_checked_file(path_ / kManifestFile,
-                     StoredManifest{manifest.id, to_stored_layout(manifest.layout), manifest.bundle,
-                                    manifest.table_layouts, manifest.generations});
+  StoredManifest stored{manifest.id, to_stored_layout(manifest.layout), manifest.bundle,
+                        manifest.table_layouts};
+  for (const auto& [group, generation] : manifest.generations) {
+    stored.generations[to_stored_group(manifest.layout, group)] = generation;
+  }
+  write_checked_file(path_ / kManifestFile, stored);
   sync_directory(path_.parent_path());
   remove_unlisted_snapshots();
 }

@@ -51,8 +51,7 @@ class StateDirectory {
   Manifest read_manifest() const;
   Snapshot read_snapshot(const Manifest& manifest, const GroupId& group) const;
 
-  void write_snapshot(const Manifest& manifest, const GroupId& group,
-                      const Snapshot& snapshot) const;
+  void write_snapshot(const Manifest& manifest, const GroupId& group, Snapshot snapshot) const;
   // Completes the set, and then removes the snapshots of any other.
   void write_manifest(const Manifest& manifest) const;
   // Removes the snapshots that do not belong to the manifest's set.

@@ -30,7 +30,7 @@ class SnapshotTables final : public SavedTables {
 
   void write_snapshot() {
     std::erase_if(snapshot_, [&](const SnapshotPiece& piece) {
-      return piece.kind == PieceKind::kPage && piece.function_index == function_index_;
+      return piece.kind == PieceKind::kPage && piece.function_id == function_index_;
     });
     for (std::size_t index = 0; index < declarations_.size(); ++index) {
       append_pages(snapshot_, function_index_, index, declarations_[index].table->share_pages());
@@ -118,7 +118,7 @@ void migrate_function(const LoadedChain& chain, std::uint32_t function_index,
     if (group.is_partition()) {
       state.partitions.push_back(
           &groups.emplace_back(executor->get_tables(), snapshot, function_index));
-    } else if (group.function_index == function_index) {
+    } else if (group.function_id == function_index) {
       state.shards.push_back(
           &groups.emplace_back(ShardExecutor(type).get_tables(), snapshot, function_index));
     }

@@ -35,6 +35,7 @@ StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
   try {
     LoadedChain& saved = saved_chain.emplace(load_chain(unpack_bundle(manifest_.bundle), registry));
     saved.config.cluster.replica_count = chain.config.cluster.replica_count;
+    check_same_functions(saved.config.get_chain(), chain.config.get_chain());
     saved.config.segments = chain.config.segments;
     check_reload(saved.config, chain.config);
     check_table_layouts(manifest_.table_layouts,

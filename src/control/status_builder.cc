@@ -143,7 +143,7 @@ void describe_node_usage(const ClusterView& view, const Placement& placement,
     node.segment_index = view.get_segment_index(known.report);
     if (node.segment_index.value_or(0) >= view.spec.segments.size()) {
       node.segment_index.reset();
-      if (node.state == NodeState::kForeign || node.role != NodeRole::kInstance) continue;
+      if (node.state == NodeState::kForeign || known.report.requested_segment.empty()) continue;
       node.error = fmt::format("the chain has no function \"{}\"", known.report.requested_segment);
     }
   }

@@ -18,6 +18,10 @@ std::string describe_partitions(const FunctionConfig& function) {
   return "the partitions of " + function.name;
 }
 
+std::string describe_shards(const FunctionConfig& function) {
+  return "the shards of " + function.name;
+}
+
 std::vector<std::string> describe_tables(std::uint32_t version, const TableSet& tables) {
   std::vector<std::string> lines{describe_version(version)};
   for (const TableSet::Entry& entry : tables.get_entries()) {
@@ -34,7 +38,7 @@ std::unique_ptr<FunctionExecutor> make_empty_executor(const LoadedChain& chain,
                                                       std::uint32_t function_index) {
   return std::make_unique<FunctionExecutor>(
       chain.types[function_index],
-      FunctionPosition{.function_index = function_index,
+      FunctionPosition{.function_id = function_index,
                        .shard_count = chain.config.functions[function_index].shard_count},
       [&chain, function_index](ConfigVersion) {
         return std::make_shared<FunctionFactory>(chain.factories[function_index]);
@@ -64,8 +68,7 @@ TableLayouts describe_table_layouts(const LoadedChain& chain, const TableLayouts
     layouts[describe_partitions(function)] =
         describe_tables(version, make_empty_executor(chain, index)->get_tables());
     if (function.shard_count == 0) continue;
-    layouts["the shards of " + function.name] =
-        describe_tables(version, ShardExecutor(type).get_tables());
+    layouts[describe_shards(function)] = describe_tables(version, ShardExecutor(type).get_tables());
   }
   return layouts;
 }
@@ -79,6 +82,15 @@ void check_table_layouts(const TableLayouts& saved, const TableLayouts& current)
     throw InputError(fmt::format("{} were saved with {}, and this program has {}", owner,
                                  *saved_line, line == lines.end() ? "no such table" : *line));
   }
+}
+
+TableLayouts select_table_layouts(TableLayouts layouts, std::span<const FunctionConfig> functions) {
+  TableLayouts selected;
+  for (const FunctionConfig& function : functions) {
+    selected.insert(layouts.extract(describe_partitions(function)));
+    selected.insert(layouts.extract(describe_shards(function)));
+  }
+  return selected;
 }
 
 }  // namespace chainkeeper

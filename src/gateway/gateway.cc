@@ -55,6 +55,8 @@ Json to_json(const WorkerCounters& worker, const ClusterLayout& layout,
     report["gateway_drops"][std::string(kGatewayDropNames[index])] = counters.drop_counts[index];
   }
   for (const auto& [key, count] : counters.chain_drop_counts) {
+    if (key.first != kParserStage && layout.find_function(to_function_id(key.first)) == nullptr)
+      continue;
     report["chain_drops"][format_chain_drop(layout, registry, key.first, key.second)] = count;
   }
   return report;

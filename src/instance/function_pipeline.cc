@@ -16,27 +16,26 @@ constexpr Duration kMaxResendInterval = 1600ms;
 
 }  // namespace
 
-FunctionPipeline::FunctionPipeline(InstanceContext& context, const LoadState& load,
-                                   std::uint8_t function_index)
+FunctionPipeline::FunctionPipeline(InstanceContext& context, const LeaderHeader& start,
+                                   ConfigVersion version, FunctionConfig function)
     : context_(context),
-      partition_(load.header.partition),
-      generation_(load.header.generation),
-      recovery_epoch_(load.header.recovery_epoch),
-      function_index_(function_index),
-      part_index_(function_index - context.get_segment().first_function),
+      partition_(start.partition),
+      generation_(start.generation),
+      recovery_epoch_(start.recovery_epoch),
+      function_(std::move(function)),
       executor_(
-          *context.function_types[function_index_],
-          {partition_, function_index_, context.layout.functions[function_index_].shard_count,
-           context.layout.random_seed, context.layout.clock_mode == ClockMode::kLive,
+          get_function_type(context.registry, function_.type),
+          {partition_, function_.id, function_.shard_count, context.layout.random_seed,
+           context.layout.clock_mode == ClockMode::kLive,
            [&context] { context.busy_responder.answer_heartbeats(); }},
           [this](ConfigVersion needed) {
-            return context_.loader.find_factory(needed, part_index_);
+            return context_.loader.find_factory(needed, function_.name);
           },
-          load.config_version,
+          version,
           /*tracks_changes=*/true),
-      finished_(load.header.checkpoint),
+      finished_(start.checkpoint),
       completed_(finished_),
-      shard_results_(context.layout.functions[function_index_].shard_count) {}
+      shard_results_(function_.shard_count) {}
 
 void FunctionPipeline::process_batch(OpenBatch& batch) {
   CHECK_INVARIANT(batch.index == get_processed_batch() + 1, "batch {} does not follow batch {}",
@@ -127,7 +126,7 @@ MonotonicTime FunctionPipeline::poll() {
   if (context_.now < progress_time_ + kLocateDelay) return progress_time_ + kLocateDelay;
   for (const FunctionBatch::Request& request : get_part(*open_batches_.front()).requests) {
     if (request.reply) continue;
-    const GroupId shard = GroupId::for_shard(function_index_, request.shard);
+    const GroupId shard = GroupId::for_shard(function_.id, request.shard);
     context_.locator->refresh(shard, context_.now);
     context_.locator->record_wait(shard, Channel::kStream, progress_time_, context_.now);
   }
@@ -153,7 +152,7 @@ void FunctionPipeline::add_requests(OpenBatch& batch, Phase phase) {
 void FunctionPipeline::send_request(OpenBatch& batch, FunctionBatch::Request& request,
                                     bool is_oldest, bool is_probe) {
   request.epoch = epoch_;
-  const GroupId shard = GroupId::for_shard(function_index_, request.shard);
+  const GroupId shard = GroupId::for_shard(function_.id, request.shard);
   const NodeId& leader = context_.locator->get_location(shard).leader;
   if (leader.is_empty()) return context_.locator->refresh(shard, context_.now);
   const ShardOperations& operations =
@@ -199,7 +198,7 @@ SharedBytes FunctionPipeline::encode_result(OpenBatch& batch) const {
   FunctionOutput& output = get_part(batch).output;
   for (const FunctionBatch::Request& request : get_part(batch).requests) {
     encode(output.events,
-           LoggedEvent{SharedOrder{function_index_, request.phase, request.shard,
+           LoggedEvent{SharedOrder{function_.id, request.phase, request.shard,
                                    output.operations[to_index(request.phase)][request.shard].count,
                                    request.reply->first_position, request.reply->time,
                                    batch.parsed.get_next_sequence(), batch.parsed.get_end_time()}});

@@ -15,9 +15,15 @@ namespace chainkeeper {
 // the complete phase's as of `completed`, and every operation up to `finished` is committed.
 class FunctionPipeline {
  public:
-  // The tables are empty; the caller loads those of `load`. Requires that its configuration is
-  // loaded.
-  FunctionPipeline(InstanceContext& context, const LoadState& load, std::uint8_t function_index);
+  // The tables are empty; the caller loads those of the checkpoint of `start`. Requires that
+  // `version` is loaded.
+  FunctionPipeline(InstanceContext& context, const LeaderHeader& start, ConfigVersion version,
+                   FunctionConfig function);
+
+  const FunctionConfig& get_config() const { return function_; }
+
+  // Sets its index in OpenBatch::functions.
+  void set_part_index(std::size_t index) { part_index_ = index; }
 
   TableSet& get_tables() { return executor_.get_tables(); }
   const TableSet& get_tables() const { return executor_.get_tables(); }
@@ -57,8 +63,8 @@ class FunctionPipeline {
   std::uint16_t partition_;
   Generation generation_;
   RecoveryEpoch recovery_epoch_;
-  std::uint8_t function_index_;
-  std::size_t part_index_;  // In OpenBatch::functions.
+  FunctionConfig function_;
+  std::size_t part_index_ = 0;
   FunctionExecutor executor_;
 
   BatchIndex checkpoint_ = 0;

@@ -74,20 +74,17 @@ class BatchPool {
 // What the partitions of one instance share.
 struct InstanceContext {
   Transport& transport;
+  const FunctionRegistry& registry;
   SegmentLoader loader;
   PeerMonitor peers;
-  ClusterLayout layout;
-  std::vector<const FunctionType*> function_types;  // Parallel to layout.functions.
-  std::optional<GroupLocator> locator;              // Set when the instance joins a cluster.
-  std::optional<ShardLinks> shard_links;            // Set with `locator`.
+  ClusterLayout layout;  // Its functions may be outdated: each leader names those of its partition.
+  std::optional<GroupLocator> locator;    // Set when the instance joins a cluster.
+  std::optional<ShardLinks> shard_links;  // Set with `locator`.
   ShardRequestSender shard_requests{transport};
   BusyResponder busy_responder{transport};
   NodeCounters counters;
   MonotonicTime now;
   BatchPool free_batches;
-
-  // Requires that the instance has a segment.
-  const SegmentConfig& get_segment() const { return layout.segments[*loader.get_segment_index()]; }
 };
 
 }  // namespace chainkeeper

@@ -26,7 +26,7 @@ InstanceNode::InstanceNode(Transport& transport, const FunctionRegistry& registr
                            InstanceOptions options)
     : registry_(registry),
       options_(std::move(options)),
-      context_{transport, SegmentLoader(registry, options_.loads_in_background),
+      context_{transport, registry, SegmentLoader(registry, options_.loads_in_background),
                PeerMonitor(transport, options_.node.timeouts)},
       reports_(options_.node.report_interval) {}
 
@@ -52,6 +52,7 @@ NodeReport InstanceNode::make_report() const {
     shortest = std::min(shortest, silence);
   }
   report.join_error = join_error_;
+  report.function_types = list_type_names(registry_);
   context_.loader.fill_report(report);
   report.cached_partition_count =
       std::ranges::count_if(caches_, [](const auto& cache) { return cache.second.is_loaded(); });
@@ -166,18 +167,17 @@ void InstanceNode::handle_control_message(const NodeId& from, ByteView message) 
       [&](const JoinCluster& command) { join_cluster(command.layout); },
       [&](const LimitReports& command) { reports_.set_min_interval(command.min_interval); },
       [&](const UpdateRoutes& command) {
-        if (!is_own_cluster(command.cluster_id)) return;
-        routes_revision_ = command.revision;
-        context_.locator->add_routes(command.routes);
-        reports_.note_change();
+        if (is_own_cluster(command.cluster_id)) update_routes(command);
       },
       [&](const LoadSegment& command) {
-        if (!is_own_cluster(command.cluster_id) ||
-            command.segment_index >= context_.layout.segments.size())
-          return;
-        context_.loader.start_load(command, context_.layout.segments[command.segment_index]);
-        shards_ = context_.layout.list_shards(context_.get_segment());
+        if (!is_own_cluster(command.cluster_id)) return;
+        context_.loader.start_load(command);
         reports_.note_change();
+      },
+      [&](const UnloadSegment& command) {
+        const auto is_in_use = [](const auto& cache) { return cache.second.is_loaded(); };
+        if (!is_own_cluster(command.cluster_id) || std::ranges::any_of(caches_, is_in_use)) return;
+        context_.loader.unload_segment(command.segment);
       },
       [&](const ClearLoadError& command) {
         if (!is_own_cluster(command.cluster_id)) return;
@@ -186,10 +186,22 @@ void InstanceNode::handle_control_message(const NodeId& from, ByteView message) 
       });
 }
 
+void InstanceNode::update_routes(const UpdateRoutes& command) {
+  routes_revision_ = command.revision;
+  context_.locator->add_routes(command.routes);
+  for (const GroupId& shard : std::exchange(shards_, {})) {
+    if (std::ranges::count(command.routes, shard, &GroupRoute::group) == 0) {
+      context_.shard_links->forget_shard(shard);
+    }
+  }
+  for (const GroupRoute& route : command.routes) shards_.push_back(route.group);
+  reports_.note_change();
+}
+
 void InstanceNode::join_cluster(const ClusterLayout& layout) {
   if (context_.locator || layout.cluster_id == 0) return;
   try {
-    context_.function_types = find_function_types(layout, registry_);
+    find_function_types(layout, registry_);
     context_.layout = layout;
     context_.locator.emplace(context_.transport, layout.cluster_id);
     context_.shard_links.emplace(context_.peers, *context_.locator);

@@ -38,8 +38,8 @@ class InstanceNode final : public Node {
   void handle_control_message(const NodeId& from, ByteView message);
   void join_cluster(const ClusterLayout& layout);
   void handle_location(const GroupLocation& location);
+  void update_routes(const UpdateRoutes& command);
   void resend_shard_requests();
-  // Calls `visit(GroupId)` for each shard that this instance uses.
 
   // Runs `handle` on the cache of the header's partition, unless the header is outdated.
   template <typename Handler>
@@ -50,7 +50,7 @@ class InstanceNode final : public Node {
   InstanceContext context_;
   ReportSchedule reports_;
   std::map<std::uint16_t, PartitionCache> caches_;  // By partition.
-  std::vector<GroupId> shards_;                     // Of its segment.
+  std::vector<GroupId> shards_;                     // Of its segment, as the last routes list them.
   std::uint64_t routes_revision_ = 0;
   std::string join_error_;
 };

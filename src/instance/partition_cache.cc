@@ -32,8 +32,9 @@ bool PartitionCache::accept_header(const NodeId& from, const LeaderHeader& heade
 }
 
 void PartitionCache::handle_probe(const ProbeInstance& probe) {
-  const bool is_available = context_.loader.get_segment_index() == probe.segment_index &&
-                            context_.loader.is_loaded(probe.config_version);
+  const bool is_available = context_.loader.has_factories(probe.config_version, probe.functions);
+  if (pipeline_ && pipeline_->get_functions() != probe.functions)
+    change_functions(probe, is_available);
   if (!is_available) {
     context_.transport.send_message(
         leader_, InstancePosition{partition_, header_.generation, header_.term, header_.epoch,
@@ -45,10 +46,18 @@ void PartitionCache::handle_probe(const ProbeInstance& probe) {
                                 pipeline_->get_processed_batch() < probe.last_dispatched_batch));
 }
 
+// A leader probes before it sends any batch of a new chain, and has committed those of the old one.
+void PartitionCache::change_functions(const ProbeInstance& probe, bool is_available) {
+  const bool is_idle =
+      is_loaded() && pipeline_->get_processed_batch() == pipeline_->get_finished_batch();
+  if (!is_available || !is_idle) return discard();
+  pipeline_->set_functions(probe.functions, probe.config_version);
+}
+
 void PartitionCache::handle_load(const LoadState& load) {
   const bool is_repeat = (fetcher_ && fetcher_->is_fetching(leader_, load.snapshot)) ||
                          (is_loaded() && pipeline_->get_finished_batch() >= load.header.checkpoint);
-  if (is_repeat || !context_.loader.is_loaded(load.config_version)) return;
+  if (is_repeat || !context_.loader.has_factories(load.config_version, load.functions)) return;
   discard();
   shard_generations_ = load.shard_generations;
   pipeline_.emplace(context_, load, [this](BatchResult result) {
@@ -102,10 +111,12 @@ void PartitionCache::handle_pieces(const NodeId& from, Pieces& pieces) {
 
 void PartitionCache::handle_reply(ShardReply& reply) {
   if (!is_loaded() || reply.id.partition_generation != header_.generation ||
-      reply.id.recovery_epoch != header_.recovery_epoch ||
-      !context_.get_segment().has_function(reply.id.shard.function_index)) {
+      reply.id.recovery_epoch != header_.recovery_epoch) {
     return;
   }
+  const std::vector<FunctionConfig>& functions = pipeline_->get_functions();
+  const auto function_index = find_function_index(functions, reply.id.shard.function_id);
+  if (!function_index) return;
   // Another generation of the shard can have other results for the same operations. The requests
   // stay unanswered, so their resends repeat the report until the leader starts a new epoch.
   const Generation expected_generation = get_shard_generation(shard_generations_, reply.id.shard);
@@ -116,7 +127,7 @@ void PartitionCache::handle_reply(ShardReply& reply) {
   if (reply.shard_generation != expected_generation) return;
   if (reply.status == ShardStatus::kMismatch) {
     halt_partition(
-        reply.id.batch, reply.id.shard.function_index,
+        reply.id.batch, functions[*function_index],
         fmt::format("is not deterministic: batch {} issued other shared operations than in "
                     "its first execution",
                     reply.id.batch));
@@ -138,11 +149,10 @@ MonotonicTime PartitionCache::poll() {
   return fetcher_ ? fetcher_->poll(context_.now) : pipeline_->poll();
 }
 
-void PartitionCache::halt_partition(BatchIndex batch, std::size_t function_index,
+void PartitionCache::halt_partition(BatchIndex batch, const FunctionConfig& function,
                                     std::string_view defect) {
   halted_batch_ = batch;
-  halt_reason_ =
-      fmt::format("function {} {}", context_.layout.functions[function_index].name, defect);
+  halt_reason_ = fmt::format("function {} {}", function.name, defect);
   send_halt();
 }
 
@@ -174,8 +184,7 @@ void PartitionCache::send_result(const BatchResult& result) {
   const std::size_t byte_count = count_result_bytes(result.results);
   if (byte_count <= kMaxBatchResultBytes) return context_.transport.send_message(leader_, result);
   const auto largest = std::ranges::max_element(result.results, {}, &SharedBytes::size);
-  halt_partition(result.batch,
-                 context_.get_segment().first_function + (largest - result.results.begin()),
+  halt_partition(result.batch, pipeline_->get_functions().at(largest - result.results.begin()),
                  fmt::format("has a result of {} bytes for batch {}, the limit is {}", byte_count,
                              result.batch, kMaxBatchResultBytes));
 }

@@ -40,7 +40,8 @@ class PartitionCache {
   }
 
  private:
-  void halt_partition(BatchIndex batch, std::size_t function_index, std::string_view defect);
+  void change_functions(const ProbeInstance& probe, bool is_available);
+  void halt_partition(BatchIndex batch, const FunctionConfig& function, std::string_view defect);
   void send_halt();
   void send_position(bool has_gap);
   void report_gap();

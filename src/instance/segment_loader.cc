@@ -27,23 +27,42 @@ bool SegmentLoader::is_loaded(ConfigVersion version) const {
 }
 
 std::shared_ptr<const FunctionFactory> SegmentLoader::find_factory(ConfigVersion version,
-                                                                   std::size_t offset) const {
+                                                                   const std::string& name) const {
   const auto found = std::ranges::find(loaded_, version, &Loaded::version);
-  return found == loaded_.end() ? nullptr : found->factories[offset];
+  if (found == loaded_.end() || !found->factories.contains(name)) return nullptr;
+  return found->factories.at(name);
 }
 
-void SegmentLoader::start_load(const LoadSegment& command, const SegmentConfig& segment) {
-  if (segment_index_.value_or(command.segment_index) != command.segment_index) return;
-  segment_index_ = command.segment_index;
+bool SegmentLoader::has_factories(ConfigVersion version,
+                                  std::span<const FunctionConfig> functions) const {
+  return !functions.empty() && std::ranges::all_of(functions, [&](const FunctionConfig& function) {
+    return find_factory(version, function.name) != nullptr &&
+           std::ranges::count(registry_, function.type, &FunctionType::name) > 0 &&
+           function.shard_count <= kMaxShardCount;
+  });
+}
+
+void SegmentLoader::unload_segment(const std::string& segment) {
+  if (segment != segment_ || !loads_.empty()) return;
+  segment_.clear();
+  loaded_.clear();
+  errors_.clear();
+}
+
+void SegmentLoader::start_load(const LoadSegment& command) {
+  if (!segment_.empty() && segment_ != command.segment) return;
+  segment_ = command.segment;
   const ConfigVersion version = command.version;
   if (is_loaded(version) || std::ranges::find(loads_, version, &Load::version) != loads_.end())
     return;
-  auto load = [&registry = registry_, segment, command] {
+  auto load = [&registry = registry_, command] {
     const ConfigBundle bundle = unpack_command_bundle(command);
     Factories factories;
-    for (std::size_t index = segment.first_function; index < segment.end_function; ++index) {
-      factories.push_back(
-          std::make_shared<FunctionFactory>(load_function(bundle, registry, index)));
+    const ChainConfig config = parse_chain_config(bundle, registry);
+    for (const std::string& name : command.function_names) {
+      const std::optional<std::size_t> index = find_function_index(config.functions, name);
+      if (!index) continue;
+      factories[name] = std::make_shared<FunctionFactory>(load_function(bundle, registry, *index));
     }
     return factories;
   };
@@ -72,7 +91,7 @@ bool SegmentLoader::poll() {
 }
 
 void SegmentLoader::fill_report(NodeReport& report) const {
-  report.segment_index = segment_index_;
+  report.segment = segment_;
   for (const Load& load : loads_) report.loading_versions.push_back(load.version);
   for (const Loaded& loaded : loaded_) report.loaded_versions.push_back(loaded.version);
   report.load_errors = errors_;

@@ -20,15 +20,18 @@ class SegmentLoader {
   SegmentLoader(const FunctionRegistry& registry, bool loads_in_background)
       : registry_(registry), loads_in_background_(loads_in_background) {}
 
-  std::optional<std::uint8_t> get_segment_index() const { return segment_index_; }
-
   bool is_loaded(ConfigVersion version) const;
-  // `offset` counts from the segment's first function. Returns null unless `version` is loaded.
+  // Returns null unless `version` is loaded, and has a function of this segment with `name`.
   std::shared_ptr<const FunctionFactory> find_factory(ConfigVersion version,
-                                                      std::size_t offset) const;
+                                                      const std::string& name) const;
+
+  bool has_factories(ConfigVersion version, std::span<const FunctionConfig> functions) const;
 
   // The first call fixes the segment; a call for another one is ignored.
-  void start_load(const LoadSegment& command, const SegmentConfig& segment);
+  void start_load(const LoadSegment& command);
+
+  // Does nothing if it has another segment, or is still loading.
+  void unload_segment(const std::string& segment);
 
   // Returns true if a load has ended.
   bool poll();
@@ -38,7 +41,7 @@ class SegmentLoader {
   void fill_report(NodeReport& report) const;
 
  private:
-  using Factories = std::vector<std::shared_ptr<const FunctionFactory>>;
+  using Factories = std::map<std::string, std::shared_ptr<const FunctionFactory>>;  // By name.
 
   struct Load {
     ConfigVersion version{};
@@ -52,7 +55,7 @@ class SegmentLoader {
 
   const FunctionRegistry& registry_;
   bool loads_in_background_;
-  std::optional<std::uint8_t> segment_index_;
+  std::string segment_;  // Empty for a spare.
   std::list<Load> loads_;
   std::deque<Loaded> loaded_;  // Oldest first.
   std::map<ConfigVersion, std::string> errors_;

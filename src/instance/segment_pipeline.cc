@@ -7,14 +7,32 @@ namespace chainkeeper {
 SegmentPipeline::SegmentPipeline(InstanceContext& context, const LoadState& load,
                                  ResultHandler handle_result)
     : context_(context),
-      segment_(context.get_segment()),
-      needs_payload_(needs_payload(segment_, context.function_types)),
+
       header_(load.header),
       handle_result_(std::move(handle_result)),
       finished_(load.header.checkpoint) {
-  for (std::size_t index = segment_.first_function; index < segment_.end_function; ++index) {
-    functions_.emplace_back(context, load, index);
+  set_functions(load.functions, load.config_version);
+}
+
+// A new function has no deltas in the batches before the one that adds it, so it can start earlier.
+void SegmentPipeline::set_functions(const std::vector<FunctionConfig>& configs,
+                                    ConfigVersion version) {
+  CHECK_INVARIANT(open_batches_.empty(), "the functions change while batch {} is open",
+                  finished_ + 1);
+  LeaderHeader start = header_;
+  start.checkpoint = finished_;
+  std::list<FunctionPipeline> old_functions = std::exchange(functions_, {});
+  for (const FunctionConfig& config : configs) {
+    const auto kept = std::ranges::find(old_functions, config, &FunctionPipeline::get_config);
+    if (kept != old_functions.end()) {
+      functions_.splice(functions_.end(), old_functions, kept);
+    } else {
+      functions_.emplace_back(context_, start, version, config);
+    }
+    functions_.back().set_part_index(functions_.size() - 1);
   }
+  configs_ = configs;
+  needs_payload_ = std::ranges::any_of(configs, &FunctionConfig::needs_payload);
 }
 
 void SegmentPipeline::set_checkpoint(BatchIndex checkpoint) {
@@ -22,7 +40,7 @@ void SegmentPipeline::set_checkpoint(BatchIndex checkpoint) {
 }
 
 void SegmentPipeline::load_piece(SnapshotPiece&& piece) {
-  get_function(piece.function_index)
+  get_function(piece.function_id)
       .get_tables()
       .append_page(piece.table_index, std::move(piece.bytes));
 }
@@ -54,8 +72,9 @@ void SegmentPipeline::follow_batch(const FollowBatch& message) {
     throw DecodeError(fmt::format("batch {} has the deltas of {} functions, expected {}",
                                   message.batch, message.deltas.size(), functions_.size()));
   }
-  for (std::size_t index = 0; index < functions_.size(); ++index) {
-    functions_[index].follow_batch(message.batch, message.deltas[index], message.end_time);
+  auto deltas = message.deltas.begin();
+  for (FunctionPipeline& function : functions_) {
+    function.follow_batch(message.batch, *deltas++, message.end_time);
   }
   if (!open_batches_.empty()) retire_first_batch();
   ++finished_;
@@ -63,7 +82,7 @@ void SegmentPipeline::follow_batch(const FollowBatch& message) {
 }
 
 void SegmentPipeline::handle_reply(ShardReply& reply) {
-  get_function(reply.id.shard.function_index).handle_reply(reply);
+  get_function(reply.id.shard.function_id).handle_reply(reply);
   advance();
 }
 
@@ -79,11 +98,11 @@ MonotonicTime SegmentPipeline::poll() {
   return deadline;
 }
 
-FunctionPipeline& SegmentPipeline::get_function(std::size_t function_index) {
-  if (!segment_.has_function(function_index)) {
-    throw DecodeError(fmt::format("segment {} has no function {}", segment_.name, function_index));
+FunctionPipeline& SegmentPipeline::get_function(FunctionId function_id) {
+  for (FunctionPipeline& function : functions_) {
+    if (function.get_config().id == function_id) return function;
   }
-  return functions_[function_index - segment_.first_function];
+  throw DecodeError(fmt::format("the segment has no function with ID {}", function_id));
 }
 
 bool SegmentPipeline::has_configs(const OpenBatch& batch) const {

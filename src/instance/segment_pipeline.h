@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -20,14 +21,20 @@ class SegmentPipeline {
   // loaded.
   SegmentPipeline(InstanceContext& context, const LoadState& load, ResultHandler handle_result);
 
-  const TableSet& get_tables(std::size_t function_index) const {
-    return functions_.at(function_index - segment_.first_function).get_tables();
+  // `offset` counts from the segment's first function.
+  const TableSet& get_tables(std::size_t offset) const {
+    return std::next(functions_.begin(), offset)->get_tables();
   }
+  const std::vector<FunctionConfig>& get_functions() const { return configs_; }
   Generation get_generation() const { return header_.generation; }
   BatchIndex get_finished_batch() const { return finished_; }
   // Returns the last batch that has entered the first function.
   BatchIndex get_processed_batch() const { return finished_ + open_batches_.size(); }
   void set_checkpoint(BatchIndex checkpoint);
+
+  // Keeps the tables of those functions that it has; the others start empty. Requires that no batch
+  // is open, and that `version` is loaded.
+  void set_functions(const std::vector<FunctionConfig>& configs, ConfigVersion version);
 
   // The next four throw DecodeError.
 
@@ -46,18 +53,18 @@ class SegmentPipeline {
   MonotonicTime poll();
 
  private:
-  FunctionPipeline& get_function(std::size_t function_index);
+  FunctionPipeline& get_function(FunctionId function_id);
   bool has_configs(const OpenBatch& batch) const;
   void advance();
   void retire_first_batch();
 
   InstanceContext& context_;
-  const SegmentConfig& segment_;
-  bool needs_payload_;
+  std::vector<FunctionConfig> configs_;
+  bool needs_payload_ = false;
   LeaderHeader header_;  // Of the LoadState.
   ResultHandler handle_result_;
   BatchIndex finished_;
-  std::deque<FunctionPipeline> functions_;
+  std::list<FunctionPipeline> functions_;                // Parallel to configs_.
   std::deque<std::unique_ptr<OpenBatch>> open_batches_;  // From finished_ + 1.
 };
 

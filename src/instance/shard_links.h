@@ -20,6 +20,9 @@ class ShardLinks {
   // Checks the links to all shards for a while. A batch uses its shards in turn, and would
   // otherwise wait for one detection and handover after another.
   void check_all_links(MonotonicTime now);
+
+  void forget_shard(const GroupId& shard) { failure_times_.erase(shard); }
+
   // Call it before PeerMonitor::handle_disconnect.
   void handle_disconnect(const GroupId& shard, const NodeId& peer, MonotonicTime now);
   // Returns true if the link works again, and requests may have been lost.

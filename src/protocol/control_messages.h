@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/shared_bytes.h"
 #include "protocol/link_health.h"
 #include "protocol/packed_bundle.h"
@@ -24,6 +25,9 @@ enum class NodeRole : std::uint8_t { kStore, kInstance, kGateway };
 // dispatches to the first one that is warm and healthy.
 using InstanceAssignment = std::vector<std::vector<NodeId>>;
 
+// The same by the name of the segment. It includes those that a reload is about to add.
+using NamedAssignment = std::map<std::string, std::vector<NodeId>>;
+
 struct DropCount {
   std::uint8_t stage = 0;
   std::uint8_t reason = 0;
@@ -34,6 +38,7 @@ struct SegmentReport {
   NodeId active_instance;                  // Empty if there is none.
   std::vector<NodeId> warm_instances;      // Includes the active one.
   std::uint64_t pending_record_count = 0;  // Dispatched and not yet committed.
+  bool is_in_chain = true;                 // Otherwise a reload will add it, or has removed it.
 };
 
 // Known only to the leader of a partition.
@@ -53,6 +58,8 @@ struct PartitionReport {
   std::vector<DropCount> drop_counts;
   std::string alarm;          // Why the partition is halted or suspended; empty if it is not.
   Duration stall_duration{};  // For which batches have waited without any commit.
+  // Of `assignment` and `segments`. A controller puts all three in the order of its layout.
+  std::vector<std::string> segment_names;
 };
 
 struct ReplicaReport {
@@ -120,9 +127,11 @@ struct NodeReport {
   std::map<NodeId, Duration> peer_silences;  // The time since it last heard each peer.
   std::vector<StalledGroup> stalled_groups;  // Those that this node waits for as a client.
   std::string join_error;                    // Why it has refused JoinCluster.
+  std::vector<std::string> function_types;   // Those that its program has.
 
   // Only from a store node.
   std::uint64_t document_revision = 0;
+  std::uint64_t functions_hash = 0;            // Of its layout.
   std::vector<ConfigVersion> stored_versions;  // Of each StoredBundle that it keeps.
   std::vector<ReplicaReport> replicas;
   // A group's live time minus the node's wall clock, for the group where they differ most.
@@ -130,7 +139,7 @@ struct NodeReport {
 
   // Only from an instance.
   std::string requested_segment;  // The name given on its command line; empty for a spare.
-  std::optional<std::uint8_t> segment_index;
+  std::string segment;            // The one that it has loaded, if any.
   std::vector<ConfigVersion> loading_versions;
   std::vector<ConfigVersion> loaded_versions;
   std::map<ConfigVersion, std::string> load_errors;  // Until it loads, or until ClearLoadError.
@@ -154,7 +163,14 @@ struct LimitReports {
 struct JoinCluster {
   static constexpr MessageType kType = MessageType::kJoinCluster;
   ClusterLayout layout;
+  // If not 0, a store node that is a member already takes the functions of `layout`, unless it has
+  // those of a later revision of the spec. It frees the shards of all others.
+  std::uint64_t spec_revision = 0;
 };
+
+inline std::uint64_t hash_functions(const ClusterLayout& layout) {
+  return hash_bytes(encode_to_bytes(layout.functions).get_view());
+}
 
 // Store nodes pass routes on to edges. An instance needs only those of its segment's shards.
 struct UpdateRoutes {
@@ -176,7 +192,8 @@ struct BootstrapGroup {
   std::vector<NodeId> voters;  // The first becomes the leader.
   ConfigVersion config_version{};
   NodeId snapshot_source;  // Answers RequestSnapshot with the first state. Empty: the group starts
-                           // empty.
+  // empty.
+  Chain chain;  // Of `config_version`.
 };
 
 // To the leader, which replicates `epoch` unless the group has a later one. For a shard it is only
@@ -221,6 +238,9 @@ struct RecoverGroup {
   std::uint64_t cluster_id = 0;
   GroupId group;
   Generation generation = 0;
+  // A partition whose survivor has another chain takes these, and loses its uncommitted batches.
+  ConfigVersion config_version{};
+  Chain chain;
 };
 
 // To the leader of a partition, which replicates the assignment.
@@ -228,7 +248,7 @@ struct AssignInstances {
   static constexpr MessageType kType = MessageType::kAssignInstances;
   std::uint64_t cluster_id = 0;
   std::uint16_t partition = 0;
-  InstanceAssignment assignment;
+  NamedAssignment assignment;
 };
 
 // An instance keeps this many configurations, so no more may be in use at once.
@@ -239,9 +259,17 @@ inline constexpr std::size_t kMaxLoadedVersionCount = 4;
 struct LoadSegment {
   static constexpr MessageType kType = MessageType::kLoadSegment;
   std::uint64_t cluster_id = 0;
-  std::uint8_t segment_index = 0;
+  std::string segment;
+  std::vector<std::string> function_names;  // It loads those that `bundle` has.
   ConfigVersion version{};  // Of `bundle`, which takes too long to unpack on the event loop.
   PackedBundle bundle;
+};
+
+// Makes an instance of a removed segment a spare again, unless it still has a cache.
+struct UnloadSegment {
+  static constexpr MessageType kType = MessageType::kUnloadSegment;
+  std::uint64_t cluster_id = 0;
+  std::string segment;
 };
 
 // Removes `version` from an instance's load_errors, because the instance no longer needs it.

@@ -29,8 +29,9 @@ struct LeaderHeader {
 struct ProbeInstance {
   static constexpr MessageType kType = MessageType::kProbeInstance;
   LeaderHeader header;
-  std::uint8_t segment_index = 0;
-  ConfigVersion config_version{};  // At the checkpoint.
+  // These two are as of the checkpoint.
+  std::vector<FunctionConfig> functions;  // Of the segment.
+  ConfigVersion config_version{};
   // What the leader has sent so far, so that the instance can tell whether it lost a message.
   BatchIndex last_followed_batch = 0;
   BatchIndex last_dispatched_batch = 0;
@@ -60,6 +61,7 @@ struct LoadState {
   SnapshotHandle snapshot;
   ShardGenerations shard_generations;  // Of the header's recovery epoch.
   FetchPriority priority = FetchPriority::kUrgent;
+  std::vector<FunctionConfig> functions;  // Of the segment.
 };
 
 // Of all functions' results for one batch, which one log entry, and so one message, must hold.

@@ -25,17 +25,17 @@ constexpr Duration kMinRequestInterval = 2ms;
 
 }  // namespace
 
-void append_pages(Snapshot& snapshot, std::size_t function_index, std::size_t table_index,
+void append_pages(Snapshot& snapshot, std::size_t function_id, std::size_t table_index,
                   const std::vector<SharedBytes>& pages) {
   for (const SharedBytes& page : pages) {
-    snapshot.push_back({PieceKind::kPage, static_cast<std::uint8_t>(function_index),
+    snapshot.push_back({PieceKind::kPage, static_cast<std::uint8_t>(function_id),
                         static_cast<std::uint8_t>(table_index), page});
   }
 }
 
-void load_pages(const Snapshot& snapshot, std::size_t function_index, TableSet& tables) {
+void load_pages(const Snapshot& snapshot, std::size_t function_id, TableSet& tables) {
   for (const SnapshotPiece& piece : snapshot) {
-    if (piece.kind == PieceKind::kPage && piece.function_index == function_index) {
+    if (piece.kind == PieceKind::kPage && piece.function_id == function_id) {
       tables.append_page(piece.table_index, piece.bytes);
     }
   }

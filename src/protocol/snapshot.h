@@ -22,7 +22,7 @@ enum class PieceKind : std::uint8_t {
 
 struct SnapshotPiece {
   PieceKind kind = PieceKind::kSummary;
-  std::uint8_t function_index = 0;
+  std::uint8_t function_id = 0;
   std::uint8_t table_index = 0;
   SharedBytes bytes;
 };
@@ -44,11 +44,11 @@ struct ShardSummary {
 };
 
 // Appends the pages of one table.
-void append_pages(Snapshot& snapshot, std::size_t function_index, std::size_t table_index,
+void append_pages(Snapshot& snapshot, std::size_t function_id, std::size_t table_index,
                   const std::vector<SharedBytes>& pages);
 
 // Loads the pages of one function into empty tables. Throws DecodeError.
-void load_pages(const Snapshot& snapshot, std::size_t function_index, TableSet& tables);
+void load_pages(const Snapshot& snapshot, std::size_t function_id, TableSet& tables);
 
 // Names a snapshot that a node offers.
 struct SnapshotHandle {

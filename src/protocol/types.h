@@ -32,18 +32,16 @@ constexpr bool is_paused(PauseEpoch epoch) { return epoch % 2 == 1; }
 
 // A replication group: a partition, or a shard of a function.
 struct GroupId {
-  static constexpr std::uint8_t kNoFunction = 0xff;
-
-  std::uint8_t function_index = kNoFunction;
+  FunctionId function_id = kNoFunctionId;
   std::uint16_t index = 0;
 
   static GroupId for_partition(std::size_t partition) {
-    return {kNoFunction, static_cast<std::uint16_t>(partition)};
+    return {kNoFunctionId, static_cast<std::uint16_t>(partition)};
   }
-  static GroupId for_shard(std::size_t function, std::size_t shard) {
-    return {static_cast<std::uint8_t>(function), static_cast<std::uint16_t>(shard)};
+  static GroupId for_shard(FunctionId function, std::size_t shard) {
+    return {function, static_cast<std::uint16_t>(shard)};
   }
-  bool is_partition() const { return function_index == kNoFunction; }
+  bool is_partition() const { return function_id == kNoFunctionId; }
 
   friend auto operator<=>(const GroupId&, const GroupId&) = default;
 };
@@ -75,13 +73,15 @@ struct RestorePoint {
   std::vector<SavedPartition> partitions;
 };
 
-// What `init` fixes for the life of a cluster.
+// What `init` fixes for the life of a cluster, and the functions and segments that it has.
 struct ClusterLayout {
   std::uint64_t cluster_id = 0;
   std::uint64_t random_seed = 0;
   ClockMode clock_mode = ClockMode::kLive;
   std::uint32_t partition_count = 0;
   std::uint64_t window_byte_count = 0;
+  // These two are the chain. While a reload changes that, they have the members of both the old
+  // and the new chain, in no particular order.
   std::vector<FunctionConfig> functions;
   std::vector<SegmentConfig> segments;  // Their instance counts are only the initial ones.
   ConfigVersion initial_config_version{};
@@ -89,10 +89,12 @@ struct ClusterLayout {
   RestorePoint restore_point;             // Only with a restored_cluster_id.
 
   bool has_group(const GroupId& group) const;
-  bool has_valid_segments() const;
+  Chain get_chain() const { return {functions, segments}; }
+  // Returns null if there is none.
+  const FunctionConfig* find_function(FunctionId id) const;
   std::vector<GroupId> list_shards(const SegmentConfig& segment) const;
 
-  // Returns the partitions, then the shards of each function.
+  // Returns the partitions, then the shards by the ID of their function.
   std::vector<GroupId> list_groups() const;
 
   // Returns "partition 3" or "scan_detector shard 0".
@@ -112,9 +114,6 @@ std::uint8_t get_function_index(const ClusterLayout& layout, const std::string& 
 
 // Accepts the name of a segment or of one of its functions. Throws InputError.
 std::uint8_t get_segment_index(const ClusterLayout& layout, const std::string& name);
-
-// Returns whether the instances of `segment` receive whole packets instead of descriptors.
-bool needs_payload(const SegmentConfig& segment, const std::vector<const FunctionType*>& types);
 
 struct DropName {
   std::string stage;
@@ -187,6 +186,7 @@ enum class MessageType : std::uint8_t {
   kSetPauseEpoch,
   kLimitReports,
   kClearLoadError,
+  kUnloadSegment,
 
   kStreamPing = 56,
   kStreamPong,

@@ -16,7 +16,8 @@ std::size_t ActionList::count_before(std::size_t record_index) const {
 
 std::string_view get_stage_name(const ChainConfig& config, std::size_t stage) {
   if (stage == kParserStage) return "parser";
-  return config.functions.at(stage - 1).name;
+  return config.functions[find_function_index(config.functions, to_function_id(stage)).value()]
+      .name;
 }
 
 std::string_view get_drop_reason_name(const FunctionType* type, std::uint8_t reason) {

@@ -9,6 +9,12 @@
 
 namespace chainkeeper {
 
+// A stage names the source of an action: the parser (0) or a function (its ID plus 1).
+inline constexpr std::uint8_t kParserStage = 0;
+
+constexpr std::uint8_t to_stage(FunctionId id) { return id + 1; }
+constexpr FunctionId to_function_id(std::size_t stage) { return stage - 1; }
+
 enum class ActionKind : std::uint8_t {
   kDrop,            // code: the reason. port: the DropState.
   kTranslate,       // address, port.
@@ -32,6 +38,7 @@ struct Action {
 struct ActionList {
   ByteView actions;
   ByteView emitted_bytes;
+  std::uint8_t stage = kParserStage;
 
   std::size_t size() const { return actions.size() / sizeof(Action); }
   Action operator[](std::size_t index) const {
@@ -46,8 +53,6 @@ inline ByteView get_action_bytes(std::span<const Action> actions) {
   return {reinterpret_cast<const std::uint8_t*>(actions.data()), actions.size_bytes()};
 }
 
-// A stage is the parser (0) or a function (its index plus 1).
-inline constexpr std::size_t kParserStage = 0;
 inline constexpr std::uint8_t kExceptionReason = 0xff;
 inline constexpr std::uint8_t kPayloadOmittedReason = 0xfe;
 

@@ -84,7 +84,7 @@ void ParsedBatch::parse_descriptors(ByteView descriptors, std::uint64_t first_se
     ParsedRecord& record = add_record();
     if (!is_packet(kind)) {
       record.packet.bytes = reader.read_bytes(reader.read<std::uint16_t>());
-      check_record(kind, record.packet.bytes.size());
+      check_record(kind, record.packet.bytes);
     } else if ((flags & kIsMalformed) != 0) {
       record.parse_error = ParseError::kBadIpVersion;  // Functions need no exact reason.
     } else {

@@ -26,7 +26,7 @@ void require_object(const Json& fields) {
 void CallbackContext::handle_exception(const std::exception& exception) {
   if (packet_ != nullptr) drop_packet(kExceptionReason, DropState::kRefused);
   emit_event("function_error",
-             {{"function_index", position_.function_index}, {"message", exception.what()}});
+             {{"function_index", position_.function_id}, {"message", exception.what()}});
 }
 
 std::uint64_t CallbackContext::generate_random() {
@@ -34,7 +34,7 @@ std::uint64_t CallbackContext::generate_random() {
   CHECK_INVARIANT(sodium_status >= 0, "libsodium cannot initialize");
   const std::array<std::uint64_t, 2> key{position_.random_seed,
                                          (std::uint64_t{position_.partition} << 32U) |
-                                             (position_.function_index << 1U) | to_index(phase_)};
+                                             (position_.function_id << 1U) | to_index(phase_)};
   const std::array<std::uint64_t, 3> input{
       sequence_, static_cast<std::uint64_t>(get_time().time_since_epoch().count()),
       random_state_++};
@@ -64,7 +64,7 @@ void CallbackContext::emit_record(std::string_view event_type, const Json& field
 void CallbackContext::report_discarded_events() {
   if (discarded_event_count_ == 0) return;
   encode(output_.events,
-         LoggedEvent{make_discard_notice(position_.function_index, phase_, discarded_event_count_,
+         LoggedEvent{make_discard_notice(position_.function_id, phase_, discarded_event_count_,
                                          get_time(), position_.partition, sequence_)});
 }
 
@@ -75,15 +75,14 @@ void CallbackContext::refuse_packet(std::uint64_t end_sequence) {
       "the result of one batch has reached {} MiB, so its packets before sequence {} are dropped",
       ResultLimiter::kMaxResultBytes >> 20U, end_sequence);
   write_event(format_json("function_error",
-                          {{"function_index", position_.function_index}, {"message", message}}),
+                          {{"function_index", position_.function_id}, {"message", message}}),
               EventKind::kRefusalNotice, end_sequence - sequence_);
 }
 
 void CallbackContext::write_event(std::string json, EventKind kind, std::uint64_t count) {
   count_step();
-  encode(output_.events,
-         LoggedEvent{FunctionEvent{static_cast<std::uint8_t>(position_.function_index), phase_,
-                                   std::move(json), kind, count}});
+  encode(output_.events, LoggedEvent{FunctionEvent{static_cast<std::uint8_t>(position_.function_id),
+                                                   phase_, std::move(json), kind, count}});
 }
 
 std::string CallbackContext::format_json(std::string_view event_type, const Json& fields) const {

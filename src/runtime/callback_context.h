@@ -14,7 +14,7 @@ namespace chainkeeper {
 // Identifies one function in one partition.
 struct FunctionPosition {
   std::uint32_t partition = 0;
-  std::uint32_t function_index = 0;
+  std::uint32_t function_id = 0;
   std::uint32_t shard_count = 0;
   std::uint64_t random_seed = 0;  // The cluster's key for Context::generate_random.
   bool has_live_clock = false;

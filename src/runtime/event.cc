@@ -16,11 +16,11 @@ std::string format_event(Time time, std::string_view event_type, std::uint32_t p
   return json;
 }
 
-FunctionEvent make_discard_notice(std::uint8_t function_index, Phase phase, std::uint64_t count,
+FunctionEvent make_discard_notice(std::uint8_t function_id, Phase phase, std::uint64_t count,
                                   Time time, std::uint32_t partition, std::uint64_t sequence) {
-  return {function_index, phase,
+  return {function_id, phase,
           format_event(time, "events_discarded", partition, sequence,
-                       {{"function_index", function_index}, {"count", count}}),
+                       {{"function_index", function_id}, {"count", count}}),
           EventKind::kDiscardNotice, count};
 }
 

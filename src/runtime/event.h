@@ -13,6 +13,9 @@ namespace chainkeeper {
 // The event_type with which the store reports that the stamps from `sequence` on were lost.
 inline constexpr std::string_view kPartitionRecoveredEvent = "partition_recovered";
 
+// The event_type with which the store reports that a reload has added or removed functions.
+inline constexpr std::string_view kChainChangedEvent = "chain_changed";
+
 // The event_type with which the store reports that stamp time and the hosts' wall clocks differ by
 // more than kMaxClockOffset. It is repeated at least every kClockOffsetInterval.
 inline constexpr std::string_view kClockOffsetEvent = "clock_offset";
@@ -32,20 +35,20 @@ enum class EventKind : std::uint8_t {
 
 // Events of one partition, function and phase are in stamp order.
 struct FunctionEvent {
-  std::uint8_t function_index = 0;
+  std::uint8_t function_id = 0;
   Phase phase = Phase::kProcess;
   std::string json;  // One complete EVE object, without a newline.
   EventKind kind = EventKind::kEvent;
   std::uint64_t count = 0;
 };
 
-FunctionEvent make_discard_notice(std::uint8_t function_index, Phase phase, std::uint64_t count,
+FunctionEvent make_discard_notice(std::uint8_t function_id, Phase phase, std::uint64_t count,
                                   Time time, std::uint32_t partition, std::uint64_t sequence);
 
 // Says when a shard executed the next `operation_count` operations of this partition, function and
 // phase. Together, these entries of all partitions give each shard's whole order.
 struct SharedOrder {
-  std::uint8_t function_index = 0;
+  std::uint8_t function_id = 0;
   Phase phase = Phase::kProcess;
   std::uint16_t shard = 0;
   std::uint32_t operation_count = 0;

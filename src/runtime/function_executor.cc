@@ -138,6 +138,7 @@ void FunctionExecutor::reset_output(FunctionOutput& output) const {
     }
     output.deltas[to_index(phase)].clear();
   }
+  output.function_id = position_.function_id;
   output.actions.clear();
   output.emitted_bytes.clear();
   output.events.clear();
@@ -208,9 +209,10 @@ void FunctionExecutor::process_control_record(const ParsedRecord& record, Callba
     if (!has_returned) context.reject_record();
   };
   if (record.kind == RecordKind::kReload) {
-    select_config(get_reload_version(body));
+    const bool is_kept = resolve_factory_(get_reload_version(body)) != nullptr;
+    if (is_kept) select_config(get_reload_version(body));
     output.functions.push_back(current_);
-    run_guarded(context, [&] { current_->function->process_reload(context); });
+    if (is_kept) run_guarded(context, [&] { current_->function->process_reload(context); });
   } else if (record.kind == RecordKind::kCaptureEnd) {
     run_guarded(context, [&] { current_->function->process_capture_end(context); });
   } else if (record.kind == RecordKind::kRelease) {
@@ -218,7 +220,7 @@ void FunctionExecutor::process_control_record(const ParsedRecord& record, Callba
     run_for_sender([&] {
       current_->function->process_release(load_unaligned<IpAddress>(body.data()), context);
     });
-  } else if (record.kind == RecordKind::kCommand && body[0] == position_.function_index) {
+  } else if (record.kind == RecordKind::kCommand && body[0] == position_.function_id) {
     run_for_sender([&] {
       current_->function->process_command(Json::parse(get_text(body.subspan(1))), context);
     });

@@ -10,7 +10,8 @@
 
 namespace chainkeeper {
 
-// Returns the loaded function of a configuration. It must not return null.
+// Returns the loaded function of a configuration. It may return null only for the version of a
+// reload that removes the function, and so is its last record.
 using FactoryResolver = std::function<std::shared_ptr<const FunctionFactory>(ConfigVersion)>;
 
 // Runs one function over the batches of one partition. Tables, actions, events and operations do

@@ -28,6 +28,7 @@ struct BoundFunction {
 
 // What one function produced for one batch. It can be reused for another batch.
 struct FunctionOutput {
+  FunctionId function_id = 0;
   // Valid after the process phase for that phase, and after the complete phase for both.
   std::array<std::vector<ShardOperations>, kPhaseCount> operations;  // By phase and shard.
   std::array<ByteWriter, kPhaseCount> deltas;
@@ -36,7 +37,7 @@ struct FunctionOutput {
   ByteWriter events;  // Encoded LoggedEvent values.
 
   ActionList get_action_list() const {
-    return {get_action_bytes(actions), emitted_bytes.get_view()};
+    return {get_action_bytes(actions), emitted_bytes.get_view(), to_stage(function_id)};
   }
 
   // The rest passes from the process phase to the complete phase.

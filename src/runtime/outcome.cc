@@ -83,7 +83,7 @@ std::size_t merge_actions(std::span<const ActionList> stages, std::size_t first_
         const ActionList& actions = stages[cursor.stage];
         Action action = actions[cursor.action_index];
         action.record_index -= first_index;
-        action.stage = cursor.stage;
+        action.stage = actions.stage;
         writer.write(action);
         if (action.kind == ActionKind::kEmit) [[unlikely]] {
           writer.write_bytes(actions.emitted_bytes.subspan(action.address, action.port));
@@ -159,7 +159,7 @@ void MergedActions::read_waiver(ByteView body, Outcome& outcome) {
     if (action.kind == ActionKind::kTranslate) {
       waiver_.translated_address = IpAddress::from_ipv4(action.address);
     } else if (action.kind >= ActionKind::kWaivePayload) {
-      waiver_.stage_mask |= 1U << (action.stage % 32U);
+      waiver_.stage_mask |= get_stage_bit(action.stage);
       waiver_.lifetime =
           std::min<Duration>(waiver_.lifetime, std::chrono::milliseconds(action.address));
       outcome.is_omission_refused |= action.kind == ActionKind::kRefuseOmission;

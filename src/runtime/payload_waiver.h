@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "chainkeeper/function.h"
+#include "runtime/action.h"
 
 namespace chainkeeper {
 
@@ -22,11 +23,14 @@ struct PayloadWaiver {
   Duration lifetime = Duration::max();  // The shortest. Zero withdraws an earlier waiver.
 };
 
-// Returns the stages that must waive a payload. `types` has each FunctionType, or a pointer to it.
-std::uint32_t get_payload_stage_mask(const auto& types) {
+// The controller assigns IDs so that no two functions of a chain have the same bit.
+constexpr std::uint32_t get_stage_bit(std::size_t stage) { return 1U << (stage % 32U); }
+
+// Returns the stages that must waive a payload.
+inline std::uint32_t get_payload_stage_mask(std::span<const FunctionConfig> functions) {
   std::uint32_t mask = 0;
-  for (std::size_t index = 0; index < types.size(); ++index) {
-    if (std::invoke(&FunctionType::needs_payload, types[index])) mask |= 2U << index;
+  for (const FunctionConfig& function : functions) {
+    if (function.needs_payload) mask |= get_stage_bit(to_stage(function.id));
   }
   return mask;
 }

@@ -1,25 +1,37 @@
 #include "runtime/record.h"
 
+#include "base/codec.h"
+
 namespace chainkeeper {
 
-void check_record(RecordKind kind, std::size_t body_byte_count) {
+void check_record(RecordKind kind, ByteView body) {
+  const std::size_t body_byte_count = body.size();
   const bool is_valid =
       is_packet(kind) ||
       ((kind == RecordKind::kTick || kind == RecordKind::kCaptureEnd) && body_byte_count == 0) ||
       (kind == RecordKind::kCommand && body_byte_count > 1) ||
       (kind == RecordKind::kRelease && body_byte_count == sizeof(IpAddress)) ||
-      (kind == RecordKind::kReload &&
-       (body_byte_count == sizeof(ConfigVersion) || body_byte_count == sizeof(ConditionalReload)));
+      (kind == RecordKind::kReload && body_byte_count >= sizeof(ConfigVersion));
   if (!is_valid || body_byte_count > kMaxPacketBytes) {
     throw DecodeError(fmt::format("record has kind {} and a body of {} bytes",
                                   static_cast<int>(kind), body_byte_count));
   }
+  if (kind != RecordKind::kReload) return;
+  if (const auto chain = find_next_chain(body); chain && !chain->is_valid()) {
+    throw DecodeError("reload record has an invalid chain");
+  }
 }
 
-std::vector<std::uint8_t> make_command_body(std::size_t function_index, std::string_view json) {
-  std::vector<std::uint8_t> body{static_cast<std::uint8_t>(function_index)};
+std::vector<std::uint8_t> make_command_body(FunctionId function_id, std::string_view json) {
+  std::vector<std::uint8_t> body{function_id};
   body.insert(body.end(), json.begin(), json.end());
   return body;
+}
+
+std::optional<Chain> find_next_chain(ByteView body) {
+  if (body.size() == sizeof(ConfigVersion)) return std::nullopt;
+  ByteReader reader(body);
+  return decode<ConditionalReload>(reader).chain;
 }
 
 }  // namespace chainkeeper

@@ -17,7 +17,7 @@ enum class RecordKind : std::uint8_t {
   kInboundPacket,
   kHairpinPacket,  // An inbound packet that a subscriber sent.
   kTick,           // Only advances the time; has no body and takes no sequence number.
-  kCommand,        // The body is a function index (1 byte) and JSON text.
+  kCommand,        // The body is a FunctionId and JSON text.
   kReload,         // The body is a ConfigVersion or a ConditionalReload.
   kRelease,        // The body is a subscriber's host key, an IpAddress.
   kCaptureEnd,     // Follows the last packet of `chainkeeper run`; has no body.
@@ -80,8 +80,8 @@ inline void write_record(ByteWriter& writer, const Record& record) {
   if (record.is_payload_omitted) mark_payload_omitted(body);
 }
 
-// Throws DecodeError unless `kind` is known and `body_byte_count` fits it.
-void check_record(RecordKind kind, std::size_t body_byte_count);
+// Throws DecodeError unless `kind` is known and `body` fits it.
+void check_record(RecordKind kind, ByteView body);
 
 // Throws DecodeError.
 inline Record read_record(ByteReader& reader) {
@@ -91,7 +91,7 @@ inline Record read_record(ByteReader& reader) {
                       reader.read_bytes(load_unaligned<std::uint16_t>(header + 8)),
                       (header[10] & kPayloadOmittedFlag) != 0};
   if (!is_packet(record.kind) || record.body.size() > kMaxPacketBytes) [[unlikely]] {
-    check_record(static_cast<RecordKind>(header[10]), record.body.size());
+    check_record(static_cast<RecordKind>(header[10]), record.body);
   }
   return record;
 }
@@ -103,7 +103,7 @@ inline std::size_t count_records(ByteView records) {
   return count;
 }
 
-std::vector<std::uint8_t> make_command_body(std::size_t function_index, std::string_view json);
+std::vector<std::uint8_t> make_command_body(FunctionId function_id, std::string_view json);
 
 // A reload that takes effect only if its sender had seen every earlier reload of the partition, and
 // the leader has its bundle. Otherwise the leader stamps it with the current version. A delayed
@@ -111,10 +111,16 @@ std::vector<std::uint8_t> make_command_body(std::size_t function_index, std::str
 struct ConditionalReload {
   ConfigVersion version{};
   std::uint64_t observed_sequence = 0;  // The sender knows the records before this one.
+  // Of `version`. The leader stamps it only if it differs from the partition's chain. The reload is
+  // then the last record of the old chain, and of its batch.
+  std::optional<Chain> chain;
 };
 
 inline ConfigVersion get_reload_version(ByteView body) {
   return load_unaligned<ConfigVersion>(body.data());
 }
+
+// Returns the chain that follows a stamped reload, if that changes it. Throws DecodeError.
+std::optional<Chain> find_next_chain(ByteView body);
 
 }  // namespace chainkeeper

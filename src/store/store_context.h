@@ -44,7 +44,7 @@ struct StoreContext {
   BundleStore bundles;
   ClusterLayout layout;
   std::vector<const FunctionType*> function_types;  // Parallel to layout.functions.
-  bool needs_descriptors = false;  // Some segment needs no payload. Only then do leaders parse.
+
   NodeCounters counters;
 
   MonotonicTime now;

@@ -24,7 +24,9 @@ NodeReport StoreNode::make_report() const {
                     .failed_links = store_.peers.list_failed_links(),
                     .peer_silences = store_.peers.list_silences(),
                     .join_error = join_error_,
+                    .function_types = list_type_names(registry_),
                     .document_revision = document_.revision,
+                    .functions_hash = hash_functions(store_.layout),
                     .stored_versions = store_.bundles.list_versions()};
   for (const auto& [group, replica] : replicas_) {
     report.replicas.push_back(replica->make_report());
@@ -200,7 +202,7 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
                : nullptr;
   };
   const bool is_command = dispatch(
-      message, [&](const JoinCluster& command) { join_cluster(command.layout); },
+      message, [&](const JoinCluster& command) { join_cluster(command); },
       [&](const LimitReports& command) { store_.reports.set_min_interval(command.min_interval); },
       [&](const UpdateRoutes& command) {
         if (!is_own_cluster(command.cluster_id)) return;
@@ -227,7 +229,7 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
         if (Replica* replica = find_or_add_target(command)) replica->remove(command);
       },
       [&](const RecoverGroup& command) {
-        if (Replica* replica = find_target(command)) replica->recover(command.generation);
+        if (Replica* replica = find_target(command)) replica->recover(command);
       },
       [&](const SetPauseEpoch& command) {
         if (Replica* replica = find_target(command)) replica->set_pause_epoch(command.epoch);
@@ -259,14 +261,19 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
       });
 }
 
-void StoreNode::join_cluster(const ClusterLayout& layout) {
-  if (store_.layout.cluster_id != 0) return;
+void StoreNode::join_cluster(const JoinCluster& command) {
+  const ClusterLayout& layout = command.layout;
+  const bool is_update = is_own_cluster(layout.cluster_id) && command.spec_revision != 0 &&
+                         command.spec_revision >= layout_revision_;
+  if (store_.layout.cluster_id != 0 && !is_update) return;
   try {
     store_.function_types = find_function_types(layout, registry_);
-    store_.layout = layout;
-    store_.needs_descriptors = !std::ranges::all_of(layout.segments, [&](const auto& segment) {
-      return needs_payload(segment, store_.function_types);
+    std::erase_if(replicas_, [&](const auto& replica) {
+      const FunctionConfig* function = store_.layout.find_function(replica.first.function_id);
+      return function != nullptr && std::ranges::count(layout.functions, *function) == 0;
     });
+    store_.layout = layout;
+    layout_revision_ = command.spec_revision;
     join_error_.clear();
   } catch (const InputError& error) {
     if (std::exchange(join_error_, error.what()) == error.what()) return;

@@ -31,7 +31,7 @@ class StoreNode final : public Node {
   bool handle_snapshot_message(const NodeId& from, ByteView message);
   bool handle_link_message(const NodeId& from, ByteView message);
   void handle_control_message(const NodeId& from, ByteView message);
-  void join_cluster(const ClusterLayout& layout);
+  void join_cluster(const JoinCluster& command);
   void store_bundle(StoredBundle bundle);
   void answer_location_query(const SocketAddress& from, const LocateGroup& query);
 
@@ -48,6 +48,7 @@ class StoreNode final : public Node {
   std::map<GroupId, std::unique_ptr<Replica>> replicas_;
   std::map<GroupId, std::vector<NodeId>> routes_;
   std::uint64_t routes_revision_ = 0;
+  std::uint64_t layout_revision_ = 0;  // JoinCluster::spec_revision
   ClusterDocument document_;
   std::string join_error_;
   MonotonicTime next_standby_turn_;

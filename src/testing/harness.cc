@@ -119,7 +119,7 @@ class Harness::Implementation {
           full_batch_.get_records()[index].packet.is_payload_omitted;
       if (outcome.waiver == nullptr) return;
       partition.waivers.apply_waiver(*outcome.waiver, first_record_number + index, time,
-                                     get_payload_stage_mask(chain.types));
+                                     get_payload_stage_mask(chain.config.functions));
     });
     return results;
   }
@@ -291,6 +291,7 @@ void Harness::finish_capture() {
 
 void Harness::reload(std::string_view config, const Files& files) {
   LoadedChain next = implementation_->load(config, files);
+  check_same_functions(implementation_->chain.config.get_chain(), next.config.get_chain());
   check_reload(implementation_->chain.config, next.config);
   implementation_->add_factories(next);
   implementation_->chain = std::move(next);

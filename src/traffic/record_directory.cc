@@ -10,7 +10,7 @@ constexpr std::string_view kPacketsFileName = "packets.bin";
 constexpr std::string_view kStoreFileName = "store.bin";
 constexpr std::string_view kMagic = "chainkeeper record\n";
 // Raise it when the encoding, or a table or a result of a built-in function, changes.
-constexpr std::uint32_t kFormatVersion = 3;
+constexpr std::uint32_t kFormatVersion = 4;
 
 void write_record_file(const std::filesystem::path& path,
                        const std::function<void(OutputFile&)>& write_content) {

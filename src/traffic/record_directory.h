@@ -15,6 +15,7 @@ struct RecordedStore {
   std::uint64_t random_seed = 0;
   ConfigBundle bundle;
   StoreHistory history;
+  std::vector<FunctionConfig> functions;  // With their IDs in the cluster. Empty for a new cluster.
 };
 
 // Creates `directory`, and replaces a record in it. Throws InputError or std::system_error.

@@ -73,7 +73,8 @@ void TrafficTotals::merge(const TrafficTotals& other) {
 
 std::string_view get_drop_reason_name(const LoadedChain& chain, std::uint8_t stage,
                                       std::uint8_t reason) {
-  return get_drop_reason_name(stage == kParserStage ? nullptr : &chain.types.at(stage - 1), reason);
+  const auto index = find_function_index(chain.config.functions, to_function_id(stage));
+  return get_drop_reason_name(index ? &chain.types.at(*index) : nullptr, reason);
 }
 
 Json make_traffic_summary(const LoadedChain& chain, const TrafficTotals& traffic) {

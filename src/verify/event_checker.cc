@@ -5,16 +5,16 @@
 namespace chainkeeper {
 
 EventChecker::EventChecker(const ClusterLayout& layout,
-                           const std::vector<FunctionEvent>& logged_events)
-    : sources_(layout.functions.size()) {
+                           const std::vector<FunctionEvent>& logged_events) {
+  for (const FunctionConfig& function : layout.functions) sources_.try_emplace(function.id);
   for (const FunctionEvent& event : logged_events) {
-    if (event.function_index >= sources_.size() || to_index(event.phase) >= kPhaseCount) {
-      throw Violation(fmt::format("an event names function {} and phase {}", event.function_index,
+    if (!sources_.contains(event.function_id) || to_index(event.phase) >= kPhaseCount) {
+      throw Violation(fmt::format("an event names function {} and phase {}", event.function_id,
                                   to_index(event.phase)));
     }
     if (event.kind == EventKind::kRefusalNotice) {
       const std::uint64_t sequence = Json::parse(event.json).at("sequence");
-      sources_[event.function_index][to_index(event.phase)].refusals[sequence] =
+      sources_[event.function_id][to_index(event.phase)].refusals[sequence] =
           sequence + event.count;
     } else {
       get_stream(event).events.push_back(&event);
@@ -47,7 +47,7 @@ std::uint64_t EventChecker::check_events(ByteView expected_events) {
 }
 
 void EventChecker::check_end() const {
-  for (const auto& phases : sources_) {
+  for (const auto& [function_id, phases] : sources_) {
     for (const Source& source : phases) {
       for (const Stream* stream : {&source.records, &source.events}) {
         if (stream->next_index == stream->events.size()) continue;
@@ -59,7 +59,7 @@ void EventChecker::check_end() const {
 }
 
 EventChecker::Stream& EventChecker::get_stream(const FunctionEvent& event) {
-  Source& source = sources_[event.function_index][to_index(event.phase)];
+  Source& source = sources_[event.function_id][to_index(event.phase)];
   return event.kind == EventKind::kRecord ? source.records : source.events;
 }
 

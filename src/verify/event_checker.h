@@ -25,8 +25,8 @@ class EventChecker {
   void check_end() const;
 
   // Returns the packets that the log reports as refused.
-  const SequenceRanges& get_refusals(std::size_t function_index, Phase phase) const {
-    return sources_[function_index][to_index(phase)].refusals;
+  const SequenceRanges& get_refusals(FunctionId function_id, Phase phase) const {
+    return sources_.at(function_id)[to_index(phase)].refusals;
   }
 
  private:
@@ -44,7 +44,7 @@ class EventChecker {
 
   Stream& get_stream(const FunctionEvent& event);
 
-  std::vector<std::array<Source, kPhaseCount>> sources_;  // By function.
+  std::map<FunctionId, std::array<Source, kPhaseCount>> sources_;
 };
 
 }  // namespace chainkeeper

@@ -38,7 +38,7 @@ class PartitionSource {
 
 using SnapshotMap = std::map<GroupId, Snapshot>;
 
-// The number of rows by function index and table name.
+// The number of rows by function ID and table name.
 using RowCounts = std::map<std::pair<std::size_t, std::string>, std::uint64_t>;
 
 // A point in the history of a partition: after the stamps before `next_sequence`, and after the

@@ -56,7 +56,7 @@ void HistoryCollector::handle_event(std::uint32_t partition, LoggedEvent&& event
   if (step_ == Step::kComplete || std::holds_alternative<StoreEvent>(event)) return;
   ++progress_count_;
   if (const auto* order = std::get_if<SharedOrder>(&event)) {
-    OrderCoverage& coverage = coverages_[GroupId::for_shard(order->function_index, order->shard)];
+    OrderCoverage& coverage = coverages_[GroupId::for_shard(order->function_id, order->shard)];
     coverage.operation_count += order->operation_count;
     coverage.end_position =
         std::max(coverage.end_position, order->first_position + order->operation_count);

@@ -18,6 +18,12 @@ class HistoryCollector {
   HistoryCollector(ClusterClient& client, const ClusterLayout& layout,
                    bool acknowledges_events = true);
 
+  // Call it before read_final_state if a reload has changed the chain.
+  void set_layout(const ClusterLayout& layout) {
+    layout_ = layout;
+    groups_ = layout.list_groups();
+  }
+
   // Starts reading snapshots that are at or after `positions`, which is by partition. Call it once,
   // after the last outcome.
   void read_final_state(const std::vector<StampPosition>& positions);

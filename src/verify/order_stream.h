@@ -15,7 +15,7 @@ struct OrderStream {
   std::vector<std::string> chunks;
 
   bool accepts_entry(const SharedOrder& entry) const {
-    return entry.function_index == last_entry.function_index && entry.phase == last_entry.phase &&
+    return entry.function_id == last_entry.function_id && entry.phase == last_entry.phase &&
            entry.shard == last_entry.shard;
   }
   void append_entry(const SharedOrder& entry);
@@ -23,7 +23,7 @@ struct OrderStream {
 
 // Returns an empty stream that accepts `entry`.
 inline OrderStream make_order_stream(const SharedOrder& entry) {
-  return {{entry.function_index, entry.phase, entry.shard}};
+  return {{entry.function_id, entry.phase, entry.shard}};
 }
 
 class OrderReader {

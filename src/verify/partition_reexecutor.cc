@@ -42,15 +42,13 @@ PartitionReexecutor::PartitionReexecutor(ReexecutionContext& context, std::uint3
     config_version_ = summary.config_version;
   }
   const Snapshot initial_pages = initial != nullptr ? copy_pages(*initial) : Snapshot{};
-  for (std::size_t function = 0; function < context.layout.functions.size(); ++function) {
-    executors_.push_back(make_function_executor(context.chains, config_version_, partition,
-                                                function, context.layout.random_seed,
-                                                context.history.has_live_clock));
-    for (const Phase phase : kPhases) {
-      executors_.back()->get_limiter(phase).repeat_refusals(
-          event_checker_.get_refusals(function, phase));
-    }
-    if (initial != nullptr) load_pages(initial_pages, function, executors_.back()->get_tables());
+  set_chain(get_loaded_chain(context.chains, config_version_).config.functions);
+  executors_.resize(context.layout.functions.size());
+  for (std::size_t function = 0; function < executors_.size(); ++function) {
+    const FunctionId id = context.layout.functions[function].id;
+    if (!functions_[id]) continue;
+    start_function(function, config_version_);
+    load_pages(initial_pages, id, executors_[function]->get_tables());
   }
 
   const PartitionEvents& log = context.history.partitions[partition];
@@ -154,6 +152,8 @@ bool PartitionReexecutor::is_pipeline_full() const {
 void PartitionReexecutor::read_batch(Batch& batch) {
   batch.first_sequence = position_.next_sequence;
   batch.records.clear();
+  batch.config_version = config_version_;
+  batch.functions = functions_;
   batch.precedes_snapshot = !has_read_snapshot_batch_;
   batch.ends_at_snapshot = false;
   if (const StampPosition boundary = boundaries_.front();
@@ -182,10 +182,19 @@ void PartitionReexecutor::read_records(Batch& batch) {
   while (position_.next_sequence < end_sequence &&
          batch.records.size() < batch_record_count_ * kUsualPacketBytes) {
     const std::size_t offset = batch.records.size();
-    source_.read_records(batch.records,
-                         std::min(kPartRecordCount, end_sequence - position_.next_sequence));
+    if (unread_records_.empty()) {
+      source_.read_records(batch.records,
+                           std::min(kPartRecordCount, end_sequence - position_.next_sequence));
+    } else {
+      batch.records.write_bytes(unread_records_.get_view());
+      unread_records_.clear();
+    }
     if (batch.records.size() == offset) break;
-    check_stamps(batch.records.get_view().subspan(offset));
+    ByteReader reader(batch.records.get_view().subspan(offset));
+    if (!check_stamps(reader)) continue;
+    unread_records_.write_bytes(reader.get_remaining());
+    batch.records.truncate(batch.records.size() - unread_records_.size());
+    break;
   }
   if (batch.records.empty()) {
     throw Violation(fmt::format("sequence {}: no outcome was received, but the store stamped {}",
@@ -193,8 +202,9 @@ void PartitionReexecutor::read_records(Batch& batch) {
   }
 }
 
-void PartitionReexecutor::check_stamps(ByteView records) {
-  for (ByteReader reader(records); !reader.is_at_end();) {
+// Returns true if it stops after a reload that changes the chain.
+bool PartitionReexecutor::check_stamps(ByteReader& reader) {
+  while (!reader.is_at_end()) {
     const Record record = read_record(reader);
     if (record.kind == RecordKind::kTick) throw DecodeError("the records include a tick");
     if (record.time < position_.time || record.time >= kNever) {
@@ -202,8 +212,30 @@ void PartitionReexecutor::check_stamps(ByteView records) {
                                   position_.next_sequence, format_time(record.time),
                                   format_time(position_.time)));
     }
-    if (record.kind == RecordKind::kReload) config_version_ = get_reload_version(record.body);
     position_ = {position_.next_sequence + 1, record.time};
+    if (record.kind != RecordKind::kReload) continue;
+    config_version_ = get_reload_version(record.body);
+    if (const std::optional<Chain> chain = find_next_chain(record.body)) {
+      set_chain(chain->functions);
+      return true;
+    }
+  }
+  return false;
+}
+
+void PartitionReexecutor::set_chain(std::span<const FunctionConfig> functions) {
+  functions_.reset();
+  for (const FunctionConfig& function : functions) functions_.set(function.id);
+}
+
+void PartitionReexecutor::start_function(std::size_t function_index, ConfigVersion version) {
+  const FunctionConfig& function = context_.layout.functions[function_index];
+  executors_[function_index] =
+      make_function_executor(context_.chains, version, partition_, function,
+                             context_.layout.random_seed, context_.history.has_live_clock);
+  for (const Phase phase : kPhases) {
+    executors_[function_index]->get_limiter(phase).repeat_refusals(
+        event_checker_.get_refusals(function.id, phase));
   }
 }
 
@@ -225,6 +257,13 @@ void PartitionReexecutor::check_end_of_records() {
 
 void PartitionReexecutor::run_phase(Batch& batch, std::size_t function_index, Phase phase) {
   FunctionOutput& output = batch.outputs[function_index];
+  if (!batch.functions[context_.layout.functions[function_index].id]) {
+    output = {};
+    if (batch.ends_at_snapshot)
+      compare_state(TableSet(/*tracks_changes=*/false), function_index, phase);
+    return;
+  }
+  if (!executors_[function_index]) start_function(function_index, batch.config_version);
   if (phase == Phase::kProcess) {
     executors_[function_index]->process_batch(batch.parsed, output);
     batch.results.resize(std::max(batch.results.size(), get_shard_count(function_index)));
@@ -238,7 +277,8 @@ void PartitionReexecutor::run_phase(Batch& batch, std::size_t function_index, Ph
     executors_[function_index]->complete_batch(batch.parsed, results, output);
     batch.parsed.apply_actions(output.get_action_list());
   }
-  if (batch.ends_at_snapshot) compare_state(function_index, phase);
+  if (batch.ends_at_snapshot)
+    compare_state(executors_[function_index]->get_tables(), function_index, phase);
   submit_operations(batch, function_index, phase);
 }
 
@@ -249,18 +289,20 @@ void PartitionReexecutor::submit_operations(Batch& batch, std::size_t function_i
     if (operations[shard].count == 0) continue;
     ++pending_count;
     context_.submit_request(
-        {partition_, GroupId::for_shard(function_index, shard), phase},
+        {partition_, GroupId::for_shard(context_.layout.functions[function_index].id, shard),
+         phase},
         {operations[shard].bytes.get_view(), operations[shard].count, batch.first_sequence,
          batch.precedes_snapshot, phase == Phase::kProcess ? &batch.results[shard] : nullptr,
          &pending_count, phase == Phase::kProcess ? function_index + 1 : get_check_stage()});
   }
 }
 
-void PartitionReexecutor::compare_state(std::size_t function_index, Phase phase) {
+void PartitionReexecutor::compare_state(const TableSet& expected, std::size_t function_index,
+                                        Phase phase) {
   const std::lock_guard lock(state_mutex_);
   try {
-    context_.check_tables(executors_[function_index]->get_tables(), phase, final_snapshot_,
-                          function_index);
+    context_.check_tables(expected, phase, final_snapshot_,
+                          context_.layout.functions[function_index].id);
   } catch (const Violation& violation) {
     // A wrong outcome explains a wrong row, and names a sequence, so it is reported first.
     if (!state_violation_) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <memory>
 #include <vector>
@@ -37,10 +38,14 @@ class PartitionReexecutor {
   void extend_pipeline() { extra_batch_count_ = batch_count_ / 2 + 1; }
 
  private:
+  using FunctionSet = std::bitset<kNoFunctionId + 1>;  // By ID.
+
   struct Batch {
     ByteWriter records;
     ParsedBatch parsed;
     std::uint64_t first_sequence = 0;
+    ConfigVersion config_version{};  // At its start.
+    FunctionSet functions;           // Those of its chain. It passes the other stages unchanged.
     bool precedes_snapshot = false;
     bool ends_at_snapshot = false;
     bool is_last = false;
@@ -62,11 +67,13 @@ class PartitionReexecutor {
   bool is_pipeline_full() const;
   void read_batch(Batch& batch);
   void read_records(Batch& batch);
-  void check_stamps(ByteView records);
+  bool check_stamps(ByteReader& reader);
+  void set_chain(std::span<const FunctionConfig> functions);
   void check_end_of_records();
+  void start_function(std::size_t function_index, ConfigVersion version);
   void run_phase(Batch& batch, std::size_t function_index, Phase phase);
   void submit_operations(Batch& batch, std::size_t function_index, Phase phase);
-  void compare_state(std::size_t function_index, Phase phase);
+  void compare_state(const TableSet& expected, std::size_t function_index, Phase phase);
   void check_outcomes(Batch& batch);
   std::size_t get_shard_count(std::size_t function_index) const {
     return context_.layout.functions[function_index].shard_count;
@@ -83,13 +90,15 @@ class PartitionReexecutor {
   // Of stage 0.
   StampPosition position_;  // The end of the last batch that was read.
   ConfigVersion config_version_;
+  FunctionSet functions_;
+  ByteWriter unread_records_;             // Taken from the source, but after the end of a chain.
   std::deque<StampPosition> boundaries_;  // Where batches must end; empty once all are read.
   bool has_read_snapshot_batch_ = false;
   std::size_t extra_batch_count_ = 0;
 
   // By function.
-  std::vector<std::unique_ptr<FunctionExecutor>> executors_;
-  std::vector<BatchQueue> processed_batches_;  // Between the two phases.
+  std::vector<std::unique_ptr<FunctionExecutor>> executors_;  // Null until the function is added.
+  std::vector<BatchQueue> processed_batches_;                 // Between the two phases.
 
   // Of the last stage.
   BatchQueue completed_batches_;

@@ -43,7 +43,8 @@ struct ReexecutionContext {
   const ClusterLayout& layout;
   std::span<const LoadedChain* const> chains;
   const StoreHistory& history;
-  std::size_t pipeline_record_count = 0;  // What a partition may hold without a stall.
+  std::size_t pipeline_record_count = 0;   // What a partition may hold without a stall.
+  std::set<FunctionId> removed_functions;  // As in VerifierOptions.
   // Makes a stage of a partition run again. Safe in any thread.
   std::function<void(std::uint32_t partition, std::size_t stage)> wake_stage;
   // Passes operations to their shard. Safe in any thread.
@@ -61,17 +62,22 @@ struct ReexecutionContext {
 
   // Throws Violation unless the tables of `phase` equal those of one function in `stored`.
   void check_tables(const TableSet& expected, Phase phase, const Snapshot& stored,
-                    std::size_t function_index) {
-    compare_tables(expected, phase, stored, function_index);
+                    FunctionId function_id) {
+    compare_tables(expected, phase, stored, function_id);
     const std::lock_guard lock(row_counts_mutex);
     for (const TableSet::Entry& entry : expected.get_entries()) {
       if (entry.phase == phase)
-        row_counts[{function_index, entry.name}] += entry.table->get_row_count();
+        row_counts[{function_id, entry.name}] += entry.table->get_row_count();
     }
   }
 
-  const FunctionType& get_type(std::size_t function_index) const {
-    return chains.front()->types[function_index];
+  const FunctionType& get_type(FunctionId function_id) const {
+    const std::string& name = layout.find_function(function_id)->type;
+    for (const LoadedChain* chain : chains) {
+      const auto type = std::ranges::find(chain->types, name, &FunctionType::name);
+      if (type != chain->types.end()) return *type;
+    }
+    throw Violation(fmt::format("no configuration has a function of type {}", name));
   }
 
   const Snapshot& get_final_snapshot(const GroupId& group) const {

@@ -25,14 +25,17 @@ ShardReexecutor::ShardReexecutor(ReexecutionContext& context, const GroupId& gro
                                  ShardOrder order)
     : context_(context),
       group_(group),
-      final_snapshot_(context.get_final_snapshot(group)),
-      final_summary_(read_summary<ShardSummary>(final_snapshot_)),
+
       order_(std::move(order)),
-      executor_(context.get_type(group.function_index)),
+      executor_(context.get_type(group.function_id)),
       queues_(context.layout.partition_count) {
+  if (!context.removed_functions.contains(group.function_id)) {
+    final_snapshot_ = &context.get_final_snapshot(group);
+    final_summary_ = read_summary<ShardSummary>(*final_snapshot_);
+  }
   if (const Snapshot* initial = context.find_initial_snapshot(group)) {
     const auto summary = read_summary<ShardSummary>(*initial);
-    load_pages(*initial, group.function_index, executor_.get_tables());
+    load_pages(*initial, group.function_id, executor_.get_tables());
     executor_.advance_time(summary.time);
     position_ = summary.operation_count;
   }
@@ -83,7 +86,7 @@ void ShardReexecutor::check_order() const {
     position = get_end_position(order);
     has_snapshot_position |= position == final_summary_.operation_count;
   }
-  if (!has_snapshot_position) {
+  if (final_snapshot_ != nullptr && !has_snapshot_position) {
     throw Violation(fmt::format("the store executed {} operations, but the partitions logged {}",
                                 final_summary_.operation_count, position));
   }
@@ -124,8 +127,8 @@ void ShardReexecutor::execute_part(const ShardOrder::Cursor& entry, OperationReq
 void ShardReexecutor::compare_state_if_due() {
   if (position_ != final_summary_.operation_count) return;
   executor_.advance_time(final_summary_.time);
-  context_.check_tables(executor_.get_tables(), Phase::kProcess, final_snapshot_,
-                        group_.function_index);
+  context_.check_tables(executor_.get_tables(), Phase::kProcess, *final_snapshot_,
+                        group_.function_id);
 }
 
 }  // namespace chainkeeper

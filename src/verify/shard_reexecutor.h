@@ -41,8 +41,8 @@ class ShardReexecutor {
 
   ReexecutionContext& context_;
   GroupId group_;
-  const Snapshot& final_snapshot_;
-  ShardSummary final_summary_;
+  const Snapshot* final_snapshot_ = nullptr;  // Null if the function was removed.
+  ShardSummary final_summary_{.operation_count = UINT64_MAX};
 
   std::mutex mutex_;  // Guards the rest.
   ShardOrder order_;  // The entries that are not yet executed.

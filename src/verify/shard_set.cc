@@ -8,12 +8,12 @@ ShardSet::ShardSet(ReexecutionContext& context) : context_(context) {
   for (std::uint32_t partition = 0; partition < layout.partition_count; ++partition) {
     for (const OrderStream& stream : context_.history.partitions[partition].order_streams) {
       const SharedOrder& order = stream.last_entry;
-      const GroupId group = GroupId::for_shard(order.function_index, order.shard);
+      const GroupId group = GroupId::for_shard(order.function_id, order.shard);
       if (group.is_partition() || !layout.has_group(group) ||
           to_index(order.phase) >= kPhaseCount) {
         throw LocatedViolation(fmt::format(
             "partition {}: the log names the unknown shard {} of function {} in phase {}",
-            partition, order.shard, order.function_index, to_index(order.phase)));
+            partition, order.shard, order.function_id, to_index(order.phase)));
       }
       run_in_group(layout, group, [&] { orders[group].add_stream(partition, stream); });
     }
@@ -22,13 +22,14 @@ ShardSet::ShardSet(ReexecutionContext& context) : context_(context) {
   for (const GroupId& group : layout.list_groups()) {
     if (group.is_partition()) continue;
     run_in_group(layout, group, [&] {
-      shards_[group.function_index].push_back(
+      shards_[*find_function_index(layout.functions, group.function_id)].push_back(
           std::make_unique<ShardReexecutor>(context_, group, std::move(orders[group])));
     });
   }
   context.submit_request = [this](const RequestRoute& route, const OperationRequest& request) {
-    shards_[route.shard.function_index][route.shard.index]->submit_request(route.partition,
-                                                                           route.phase, request);
+    const std::size_t function =
+        *find_function_index(context_.layout.functions, route.shard.function_id);
+    shards_[function][route.shard.index]->submit_request(route.partition, route.phase, request);
   };
 }
 

@@ -11,15 +11,16 @@ namespace chainkeeper {
 void visit_state_rows(const LoadedChain& chain, std::size_t function_index, const GroupId& group,
                       const Snapshot& snapshot, Time latest_time, const RowVisitor& visit,
                       std::string_view table_name) {
+  const FunctionId function_id = chain.config.functions[function_index].id;
   if (group.is_partition()) {
     const std::array chains{&chain};
     const auto executor = make_function_executor(chains, chain.version, group.index, function_index,
                                                  /*random_seed=*/0);
-    load_pages(snapshot, function_index, executor->get_tables());
+    load_pages(snapshot, function_id, executor->get_tables());
     executor->describe_rows(read_summary<PartitionSummary>(snapshot).time, visit, table_name);
-  } else if (group.function_index == function_index) {
+  } else if (group.function_id == function_id) {
     ShardExecutor executor(chain.types[function_index]);
-    load_pages(snapshot, function_index, executor.get_tables());
+    load_pages(snapshot, function_id, executor.get_tables());
     executor.advance_time(std::max(latest_time, read_summary<ShardSummary>(snapshot).time));
     executor.describe_rows(visit, table_name);
   }

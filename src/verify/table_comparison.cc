@@ -12,11 +12,11 @@ namespace {
 // Reads the rows of one table from the pages of a snapshot, without building an index.
 class StoredRows {
  public:
-  StoredRows(const Snapshot& snapshot, std::size_t function_index, std::size_t table_index,
+  StoredRows(const Snapshot& snapshot, std::size_t function_id, std::size_t table_index,
              std::size_t row_byte_count)
       : rows_(row_byte_count) {
     for (const SnapshotPiece& piece : snapshot) {
-      if (piece.kind == PieceKind::kPage && piece.function_index == function_index &&
+      if (piece.kind == PieceKind::kPage && piece.function_id == function_id &&
           piece.table_index == table_index) {
         rows_.append_page(piece.bytes);
       }
@@ -61,10 +61,10 @@ void compare_table(const TableSet::Entry& expected, const StoredRows& stored) {
 }  // namespace
 
 void compare_tables(const TableSet& expected, Phase phase, const Snapshot& stored,
-                    std::size_t function_index) {
+                    std::size_t function_id) {
   const std::vector<TableSet::Entry>& entries = expected.get_entries();
   for (const SnapshotPiece& piece : stored) {
-    if (piece.kind == PieceKind::kPage && piece.function_index == function_index &&
+    if (piece.kind == PieceKind::kPage && piece.function_id == function_id &&
         piece.table_index >= entries.size()) {
       throw Violation(fmt::format("the store has table {}, but the function declares {} tables",
                                   piece.table_index, entries.size()));
@@ -73,8 +73,7 @@ void compare_tables(const TableSet& expected, Phase phase, const Snapshot& store
   for (std::size_t index = 0; index < entries.size(); ++index) {
     const TableSet::Entry& entry = entries[index];
     if (entry.phase != phase) continue;
-    compare_table(entry,
-                  StoredRows(stored, function_index, index, entry.table->get_row_byte_count()));
+    compare_table(entry, StoredRows(stored, function_id, index, entry.table->get_row_byte_count()));
   }
 }
 

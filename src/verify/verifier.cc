@@ -26,7 +26,8 @@ VerificationResult verify_history(const ClusterLayout& layout,
                   sources.size(), history.partitions.size(), layout.partition_count);
   ReexecutionContext context{
       layout, chains, history,
-      choose_pipeline_record_count(options.thread_count, layout.partition_count)};
+      choose_pipeline_record_count(options.thread_count, layout.partition_count),
+      options.removed_functions};
   return run_verification(context, [&] {
     ShardSet shards(context);
     PartitionRunner runner(context, sources, options);

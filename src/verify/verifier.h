@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 
@@ -17,6 +18,9 @@ struct VerifierOptions {
   // Receives the number of records verified so far, often, and in one thread at a time. An
   // exception from it ends the verification and reaches the caller.
   std::function<void(std::uint64_t record_count)> report_progress;
+  // If reloads changed the chain, the layout has the functions of all chains, each chain's in its
+  // order. These are the ones that the last chain lacks, whose shards have no final state.
+  std::set<FunctionId> removed_functions;
 };
 
 struct VerificationResult {

@@ -22,24 +22,26 @@ class NullEnvironment final : public Transport, public ControllerStorage {
 
 ClusterSpec make_spec() {
   const ConfigVersion version{1};
+  const Chain chain{{{"f", "f", 1}}, {{"f", 0, 1, 2}}};
   return {.revision = 1,
           .layout = {.cluster_id = 1,
                      .partition_count = 2,
-                     .functions = {{"f", "f", 1}},
-                     .segments = {{"f", 0, 1, 2}}},
+                     .functions = chain.functions,
+                     .segments = chain.segments},
           .replica_count = 1,
           .segments = {{2}},
-          .config = {version},
+          .config = {.version = version, .chain = chain},
           .bundles = {{version, pack_bundle({})}}};
 }
 
 // Gives the fuzzer a leader and an instance to refer to.
 void send_initial_reports(Controller& controller, MonotonicTime now) {
-  const ReplicaReport replica{.group = GroupId::for_partition(0),
-                              .is_leader = true,
-                              .voters = {NodeId{1}},
-                              .is_membership_stable = true,
-                              .partition = PartitionReport{.segments = {{}}}};
+  const ReplicaReport replica{
+      .group = GroupId::for_partition(0),
+      .is_leader = true,
+      .voters = {NodeId{1}},
+      .is_membership_stable = true,
+      .partition = PartitionReport{.segments = {{}}, .segment_names = {"f"}}};
   const NodeReport store{.cluster_id = 1, .replicas = {replica}};
   controller.handle_message({1}, CommandSender::encode_message(store).get_view(), now);
   const NodeReport instance{.role = NodeRole::kInstance};

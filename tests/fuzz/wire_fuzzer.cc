@@ -188,14 +188,20 @@ class CorruptedCluster {
     for (const GroupId& group : layout_.list_groups()) {
       const std::vector<NodeId> voters{stores[0], stores[1]};
       for (const NodeId& voter : voters) {
-        controller.send_message(
-            voter, BootstrapGroup{kClusterId, group, 0, voters, layout_.initial_config_version});
+        controller.send_message(voter, BootstrapGroup{kClusterId,
+                                                      group,
+                                                      0,
+                                                      voters,
+                                                      layout_.initial_config_version,
+                                                      {},
+                                                      layout_.get_chain()});
       }
     }
     for (std::size_t index = 0; index < assignment.size(); ++index) {
       for (const NodeId& instance : assignment[index]) {
         controller.send_message(instance,
-                                LoadSegment{kClusterId, static_cast<std::uint8_t>(index),
+                                LoadSegment{kClusterId, layout_.segments[index].name,
+                                            layout_.get_chain().list_function_names(),
                                             compute_config_version(bundle), pack_bundle(bundle)});
       }
     }
@@ -205,7 +211,11 @@ class CorruptedCluster {
     Transport& controller = transports_.back();
     const GroupId partition = GroupId::for_partition(0);
     if (round == 24) std::ranges::reverse(assignment_.back());
-    controller.send_message(stores_[0], AssignInstances{kClusterId, 0, assignment_});
+    AssignInstances command{kClusterId, 0};
+    for (std::size_t index = 0; index < assignment_.size(); ++index) {
+      command.assignment[layout_.segments[index].name] = assignment_[index];
+    }
+    controller.send_message(stores_[0], command);
     if (round == 16) controller.send_message(stores_[0], SetVoters{kClusterId, partition, stores_});
     if (round == 20) client.get_snapshot_reader().read_snapshot(partition, [](Snapshot&&) {});
     if (round == 28) {

@@ -32,8 +32,8 @@ RowsBySlot list_stored_rows(ReplicatedTables& tables) {
 }
 
 // Returns false if the cache is not at the leader's checkpoint.
-bool compare_cache(const ClusterLayout& layout, const HostedReplica& leader,
-                   std::size_t segment_index, const Process& instance) {
+bool compare_cache(const HostedReplica& leader, std::size_t segment_index,
+                   const Process& instance) {
   if (!instance.is_alive()) return false;
   const std::uint16_t partition = leader.report.group.index;
   PartitionState& state = leader.process->get_node<StoreNode>().find_leader(partition)->get_state();
@@ -43,9 +43,10 @@ bool compare_cache(const ClusterLayout& layout, const HostedReplica& leader,
       cache->get_finished_batch() != checkpoint || cache->get_processed_batch() != checkpoint) {
     return false;
   }
-  const SegmentConfig& segment = layout.segments[segment_index];
+  const SegmentConfig& segment = state.get_chain().segments[segment_index];
   for (std::size_t index = segment.first_function; index < segment.end_function; ++index) {
-    require(list_cached_rows(cache->get_tables(index)) == list_stored_rows(state.get_tables(index)),
+    require(list_cached_rows(cache->get_tables(index - segment.first_function)) ==
+                list_stored_rows(state.get_tables(index)),
             "P5: the cache of partition {} on {} differs from the stored state at batch {}",
             partition, instance.get_name(), checkpoint);
   }
@@ -64,8 +65,7 @@ bool compare_caches(Cluster& cluster, std::set<CacheId>& compared) {
     const std::vector<SegmentReport>& segments = leader->report.partition->segments;
     for (std::size_t segment_index = 0; segment_index < segments.size(); ++segment_index) {
       for (const NodeId& id : segments[segment_index].warm_instances) {
-        if (compare_cache(cluster.get_layout(), *leader, segment_index,
-                          *cluster.get_network().find_process(id))) {
+        if (compare_cache(*leader, segment_index, *cluster.get_network().find_process(id))) {
           compared.emplace(partition, id);
         }
         is_complete &= compared.contains({partition, id});

@@ -34,7 +34,12 @@ Cluster::Cluster(Settings settings)
 void Cluster::start() {
   const InitRequest init = make_init_request(chains_.front(), settings_.clock_mode,
                                              mix_hash(settings_.seed, 2) | 1U, settings_.seed);
-  oracle_.emplace(network_, init.layout, chains_.front());
+  oracle_.emplace(network_, init.layout);
+  network_.add_observer([this](const Envelope& envelope) {
+    envelope.visit<JoinCluster>([&](const JoinCluster& command) {
+      if (command.spec_revision > layout_revision_) record_layout(command);
+    });
+  });
   wire_monitor_.emplace(network_, init.layout.partition_count, settings_.replica_count);
   initialize(init, {});
   poll_collector();
@@ -113,13 +118,23 @@ VerificationResult Cluster::finish() {
                 store->get_node<StoreNode>().make_report().counters.divergence_count == 0,
             "P2: {} found that the replicas of a group differ", store->get_name());
   }
+  collector_->set_layout(layout_);
   collector_->read_final_state(oracle_->get_positions());
   reader_->wake();
   wait_until("the history", [&] { return collector_->poll(); });
   std::vector<const LoadedChain*> chains;
   chains.reserve(chains_.size());
   for (const LoadedChain& chain : chains_) chains.push_back(&chain);
-  return oracle_->verify(chains, get_history());
+  std::vector<FunctionConfig> functions;
+  VerifierOptions options;
+  for (std::size_t index = 0; index < settings_.function_types.size(); ++index) {
+    for (const auto& [id, function] : functions_) {
+      if (function.name != get_function_name(settings_, index)) continue;
+      functions.push_back(function);
+      if (layout_.find_function(id) == nullptr) options.removed_functions.insert(id);
+    }
+  }
+  return oracle_->verify(chains, functions, get_history(), options);
 }
 
 void Cluster::wait_until(std::string_view description, const std::function<bool()>& predicate,
@@ -192,7 +207,7 @@ bool Cluster::cancel_drains(const ClusterStatus& status) {
 ReloadRequest Cluster::make_reload_request(ConfigVersion replaced_version) {
   const LoadedChain& chain = chains_.emplace_back(
       load_chain(make_config_bundle(settings_, std::ssize(chains_)), settings_.registry));
-  return {replaced_version, {chain.version, chain.config.plan}, pack_bundle(chain.bundle)};
+  return chainkeeper::make_reload_request(chain, replaced_version);
 }
 
 Process& Cluster::start_store(std::size_t index) {
@@ -218,7 +233,10 @@ Process& Cluster::start_store(std::size_t index) {
 
 Process& Cluster::start_instance(std::size_t index) {
   Process& process = network_.replace_process(instances_, "instance", index);
-  const std::vector<SegmentConfig>& segments = chains_.front().config.segments;
+  Settings whole_chain = settings_;
+  whole_chain.absent_functions = {{}};
+  const std::vector<SegmentConfig> segments =
+      parse_chain_config(make_config_bundle(whole_chain, 0), settings_.registry).segments;
   InstanceOptions options{.node = make_node_options(process, index), .loads_in_background = false};
   const std::size_t segment_index = index / settings_.instance_count;
   if (segment_index < segments.size()) options.requested_segment = segments[segment_index].name;
@@ -322,11 +340,17 @@ ClusterAccess Cluster::make_access() const {
 
 void Cluster::initialize(InitRequest init, const SnapshotMap& initial_snapshots) {
   init.node_count = stores_.size() + instances_.size();
-  layout_ = init.layout;
+  record_layout({init.layout});
   const ControlReply reply = call_controller(init);
   require(reply.code == ReplyCode::kAccepted, "init was rejected: {}", reply.reason);
   collector_.emplace(reader_->start<ClusterClient>(*reader_, make_access()), layout_);
   collector_->get_history().initial_snapshots = initial_snapshots;
+}
+
+void Cluster::record_layout(const JoinCluster& command) {
+  layout_ = command.layout;
+  layout_revision_ = command.spec_revision;
+  for (const FunctionConfig& function : layout_.functions) functions_[function.id] = function;
 }
 
 void Cluster::start_traffic() {

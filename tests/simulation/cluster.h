@@ -104,6 +104,7 @@ class Cluster {
     reader_->send_message(to.get_id(), message);
   }
 
+  const Settings& get_settings() const { return settings_; }
   const ClusterLayout& get_layout() const { return layout_; }
   Scheduler& get_scheduler() { return scheduler_; }
   Network& get_network() { return network_; }
@@ -118,6 +119,7 @@ class Cluster {
   NodeOptions make_node_options(const Process& process, std::size_t index) const;
   bool cancel_drains(const ClusterStatus& status);  // Returns whether there was one.
   void initialize(InitRequest init, const SnapshotMap& initial_snapshots);
+  void record_layout(const JoinCluster& command);
   void start_traffic();
   void poll_collector();
   void poll_caches();
@@ -131,7 +133,9 @@ class Cluster {
   Scheduler scheduler_;
   Network network_;
   ControlPlane control_plane_;
-  ClusterLayout layout_;
+  ClusterLayout layout_;  // The newest that a controller has sent.
+  std::uint64_t layout_revision_ = 0;
+  std::map<FunctionId, FunctionConfig> functions_;  // Of every layout so far.
   std::optional<WireMonitor> wire_monitor_;
   std::vector<Process*> stores_;
   std::vector<Process*> instances_;

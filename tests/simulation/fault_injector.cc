@@ -31,6 +31,9 @@ void FaultInjector::inject_faults(Duration duration) {
                             &FaultInjector::reload_config}) {
     faults.insert(faults.end(), random_.draw_element({0, 0, 1, 3}), fault);
   }
+  if (cluster_.get_settings().absent_functions.size() > 1) {
+    faults.insert(faults.end(), faults.size() / 4 + 1, &FaultInjector::reload_config);
+  }
   const Duration max_interval = random_.draw_element({20ms, 60ms, 200ms}) * time_scale_;
   Scheduler& scheduler = cluster_.get_scheduler();
   for (const Duration end = scheduler.get_time() + duration * time_scale_;
@@ -246,7 +249,7 @@ std::string FaultInjector::move_partitions() {
   const auto partition =
       static_cast<std::uint16_t>(random_.draw_below(cluster_.get_layout().partition_count));
   send_request([segment, partition](const ClusterStatus& status) {
-    return make_move_request(status, segment, {partition}, /*target=*/{});
+    return make_move_request(status, segment % status.segments.size(), {partition}, /*target=*/{});
   });
   return fmt::format("move partition {} of function {}", partition, segment);
 }

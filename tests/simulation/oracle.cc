@@ -3,6 +3,7 @@
 #include "protocol/data_messages.h"
 #include "runtime/batch.h"
 #include "simulation/require.h"
+#include "store/store_node.h"
 #include "verify/recorded_source.h"
 
 namespace chainkeeper::simulation {
@@ -49,19 +50,18 @@ class Oracle::Source final : public PartitionSource {
   std::uint64_t next_sequence_ = 0;
 };
 
-Oracle::Oracle(Network& network, const ClusterLayout& layout, const LoadedChain& chain)
-    : partitions_(layout.partition_count) {
-  const auto payload_type = std::ranges::find(chain.types, true, &FunctionType::needs_payload);
-  has_payload_function_ = payload_type != chain.types.end();
-  const std::size_t function_index = has_payload_function_ ? payload_type - chain.types.begin() : 0;
-  for (const SegmentConfig& segment : chain.config.segments) {
-    if (segment.has_function(function_index)) observed_function_index_ = segment.first_function;
-  }
-  layout_ = layout;
+Oracle::Oracle(Network& network, const ClusterLayout& layout)
+    : layout_(layout), partitions_(layout.partition_count) {
   network.add_observer([this](const Envelope& envelope) {
     envelope.visit<ProcessBatch>([&](const ProcessBatch& message) {
-      if (message.earlier_actions.size() != observed_function_index_) return;
-      partitions_[message.header.partition].dispatched_messages.push_back(envelope.bytes);
+      const std::uint16_t partition = message.header.partition;
+      const Chain& chain =
+          envelope.from->get_node<StoreNode>().find_leader(partition)->get_state().get_chain();
+      const auto segment = std::ranges::find_if(
+          chain.segments, [&](const SegmentConfig& other) { return chain.needs_payload(other); });
+      const bool has_payload = segment != chain.segments.end();
+      if (message.earlier_actions.size() != (has_payload ? segment->first_function : 0U)) return;
+      partitions_[partition].dispatched_messages.push_back({envelope.bytes, has_payload});
     });
   });
 }
@@ -92,7 +92,9 @@ std::vector<StampPosition> Oracle::get_positions() const {
 }
 
 VerificationResult Oracle::verify(std::span<const LoadedChain* const> chains,
-                                  const StoreHistory& history) const {
+                                  const std::vector<FunctionConfig>& functions,
+                                  const StoreHistory& history,
+                                  const VerifierOptions& options) const {
   std::deque<Source> storage;
   std::vector<PartitionSource*> sources;
   for (std::uint32_t partition = 0; partition < partitions_.size(); ++partition) {
@@ -100,7 +102,9 @@ VerificationResult Oracle::verify(std::span<const LoadedChain* const> chains,
         history.final_snapshots.at(GroupId::for_partition(partition)));
     sources.push_back(&storage.emplace_back(complete_records(partition, summary.next_sequence)));
   }
-  VerificationResult result = verify_history(layout_, chains, sources, history);
+  ClusterLayout layout = layout_;
+  layout.functions = functions;
+  VerificationResult result = verify_history(layout, chains, sources, history, options);
   if (result.violation) throw Violation(*result.violation);
   return result;
 }
@@ -112,19 +116,18 @@ Oracle::RecordMap Oracle::complete_records(std::uint32_t partition,
   RecordMap records = partitions_[partition].records;
   std::uint64_t added_count = 0;
   ParsedBatch batch;
-  const auto add_batch = [&](const ProcessBatch& message) {
-    const auto parse =
-        has_payload_function_ ? &ParsedBatch::parse_records : &ParsedBatch::parse_descriptors;
+  const auto add_batch = [&](const ProcessBatch& message, bool has_payload) {
+    const auto parse = has_payload ? &ParsedBatch::parse_records : &ParsedBatch::parse_descriptors;
     (batch.*parse)(message.input.get_view(), message.first_sequence, message.end_time);
     ByteReader reader(message.input.get_view());
     for (const ParsedRecord& parsed : batch.get_records()) {
-      const Record record = has_payload_function_
+      const Record record = has_payload
                                 ? read_record(reader)
                                 : Record{parsed.kind, parsed.packet.time, parsed.packet.bytes};
       const std::uint64_t sequence = parsed.packet.sequence;
       if (record.kind == RecordKind::kTick || sequence >= end_sequence) continue;
       if (const auto found = records.find(sequence); found != records.end()) {
-        require(is_same_record(found->second.record.get_view(), record, has_payload_function_),
+        require(is_same_record(found->second.record.get_view(), record, has_payload),
                 "partition {}: the dispatched record of sequence {} differs from the submitted one",
                 partition, sequence);
         continue;
@@ -133,8 +136,9 @@ Oracle::RecordMap Oracle::complete_records(std::uint32_t partition,
       if (is_packet(record.kind)) ++added_count;
     }
   };
-  for (const SharedBytes& bytes : partitions_[partition].dispatched_messages) {
-    dispatch(bytes.get_view(), add_batch);
+  for (const DispatchedMessage& sent : partitions_[partition].dispatched_messages) {
+    dispatch(sent.bytes.get_view(),
+             [&](const ProcessBatch& message) { add_batch(message, sent.has_payload); });
   }
   require(added_count <= partitions_[partition].unanswered_count,
           "partition {}: {} stamped packets have no outcome, expected at most {}", partition,

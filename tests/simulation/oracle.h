@@ -15,7 +15,7 @@ namespace chainkeeper::simulation {
 // that a controller submits. The oracle takes those from the batches that the leaders dispatch.
 class Oracle {
  public:
-  Oracle(Network& network, const ClusterLayout& layout, const LoadedChain& chain);
+  Oracle(Network& network, const ClusterLayout& layout);
 
   // Throws Violation if another record has the same stamp.
   void add_outcome(std::uint32_t partition, const Record& record, const Outcome& outcome);
@@ -29,9 +29,10 @@ class Oracle {
   // Returns, by partition, the latest position of any outcome.
   std::vector<StampPosition> get_positions() const;
 
-  // Throws Violation.
+  // `functions` has those of all chains. Throws Violation.
   VerificationResult verify(std::span<const LoadedChain* const> chains,
-                            const StoreHistory& history) const;
+                            const std::vector<FunctionConfig>& functions,
+                            const StoreHistory& history, const VerifierOptions& options) const;
 
  private:
   struct StampedRecord {
@@ -40,9 +41,15 @@ class Oracle {
   };
   using RecordMap = std::map<std::uint64_t, StampedRecord>;  // By sequence.
 
+  // For the first segment that needs payload, or else the first.
+  struct DispatchedMessage {
+    SharedBytes bytes;
+    bool has_payload = false;  // Without it, an unanswered packet cannot be verified.
+  };
+
   struct Partition {
     RecordMap records;
-    std::vector<SharedBytes> dispatched_messages;  // With repeats.
+    std::vector<DispatchedMessage> dispatched_messages;  // With repeats.
     std::uint64_t unanswered_count = 0;
     StampPosition position;
   };
@@ -52,8 +59,7 @@ class Oracle {
   RecordMap complete_records(std::uint32_t partition, std::uint64_t end_sequence) const;
 
   ClusterLayout layout_;
-  bool has_payload_function_;  // Without one, an unanswered packet cannot be verified.
-  std::size_t observed_function_index_ = 0;  // The first of its segment.
+
   std::vector<Partition> partitions_;
   bool is_history_intact_ = true;
 };

@@ -37,8 +37,10 @@ Processes take_subset(Processes& processes, Random& random) {
 // Returns nothing for a spare that may run any segment.
 std::optional<std::size_t> find_segment(const Cluster& cluster, const Process& instance) {
   const NodeReport report = instance.get_node<InstanceNode>().make_report();
-  if (report.requested_segment.empty()) return report.segment_index;
-  return get_segment_index(cluster.get_layout(), report.requested_segment);
+  const std::string& name =
+      report.requested_segment.empty() ? report.segment : report.requested_segment;
+  if (name.empty()) return std::nullopt;
+  return get_segment_index(cluster.get_layout(), name);
 }
 
 // Processes on one side of a fault have equal links, so a search tries one of each side.

@@ -17,6 +17,20 @@ std::vector<std::string> draw_function_types(Random& random) {
        {"nat", "scan_detector", "rate_limiter", "ids"}});
 }
 
+// One of the last two functions stays, because the oracle needs payload; and a NAT cannot be
+// removed.
+void draw_chain_changes(Settings& settings, Random& random) {
+  settings.function_types.insert(settings.function_types.end() - 1, "digest");
+  settings.absent_functions.resize(5);
+  for (std::set<std::size_t>& absent : settings.absent_functions) {
+    for (std::size_t index = 0; index < settings.function_types.size(); ++index) {
+      if (settings.function_types[index] != "nat" && random.draw_chance(0.35)) absent.insert(index);
+    }
+    const std::size_t last_index = settings.function_types.size() - 1;
+    if (absent.contains(last_index - 1)) absent.erase(last_index);
+  }
+}
+
 Settings draw_settings(std::uint64_t seed, int time_scale, Random& random) {
   Settings settings{.seed = seed, .function_types = draw_function_types(random)};
   settings.partition_count = random.draw_between(1, 3);
@@ -45,6 +59,7 @@ Settings draw_settings(std::uint64_t seed, int time_scale, Random& random) {
   }
   // This generator is separate, so that the segments change no other draw of a seed.
   Random segment_random(mix_hash(seed, 1));
+  if (seed >= kFirstChainChangeSeed) draw_chain_changes(settings, segment_random);
   for (std::size_t index = 1; index < settings.function_types.size(); ++index) {
     if (segment_random.draw_chance(0.6)) settings.joined_functions.insert(index);
   }
@@ -59,7 +74,7 @@ RunResult run_seed(std::uint64_t seed) {
   const int time_scale = random.draw_chance(0.02) ? 20 : 1;
   const Settings settings = draw_settings(seed, time_scale, random);
   const bool has_disaster = random.draw_chance(0.05);
-  const bool has_planned_stop = random.draw_chance(0.05);
+  const bool has_planned_stop = random.draw_chance(0.05) && seed < kFirstChainChangeSeed;
   spdlog::info("seed {}: {}", seed, to_string(settings));
   RunResult result;
   Cluster cluster(settings);
@@ -77,7 +92,7 @@ RunResult run_seed(std::uint64_t seed) {
       injector.inject_faults(300ms);
       cluster.require_progress();
     } else {
-      if (random.draw_chance(0.2)) {
+      if (random.draw_chance(0.2) && seed < kFirstChainChangeSeed) {
         cluster.heal();
         const PartialFault fault = draw_partial_fault(cluster, random);
         check_progress(cluster, fault, /*kills_controllers=*/random.draw_chance(0.3));

@@ -8,6 +8,9 @@
 
 namespace chainkeeper::simulation {
 
+// From this seed on, reloads also add and remove functions.
+inline constexpr std::uint64_t kFirstChainChangeSeed = 100'000'000;
+
 struct RunResult {
   std::optional<std::string> violation;
   std::uint64_t trace_digest = 0;  // Equal for two runs only if they delivered the same bytes.

@@ -70,10 +70,11 @@ ConfigBundle make_config_bundle(const Settings& settings, int revision) {
   std::size_t first_index = 0;  // Of the segment.
   for (std::size_t index = 0; index < settings.function_types.size(); ++index) {
     const std::string& type = settings.function_types[index];
-    bundle.text +=
-        fmt::format("[[function]]\ntype = \"{0}\"\nname = \"{0}_{1}\"\ninstances = {2}\n", type,
-                    index, settings.instance_count);
     if (!settings.joined_functions.contains(index)) first_index = index;
+    if (settings.absent_functions[revision % settings.absent_functions.size()].contains(index))
+      continue;
+    bundle.text += fmt::format("[[function]]\ntype = \"{}\"\nname = \"{}\"\ninstances = {}\n", type,
+                               get_function_name(settings, index), settings.instance_count);
     if (settings.joined_functions.contains(first_index + 1)) {
       bundle.text += fmt::format("segment = \"segment_{}\"\n", first_index);
     }
@@ -86,6 +87,10 @@ ConfigBundle make_config_bundle(const Settings& settings, int revision) {
     bundle.files["simulation.rules"] = fmt::format(kRules, revision % 3);
   }
   return bundle;
+}
+
+std::string get_function_name(const Settings& settings, std::size_t index) {
+  return fmt::format("{}_{}", settings.function_types[index], index);
 }
 
 std::string to_string(const Settings& settings) {

@@ -20,6 +20,8 @@ struct Settings {
   std::vector<std::string> function_types{"digest"};
   // The functions that are in the segment of their predecessor.
   std::set<std::size_t> joined_functions;
+  // Revision n lacks the functions of element n, which repeat if there are more revisions.
+  std::vector<std::set<std::size_t>> absent_functions{{}};
   int partition_count = 2;
   int replica_count = 3;
   int store_count = 3;
@@ -51,6 +53,8 @@ struct Settings {
 // Returns a configuration whose timeouts and limits are small enough to be reached within a
 // simulated second. Each `revision` has other parameters and rules, and is a valid reload.
 ConfigBundle make_config_bundle(const Settings& settings, int revision);
+
+std::string get_function_name(const Settings& settings, std::size_t index);
 
 std::string to_string(const Settings& settings);
 

@@ -15,7 +15,8 @@ WireMonitor::WireMonitor(Network& network, std::uint32_t partition_count, std::s
         partitions_[message.header.partition].first_sequences[message.batch] =
             message.first_sequence;
       }
-      function_indexes_[envelope.to] = message.earlier_actions.size();
+      function_indexes_[{envelope.to, message.header.partition, message.header.generation,
+                         message.batch}] = message.earlier_actions.size();
     });
     envelope.visit<BatchResult>(
         [&](const BatchResult& result) { check_result(*envelope.from, result); });
@@ -70,7 +71,8 @@ void WireMonitor::check_frame(const Envelope& envelope, const EgressHeader& egre
 }
 
 void WireMonitor::check_result(const Process& instance, const BatchResult& result) {
-  const std::size_t function_index = function_indexes_.at(&instance);
+  const std::size_t function_index =
+      function_indexes_.at({&instance, result.partition, result.generation, result.batch});
   const SharedBytes bytes = encode_to_bytes(result);
   const FirstResult& first = first_results_
                                  .try_emplace({result.partition, result.generation,

@@ -40,7 +40,9 @@ class WireMonitor {
 
   std::size_t majority_count_;
   std::vector<Partition> partitions_;
-  std::map<const Process*, std::size_t> function_indexes_;
+  // The index of the first function that an instance runs, by partition, generation and batch.
+  std::map<std::tuple<const Process*, std::uint16_t, Generation, BatchIndex>, std::size_t>
+      function_indexes_;
   // The end of the last egress frame, by edge, partition and term.
   std::map<std::tuple<std::uint64_t, std::uint16_t, std::uint64_t>, std::uint64_t> stream_ends_;
   // By partition, its generation and recovery epoch, function and batch.

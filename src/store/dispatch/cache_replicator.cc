@@ -20,7 +20,7 @@ constexpr Duration kUnknownPositionRetention = 1s;
 CacheReplicator::CacheReplicator(LeaderContext& context, std::size_t segment_index,
                                  const NodeId& instance)
     : context_(context),
-      segment_(context.store.layout.segments[segment_index]),
+      segment_(context.state.get_chain().segments[segment_index]),
       instance_(instance),
       epoch_(context.allocate_epoch()),
       progress_time_(context.store.now) {}
@@ -126,7 +126,8 @@ void CacheReplicator::send_snapshot(bool is_urgent) {
   store.transport.send_message(
       instance_, LoadState{make_header(), checkpoint.config_version, snapshot_,
                            context_.state.get_shard_generations(),
-                           is_urgent ? FetchPriority::kUrgent : FetchPriority::kBackground});
+                           is_urgent ? FetchPriority::kUrgent : FetchPriority::kBackground,
+                           context_.state.get_chain().list_functions(segment_)});
 }
 
 }  // namespace chainkeeper

@@ -73,7 +73,7 @@ bool CrashTracker::has_alarm() const { return crash_count_ >= kSuspendingCrashCo
 
 std::string CrashTracker::describe_crashes() const {
   return fmt::format("{} instances of {} crashed or hung on batches {} to {}", crash_count_,
-                     context_.store.layout.segments[segment_index_].name, first_batch_,
+                     context_.state.get_chain().segments[segment_index_].name, first_batch_,
                      last_batch_);
 }
 

@@ -16,7 +16,7 @@ constexpr std::size_t kMaxBatchesPerPoll = 32;
 
 Dispatcher::Dispatcher(LeaderContext& context)
     : context_(context), proposed_batch_(context.state.get_checkpoint().batch) {
-  for (std::size_t segment = 0; segment < context.store.layout.segments.size(); ++segment) {
+  for (std::size_t segment = 0; segment < context.state.get_chain().segments.size(); ++segment) {
     routers_.emplace_back(context, segment);
   }
 }
@@ -38,7 +38,7 @@ void Dispatcher::handle_result(const NodeId& from, BatchResult& result) {
       result.batch > get_input_batch(segment_index)) {
     return;
   }
-  validate_result(context_.store.layout.segments[segment_index], result);
+  validate_result(context_.state.get_chain().segments[segment_index], result);
   CommitEntry& commit = get_in_flight_batch(result.batch).commit;
   const std::size_t byte_count =
       count_result_bytes(commit.results) + count_result_bytes(result.results);
@@ -48,7 +48,7 @@ void Dispatcher::handle_result(const NodeId& from, BatchResult& result) {
                                result.batch, byte_count, kMaxBatchResultBytes)});
   }
   std::ranges::move(result.results, std::back_inserter(commit.results));
-  if (!context_.store.needs_descriptors) commit.parser_actions = std::move(result.parser_actions);
+  if (!needs_descriptors_) commit.parser_actions = std::move(result.parser_actions);
   router->accept_result();
 }
 
@@ -104,7 +104,7 @@ void Dispatcher::fill_report(PartitionReport& report) const {
 
 // A batch is in the state only once its stamp entry is committed, so none is dispatched earlier.
 BatchIndex Dispatcher::get_input_batch(std::size_t segment_index) const {
-  return segment_index == 0 ? context_.state.get_stamped().batch
+  return segment_index == 0 ? context_.state.get_last_batch_of_chain()
                             : routers_[segment_index - 1].get_accepted_batch();
 }
 
@@ -117,9 +117,9 @@ Dispatcher::InFlightBatch& Dispatcher::get_in_flight_batch(BatchIndex batch) {
   CHECK_INVARIANT(!stamped.stamp.has_lost_records(), "batch {} has no records", batch);
   InFlightBatch& in_flight = in_flight_batches_.emplace_back();
   in_flight.commit.batch = batch;
-  in_flight.commit.results.reserve(context_.store.layout.functions.size());
-  if (!context_.store.needs_descriptors) return in_flight;
+  in_flight.commit.results.reserve(context_.state.get_chain().functions.size());
   auto known = context_.descriptions.extract(batch);
+  if (!needs_descriptors_) return in_flight;
   BatchDescription description =
       known ? std::move(known.mapped())
             : describe_batch(stamped.stamp.records.get_view(), context_.store);
@@ -130,7 +130,7 @@ Dispatcher::InFlightBatch& Dispatcher::get_in_flight_batch(BatchIndex batch) {
 
 bool Dispatcher::dispatch_batches(std::size_t segment_index) {
   SegmentRouter& router = routers_[segment_index];
-  const SegmentConfig& segment = context_.store.layout.segments[segment_index];
+  const SegmentConfig& segment = context_.state.get_chain().segments[segment_index];
   const BatchIndex input_batch = get_input_batch(segment_index);
   for (std::size_t count = 0; count < kMaxBatchesPerPoll; ++count) {
     const std::optional<BatchIndex> batch = router.get_next_batch();
@@ -141,8 +141,8 @@ bool Dispatcher::dispatch_batches(std::size_t segment_index) {
     message_.first_sequence = stamped.start.next_sequence;
     message_.end_time = stamped.stamp.end_time;
     message_.config_version = stamped.start.config_version;
-    message_.input = needs_payload(segment, context_.store.function_types) ? stamped.stamp.records
-                                                                           : in_flight.descriptors;
+    message_.input = context_.state.get_chain().needs_payload(segment) ? stamped.stamp.records
+                                                                       : in_flight.descriptors;
     message_.earlier_actions.clear();
     for (const SharedBytes& result :
          std::span(in_flight.commit.results).first(segment.first_function)) {

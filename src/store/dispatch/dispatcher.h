@@ -9,7 +9,8 @@
 namespace chainkeeper {
 
 // Sends each stamped batch through the segments in turn, holds their results, and proposes the
-// commit entry when the last one has answered. Many batches are in flight at once.
+// commit entry when the last one has answered. Many batches are in flight at once, but
+// only those of one chain.
 class Dispatcher {
  public:
   explicit Dispatcher(LeaderContext& context);
@@ -40,6 +41,7 @@ class Dispatcher {
   LeaderContext& context_;
   std::vector<SegmentRouter> routers_;           // By segment.
   std::deque<InFlightBatch> in_flight_batches_;  // Consecutive, and after the checkpoint.
+  bool needs_descriptors_ = context_.state.get_chain().needs_descriptors();
   BatchIndex proposed_batch_;
   ProcessBatch message_;  // Reused for its vector.
   std::string halt_reason_;

@@ -131,10 +131,11 @@ MonotonicTime InstanceLink::get_next_probe_time(BatchIndex accepted_batch) const
 void InstanceLink::send_probe() {
   const PartitionSummary& checkpoint = context_.state.get_checkpoint();
   if (is_warm()) send_deltas();
+  const Chain& chain = context_.state.get_chain();
   health_.record_probe(checkpoint.batch, context_.store.now);
   context_.store.transport.send_message(
-      id_, ProbeInstance{cache_.make_header(), segment_index_, checkpoint.config_version,
-                         is_warm() ? cache_.get_followed_batch() : 0,
+      id_, ProbeInstance{cache_.make_header(), chain.list_functions(chain.segments[segment_index_]),
+                         checkpoint.config_version, is_warm() ? cache_.get_followed_batch() : 0,
                          is_warm() ? window_.get_dispatched_batch() : 0, is_urgent_});
 }
 

@@ -10,7 +10,7 @@ SegmentRouter::SegmentRouter(LeaderContext& context, std::size_t segment_index)
     : context_(context),
       segment_index_(segment_index),
       accepted_batch_(context.state.get_checkpoint().batch),
-      dispatched_batch_(context.state.get_stamped().batch),
+      dispatched_batch_(context.state.get_last_batch_of_chain()),
       crashes_(context, segment_index) {}
 
 BatchIndex SegmentRouter::get_followed_batch() const {
@@ -143,7 +143,7 @@ void SegmentRouter::penalize_active_link() {
 void SegmentRouter::note_failover(const InstanceLink& replacement, std::string_view cause) {
   ++context_.store.counters.instance_failover_count;
   spdlog::info("partition {}: the {} instance {}; switching to {}", context_.partition,
-               context_.store.layout.segments[segment_index_].name, cause,
+               context_.state.get_chain().segments[segment_index_].name, cause,
                to_string(replacement.get_id()));
 }
 

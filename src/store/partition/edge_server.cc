@@ -174,10 +174,10 @@ void EdgeServer::release_frames(Edge& edge, const EdgeSession& session) {
 }
 
 void EdgeServer::release_frame(Edge& edge, const OutcomeFrame& outcomes) {
-  EgressFrameHeader header{outcomes.first,
-                           static_cast<std::uint16_t>(outcomes.end - outcomes.first),
-                           outcomes.stamps, get_payload_stage_mask(context_.store.function_types),
-                           context_.state.get_reload_end_sequence()};
+  EgressFrameHeader header{
+      outcomes.first, static_cast<std::uint16_t>(outcomes.end - outcomes.first), outcomes.stamps,
+      get_payload_stage_mask(context_.state.get_chain().functions),
+      context_.state.get_reload_end_sequence()};
   if (context_.store.layout.clock_mode == ClockMode::kLive) {
     header.stamps.min_time = header.stamps.max_time;
   }

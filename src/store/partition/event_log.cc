@@ -9,7 +9,7 @@ namespace {
 
 // Has the encoding of a FunctionEvent.
 struct FunctionEventView {
-  std::uint8_t function_index = 0;
+  std::uint8_t function_id = 0;
   Phase phase = Phase::kProcess;
   ByteView json;
   EventKind kind = EventKind::kEvent;
@@ -60,7 +60,7 @@ void EventLog::append(std::uint32_t partition, const EventPosition& position, By
     if (is_notice) discarded_event_count += event.count;
     if (is_record || keeps_events) return events.write_bytes(encoded);
     if (!is_notice) ++discarded_event_count;
-    unreported_counts[{event.function_index, event.phase}] += is_notice ? event.count : 1;
+    unreported_counts[{event.function_id, event.phase}] += is_notice ? event.count : 1;
   };
 
   write_notices();

@@ -62,16 +62,23 @@ struct AcknowledgeEventsEntry {
 };
 
 struct AssignEntry {
-  InstanceAssignment assignment;
+  NamedAssignment assignment;
 };
 
 struct PauseEntry {
   PauseEpoch epoch = 0;
 };
 
+// Precedes the stamp of a reload to `version`. The batches after that one pass `chain`.
+struct ChainEntry {
+  ConfigVersion version{};
+  Chain chain;
+};
+
 // Precedes the first stamp of a generation above 0.
 struct RecoveryEntry {
   Generation generation = 0;
+  std::optional<ChainEntry> cluster_chain;  // As in RecoverGroup.
 };
 
 // Starts the next recovery epoch. No commit entry after it has a result of an earlier epoch.
@@ -87,6 +94,6 @@ struct ClockOffsetEntry {
 
 using PartitionEntry =
     std::variant<StampEntry, CommitEntry, AcknowledgeEntry, AcknowledgeEventsEntry, AssignEntry,
-                 PauseEntry, RecoveryEntry, ShardRecoveryEntry, ClockOffsetEntry>;
+                 PauseEntry, RecoveryEntry, ShardRecoveryEntry, ClockOffsetEntry, ChainEntry>;
 
 }  // namespace chainkeeper

@@ -13,15 +13,24 @@ PartitionLeader::PartitionLeader(LeaderContext context)
       events_(context_),
       dispatcher_(std::in_place, context_) {}
 
-void PartitionLeader::handle_assignment(const InstanceAssignment& assignment) {
-  if (assignment.size() != context_.store.layout.segments.size()) return;
+Dispatcher& PartitionLeader::get_dispatcher() {
+  const BatchIndex chain_start = context_.state.get_chain_start();
+  if (std::exchange(chain_start_, chain_start) != chain_start) dispatcher_.emplace(context_);
+  return *dispatcher_;
+}
+
+void PartitionLeader::handle_assignment(const NamedAssignment& assignment) {
+  for (const SegmentConfig& segment : context_.state.get_chain().segments) {
+    if (!assignment.contains(segment.name)) return;
+  }
   std::set<NodeId> ids;
-  for (const std::vector<NodeId>& instances : assignment) {
+  for (const auto& [segment, instances] : assignment) {
     for (const NodeId& id : instances) {
       if (!ids.insert(id).second) return;
     }
   }
-  if (assignment != context_.state.get_assignment()) context_.propose(AssignEntry{assignment});
+  if (assignment != context_.state.get_named_assignment())
+    context_.propose(AssignEntry{assignment});
 }
 
 void PartitionLeader::handle_shard_recovery(const ShardRecovered& report) {
@@ -52,16 +61,17 @@ MonotonicTime PartitionLeader::poll() {
     proposed_shard_generations_.clear();
     dispatcher_.emplace(context_);
   }
-  return std::min(edge_deadline, dispatcher_->poll());
+  return std::min(edge_deadline, get_dispatcher().poll());
 }
 
-void PartitionLeader::fill_report(PartitionReport& report) const {
+void PartitionLeader::fill_report(PartitionReport& report) {
   if (context_.state.get_event_log().is_full()) {
     report.alarm =
         "stopped: the event log is full of records, because no collector acknowledges it";
   }
   if (stall_start_) report.stall_duration = context_.store.now - *stall_start_;
-  dispatcher_->fill_report(report);
+  get_dispatcher().fill_report(report);
+  report.segments.resize(report.segment_names.size(), {.is_in_chain = false});
 }
 
 }  // namespace chainkeeper

@@ -18,22 +18,24 @@ class PartitionLeader {
 
   PartitionState& get_state() const { return context_.state; }
   EdgeServer& get_edge_server() { return edges_; }
-  Dispatcher& get_dispatcher() { return *dispatcher_; }
+  Dispatcher& get_dispatcher();
   std::vector<SharedBytes>& get_proposals() { return context_.proposals; }
 
   void handle_read_events(const NodeId& from, const ReadEvents& request) {
     events_.handle_request(from, request);
   }
-  void handle_assignment(const InstanceAssignment& assignment);
+  void handle_assignment(const NamedAssignment& assignment);
   void handle_shard_recovery(const ShardRecovered& report);
   MonotonicTime poll();
-  void fill_report(PartitionReport& report) const;
+  void fill_report(PartitionReport& report);
 
  private:
   LeaderContext context_;
   EdgeServer edges_;
   EventServer events_;
-  std::optional<Dispatcher> dispatcher_;  // Never empty; replaced in each recovery epoch.
+  // Never empty; replaced in each recovery epoch, and for each chain.
+  std::optional<Dispatcher> dispatcher_;
+  BatchIndex chain_start_ = context_.state.get_chain_start();  // Of the dispatcher.
   // Not empty from the proposal of a ShardRecoveryEntry until the dispatcher is replaced. It then
   // has the state's generations after all proposals.
   ShardGenerations proposed_shard_generations_;

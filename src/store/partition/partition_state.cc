@@ -37,12 +37,9 @@ PartitionSummary StampedBatch::get_end() const {
           has_reload ? stamp.reloaded_version : start.config_version};
 }
 
-PartitionState::PartitionState(std::size_t function_count, std::size_t segment_count,
-                               ConfigVersion config_version, std::uint16_t partition)
-    : partition_(partition),
-      checkpoint_{.config_version = config_version},
-      tables_(function_count) {
-  core_.assignment.resize(segment_count);
+PartitionState::PartitionState(Chain chain, ConfigVersion config_version, std::uint16_t partition)
+    : partition_(partition), checkpoint_{.config_version = config_version} {
+  set_chain(std::move(chain));
 }
 
 PartitionSummary PartitionState::get_stamped() const {
@@ -82,6 +79,8 @@ void PartitionState::apply_stamp(LogIndex index, StampEntry& entry) {
   }
   if (entry.reloaded_version != ConfigVersion{}) {
     core_.reload_end_sequence = start.next_sequence + entry.sequence_count;
+    if (entry.reloaded_version == core_.next_chain.version && !core_.chain_end)
+      core_.chain_end = start.batch + 1;
   }
   core_.pending_batches.push_back({start, index, std::move(entry)});
 }
@@ -109,6 +108,7 @@ EntryReplacement PartitionState::apply_commit(const CommitEntry& entry) {
   checkpoint_ = batch.get_end();
   apply_results(batch, entry);
   retain_deltas(entry);
+  if (core_.chain_end == entry.batch) set_chain(std::move(core_.next_chain.chain));
   batch.stamp.records = {};
   return {batch.log_index, encode_to_bytes(PartitionEntry{std::move(batch.stamp)})};
 }
@@ -129,8 +129,64 @@ void PartitionState::apply(const AcknowledgeEventsEntry& entry) {
   core_.event_log.acknowledge(std::min(entry.position, get_event_position()));
 }
 
+void PartitionState::apply(AssignEntry& entry) {
+  core_.named_assignment = std::move(entry.assignment);
+  arrange_assignment();
+}
+
+void PartitionState::arrange_assignment() {
+  core_.assignment.clear();
+  for (const SegmentConfig& segment : core_.chain.segments) {
+    core_.assignment.push_back(core_.named_assignment[segment.name]);
+  }
+}
+
+void PartitionState::apply(ChainEntry& entry) {
+  CHECK_INVARIANT(!core_.chain_end, "the chain changes again before batch {} is committed",
+                  *core_.chain_end);
+  core_.next_chain = std::move(entry);
+}
+
+// Takes effect at the checkpoint. A new function gets no rows, and no deltas in the retained
+// batches.
+void PartitionState::set_chain(Chain chain) {
+  const auto rearrange = [&]<typename Element>(std::vector<Element>& elements, auto make_empty) {
+    std::vector<Element> old_elements = std::exchange(elements, {});
+    for (const FunctionConfig& function : chain.functions) {
+      const auto index = find_function_index(core_.chain.functions, function.id);
+      elements.push_back(index ? std::move(old_elements[*index]) : make_empty());
+    }
+  };
+  rearrange(tables_, [] { return ReplicatedTables(); });
+  for (RetainedBatch& batch : retained_batches_) {
+    retained_byte_count_ -= count_bytes(batch);
+    rearrange(batch.results, [] { return encode_to_bytes(FunctionResult{}); });
+    retained_byte_count_ += count_bytes(batch);
+  }
+  std::erase_if(core_.drop_counts, [&](const auto& entry) {
+    const std::size_t stage = entry.first >> 8U;
+    return stage != kParserStage && !find_function_index(chain.functions, to_function_id(stage));
+  });
+  for (const SegmentConfig& segment : core_.chain.segments) {
+    if (!find_segment(chain.segments, segment.name)) core_.named_assignment.erase(segment.name);
+  }
+  core_.chain = std::move(chain);
+  core_.chain_start = checkpoint_.batch;
+  core_.next_chain = {};
+  core_.chain_end.reset();
+  arrange_assignment();
+}
+
 void PartitionState::apply(const RecoveryEntry& entry) {
-  discard_incomplete_batches();
+  // The shards and instances of another chain may no longer exist.
+  const bool has_other_chain =
+      entry.cluster_chain &&
+      (core_.chain_end || entry.cluster_chain->chain.functions != core_.chain.functions);
+  discard_batches(/*keeps_complete_batches=*/!has_other_chain);
+  if (has_other_chain) {
+    checkpoint_.config_version = entry.cluster_chain->version;
+    set_chain(entry.cluster_chain->chain);
+  }
   const BatchIndex first_batch = get_stamped().batch + 1;
   core_.recoveries.erase(core_.recoveries.lower_bound(first_batch), core_.recoveries.end());
   core_.recoveries[first_batch] = entry;
@@ -138,17 +194,19 @@ void PartitionState::apply(const RecoveryEntry& entry) {
                             core_.clock_offsets.end());
 }
 
-// The survivor was sent these stamps without their records, and the commit entries are lost. It
-// continues as if it had not received them.
-void PartitionState::discard_incomplete_batches() {
+// An incomplete batch reached the survivor without its records, and its commit entry is lost. The
+// survivor continues as if it had not received the batches that it discards.
+void PartitionState::discard_batches(bool keeps_complete_batches) {
   std::deque<StampedBatch>& batches = core_.pending_batches;
-  const auto first = std::ranges::find_if(
-      batches, [](const StampedBatch& batch) { return batch.stamp.has_lost_records(); });
+  const auto first = std::ranges::find_if(batches, [&](const StampedBatch& batch) {
+    return !keeps_complete_batches || batch.stamp.has_lost_records();
+  });
   for (auto batch = first; batch != batches.end(); ++batch) {
     for (const RecordRun& run : batch->stamp.runs)
       core_.freed_byte_count += get_window_byte_count(run);
   }
   batches.erase(first, batches.end());
+  if (core_.chain_end > get_stamped().batch) core_.chain_end.reset();
   core_.reload_end_sequence = std::min(core_.reload_end_sequence, get_stamped().next_sequence);
 }
 
@@ -174,6 +232,11 @@ ByteWriter PartitionState::make_store_events(const StampedBatch& batch) {
   if (const auto clock = core_.clock_offsets.extract(batch.get_index())) {
     write_event(kClockOffsetEvent, {{"offset_seconds", to_seconds(clock.mapped().offset)}});
   }
+  if (core_.chain_end == batch.get_index()) {
+    const Json fields{{"functions", core_.next_chain.chain.list_function_names()},
+                      {"first_sequence", checkpoint_.next_sequence}};
+    write_event(kChainChangedEvent, fields);
+  }
   return events;
 }
 
@@ -193,9 +256,11 @@ void PartitionState::apply_results(const StampedBatch& batch, const CommitEntry&
   stages[kParserStage] = {entry.parser_actions.get_view(), {}};
   for (std::size_t function = 0; function < results.size(); ++function) {
     stages[function + 1] = results[function].get_action_list();
+    stages[function + 1].stage = to_stage(core_.chain.functions[function].id);
     for (const ByteView delta : results[function].deltas) tables_[function].apply_delta(delta);
   }
-  for (std::size_t stage = 0; stage <= results.size(); ++stage) count_drops(stage, stages[stage]);
+  for (const ActionList& actions : std::span(stages).first(results.size() + 1))
+    count_drops(actions);
   store_outcomes(batch, std::span(stages).first(results.size() + 1));
 }
 
@@ -227,10 +292,10 @@ void PartitionState::store_outcomes(const StampedBatch& batch, std::span<const A
                   stamps.first_record_index, batch.stamp.record_count);
 }
 
-void PartitionState::count_drops(std::size_t stage, ActionList actions) {
+void PartitionState::count_drops(ActionList actions) {
   for (std::size_t index = 0; index < actions.size(); ++index) {
     if (actions[index].kind == ActionKind::kDrop)
-      ++core_.drop_counts[stage << 8U | actions[index].code];
+      ++core_.drop_counts[actions.stage << 8U | actions[index].code];
   }
 }
 
@@ -307,18 +372,21 @@ void PartitionState::share_segment_pages(const SegmentConfig& segment, Snapshot&
 void PartitionState::share_function_pages(std::size_t function_index, Snapshot& snapshot) {
   std::vector<RowStore>& tables = tables_[function_index].get_tables();
   for (std::size_t table = 0; table < tables.size(); ++table) {
-    append_pages(snapshot, function_index, table, tables[table].share_pages());
+    append_pages(snapshot, core_.chain.functions[function_index].id, table,
+                 tables[table].share_pages());
   }
 }
 
 void PartitionState::load_piece(SnapshotPiece&& piece) {
+  const auto function_index = find_function_index(core_.chain.functions, piece.function_id);
   if (piece.kind == PieceKind::kSummary) {
     checkpoint_ = decode_from_bytes<PartitionSummary>(piece.bytes);
-  } else if (piece.kind == PieceKind::kPage && piece.function_index < tables_.size()) {
-    tables_[piece.function_index].append_page(piece.table_index, std::move(piece.bytes));
+  } else if (piece.kind == PieceKind::kPage && function_index) {
+    tables_[*function_index].append_page(piece.table_index, std::move(piece.bytes));
   } else if (piece.kind == PieceKind::kInternal && piece.table_index == kCorePiece) {
     unloaded_buffers_.clear();
     core_ = decode_from_bytes<Core>(piece.bytes);
+    tables_.resize(core_.chain.functions.size());
     for (SharedBytes* buffer : list_buffers(core_)) unloaded_buffers_.push_back(buffer);
   } else if (piece.kind == PieceKind::kInternal && !unloaded_buffers_.empty()) {
     *unloaded_buffers_.front() = std::move(piece.bytes);
@@ -347,6 +415,13 @@ void PartitionState::fill_report(ReplicaReport& report) const {
   if (!report.is_leader) return;
   PartitionReport& partition = report.partition.emplace();
   partition.assignment = core_.assignment;
+  for (const SegmentConfig& segment : core_.chain.segments)
+    partition.segment_names.push_back(segment.name);
+  for (const auto& [name, instances] : core_.named_assignment) {
+    if (find_segment(core_.chain.segments, name)) continue;
+    partition.segment_names.push_back(name);
+    partition.assignment.push_back(instances);
+  }
   partition.config_version = checkpoint_.config_version;
   partition.stamped_config_version = get_stamped().config_version;
   partition.time = checkpoint_.time;

@@ -54,8 +54,7 @@ struct RetainedBatch {
 // checkpoint: one batch, for all functions.
 class PartitionState final : public StateMachine {
  public:
-  PartitionState(std::size_t function_count, std::size_t segment_count,
-                 ConfigVersion config_version, std::uint16_t partition = 0);
+  PartitionState(Chain chain, ConfigVersion config_version, std::uint16_t partition = 0);
 
   std::optional<EntryReplacement> apply_entry(LogIndex index, const SharedBytes& entry) override;
   LogIndex get_first_replaceable_index() const override {
@@ -103,7 +102,21 @@ class PartitionState final : public StateMachine {
   }
   RecoveryEpoch get_recovery_epoch() const { return core_.recovery_epoch; }
   const ShardGenerations& get_shard_generations() const { return core_.shard_generations; }
+
+  // Returns the chain of the batch after the checkpoint. Indexes of functions and segments refer to
+  // it.
+  const Chain& get_chain() const { return core_.chain; }
+
+  // Returns the last batch of the previous chain, or 0.
+  BatchIndex get_chain_start() const { return core_.chain_start; }
+
+  // Returns the last stamped batch that passes get_chain().
+  BatchIndex get_last_batch_of_chain() const {
+    return core_.chain_end.value_or(get_stamped().batch);
+  }
+
   const InstanceAssignment& get_assignment() const { return core_.assignment; }
+  const NamedAssignment& get_named_assignment() const { return core_.named_assignment; }
   ReplicatedTables& get_tables(std::size_t function_index) { return tables_[function_index]; }
 
   // As in ReplicatedTables. A snapshot applies all deferred deltas at once, so it should wait.
@@ -124,7 +137,12 @@ class PartitionState final : public StateMachine {
     std::deque<StampedBatch> pending_batches;  // Stamped, and not committed.
     std::map<EdgeId, EdgeSession> sessions;
     EventLog event_log;
-    InstanceAssignment assignment;
+    Chain chain;
+    BatchIndex chain_start = 0;
+    ChainEntry next_chain;  // The last one; it is obsolete unless its reload is stamped.
+    std::optional<BatchIndex> chain_end;  // The uncommitted batch of that reload.
+    NamedAssignment named_assignment;
+    InstanceAssignment assignment;  // Follows from the named one and the chain.
     std::map<std::uint16_t, std::uint64_t> drop_counts;  // By stage << 8 | reason.
     std::uint64_t stamped_byte_count = 0;
     std::uint64_t freed_byte_count = 0;
@@ -145,7 +163,8 @@ class PartitionState final : public StateMachine {
   EntryReplacement apply_commit(const CommitEntry& entry);
   void apply(const AcknowledgeEntry& entry);
   void apply(const AcknowledgeEventsEntry& entry);
-  void apply(AssignEntry& entry) { core_.assignment = std::move(entry.assignment); }
+  void apply(AssignEntry& entry);
+  void apply(ChainEntry& entry);
   void apply(const PauseEntry& entry) { core_.pause_epoch = entry.epoch; }
   void apply(const RecoveryEntry& entry);
   void apply(const ShardRecoveryEntry& entry);
@@ -154,11 +173,13 @@ class PartitionState final : public StateMachine {
   }
 
   void share_function_pages(std::size_t function_index, Snapshot& snapshot);
-  void discard_incomplete_batches();
+  void set_chain(Chain chain);
+  void arrange_assignment();
+  void discard_batches(bool keeps_complete_batches);
   ByteWriter make_store_events(const StampedBatch& batch);
   void apply_results(const StampedBatch& batch, const CommitEntry& entry);
   void store_outcomes(const StampedBatch& batch, std::span<const ActionList> stages);
-  void count_drops(std::size_t stage, ActionList actions);
+  void count_drops(ActionList actions);
   void retain_deltas(const CommitEntry& entry);
   void evict_idle_session();
 

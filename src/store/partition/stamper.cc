@@ -36,7 +36,7 @@ Duration get_queueing_delay(const PartitionState& state, EdgeId edge, Time now) 
 
 Stamper::Stamper(LeaderContext& context)
     : context_(context),
-      pacer_(context.store.layout.functions.size()),
+      pacer_(context.state.get_chain().functions.size()),
       time_(context.state.get_time()),
       accepted_byte_count_(context.state.get_stamped_byte_count()),
       last_batch_(context.state.get_stamped().batch),
@@ -73,6 +73,7 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
   accepted_byte_count_ += records.size();
 
   const bool is_live = context_.store.layout.clock_mode == ClockMode::kLive;
+  bool ends_chain = false;
   std::uint8_t* copy = open_entry_.extend(records.size());
   std::memcpy(copy, records.data(), records.size());
   for (ByteReader reader(records); !reader.is_at_end();) {
@@ -83,7 +84,8 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
     if (record.kind == RecordKind::kTick) continue;
     ++next_sequence_;
     if (record.kind == RecordKind::kReload) {
-      stamp_reload({copy + offset + kRecordHeaderBytes, record.body.size()});
+      ends_chain = stamp_reload({copy + offset + kRecordHeaderBytes, record.body.size()},
+                                reader.is_at_end());
     }
   }
   RecordRun& last_run = runs.back();
@@ -94,17 +96,35 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
   last_run.end_time = time_;
   open_header_.record_count += record_count;
   open_header_.sequence_count += next_sequence_ - first_sequence;
+  if (ends_chain) close_batch();
   return record_count;
 }
 
-void Stamper::stamp_reload(MutableByteView body) {
-  const bool is_outdated =
-      body.size() == sizeof(ConditionalReload) &&
-      (load_unaligned<ConditionalReload>(body.data()).observed_sequence < reload_end_sequence_ ||
-       context_.store.bundles.find_bundle(get_reload_version(body)) == nullptr);
-  if (is_outdated) store_unaligned(body.data(), config_version_);
+// Returns whether the reload changes the chain, so that it must end the batch.
+bool Stamper::stamp_reload(MutableByteView body, bool is_last_record) {
+  bool ends_chain = false;
+  if (body.size() > sizeof(ConfigVersion)) {
+    ByteReader reader(body);
+    auto reload = decode<ConditionalReload>(reader);
+    // The checkpoint's chain is that of this record only if every earlier reload is committed.
+    const std::uint64_t observed_sequence =
+        std::min(reload.observed_sequence, context_.state.get_checkpoint().next_sequence);
+    if (observed_sequence < reload_end_sequence_ || !is_last_record ||
+        context_.store.bundles.find_bundle(reload.version) == nullptr) {
+      reload.version = config_version_;
+    }
+    ends_chain = reload.version != config_version_ && reload.chain &&
+                 reload.chain->functions != context_.state.get_chain().functions;
+    if (ends_chain) {
+      context_.propose(ChainEntry{reload.version, std::move(*reload.chain)});
+    } else {
+      reload.chain.reset();
+      std::ranges::copy(encode_to_bytes(reload).get_view(), body.begin());
+    }
+  }
   open_header_.reloaded_version = config_version_ = get_reload_version(body);
   reload_end_sequence_ = next_sequence_;
+  return ends_chain;
 }
 
 void Stamper::set_pause_epoch(PauseEpoch epoch) {
@@ -179,7 +199,7 @@ void Stamper::close_batch() {
 
   ++last_batch_;
   // The records leave this CPU's cache once a follower on the same machine has read them.
-  if (context_.store.needs_descriptors) {
+  if (context_.state.get_chain().needs_descriptors()) {
     context_.descriptions[last_batch_] = describe_batch(
         open_entry_.get_view().subspan(records_offset, open_header_.record_byte_count),
         context_.store);

@@ -16,26 +16,26 @@ Replica::Replica(StoreContext& store, const GroupId& group, Generation generatio
     : store_(store),
       group_(group),
       generation_(generation),
-      raft_(
-          {.min_deferral_interval = kDeferralInterval}, store.transport.get_id(),
-          mix_hash(store.transport.get_id().incarnation, group.function_index << 16U | group.index),
-          *this) {}
+      raft_({.min_deferral_interval = kDeferralInterval}, store.transport.get_id(),
+            mix_hash(store.transport.get_id().incarnation, group.function_id << 16U | group.index),
+            *this) {}
 
 void Replica::bootstrap(const BootstrapGroup& command) {
   if (std::ranges::find(command.voters, store_.transport.get_id()) == command.voters.end()) return;
+  if (group_.is_partition() && !command.chain.is_valid()) return;
   if (command.snapshot_source.is_empty()) {
-    if (raft_.bootstrap({.voters = command.voters}, store_.now))
-      state_ = make_state(command.config_version);
+    if (raft_.bootstrap({.voters = command.voters}, store_.now)) state_ = make_state(command);
   } else if (raft_.get_term() == 0 && !download_) {
     bootstrap_ = command;
     store_.transport.send_message(command.snapshot_source, RequestSnapshot{group_});
   }
 }
 
-void Replica::recover(Generation generation) {
-  if (generation <= generation_ || raft_.is_empty()) return;
+void Replica::recover(const RecoverGroup& command) {
+  if (command.generation <= generation_ || raft_.is_empty() || !command.chain.is_valid()) return;
   spdlog::warn("{} is recovered from this replica alone", store_.layout.format_group(group_));
-  generation_ = generation;
+  generation_ = command.generation;
+  recovery_chain_ = {command.config_version, command.chain};
   leading_term_ = 0;
   download_.reset();
   offers_.clear();
@@ -59,7 +59,7 @@ void Replica::handle_saved_state_offer(const NodeId& from, const SnapshotHandle&
   download_ = {
       {},
       SnapshotFetcher(store_.transport, from, snapshot, FetchPriority::kUrgent, store_.now),
-      make_state({}),
+      make_state(bootstrap_),
       /*is_saved_state=*/true};
 }
 
@@ -72,7 +72,7 @@ void Replica::handle_snapshot_offer(const NodeId& from, const RaftSnapshotOffer&
   download_ = {offer.metadata,
                SnapshotFetcher(store_.transport, from, offer.snapshot, FetchPriority::kBackground,
                                store_.now),
-               make_state({})};
+               make_state()};
 }
 
 void Replica::handle_pieces(const NodeId& from, Pieces& pieces) {
@@ -244,14 +244,13 @@ void Replica::offer_snapshot(const NodeId& to, Term leader_term, const SnapshotM
   store_.transport.send_message(to, offers_[to].message);
 }
 
-std::unique_ptr<StateMachine> Replica::make_state(ConfigVersion config_version) {
+std::unique_ptr<StateMachine> Replica::make_state(const BootstrapGroup& command) {
   if (group_.is_partition()) {
-    return std::make_unique<PartitionState>(store_.layout.functions.size(),
-                                            store_.layout.segments.size(), config_version,
-                                            group_.index);
+    return std::make_unique<PartitionState>(command.chain, command.config_version, group_.index);
   }
-  return std::make_unique<ShardState>(*store_.function_types[group_.function_index],
-                                      group_.function_index,
+  const auto function_index = find_function_index(store_.layout.functions, group_.function_id);
+  return std::make_unique<ShardState>(*store_.function_types[function_index.value()],
+                                      group_.function_id,
                                       [this](const NodeId& requester, ShardReply reply) {
                                         reply.shard_generation = generation_;
                                         if (raft_.is_leader())
@@ -303,7 +302,7 @@ bool Replica::log_recovery() {
     return true;
   }
   if (raft_.can_propose() && std::exchange(recovery_term_, raft_.get_term()) != raft_.get_term()) {
-    raft_.propose(encode_to_bytes(PartitionEntry{RecoveryEntry{generation_}}));
+    raft_.propose(encode_to_bytes(PartitionEntry{RecoveryEntry{generation_, recovery_chain_}}));
   }
   return false;
 }

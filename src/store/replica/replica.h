@@ -47,7 +47,7 @@ class Replica final : private RaftHost {
   }
 
   void bootstrap(const BootstrapGroup& command);
-  void recover(Generation generation);
+  void recover(const RecoverGroup& command);
   void remove(const RemoveReplica& command);
   void set_pause_epoch(PauseEpoch epoch);
 
@@ -97,7 +97,7 @@ class Replica final : private RaftHost {
                       const SnapshotMetadata& metadata) override;
 
   bool is_leading() const { return raft_.is_ready_leader() && leading_term_ == raft_.get_term(); }
-  std::unique_ptr<StateMachine> make_state(ConfigVersion config_version);
+  std::unique_ptr<StateMachine> make_state(const BootstrapGroup& command = {});
   void install_saved_state(std::unique_ptr<StateMachine> state);
   void update_role();
   bool log_recovery();
@@ -123,7 +123,8 @@ class Replica final : private RaftHost {
 
   std::map<NodeId, Offer> offers_;  // By receiver.
   std::optional<Download> download_;
-  BootstrapGroup bootstrap_;  // The latest one that has a snapshot source.
+  std::optional<ChainEntry> recovery_chain_;  // From the RecoverGroup of this generation.
+  BootstrapGroup bootstrap_;                  // The latest one that has a snapshot source.
   std::tuple<Term, bool, LogIndex, bool> reported_status_;
 };
 

@@ -96,7 +96,7 @@ Snapshot ShardState::take_snapshot(bool is_for_replica) {
                         .bytes = encode_to_bytes(std::pair(pause_epoch_, origins_))});
   const std::vector<TableSet::Entry>& tables = executor_.get_tables().get_entries();
   for (std::size_t table = 0; table < tables.size(); ++table) {
-    append_pages(snapshot, function_index_, table, tables[table].table->share_pages());
+    append_pages(snapshot, function_id_, table, tables[table].table->share_pages());
   }
   return snapshot;
 }

@@ -26,8 +26,8 @@ class ShardState final : public StateMachine {
  public:
   using ReplySender = std::function<void(const NodeId& requester, ShardReply reply)>;
 
-  ShardState(const FunctionType& type, std::size_t function_index, ReplySender send_reply)
-      : executor_(type), function_index_(function_index), send_reply_(std::move(send_reply)) {}
+  ShardState(const FunctionType& type, std::size_t function_id, ReplySender send_reply)
+      : executor_(type), function_id_(function_id), send_reply_(std::move(send_reply)) {}
 
   std::optional<EntryReplacement> apply_entry(LogIndex index, const SharedBytes& bytes) override;
   Time get_time() const override { return executor_.get_time(); }
@@ -68,7 +68,7 @@ class ShardState final : public StateMachine {
                                   std::size_t operation_count);
 
   ShardExecutor executor_;
-  std::size_t function_index_;
+  std::size_t function_id_;
   ReplySender send_reply_;
   ShardSummary summary_;  // Its time is set only in snapshots.
   std::map<std::pair<std::uint16_t, Phase>, Origin> origins_;

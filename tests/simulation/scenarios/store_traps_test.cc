@@ -87,9 +87,13 @@ TEST_F(StoreTrapTest, DrainWaitsForFullRedundancy) {
 TEST_F(StoreTrapTest, LateInitDoesNotBootstrapRestartedNodes) {
   Cluster& cluster = start_cluster();
   const ClusterLayout& layout = cluster.get_layout();
-  const BootstrapGroup late_command{layout.cluster_id, kFirstPartition, 0,
+  const BootstrapGroup late_command{layout.cluster_id,
+                                    kFirstPartition,
+                                    0,
                                     wait_for_leader(kFirstPartition).report.voters,
-                                    layout.initial_config_version};
+                                    layout.initial_config_version,
+                                    /*snapshot_source=*/{},
+                                    layout.get_chain()};
   cluster.note_data_loss();
   const std::array restarted{&cluster.start_store(0), &cluster.start_store(1)};
   for (const Process* store : restarted) {

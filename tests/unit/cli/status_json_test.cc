@@ -19,7 +19,7 @@ TEST(StatusJsonTest, NamesTheDropReasonsOfAnUnknownFunctionTypeByNumber) {
   const ClusterStatus status{
       .layout = ClusterLayout{.partition_count = 1,
                               .functions = {{.name = "first", .type = "known"},
-                                            {.name = "second", .type = "unknown"}}},
+                                            {.name = "second", .type = "unknown", .id = 1}}},
       .groups = {{.group = GroupId::for_partition(0),
                   .health = GroupHealth::kRedundant,
                   .leader = NodeId{1},

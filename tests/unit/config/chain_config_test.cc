@@ -109,7 +109,7 @@ TEST_F(ChainConfigTest, RefusesAmbiguousSegments) {
         check_reload(load_text(make_filters({"", ""})).config,
                      load_text(make_filters({"segment = 'a'", "segment = 'a'"})).config);
       },
-      ThrowsMessage<InputError>(HasSubstr("the segment of each function")));
+      ThrowsMessage<InputError>(HasSubstr("the segment of function")));
 }
 
 TEST_F(ChainConfigTest, AppliesDefaultsAndReportsWarnings) {
@@ -120,8 +120,9 @@ TEST_F(ChainConfigTest, AppliesDefaultsAndReportsWarnings) {
   EXPECT_EQ(chain.config.plan.partition_count, 16);
   EXPECT_EQ(chain.config.cluster.store_node_count, 5);
   EXPECT_THAT(chain.config.plan.public_prefixes, ElementsAre(*parse_prefix("198.18.0.0/28")));
-  EXPECT_THAT(chain.config.functions, ElementsAre(testing::FieldsAre("translator", "translator", 0),
-                                                  testing::FieldsAre("f2", "filter", 1)));
+  EXPECT_THAT(chain.config.functions,
+              ElementsAre(testing::FieldsAre("translator", "translator", 0, false, 0),
+                          testing::FieldsAre("f2", "filter", 1, false, 1)));
   EXPECT_EQ(timeout_, 150ms);
   EXPECT_THAT(chain.warnings, ElementsAre("chain.toml:9: function[1].timeout: is short"));
 }
@@ -256,7 +257,7 @@ TEST_F(ChainConfigTest, AllowsReloadToAppendPublicPrefixesOnly) {
   EXPECT_THAT([&] { check_change(make_pool_config(R"("198.19.0.0/24", "198.18.0.0/24")")); },
               ThrowsMessage<InputError>(HasSubstr("198.18.0.0/24 must stay at index 0")));
   EXPECT_THAT([&] { check_change(kFilter); },
-              ThrowsMessage<InputError>(HasSubstr("the list of functions cannot change")));
+              ThrowsMessage<InputError>(HasSubstr("public_prefixes can only be appended")));
   EXPECT_THAT([&] { check_change(kFilter + "[cluster]\npartitions = 8"); },
               ThrowsMessage<InputError>(HasSubstr("cluster.partitions cannot change")));
 }

@@ -70,7 +70,7 @@ class ControllerTest : public testing::Test {
   }
 
   ReloadRequest make_reload(const LoadedChain& next) const {
-    return {chain.version, {next.version, next.config.plan}, pack_bundle(next.bundle)};
+    return make_reload_request(next, chain.version);
   }
 
   ControlReply recover_lost_groups() {

@@ -60,10 +60,15 @@ struct Contender {
 
 ClusterSpec make_spec(std::uint64_t revision, const ConfigBundle& bundle) {
   const ConfigVersion version = compute_config_version(bundle);
+  const Chain chain{{{"f", "f"}}, {{"f", 0, 1}}};
   return {.revision = revision,
-          .layout = {.cluster_id = 1, .partition_count = 1},
+          .layout = {.cluster_id = 1,
+                     .partition_count = 1,
+                     .functions = chain.functions,
+                     .segments = chain.segments},
           .replica_count = 1,
-          .config = {version},
+          .segments = {{}},
+          .config = {.version = version, .chain = chain},
           .bundles = {{version, pack_bundle(bundle)}}};
 }
 

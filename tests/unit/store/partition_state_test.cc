@@ -19,12 +19,12 @@ void stamp_next_record(PartitionState& state, EdgeId edge, EdgeSequence edge_seq
 
 TEST(PartitionStateTest, RemembersTheMostRecentlyActiveEdges) {
   constexpr EdgeId kEdgeCount = 4096;
-  PartitionState leader(1, 1, {});
+  PartitionState leader({.functions = {{}}, .segments = {{.end_function = 1}}}, {});
   for (EdgeId edge = 1; edge <= kEdgeCount; ++edge) stamp_next_record(leader, edge);
   stamp_next_record(leader, 1, 1);
   ASSERT_EQ(leader.get_sessions().size(), kEdgeCount);
 
-  PartitionState new_replica(1, 1, {});
+  PartitionState new_replica({.functions = {{}}, .segments = {{.end_function = 1}}}, {});
   for (SnapshotPiece& piece : leader.take_snapshot(/*is_for_replica=*/true)) {
     new_replica.load_piece(std::move(piece));
   }

@@ -92,8 +92,7 @@ class ModelCluster {
     partitions_.resize(history_.layout.partition_count);
     for (const GroupId& group : history_.layout.list_groups()) {
       if (!group.is_partition()) {
-        shards_[group].executor =
-            std::make_unique<ShardExecutor>(chain.types[group.function_index]);
+        shards_[group].executor = std::make_unique<ShardExecutor>(chain.types[group.function_id]);
         continue;
       }
       for (std::size_t function = 0; function < chain.types.size(); ++function) {
@@ -112,7 +111,7 @@ class ModelCluster {
       Snapshot& snapshot = history_.store.final_snapshots[group];
       snapshot = {
           {.bytes = encode_to_bytes(ShardSummary{shard.position, 0, shard.executor->get_time()})}};
-      append_tables(snapshot, group.function_index, shard.executor->get_tables());
+      append_tables(snapshot, group.function_id, shard.executor->get_tables());
     }
     if (options_.ticks_after_snapshots) run_ticks(200ms);
     for (std::size_t index = 0; index < partitions_.size(); ++index) write_outputs(index);

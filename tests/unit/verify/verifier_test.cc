@@ -70,16 +70,16 @@ class AlteredHistoryTest : public testing::Test {
   template <typename Event>
   std::vector<LoggedEvent>::iterator find_event(bool is_last = false) {
     const auto is_match = [](const LoggedEvent& event) {
-      return std::holds_alternative<Event>(event) && std::get<Event>(event).function_index == 1;
+      return std::holds_alternative<Event>(event) && std::get<Event>(event).function_id == 1;
     };
     if (!is_last) return std::ranges::find_if(get_log(), is_match);
     return std::find_if(get_log().rbegin(), get_log().rend(), is_match).base() - 1;
   }
 
   // Adds 1 to the value of the first row of one table, whose keys have 8 bytes.
-  void increment_row(const GroupId& group, std::size_t function_index, std::size_t table_index) {
+  void increment_row(const GroupId& group, std::size_t function_id, std::size_t table_index) {
     for (SnapshotPiece& piece : history_.store.final_snapshots.at(group)) {
-      if (piece.kind == PieceKind::kPage && piece.function_index == function_index &&
+      if (piece.kind == PieceKind::kPage && piece.function_id == function_id &&
           piece.table_index == table_index) {
         ++piece.bytes.get_mutable_data()[16];
         return;
@@ -191,7 +191,7 @@ TEST_F(AlteredHistoryTest, RejectsALostLastEvent) {
 
 TEST_F(AlteredHistoryTest, RejectsAWrongCountOfDiscardedEvents) {
   auto& event = std::get<FunctionEvent>(*find_event<FunctionEvent>(/*is_last=*/true));
-  event = make_discard_notice(event.function_index, event.phase, /*count=*/2, {}, 1, 0);
+  event = make_discard_notice(event.function_id, event.phase, /*count=*/2, {}, 1, 0);
   expect_violation("partition 1", "unexpected event");
 }
 

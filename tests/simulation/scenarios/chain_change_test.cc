@@ -1,0 +1,124 @@
+// Reloads that add or remove functions.
+#include <gmock/gmock.h>
+
+#include "simulation/random_run.h"
+#include "simulation/scenarios/scenario.h"
+#include "store/replica/replica.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+class ChainChangeTest : public Scenario {
+ protected:
+  ChainChangeTest() { settings.function_types = {"nat", "digest", "digest"}; }
+
+  // Returns the IDs of the new chain.
+  std::vector<int> change_chain(Cluster& cluster) {
+    const ConfigVersion version = start_reload();
+    std::vector<int> ids;
+    cluster.wait_for_status("the reload", [&](const ClusterStatus& status) {
+      ids.clear();
+      for (const FunctionConfig& function : status.layout->functions) ids.push_back(function.id);
+      return status.is_active_in_all_partitions(version) && status.is_converged &&
+             status.layout->functions == status.config.chain.functions;
+    });
+    cluster.run_for(200ms);
+    return ids;
+  }
+
+  void add_and_remove_function() {
+    settings.absent_functions = {{1}, {}};
+    Cluster& cluster = start_cluster();
+    cluster.run_for(200ms);
+    observe<LoadState>([](const Envelope&, const LoadState& load) {
+      EXPECT_EQ(load.functions.size(), 1);
+      EXPECT_EQ(load.functions[0].name, "digest_1") << "a warm cache was loaded again";
+    });
+
+    EXPECT_THAT(change_chain(cluster), testing::ElementsAre(0, 2, 1));
+    EXPECT_GT(wait_for_leader(GroupId::for_shard(2, 0)).report.shared_operation_count, 0);
+    EXPECT_THAT(change_chain(cluster), testing::ElementsAre(0, 1));
+    EXPECT_TRUE(cluster.list_replicas(GroupId::for_shard(2, 0)).empty());
+    EXPECT_THAT(change_chain(cluster), testing::ElementsAre(0, 3, 1));
+
+    cluster.finish();
+  }
+};
+
+TEST_F(ChainChangeTest, AddsAndRemovesASegmentAndKeepsTheOtherCaches) { add_and_remove_function(); }
+
+TEST_F(ChainChangeTest, AddsAndRemovesAFunctionWithinASegmentAndKeepsItsCaches) {
+  settings.joined_functions = {1, 2};
+  add_and_remove_function();
+}
+
+TEST_F(ChainChangeTest, SwitchesASegmentBetweenDescriptorsAndPayload) {
+  settings.function_types = {"nat", "ids"};
+  settings.joined_functions = {1};
+  settings.absent_functions = {{1}, {}};
+  Cluster& cluster = start_cluster();
+  EXPECT_THAT(change_chain(cluster), testing::ElementsAre(0, 1));
+  EXPECT_THAT(change_chain(cluster), testing::ElementsAre(0));
+  cluster.finish();
+}
+
+TEST_F(ChainChangeTest, KeepsTheOldChainUntilANewSegmentHasAnInstance) {
+  settings.absent_functions = {{2}, {}};
+  Cluster& cluster = start_cluster();
+  for (const std::size_t index : {4, 5})
+    cluster.get_network().kill(*cluster.get_instances()[index]);
+  const ConfigVersion version = start_reload();
+  cluster.run_for(3s);
+  wait_for_commits(0);
+  EXPECT_NE(get_partition_report(0).stamped_config_version, version);
+
+  cluster.finish();
+  EXPECT_EQ(get_partition_report(0).config_version, version);
+}
+
+TEST_F(ChainChangeTest, ReplaysBothChainsAfterTheLeaderAndAnInstanceFail) {
+  settings.joined_functions = {1};
+  settings.absent_functions = {{2}, {1}};
+  Cluster& cluster = start_cluster();
+  withhold_commits(5s);
+  const ConfigVersion version = start_reload();
+  cluster.wait_until("the stamp",
+                     [&] { return get_partition_report(0).stamped_config_version == version; });
+  cluster.run_for(100ms);
+  ASSERT_NE(get_partition_report(0).config_version, version);
+
+  cluster.get_network().kill(get_active_instance(0));
+  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+
+  cluster.finish();
+  EXPECT_EQ(get_partition_report(0).config_version, version);
+}
+
+TEST_F(ChainChangeTest, RecoversFromASurvivorThatMissedARemoval) {
+  settings.absent_functions = {{}, {1}};
+  Cluster& cluster = start_cluster();
+  cluster.run_for(100ms);
+  const Process* survivor = cluster.get_stores()[2];
+  drop_if<RaftEnvelope>([&](const Envelope& envelope, const RaftEnvelope&) {
+    return envelope.to == survivor || envelope.from == survivor;
+  });
+  start_reload();
+  cluster.wait_until("the removal", [&] { return cluster.get_layout().functions.size() == 2; });
+
+  cluster.note_data_loss();
+  for (const std::size_t index : {0, 1}) cluster.get_network().kill(*cluster.get_stores()[index]);
+  cluster.heal();
+  cluster.recover_lost_groups();
+
+  cluster.require_progress();
+  EXPECT_THAT(get_partition_report(0).segment_names, testing::ElementsAre("nat_0", "digest_2"));
+}
+
+TEST_F(ChainChangeTest, VerifiesRandomFaults) {
+  for (std::uint64_t seed = kFirstChainChangeSeed; seed < kFirstChainChangeSeed + 40; ++seed) {
+    EXPECT_EQ(run_seed(seed).violation, std::nullopt) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace chainkeeper::simulation
