@@ -39,14 +39,16 @@ std::string describe_interval(const TimeInterval& interval) {
 }
 
 PortHistory look_up_port(const EventOptions& options) {
+  const EventFilter& filter = options.filter;
+  const PortQuery query{*options.public_address,
+                        options.port,
+                        options.time,
+                        {filter.since.value_or(Time{}), filter.until.value_or(kNever)}};
   while (true) {
     const Time start_time = std::chrono::system_clock::now();
-    PortHistory history =
-        find_port_history(list_directories(options), *options.public_address, *options.port);
-    if (!options.time) return history;
-    history.restrict_to_time(*options.time);
+    PortHistory history = find_port_history(list_directories(options), query);
     if (history.unknown_intervals.empty() ||
-        abs(start_time - *options.time) > kMaxCollectionDelay) {
+        abs(start_time - query.time.value_or(query.range.end)) > kMaxCollectionDelay) {
       return history;
     }
     std::this_thread::sleep_for(kLookupRetryInterval);
@@ -57,6 +59,7 @@ void print_lease(const PortLease& lease, const std::string& address, bool prints
   const std::string end = format_time(lease.end);
   if (prints_json) {
     return print_json({{"subscriber_ip", lease.subscriber},
+                       {"identity", lease.identity.empty() ? Json() : Json::parse(lease.identity)},
                        {"public_ip", address},
                        {"first_port", lease.first_port},
                        {"last_port", lease.last_port},
@@ -66,7 +69,8 @@ void print_lease(const PortLease& lease, const std::string& address, bool prints
                        {"end_inferred", false},
                        {"end_missing", !lease.has_release && !lease.is_open}});
   }
-  fmt::print("{} had {}:{}-{} from {} until {}{}\n", lease.subscriber, address, lease.first_port,
+  fmt::print("{}{} had {}:{}-{} from {} until {}{}\n", lease.subscriber,
+             lease.identity.empty() ? "" : " " + lease.identity, address, lease.first_port,
              lease.last_port, format_time(lease.start), end,
              lease.has_release ? "" : " at least, with no release recorded");
 }
@@ -76,25 +80,25 @@ int print_port_leases(const EventOptions& options) {
   const std::string address = to_string(*options.public_address);
   for (const PortLease& lease : history.leases) print_lease(lease, address, options.prints_json);
   const std::string time_text = options.time ? " at " + format_time(*options.time) : "";
+  const std::string ports =
+      options.port ? fmt::format("{}:{}", address, *options.port) : "the ports of " + address;
   for (const UnknownInterval& interval : history.unknown_intervals) {
-    fmt::print(stderr, "The collected events cannot determine who had {}:{}{}: {}.\n", address,
-               *options.port, options.time ? time_text : describe_interval(interval),
-               interval.cause);
+    fmt::print(stderr, "The collected events cannot determine who had {}{}: {}.\n", ports,
+               options.time ? time_text : describe_interval(interval), interval.cause);
+  }
+  // The files never cover an unbounded range, so there any lease is a success.
+  const bool is_bounded = options.time || (options.filter.since && options.filter.until);
+  if (!history.unknown_intervals.empty() && (is_bounded || history.leases.empty())) {
+    return kExitUnknownSubscriber;
   }
   if (!history.leases.empty()) return kExitSuccess;
-  if (!history.unknown_intervals.empty()) return kExitUnknownSubscriber;
-  fmt::print(stderr, "The collected events name no subscriber for {}:{}{}.\n", address,
-             *options.port, time_text);
+  fmt::print(stderr, "The collected events name no subscriber for {}{}.\n", ports, time_text);
   return kExitFailure;
 }
 
 int print_events(const EventOptions& options) {
-  const EventFilter& filter = options.filter;
-  if (filter.since && filter.until && *filter.since >= *filter.until) {
-    throw InputError("--since must be earlier than --until");
-  }
   bool has_match = false;
-  visit_events(list_directories(options), filter, [&](std::string_view line) {
+  visit_events(list_directories(options), options.filter, [&](std::string_view line) {
     has_match = true;
     fmt::print("{}\n", line);
   });
@@ -104,12 +108,16 @@ int print_events(const EventOptions& options) {
 
 int run_events(const EventOptions& options) {
   const EventFilter& filter = options.filter;
-  if (!options.public_address && !options.port && !options.time) return print_events(options);
-  if (!options.public_address || !options.port) {
-    throw InputError("a look-up needs both --public-ip and --port");
+  if (filter.since && filter.until && *filter.since >= *filter.until) {
+    throw InputError("--since must be earlier than --until");
   }
-  if (filter.event_type || filter.address || filter.since || filter.until) {
-    throw InputError("--public-ip and --port can be combined only with --at");
+  if (!options.public_address && !options.port && !options.time) return print_events(options);
+  if (!options.public_address) throw InputError("--port and --at need --public-ip");
+  if (filter.event_type || filter.address) {
+    throw InputError("--public-ip cannot be combined with --type or --address");
+  }
+  if (options.time && (filter.since || filter.until)) {
+    throw InputError("--at cannot be combined with --since or --until");
   }
   return print_port_leases(options);
 }
@@ -125,8 +133,9 @@ void add_event_commands(Command& program) {
   events.add_option("--until TIME", options.filter.until, "Exclusive");
   events.add_option("--public-ip ADDRESS", options.public_address,
                     "Instead of listing events, name the subscriber who had this address");
-  events.add_option("--port PORT", options.port, "... and this port");
-  events.add_option("--at TIME", options.time, "... at this time (default: at any time)");
+  events.add_option("--port PORT", options.port, "... and this port (default: every port)");
+  events.add_option("--at TIME", options.time,
+                    "... at this time (default: from --since to --until)");
   events.add_flag("--json", options.prints_json, "Print a look-up as JSON lines, as events are");
   events.add_option("--events-dir DIR", options.directories,
                     "A collector's files; repeat it for each collector (default: events/ in the "

@@ -63,7 +63,7 @@ std::optional<std::uint32_t> peek_partition(std::string_view line) {
 }
 
 void read_segments(const std::filesystem::path& path, const std::string& address_field,
-                   std::uint16_t port, bool needs_last_events, FileSummary& file) {
+                   std::optional<std::uint16_t> port, bool needs_last_events, FileSummary& file) {
   const auto is_relevant = [&](std::string_view line) {
     return (contains_text(line, address_field) && contains_text(line, "nat_block")) ||
            contains_text(line, kPartitionRecoveredEvent) || contains_text(line, kClockOffsetEvent);
@@ -80,13 +80,16 @@ void read_segments(const std::filesystem::path& path, const std::string& address
     if (!is_relevant(line)) return;
     const Json event = Json::parse(line);
     const Json& type = event.at("event_type");
+    LogLine log_line{std::string(line)};
     if (type == "nat_block") {
       file.address_partition = partition;
-      if (event.at("first_port") > port || event.at("last_port") < port) return;
+      log_line.first_port = event.at("first_port");
+      log_line.last_port = event.at("last_port");
+      if (port && (log_line.first_port > port || log_line.last_port < port)) return;
     } else if (type != kPartitionRecoveredEvent && type != kClockOffsetEvent) {
       return;
     }
-    file.segments[*partition].lines.emplace_back(line);
+    file.segments[*partition].lines.push_back(std::move(log_line));
   });
   for (const auto& [partition, line] : last_lines) {
     const Json event = Json::parse(line);
@@ -114,7 +117,7 @@ bool FileSummary::continues_previous_file() const {
 }
 
 FileSummaries summarize_files(const std::vector<std::filesystem::path>& directories,
-                              const IpAddress& public_address, std::uint16_t port) {
+                              const IpAddress& public_address, std::optional<std::uint16_t> port) {
   // It is read first, so that it describes no line that a running collector writes after the scan.
   const CoverageIndex index(directories);
   const std::string address_field = fmt::format(R"("public_ip":"{}")", to_string(public_address));

@@ -14,6 +14,13 @@
 
 namespace chainkeeper {
 
+struct LogLine {
+  std::string text;
+  // The ports that it concerns.
+  std::uint16_t first_port = 0;
+  std::uint16_t last_port = UINT16_MAX;
+};
+
 // A part of one partition's log, without a gap.
 struct LogSegment {
   std::optional<EventPosition> start;  // Known only from a Coverage, as is `end`.
@@ -21,7 +28,7 @@ struct LogSegment {
   // Without `end`: the sequence number and the time of the last event of any type.
   std::optional<EventPosition> last_event;
   // The nat_block events of the port, and the store's events. They can extend past `end`.
-  std::vector<std::string> lines;
+  std::vector<LogLine> lines;
 };
 
 struct FileSummary {
@@ -44,8 +51,9 @@ struct FileSummary {
 // By collector and file number.
 using FileSummaries = std::multimap<std::pair<std::string, std::uint32_t>, FileSummary>;
 
-// Throws InputError for a missing directory or a damaged file.
+// Without `port`, keeps the blocks of every port. Throws InputError for a missing directory or a
+// damaged file.
 FileSummaries summarize_files(const std::vector<std::filesystem::path>& directories,
-                              const IpAddress& public_address, std::uint16_t port);
+                              const IpAddress& public_address, std::optional<std::uint16_t> port);
 
 }  // namespace chainkeeper

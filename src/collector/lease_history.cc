@@ -22,10 +22,11 @@ void LeaseHistory::handle_block(const Json& event) {
   const SavedPartition position{position_.generation, event.at("sequence"),
                                 parse_time_field(event, "timestamp")};
   const bool is_release = event.at("action") == "release";
-  const PortHolder named{event.at("subscriber_ip"), event.at("first_port"), event.at("last_port")};
+  const PortHolder named{event.at("subscriber_ip"), event.at("first_port"), event.at("last_port"),
+                         event.contains("identity") ? event.at("identity").dump() : ""};
   HolderInterval& previous = intervals_.back();
   if (previous.holder.is_known() &&
-      previous.holder.subscriber != (is_release ? named.subscriber : "")) {
+      !previous.holder.is_same_holder(is_release ? named : PortHolder{})) {
     previous.holder = {.unknown_cause = "the block's events do not alternate, so some are missing"};
     (changes_.empty() ? first_holder_ : changes_.back().holder) = previous.holder;
   }

@@ -16,9 +16,13 @@ struct PortHolder {
   std::string subscriber;
   std::uint16_t first_port = 0;
   std::uint16_t last_port = 0;
+  std::string identity;  // As in PortLease.
   std::string unknown_cause;
 
   bool is_known() const { return unknown_cause.empty(); }
+  bool is_same_holder(const PortHolder& other) const {
+    return subscriber == other.subscriber && identity == other.identity;
+  }
 };
 
 struct HolderInterval : TimeInterval {

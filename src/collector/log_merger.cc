@@ -28,7 +28,7 @@ EventPosition find_start(const FileSummary& file, std::uint32_t partition) {
   EventPosition start;
   start.time = segment.lines.empty()
                    ? segment.last_event->time
-                   : parse_time_field(Json::parse(segment.lines.front()), "timestamp");
+                   : parse_time_field(Json::parse(segment.lines.front().text), "timestamp");
   const Json generations = file.header.value("generations", Json::array());
   if (partition < generations.size()) start.generation = generations.at(partition);
   return start;
@@ -45,8 +45,9 @@ ClockOffsetInterval parse_clock_offset(const Json& event) {
 
 }  // namespace
 
-LogMerger::LogMerger(const std::vector<const FileSummary*>& files, std::uint32_t partition)
-    : partition_(partition) {
+LogMerger::LogMerger(const std::vector<const FileSummary*>& files, std::uint32_t partition,
+                     std::uint16_t port)
+    : partition_(partition), port_(port) {
   static const LogSegment empty_segment;
   std::optional<std::string> gap_cause;  // Set while no run is open.
   const FileSummary* previous = nullptr;
@@ -103,7 +104,8 @@ void LogMerger::merge_run(const Run& run, LeaseHistory& history,
     generation = history.get_position().generation;
   }
   for (const auto& [file, segment] : run.parts) {
-    for (const std::string& line : segment->lines) {
+    for (const auto& [line, first_port, last_port] : segment->lines) {
+      if (port_ < first_port || port_ > last_port) continue;
       const Json event = Json::parse(line);
       const Json& type = event.at("event_type");
       if (type == kClockOffsetEvent) {

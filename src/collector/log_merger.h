@@ -17,14 +17,15 @@ namespace chainkeeper {
 class LogMerger {
  public:
   // `files` are those of the cluster, in the order of FileSummaries. They must outlive the merger.
-  LogMerger(const std::vector<const FileSummary*>& files, std::uint32_t partition);
+  LogMerger(const std::vector<const FileSummary*>& files, std::uint32_t partition,
+            std::uint16_t port);
 
   // Returns whether the files have the partition's log from the start of the cluster.
   bool has_cluster_start() const;
   // Returns the earliest time of the partition in the files, if they have any.
   std::optional<Time> get_start_time() const;
 
-  // Gives `history` each event once, and each gap between two files.
+  // Gives `history` each event of the port once, and each gap between two files.
   void merge_into(LeaseHistory& history, std::vector<ClockOffsetInterval>& clock_offsets);
 
  private:
@@ -46,6 +47,7 @@ class LogMerger {
   void advance_to_save(const FileSummary& file, LeaseHistory& history) const;
 
   std::uint32_t partition_;
+  std::uint16_t port_;
   std::vector<Run> runs_;             // Sorted by their starts.
   std::optional<EventPosition> end_;  // Of the merged coverage.
   std::set<std::pair<Generation, std::string_view>> merged_lines_;

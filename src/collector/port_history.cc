@@ -2,40 +2,82 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 
 #include <fmt/core.h>
 
 #include "base/monotonic_time.h"
 
 namespace chainkeeper {
+namespace {
 
-void PortHistory::restrict_to_time(Time time) {
-  const auto add_cause = [&](std::string cause) {
-    unknown_intervals.push_back({{time, time + Duration{1}}, std::move(cause)});
-  };
-  // Either the stamps or the wall clocks were right, so both must give the same answer.
-  for (const ClockOffsetInterval& clock : clock_offsets) {
+TimeInterval make_instant(Time time) { return {time, time + Duration{1}}; }
+
+// Either the stamps or the wall clocks were right, so both must give the same answer at `time`.
+void mark_clock_conflict(Time time, PortHistory& history) {
+  for (const ClockOffsetInterval& clock : history.clock_offsets) {
     const Time stamp_time = time + clock.offset;
     const auto contains_one = [&](const TimeInterval& interval) {
       return interval.contains(time) != interval.contains(stamp_time);
     };
     if ((clock.contains(time) || clock.contains(stamp_time)) &&
-        (std::ranges::any_of(leases, contains_one) ||
-         std::ranges::any_of(unknown_intervals, contains_one))) {
-      add_cause(fmt::format("stamp time and the hosts' clocks differed by {:.3f} s",
-                            to_seconds(clock.offset)));
-      break;
+        (std::ranges::any_of(history.leases, contains_one) ||
+         std::ranges::any_of(history.unknown_intervals, contains_one))) {
+      return history.unknown_intervals.push_back(
+          {make_instant(time), fmt::format("stamp time and the hosts' clocks differed by {:.3f} s",
+                                           to_seconds(clock.offset))});
     }
   }
+}
 
-  const auto excludes_time = [&](const TimeInterval& interval) { return !interval.contains(time); };
-  std::erase_if(leases, excludes_time);
-  std::erase_if(unknown_intervals, excludes_time);
-  if (std::ranges::adjacent_find(leases, std::not_equal_to{}, &PortLease::subscriber) !=
-      leases.end()) {
-    add_cause("the clocks of several clusters covered this time, with different subscribers");
+void erase_outside(const TimeInterval& range, PortHistory& history) {
+  const auto is_outside = [&](const TimeInterval& interval) { return !interval.overlaps(range); };
+  std::erase_if(history.leases, is_outside);
+  std::erase_if(history.unknown_intervals, is_outside);
+}
+
+}  // namespace
+
+// The range may be in wall-clock time, so it includes its stamp times under each clock offset.
+void PortHistory::restrict_to_range(const TimeInterval& range) {
+  TimeInterval extended = range;
+  for (const ClockOffsetInterval& clock : clock_offsets) {
+    const TimeInterval stamps{range.start + clock.offset, range.end + clock.offset};
+    if (!clock.overlaps(range) && !clock.overlaps(stamps)) continue;
+    extended = {std::min(extended.start, stamps.start), std::max(extended.end, stamps.end)};
+  }
+  erase_outside(extended, *this);
+}
+
+void PortHistory::restrict_to_time(Time time) {
+  mark_clock_conflict(time, *this);
+  erase_outside(make_instant(time), *this);
+  const auto has_other_holder = [&](const PortLease& lease) {
+    return lease.subscriber != leases.front().subscriber ||
+           lease.identity != leases.front().identity;
+  };
+  if (std::ranges::any_of(leases, has_other_holder)) {
+    unknown_intervals.push_back(
+        {make_instant(time),
+         "the clocks of several clusters covered this time, with different subscribers"});
   }
   if (!unknown_intervals.empty()) leases.clear();
+}
+
+void merge_overlaps(std::vector<UnknownInterval>& intervals) {
+  std::ranges::stable_sort(intervals, {}, &TimeInterval::start);
+  std::vector<UnknownInterval> merged;
+  std::map<std::string, std::size_t> last_indexes;  // In `merged`, by cause.
+  for (const UnknownInterval& interval : intervals) {
+    const auto last = last_indexes.find(interval.cause);
+    if (last != last_indexes.end() && merged[last->second].end >= interval.start) {
+      merged[last->second].end = std::max(merged[last->second].end, interval.end);
+    } else {
+      last_indexes[interval.cause] = merged.size();
+      merged.push_back(interval);
+    }
+  }
+  intervals = std::move(merged);
 }
 
 }  // namespace chainkeeper

@@ -14,6 +14,7 @@ struct TimeInterval {
   Time end = kNever;  // Exclusive.
 
   bool contains(Time time) const { return start <= time && time < end; }
+  bool overlaps(const TimeInterval& other) const { return start < other.end && other.start < end; }
 };
 
 // A time during which a subscriber had a block of public ports.
@@ -21,6 +22,7 @@ struct PortLease : TimeInterval {
   std::string subscriber;
   std::uint16_t first_port = 0;
   std::uint16_t last_port = 0;
+  std::string identity;      // A JSON object, or empty if the subscriber had no session.
   bool has_release = false;  // Otherwise the events are complete only up to `end`.
   bool is_open = false;      // It has no release, and the files end at `end`.
 };
@@ -42,8 +44,14 @@ struct PortHistory {
   std::vector<UnknownInterval> unknown_intervals;
   std::vector<ClockOffsetInterval> clock_offsets;
 
+  // Keeps what overlaps `range`. Leases keep their own start and end.
+  void restrict_to_range(const TimeInterval& range);
+
   // Keeps what contains `time`: either leases of one subscriber, or unknown intervals.
   void restrict_to_time(Time time);
 };
+
+// Sorts `intervals` by their starts, and joins those of one cause that overlap or touch.
+void merge_overlaps(std::vector<UnknownInterval>& intervals);
 
 }  // namespace chainkeeper

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include <fmt/core.h>
 
@@ -12,6 +13,7 @@
 namespace chainkeeper {
 namespace {
 
+constexpr std::uint16_t kFirstPublicPort = 1024;
 constexpr const char* kUncoveredCause = "the files do not cover that time";
 
 struct ArchivedCluster {
@@ -58,8 +60,9 @@ ArchivedClusters group_by_cluster(const FileSummaries& files) {
 // `assumed_partition`.
 class HolderTimeline {
  public:
-  HolderTimeline(const ArchivedClusters& clusters, std::uint32_t assumed_partition)
-      : clusters_(clusters), assumed_partition_(assumed_partition) {
+  HolderTimeline(const ArchivedClusters& clusters, std::uint32_t assumed_partition,
+                 std::uint16_t port)
+      : clusters_(clusters), assumed_partition_(assumed_partition), port_(port) {
     for (const auto& [id, cluster] : clusters) find_history(id);
   }
 
@@ -104,7 +107,7 @@ class HolderTimeline {
   std::optional<ClusterHistory> make_history(const ArchivedCluster& cluster) {
     const std::uint32_t partition =
         cluster.address_partition.value_or(assumed_partition_ % cluster.partition_count);
-    LogMerger merger(cluster.files, partition);
+    LogMerger merger(cluster.files, partition, port_);
     const std::optional<Time> first_time = merger.get_start_time();
     const bool is_live = cluster.clock_mode == ClockMode::kLive;
     if (!first_time && is_live) return std::nullopt;
@@ -182,6 +185,7 @@ class HolderTimeline {
 
   const ArchivedClusters& clusters_;
   std::uint32_t assumed_partition_;
+  std::uint16_t port_;
   std::map<std::string, std::optional<ClusterHistory>> histories_;  // By cluster ID.
   std::vector<ClockOffsetInterval> clock_offsets_;
 };
@@ -189,11 +193,12 @@ class HolderTimeline {
 // A lease that a planned stop or a recovery keeps without a gap stays one lease.
 void append_lease(const HolderInterval& interval, std::vector<PortLease>& leases) {
   const PortHolder& holder = interval.holder;
-  const PortLease lease{interval, holder.subscriber, holder.first_port, holder.last_port,
-                        interval.has_release};
+  const PortLease lease{interval,         holder.subscriber, holder.first_port,
+                        holder.last_port, holder.identity,   interval.has_release};
   PortLease* last = leases.empty() ? nullptr : &leases.back();
   if (last != nullptr && !interval.has_allocation && !last->has_release &&
-      last->subscriber == lease.subscriber && last->end >= lease.start && last->end <= lease.end) {
+      last->subscriber == lease.subscriber && last->identity == lease.identity &&
+      last->end >= lease.start && last->end <= lease.end) {
     last->end = lease.end;
     last->has_release = lease.has_release;
   } else {
@@ -201,23 +206,7 @@ void append_lease(const HolderInterval& interval, std::vector<PortLease>& leases
   }
 }
 
-void merge_overlaps(std::vector<UnknownInterval>& intervals) {
-  std::ranges::stable_sort(intervals, {}, &TimeInterval::start);
-  std::vector<UnknownInterval> merged;
-  std::map<std::string, std::size_t> last_indexes;  // In `merged`, by cause.
-  for (const UnknownInterval& interval : intervals) {
-    const auto last = last_indexes.find(interval.cause);
-    if (last != last_indexes.end() && merged[last->second].end >= interval.start) {
-      merged[last->second].end = std::max(merged[last->second].end, interval.end);
-    } else {
-      last_indexes[interval.cause] = merged.size();
-      merged.push_back(interval);
-    }
-  }
-  intervals = std::move(merged);
-}
-
-PortHistory make_port_history(const ArchivedClusters& clusters) {
+PortHistory make_port_history(const ArchivedClusters& clusters, std::uint16_t port) {
   std::uint32_t candidate_count = 1;
   for (const auto& [id, cluster] : clusters) {
     if (!cluster.address_partition) {
@@ -227,7 +216,7 @@ PortHistory make_port_history(const ArchivedClusters& clusters) {
   // An address without events was unused only while the files cover every partition.
   PortHistory history;
   for (std::uint32_t partition = 0; partition < candidate_count; ++partition) {
-    HolderTimeline timeline(clusters, partition);
+    HolderTimeline timeline(clusters, partition, port);
     if (partition == 0) history.clock_offsets = timeline.take_clock_offsets();
     for (const HolderInterval& interval : timeline.list_intervals()) {
       if (!interval.holder.is_known()) {
@@ -244,13 +233,44 @@ PortHistory make_port_history(const ArchivedClusters& clusters) {
   return history;
 }
 
+// Returns one port of each range whose ports all have the same events.
+std::set<std::uint16_t> list_range_starts(const FileSummaries& files) {
+  std::set<std::uint16_t> ports{kFirstPublicPort};
+  for (const auto& [key, file] : files) {
+    for (const auto& [partition, segment] : file.segments) {
+      for (const LogLine& line : segment.lines) {
+        ports.insert(std::max(line.first_port, kFirstPublicPort));
+        if (line.last_port < UINT16_MAX) ports.insert(line.last_port + 1);
+      }
+    }
+  }
+  return ports;
+}
+
+PortHistory answer_query(const FileSummaries& files, const PortQuery& query) {
+  const ArchivedClusters clusters = group_by_cluster(files);
+  PortHistory answer;
+  for (const std::uint16_t port : query.port ? std::set{*query.port} : list_range_starts(files)) {
+    PortHistory history = make_port_history(clusters, port);
+    query.time ? history.restrict_to_time(*query.time) : history.restrict_to_range(query.range);
+    // After a change of port_block_size, a block can have several of these ports.
+    std::ranges::copy_if(
+        history.leases, std::back_inserter(answer.leases),
+        [&](const PortLease& lease) { return query.port || lease.first_port == port; });
+    std::ranges::move(history.unknown_intervals, std::back_inserter(answer.unknown_intervals));
+    answer.clock_offsets = std::move(history.clock_offsets);
+  }
+  std::ranges::stable_sort(answer.leases, {}, &TimeInterval::start);
+  merge_overlaps(answer.unknown_intervals);
+  return answer;
+}
+
 }  // namespace
 
 PortHistory find_port_history(const std::vector<std::filesystem::path>& directories,
-                              const IpAddress& public_address, std::uint16_t port) {
+                              const PortQuery& query) {
   try {
-    const FileSummaries files = summarize_files(directories, public_address, port);
-    return make_port_history(group_by_cluster(files));
+    return answer_query(summarize_files(directories, query.public_address, query.port), query);
   } catch (const Json::exception& error) {
     throw InputError(fmt::format("an event file has a damaged line: {}", error.what()));
   }

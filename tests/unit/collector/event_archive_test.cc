@@ -59,7 +59,7 @@ class EventArchiveTest : public testing::Test {
   }
 
   std::vector<std::string> find_subscribers(std::uint16_t port, Duration time) const {
-    PortHistory history = find_port_history({path}, *parse_address("198.18.0.1"), port);
+    PortHistory history = find_port_history({path}, {*parse_address("198.18.0.1"), port});
     history.restrict_to_time(Time(time));
     if (!history.unknown_intervals.empty()) return {"unknown"};
     std::vector<std::string> subscribers(history.leases.size());

@@ -140,7 +140,7 @@ class BlockModel {
 
   PortHistory read_history(const std::vector<std::filesystem::path>& directories) {
     flush_events();
-    return find_port_history(directories, *parse_address("198.18.0.1"), 1024);
+    return find_port_history(directories, {*parse_address("198.18.0.1"), 1024});
   }
 
  private:
@@ -229,6 +229,36 @@ TEST(LeaseHistoryTest, OutdatedSetReturnsAReassignedBlockEachTimeItIsRestored) {
     EXPECT_EQ(find_holder(model.read_history(), reassignment_time), "second");
     EXPECT_EQ(find_current_holder(model), "first");
   }
+}
+
+TEST(LeaseHistoryTest, AnswersForARangeOfTimesAndForEveryPort) {
+  BlockModel model;
+  model.allocate_block("first");
+  const Time start = model.get_time();
+  model.expire_block();
+  model.allocate_other_block();
+  model.allocate_block("second");
+  model.start_next_file();
+  model.expire_block();
+  model.allocate_block("third");
+  const std::filesystem::path first_file = model.list_files().front();
+  const auto list_holders = [&](PortQuery query) {
+    query.public_address = *parse_address("198.18.0.1");
+    const PortHistory history = find_port_history(model.list_directories(), query);
+    std::string holders;
+    for (const PortLease& lease : history.leases) holders += lease.subscriber + " ";
+    return holders + (history.unknown_intervals.empty() ? "" : kUnknown);
+  };
+  EXPECT_EQ(list_holders({.port = 1024, .range = {start, start + 4s}}), "first second ");
+  EXPECT_EQ(list_holders({.port = 1024, .range = {start + 1s, start + 3s}}), "");
+  EXPECT_EQ(list_holders({.range = {start, start + 4s}}), "first other second ");
+  EXPECT_EQ(list_holders({.time = start + 3s}), "other second ");
+  EXPECT_EQ(list_holders({.range = {start + 5s, start + 60s}}), "other third unknown");
+
+  // The remaining file has no event of the other block, which is still in use.
+  std::filesystem::remove(first_file);
+  EXPECT_EQ(list_holders({.port = 1024, .time = model.get_time()}), "third ");
+  EXPECT_EQ(list_holders({.time = model.get_time()}), "third unknown");
 }
 
 TEST(LeaseHistoryTest, PlannedStopKeepsOneLease) {
