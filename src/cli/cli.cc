@@ -61,6 +61,7 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
 
   // Operations.
   add_config_commands(program, registry);
+  add_running_config_command(program);
   add_status_command(program, registry);
   add_placement_commands(program);
   add_recover_command(program);

@@ -57,6 +57,10 @@ const Command& Command::find_selected_command() const {
   return *this;
 }
 
+const std::string& Command::get_selected_name() const {
+  return find_selected_command().app_.get_name();
+}
+
 int Command::run(int argc, const char* const* argv) {
   const auto report_error = [&](const std::exception& error, int exit_status) {
     fmt::print(stderr, "{}: {}\n", app_.get_name(), error.what());

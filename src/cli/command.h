@@ -101,6 +101,9 @@ class Command {
   // `action` returns the exit status. That of the root command runs before any subcommand's.
   void set_action(std::function<int()> action) { action_ = std::move(action); }
 
+  // Returns the name of the subcommand that runs. Requires that run() has parsed the arguments.
+  const std::string& get_selected_name() const;
+
   // Parses the arguments, runs the selected subcommand, prints any error, and returns the exit
   // status.
   int run(int argc, const char* const* argv);

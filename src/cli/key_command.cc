@@ -1,3 +1,5 @@
+#include <algorithm>
+#include <array>
 #include <cstdlib>
 
 #include <fmt/core.h>
@@ -11,6 +13,9 @@ namespace {
 // Holds the path, never the key. Child processes get the key file through it.
 constexpr const char* kKeyFileVariable = "CHAINKEEPER_KEY_FILE";
 
+// These reach no cluster, so they work before the key file exists.
+constexpr std::array kKeylessCommands{"check", "events", "generate", "keygen", "verify"};
+
 }  // namespace
 
 void add_key_option(Command& program) {
@@ -19,7 +24,8 @@ void add_key_option(Command& program) {
       "--key-file FILE", path,
       fmt::format("Cluster key, required on any address but loopback; default ${}",
                   kKeyFileVariable));
-  program.set_action([&path] {
+  program.set_action([&path, &program] {
+    if (std::ranges::count(kKeylessCommands, program.get_selected_name()) != 0) return kExitSuccess;
     if (!path.empty()) setenv(kKeyFileVariable, std::filesystem::absolute(path).c_str(), 1);
     const char* selected_path = std::getenv(kKeyFileVariable);
     if (selected_path != nullptr && *selected_path != '\0') {
