@@ -191,6 +191,25 @@ class CachedDecoder {
   bool is_malformed_ = false;
 };
 
+// Replaces the least recently used decoder. If two bodies shared one by their hashes, each of their
+// segments would be decoded from the start.
+class DecoderCache {
+ public:
+  CachedDecoder& find_decoder(std::uint64_t hint) {
+    std::size_t index = std::ranges::find(hints_, hint) - hints_.begin();
+    if (index == hints_.size()) index = std::ranges::min_element(last_uses_) - last_uses_.begin();
+    hints_[index] = hint;
+    last_uses_[index] = ++use_count_;
+    return decoders_[index];
+  }
+
+ private:
+  std::vector<std::uint64_t> hints_ = std::vector<std::uint64_t>(kCachedDecoderCount);
+  std::vector<std::uint64_t> last_uses_ = hints_;  // Values of use_count_.
+  std::vector<CachedDecoder> decoders_{kCachedDecoderCount};
+  std::uint64_t use_count_ = 0;
+};
+
 }  // namespace
 
 ContentCoding parse_content_coding(std::string_view codings) {
@@ -208,8 +227,8 @@ ContentCoding parse_content_coding(std::string_view codings) {
 }
 
 DecodedContent decode_content(const EncodedContent& content, std::uint64_t cache_hint) {
-  thread_local std::vector<CachedDecoder> decoders(kCachedDecoderCount);
-  return decoders[cache_hint % kCachedDecoderCount].decode_content(content);
+  thread_local DecoderCache cache;
+  return cache.find_decoder(cache_hint).decode_content(content);
 }
 
 }  // namespace chainkeeper::ids
