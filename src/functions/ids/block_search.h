@@ -38,15 +38,17 @@ template <typename Test, typename Visitor>
   }
   // The last block overlaps the one before it, which is cheaper than padding it.
   const std::size_t last_block_offset = std::max(offset_count, Test::kStride) - Test::kStride;
-  for (std::size_t offset = 0; offset < offset_count; offset += Test::kStride) {
-    const std::size_t block_offset = std::min(offset, last_block_offset);
-    for (std::uint64_t mask = test.test_block(data + block_offset); mask != 0; mask &= mask - 1)
+  std::size_t min_candidate = 0;
+  for (std::size_t offset = 0;; offset = std::min(offset + Test::kStride, last_block_offset)) {
+    for (std::uint64_t mask = test.test_block(data + offset); mask != 0; mask &= mask - 1)
         [[unlikely]] {
-      const std::size_t candidate = block_offset + std::countr_zero(mask);
-      if (candidate >= offset && candidate < offset_count && !visit(candidate)) return candidate;
+      const std::size_t candidate = offset + std::countr_zero(mask);
+      if (candidate < min_candidate || candidate >= offset_count) continue;
+      if (!visit(candidate)) return candidate;
+      min_candidate = candidate + 1;
     }
+    if (offset == last_block_offset) return std::string_view::npos;
   }
-  return std::string_view::npos;
 }
 #endif
 

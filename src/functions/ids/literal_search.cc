@@ -9,24 +9,31 @@ namespace {
 #ifdef __x86_64__
 // In text the first byte alone is frequent, so three bytes of the literal are tested.
 struct ThreeByteTest {
-  static constexpr std::size_t kStride = 32;
+  static constexpr std::size_t kStride = 64;
 
-  // Returns all ones for each offset of `block` that may have byte `index` of the literal.
-  [[gnu::target("avx2,tune=haswell")]] __m256i compare_bytes(const char* block,
-                                                             std::size_t index) const {
-    const __m256i case_bit = _mm256_set1_epi8(literal.ignores_case ? 0x20 : 0);
-    return _mm256_cmpeq_epi8(load_vector(block + index) | case_bit,
-                             _mm256_set1_epi8(literal.bytes[index]) | case_bit);
+  [[gnu::target("avx2,tune=haswell")]] explicit ThreeByteTest(const Literal& literal)
+      : span_byte_count(std::min(literal.bytes.size(), kStride)),
+        case_bit(_mm256_set1_epi8(literal.ignores_case ? 0x20 : 0)),
+        first(_mm256_set1_epi8(literal.bytes[0]) | case_bit),
+        middle(_mm256_set1_epi8(literal.bytes[span_byte_count / 2]) | case_bit),
+        last(_mm256_set1_epi8(literal.bytes[span_byte_count - 1]) | case_bit) {}
+
+  [[gnu::target("avx2,tune=haswell")]] std::uint64_t test_half(const char* half) const {
+    return static_cast<std::uint32_t>(_mm256_movemask_epi8(
+        _mm256_cmpeq_epi8(load_vector(half) | case_bit, first) &
+        _mm256_cmpeq_epi8(load_vector(half + span_byte_count / 2) | case_bit, middle) &
+        _mm256_cmpeq_epi8(load_vector(half + span_byte_count - 1) | case_bit, last)));
   }
 
   [[gnu::target("avx2,tune=haswell")]] std::uint64_t test_block(const char* block) const {
-    const std::size_t last = span_byte_count - 1;
-    return static_cast<std::uint32_t>(_mm256_movemask_epi8(
-        compare_bytes(block, 0) & compare_bytes(block, last / 2) & compare_bytes(block, last)));
+    return test_half(block) | test_half(block + 32) << 32U;
   }
 
-  const Literal& literal;
-  std::size_t span_byte_count = std::min(literal.bytes.size(), kStride);
+  std::size_t span_byte_count;
+  __m256i case_bit;
+  __m256i first;
+  __m256i middle;
+  __m256i last;
 };
 
 [[gnu::target("avx2,tune=haswell")]] std::size_t find_in_blocks(std::string_view text,

@@ -54,14 +54,14 @@ NibbleMatcher::NibbleMatcher(const std::vector<Literal>& literals,
     });
     const std::size_t size = literals[index].bytes.size();
     const std::uint32_t mask = 0xdfdfdfdf >> (8 * (kPrefixBytes - std::min(size, kPrefixBytes)));
-    buckets_[bucket].push_back(
-        {load_prefix_word(literals[index].bytes) & mask, mask, literals[index], index});
+    const std::size_t lane = entries_.size() % PrefixGroup::kSize;
+    if (lane == 0) prefix_groups_.emplace_back();
+    prefix_groups_.back().masks[lane] = mask;
+    prefix_groups_.back().prefixes[lane] = load_prefix_word(literals[index].bytes) & mask;
+    entries_.push_back({literals[index], index});
     if (!LiteralScanner::is_database_literal(literals[index]))
-      short_entries_.push_back(buckets_[bucket].back());
+      short_entries_.push_back(entries_.back());
     min_literal_size_ = std::min(min_literal_size_, size);
-    for (std::size_t limit = std::min(size, kPrefixBytes); limit <= kPrefixBytes; ++limit) {
-      fitting_buckets_[limit] |= 1U << bucket;
-    }
   }
 }
 
@@ -116,11 +116,10 @@ std::size_t NibbleMatcher::choose_bucket(const Literal& literal) const {
 }
 
 bool NibbleMatcher::try_scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
-  std::size_t offset = 0;
 #ifdef __x86_64__
+  std::size_t offset = 0;
   if (level_ == VectorLevel::kAvx2) offset = scan_blocks(bytes, indexes);
   if (level_ == VectorLevel::kAvx512Vbmi) offset = scan_wide_blocks(bytes, indexes);
-#endif
   if (offset != std::string_view::npos) return false;
   // The blocks leave out the offsets from which no whole prefix follows.
   for (std::size_t size = std::min(bytes.size(), kPrefixBytes - 1); size >= min_literal_size_;
@@ -128,6 +127,9 @@ bool NibbleMatcher::try_scan(std::string_view bytes, std::vector<std::uint32_t>&
     confirm_candidate(bytes.substr(bytes.size() - size), indexes);
   }
   return true;
+#else
+  return false;
+#endif
 }
 
 void NibbleMatcher::search_short_literals(std::string_view bytes,
@@ -138,24 +140,21 @@ void NibbleMatcher::search_short_literals(std::string_view bytes,
   }
 }
 
-void NibbleMatcher::confirm_candidate(std::string_view rest,
-                                      std::vector<std::uint32_t>& indexes) const {
-  const std::size_t prefix_size = std::min(kPrefixBytes, rest.size());
-  unsigned buckets = fitting_buckets_[prefix_size];
-  for (std::size_t offset = 0; offset < prefix_size; ++offset) {
-    const auto byte = static_cast<std::uint8_t>(rest[offset]);
-    buckets &= tables_[offset][0][byte % 16] & tables_[offset][1][byte / 16];
-  }
-  for (; buckets != 0; buckets &= buckets - 1) {
-    const std::uint32_t word = load_prefix_word(rest);
-    for (const auto& [prefix, mask, literal, index] : buckets_[std::countr_zero(buckets)]) {
-      if ((word & mask) == prefix && starts_with_cut_literal(rest, literal))
-        indexes.push_back(index);
+#ifdef __x86_64__
+[[gnu::target("avx2,tune=haswell")]] void NibbleMatcher::confirm_candidate(
+    std::string_view rest, std::vector<std::uint32_t>& indexes) const {
+  const std::uint32_t word = load_prefix_word(rest);
+  for (std::size_t first = 0; const auto& [masks, prefixes] : prefix_groups_) {
+    const __m256i matches = (masks & word) == prefixes;
+    for (unsigned lanes = _mm256_movemask_ps(_mm256_castsi256_ps(matches)); lanes != 0;
+         lanes &= lanes - 1) [[unlikely]] {
+      const auto& [literal, index] = entries_[first + std::countr_zero(lanes)];
+      if (starts_with_cut_literal(rest, literal)) indexes.push_back(index);
     }
+    first += PrefixGroup::kSize;
   }
 }
 
-#ifdef __x86_64__
 struct NibbleMatcher::BlockTest {
   static constexpr std::size_t kStride = 32;
 

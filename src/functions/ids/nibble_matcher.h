@@ -36,10 +36,17 @@ class NibbleMatcher {
   using Tables = std::array<std::array<NibbleTable, 2>, kPrefixBytes>;  // Low nibble, then high.
 
   struct Entry {
-    std::uint32_t prefix = 0;  // Only the bits of prefix_mask, which leaves out the case.
-    std::uint32_t prefix_mask = 0;
     Literal literal;
     std::uint32_t index = 0;
+  };
+
+  // The prefixes of consecutive entries, which are compared at once.
+  struct PrefixGroup {
+    static constexpr std::size_t kSize = 8;
+    using Words [[gnu::vector_size(kSize * kPrefixBytes)]] = std::uint32_t;
+
+    Words masks{};  // They leave out the case.
+    Words prefixes = ~masks;
   };
 
   struct BlockTest;
@@ -60,10 +67,9 @@ class NibbleMatcher {
   alignas(64) std::array<std::array<std::uint8_t, 128>, kPrefixBytes> wide_tables_{};
   Tables tables_{};
   VectorLevel level_;
-  // By the size of a prefix: the buckets with a literal whose own prefix is not longer.
-  std::array<std::uint8_t, kPrefixBytes + 1> fitting_buckets_{};
   std::size_t min_literal_size_ = kPrefixBytes;
-  std::array<std::vector<Entry>, kBucketCount> buckets_;
+  std::vector<PrefixGroup> prefix_groups_;  // Those of entries_.
+  std::vector<Entry> entries_;              // The shortest first.
   std::vector<Entry> short_entries_;
 };
 

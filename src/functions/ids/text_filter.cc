@@ -13,55 +13,85 @@ constexpr std::size_t kRunBytes = kMinCutLiteralBytes;
 #ifdef __x86_64__
 constexpr auto kNibbleBits = static_cast<std::int64_t>(0x8040201008040201U);
 
-// Returns the mask of the offsets at which kRunBytes bits of `members` are set.
-std::uint64_t find_runs(std::uint64_t members) {
+constexpr std::size_t kMaskBytes = 64;  // Each has one bit of a mask.
+
+using MaskVector [[gnu::vector_size(32)]] = std::uint64_t;
+
+// Returns the masks of the offsets from which kRunBytes bits of `members` are set.
+[[gnu::target("avx2,tune=haswell")]] MaskVector find_runs(MaskVector members) {
   for (std::size_t length = 1; length < kRunBytes; length *= 2) members &= members >> length;
   return members;
 }
 
-// Returns a visitor that stops at a run that may be a literal.
-auto make_run_visitor(std::string_view bytes, const KeyIndex& prefixes) {
-  // More runs than this indicate text.
-  constexpr int kMaxRunCount = 12;
-  return [bytes, &prefixes, run_count = 0](std::size_t offset) mutable {
-    return ++run_count <= kMaxRunCount && !prefixes.may_contain(make_prefix_key(&bytes[offset]));
-  };
+// `test.find_members(block)` returns the mask of the kMaskBytes at `block` that are in the
+// alphabet.
+template <typename Test>
+[[gnu::target("avx2,tune=haswell"), gnu::always_inline]] inline bool has_literal_run(
+    std::string_view bytes, const KeyIndex& prefixes, const Test& test) {
+  constexpr int kMaxRunCount = 12;  // More runs indicate text.
+  constexpr std::size_t kMaxPartBytes = 32 * kMaskBytes;
+  constexpr std::size_t kLaneCount = sizeof(MaskVector) / sizeof(std::uint64_t);
+  int run_count = 0;
+  for (std::size_t begin = 0; begin + kRunBytes <= bytes.size();
+       begin += kMaxPartBytes - kRunBytes + 1) {
+    const std::string_view part = bytes.substr(begin, kMaxPartBytes);
+    const std::size_t last_index = (part.size() - 1) / kMaskBytes;
+    std::array<std::uint64_t, kMaxPartBytes / kMaskBytes + kLaneCount> members;
+    std::array<char, kMaskBytes> padded_block{};
+    const bool is_short = part.size() < kMaskBytes;
+    if (is_short) part.copy(padded_block.end() - part.size(), part.size());
+    members[last_index] =
+        test.find_members(is_short ? padded_block.data() : part.end() - kMaskBytes) >>
+        -part.size() % kMaskBytes;
+    std::fill_n(&members[last_index + 1], kLaneCount, 0);
+#pragma clang loop unroll(disable)
+    for (std::size_t index = 0; index < last_index; ++index) {
+      members[index] = test.find_members(&part[index * kMaskBytes]);
+    }
+    for (std::size_t index = 0; index <= last_index; index += kLaneCount) {
+      // The second load, half a mask later, has the runs that continue in the next mask.
+      const auto* masks = reinterpret_cast<const char*>(&members[index]);
+      const MaskVector runs = find_runs(load_vector(masks)) | find_runs(load_vector(masks + 4))
+                                                                  << 32U;
+      if (_mm256_testz_si256(runs, runs) != 0) continue;
+      for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
+        for (std::uint64_t mask = runs[lane]; mask != 0; mask &= mask - 1) {
+          const char* run = &part[(index + lane) * kMaskBytes + std::countr_zero(mask)];
+          if (++run_count > kMaxRunCount || prefixes.may_contain(make_prefix_key(run))) return true;
+        }
+      }
+    }
+  }
+  return false;
 }
 
-struct RunTest {
-  static constexpr std::size_t kStride = 64 - kRunBytes + 1;
-
-  // Returns the mask of the 32 bytes at `bytes` that are outside the alphabet.
-  [[gnu::target("avx2,tune=haswell")]] std::uint64_t find_other_bytes(const char* bytes) const {
-    const __m256i input = load_vector(bytes);
+struct AlphabetTest {
+  [[gnu::target("avx2,tune=haswell")]] std::uint64_t test_half(const char* half) const {
+    const __m256i input = load_vector(half);
     const __m256i high_nibble_bits = _mm256_shuffle_epi8(
         _mm256_set1_epi64x(kNibbleBits), _mm256_srli_epi16(input, 4) & _mm256_set1_epi8(7));
     // The shuffle returns 0 for a byte that is not ASCII.
     const __m256i members = _mm256_shuffle_epi8(alphabet, input) & high_nibble_bits;
     return static_cast<std::uint32_t>(
-        _mm256_movemask_epi8(_mm256_cmpeq_epi8(members, _mm256_setzero_si256())));
+        _mm256_movemask_epi8(_mm256_cmpeq_epi8(members, high_nibble_bits)));
   }
 
-  [[gnu::target("avx2,tune=haswell")]] std::uint64_t test_block(const char* block) const {
-    return find_runs(~(find_other_bytes(block) | find_other_bytes(block + 32) << 32U));
+  [[gnu::target("avx2,tune=haswell")]] std::uint64_t find_members(const char* block) const {
+    return test_half(block) | test_half(block + 32) << 32U;
   }
 
   __m256i alphabet;
-  std::size_t span_byte_count = kRunBytes;
 };
 
-struct WideRunTest {
-  static constexpr std::size_t kStride = RunTest::kStride;
-
-  [[gnu::target("avx512vbmi")]] std::uint64_t test_block(const char* block) const {
+struct WideAlphabetTest {
+  [[gnu::target("avx512vbmi")]] std::uint64_t find_members(const char* block) const {
     const __m512i input = _mm512_loadu_si512(block);
     const __m512i members = _mm512_permutex2var_epi8(_mm512_load_si512(alphabet), input,
                                                      _mm512_load_si512(alphabet + 64));
-    return find_runs(_mm512_movepi8_mask(members & ~input));
+    return _mm512_movepi8_mask(members & ~input);
   }
 
   const std::uint8_t* alphabet;
-  std::size_t span_byte_count = kRunBytes;
 };
 #endif
 
@@ -98,15 +128,14 @@ bool TextFilter::may_have_literal(std::string_view bytes, const KeyIndex& prefix
 #ifdef __x86_64__
 [[gnu::target("avx2,tune=haswell")]] bool TextFilter::test_blocks(std::string_view bytes,
                                                                   const KeyIndex& prefixes) const {
-  const RunTest test{_mm256_broadcastsi128_si256(
+  const AlphabetTest test{_mm256_broadcastsi128_si256(
       _mm_loadu_si128(reinterpret_cast<const __m128i*>(alphabet_.data())))};
-  return search_blocks(bytes, test, make_run_visitor(bytes, prefixes)) != std::string_view::npos;
+  return has_literal_run(bytes, prefixes, test);
 }
 
 [[gnu::target("avx512vbmi")]] bool TextFilter::test_wide_blocks(std::string_view bytes,
                                                                 const KeyIndex& prefixes) const {
-  return search_blocks(bytes, WideRunTest{wide_alphabet_.data()},
-                       make_run_visitor(bytes, prefixes)) != std::string_view::npos;
+  return has_literal_run(bytes, prefixes, WideAlphabetTest{wide_alphabet_.data()});
 }
 #endif
 
