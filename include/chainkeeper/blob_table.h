@@ -41,6 +41,8 @@ class BlobTable {
             detail::round_up_to_words(sizeof(Chunk)));
   }
 
+  std::size_t get_chunk_count() const { return chunks_.get_row_count(); }
+
   std::size_t get_byte_count(const Key& key) const {
     const Chunk* first = chunks_.peek(make_chunk_key(key, 0));
     return first == nullptr ? 0 : first->value_byte_count;
@@ -51,6 +53,7 @@ class BlobTable {
   void read(const Key& key, std::vector<Element>& elements) const {
     elements.resize(get_byte_count(key) / sizeof(Element));
     const std::size_t byte_count = elements.size() * sizeof(Element);
+    load_chunks(key, 1, count_chunks(byte_count));
     auto* destination = reinterpret_cast<std::uint8_t*>(elements.data());
     for (std::size_t offset = 0; offset < byte_count; offset += kChunkBytes) {
       const Chunk* chunk = chunks_.peek(make_chunk_key(key, offset / kChunkBytes));
@@ -67,6 +70,7 @@ class BlobTable {
         chunks_.get_row_count() + new_chunk_count - old_chunk_count > max_row_count_) {
       return false;
     }
+    load_chunks(key, old_chunk_count, new_chunk_count);
     for (std::size_t index = 0; index < new_chunk_count; ++index) {
       const ByteView rest = value.subspan(index * kChunkBytes);
       Chunk chunk{.value_byte_count = index == 0 ? static_cast<std::uint32_t>(value.size()) : 0};
@@ -87,6 +91,15 @@ class BlobTable {
  private:
   static constexpr std::size_t count_chunks(std::size_t byte_count) {
     return (byte_count + kChunkBytes - 1) / kChunkBytes;
+  }
+
+  // Overlaps the cache misses of the chunks from `begin_index` to before `end_index`.
+  void load_chunks(const Key& key, std::size_t begin_index, std::size_t end_index) const {
+    if (begin_index + 1 >= end_index) return;
+    for (std::size_t index = begin_index; index < end_index; ++index) {
+      chunks_.prefetch(make_chunk_key(key, index));
+    }
+    chunks_.load_prefetched_rows();
   }
 
   static ChunkKey make_chunk_key(const Key& key, std::size_t index) {

@@ -143,9 +143,13 @@ class Table {
   }
 
   // Has the row loaded into the CPU cache. Call it from a prefetch callback.
-  [[gnu::always_inline]] void prefetch(const Key& key) {
+  [[gnu::always_inline]] void prefetch(const Key& key) const {
     lookup_.prefetch_list.add_hash(hash_key(pad_key(key)));
   }
+
+  // Loads at once the rows passed to prefetch(), so that their cache misses overlap. It is for keys
+  // that no prefetch callback could know.
+  void load_prefetched_rows() const { detail::load_prefetched_rows(table_); }
 
   // Starts loading at once what insert() will read, so that the misses of two inserts overlap.
   void prepare_insert(const Key& key) const { lookup_.index.prefetch(hash_key(pad_key(key))); }

@@ -334,6 +334,12 @@ namespace detail {
 
 TableLookup get_table_lookup(RawTable& table) { return table.get_lookup(); }
 
+void load_prefetched_rows(RawTable& table) {
+  table.prefetch_buckets();
+  PrefetchQueue queue;
+  table.prefetch_found_rows(queue);
+}
+
 std::uint8_t* open_row(RawTable& table, std::uint32_t slot) { return table.open_row(slot).data; }
 
 RawRow insert_row(RawTable& table, const std::uint8_t* key, std::uint32_t hash, Time deadline) {

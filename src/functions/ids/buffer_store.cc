@@ -22,6 +22,25 @@ void BufferStore::visit_pages(PageKey first_page, Range range, Visit visit) {
   }
 }
 
+void BufferStore::prefetch_stream(const BufferOwner& owner) {
+  for (const BlobKind kind :
+       {BlobKind::kRetainedBytes, BlobKind::kPartialMatches, BlobKind::kParserState}) {
+    blobs_.prefetch(make_key(owner, kind));
+  }
+  quotas_.prefetch_accounts(owner.key, owner.allocation.get_pool(), owner.resource);
+}
+
+void BufferStore::prefetch_log(const BufferOwner& owner, const Log& log, Range range) const {
+  if (range.get_size() <= kPageBytes) return;
+  visit_pages(get_log_page(owner, log.index), range,
+              [&](const PageKey& key, Position /*offset*/, Range /*part*/) {
+                constexpr Position kPagesPerLoad = 128;
+                pages_.prefetch(key);
+                if ((key.index + 1) % kPagesPerLoad == 0) pages_.load_prefetched_rows();
+              });
+  pages_.load_prefetched_rows();
+}
+
 std::int64_t BufferStore::count_page_bytes(const RangeSet& ranges) {
   Position page_count = 0;
   Position next_index = 0;
@@ -82,6 +101,7 @@ bool BufferStore::append_log(const BufferOwner& owner, Log& log, std::string_vie
   const auto count_pages = [](Position size) { return (size + kPageBytes - 1) / kPageBytes; };
   const Position page_count = count_pages(range.end) - count_pages(range.begin);
   if (page_count > 0 && !charge(owner, page_count * kPageRowBytes)) return false;
+  prefetch_log(owner, log, range);
   write_pages(get_log_page(owner, log.index), range.begin, bytes);
   log.size = range.end;
   return true;
@@ -89,6 +109,7 @@ bool BufferStore::append_log(const BufferOwner& owner, Log& log, std::string_vie
 
 void BufferStore::read_log(const BufferOwner& owner, const Log& log, Range range,
                            std::string& output) const {
+  prefetch_log(owner, log, range);
   visit_pages(get_log_page(owner, log.index), range,
               [&](const PageKey& key, Position offset, Range part) {
                 output.append(pages_.peek(key)->data() + offset, part.get_size());

@@ -86,6 +86,12 @@ class BufferStore {
  public:
   BufferStore(TableSetup& setup, QuotaTable& quotas);
 
+  // A few blobs stay in the CPU cache, so prefetch_stream would cost more than it saves.
+  bool has_many_blobs() const { return blobs_.get_chunk_count() >= kMinPrefetchedChunkCount; }
+
+  // Prefetches the rows that an in-order segment may need.
+  void prefetch_stream(const BufferOwner& owner);
+
   template <PlainData Element>
   void load(const BufferOwner& owner, BlobKind kind, std::vector<Element>& elements) const {
     elements.clear();
@@ -113,9 +119,14 @@ class BufferStore {
 
   bool append_log(const BufferOwner& owner, Log& log, std::string_view bytes);
   void erase_log(const BufferOwner& owner, Log& log) {
-    if (log.size != 0) erase_log_pages(owner, log.index);
+    if (log.size == 0) return;
+    prefetch_log(owner, log, {0, log.size});
+    erase_log_pages(owner, log.index);
     log.size = 0;
   }
+
+  // Overlaps the cache misses of the pages in `range` of `log`, which need not exist.
+  void prefetch_log(const BufferOwner& owner, const Log& log, Range range) const;
 
   // Appends the bytes in `range` of `log` to `output`.
   void read_log(const BufferOwner& owner, const Log& log, Range range, std::string& output) const;
@@ -138,6 +149,7 @@ class BufferStore {
 
  private:
   static constexpr Position kPageBytes = 232;
+  static constexpr std::size_t kMinPrefetchedChunkCount = 2048;
 
   struct PageKey {
     std::uint64_t owner_key = 0;

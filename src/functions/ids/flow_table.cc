@@ -109,18 +109,33 @@ FlowTable::FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& qu
   });
 }
 
-// A new flow also needs its quotas. Only a SYN or a datagram is likely to start one.
+// A new flow also needs its quotas. Only a SYN or a datagram is likely to start one. The payload of
+// a segment may need the blobs of its stream.
 bool FlowTable::prefetch_rows(const Packet& packet, int round) {
   const FlowKey& key = packet.flow;
-  const bool is_tcp = key.protocol == kTcp;
-  if (round == 0) {
-    is_tcp ? tcp_flows_.prefetch(key) : connectionless_flows_.prefetch(key);
-    return !is_tcp || packet.tcp_flags == kTcpSyn;
+  if (round != 0) {
+    prefetch_dependent_rows(packet);
+    return false;
   }
-  if (is_tcp ? tcp_flows_.peek(key) == nullptr : connectionless_flows_.peek(key) == nullptr) {
+  if (key.protocol != kTcp) {
+    connectionless_flows_.prefetch(key);
+    return !packet.is_payload_omitted;
+  }
+  tcp_flows_.prefetch(key);
+  return packet.tcp_flags == kTcpSyn || (buffers_.has_many_blobs() && !packet.payload.empty());
+}
+
+[[gnu::noinline]] void FlowTable::prefetch_dependent_rows(const Packet& packet) {
+  const FlowKey& key = packet.flow;
+  const Flow* flow = key.protocol == kTcp ? tcp_flows_.peek(key) : nullptr;
+  if (flow != nullptr) {
+    Allocation allocation = flow->allocation;
+    if (allocation.blob_mask != 0 || !flow->get_stream(packet.direction).is_unparsed) {
+      buffers_.prefetch_stream({key, allocation, packet.direction});
+    }
+  } else if (key.protocol == kTcp || connectionless_flows_.peek(key) == nullptr) {
     quotas_.prefetch_accounts(key, packet.direction);
   }
-  return false;
 }
 
 std::optional<Flow> FlowTable::read_flow(const FlowKey& key) const {

@@ -62,6 +62,7 @@ class FlowTable {
   using TcpRow = FlowKeyTable<Flow>::Row;
   using ConnectionlessRow = FlowKeyTable<ConnectionlessFlow>::Row;
 
+  void prefetch_dependent_rows(const Packet& packet);
   TcpRow find_or_create_tcp_row(const Packet& packet, Counters& counters);
   ConnectionlessRow find_or_create_connectionless_row(const Packet& packet, Counters& counters);
   void finish_packet(const RowHandle& row, Flow& flow, const Packet& packet);

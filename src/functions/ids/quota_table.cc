@@ -11,6 +11,11 @@ namespace {
 constexpr std::uint32_t kFragmentShareDivisor = 16;
 constexpr std::uint32_t kMinFragmentShareBytes = 160 << 10;
 
+// A remote host cannot make subscribers open flows, so those are not charged to it.
+bool charges_remote_host(Direction pool, Resource resource) {
+  return pool == Direction::kInbound || resource != Resource::kFlows;
+}
+
 }  // namespace
 
 QuotaTable::QuotaTable(TableSetup& setup, const Settings& settings)
@@ -20,9 +25,7 @@ bool QuotaTable::charge(const FlowKey& key, Direction pool, Resource resource,
                         std::int64_t amount) {
   if (amount == 0) return true;
   const std::array<AccountKey, 3> keys = make_keys(key, pool, resource);
-  // A remote host cannot make subscribers open flows, so those are not charged to it.
-  const bool charges_remote = pool == Direction::kInbound || resource != Resource::kFlows;
-  const std::span accounts(keys.data(), charges_remote ? 3 : 2);
+  const std::span accounts(keys.data(), charges_remote_host(pool, resource) ? 3 : 2);
   const std::size_t index = resource == Resource::kFlows ? 0 : 1;
   if (amount > 0) {
     for (const AccountKey& account : accounts) {
@@ -39,10 +42,10 @@ bool QuotaTable::charge(const FlowKey& key, Direction pool, Resource resource,
   return true;
 }
 
-void QuotaTable::prefetch_accounts(const FlowKey& key, Direction pool) {
-  const std::array<AccountKey, 3> keys = make_keys(key, pool, Resource::kFlows);
+void QuotaTable::prefetch_accounts(const FlowKey& key, Direction pool, Resource resource) {
+  const std::array<AccountKey, 3> keys = make_keys(key, pool, resource);
   accounts_.prefetch(keys[1]);
-  if (pool == Direction::kInbound) accounts_.prefetch(keys[2]);
+  if (charges_remote_host(pool, resource)) accounts_.prefetch(keys[2]);
 }
 
 std::array<QuotaTable::AccountKey, 3> QuotaTable::make_keys(const FlowKey& key, Direction pool,

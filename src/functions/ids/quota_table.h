@@ -23,8 +23,7 @@ class QuotaTable {
   // false, and changes nothing, if that would exceed a limit.
   bool charge(const FlowKey& key, Direction pool, Resource resource, std::int64_t amount);
 
-  // Prefetches the accounts for Resource::kFlows.
-  void prefetch_accounts(const FlowKey& key, Direction pool);
+  void prefetch_accounts(const FlowKey& key, Direction pool, Resource resource = Resource::kFlows);
 
  private:
   enum class Scope : std::uint32_t { kPartition, kSubscriber, kRemote };
