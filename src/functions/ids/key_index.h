@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <numeric>
 #include <span>
 #include <utility>
 #include <vector>
@@ -24,10 +25,15 @@ class KeyIndex {
     entries_.erase(std::unique(entries_.begin(), entries_.end()), entries_.end());
     filter_.resize(std::bit_ceil(entries_.size() / 2 + 2));
     index_shift_ = 64 - std::countr_zero(filter_.size());
+    std::ranges::stable_sort(
+        entries_, {}, [&](const Entry& entry) { return hash_key(entry.key) >> index_shift_; });
+    entry_offsets_.resize(filter_.size() + 1);
     for (const Entry& entry : entries_) {
       const std::uint64_t hash = hash_key(entry.key);
       filter_[hash >> index_shift_] |= get_filter_bits(hash);
+      ++entry_offsets_[(hash >> index_shift_) + 1];
     }
+    std::partial_sum(entry_offsets_.begin(), entry_offsets_.end(), entry_offsets_.begin());
   }
 
   bool may_contain(std::uint64_t key) const {
@@ -39,7 +45,9 @@ class KeyIndex {
     if (!may_contain(key)) [[likely]] {
       return {};
     }
-    return std::ranges::equal_range(entries_, key, {}, &Entry::key);
+    const std::uint32_t* offsets = &entry_offsets_[hash_key(key) >> index_shift_];
+    return std::ranges::equal_range(entries_.begin() + offsets[0], entries_.begin() + offsets[1],
+                                    key, {}, &Entry::key);
   }
 
  private:
@@ -52,8 +60,9 @@ class KeyIndex {
            (std::uint64_t{1} << ((hash >> 32U) & 63U));
   }
 
-  std::vector<Entry> entries_;         // Sorted.
-  std::vector<std::uint64_t> filter_;  // A blocked Bloom filter. The size is a power of two.
+  std::vector<Entry> entries_;                // By word of filter_, and sorted within each.
+  std::vector<std::uint32_t> entry_offsets_;  // By word of filter_, and one more for the end.
+  std::vector<std::uint64_t> filter_;         // A blocked Bloom filter. The size is a power of two.
   int index_shift_ = 0;
 };
 

@@ -213,13 +213,28 @@ void LiteralScanner::scan_database(std::string_view bytes,
   const std::size_t tail_offset = bytes.size() - std::min(bytes.size(), kBlockBytes);
   std::array<char, 2 * kBlockBytes> tail{};
   bytes.copy(tail.data(), kBlockBytes, tail_offset);
+  // The entries of these offsets are loading while the scan continues.
+  std::array<std::size_t, 2 * AnchorTest::kStride> candidates;
+  std::size_t candidate_count = 0;
+  const auto confirm_candidates = [&] {
+    for (const std::size_t offset :
+         std::span(candidates).first(std::exchange(candidate_count, 0))) {
+      confirm_candidate(bytes, offset, indexes);
+    }
+  };
   for (std::size_t offset = 0; offset + kHashedBytes <= bytes.size();
        offset += AnchorTest::kStride) {
     const char* block = offset < tail_offset ? &bytes[offset] : &tail[offset - tail_offset];
     for (std::uint64_t mask = test.test_block(block); mask != 0; mask &= mask - 1) [[unlikely]] {
-      confirm_candidate(bytes, offset + std::countr_zero(mask), indexes);
+      const std::size_t bucket = hash_trigram(block + std::countr_zero(mask)) >> hash_shift_;
+      __builtin_prefetch(&entries_[entry_offsets_[bucket]]);
+      candidates[candidate_count++] = offset + std::countr_zero(mask);
+    }
+    if (candidate_count > AnchorTest::kStride) [[unlikely]] {
+      confirm_candidates();
     }
   }
+  confirm_candidates();
 }
 #endif
 

@@ -41,6 +41,17 @@ bool may_be_http(const Inspection& inspection) {
                                               : has_application(kHttpVersions, application);
 }
 
+// A search follows four pointers from its rule, and most rules have left the cache.
+void prefetch_plan(const Rule& rule) {
+  __builtin_prefetch(&rule.text_hash);
+  for (const Chain* chain : {&rule.payload_plan.chains.front(), &rule.payload_plan.chains.back()}) {
+    const PayloadCheck& check = chain->stages.front().checks.front();
+    __builtin_prefetch(&chain->stages.front().is_at_start);
+    __builtin_prefetch(&check.condition);
+    __builtin_prefetch(&check.is_relative);
+  }
+}
+
 auto find_partial_matches(const std::vector<PartialMatch>& partial_matches,
                           std::uint64_t rule_key) {
   return std::ranges::equal_range(
@@ -139,6 +150,9 @@ Position Matcher::match_stream(const Window& window, std::vector<PartialMatch>& 
 
 Position Matcher::advance_rules(const Window& window, std::vector<PartialMatch>& partial_matches) {
   Position resume_position = kUnbounded;
+  for (const std::uint32_t rule_index : stream_rules_) {
+    prefetch_plan(rules_.get_rule(rule_index));
+  }
   for (const std::uint32_t rule_index : stream_rules_) {
     resume_position = std::min(resume_position, advance_rule(rule_index, window, partial_matches));
   }

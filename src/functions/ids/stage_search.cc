@@ -123,9 +123,12 @@ class StageSearch {
   std::optional<Position> find_partial_literal(const Literal& literal, Range range) const {
     const auto size = static_cast<Position>(literal.bytes.size());
     const Position end = window_.get_end();
+    const char first_byte = literal.bytes[0] | 0x20;
     for (Position start = std::max(range.begin, end - size + 1); start + size <= range.end;
          ++start) {
-      if (start >= end || is_prefix_of(window_.get_bytes({start, end}), literal)) return start;
+      if (start >= end) return start;
+      if ((window_.bytes[start - window_.begin] | 0x20) != first_byte) continue;
+      if (is_prefix_of(window_.get_bytes({start, end}), literal)) return start;
     }
     return std::nullopt;
   }
