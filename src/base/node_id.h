@@ -17,12 +17,16 @@ struct SocketAddress {
   friend auto operator<=>(const SocketAddress&, const SocketAddress&) = default;
 };
 
+// Nodes that listen on one IP address are on one host.
+enum class HostIp : std::uint32_t {};
+
 // Identifies one run of a process. A restarted process has a new incarnation, and is a new node.
 struct NodeId {
   std::uint64_t incarnation = 0;  // Random and not zero, except in the empty ID.
   SocketAddress address;
 
   bool is_empty() const { return incarnation == 0; }
+  HostIp get_host() const { return HostIp{address.ip}; }
 
   friend auto operator<=>(const NodeId&, const NodeId&) = default;
 

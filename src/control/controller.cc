@@ -268,7 +268,7 @@ void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
   is_converged &= config_reconciler_->reconcile_config(
       view, placement, is_published && is_spec_confirmed_, sender_, now);
   is_converged &= route_publisher_.publish_routes(view, sender_, now);
-  convergence_ = {is_converged, reconcile_assignments(view, placement.segments, sender_)};
+  convergence_ = {is_converged, reconcile_assignments(view, placement, sender_)};
 }
 
 // Returns whether the store nodes that keep the spec have its current revision.

@@ -5,66 +5,31 @@
 #include <tuple>
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 namespace chainkeeper {
 namespace {
 
-absl::flat_hash_map<std::uint64_t, int> count_by_domain(const std::vector<Candidate>& instances) {
-  absl::flat_hash_map<std::uint64_t, int> counts;
-  for (const Candidate& instance : instances) ++counts[instance.domain];
-  return counts;
-}
-
-void remove_instance(SegmentPlacement& segment) {
-  auto domain_counts = count_by_domain(segment.instances);
-  absl::flat_hash_map<NodeId, int> active_counts;
-  for (const InstancePair& pair : segment.partitions) ++active_counts[pair.active];
-  const auto get_cost = [&](std::uint32_t index) {
-    const Candidate& instance = segment.instances[index];
-    const int count = active_counts[instance.id];
-    return std::tuple(count > 0, -domain_counts[instance.domain], count, -std::int64_t{index});
-  };
-  segment.instances.erase(segment.instances.begin() +
-                          find_cheapest(segment.instances.size(), get_cost));
-}
-
-// Moves the best of `unused` to `segment`. Returns false if none can run it.
-bool add_instance(SegmentPlacement& segment, std::size_t segment_index,
-                  std::vector<InstanceCandidate>& unused) {
-  if (unused.empty()) return false;
-  auto domain_counts = count_by_domain(segment.instances);
-  const auto is_unsuitable = [&](std::uint32_t index) {
-    return unused[index].segment_index.value_or(segment_index) != segment_index;
-  };
-  const std::uint32_t best = find_cheapest(unused.size(), [&](std::uint32_t index) {
-    return std::tuple(is_unsuitable(index), !unused[index].segment_index,
-                      domain_counts[unused[index].node.domain]);
-  });
-  if (is_unsuitable(best)) return false;
-  segment.instances.push_back(unused[best].node);
-  unused.erase(unused.begin() + best);
-  return true;
-}
-
 // Works with indexes into SegmentPlacement::instances.
 class PartitionPlacer {
  public:
-  PartitionPlacer(SegmentPlacement& placement, const std::vector<std::uint32_t>& leader_slots)
+  PartitionPlacer(SegmentPlacement& placement, const StoreTopology& topology)
       : placement_(placement),
         instances_(placement.instances),
-        leader_slots_(leader_slots),
+        topology_(topology),
+        sites_(topology.partitions),
         order_(placement.partitions.size()),
         actives_(placement.partitions.size(), kUnplaced),
         standbys_(placement.partitions.size(), kUnplaced),
         active_counts_(instances_.size()),
         standby_counts_(instances_.size()),
-        has_several_domains_(count_by_domain(instances_).size() > 1) {
+        has_several_domains_(std::ranges::count(instances_, instances_[0].domain,
+                                                &Candidate::domain) < std::ssize(instances_)) {
     for (std::uint32_t index = 0; index < instances_.size(); ++index) {
       indexes_[instances_[index].id] = index;
     }
     std::iota(order_.begin(), order_.end(), 0);
-    std::ranges::stable_sort(order_, {}, [&](std::uint32_t index) { return leader_slots[index]; });
+    std::ranges::stable_sort(order_, {},
+                             [&](std::uint32_t index) { return sites_[index].leader_slot; });
   }
 
   void place(const std::map<std::uint16_t, NodeId>& pins) {
@@ -73,10 +38,8 @@ class PartitionPlacer {
       set_active(partition,
                  find_index(pin != pins.end() ? pin->second : get_old(partition).active));
     }
-    const std::vector<std::uint32_t> quotas = compute_quotas(
-        placement_.list_instance_nodes(), placement_.weights, active_counts_, order_.size());
-    if (pins.empty()) evict_excess_actives(quotas);
-    place_actives(quotas);
+    compute_active_quotas();
+    place_actives(pins.empty() ? remove_actives() : std::vector<std::uint32_t>{});
     if (instances_.size() > 1) place_standbys();
     for (const std::uint32_t partition : order_) {
       placement_.partitions[partition] = {get_id(actives_[partition]),
@@ -100,7 +63,7 @@ class PartitionPlacer {
 
   // Returns, by instance, how many partitions of the leader of `partition` use it in either role.
   std::vector<int>& get_link_counts(std::uint32_t partition) {
-    return link_counts_.try_emplace(leader_slots_[partition], instances_.size()).first->second;
+    return link_counts_.try_emplace(sites_[partition].leader_slot, instances_.size()).first->second;
   }
 
   void assign(std::uint32_t partition, std::uint32_t instance, std::vector<std::uint32_t>& role,
@@ -122,28 +85,77 @@ class PartitionPlacer {
     assign(partition, instance, standbys_, standby_counts_);
   }
 
-  // An instance gives up the leaders for which it does least, so that it loses peers.
-  void evict_excess_actives(const std::vector<std::uint32_t>& quotas) {
-    std::vector<std::uint32_t> partitions = order_;
-    std::erase_if(partitions, [&](std::uint32_t index) { return actives_[index] == kUnplaced; });
-    std::ranges::stable_sort(partitions, {}, [&](std::uint32_t partition) {
-      return get_link_counts(partition)[actives_[partition]];
-    });
-    for (const std::uint32_t partition : partitions) {
-      const std::uint32_t instance = actives_[partition];
-      if (active_counts_[instance] > quotas[instance]) set_active(partition, kUnplaced);
+  HostIp get_host(std::uint32_t instance) const { return instances_[instance].id.get_host(); }
+
+  // A pool's share is proportional to its instances, plus the partitions that its host leads beyond
+  // the mean of all store nodes. So if every host has the same ratio of instances to store nodes,
+  // its share is exactly what it leads.
+  void compute_active_quotas() {
+    std::map<std::optional<HostIp>, std::vector<std::uint32_t>> pools;
+    for (std::uint32_t index = 0; index < instances_.size(); ++index) {
+      pools[topology_.get_pool(instances_[index].id)].push_back(index);
+    }
+    double store_count = 0;
+    for (const auto& [host, count] : topology_.store_counts) store_count += count;
+    std::map<HostIp, std::uint32_t> leader_counts = topology_.count_leaders();
+    const auto compute_surplus = [&](std::optional<HostIp> host) {
+      if (!host) return 0.0;
+      return leader_counts[*host] - sites_.size() * topology_.store_counts.at(*host) / store_count;
+    };
+    double base_count = sites_.size();
+    for (const auto& [host, members] : pools) base_count -= compute_surplus(host);
+    std::vector<double> shares;
+    std::vector<double> demands;
+    for (const auto& [host, members] : pools) {
+      shares.push_back(
+          std::max(0.0, base_count * members.size() / instances_.size() + compute_surplus(host)));
+      // Local partitions take precedence over those that a pool has now.
+      double& demand = demands.emplace_back(
+          host && leader_counts[*host] > shares.back() ? 2 * sites_.size() : 0);
+      for (const std::uint32_t member : members) demand += active_counts_[member];
+    }
+    const std::vector<std::uint32_t> pool_quotas = compute_quotas(shares, demands, sites_.size());
+    const std::vector<NodeId> nodes = placement_.list_instance_nodes();
+    const WeightedBins bins{nodes, placement_.weights, active_counts_};
+    active_quotas_.resize(nodes.size());
+    for (std::size_t index = 0; const auto& [host, members] : pools) {
+      bins.divide_items(pool_quotas[index++], members, active_quotas_);
     }
   }
 
-  void place_actives(const std::vector<std::uint32_t>& quotas) {
-    for (const std::uint32_t partition : order_) {
-      if (actives_[partition] != kUnplaced) continue;
-      const std::vector<int>& links = get_link_counts(partition);
-      const std::uint32_t warm = find_index(get_old(partition).standby);
-      set_active(partition, find_cheapest(instances_.size(), [&](std::uint32_t index) {
-                   return std::tuple(active_counts_[index] >= quotas[index], index != warm,
-                                     links[index] == 0);
-                 }));
+  // Returns the partitions that had an active instance, in the order in which they may keep it. An
+  // instance gives up the leaders for which it does least, so that it loses peers.
+  std::vector<std::uint32_t> remove_actives() {
+    std::vector<std::uint32_t> partitions(order_.rbegin(), order_.rend());
+    std::erase_if(partitions, [&](std::uint32_t index) { return actives_[index] == kUnplaced; });
+    std::ranges::stable_sort(partitions, std::greater{}, [&](std::uint32_t partition) {
+      return get_link_counts(partition)[actives_[partition]];
+    });
+    for (const std::uint32_t partition : partitions) set_active(partition, kUnplaced);
+    return partitions;
+  }
+
+  void place_actives(const std::vector<std::uint32_t>& removed_partitions) {
+    for (const bool requires_local : {true, false}) {
+      const auto is_unsuitable = [&](std::uint32_t partition, std::uint32_t instance) {
+        return active_counts_[instance] >= active_quotas_[instance] ||
+               (requires_local && get_host(instance) != sites_[partition].leader_host);
+      };
+      for (const std::uint32_t partition : removed_partitions) {
+        const std::uint32_t old = find_index(get_old(partition).active);
+        if (actives_[partition] == kUnplaced && !is_unsuitable(partition, old)) {
+          set_active(partition, old);
+        }
+      }
+      for (const std::uint32_t partition : order_) {
+        if (actives_[partition] != kUnplaced) continue;
+        const std::vector<int>& links = get_link_counts(partition);
+        const std::uint32_t warm = find_index(get_old(partition).standby);
+        const std::uint32_t instance = find_cheapest(instances_.size(), [&](std::uint32_t index) {
+          return std::tuple(is_unsuitable(partition, index), index != warm, links[index] == 0);
+        });
+        if (!requires_local || !is_unsuitable(partition, instance)) set_active(partition, instance);
+      }
     }
   }
 
@@ -153,13 +165,18 @@ class PartitionPlacer {
            (!has_several_domains_ || instances_[instance].domain != instances_[active].domain);
   }
 
+  bool is_near_successor(std::uint32_t partition, std::uint32_t instance) const {
+    return get_host(instance) == sites_[partition].successor_host;
+  }
+
   // An instance with no active partition is the best standby: a failover overloads nothing.
   std::uint32_t choose_standby(std::uint32_t partition, std::uint32_t quota) {
     const std::vector<int>& links = get_link_counts(partition);
     return find_cheapest(instances_.size(), [&](std::uint32_t index) {
       const std::uint32_t count = standby_counts_[index];
-      return std::tuple(!can_be_standby(partition, index), active_counts_[index] > 0,
-                        std::max(count + 1, quota), links[index] == 0, count);
+      return std::tuple(!can_be_standby(partition, index), !is_near_successor(partition, index),
+                        active_counts_[index] > 0, std::max(count + 1, quota), links[index] == 0,
+                        count);
     });
   }
 
@@ -169,12 +186,21 @@ class PartitionPlacer {
     for (const std::uint32_t partition : order_) {
       // Both of the old instances are warm.
       for (const NodeId& old : {get_old(partition).active, get_old(partition).standby}) {
-        if (can_be_standby(partition, find_index(old))) set_standby(partition, find_index(old));
+        const std::uint32_t instance = find_index(old);
+        if (!can_be_standby(partition, instance)) continue;
+        const std::uint32_t other = standbys_[partition];
+        if (other == kUnplaced || is_near_successor(partition, instance) ||
+            !is_near_successor(partition, other)) {
+          set_standby(partition, instance);
+        }
       }
     }
     for (const std::uint32_t partition : order_) {
-      if (standbys_[partition] != kUnplaced) continue;
-      set_standby(partition, choose_standby(partition, quota));
+      const std::uint32_t standby = standbys_[partition];
+      if (standby != kUnplaced && is_near_successor(partition, standby)) continue;
+      const std::uint32_t instance = choose_standby(partition, quota);
+      if (standby == kUnplaced || is_near_successor(partition, instance))
+        set_standby(partition, instance);
     }
     for (const std::uint32_t partition : order_) {
       const std::uint32_t standby = standbys_[partition];
@@ -186,11 +212,13 @@ class PartitionPlacer {
 
   SegmentPlacement& placement_;
   const std::vector<Candidate>& instances_;
-  const std::vector<std::uint32_t>& leader_slots_;
+  const StoreTopology& topology_;
+  const std::vector<PartitionSite>& sites_;
   std::vector<std::uint32_t> order_;  // The partitions, with those of one leader adjacent.
   std::vector<std::uint32_t> actives_;
   std::vector<std::uint32_t> standbys_;
   std::vector<std::uint32_t> active_counts_;
+  std::vector<std::uint32_t> active_quotas_;
   std::vector<std::uint32_t> standby_counts_;
   bool has_several_domains_;
   absl::flat_hash_map<NodeId, std::uint32_t> indexes_;
@@ -206,37 +234,20 @@ std::vector<NodeId> SegmentPlacement::list_instance_nodes() const {
   return nodes;
 }
 
-void select_instances(std::vector<SegmentPlacement>& segments,
-                      const std::vector<std::uint32_t>& instance_counts,
-                      const std::vector<InstanceCandidate>& candidates) {
-  absl::flat_hash_map<NodeId, std::optional<std::uint8_t>> unselected;
-  for (const auto& [node, segment_index] : candidates) unselected[node.id] = segment_index;
-  for (std::size_t index = 0; index < segments.size(); ++index) {
-    SegmentPlacement& segment = segments[index];
-    std::erase_if(segment.instances, [&](const Candidate& instance) {
-      const auto found = unselected.find(instance.id);
-      return found == unselected.end() || found->second.value_or(index) != index;
-    });
-    while (segment.instances.size() > instance_counts[index]) remove_instance(segment);
-    for (const Candidate& instance : segment.instances) unselected.erase(instance.id);
-  }
-  std::vector<InstanceCandidate> unused = candidates;
-  std::erase_if(unused, [&](const auto& entry) { return !unselected.contains(entry.node.id); });
-  for (bool has_added = true; std::exchange(has_added, false);) {
-    for (std::size_t index = 0; index < segments.size(); ++index) {
-      if (segments[index].instances.size() >= instance_counts[index]) continue;
-      has_added |= add_instance(segments[index], index, unused);
-    }
-  }
+std::map<HostIp, std::uint32_t> StoreTopology::count_leaders() const {
+  std::map<HostIp, std::uint32_t> counts;
+  for (const PartitionSite& site : partitions) ++counts[site.leader_host];
+  return counts;
 }
 
-void place_partitions(SegmentPlacement& placement, const std::vector<std::uint32_t>& leader_slots,
+void place_partitions(SegmentPlacement& placement, const StoreTopology& topology,
                       const std::map<std::uint16_t, NodeId>& pins) {
+  placement.is_pinned = !pins.empty();
   if (placement.instances.empty()) {
     std::ranges::fill(placement.partitions, InstancePair{});
     return;
   }
-  PartitionPlacer(placement, leader_slots).place(pins);
+  PartitionPlacer(placement, topology).place(pins);
 }
 
 }  // namespace chainkeeper

@@ -21,7 +21,8 @@ struct InstancePair {
 struct SegmentPlacement {
   std::vector<Candidate> instances;
   std::vector<InstancePair> partitions;
-  NodeWeights weights;  // For the number of partitions where an instance is active.
+  NodeWeights weights;     // For the number of partitions where an instance is active.
+  bool is_pinned = false;  // By `move`. The active instances then do not follow the leaders.
 
   std::vector<NodeId> list_instance_nodes() const;
 
@@ -35,17 +36,41 @@ struct InstanceCandidate {
   friend bool operator==(const InstanceCandidate&, const InstanceCandidate&) = default;
 };
 
+// Where the replica placement puts one partition.
+struct PartitionSite {
+  std::uint32_t leader_slot = 0;
+  HostIp leader_host{};
+  HostIp successor_host{};
+};
+
+struct StoreTopology {
+  std::vector<PartitionSite> partitions;
+  std::map<HostIp, std::uint32_t> store_counts;  // Of the live members of replica sets.
+
+  std::map<HostIp, std::uint32_t> count_leaders() const;
+  // The instances of a pool are equally near to every leader. Each host with store nodes is a pool,
+  // and all other hosts are one more.
+  std::optional<HostIp> get_pool(const NodeId& instance) const {
+    return store_counts.contains(instance.get_host()) ? std::optional(instance.get_host())
+                                                      : std::nullopt;
+  }
+};
+
 // Brings the `instances` of each segment to `instance_counts`, as far as `candidates` allow. It
-// keeps the current ones, spreads a segment over failure domains, and deals scarce spares in turn.
+// keeps the current ones, spreads a segment over the hosts of the leaders and over failure domains,
+// and deals scarce spares in turn.
 void select_instances(std::vector<SegmentPlacement>& segments,
                       const std::vector<std::uint32_t>& instance_counts,
-                      const std::vector<InstanceCandidate>& candidates);
+                      const std::vector<InstanceCandidate>& candidates,
+                      const StoreTopology& topology);
 
-// Gives each partition an active instance, and a standby in another failure domain if there is one.
-// It balances the active instances by weight with the fewest moves, unless `pins` (by partition) is
-// not empty, and puts partitions with the same `leader_slots` value on as few instances as it can,
-// because each peer costs a leader one system call per loop. Applying it again changes nothing.
-void place_partitions(SegmentPlacement& placement, const std::vector<std::uint32_t>& leader_slots,
+// Gives each partition an active instance, on its leader's host unless that would leave the
+// instances unevenly loaded. The standby is in another failure domain if there is one, and on the
+// successor's host if possible. Within a host, and among the hosts without store nodes, it balances
+// the active instances by weight with the fewest moves. It moves none if `pins` (by partition) is
+// not empty. The partitions of one leader share as few instances as they can, because each peer
+// costs a leader one system call per loop. Applying it again changes nothing.
+void place_partitions(SegmentPlacement& placement, const StoreTopology& topology,
                       const std::map<std::uint16_t, NodeId>& pins);
 
 }  // namespace chainkeeper

@@ -10,6 +10,17 @@ bool is_plan_running(const InstancePair& plan, const SegmentReport& segment_repo
          (plan.standby.is_empty() || contains_node(segment_report.warm_instances, plan.standby));
 }
 
+// While the leader is not on its planned host, it uses a standby on its own.
+InstancePair adapt_to_leader(const SegmentPlacement& segment, std::size_t partition,
+                             const StoreTopology& topology, const NodeId& leader) {
+  const auto& [active, standby] = segment.partitions[partition];
+  const HostIp host = leader.get_host();
+  const bool prefers_standby = host != topology.partitions[partition].leader_host &&
+                               host != active.get_host() && host == standby.get_host();
+  return prefers_standby && !segment.is_pinned ? InstancePair{standby, active}
+                                               : InstancePair{active, standby};
+}
+
 // Appends an instance for each of `assignment` that is cut off. Those stay assigned, so that the
 // leader monitors their links and returns to them.
 void add_fallback_instances(const ClusterView& view, std::size_t partition,
@@ -50,9 +61,9 @@ std::vector<NodeId> get_next_assignment(const InstancePair& plan,
   return assignment;
 }
 
-std::vector<bool> reconcile_assignments(const ClusterView& view,
-                                        const std::vector<SegmentPlacement>& segments,
+std::vector<bool> reconcile_assignments(const ClusterView& view, const Placement& placement,
                                         CommandSender& sender) {
+  const std::vector<SegmentPlacement>& segments = placement.segments;
   std::vector<bool> is_converged(segments.size(), true);
   for (std::uint16_t partition = 0; partition < view.spec.layout.partition_count; ++partition) {
     const PartitionReport* report = view.groups[partition].find_partition_report();
@@ -72,7 +83,8 @@ std::vector<bool> reconcile_assignments(const ClusterView& view,
         return known->report.segment == view.spec.layout.segments[segment].name &&
                !known->report.loaded_versions.empty();
       };
-      const InstancePair& plan = segments[segment].partitions[partition];
+      const InstancePair plan = adapt_to_leader(segments[segment], partition, placement.topology,
+                                                view.groups[partition].leader.node);
       next.push_back(get_next_assignment(plan, segment_report, is_usable));
       const auto is_cut_off = [&](const NodeId& node) {
         return view.is_cut_off(node, segment, partition);

@@ -5,7 +5,7 @@
 
 #include "control/cluster_view.h"
 #include "control/command_sender.h"
-#include "control/instance_placement.h"
+#include "control/planner.h"
 
 namespace chainkeeper {
 
@@ -15,10 +15,9 @@ std::vector<NodeId> get_next_assignment(const InstancePair& plan,
                                         const SegmentReport& segment_report,
                                         const std::function<bool(const NodeId&)>& is_usable);
 
-// Issues the commands that bring the partitions' assignments to `segments`. Returns, for each
+// Issues the commands that bring the partitions' assignments to `placement`. Returns, for each
 // segment, whether every partition runs as planned.
-std::vector<bool> reconcile_assignments(const ClusterView& view,
-                                        const std::vector<SegmentPlacement>& segments,
+std::vector<bool> reconcile_assignments(const ClusterView& view, const Placement& placement,
                                         CommandSender& sender);
 
 }  // namespace chainkeeper

@@ -22,20 +22,18 @@ const std::string& get_node_name(const ClusterView& view, const NodeId& node) {
 bool LoadBalancer::balance_leaders(const ClusterView& view, ReplicaPlacement& placement,
                                    bool is_converged, MonotonicTime now) {
   const std::uint32_t set_size = view.spec.replica_count;
-  const auto& slots = placement.leader_slots;
-  const auto partition_slots = std::span(slots).first(view.spec.layout.partition_count);
-  const auto classify_move = [&](std::uint32_t position, std::uint32_t slot) {
-    const bool is_in_set = slots[position] / set_size == slot / set_size;
-    if (position < partition_slots.size()) return is_in_set ? MoveKind::kWarm : MoveKind::kCopy;
-    // Every partition waits for a shard that moves, and its state can be that of all flows.
-    const bool is_last_resort = std::ranges::count(partition_slots, slots[position]) == 0;
-    return is_in_set && is_last_resort ? MoveKind::kDisruptive : MoveKind::kForbidden;
+  const auto slots = std::span(placement.leader_slots).first(view.spec.layout.partition_count);
+  const auto classify_move = [&](std::uint32_t partition, std::uint32_t slot) {
+    return slots[partition] / set_size == slot / set_size ? MoveKind::kWarm : MoveKind::kCopy;
   };
-  Assignment assignment{"leader",
-                        placement.list_slot_nodes(),
-                        {placement.leader_slots, set_size, /*accepts_load=*/{}, classify_move}};
+  Assignment assignment{
+      "leader",
+      placement.list_slot_nodes(),
+      {{slots.begin(), slots.end()}, set_size, /*accepts_load=*/{}, classify_move}};
   if (!run_step(view, assignment, placement.weights, is_converged, now)) return false;
-  placement.leader_slots = std::move(assignment.distribution.bins);
+  for (std::size_t partition = 0; partition < slots.size(); ++partition) {
+    placement.move_leader(partition, assignment.distribution.bins[partition]);
+  }
   return true;
 }
 

@@ -36,7 +36,7 @@ struct KnownNode {
   bool is_live_server() const { return is_alive && report.role != NodeRole::kGateway; }
 
   Candidate make_candidate() const {
-    return {id, hash_bytes(get_text_bytes(report.failure_domain))};
+    return {id, hash_bytes(get_text_bytes(report.failure_domain)), report.holds_only_shards};
   }
 };
 

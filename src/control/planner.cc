@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "control/replica_reconciler.h"
+
 namespace chainkeeper {
 namespace {
 
@@ -53,14 +55,31 @@ std::map<std::uint16_t, NodeId> get_valid_pins(const PinnedPartitions& pins,
   return is_valid ? pins.active_instances : std::map<std::uint16_t, NodeId>{};
 }
 
-// Returns the counts of the candidates, or no weights if those are even. A count of 0 is more
-// likely the result of a failover than of balancing, and must not become permanent.
-NodeWeights convert_to_weights(const ClusterView& view, NodeWeights counts) {
+NodeWeights select_candidates(const ClusterView& view, NodeWeights counts) {
   std::erase_if(counts, [&](const auto& entry) { return !view.is_candidate(entry.first); });
-  if (counts.empty()) return {};
-  const auto [least, most] =
-      std::ranges::minmax_element(counts, {}, &NodeWeights::value_type::second);
-  return least->second > 0 && most->second - least->second > 1 ? counts : NodeWeights{};
+  return counts;
+}
+
+// A count of 0 is more likely the result of a failover than of balancing, and must not become
+// permanent.
+bool has_item_on_each_candidate(const ClusterView& view, const NodeWeights& counts) {
+  return std::ranges::none_of(counts, [&](const auto& entry) {
+    return entry.second == 0 && view.is_candidate(entry.first);
+  });
+}
+
+StoreTopology compute_topology(const ClusterView& view, const ReplicaPlacement& replicas) {
+  StoreTopology topology;
+  for (const NodeId& member : replicas.list_slot_nodes()) {
+    if (view.is_candidate(member)) ++topology.store_counts[member.get_host()];
+  }
+  for (std::size_t partition = 0; partition < view.spec.layout.partition_count; ++partition) {
+    std::vector<NodeId> members = get_planned_members(view, replicas, partition);
+    members.resize(2);
+    topology.partitions.push_back(
+        {replicas.leader_slots[partition], members[0].get_host(), members[1].get_host()});
+  }
+  return topology;
 }
 
 // A segment borrows a spare while a partition is cut off from as many instances as were requested.
@@ -121,15 +140,14 @@ void Planner::balance_load(const ClusterView& view, const Convergence& convergen
   const bool is_converged =
       convergence.is_store_converged && is_current() && !is_paused(view.spec.pause_epoch);
   if (leader_balancer_.balance_leaders(view, placement_.replicas, is_converged, now)) {
-    placement_.replicas = place_replicas(std::move(placement_.replicas), inputs_.replicas);
-    return;  // A new leader and a new instance in one step would delay the same packets twice.
+    return compute_placement(view);
   }
   for (std::size_t index = 0; index < placement_.segments.size(); ++index) {
     SegmentPlacement& segment = placement_.segments[index];
     if (get_valid_pins(view.spec.segments[index].pins, segment).empty() &&
         instance_balancers_[index].balance_instances(
             view, segment, is_converged && convergence.is_segment_converged[index], now)) {
-      place_partitions(segment, placement_.replicas.leader_slots, /*pins=*/{});
+      place_partitions(segment, placement_.topology, /*pins=*/{});
     }
   }
 }
@@ -138,14 +156,24 @@ void Planner::balance_load(const ClusterView& view, const Convergence& convergen
 // controller's balancer corrects them.
 void Planner::infer_weights(const ClusterView& view) {
   ReplicaPlacement& replicas = placement_.replicas;
-  replicas.weights =
-      convert_to_weights(view, count_items(replicas.list_slot_nodes(), replicas.leader_slots));
+  const std::vector<NodeId> nodes = replicas.list_slot_nodes();
+  const std::span slots(replicas.leader_slots);
+  if (std::ranges::all_of(nodes, std::bind_front(&ClusterView::is_candidate, &view)) &&
+      has_item_on_each_candidate(view, count_items(nodes, slots)) &&
+      place_replicas(replicas, inputs_.replicas).leader_slots != replicas.leader_slots) {
+    replicas.weights =
+        select_candidates(view, count_items(nodes, slots.first(view.spec.layout.partition_count)));
+  }
   for (std::size_t index = 0; index < placement_.segments.size(); ++index) {
     SegmentPlacement& segment = placement_.segments[index];
     if (!get_valid_pins(view.spec.segments[index].pins, segment).empty()) continue;
     NodeWeights counts = count_items(segment.list_instance_nodes(), /*bins=*/{});
     for (const InstancePair& pair : segment.partitions) ++counts[pair.active];
-    segment.weights = convert_to_weights(view, std::move(counts));
+    counts = select_candidates(view, std::move(counts));
+    if (counts.empty() || !has_item_on_each_candidate(view, counts)) continue;
+    const auto [least, most] =
+        std::ranges::minmax_element(counts, {}, &NodeWeights::value_type::second);
+    if (most->second - least->second > 1) segment.weights = std::move(counts);
   }
 }
 
@@ -153,6 +181,7 @@ Planner::Inputs Planner::collect_inputs(const ClusterView& view) const {
   Inputs inputs{
       view.spec.revision,
       {.replica_count = view.spec.replica_count, .drained_nodes = view.spec.drained_nodes}};
+  inputs.replicas.shard_count = view.groups.size() - view.spec.layout.partition_count;
   inputs.replicas.is_recovering = !view.spec.origins.empty() && !view.spec.generations.empty();
   for (const KnownNode* store : view.stores) {
     if (view.is_candidate(store->id)) inputs.replicas.stores.push_back(store->make_candidate());
@@ -172,10 +201,12 @@ Planner::Inputs Planner::collect_inputs(const ClusterView& view) const {
 void Planner::compute_placement(const ClusterView& view) {
   first_change_time_.reset();
   placement_.replicas = place_replicas(std::move(placement_.replicas), inputs_.replicas);
-  select_instances(placement_.segments, inputs_.instance_counts, inputs_.instances);
+  placement_.topology = compute_topology(view, placement_.replicas);
+  select_instances(placement_.segments, inputs_.instance_counts, inputs_.instances,
+                   placement_.topology);
   for (std::size_t index = 0; index < placement_.segments.size(); ++index) {
     SegmentPlacement& segment = placement_.segments[index];
-    place_partitions(segment, placement_.replicas.leader_slots,
+    place_partitions(segment, placement_.topology,
                      get_valid_pins(view.spec.segments[index].pins, segment));
   }
 }

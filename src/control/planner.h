@@ -12,6 +12,7 @@ namespace chainkeeper {
 
 struct Placement {
   ReplicaPlacement replicas;
+  StoreTopology topology;  // Follows from `replicas`.
   std::vector<SegmentPlacement> segments;
 };
 

@@ -20,11 +20,19 @@ struct ReplicaPlacement {
   // takes over the slot, so the groups that shared a leader share one again. kUnplaced if there is
   // no set.
   std::vector<std::uint32_t> leader_slots;
-  NodeWeights weights;  // For the number of groups that a node leads.
+  // For each group, the slot of the follower that gets each entry at once, and therefore leads
+  // next.
+  std::vector<std::uint32_t> successor_slots;
+  NodeWeights weights;  // For the number of partitions that a node leads.
+  // By set: members of other sets, which follow its groups while it lacks members and spares.
+  std::vector<std::vector<NodeId>> substitutes;
   // By group: a node that replaces one follower from its set. See FallbackReplicas.
   std::map<std::size_t, NodeId> fallback_nodes;
 
   std::vector<NodeId> list_slot_nodes() const;
+  MoveCost get_move_cost(std::size_t group, std::uint32_t leader_slot) const;
+  // The previous leader becomes the successor, because its host's instances are warm.
+  void move_leader(std::size_t group, std::uint32_t leader_slot);
 
   friend bool operator==(const ReplicaPlacement&, const ReplicaPlacement&) = default;
 };
@@ -38,16 +46,17 @@ struct ReplicaConstraints {
   bool dissolves_degraded_sets = false;
   // An operator has confirmed that the sets without a majority will not get it back.
   bool is_recovering = false;
+  std::size_t shard_count = 0;  // The last groups are the shards.
 
   friend bool operator==(const ReplicaConstraints&, const ReplicaConstraints&) = default;
 };
 
-// Repairs and adds sets, and balances the groups over the slots by weight with the fewest moves.
+// Repairs and adds sets, and places the groups on their slots with the fewest moves.
 // Applying it to its own result changes nothing.
 ReplicaPlacement place_replicas(ReplicaPlacement current, const ReplicaConstraints& constraints);
 
 struct ObservedGroup {
-  std::vector<NodeId> voters;  // Empty if no replica has reported.
+  std::vector<NodeId> voters;  // In their order. Empty if no replica has reported.
   NodeId leader;
 };
 

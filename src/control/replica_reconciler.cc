@@ -13,6 +13,9 @@ namespace {
 // Bounds the snapshots that one store node sends and receives at a time, so that a repair leaves
 // room for traffic.
 constexpr int kMaxTransfersPerNode = 4;
+// The pacing of a snapshot with several parts gives it a quarter of a slow link, so a node sends
+// only one of this size at a time.
+constexpr std::uint64_t kLargeStateBytes = 1 << 20;
 
 struct MembershipChange {
   const GroupView* group = nullptr;
@@ -55,6 +58,12 @@ std::vector<NodeId> get_target_voters(const ClusterView& view, const GroupView& 
   return planned;
 }
 
+// Requires that the group has the `planned` members, and that the first of those leads it.
+bool has_planned_successor(const GroupView& group, const std::vector<NodeId>& planned) {
+  const std::vector<NodeId>& voters = group.leader.report->voters;
+  return planned.size() < 2 || voters[voters[0] == planned[0] ? 1 : 0] == planned[1];
+}
+
 // Changes that have begun continue first, then the groups with the fewest replicas.
 void change_memberships(const ClusterView& view, std::vector<MembershipChange> changes,
                         CommandSender& sender) {
@@ -63,6 +72,7 @@ void change_memberships(const ClusterView& view, std::vector<MembershipChange> c
     return std::tuple(leader.is_membership_stable, leader.caught_up_voters.size());
   });
   std::map<NodeId, int> transfer_counts;
+  std::set<NodeId> large_senders;
   for (const auto& [group, voters] : changes) {
     std::vector<NodeId> involved = voters;
     std::erase_if(involved, [&, &leader = *group->leader.report](const NodeId& voter) {
@@ -74,6 +84,9 @@ void change_memberships(const ClusterView& view, std::vector<MembershipChange> c
     };
     if (std::ranges::any_of(involved, is_busy) || !have_bundles_of_group(view, *group, voters))
       continue;
+    const bool is_large =
+        !involved.empty() && group->leader.report->state_byte_count >= kLargeStateBytes;
+    if (is_large && !large_senders.insert(group->leader.node).second) continue;
     for (const NodeId& node : involved) ++transfer_counts[node];
     sender.send_command(group->leader.node, SetVoters{view.get_cluster_id(), group->group, voters});
   }
@@ -121,14 +134,16 @@ std::vector<NodeId> get_planned_members(const ClusterView& view, const ReplicaPl
                                         std::size_t position) {
   const std::uint32_t slot = placement.leader_slots[position];
   if (slot == kUnplaced) return {};
-  std::vector<NodeId> members = placement.replica_sets[slot / view.spec.replica_count];
-  const NodeId leader = members[slot % view.spec.replica_count];
+  const std::uint32_t set_size = view.spec.replica_count;
+  const std::vector<NodeId>& set = placement.replica_sets[slot / set_size];
+  std::vector<NodeId> members = set;
+  std::ranges::stable_sort(members, {}, [&](const NodeId& member) {
+    return std::pair(member != set[slot % set_size],
+                     member != set[placement.successor_slots[position] % set_size]);
+  });
+  std::ranges::copy(placement.substitutes[slot / set_size], std::back_inserter(members));
   std::erase_if(members, [&](const NodeId& member) { return !view.is_candidate(member); });
   if (members.empty()) return {};
-  auto first = std::ranges::find(members, leader);
-  // The groups of an absent leader are divided among the other members.
-  if (first == members.end()) first = members.begin() + hash_value(position) % members.size();
-  std::ranges::rotate(members, first);
   const auto fallback = placement.fallback_nodes.find(position);
   if (fallback != placement.fallback_nodes.end())
     add_fallback_node(view, fallback->second, members);
@@ -163,7 +178,11 @@ bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placeme
       continue;
     }
     is_converged &= remove_excluded_replicas(view, group, sender);
-    if (group.leader.node != planned.front()) transfers.push_back({&group, planned.front()});
+    if (group.leader.node != planned.front()) {
+      transfers.push_back({&group, planned.front()});
+    } else if (voters == planned && !has_planned_successor(group, planned)) {
+      changes.push_back({&group, std::move(voters)});
+    }
   }
   is_converged &= changes.empty() && transfers.empty();
   transfer_leaderships(view, transfers, lagging_nodes, sender);

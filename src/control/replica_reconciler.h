@@ -9,7 +9,7 @@
 namespace chainkeeper {
 
 // Returns the members of the replica set of the group at `position` in ClusterView::groups that are
-// candidates, with its planned leader first. Empty if there is none.
+// candidates, with its planned leader first and its successor second. Empty if there is none.
 std::vector<NodeId> get_planned_members(const ClusterView& view, const ReplicaPlacement& placement,
                                         std::size_t position);
 

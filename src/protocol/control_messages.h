@@ -130,6 +130,7 @@ struct NodeReport {
   std::vector<std::string> function_types;   // Those that its program has.
 
   // Only from a store node.
+  bool holds_only_shards = false;
   std::uint64_t document_revision = 0;
   std::uint64_t functions_hash = 0;            // Of its layout.
   std::vector<ConfigVersion> stored_versions;  // Of each StoredBundle that it keeps.

@@ -25,7 +25,7 @@ bool has_majority(const std::vector<NodeId>& nodes, const Predicate& predicate) 
 
 // The replicas of one group. A membership takes effect when it is appended, not when it commits.
 struct Membership {
-  std::vector<NodeId> voters;
+  std::vector<NodeId> voters;           // In order of preference for the leadership.
   std::vector<NodeId> outgoing_voters;  // The previous voters, during joint consensus only.
   std::vector<NodeId> learners;
   LogIndex index = 0;  // The index of the entry that set this membership.

@@ -198,8 +198,8 @@ class Raft {
 
   struct Leadership {
     LogIndex no_op_index = 0;
-    // Ordered by identifier, cyclically from the leader's. The first ones are not deferred, so each
-    // node of a replica set is that follower for one other node's groups.
+    // In the order of the membership. The first ones are not deferred, so they have the longest
+    // logs, and the first wins the next election.
     std::vector<Follower> followers;
     LogIndex deferred_index = 0;  // The last entry that deferred followers may get.
     LogIndex interval_index = 0;  // The last index at the start of the heartbeat interval.

@@ -84,6 +84,8 @@ void Raft::approach_target_voters() {
     return append_membership({.voters = membership.voters, .learners = learners});
   }
   if (std::ranges::is_permutation(target, membership.voters)) {
+    // Another order changes no quorum, so it needs no joint membership.
+    if (target != membership.voters) append_membership({.voters = target});
     return leadership_->target_voters.clear();
   }
   // A learner that holds the entry that added it refuses to be cleared for an earlier removal.

@@ -32,13 +32,14 @@ void Raft::update_followers() {
   const Membership& membership = get_membership();
   std::erase_if(leadership_->followers,
                 [&](const Follower& follower) { return !membership.is_member(follower.id); });
-  for (const NodeId& member : membership.get_members()) {
+  const std::vector<NodeId> members = membership.get_members();
+  for (const NodeId& member : members) {
     if (member == self_ || find_follower(member) != nullptr) continue;
     leadership_->followers.push_back({.id = member, .retained_index = log_.get_compacted_index()});
     rewind(leadership_->followers.back(), get_last_index());
   }
   std::ranges::sort(leadership_->followers, {}, [&](const Follower& follower) {
-    return std::pair(follower.id < self_, follower.id);
+    return std::ranges::find(members, follower.id);
   });
 }
 

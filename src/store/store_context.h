@@ -22,6 +22,7 @@ struct StoreOptions {
   // Receives the stamped records of each batch that may be crashing instances. Optional.
   std::function<void(std::uint32_t partition, BatchIndex batch, ByteView records)>
       save_suspended_batch;
+  bool holds_only_shards = false;  // A request to the controller.
 };
 
 // What the replicas of one store node share.

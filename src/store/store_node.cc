@@ -25,6 +25,7 @@ NodeReport StoreNode::make_report() const {
                     .peer_silences = store_.peers.list_silences(),
                     .join_error = join_error_,
                     .function_types = list_type_names(registry_),
+                    .holds_only_shards = store_.options.holds_only_shards,
                     .document_revision = document_.revision,
                     .functions_hash = hash_functions(store_.layout),
                     .stored_versions = store_.bundles.list_versions()};

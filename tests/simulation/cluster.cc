@@ -211,7 +211,8 @@ ReloadRequest Cluster::make_reload_request(ConfigVersion replaced_version) {
 }
 
 Process& Cluster::start_store(std::size_t index) {
-  Process& process = network_.replace_process(stores_, "store", index);
+  Process& process =
+      network_.replace_process(stores_, "store", index, settings_.find_host_index(index));
   const Duration skew = settings_.wall_clock_skew * static_cast<int>(index);
   process.start<StoreNode>(
       process, settings_.registry,
@@ -232,7 +233,8 @@ Process& Cluster::start_store(std::size_t index) {
 }
 
 Process& Cluster::start_instance(std::size_t index) {
-  Process& process = network_.replace_process(instances_, "instance", index);
+  Process& process =
+      network_.replace_process(instances_, "instance", index, settings_.find_host_index(index));
   Settings whole_chain = settings_;
   whole_chain.absent_functions = {{}};
   const std::vector<SegmentConfig> segments =

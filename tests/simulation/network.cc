@@ -8,12 +8,13 @@ namespace chainkeeper::simulation {
 namespace {
 
 constexpr std::uint32_t kFirstAddress = 0x0a00'0001;
-constexpr std::uint16_t kPort = 7000;
+constexpr std::uint32_t kFirstSharedAddress = 0x0a01'0001;
+constexpr std::uint16_t kFirstPort = 7000;
 // A node that asks for an immediate poll still lets simulated time advance.
 constexpr Duration kMinIterationDuration = 5us;
 constexpr Duration kMaxDelayAfterHealing = 100ms;
 
-std::size_t get_address_index(const SocketAddress& address) { return address.ip - kFirstAddress; }
+std::size_t get_address_index(const SocketAddress& address) { return address.port - kFirstPort; }
 
 }  // namespace
 
@@ -109,7 +110,7 @@ Duration Process::enqueue_message(std::size_t byte_count) {
   return send_queue_end_time_ += byte_duration_ * static_cast<Duration::rep>(byte_count);
 }
 
-Process& Network::add_process(const std::string& name) {
+Process& Network::add_process(const std::string& name, std::optional<std::uint32_t> host_index) {
   const auto previous = std::ranges::find(latest_processes_, name, &Process::get_name);
   const auto index = static_cast<std::uint32_t>(previous - latest_processes_.begin());
   if (previous == latest_processes_.end()) {
@@ -120,16 +121,18 @@ Process& Network::add_process(const std::string& name) {
     kill(**previous);
     (*previous)->refuses_connections_ = true;
   }
-  const NodeId id{random_.draw() | 1U, {kFirstAddress + index, kPort}};
+  const NodeId id{random_.draw() | 1U,
+                  {host_index ? kFirstSharedAddress + *host_index : kFirstAddress + index,
+                   static_cast<std::uint16_t>(kFirstPort + index)}};
   processes_.push_back(std::make_unique<Process>(*this, name, id, random_.draw_between(5s, 1000s)));
   latest_processes_[index] = process_by_incarnation_[id.incarnation] = processes_.back().get();
   return *processes_.back();
 }
 
 Process& Network::replace_process(std::vector<Process*>& processes, std::string_view role,
-                                  std::size_t index) {
+                                  std::size_t index, std::optional<std::uint32_t> host_index) {
   processes.resize(std::max(processes.size(), index + 1));
-  processes[index] = &add_process(fmt::format("{}:{}", role, index));
+  processes[index] = &add_process(fmt::format("{}:{}", role, index), host_index);
   return *processes[index];
 }
 

@@ -130,10 +130,11 @@ class Network {
   Network(Scheduler& scheduler, std::uint64_t seed) : scheduler_(scheduler), random_(seed) {}
 
   // A name that was used before gets the same address, and a new incarnation.
-  Process& add_process(const std::string& name);
+  // Processes with the same `host_index` share an IP address, and nothing else.
+  Process& add_process(const std::string& name, std::optional<std::uint32_t> host_index = {});
   // Adds the process "`role`:`index`", and stores it in `processes` at `index`.
   Process& replace_process(std::vector<Process*>& processes, std::string_view role,
-                           std::size_t index);
+                           std::size_t index, std::optional<std::uint32_t> host_index = {});
 
   // Peers get no notification if `is_silent`, as after a power loss.
   void kill(Process& process, bool is_silent = false);

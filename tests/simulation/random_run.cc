@@ -63,6 +63,7 @@ Settings draw_settings(std::uint64_t seed, int time_scale, Random& random) {
   for (std::size_t index = 1; index < settings.function_types.size(); ++index) {
     if (segment_random.draw_chance(0.6)) settings.joined_functions.insert(index);
   }
+  settings.shares_hosts = seed % 2 == 0;
   return settings;
 }
 

@@ -27,7 +27,8 @@ struct Settings {
   int store_count = 3;
   int instance_count = 2;  // Of each segment.
   int spare_count = 0;
-  int shard_count = 2;  // Of each function with shared state.
+  bool shares_hosts = false;  // Whether the instances run on the store nodes' hosts, in turn.
+  int shard_count = 2;        // Of each function with shared state.
   int edge_count = 1;
   int controller_count = 1;
   ClockMode clock_mode = ClockMode::kLive;
@@ -48,6 +49,9 @@ struct Settings {
   int stream_depth = 1 << 20;  // Of the IDS. Revision n has n + 1 times this depth.
 
   std::size_t count_segments() const { return function_types.size() - joined_functions.size(); }
+  std::optional<std::uint32_t> find_host_index(std::size_t node_index) const {
+    return shares_hosts ? std::optional<std::uint32_t>(node_index % store_count) : std::nullopt;
+  }
 };
 
 // Returns a configuration whose timeouts and limits are small enough to be reached within a

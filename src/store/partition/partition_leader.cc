@@ -11,7 +11,21 @@ PartitionLeader::PartitionLeader(LeaderContext context)
     : context_(std::move(context)),
       edges_(context_),
       events_(context_),
-      dispatcher_(std::in_place, context_) {}
+      dispatcher_(std::in_place, context_) {
+  prefer_local_instances();
+}
+
+// The order of the assignment suited the previous leader's host. The controller corrects the new
+// order if it has a reason for a remote instance.
+void PartitionLeader::prefer_local_instances() {
+  const HostIp host = context_.store.transport.get_id().get_host();
+  NamedAssignment assignment = context_.state.get_named_assignment();
+  for (auto& [segment, instances] : assignment) {
+    std::ranges::stable_partition(instances,
+                                  [&](const NodeId& id) { return id.get_host() == host; });
+  }
+  handle_assignment(assignment);
+}
 
 Dispatcher& PartitionLeader::get_dispatcher() {
   const BatchIndex chain_start = context_.state.get_chain_start();

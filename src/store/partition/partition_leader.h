@@ -30,6 +30,8 @@ class PartitionLeader {
   void fill_report(PartitionReport& report);
 
  private:
+  void prefer_local_instances();
+
   LeaderContext context_;
   EdgeServer edges_;
   EventServer events_;

@@ -81,12 +81,6 @@ class ControllerTest : public testing::Test {
     return cluster.send_request(request);
   }
 
-  int count_placement_commands() {
-    return cluster.command_counts[MessageType::kSetVoters] +
-           cluster.command_counts[MessageType::kTransferLeadership] +
-           cluster.command_counts[MessageType::kAssignInstances];
-  }
-
   LoadedChain chain = load_test_chain(kPartitionCount, /*instance_count=*/2);
   MemoryCluster cluster;
   std::vector<NodeId> stores;
@@ -180,9 +174,12 @@ TEST_F(ControllerTest, SpreadsGroupsOntoAddedStoresAndOffADrainedOne) {
 TEST_F(ControllerTest, DissolvesASetWhoseDeadMemberDoesNotReturn) {
   start_cluster(6);
   cluster.kill_node(stores[0]);
-  EXPECT_FALSE(cluster.wait_until_converged().is_redundant());
-  cluster.run_for(ControllerOptions{}.restart_timeout);
-  EXPECT_TRUE(cluster.wait_until_converged().is_redundant());
+  for (const int spare_count : {0, 2}) {
+    const ClusterStatus status = cluster.wait_until_converged();
+    EXPECT_TRUE(status.is_redundant());
+    EXPECT_EQ(std::ranges::count(status.nodes, NodeState::kSpare, &NodeStatus::state), spare_count);
+    if (spare_count == 0) cluster.run_for(ControllerOptions{}.restart_timeout);
+  }
 }
 
 TEST_F(ControllerTest, ScaleAndMoveChangeOnlyThePartitionsThatTheyMust) {
@@ -225,7 +222,7 @@ TEST_F(ControllerTest, NewOrPausedControllerMovesNothing) {
   cluster.run_for(5s);
   cluster.set_paused(cluster.get_controller_id(), false);
   cluster.wait_until_converged();
-  EXPECT_EQ(count_placement_commands(), 0);
+  EXPECT_EQ(cluster.count_placement_commands(), 0);
 }
 
 TEST_F(ControllerTest, AdoptsTheNewestSpecFromStoresWhenEtcdIsOldEmptyOrOfAnotherCluster) {
@@ -245,7 +242,7 @@ TEST_F(ControllerTest, AdoptsTheNewestSpecFromStoresWhenEtcdIsOldEmptyOrOfAnothe
     EXPECT_EQ(cluster.wait_until_converged().segments[0].placement.instances.size(), 3);
     EXPECT_EQ(encode_spec(cluster.stored_spec.value()), expected);
   }
-  EXPECT_EQ(count_placement_commands(), 0);
+  EXPECT_EQ(cluster.count_placement_commands(), 0);
 }
 
 TEST_F(ControllerTest, GroupWithoutMajorityStopsUntilItIsRecovered) {

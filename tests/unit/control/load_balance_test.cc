@@ -242,16 +242,6 @@ class BalancedClusterTest : public testing::Test {
     return {rates.leaders[first_leader], rates.nats[first_nat]};
   }
 
-  void expect_no_move_under_new_controller() {
-    cluster.command_counts.clear();
-    cluster.replace_controller();
-    cluster.run_for(20s);
-    for (const MessageType type : {MessageType::kTransferLeadership, MessageType::kSetVoters,
-                                   MessageType::kAssignInstances}) {
-      EXPECT_EQ(cluster.command_counts[type], 0);
-    }
-  }
-
   MemoryCluster cluster{20ms};
   std::vector<NodeId> nodes;
   ClusterStatus initial_status;
@@ -266,7 +256,7 @@ TEST_F(BalancedClusterTest, SpreadsHotPartitionsAndThenMovesNothingEvenUnderANew
   set_packet_costs(1650us);
   cluster.run_for(30s);
   EXPECT_THAT(measure_peaks(), testing::Pair(testing::Le(5), 8));
-  expect_no_move_under_new_controller();
+  EXPECT_EQ(cluster.count_moves_of_new_controller(20s), 0);
 }
 
 TEST_F(BalancedClusterTest, LeavesNodesAloneThatAreNotBusy) {
@@ -280,7 +270,7 @@ TEST_F(BalancedClusterTest, RelievesSlowMachinesUntilTheClusterIsIdle) {
   start_slow_machines();
   cluster.run_for(30s);
   EXPECT_EQ(measure_slow_machines(), std::pair(1, 2));
-  expect_no_move_under_new_controller();
+  EXPECT_EQ(cluster.count_moves_of_new_controller(20s), 0);
 
   set_packet_costs(0ms);
   cluster.run_for(15s);

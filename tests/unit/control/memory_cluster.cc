@@ -14,6 +14,7 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kTestTimeout = 60s;
+constexpr std::uint32_t kFirstHostIp = 1U << 16U;
 
 const FunctionRegistry& get_registry() {
   static const FunctionRegistry registry = get_builtin_functions();
@@ -100,27 +101,30 @@ MemoryCluster::MemoryCluster(Duration step) : step_(step), client_(&add_endpoint
 
 MemoryCluster::~MemoryCluster() = default;
 
-std::vector<NodeId> MemoryCluster::add_stores(std::size_t count) {
-  return add_nodes<StoreNode>("store", count,
+std::vector<NodeId> MemoryCluster::add_stores(std::size_t count,
+                                              std::optional<std::uint32_t> host) {
+  return add_nodes<StoreNode>("store", count, host,
                               StoreOptions{.read_wall_clock = [] { return Time(1s); }});
 }
 
-std::vector<NodeId> MemoryCluster::add_instances(std::size_t count) {
-  return add_nodes<InstanceNode>("instance", count, InstanceOptions{.loads_in_background = false});
+std::vector<NodeId> MemoryCluster::add_instances(std::size_t count,
+                                                 std::optional<std::uint32_t> host) {
+  return add_nodes<InstanceNode>("instance", count, host,
+                                 InstanceOptions{.loads_in_background = false});
 }
 
-void MemoryCluster::kill_node(const NodeId& id) { endpoints_[id.address.ip]->node.reset(); }
+void MemoryCluster::kill_node(const NodeId& id) { endpoints_[id.address.port]->node.reset(); }
 
 void MemoryCluster::set_paused(const NodeId& id, bool is_paused) {
-  endpoints_[id.address.ip]->is_paused = is_paused;
+  endpoints_[id.address.port]->is_paused = is_paused;
 }
 
 void MemoryCluster::set_load(const NodeId& id, double load) {
-  endpoints_[id.address.ip]->load = load;
+  endpoints_[id.address.port]->load = load;
 }
 
 void MemoryCluster::set_packet_cost(const NodeId& id, Duration cost) {
-  Endpoint& endpoint = *endpoints_[id.address.ip];
+  Endpoint& endpoint = *endpoints_[id.address.port];
   endpoint.packet_cost = cost;
   endpoint.charged_packet_count = endpoint.count_packets();
 }
@@ -161,7 +165,7 @@ void MemoryCluster::replace_controller(const ControllerOptions& options) {
 }
 
 NodeReport MemoryCluster::make_instance_report(const NodeId& id) const {
-  return dynamic_cast<InstanceNode&>(*endpoints_[id.address.ip]->node).make_report();
+  return dynamic_cast<InstanceNode&>(*endpoints_[id.address.port]->node).make_report();
 }
 
 void MemoryCluster::run_for(Duration duration) {
@@ -192,20 +196,34 @@ ClusterStatus MemoryCluster::wait_until_converged() {
   return wait_for_status([](const ClusterStatus& status) { return status.is_converged; });
 }
 
-MemoryCluster::Endpoint& MemoryCluster::add_endpoint() {
-  const auto index = static_cast<std::uint32_t>(endpoints_.size());
-  const NodeId id{hash_value(index), {index, 1}};
+int MemoryCluster::count_placement_commands() {
+  return command_counts[MessageType::kSetVoters] +
+         command_counts[MessageType::kTransferLeadership] +
+         command_counts[MessageType::kAssignInstances];
+}
+
+int MemoryCluster::count_moves_of_new_controller(Duration duration) {
+  command_counts.clear();
+  replace_controller();
+  run_for(duration);
+  return count_placement_commands();
+}
+
+MemoryCluster::Endpoint& MemoryCluster::add_endpoint(std::optional<std::uint32_t> ip) {
+  const auto index = static_cast<std::uint16_t>(endpoints_.size());
+  const NodeId id{hash_value(std::uint32_t{index}), {ip.value_or(index), index}};
   return *endpoints_.emplace_back(std::make_unique<Endpoint>(*this, id));
 }
 
 template <typename ReportingNode, typename Options>
 std::vector<NodeId> MemoryCluster::add_nodes(const std::string& role, std::size_t count,
-                                             Options options) {
+                                             std::optional<std::uint32_t> host, Options options) {
   std::vector<NodeId> ids;
   while (ids.size() < count) {
     const std::size_t index = name_counts_[role]++;
-    options.node = {fmt::format("{}:{}", role, index), fmt::format("host:{}", index % 3)};
-    Endpoint& endpoint = add_endpoint();
+    options.node = {fmt::format("{}:{}", role, index),
+                    fmt::format("host:{}", host.value_or(index) % 3)};
+    Endpoint& endpoint = add_endpoint(host ? std::optional(kFirstHostIp + *host) : std::nullopt);
     auto node = std::make_unique<ReportingNode>(endpoint, get_registry(), options);
     endpoint.set_controller = std::bind_front(&ReportingNode::set_controller, node.get());
     endpoint.count_packets = [&reporter = *node] {
@@ -226,7 +244,7 @@ void MemoryCluster::run_step() {
     controller_->handle_saved_spec();
   }
   for (Delivery& delivery : std::exchange(deliveries_, {})) {
-    endpoints_[delivery.to.address.ip]->inbox.push_back(std::move(delivery));
+    endpoints_[delivery.to.address.port]->inbox.push_back(std::move(delivery));
   }
   for (const auto& endpoint : endpoints_) {
     if (!endpoint->node) endpoint->inbox.clear();

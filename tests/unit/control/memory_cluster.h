@@ -21,10 +21,10 @@ class MemoryCluster final : private ControllerStorage {
   explicit MemoryCluster(Duration step = 5ms);
   ~MemoryCluster() override;
 
-  // Nodes take three failure domains in turn. A store node is named "store:N", and an instance,
-  // which is a spare, "instance:N".
-  std::vector<NodeId> add_stores(std::size_t count);
-  std::vector<NodeId> add_instances(std::size_t count);
+  // A node without a `host` has its own. Hosts take three failure domains in turn. A store node is
+  // named "store:N", and an instance, which is a spare, "instance:N".
+  std::vector<NodeId> add_stores(std::size_t count, std::optional<std::uint32_t> host = {});
+  std::vector<NodeId> add_instances(std::size_t count, std::optional<std::uint32_t> host = {});
 
   void kill_node(const NodeId& id);
   void set_paused(const NodeId& id, bool is_paused);
@@ -48,6 +48,10 @@ class MemoryCluster final : private ControllerStorage {
   // Waits until the controller has noticed earlier changes, and has nothing left to do.
   ClusterStatus wait_until_converged();
 
+  int count_placement_commands();
+  // Replaces the controller, and counts its placement commands during `duration`.
+  int count_moves_of_new_controller(Duration duration);
+
   std::optional<ClusterSpec> stored_spec;
   bool is_storage_available = true;
   std::optional<MessageType> dropped_command;  // The controller's messages of this type are lost.
@@ -68,15 +72,16 @@ class MemoryCluster final : private ControllerStorage {
   void save_spec(const ClusterSpec& spec) override { unsaved_spec_ = spec; }
   void publish_summary(const ClusterSummary& /*summary*/) override {}
 
-  Endpoint& add_endpoint();
+  Endpoint& add_endpoint(std::optional<std::uint32_t> ip = {});
   template <typename ReportingNode, typename Options>
-  std::vector<NodeId> add_nodes(const std::string& role, std::size_t count, Options options);
+  std::vector<NodeId> add_nodes(const std::string& role, std::size_t count,
+                                std::optional<std::uint32_t> host, Options options);
   void run_step();
   void run_endpoint(Endpoint& endpoint);
 
   Duration step_;
   MonotonicTime now_{3600s};
-  std::vector<std::unique_ptr<Endpoint>> endpoints_;  // By IP address.
+  std::vector<std::unique_ptr<Endpoint>> endpoints_;  // By port.
   std::vector<Delivery> deliveries_;
   std::map<std::string, std::size_t> name_counts_;
   Endpoint* client_ = nullptr;

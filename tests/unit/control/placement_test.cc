@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include <map>
-#include <numeric>
 #include <random>
 #include <set>
 
@@ -128,7 +127,9 @@ TEST(ReplicaPlacementTest, DissolvesDegradedSetOnlyWhenAllowedAndMostSetsAreComp
   ReplicaConstraints constraints{kReplicaCount, make_candidates(9, 3)};
   const ReplicaPlacement before = place_new_groups(27, constraints);
   constraints.stores.pop_back();
-  EXPECT_EQ(place_replicas(before, constraints), before);
+  ReplicaPlacement expected = before;
+  expected.substitutes[2] = {make_id(2)};
+  EXPECT_EQ(place_replicas(before, constraints), expected);
 
   constraints.dissolves_degraded_sets = true;
   EXPECT_EQ(count_moved_groups(before, place_replicas(before, constraints)), 9);
@@ -164,6 +165,36 @@ TEST(ReplicaPlacementTest, InfersThePlacementOfAHalfFinishedRepair) {
   EXPECT_EQ(count_moved_groups(after, inferred), 0);
 }
 
+TEST(ReplicaPlacementTest, NodesForShardsFormASetWithEveryShardAndNoPartition) {
+  ReplicaConstraints constraints{
+      .replica_count = kReplicaCount, .stores = make_candidates(10, 3), .shard_count = 4};
+  for (const int index : {1, 3, 8}) constraints.stores[index].holds_only_shards = true;
+  ReplicaPlacement placement = place_new_groups(24, constraints);
+  for (const std::set<NodeId>& expected : {std::set{make_id(1), make_id(3), make_id(8)},
+                                           std::set{make_id(1), make_id(9), make_id(8)}}) {
+    for (std::size_t group = 0; group < 24; ++group) {
+      EXPECT_EQ(get_members(placement, group) == expected, group >= 20) << group;
+    }
+    constraints.stores.erase(constraints.stores.begin() + 3);
+    placement = place_replicas(placement, constraints);
+  }
+}
+
+// `bench` assigns CPUs by this layout.
+TEST(ReplicaPlacementTest, OnOneHostTheShardsFillTheLastSetAndEachOtherNodeLeadsOnePartition) {
+  const ReplicaPlacement placement = place_new_groups(
+      18, {.replica_count = kReplicaCount, .stores = make_candidates(18, 3), .shard_count = 3});
+  for (std::size_t group = 0; group < 18; ++group) {
+    EXPECT_EQ(placement.list_slot_nodes()[placement.leader_slots[group]], make_id(group));
+  }
+}
+
+TEST(ReplicaPlacementTest, EachNodeSucceedsOneLeaderIfEachLeadsOneGroup) {
+  const ReplicaPlacement placement = place_new_groups(12, {kReplicaCount, make_candidates(12, 3)});
+  EXPECT_THAT(placement.successor_slots,
+              testing::UnorderedElementsAreArray(placement.leader_slots));
+}
+
 TEST(ReplicaPlacementTest, KeepsItsPropertiesWhileNodesComeAndGo) {
   for (int seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
@@ -186,21 +217,27 @@ TEST(ReplicaPlacementTest, KeepsItsPropertiesWhileNodesComeAndGo) {
   }
 }
 
+// All nodes are on one host.
+StoreTopology make_topology(std::uint32_t partition_count, std::uint32_t leader_count) {
+  StoreTopology topology{.store_counts = {{HostIp{}, leader_count}}};
+  for (std::uint32_t index = 0; index < partition_count; ++index) {
+    topology.partitions.push_back({index % leader_count});
+  }
+  return topology;
+}
+
 class InstancePlacementTest : public testing::Test {
  protected:
   void create_partitions(std::size_t partition_count, std::size_t leader_count) {
     placement = {{}, std::vector<InstancePair>(partition_count)};
-    leader_slots.clear();
-    for (std::size_t index = 0; index < partition_count; ++index) {
-      leader_slots.push_back(index % leader_count);
-    }
+    topology = make_topology(partition_count, leader_count);
   }
 
   // Returns the number of partitions whose active instance changed.
   int place_on(std::vector<Candidate> instances, const std::map<std::uint16_t, NodeId>& pins = {}) {
     const std::vector<InstancePair> before = placement.partitions;
     placement.instances = std::move(instances);
-    place_partitions(placement, leader_slots, pins);
+    place_partitions(placement, topology, pins);
     int moved_count = 0;
     for (std::size_t index = 0; index < before.size(); ++index) {
       moved_count += before[index].active != placement.partitions[index].active;
@@ -234,8 +271,8 @@ class InstancePlacementTest : public testing::Test {
   void check_standbys() const {
     std::map<NodeId, std::uint64_t> domains;
     std::set<std::uint64_t> distinct_domains;
-    for (const auto& [id, domain] : placement.instances)
-      distinct_domains.insert(domains[id] = domain);
+    for (const Candidate& instance : placement.instances)
+      distinct_domains.insert(domains[instance.id] = instance.domain);
     for (const auto& [active, standby] : placement.partitions) {
       ASSERT_EQ(domains.contains(standby), domains.size() > 1);
       EXPECT_NE(standby, active);
@@ -246,8 +283,8 @@ class InstancePlacementTest : public testing::Test {
   std::size_t get_max_peer_count() const {
     std::map<std::uint32_t, std::set<NodeId>> peers;
     std::size_t max_count = 0;
-    for (std::size_t index = 0; index < leader_slots.size(); ++index) {
-      std::set<NodeId>& own = peers[leader_slots[index]];
+    for (std::size_t index = 0; index < topology.partitions.size(); ++index) {
+      std::set<NodeId>& own = peers[topology.partitions[index].leader_slot];
       own.insert({placement.partitions[index].active, placement.partitions[index].standby});
       max_count = std::max(max_count, own.size());
     }
@@ -255,7 +292,7 @@ class InstancePlacementTest : public testing::Test {
   }
 
   SegmentPlacement placement;
-  std::vector<std::uint32_t> leader_slots;
+  StoreTopology topology;
 };
 
 TEST_F(InstancePlacementTest, BalancesWithTheFewestMovesWhileInstancesComeAndGo) {
@@ -317,15 +354,14 @@ TEST_F(InstancePlacementTest, PinMovesOnePartitionAndKeepsTheOldInstanceAsStandb
 
 TEST(StandbyPlacementTest, InstancesBeyondThePartitionCountTakeEveryStandby) {
   SegmentPlacement placement{make_candidates(13, 3), std::vector<InstancePair>(11)};
-  std::vector<std::uint32_t> leader_slots(11);
-  std::iota(leader_slots.begin(), leader_slots.end(), 0);
-  place_partitions(placement, leader_slots, {});
+  const StoreTopology topology = make_topology(11, 11);
+  place_partitions(placement, topology, {});
   const SegmentPlacement first = placement;
   for (const InstancePair& pair : placement.partitions) {
     EXPECT_FALSE(pair.standby.is_empty());
     EXPECT_EQ(std::ranges::count(placement.partitions, pair.standby, &InstancePair::active), 0);
   }
-  place_partitions(placement, leader_slots, {});
+  place_partitions(placement, topology, {});
   EXPECT_EQ(placement, first);
 }
 
@@ -335,7 +371,7 @@ TEST(InstanceSelectionTest, DealsScarceSparesInTurnAndRespectsRequestedSegments)
   candidates[4].segment_index = 1;
   std::vector<SegmentPlacement> segments(2);
 
-  select_instances(segments, {4, 2}, candidates);
+  select_instances(segments, {4, 2}, candidates, make_topology(4, 3));
   EXPECT_EQ(segments[0].instances.size(), 3);
   EXPECT_THAT(segments[1].instances, ElementsAre(candidates[4].node, candidates[3].node));
 }
@@ -346,26 +382,25 @@ TEST(InstanceSelectionTest, ScalingInKeepsTwoDomains) {
     candidates.push_back({{make_id(candidates.size()), domain}, 0});
   }
   std::vector<SegmentPlacement> segments(1);
-  select_instances(segments, {4}, candidates);
-  select_instances(segments, {2}, candidates);
+  select_instances(segments, {4}, candidates, make_topology(4, 3));
+  select_instances(segments, {2}, candidates, make_topology(4, 3));
   EXPECT_THAT(segments[0].instances, ElementsAre(candidates[0].node, candidates[3].node));
 }
 
 TEST(ChoosePartitionsTest, RepeatedMovesToStandbysKeepTheCountsNearlyEven) {
   const std::uint32_t partition_count = 12;
-  std::vector<std::uint32_t> leader_slots(partition_count);
-  std::iota(leader_slots.begin(), leader_slots.end(), 0);
+  const StoreTopology topology = make_topology(partition_count, partition_count);
   for (const std::size_t instance_count : {2, 3, 4, 6}) {
     SegmentPlacement placement{make_candidates(instance_count, 3),
                                std::vector<InstancePair>(partition_count)};
-    place_partitions(placement, leader_slots, /*pins=*/{});
+    place_partitions(placement, topology, /*pins=*/{});
     std::map<std::uint16_t, NodeId> pins;
     for (int move = 0; move < 20; ++move) {
       const std::vector<std::uint16_t> partitions = choose_partitions(placement, 0.2, {});
       ASSERT_EQ(std::set(partitions.begin(), partitions.end()).size(), 2);
       for (const std::uint16_t index : partitions)
         pins[index] = placement.partitions[index].standby;
-      place_partitions(placement, leader_slots, pins);
+      place_partitions(placement, topology, pins);
       for (const Candidate& instance : placement.instances) {
         ASSERT_LE(std::ranges::count(placement.partitions, instance.id, &InstancePair::active),
                   partition_count / instance_count + 1)

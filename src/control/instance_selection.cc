@@ -1,0 +1,136 @@
+// Chooses the instances of each segment.
+#include <algorithm>
+#include <tuple>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "control/instance_placement.h"
+
+namespace chainkeeper {
+namespace {
+
+class InstanceSelector {
+ public:
+  InstanceSelector(SegmentPlacement& segment, std::size_t segment_index,
+                   const StoreTopology& topology)
+      : instances_(segment.instances), segment_index_(segment_index) {
+    for (const PartitionSite& site : topology.partitions) ++hosts_[site.leader_host].leader_count;
+    for (const InstancePair& pair : segment.partitions) ++active_counts_[pair.active];
+    for (const Candidate& instance : instances_) count_instance(instance, 1);
+  }
+
+  void remove_instance() {
+    const auto instance = find_least_useful();
+    count_instance(*instance, -1);
+    instances_.erase(instance);
+  }
+
+  // Moves the best of `unused` to the segment. Returns false if none can run it.
+  bool add_instance(std::vector<InstanceCandidate>& unused) {
+    if (unused.empty()) return false;
+    const std::uint32_t best = find_cheapest(unused.size(), [&](std::uint32_t index) {
+      const auto& [node, segment_index] = unused[index];
+      const int domain_count = domain_counts_[node.domain];
+      return std::tuple(!can_run_segment(unused[index]), !segment_index,
+                        domain_count == std::ssize(instances_), compute_supply(node, 0),
+                        domain_count);
+    });
+    if (!can_run_segment(unused[best])) return false;
+    count_instance(instances_.emplace_back(unused[best].node), 1);
+    unused.erase(unused.begin() + best);
+    return true;
+  }
+
+  // Leaders move to other hosts in a repair, or when hosts are added. Gives such a host one of its
+  // `unused` instances, in exchange for one that is not the only local instance of any leader.
+  void follow_leaders(std::vector<InstanceCandidate>& unused) {
+    for (InstanceCandidate& candidate : unused) {
+      if (instances_.empty() || !can_run_segment(candidate) ||
+          compute_supply(candidate.node, 0) > 0) {
+        continue;
+      }
+      Candidate& replaced = *find_least_useful();
+      const bool leaves_one_domain =
+          instances_.size() > 1 && replaced.domain != candidate.node.domain &&
+          domain_counts_[candidate.node.domain] + 1 == std::ssize(instances_);
+      if (compute_supply(replaced, -1) == 0 || leaves_one_domain) continue;
+      count_instance(replaced, -1);
+      count_instance(candidate.node, 1);
+      std::swap(replaced, candidate.node);
+      candidate.segment_index = segment_index_;
+    }
+  }
+
+ private:
+  struct HostCounts {
+    int leader_count = 0;
+    int instance_count = 0;
+  };
+
+  bool can_run_segment(const InstanceCandidate& candidate) const {
+    return candidate.segment_index.value_or(segment_index_) == segment_index_;
+  }
+
+  void count_instance(const Candidate& instance, int increment) {
+    domain_counts_[instance.domain] += increment;
+    hosts_[instance.id.get_host()].instance_count += increment;
+  }
+
+  // Returns the instances per led partition of the host of `node`, after adding `increment`.
+  double compute_supply(const Candidate& node, int increment) {
+    const HostCounts& host = hosts_[node.id.get_host()];
+    if (host.leader_count == 0) return std::numeric_limits<double>::infinity();
+    return static_cast<double>(host.instance_count + increment) / host.leader_count;
+  }
+
+  std::vector<Candidate>::iterator find_least_useful() {
+    std::erase_if(domain_counts_, [](const auto& entry) { return entry.second == 0; });
+    const auto get_cost = [&](std::uint32_t index) {
+      const Candidate& instance = instances_[index];
+      const int active_count = active_counts_[instance.id];
+      const int domain_count = domain_counts_[instance.domain];
+      const bool leaves_one_domain = domain_counts_.size() == 2 && domain_count == 1;
+      return std::tuple(leaves_one_domain, -compute_supply(instance, -1), active_count > 0,
+                        -domain_count, active_count, -std::int64_t{index});
+    };
+    return instances_.begin() + find_cheapest(instances_.size(), get_cost);
+  }
+
+  std::vector<Candidate>& instances_;
+  std::size_t segment_index_;
+  absl::flat_hash_map<HostIp, HostCounts> hosts_;
+  absl::flat_hash_map<NodeId, int> active_counts_;
+  std::map<std::uint64_t, int> domain_counts_;
+};
+
+}  // namespace
+
+void select_instances(std::vector<SegmentPlacement>& segments,
+                      const std::vector<std::uint32_t>& instance_counts,
+                      const std::vector<InstanceCandidate>& candidates,
+                      const StoreTopology& topology) {
+  absl::flat_hash_map<NodeId, std::optional<std::uint8_t>> unselected;
+  for (const auto& [node, segment_index] : candidates) unselected[node.id] = segment_index;
+  std::vector<InstanceSelector> selectors;
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    SegmentPlacement& segment = segments[index];
+    std::erase_if(segment.instances, [&](const Candidate& instance) {
+      const auto found = unselected.find(instance.id);
+      return found == unselected.end() || found->second.value_or(index) != index;
+    });
+    InstanceSelector& selector = selectors.emplace_back(segment, index, topology);
+    while (segment.instances.size() > instance_counts[index]) selector.remove_instance();
+    for (const Candidate& instance : segment.instances) unselected.erase(instance.id);
+  }
+  std::vector<InstanceCandidate> unused = candidates;
+  std::erase_if(unused, [&](const auto& entry) { return !unselected.contains(entry.node.id); });
+  for (bool has_added = true; std::exchange(has_added, false);) {
+    for (std::size_t index = 0; index < segments.size(); ++index) {
+      if (segments[index].instances.size() >= instance_counts[index]) continue;
+      has_added |= selectors[index].add_instance(unused);
+    }
+  }
+  for (InstanceSelector& selector : selectors) selector.follow_leaders(unused);
+}
+
+}  // namespace chainkeeper
