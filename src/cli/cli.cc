@@ -56,6 +56,7 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
 
   // Nodes.
   add_up_and_down_commands(program, registry);
+  add_host_command(program);
   add_node_commands(program, registry);
   add_gateway_command(program, registry);
 

@@ -17,6 +17,7 @@ void add_verify_command(Command& program, const FunctionRegistry& registry);
 
 // Nodes.
 void add_node_commands(Command& program, const FunctionRegistry& registry);
+void add_host_command(Command& program);
 void add_up_and_down_commands(Command& program, const FunctionRegistry& registry);
 void add_gateway_command(Command& program, const FunctionRegistry& registry);
 

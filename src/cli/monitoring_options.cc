@@ -20,14 +20,6 @@ namespace {
 // The processes of a local cluster inherit it.
 constexpr const char* kDirectoryVariable = "CHAINKEEPER_METRICS_DIR";
 
-SocketAddress parse_metrics_address(const std::string& text) {
-  const bool has_host = text.find(':') != std::string::npos;
-  if (const auto address = resolve_socket_address(has_host ? text : "127.0.0.1:" + text))
-    return *address;
-  throw InputError(
-      fmt::format("--metrics-listen: \"{}\" is not [HOST:]PORT with an IPv4 host", text));
-}
-
 std::filesystem::path get_target_directory(const MonitoringOptions& options) {
   const char* variable = std::getenv(kDirectoryVariable);
   if (options.target_directory.empty() && variable != nullptr) return variable;
@@ -45,6 +37,14 @@ void write_target_file(const std::filesystem::path& directory, const std::string
 }
 
 }  // namespace
+
+SocketAddress parse_metrics_address(const std::string& text) {
+  const bool has_host = text.find(':') != std::string::npos;
+  if (const auto address = resolve_socket_address(has_host ? text : "127.0.0.1:" + text))
+    return *address;
+  throw InputError(
+      fmt::format("--metrics-listen: \"{}\" is not [HOST:]PORT with an IPv4 host", text));
+}
 
 void add_monitoring_options(Command& command, MonitoringOptions& options) {
   command.add_option("--metrics-listen [HOST:]PORT", options.listen_address,

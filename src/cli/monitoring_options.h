@@ -18,6 +18,9 @@ struct MonitoringOptions {
   std::filesystem::path target_directory;
 };
 
+// Parses the value of --metrics-listen. Throws InputError.
+SocketAddress parse_metrics_address(const std::string& text);
+
 // Adds --metrics-listen and --metrics-dir.
 void add_monitoring_options(Command& command, MonitoringOptions& options);
 

@@ -1,8 +1,4 @@
 // `store`, `instance` and `controller`: one node each.
-#include <unistd.h>
-
-#include <array>
-#include <climits>
 #include <cstdio>
 
 #include <fmt/core.h>
@@ -17,6 +13,7 @@
 #include "control/controller_watcher.h"
 #include "control/etcd_storage.h"
 #include "instance/instance_node.h"
+#include "launcher/host_nodes.h"
 #include "launcher/interrupt.h"
 #include "launcher/local_etcd.h"
 #include "launcher/packet_thread.h"
@@ -43,6 +40,7 @@ struct ProcessOptions {
   std::uint32_t prefault_mebibytes = 0;
   std::string function;
   std::filesystem::path crash_directory;
+  bool holds_only_shards = false;
   ControllerOptions controller;
   bool keeps_even_counts = false;
 };
@@ -107,11 +105,7 @@ NodeOptions complete_node_options(NodeOptions node, std::string_view role, const
   }
   node.name = choose_node_name(node, role, id);
   node.get_heap_byte_count = get_thread_heap_byte_count;
-  if (node.failure_domain.empty()) {
-    std::array<char, HOST_NAME_MAX + 1> host_name{};
-    check_system_call(gethostname(host_name.data(), HOST_NAME_MAX), "gethostname");
-    node.failure_domain = host_name.data();
-  }
+  if (node.failure_domain.empty()) node.failure_domain = get_host_name();
   return node;
 }
 
@@ -169,6 +163,7 @@ int run_store(const ProcessOptions& options, const FunctionRegistry& registry) {
   StoreOptions store{complete_node_options(options.node, "store", transport.get_id()),
                      options.allows_fault_injection,
                      [] { return Time(std::chrono::system_clock::now()); }};
+  store.holds_only_shards = options.holds_only_shards;
   if (!options.crash_directory.empty()) {
     store.save_suspended_batch = std::bind_front(save_batch, options.crash_directory);
   }
@@ -221,6 +216,8 @@ void add_node_commands(Command& program, const FunctionRegistry& registry) {
   ProcessOptions& store_options = add_node_options(store);
   store.add_option("--crash-dir DIR", store_options.crash_directory,
                    "Save each batch that repeatedly crashes instances here, as a capture");
+  store.add_flag("--shards-only", store_options.holds_only_shards,
+                 "Hold no partition. Such nodes form their own replica sets, which get all shards");
   store.set_action([&] { return run_store(store_options, registry); });
 
   Command& instance = program.add_subcommand("instance", "Run one function instance");

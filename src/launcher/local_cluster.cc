@@ -1,8 +1,5 @@
 #include "launcher/local_cluster.h"
 
-#include <poll.h>
-
-#include <array>
 #include <set>
 #include <thread>
 
@@ -16,7 +13,6 @@ namespace {
 
 // Loading a large rule set on every instance of a small machine takes minutes.
 constexpr Duration kStartTimeout = 900s;
-constexpr Duration kProcessStartTimeout = 60s;
 constexpr Duration kReportTimeout = 1s;
 constexpr Duration kLastReportTimeout = 5ms;
 
@@ -27,18 +23,6 @@ std::filesystem::path create_log_directory(const LocalClusterOptions& options,
   if (options.log_directory.empty()) return fallback.get_path();
   std::filesystem::create_directories(options.log_directory);
   return options.log_directory;
-}
-
-// A node prints its ID, in one write, once it listens.
-std::optional<NodeId> read_node_id(const FileDescriptor& output) {
-  pollfd request{.fd = output.get(), .events = POLLIN};
-  std::array<char, 64> line{};
-  if (TEMP_FAILURE_RETRY(poll(&request, 1, kProcessStartTimeout / 1ms)) <= 0 ||
-      read(output.get(), line.data(), line.size() - 1) <= 0) {
-    return std::nullopt;
-  }
-  const std::string_view text = line.data();
-  return parse_node_id(text.substr(0, text.find('\n')));
 }
 
 std::string format_duration_flag(std::string_view name, Duration value) {
@@ -213,16 +197,14 @@ LocalProcess LocalCluster::make_instance(std::size_t segment_index) {
 }
 
 std::vector<LocalProcess> LocalCluster::start_processes(std::vector<LocalProcess> processes) {
-  std::vector<FileDescriptor> outputs;
+  std::vector<StartedProcess> children;
   for (LocalProcess& process : processes) {
-    StartedProcess started = group_.start_process(process.spec);
-    process.pid = started.pid;
-    outputs.push_back(std::move(started.output));
+    process.pid = children.emplace_back(group_.start_process(process.spec)).pid;
   }
   for (std::size_t index = 0; index < processes.size(); ++index) {
     LocalProcess& process = processes[index];
     if (is_node(process) || process.kind == ProcessKind::kController) {
-      const std::optional<NodeId> id = read_node_id(outputs[index]);
+      const std::optional<NodeId> id = children[index].read_node_id();
       if (!id) {
         throw std::runtime_error(fmt::format("{} did not start; its log ends with:\n{}",
                                              process.spec.name,

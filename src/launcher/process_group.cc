@@ -1,6 +1,7 @@
 #include "launcher/process_group.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -15,12 +16,14 @@
 #include <nlohmann/json.hpp>
 
 #include "base/monotonic_time.h"
+#include "control/controller_client.h"
 #include "net/atomic_file.h"
 
 namespace chainkeeper {
 namespace {
 
 constexpr Duration kReapInterval = 50ms;
+constexpr Duration kProcessStartTimeout = 60s;
 constexpr std::streamoff kLogTailBytes = 1500;
 
 struct ExecArguments {
@@ -68,6 +71,18 @@ std::uint64_t read_resident_byte_count(pid_t pid) {
 }
 
 }  // namespace
+
+// The node prints its ID in one write.
+std::optional<NodeId> StartedProcess::read_node_id() const {
+  pollfd request{.fd = output.get(), .events = POLLIN};
+  std::array<char, 64> line{};
+  if (TEMP_FAILURE_RETRY(poll(&request, 1, kProcessStartTimeout / 1ms)) <= 0 ||
+      read(output.get(), line.data(), line.size() - 1) <= 0) {
+    return std::nullopt;
+  }
+  const std::string_view text = line.data();
+  return parse_node_id(text.substr(0, text.find('\n')));
+}
 
 ProcessGroup::ProcessGroup(std::filesystem::path log_directory, std::filesystem::path list_path)
     : log_directory_(std::move(log_directory)),
@@ -167,6 +182,12 @@ std::vector<std::string> ProcessGroup::get_crashes() const {
   return crashes_;
 }
 
+std::vector<std::string> ProcessGroup::remove_exited_processes() {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(children_, [](const Child& child) { return child.wait_status.has_value(); });
+  return std::exchange(crashes_, {});
+}
+
 void ProcessGroup::run_parent_thread() {
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {
@@ -180,9 +201,11 @@ void ProcessGroup::run_parent_thread() {
 
 StartedProcess ProcessGroup::fork_child(const ProcessSpec& spec) {
   const std::string log_path = get_log_path(spec.name);
-  const FileDescriptor log(
-      check_system_call(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
-                        "cannot open " + log_path));
+  const FileDescriptor log(check_system_call(
+      log_directory_.empty()
+          ? fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0)
+          : open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
+      "cannot open " + log_path));
   std::array<int, 2> ends{};
   check_system_call(pipe2(ends.data(), O_CLOEXEC), "pipe2");
   StartedProcess started{.output = FileDescriptor(ends[0])};
@@ -223,8 +246,9 @@ bool ProcessGroup::reap_child(Child& child, int wait_options) {
   const std::string cause = WIFSIGNALED(status)
                                 ? fmt::format("got signal {}", WTERMSIG(status))
                                 : fmt::format("exited with status {}", WEXITSTATUS(status));
-  crashes_.push_back(
-      fmt::format("{} {}; its log ends with:\n{}", child.name, cause, read_log_tail(child.name)));
+  crashes_.push_back(fmt::format("{} {}", child.name, cause));
+  if (!log_directory_.empty())
+    crashes_.back() += "; its log ends with:\n" + read_log_tail(child.name);
   return true;
 }
 

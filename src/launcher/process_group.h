@@ -13,6 +13,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/node_id.h"
 #include "launcher/interrupt.h"
 #include "net/file_descriptor.h"
 
@@ -33,14 +34,17 @@ struct ProcessSpec {
 struct StartedProcess {
   pid_t pid = 0;
   FileDescriptor output;  // The read end of its standard output.
+
+  // Waits for the ID that a node prints once it listens. Returns nothing if it fails to start.
+  std::optional<NodeId> read_node_id() const;
 };
 
 // Child processes that cannot outlive this object or this process, even if they are stopped or this
 // process gets SIGKILL. All methods are thread-safe.
 class ProcessGroup {
  public:
-  // The standard error of each process is appended to a file in `log_directory`. The running ones
-  // are listed in `list_path`, unless that is empty.
+  // The standard error of each process is appended to a file in `log_directory`, or inherited if
+  // that is empty. The running ones are listed in `list_path`, unless that is empty.
   ProcessGroup(std::filesystem::path log_directory, std::filesystem::path list_path);
   ~ProcessGroup();
 
@@ -67,6 +71,8 @@ class ProcessGroup {
 
   // Describes each process that exited without kill_process, with the end of its log.
   std::vector<std::string> get_crashes() const;
+  // Frees the records of the processes that have exited, and returns their crashes.
+  std::vector<std::string> remove_exited_processes();
 
  private:
   struct Child {

@@ -1,0 +1,84 @@
+// `host`: all store nodes and instances of one host.
+#include <spdlog/spdlog.h>
+
+#include "base/parallel.h"
+#include "cli/cluster_options.h"
+#include "cli/commands.h"
+#include "cli/monitoring_options.h"
+#include "launcher/host_nodes.h"
+#include "monitoring/json_log.h"
+
+namespace chainkeeper {
+namespace {
+
+struct HostCommandOptions {
+  HostOptions host;
+  ClusterOptions cluster;
+  MonitoringOptions monitoring;
+  std::string failure_domain;
+  std::string crash_directory;
+};
+
+void forward_flag(std::string_view flag, const std::string& value,
+                  std::vector<std::string>& arguments) {
+  if (!value.empty()) arguments.push_back(fmt::format("{}={}", flag, value));
+}
+
+int run_host(const HostCommandOptions& options) {
+  get_etcd_endpoints(options.cluster);  // Reports bad input once, instead of once per node.
+  HostOptions host = options.host;
+  host.cpus = list_usable_cpus();
+  if (host.name.empty()) host.name = get_host_name();
+  if (const auto& text = options.monitoring.listen_address) {
+    host.metrics_address = parse_metrics_address(*text);
+  }
+  std::vector<std::string>& arguments = host.node_arguments;
+  for (const std::string& list : options.cluster.etcd_lists)
+    forward_flag("--etcd", list, arguments);
+  forward_flag("--etcd-ca-file", options.cluster.etcd_tls.ca_path, arguments);
+  forward_flag("--etcd-cert-file", options.cluster.etcd_tls.certificate_path, arguments);
+  forward_flag("--etcd-key-file", options.cluster.etcd_tls.key_path, arguments);
+  forward_flag("--cluster-dir", options.cluster.directory, arguments);
+  forward_flag("--metrics-dir", options.monitoring.target_directory, arguments);
+  forward_flag("--failure-domain",
+               options.failure_domain.empty() ? host.name : options.failure_domain, arguments);
+  forward_flag("--crash-dir", options.crash_directory, host.store_arguments);
+  spdlog::set_formatter(make_json_log_formatter(host.name));
+  run_host_nodes(plan_host_nodes(host));
+}
+
+}  // namespace
+
+void add_host_command(Command& program) {
+  Command& command = program.add_subcommand(
+      "host", "Run this host's store nodes and instances, sized to its CPUs");
+  auto& options = command.create_options<HostCommandOptions>();
+  HostOptions& host = options.host;
+  command.add_required_option("--listen HOST:PORT", host.address,
+                              "The address at which peers reach this host. The nodes take "
+                              "consecutive ports from PORT, or free ones if it is 0");
+  command.add_option("--name NAME", host.name,
+                     "The nodes are NAME:store:N and NAME:instance:N (default: the host name)");
+  command.add_option("--failure-domain NAME", options.failure_domain,
+                     "Hosts that can fail together share it (default: --name)");
+  command.add_option("--stores N", host.store_count,
+                     "The number of store nodes (default: about 7 for 16 CPUs, at least 1)");
+  command.add_option("--instances N", host.instance_count,
+                     "The number of instances (default: as for --stores)");
+  command.add_flag("--shards-only", host.holds_only_shards,
+                   "Hold only shards, and by default run no instance");
+  command.add_flag("--dedicated-cpus", host.has_dedicated_cpus,
+                   "Pin each node to its own CPU, on which it polls instead of sleeping");
+  command.add_option("--crash-dir DIR", options.crash_directory, "As for `store`");
+  add_cluster_options(command, options.cluster);
+  add_monitoring_options(command, options.monitoring);
+  command.add_option("FLAG", host.node_arguments,
+                     "After `--`: further flags for every node, such as --failure-timeout=100ms");
+  command.set_footer(
+      "Prints each node's name and ID, restarts a node that exits, and runs until a signal ends "
+      "it.\n"
+      "With --metrics-listen, the nodes take consecutive ports too.");
+  command.set_action([&options] { return run_host(options); });
+}
+
+}  // namespace chainkeeper

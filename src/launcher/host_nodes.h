@@ -1,0 +1,37 @@
+// The store nodes and instances of one host of a cluster.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/node_id.h"
+#include "launcher/process_group.h"
+
+namespace chainkeeper {
+
+struct HostOptions {
+  std::string name;       // The prefix of each node's name.
+  SocketAddress address;  // The nodes take consecutive ports from it, or free ones for port 0.
+  std::optional<SocketAddress> metrics_address;  // Likewise.
+  std::vector<std::uint32_t> cpus;               // Those that the nodes may use.
+  std::optional<std::uint16_t> store_count;      // By default, these two follow from `cpus`.
+  std::optional<std::uint16_t> instance_count;
+  bool holds_only_shards = false;
+  bool has_dedicated_cpus = false;
+  std::vector<std::string> node_arguments;
+  std::vector<std::string> store_arguments;
+};
+
+std::string get_host_name();
+
+// Returns the store nodes, then the instances. Throws InputError if they do not fit the ports or
+// the dedicated CPUs.
+std::vector<ProcessSpec> plan_host_nodes(const HostOptions& options);
+
+// Starts `nodes`, prints the name and ID of each, and restarts any that exits, until a signal ends
+// this process and them. Throws std::runtime_error if a node fails in its first start.
+[[noreturn]] void run_host_nodes(const std::vector<ProcessSpec>& nodes);
+
+}  // namespace chainkeeper
