@@ -95,7 +95,8 @@ TEST_P(PartialFaultTest, LeadersOfAPartitionAndOfSeveralShardsCutFromAllInstance
   settings.joined_functions = {1, 2};
   settings.partition_count = 1;
   Cluster& cluster = start_cluster();
-  Processes leaders{wait_for_leader(kFirstPartition).process, wait_for_leader(kFirstShard).process};
+  Processes leaders{wait_for_leader(kFirstPartition).process,
+                    wait_for_leader(GroupId::for_shard(1, 0)).process};
   ASSERT_NE(leaders[0], leaders[1]);
   check_cut(cluster, std::move(leaders), cluster.get_instances(), Remedy::kFailover);
 }
