@@ -1,4 +1,4 @@
-// The table of traffic models in docs/functions/scan_detector.md.
+// Models of innocent hosts, which must never be blocked, and of scanners, which must be.
 #include "traffic_model.h"
 
 #include <cstdlib>
