@@ -60,7 +60,7 @@ groups:
       - alert: ChainkeeperGatewayLosingPackets
         expr: |
           sum by (instance) (rate(chainkeeper_gateway_dropped_packets_total{
-            reason=~"queue_full|lost_in_cluster|receive_buffer_full|send_failed"}[2m])) > 0
+            reason=~"overload|queue_full|lost_in_cluster|receive_buffer_full|send_failed"}[2m])) > 0
         for: 5m
         labels: {severity: critical}
         annotations:

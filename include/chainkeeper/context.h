@@ -97,6 +97,11 @@ class Context {
   // Call it for each such packet, since any waiver can be lost. A zero `lifetime` withdraws it.
   virtual void waive_payload(Duration lifetime) = 0;
 
+  // Declares that this packet took about `cost` of CPU time, if that is far more than usual. Under
+  // overload, the subscribers with the highest cost are shed first. Compute it from counts of work,
+  // never from a clock. It has no effect in capture time.
+  virtual void report_cost(Duration /*cost*/) {}
+
  protected:
   enum class Delivery : std::uint8_t { kCall, kPost, kDefer };
 

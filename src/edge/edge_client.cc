@@ -39,6 +39,9 @@ EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const Cluste
       options_(options),
       streams_(layout.partition_count),
       output_{transport} {
+  if (options.sheds_load && clock_mode_ == ClockMode::kLive) {
+    shedder_.emplace(layout.partition_count, transport.get_id().incarnation);
+  }
   for (std::size_t index = 0; index < streams_.size(); ++index) {
     streams_[index].partition = index;
     set_max_frame_size(streams_[index], kInitialPayloadBytes);
@@ -156,6 +159,12 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
         }
       }
       deadline = std::min(deadline, now + kProbeInterval / 4);
+    }
+    if (shedder_) {
+      const MonotonicTime oldest_time =
+          stream.frames.empty() ? now : stream.frames.front().time.value_or(now);
+      shedder_->get_controller(stream.partition)
+          .poll(now - oldest_time, !has_capacity(stream.partition), now);
     }
     if (stream.link.is_report_due() ||
         (stream.feedback_deadline && now >= *stream.feedback_deadline)) {
@@ -286,7 +295,9 @@ void EdgeClient::retire_record(Stream& stream, Visitor visit) {
   if (stream.received < stream.frames.front().end) return;
   record_stamped_frames(stream, stream.received);
   const Frame& retired = stream.frames.front();
-  delays_.add_delay(now_ - retired.time.value_or(now_), retired.end - retired.first);
+  const Duration delay = now_ - retired.time.value_or(now_);
+  delays_.add_delay(delay, retired.end - retired.first);
+  if (shedder_) shedder_->get_controller(stream.partition).record_frame_delay(delay);
   stream.frames.pop_front();
   --stream.stamped_frame_count;
   stream.received_offset = kIngressFrameHeaderBytes;
@@ -323,7 +334,9 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
       Outcome outcome{
           .kind = record.kind, .time = stamps.min_time, .sequence = stamps.first_sequence};
       stamps.first_sequence += record.kind == RecordKind::kTick ? 0 : 1;
+      const bool is_sampled = shedder_ && shedder_->sample_record(stream.partition, record);
       merged_actions.apply_next(body, outcome, generated_packets_);
+      if (shedder_) shedder_->record_outcome(stream.partition, record, outcome, is_sampled, now_);
       if (outcome.waiver != nullptr && outcome.sequence >= stream.reload_end_sequence) {
         stream.waivers.apply_waiver(*outcome.waiver, sequence,
                                     get_live_time().value_or(outcome.time),

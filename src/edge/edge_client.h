@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "edge/delay_summary.h"
+#include "edge/load_shedder.h"
 #include "protocol/datagram_stream.h"
 #include "protocol/edge_frames.h"
 #include "protocol/group_locator.h"
@@ -25,6 +26,8 @@ struct EdgeOptions {
   // Also sends the payloads that the functions have waived. It gains nothing, and exists to measure
   // the bypass; see journal/payload-bypass.md.
   bool ignores_payload_waivers = false;
+  // For a sender that cannot wait, and so calls admit_record. It has no effect in capture time.
+  bool sheds_load = false;
 };
 
 struct EdgeCounters {
@@ -49,6 +52,18 @@ class EdgeClient {
 
   bool has_capacity(std::uint32_t partition) const {
     return streams_[partition].queued_byte_count < options_.max_queued_byte_count;
+  }
+
+  // While this is false, admit_record returns true for every record.
+  bool is_congested(std::uint32_t partition) const {
+    return shedder_ && shedder_->is_congested(partition);
+  }
+
+  // Returns false if the partition is overloaded, and the caller must drop the packet of `record`
+  // instead of queueing it.
+  bool admit_record(std::uint32_t partition, const Record& record) {
+    return !is_congested(partition) || !is_packet(record.kind) ||
+           shedder_->admit_packet(partition, record, now_);
   }
 
   // Queues a record and returns its body, which the caller fills at once. Requires has_capacity and
@@ -144,6 +159,7 @@ class EdgeClient {
   EdgeOptions options_;
   OutcomeHandler handle_outcome_ = [](std::uint32_t, const Outcome&) {};
   std::vector<Stream> streams_;  // By partition.
+  std::optional<LoadShedder> shedder_;
   StreamOutput output_;
   ByteWriter frame_header_;
   ByteWriter generated_packets_;

@@ -44,12 +44,13 @@ enum class GatewayDrop : std::uint8_t {
   kReceiveBufferFull,
   kSendFailed,
   kCongestion,
+  kOverload,
 };
 
 inline constexpr auto kGatewayDropNames = std::to_array<std::string_view>(
     {"malformed", "not_from_subscriber", "spoofed_source", "unknown_destination", "too_big",
      "queue_full", "lost_in_cluster", "bad_vxlan_header", "unknown_vxlan_peer", "not_ip",
-     "receive_buffer_full", "send_failed", "congestion"});
+     "receive_buffer_full", "send_failed", "congestion", "overload"});
 
 struct TrafficCounter {
   void add_packet(ByteView packet) {

@@ -111,7 +111,8 @@ std::int64_t GatewayWorker::count_unfinished_records() {
 void GatewayWorker::open_session(const ClusterAccess& access) {
   if (access.store_addresses.empty()) throw std::runtime_error("the cluster has no store node");
   const Route route = find_route(/*source_ip=*/0, access.store_addresses.front());
-  EdgeOptions options{.ignores_payload_waivers = options_.ignores_payload_waivers};
+  EdgeOptions options{.ignores_payload_waivers = options_.ignores_payload_waivers,
+                      .sheds_load = true};
   options.max_queued_byte_count =
       std::clamp(kTotalQueueBytes / access.layout.partition_count, kMinPartitionQueueBytes,
                  options.max_queued_byte_count);
@@ -168,6 +169,10 @@ void GatewayWorker::receive_handoffs() {
 
 bool GatewayWorker::submit_record(std::uint32_t partition, const Record& record) {
   if (record.kind == RecordKind::kHairpinPacket && try_hand_off(partition, record)) return true;
+  if (!get_edge().admit_record(partition, record)) {
+    counters_.add_drops(GatewayDrop::kOverload);
+    return true;
+  }
   session_->flushes.add_record(partition);
   return get_edge().submit_record(partition, record);
 }

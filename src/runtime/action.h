@@ -19,6 +19,7 @@ enum class ActionKind : std::uint8_t {
   kDrop,            // code: the reason. port: the DropState.
   kTranslate,       // address, port.
   kSetIpId,         // port: the identification.
+  kReportCost,      // address: nanoseconds.
   kIcmpError,       // code: the ICMP type. port: the ICMP code. address: the source.
   kEmit,            // code: the Direction. address, port: offset and size in the emitted bytes.
   kWaivePayload,    // address: the lifetime in milliseconds.

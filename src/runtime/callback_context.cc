@@ -131,6 +131,13 @@ void CallbackContext::waive_payload(Duration lifetime) {
   }
 }
 
+void CallbackContext::report_cost(Duration cost) {
+  require_packet("report_cost");
+  if (!position_.has_live_clock) return;
+  add_action(ActionKind::kReportCost, 0,
+             std::clamp<Duration>(cost, Duration::zero(), std::chrono::seconds(1)).count(), 0);
+}
+
 void CallbackContext::refuse_omission() {
   drop_packet(kPayloadOmittedReason, DropState::kRefused);
   add_action(ActionKind::kRefuseOmission, 0, 0, 0);

@@ -96,6 +96,7 @@ class CallbackContext final : public Context {
   void send_icmp_error(std::uint8_t type, std::uint8_t code, std::uint32_t source_address) override;
   void emit_packet(Direction direction, ByteView ip_packet) override;
   void waive_payload(Duration lifetime) override;
+  void report_cost(Duration cost) override;
 
  private:
   void count_step() {

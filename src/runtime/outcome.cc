@@ -130,6 +130,8 @@ void MergedActions::apply_next(MutableByteView body, Outcome& outcome, ByteWrite
       has_waiver = true;
     } else if (action.kind >= ActionKind::kIcmpError) [[unlikely]] {
       write_generated_packet(action, emitted_packet, outcome.kind, body, generated);
+    } else if (action.kind == ActionKind::kReportCost) [[unlikely]] {
+      outcome.reported_cost += Duration{action.address};
     }
   });
   outcome.generated = generated.get_view();

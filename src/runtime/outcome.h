@@ -31,6 +31,7 @@ struct Outcome {
   // A function refused the packet because its payload was omitted. Any other omission has no
   // effect, so a history marks only these records, and the verifier executes the others whole.
   bool is_omission_refused = false;
+  Duration reported_cost{};  // The sum for all functions; see Context::report_cost.
 };
 
 // The fixed-size fields of an Outcome, without padding.

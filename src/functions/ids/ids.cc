@@ -18,6 +18,8 @@ namespace chainkeeper {
 namespace ids {
 namespace {
 
+constexpr Duration kMinReportedCost = std::chrono::microseconds(2);
+
 // No row expires within twice this time of its last packet. The other half allows for queueing.
 Duration get_waiver_lifetime(const Settings& settings) {
   return std::min({settings.tcp_timeout, settings.udp_timeout, settings.unanswered_timeout,
@@ -53,11 +55,15 @@ class IntrusionDetector : public Function {
 
   void process_packet(const Packet& packet, Context& context) override {
     Counters& counters = counters_.get_counters();
-    if (packet.is_fragment()) [[unlikely]] {
-      return process_fragment(packet, context, counters);
-    }
     if (packet.is_payload_omitted) return process_headers(packet, context, counters);
-    process_datagram(packet, find_headers(packet), context, counters);
+    const Duration earlier_cost = matcher_.get_total_cost();
+    if (packet.is_fragment()) [[unlikely]] {
+      process_fragment(packet, context, counters);
+    } else {
+      process_datagram(packet, find_headers(packet), context, counters);
+    }
+    const Duration cost = matcher_.get_total_cost() - earlier_cost;
+    if (cost >= kMinReportedCost) context.report_cost(cost);
   }
 
   void process_release(const IpAddress& subscriber, Context& context) override {

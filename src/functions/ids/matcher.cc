@@ -248,6 +248,7 @@ StageResult Matcher::find_stage(const Stage& stage, const Window& window, Positi
 bool Matcher::charge_steps(std::int64_t step_count) {
   const Packet& packet = inspection_->packet;
   const std::int64_t old_count = std::exchange(parser_step_count_, parser_step_count_ + step_count);
+  total_step_count_ += step_count;
   if (step_budget_.charge_total(packet, old_count, parser_step_count_)) return true;
   inspection_->record_limit(&Counters::step_limit_hits);
   return false;
@@ -283,6 +284,7 @@ void Matcher::start_search(std::size_t byte_count) {
 
 bool Matcher::charge_search_steps(std::int64_t step_count) {
   const std::int64_t old_count = std::exchange(search_step_count_, search_step_count_ + step_count);
+  total_step_count_ += step_count;
   return step_budget_.charge_total(inspection_->packet, old_count, search_step_count_);
 }
 

@@ -52,6 +52,10 @@ class Matcher {
   Inspection& get_inspection() const { return *inspection_; }
   void release_subscriber(const IpAddress& subscriber) { step_budget_.refill(subscriber); }
 
+  // Estimates the CPU time of all scans, searches and parsers so far. Only its increase during one
+  // packet is equal on every instance.
+  Duration get_total_cost() const { return total_step_count_ * std::chrono::nanoseconds(10); }
+
   std::vector<Match>& get_matches() { return matches_; }
   const Rule& get_rule(const Match& match) const { return rules_.get_rule(match.rule_index); }
 
@@ -138,6 +142,7 @@ class Matcher {
   std::int64_t step_limit_ = 0;         // Of the current search.
   std::int64_t parser_step_count_ = 0;  // For this packet.
   std::int64_t search_step_count_ = 0;  // For this packet.
+  std::int64_t total_step_count_ = 0;
   SearchState search_state_;
   TransformScratch transform_scratch_;
 };

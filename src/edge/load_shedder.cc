@@ -1,0 +1,138 @@
+#include "edge/load_shedder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "packet/parser.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr std::uint32_t kMeanSampleInterval = 64;
+constexpr std::uint32_t kMaxExpectedReplyCount = 15;
+
+// Load up to this multiple of a subscriber's baseline has not caused the overload, and has this
+// weight. So those who raised their load are shed first, and then the heaviest.
+constexpr float kBaselineFactor = 2;
+constexpr float kBaselineWeight = 1.0F / 32;
+
+std::uint32_t get_endpoint_tag(std::uint64_t hash) { return hash >> 36U; }
+
+void enter_episode(SubscriberLoad& load, const OverloadController& controller) {
+  if (std::exchange(load.episode, controller.get_episode()) != controller.get_episode()) {
+    load.recent_cost = 0;
+  }
+}
+
+float get_baseline_load(const SubscriberLoad& load) {
+  return load.baseline_cost / (SubscriberLoad::kBaselinePeriod / 1s);
+}
+
+void charge_in_episode(SubscriberLoad& load, const OverloadController& controller, float cost) {
+  load.recent_cost += cost;
+  // While packets are shed, traffic sustains a baseline but does not raise it.
+  const float sustaining_share =
+      get_baseline_load(load) * controller.get_recent_seconds() / load.recent_cost;
+  load.baseline_cost += controller.is_shedding() ? cost * std::min(sustaining_share, 1.0F) : cost;
+}
+
+float compute_weighted_load(const SubscriberLoad& load, const OverloadController& controller) {
+  const float recent_load = load.recent_cost / controller.get_recent_seconds();
+  return recent_load -
+         (1 - kBaselineWeight) * std::min(recent_load, kBaselineFactor * get_baseline_load(load));
+}
+
+}  // namespace
+
+bool LoadShedder::admit_packet(std::uint32_t partition, const Record& record, MonotonicTime now) {
+  OverloadController& controller = controllers_[partition];
+  float cost = to_microseconds(estimate_base_cost(record));
+  Packet packet;
+  if (parse_packet(record.body, get_direction(record.kind), packet) != ParseError::kNone) {
+    return controller.admit_packet(cost, /*subscriber_load=*/0, generate_random());
+  }
+  Endpoint* endpoint = find_destination(packet);
+  SubscriberLoad* load = loads_.find(identify_subscriber(packet, endpoint), now);
+  float weighted_load = 0;
+  if (load != nullptr) {
+    enter_episode(*load, controller);
+    weighted_load = compute_weighted_load(*load, controller);
+    cost += static_cast<float>(load->mean_reported_cost);
+  }
+  bool is_admitted = controller.admit_packet(cost, weighted_load, generate_random());
+  if (endpoint != nullptr && endpoint->expected_reply_count > 0) {
+    --endpoint->expected_reply_count;
+    is_admitted = true;
+  }
+  // An admitted packet is charged with its outcome, which has its actual cost.
+  if (!is_admitted && load != nullptr) charge_in_episode(*load, controller, cost);
+  return is_admitted;
+}
+
+// Returns whether `record` is a valid packet.
+bool LoadShedder::begin_sample(const Record& record) {
+  // A fixed interval could resonate with periodic traffic.
+  if (sample_countdown_ == 0) {
+    sample_countdown_ = 1 + generate_random() % (2 * kMeanSampleInterval - 1);
+  }
+  return is_packet(record.kind) &&
+         parse_packet(record.body, get_direction(record.kind), sample_) == ParseError::kNone;
+}
+
+void LoadShedder::charge_sample(const OverloadController& controller, const Outcome& outcome,
+                                Duration cost, MonotonicTime now) {
+  Packet forwarded;
+  const bool is_forwarded =
+      parse_packet(outcome.packet, sample_.direction, forwarded) == ParseError::kNone;
+  SubscriberLoad& load =
+      loads_.find_or_insert(is_forwarded ? learn_endpoint(sample_, forwarded)
+                                         : identify_subscriber(sample_, find_destination(sample_)),
+                            now);
+  load.mean_reported_cost = std::min<std::int64_t>(
+      (load.mean_reported_cost + outcome.reported_cost / 1us) / 2, UINT16_MAX);
+  if (controller.is_congested()) {
+    enter_episode(load, controller);
+    charge_in_episode(load, controller, to_microseconds(cost));
+  } else {
+    load.baseline_cost += to_microseconds(kMeanSampleInterval * cost);
+  }
+}
+
+SubscriberHash LoadShedder::learn_endpoint(const Packet& received, const Packet& forwarded) {
+  const bool is_outbound = received.is_outbound();
+  const std::uint64_t hash = hash_endpoint((is_outbound ? forwarded : received).flow);
+  const SubscriberHash subscriber =
+      identify_subscriber(is_outbound ? received : forwarded, /*endpoint=*/nullptr);
+  if (!received.has_ports) return subscriber;
+  Endpoint& endpoint = endpoints_[hash % kEndpointCount];
+  if (endpoint.tag != get_endpoint_tag(hash)) endpoint = {.tag = get_endpoint_tag(hash)};
+  endpoint.subscriber = subscriber;
+  const bool may_be_attempt =
+      is_outbound && (received.protocol != kTcp || (received.tcp_flags & kTcpSyn) != 0);
+  if (may_be_attempt && endpoint.expected_reply_count < kMaxExpectedReplyCount) {
+    ++endpoint.expected_reply_count;
+  }
+  return subscriber;
+}
+
+// Without `endpoint`, a public address stands for a subscriber of its own.
+SubscriberHash LoadShedder::identify_subscriber(const Packet& received,
+                                                const Endpoint* endpoint) const {
+  if (endpoint != nullptr) return endpoint->subscriber;
+  return hash_value(get_host_key(received.flow.local_address), seed_);
+}
+
+// Returns null unless `received` is an inbound packet to a known endpoint.
+LoadShedder::Endpoint* LoadShedder::find_destination(const Packet& received) {
+  if (received.is_outbound() || !received.has_ports) return nullptr;
+  const std::uint64_t hash = hash_endpoint(received.flow);
+  Endpoint& endpoint = endpoints_[hash % kEndpointCount];
+  return endpoint.tag == get_endpoint_tag(hash) ? &endpoint : nullptr;
+}
+
+std::uint64_t LoadShedder::hash_endpoint(const FlowKey& flow) const {
+  return hash_value(flow.local_address,
+                    mix_hash(seed_, std::uint64_t{flow.local_port} << 8U | flow.protocol));
+}
+
+}  // namespace chainkeeper

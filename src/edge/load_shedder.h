@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "edge/overload_controller.h"
+#include "edge/subscriber_loads.h"
+#include "runtime/outcome.h"
+
+namespace chainkeeper {
+
+// Attributes the load of each partition to subscribers, and selects the packets that an overloaded
+// partition does not get. While a partition is not congested, it sees only a sample of the
+// outcomes.
+class LoadShedder {
+ public:
+  LoadShedder(std::uint32_t partition_count, std::uint64_t seed)
+      : seed_(seed), controllers_(partition_count) {}
+
+  OverloadController& get_controller(std::uint32_t partition) { return controllers_[partition]; }
+  bool is_congested(std::uint32_t partition) const {
+    return controllers_[partition].is_congested();
+  }
+
+  // Returns false if the packet of `record` must be shed. Requires is_congested.
+  bool admit_packet(std::uint32_t partition, const Record& record, MonotonicTime now);
+
+  // Call both for each outcome: the first before the actions rewrite `record`, and the second
+  // afterwards, with the result of the first.
+  bool sample_record(std::uint32_t partition, const Record& record) {
+    return (is_congested(partition) || --sample_countdown_ == 0) && begin_sample(record);
+  }
+  void record_outcome(std::uint32_t partition, const Record& record, const Outcome& outcome,
+                      bool is_sampled, MonotonicTime now) {
+    const Duration cost = estimate_base_cost(record) + outcome.reported_cost;
+    controllers_[partition].record_outcome(cost);
+    if (is_sampled) charge_sample(controllers_[partition], outcome, cost, now);
+  }
+
+ private:
+  // A local address and port as the outside sees them. Only outcomes show which subscriber a NAT
+  // has given them to.
+  struct Endpoint {
+    std::uint32_t tag : 28 = 0;
+    // This many inbound packets are never shed. Otherwise the subscriber's connection attempts
+    // would go unanswered, and it would look like a scanner.
+    std::uint32_t expected_reply_count : 4 = 0;
+    SubscriberHash subscriber = 0;
+  };
+
+  static constexpr std::size_t kEndpointCount = 1U << 18U;
+
+  static Duration estimate_base_cost(const Record& record) {
+    return 1us + std::chrono::nanoseconds(record.body.size());
+  }
+
+  bool begin_sample(const Record& record);
+  void charge_sample(const OverloadController& controller, const Outcome& outcome, Duration cost,
+                     MonotonicTime now);
+  SubscriberHash learn_endpoint(const Packet& received, const Packet& forwarded);
+  SubscriberHash identify_subscriber(const Packet& received, const Endpoint* endpoint) const;
+  Endpoint* find_destination(const Packet& received);
+  std::uint64_t hash_endpoint(const FlowKey& flow) const;
+  std::uint32_t generate_random() { return mix_hash(seed_, mix_hash(seed_, ++random_count_)); }
+
+  std::uint64_t seed_;
+  std::uint64_t random_count_ = 0;
+  std::uint32_t sample_countdown_ = 1;
+  Packet sample_;                                // As the edge received it.
+  std::vector<OverloadController> controllers_;  // By partition.
+  SubscriberLoads loads_;
+  std::vector<Endpoint> endpoints_ = std::vector<Endpoint>(kEndpointCount);  // Direct-mapped.
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,182 @@
+#include "edge/overload_controller.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <utility>
+
+#include "edge/subscriber_loads.h"
+
+namespace chainkeeper {
+namespace {
+
+// The reasons for these values are in journal/overload.md.
+constexpr Duration kMinTargetDelay = 5ms;
+constexpr Duration kMaxBaselineDelay = 40ms;
+
+// The time constants of the exponential averages.
+constexpr Duration kProcessedLoadPeriod = 30ms;
+constexpr Duration kHistogramPeriod = 100ms;
+constexpr Duration kBaselineLoadPeriod = 500ms;
+constexpr Duration kBaselineDelayPeriod = 3s;
+
+constexpr int kSurgeGrowthCount = 3;
+constexpr double kSurgeLoadFactor = 1.25;
+constexpr double kSurgeExcessCost = 5000;
+
+constexpr Duration kBacklogDelay = 100ms;
+constexpr Duration kBacklogDuration = 3s;
+constexpr Duration kStallDuration = 1s;
+
+constexpr double kMinBaselineFactor = 1.1;
+constexpr double kMinCapacityShare = 0.85;
+constexpr Duration kMinLoadDoublingTime = 100s;
+constexpr Duration kSheddingHoldTime = 1s;
+// Each bin is admitted with this fraction of the probability of the previous one.
+constexpr double kBinShareFactor = 0.25;
+
+double get_decay_factor(double seconds, Duration period) {
+  return 1 / (1 + seconds / to_seconds(period));
+}
+
+void update_average(double& average, double sample, double seconds, Duration period) {
+  average = sample + (average - sample) * get_decay_factor(seconds, period);
+}
+
+}  // namespace
+
+bool OverloadController::admit_packet(float cost, float subscriber_load,
+                                      std::uint32_t random_bits) {
+  Episode& episode = *episode_;
+  // The exponent and the two highest bits of the mantissa.
+  const std::size_t bin = std::min<std::size_t>(
+      (std::bit_cast<std::uint32_t>(1 + subscriber_load) - std::bit_cast<std::uint32_t>(1.0F)) >>
+          21U,
+      kBinCount - 1);
+  episode.offered_cost += cost;
+  episode.histogram[bin] += cost;
+  if (bin < episode.first_shed_bin) return true;
+  static_assert(kBinShareFactor == 0x1p-2);
+  const auto limit = static_cast<std::uint64_t>(episode.admitted_share * 0x1p32);
+  return random_bits < limit >> std::min<std::size_t>(2 * (bin - episode.first_shed_bin), 63);
+}
+
+void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, MonotonicTime now) {
+  const double seconds = to_seconds(now - std::exchange(step_time_, now));
+  double load =
+      to_microseconds(total_cost_ - std::exchange(step_total_cost_, total_cost_)) / seconds;
+  update_average(processed_load_, load, seconds, kProcessedLoadPeriod);
+  const Duration target_delay = get_target_delay();
+  if (episode_) {
+    Episode& episode = *episode_;
+    // A stall must not lower the baseline.
+    load = std::max(baseline_load_, processed_load_);
+    const double factor = get_decay_factor(seconds, kHistogramPeriod);
+    for (float& cost : episode.histogram) cost = cost > 0.01 ? cost * factor : 0;
+    episode.histogram_seconds = (episode.histogram_seconds + seconds) * factor;
+    episode.recent_seconds = (episode.recent_seconds + seconds) *
+                             get_decay_factor(seconds, SubscriberLoad::kRecentPeriod);
+    if (const std::optional<double> capacity = measure_capacity(episode, is_queue_full, now)) {
+      start_shedding(episode, kMinCapacityShare * *capacity, now);
+    } else if (!episode.is_shedding && detect_surge(episode, seconds)) {
+      start_shedding(episode, std::max(kMinBaselineFactor * baseline_load_, processed_load_ / 2),
+                     now);
+    }
+    episode.offered_cost = 0;
+    if (episode.is_shedding) {
+      select_shed_bins(episode, compute_allowed_load(episode, queueing_delay, now));
+      if (episode.first_shed_bin < kBinCount) episode.shed_time = now;
+      episode.is_shedding = now - episode.shed_time < kSheddingHoldTime;
+    }
+    if (!episode.is_shedding && queueing_delay < target_delay * 3 / 4) episode_.reset();
+  } else if (queueing_delay > target_delay) {
+    episode_ = Episode();
+    ++episode_count_;
+  }
+  if (!is_shedding()) {
+    update_average(baseline_load_, load, seconds, kBaselineLoadPeriod);
+    if (frame_delay_) {
+      update_average(baseline_delay_seconds_,
+                     to_seconds(std::min({*frame_delay_, target_delay, kMaxBaselineDelay})),
+                     to_seconds(now - progress_time_), kBaselineDelayPeriod);
+    }
+  }
+  if (std::exchange(frame_delay_, std::nullopt)) progress_time_ = now;
+}
+
+bool OverloadController::detect_surge(Episode& episode, double seconds) const {
+  episode.excess_cost = std::max(
+      episode.excess_cost + episode.offered_cost - kSurgeLoadFactor * baseline_load_ * seconds,
+      0.0);
+  if (!frame_delay_) return false;
+  if (*frame_delay_ > episode.max_frame_delay) {
+    episode.max_frame_delay = *frame_delay_;
+    episode.growth_count = std::min(episode.growth_count + 1, kSurgeGrowthCount);
+  } else if (*frame_delay_ < episode.max_frame_delay - kMinTargetDelay) {
+    episode.growth_count = 0;
+  }
+  return episode.growth_count == kSurgeGrowthCount && episode.excess_cost >= kSurgeExcessCost;
+}
+
+// Returns the load that the partition processed while its backlog grew for too long.
+std::optional<double> OverloadController::measure_capacity(Episode& episode, bool is_queue_full,
+                                                           MonotonicTime now) const {
+  std::optional<Backlog>& backlog = episode.backlog;
+  if (backlog) backlog->has_filled_queue |= is_queue_full;
+  if (!frame_delay_) return std::nullopt;
+  if (*frame_delay_ < kBacklogDelay) {
+    backlog.reset();
+    return std::nullopt;
+  }
+  if (!backlog || *frame_delay_ < backlog->max_delay - kBacklogDelay ||
+      now - progress_time_ >= kStallDuration) {
+    backlog = {now, *frame_delay_, total_cost_};
+  }
+  backlog->max_delay = std::max(backlog->max_delay, *frame_delay_);
+  const Duration duration = now - backlog->time;
+  // A constant delay may be that of the path, which shedding does not shorten.
+  const bool has_grown =
+      backlog->has_filled_queue || *frame_delay_ > backlog->delay + kBacklogDelay / 2;
+  if (!has_grown || duration < (episode.is_shedding ? kStallDuration : kBacklogDuration)) {
+    return std::nullopt;
+  }
+  return to_microseconds(total_cost_ - backlog->total_cost) / to_seconds(duration);
+}
+
+void OverloadController::start_shedding(Episode& episode, double min_load, MonotonicTime now) {
+  episode.is_shedding = true;
+  episode.min_load = min_load;
+  episode.shed_time = episode.min_load_time = now;
+  episode.backlog.reset();
+}
+
+double OverloadController::compute_allowed_load(Episode& episode, Duration queueing_delay,
+                                                MonotonicTime now) const {
+  const double delay_ratio = to_seconds(queueing_delay) / to_seconds(get_target_delay());
+  // The minimum keeps a failover during an overload from shedding everything. It rises while the
+  // delay stays far above the target, in case the delay has another cause.
+  if (delay_ratio < 2) episode.min_load_time = now;
+  const double growth = to_seconds(now - episode.min_load_time) / to_seconds(kMinLoadDoublingTime);
+  return std::max(processed_load_ * std::max(1 + (1 - delay_ratio) / 3, 0.5),
+                  episode.min_load * (1 + growth));
+}
+
+void OverloadController::select_shed_bins(Episode& episode, double allowed_load) {
+  // For each bin, the cost that is admitted from it and the higher ones if all of its own is.
+  std::array<double, kBinCount + 1> tail_costs{};
+  for (std::size_t bin = kBinCount; bin-- > 0;) {
+    tail_costs[bin] = episode.histogram[bin] + kBinShareFactor * tail_costs[bin + 1];
+  }
+  double allowed_cost = allowed_load * episode.histogram_seconds;
+  std::size_t& bin = episode.first_shed_bin = 0;
+  for (; bin < kBinCount && tail_costs[bin] <= allowed_cost; ++bin) {
+    allowed_cost -= episode.histogram[bin];
+  }
+  episode.admitted_share = bin < kBinCount ? allowed_cost / tail_costs[bin] : 1;
+}
+
+Duration OverloadController::get_target_delay() const {
+  return kMinTargetDelay + std::chrono::duration_cast<Duration>(1.5s * baseline_delay_seconds_);
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "base/monotonic_time.h"
+
+namespace chainkeeper {
+
+inline float to_microseconds(Duration duration) {
+  return std::chrono::duration<float, std::micro>(duration).count();
+}
+
+// Decides from the delays at one edge whether a partition is overloaded, and which packets are then
+// shed. A cost is an estimate of CPU time in microseconds, and a load is a cost per second.
+//
+// A failover also delays packets, but its backlog shrinks once outcomes arrive again. A slow node
+// loses its work within seconds. So shedding starts only if the delay grows while outcomes arrive
+// and the offered load has risen, or if the backlog has grown for seconds.
+class OverloadController {
+ public:
+  // While it is, the caller passes every offered packet to admit_packet.
+  bool is_congested() const { return episode_.has_value(); }
+  bool is_shedding() const { return episode_ && episode_->is_shedding; }
+
+  // Identifies the current interval of congestion.
+  std::uint16_t get_episode() const { return episode_count_; }
+  // Returns the episode's duration, decayed like SubscriberLoad::recent_cost.
+  float get_recent_seconds() const { return episode_->recent_seconds; }
+
+  // Returns false if the packet must be shed. Those with the highest `subscriber_load` go first.
+  bool admit_packet(float cost, float subscriber_load, std::uint32_t random_bits);
+
+  void record_outcome(Duration cost) { total_cost_ += cost; }
+  // `delay` lasted from the flush of a frame to its last outcome.
+  void record_frame_delay(Duration delay) { frame_delay_ = delay; }
+
+  // `queueing_delay` is the age of the oldest record without an outcome.
+  void poll(Duration queueing_delay, bool is_queue_full, MonotonicTime now) {
+    if (now - step_time_ >= kStepInterval) run_step(queueing_delay, is_queue_full, now);
+  }
+
+ private:
+  static constexpr Duration kStepInterval = 3ms;
+  static constexpr std::size_t kBinCount = 96;  // Four for each factor of 2 in subscriber load.
+
+  // The start of an interval in which the delay has been long, and has not shrunk.
+  struct Backlog {
+    MonotonicTime time;
+    Duration delay{};
+    Duration total_cost{};
+    Duration max_delay{};
+    bool has_filled_queue = false;
+  };
+
+  struct Episode {
+    float recent_seconds = 0.003F;
+    double offered_cost = 0;                   // Since the last step.
+    std::array<float, kBinCount> histogram{};  // The offered costs, decayed.
+    double histogram_seconds = 0;              // Decayed alike.
+
+    double excess_cost = 0;  // A cumulative sum of the offered cost beyond the baseline.
+    Duration max_frame_delay{};
+    int growth_count = 0;  // The steps that raised `max_frame_delay` since the delay last fell.
+    std::optional<Backlog> backlog;
+
+    bool is_shedding = false;
+    MonotonicTime shed_time;
+    double min_load = 0;  // This much is admitted whatever the delay.
+    MonotonicTime min_load_time;
+    std::size_t first_shed_bin = kBinCount;
+    double admitted_share = 1;  // Of that bin.
+  };
+
+  void run_step(Duration queueing_delay, bool is_queue_full, MonotonicTime now);
+  bool detect_surge(Episode& episode, double seconds) const;
+  std::optional<double> measure_capacity(Episode& episode, bool is_queue_full,
+                                         MonotonicTime now) const;
+  static void start_shedding(Episode& episode, double min_load, MonotonicTime now);
+  double compute_allowed_load(Episode& episode, Duration queueing_delay, MonotonicTime now) const;
+  static void select_shed_bins(Episode& episode, double allowed_load);
+  Duration get_target_delay() const;
+
+  MonotonicTime step_time_;
+  MonotonicTime progress_time_;
+  Duration total_cost_{};                // Of all outcomes.
+  Duration step_total_cost_{};           // The same at the last step.
+  std::optional<Duration> frame_delay_;  // The latest since the last step.
+  double processed_load_ = 0;
+  // Both describe the time before any shedding.
+  double baseline_load_ = 0;
+  double baseline_delay_seconds_ = 0;
+  std::uint16_t episode_count_ = 0;
+  std::optional<Episode> episode_;
+};
+
+}  // namespace chainkeeper

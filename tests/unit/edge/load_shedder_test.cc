@@ -1,0 +1,300 @@
+#include "edge/load_shedder.h"
+
+#include <deque>
+#include <random>
+#include <string>
+
+#include <gtest/gtest.h>
+
+#include "chainkeeper/packet_builder.h"
+#include "packet/rewrite.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr Duration kTick = 500us;
+constexpr Duration kPacketCost = 5us;
+constexpr double kCapacity = 1s / kPacketCost;
+constexpr std::uint32_t kFirstSubscriberAddress = 0x6440'0000;
+constexpr std::uint32_t kFirstPublicAddress = 0xc612'0000;
+constexpr std::uint32_t kPublicAddressCount = 100;
+
+// Subscribers that behave alike.
+struct Group {
+  std::uint32_t first_subscriber = 0;
+  std::uint32_t subscriber_count = 0;
+  double packets_per_second = 0;
+  double outbound_share = 0.3;
+  Duration reported_cost{};
+  bool gets_replies = false;  // One for each outbound packet.
+  bool has_mappings = true;
+
+  struct Counters {
+    std::uint64_t offered_count = 0;
+    std::uint64_t shed_count = 0;
+    std::uint64_t reply_count = 0;
+    std::uint64_t shed_reply_count = 0;
+    std::uint64_t late_count = 0;  // Over 25 ms.
+    Duration max_delay{};
+  } counters;
+
+  double get_shed_share() const { return 1.0 * counters.shed_count / counters.offered_count; }
+  double get_late_share() const { return 1.0 * counters.late_count / counters.offered_count; }
+};
+
+// Models a partition as a FIFO queue in front of a NAT. Each public address has subscribers of
+// every group.
+class LoadShedderTest : public testing::Test {
+ protected:
+  // Starts at 70% of the capacity. Each of `downloaders` has more load than each of `causers` will.
+  LoadShedderTest() {
+    run_for(5s);
+    browsers.packets_per_second = 0.5 * kCapacity;
+    run_for(2s);
+    reset_counters();
+  }
+
+  void run_for(Duration duration) {
+    for (const MonotonicTime end = now_ + duration; now_ < end; now_ += kTick) {
+      for (Group* group : {&browsers, &downloaders, &causers}) offer_packets(*group);
+      for (; !replies_.empty() && replies_.front().time <= now_; replies_.pop_front()) {
+        Group::Counters& counters = replies_.front().group->counters;
+        ++counters.reply_count;
+        counters.shed_reply_count += offer_packet(replies_.front()) ? 0 : 1;
+      }
+      process_packets();
+      shedder_.get_controller(0).poll(queue_.empty() ? 0s : now_ - queue_.front().time,
+                                      /*is_queue_full=*/false, now_);
+    }
+  }
+
+  void reset_counters() { browsers.counters = downloaders.counters = causers.counters = {}; }
+
+  void expect_protected_bystanders() {
+    for (const Group* group : {&browsers, &downloaders}) {
+      EXPECT_LT(group->get_shed_share(), 0.001);
+      EXPECT_LT(group->get_late_share(), 0.03);  // The first 150 ms of 5 s.
+    }
+  }
+
+  void expect_no_shedding() {
+    for (const Group* group : {&browsers, &downloaders, &causers}) {
+      EXPECT_EQ(group->counters.shed_count, 0);
+    }
+  }
+
+  Group browsers{0, 10'000};
+  Group downloaders{10'000, 4, 0.2 * kCapacity};
+  Group causers{10'004, 100};
+  double speed = 1;
+  Duration path_delay = 1ms;
+
+ private:
+  struct QueuedPacket {
+    Group* group = nullptr;
+    std::uint32_t subscriber = 0;
+    std::uint16_t port_offset = 0;
+    Direction direction = Direction::kOutbound;
+    MonotonicTime time;
+    PacketBytes bytes;
+
+    Endpoint get_endpoint(bool is_public) const {
+      if (!is_public)
+        return {IpAddress::from_ipv4(kFirstSubscriberAddress + subscriber), port_offset};
+      return {
+          IpAddress::from_ipv4(kFirstPublicAddress + subscriber % kPublicAddressCount),
+          static_cast<std::uint16_t>(1024 + subscriber / kPublicAddressCount * 512 + port_offset)};
+    }
+  };
+
+  void offer_packets(Group& group) {
+    if (group.packets_per_second == 0) return;
+    std::poisson_distribution<int> packet_counts(group.packets_per_second * to_seconds(kTick));
+    for (int count = packet_counts(random_); count > 0; --count) {
+      const bool is_outbound = std::bernoulli_distribution(group.outbound_share)(random_);
+      offer_packet(
+          {&group,
+           static_cast<std::uint32_t>(group.first_subscriber + random_() % group.subscriber_count),
+           static_cast<std::uint16_t>(is_outbound && group.gets_replies ? 2 + random_() % 510 : 1),
+           is_outbound ? Direction::kOutbound : Direction::kInbound, now_});
+    }
+  }
+
+  bool offer_packet(QueuedPacket packet) {
+    const bool is_inbound = packet.direction == Direction::kInbound;
+    PacketSpec spec{packet.get_endpoint(is_inbound), {IpAddress::from_ipv4(0xcb00'7101), 443}};
+    if (is_inbound) std::swap(spec.source, spec.destination);
+    packet.bytes = build_packet(spec);
+    ++packet.group->counters.offered_count;
+    if (shedder_.is_congested(0) &&
+        !shedder_.admit_packet(0, {get_record_kind(packet.direction), {}, packet.bytes}, now_)) {
+      ++packet.group->counters.shed_count;
+      return false;
+    }
+    queue_.push_back(std::move(packet));
+    return true;
+  }
+
+  void process_packets() {
+    cpu_time_ =
+        std::min(cpu_time_, Duration{}) + std::chrono::duration_cast<Duration>(speed * kTick);
+    for (; !queue_.empty() && cpu_time_ > 0s && now_ - queue_.front().time >= path_delay;
+         queue_.pop_front()) {
+      cpu_time_ -= kPacketCost + queue_.front().group->reported_cost;
+      finish_packet(queue_.front());
+    }
+  }
+
+  void finish_packet(QueuedPacket& packet) {
+    Group& group = *packet.group;
+    const Record record{get_record_kind(packet.direction), {}, packet.bytes};
+    Outcome outcome{
+        .kind = record.kind, .verdict = Verdict::kDrop, .reported_cost = group.reported_cost};
+    const bool is_sampled = shedder_.sample_record(0, record);
+    const bool is_outbound = packet.direction == Direction::kOutbound;
+    if (group.has_mappings) {
+      const Endpoint endpoint = packet.get_endpoint(is_outbound);
+      rewrite_local_endpoint(packet.bytes, packet.direction, endpoint.address.to_ipv4(),
+                             endpoint.port);
+      outcome.verdict = Verdict::kForward;
+      outcome.packet = packet.bytes;
+    }
+    shedder_.record_outcome(0, record, outcome, is_sampled, now_);
+    const Duration delay = now_ - packet.time;
+    shedder_.get_controller(0).record_frame_delay(delay);
+    group.counters.max_delay = std::max(group.counters.max_delay, delay);
+    group.counters.late_count += delay > 25ms ? 1 : 0;
+    if (is_outbound && group.gets_replies) {
+      replies_.push_back(
+          {&group, packet.subscriber, packet.port_offset, Direction::kInbound, now_ + 30ms});
+    }
+  }
+
+  LoadShedder shedder_{/*partition_count=*/1, /*seed=*/7};
+  std::mt19937_64 random_{1};  // NOLINT(cert-msc*)
+  MonotonicTime now_{1000s};
+  Duration cpu_time_{};  // What the current tick has left.
+  std::deque<QueuedPacket> queue_;
+  std::deque<QueuedPacket> replies_;
+};
+
+TEST_F(LoadShedderTest, ShedsAPacketFloodFromItsSubscribersAndThenRecovers) {
+  causers.packets_per_second = 1.3 * kCapacity;
+  run_for(5s);
+
+  expect_protected_bystanders();
+  EXPECT_NEAR(causers.get_shed_share(), 1 / 1.3, 0.03);  // They get the spare capacity.
+
+  causers.packets_per_second = 0.01 * kCapacity;
+  run_for(1s);
+  reset_counters();
+  run_for(500ms);
+
+  expect_no_shedding();
+  EXPECT_LE(browsers.counters.max_delay, 2ms);
+}
+
+TEST_F(LoadShedderTest, ShedsCostlyPacketsOfASubscriberWhoSendsFew) {
+  causers = {causers.first_subscriber, 1, 260, /*outbound_share=*/0, /*reported_cost=*/5ms};
+  browsers.packets_per_second *= 1.1;
+  run_for(5s);
+
+  EXPECT_GT(causers.get_shed_share(), 0.7);
+  EXPECT_LT(browsers.get_shed_share(), 0.001);
+  EXPECT_LT(downloaders.get_shed_share(), 0.001);
+  EXPECT_LT(browsers.counters.max_delay, 100ms);
+}
+
+TEST_F(LoadShedderTest, ShedsCostlyPayloadFromItsSubscribers) {
+  causers.reported_cost = 9 * kPacketCost;
+  causers.packets_per_second = 0.13 * kCapacity;
+  run_for(5s);
+
+  expect_protected_bystanders();
+  EXPECT_NEAR(causers.get_shed_share(), 1 / 1.3, 0.03);
+}
+
+TEST_F(LoadShedderTest, ShedsAFloodOfUnmappedPortsWithoutTheSubscribersOfThatAddress) {
+  causers = {causers.first_subscriber, 4, 1.3 * kCapacity, /*outbound_share=*/0};
+  causers.has_mappings = false;
+  run_for(5s);
+
+  expect_protected_bystanders();
+}
+
+TEST_F(LoadShedderTest, AdmitsTheRepliesToAdmittedAttempts) {
+  causers.packets_per_second = 1.3 * kCapacity;
+  causers.gets_replies = true;
+  run_for(2s);
+
+  EXPECT_GT(causers.get_shed_share(), 0.7);
+  EXPECT_GT(causers.counters.reply_count, 10'000);
+  EXPECT_LT(causers.counters.shed_reply_count, causers.counters.reply_count / 100);
+}
+
+TEST_F(LoadShedderTest, ShedsNothingInFailovers) {
+  for (const Duration stall : {15ms, 70ms, 300ms, 300ms, 4000ms}) {
+    speed = 0;
+    run_for(stall);
+    speed = 1;
+    run_for(100ms);
+  }
+  run_for(11s);
+
+  expect_no_shedding();
+  EXPECT_GT(browsers.counters.max_delay, 4s);
+}
+
+TEST_F(LoadShedderTest, ShedsNothingIfTheLoadRisesWithinTheCapacityDuringAFailover) {
+  causers.packets_per_second = 0.7 * kCapacity;
+  speed = 0;
+  run_for(300ms);
+  speed = 2;
+  run_for(1s);
+
+  expect_no_shedding();
+}
+
+TEST_F(LoadShedderTest, ShedsNothingWhileASlowNodeIsReplaced) {
+  speed = 0.1;
+  run_for(2s);
+  speed = 1;
+  run_for(7s);
+
+  expect_no_shedding();
+}
+
+TEST_F(LoadShedderTest, ShedsNothingOnASlowPath) {
+  path_delay = 150ms;
+  run_for(8s);
+
+  expect_no_shedding();
+}
+
+TEST_F(LoadShedderTest, KeepsBystandersThroughAFailoverDuringAnOverload) {
+  causers.packets_per_second = 1.3 * kCapacity;
+  run_for(1s);
+  reset_counters();
+  speed = 0;
+  run_for(300ms);
+  speed = 1;
+  run_for(2s);
+
+  EXPECT_LT(browsers.get_shed_share(), 0.001);
+  EXPECT_LT(downloaders.get_shed_share(), 0.001);
+}
+
+TEST_F(LoadShedderTest, ShedsFromTheHeaviestAfterALastingLossOfCapacity) {
+  speed = 0.6;
+  run_for(11s);
+  EXPECT_LT(browsers.counters.max_delay, 700ms);
+  reset_counters();
+  run_for(2s);
+
+  EXPECT_NEAR(downloaders.get_shed_share(), 0.5, 0.1);
+  EXPECT_LT(browsers.get_shed_share(), 0.02);
+  EXPECT_LT(browsers.counters.max_delay, 100ms);
+}
+
+}  // namespace
+}  // namespace chainkeeper
