@@ -156,7 +156,7 @@ class Session {
       rate *= step;
       step = std::min(step + 0.05, 2.0);
       const TrialResult result = measure_briefly(rate).result;
-      carried_rate = result.sent.packet_count / to_seconds(result.traffic.duration);
+      carried_rate = result.traffic.stamped_count / to_seconds(result.traffic.duration);
       highest_rate = std::max(highest_rate, carried_rate);
     }
     generator_.run_trial({held_rate / 2, std::min(kBriefTrialDuration, options_.duration)});
@@ -171,7 +171,10 @@ class Session {
     if (has_faults && options_.is_soak) {
       random_injector.emplace(*cluster_, config_, options_.cluster.random_seed, options_.duration);
     }
-    report.measurement = measure_trial({packets_per_second, options_.duration}, &injector);
+    report.measurement = measure_trial({.packets_per_second = packets_per_second,
+                                        .duration = options_.duration,
+                                        .overload = has_faults ? options_.overload : std::nullopt},
+                                       &injector);
     report.measurement.memory_samples = monitor.finish();
     report.measurement.cluster.injected_fault_count = injector.get_injected_count();
     if (!random_injector) return;

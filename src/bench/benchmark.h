@@ -13,7 +13,8 @@ struct BenchmarkOptions {
   std::vector<double> rates;  // One trial each, in packets per second. Empty: search.
   Duration duration{};
   FaultSchedule faults;
-  bool is_soak = false;  // Random faults instead of `faults`.
+  std::optional<OverloadPlan> overload;  // In the same trial as the faults.
+  bool is_soak = false;                  // Random faults instead of `faults`.
   std::uint32_t core_count = 1;
   std::vector<std::uint32_t> service_cpus;  // See CpuPlan; empty for no pinning.
   GeneratorOptions generator;

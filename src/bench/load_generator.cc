@@ -63,7 +63,7 @@ void LoadGenerator::open_flows() {
 TrialResult LoadGenerator::run_trial(const TrialPlan& plan,
                                      const ProgressHandler& report_progress) {
   for (const auto& traffic : partitions_) traffic->set_rate(time_, plan.packets_per_second);
-  TrialControl control{.start = time_, .end = time_ + plan.duration};
+  TrialControl control{.start = time_, .end = time_ + plan.duration, .overload = plan.overload};
   if (plan.stops_on_failure) {
     control.max_late_count = static_cast<std::uint64_t>(kMaxLateShare * plan.packets_per_second *
                                                         to_seconds(plan.duration));

@@ -43,7 +43,20 @@ constexpr double kTrainsPerFlow =
     (kPacketsPerNewFlow * (1 - kOverLimitPacketShare) - kControlPacketsPerFlow) / kMeanTrainLength;
 constexpr double kMaxEndProbability = (kEndProbabilityExponent + 1) / kTrainsPerFlow;
 
+std::uint64_t get_remote_address(const PacketSpec& spec) {
+  return (spec.direction == kOutbound ? spec.destination : spec.source).address;
+}
+
 }  // namespace
+
+Translation read_translation(const Outcome& outcome) {
+  const std::size_t header_byte_count = ipv4::get_header_byte_count(outcome.packet);
+  if (header_byte_count == 0 || outcome.packet.size() < header_byte_count + udp::kHeaderBytes) {
+    return {};
+  }
+  return {load_big_endian32(outcome.packet.data() + ipv4::kSourceOffset),
+          load_big_endian16(outcome.packet.data() + header_byte_count)};
+}
 
 StreamCounters& StreamCounters::operator+=(const StreamCounters& other) {
   packet_count += other.packet_count;
@@ -52,13 +65,18 @@ StreamCounters& StreamCounters::operator+=(const StreamCounters& other) {
   probe_count += other.probe_count;
   over_limit_count += other.over_limit_count;
   signature_count += other.signature_count;
+  signature_after_gap_count += other.signature_after_gap_count;
   return *this;
 }
 
 StreamCounters StreamCounters::operator-(const StreamCounters& other) const {
-  return {packet_count - other.packet_count,         byte_count - other.byte_count,
-          new_flow_count - other.new_flow_count,     probe_count - other.probe_count,
-          over_limit_count - other.over_limit_count, signature_count - other.signature_count};
+  return {packet_count - other.packet_count,
+          byte_count - other.byte_count,
+          new_flow_count - other.new_flow_count,
+          probe_count - other.probe_count,
+          over_limit_count - other.over_limit_count,
+          signature_count - other.signature_count,
+          signature_after_gap_count - other.signature_after_gap_count};
 }
 
 PacketStream::PacketStream(const TrafficModel& model, std::uint32_t partition,
@@ -132,15 +150,17 @@ std::uint64_t PacketStream::count_established_flows() const {
   return std::ranges::count_if(flows_, &Flow::is_established);
 }
 
-void PacketStream::learn_translation(const Outcome& outcome) {
-  awaited_indexes_.pop_front();
-  const std::size_t header_byte_count = ipv4::get_header_byte_count(outcome.packet);
-  if (header_byte_count == 0 || outcome.packet.size() < header_byte_count + udp::kHeaderBytes) {
-    translations_.emplace_back();
-    return;
+void PacketStream::record_shed_packet() {
+  const PacketSpec& spec = train_.get_taken_packet();
+  if (spec.is_tcp && remote_hosts_with_gaps_.insert(get_remote_address(spec)).second) {
+    count_signature_after_gap();
   }
-  translations_.push_back({load_big_endian32(outcome.packet.data() + ipv4::kSourceOffset),
-                           load_big_endian16(outcome.packet.data() + header_byte_count)});
+}
+
+void PacketStream::count_signature_after_gap() {
+  counters_.signature_after_gap_count +=
+      notes_.last_packet_counter == &counters_.signature_count && train_.is_empty() &&
+      remote_hosts_with_gaps_.contains(get_remote_address(train_.get_taken_packet()));
 }
 
 // Skips the send times at which there is nothing to send.

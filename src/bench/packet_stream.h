@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <unordered_set>
 #include <vector>
 
 #include "bench/mobile_planner.h"
@@ -30,6 +31,9 @@ struct Translation {
   std::uint16_t port = 0;
 };
 
+// `outcome` is that of a flow's first packet.
+Translation read_translation(const Outcome& outcome);
+
 // Totals of the packets that a stream has written.
 struct StreamCounters {
   std::uint64_t packet_count = 0;
@@ -38,6 +42,8 @@ struct StreamCounters {
   std::uint64_t probe_count = 0;
   std::uint64_t over_limit_count = 0;  // Packets that kThrottledLimit refuses.
   std::uint64_t signature_count = 0;
+  // Those in a flow that has lost a packet to shedding. Nothing retransmits it, so the gap stays.
+  std::uint64_t signature_after_gap_count = 0;
 
   StreamCounters& operator+=(const StreamCounters& other);
   StreamCounters operator-(const StreamCounters& other) const;
@@ -70,10 +76,14 @@ class PacketStream {
     return true;
   }
 
+  // The packet that was just written is not sent. It still needs an outcome, in its turn.
+  void record_shed_packet();
+
   // Call it with the outcome of each packet, in order.
   void handle_outcome(const Outcome& outcome) {
     if (!awaited_indexes_.empty() && awaited_indexes_.front() == outcome_count_) [[unlikely]] {
-      learn_translation(outcome);
+      awaited_indexes_.pop_front();
+      translations_.push_back(read_translation(outcome));
     }
     ++outcome_count_;
   }
@@ -124,13 +134,16 @@ class PacketStream {
   void count_packet(const PacketSpec& spec) {
     ++counters_.packet_count;
     counters_.byte_count += spec.ip_byte_count;
-    if (notes_.last_packet_counter && train_.is_empty()) ++*notes_.last_packet_counter;
+    if (notes_.last_packet_counter && train_.is_empty()) {
+      ++*notes_.last_packet_counter;
+      if (!remote_hosts_with_gaps_.empty()) count_signature_after_gap();
+    }
     if (notes_.inbound_bucket && spec.direction == Direction::kInbound) [[unlikely]] {
       counters_.over_limit_count +=
           !notes_.inbound_bucket->try_take(spec.ip_byte_count, next_time_);
     }
   }
-  void learn_translation(const Outcome& outcome);
+  void count_signature_after_gap();
 
   bool plan_next_train(Time end);
   bool plan_train();
@@ -184,6 +197,7 @@ class PacketStream {
   std::size_t requested_translation_count_ = 0;
   std::deque<std::uint64_t> awaited_indexes_;  // Of the first packets without an outcome.
   std::uint64_t outcome_count_ = 0;
+  std::unordered_set<std::uint64_t> remote_hosts_with_gaps_;
 };
 
 }  // namespace chainkeeper::bench

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "bench/overload_stream.h"
 #include "bench/packet_stream.h"
 #include "verify/outcome_digests.h"
 
@@ -18,7 +19,7 @@ struct RateChange {
 };
 
 // Records only the rate schedule, the translations, digests of the outcomes and, with the live
-// clock, the stamp time of each batch.
+// clock, the stamp time of each batch and the packets that were shed or added.
 class PartitionTraffic final : public PartitionSource {
  public:
   PartitionTraffic(const TrafficModel& model, std::uint32_t partition);
@@ -38,12 +39,29 @@ class PartitionTraffic final : public PartitionSource {
 
   Time get_last_due_time() const { return last_due_time_; }
 
+  // Call it, instead of record_due_time, for a packet of the stream that is shed.
+  void record_shed_packet(Time due_time);
+
+  OverloadStream& get_overload_stream() { return *overload_stream_; }
+  // Returns this partition's share of an overload.
+  double get_overload_share() const;
+  // Call it for each packet of an overload that is sent. It commits `step`.
+  void record_added_packet(OverloadStep step, Time due_time);
+
+  // Returns whether the next outcome is that of such a packet.
+  bool awaits_added_packet() const { return outcome_position_ == next_edit_position_; }
+
   // Returns the time at which the packet was due.
   Time handle_outcome(const Outcome& outcome) {
     position_.advance(outcome);
     if (outcome.kind == RecordKind::kTick && outcome.verdict != Verdict::kLost)
       return last_due_time_;
-    stream_->handle_outcome(outcome);
+    if (awaits_added_packet()) [[unlikely]] {
+      handle_added_outcome(outcome);
+    } else {
+      stream_->handle_outcome(outcome);
+      if (++outcome_position_ == next_edit_position_) skip_shed_outcomes();
+    }
     digests_.add_outcome(outcome);
     if (outcome.is_omission_refused) refused_sequences_.push_back(outcome.sequence);
     return uses_live_clock_ ? record_stamp(outcome) : outcome.time;
@@ -57,12 +75,29 @@ class PartitionTraffic final : public PartitionSource {
   void check_end() override { digests_.check_end(); }
 
  private:
+  // A difference between the stream's packets and those that were sent.
+  struct Edit {
+    std::uint64_t position : 45;  // The number of earlier packets of the stream.
+    bool is_shed : 1;             // The packet at `position`. Otherwise a step precedes it.
+    OverloadStep::Kind step_kind : 2;
+    std::uint16_t step_subscriber;
+
+    OverloadStep get_step() const { return {step_kind, step_subscriber}; }
+  };
+
+  void handle_added_outcome(const Outcome& outcome);
+  void skip_shed_outcomes();
   Time record_stamp(const Outcome& outcome);
   Time take_stamp_time();
 
   const TrafficModel& model_;
   std::uint32_t partition_;
   std::optional<PacketStream> stream_;
+  std::optional<OverloadStream> overload_stream_;
+  std::deque<Edit> edits_;
+  std::size_t next_edit_index_ = 0;  // The first one that the outcomes have not passed.
+  std::uint64_t next_edit_position_ = UINT64_MAX;
+  std::uint64_t outcome_position_ = 0;
   OutcomeDigests digests_;
   StampPosition position_;
   std::vector<RateChange> rate_changes_;

@@ -41,7 +41,7 @@ unsigned count_index_bits(const Prefix& prefix) {
   return std::min(host_length - std::min<unsigned>(prefix.length, host_length), kMaxIndexBitCount);
 }
 
-// The classes take a half, a quarter, an eighth and a sixteenth of the indexes, in that order.
+// The classes take a half, a quarter, an eighth and so on of the indexes, in their order.
 std::uint32_t get_class_size(const Prefix& prefix, SubscriberClass subscriber_class) {
   return (1U << count_index_bits(prefix)) >> (static_cast<unsigned>(subscriber_class) + 1);
 }
@@ -133,6 +133,7 @@ Population::Population(const TrafficOptions& options, const AddressPlan& plan)
     add_throttled_subscribers();
     add_scanners();
   }
+  add_overloading_subscribers();
   if (options.workload == Workload::kShared) {
     double sum = 0;
     for (std::uint32_t rank = 1; rank <= kSourceCount; ++rank) {
@@ -215,6 +216,16 @@ void Population::add_throttled_subscribers() {
       continue;
     owner.throttled_subscribers.push_back(subscriber);
     --missing_count;
+  }
+}
+
+void Population::add_overloading_subscribers() {
+  std::array ranges{make_range(SubscriberClass::kOverloading, /*prefers_ipv6=*/false),
+                    make_range(SubscriberClass::kOverloading, /*prefers_ipv6=*/true)};
+  ShareSelector ipv6_selector(ipv4_prefix_ && ipv6_prefix_ ? kIpv6FlowShare : 0);
+  for (std::uint32_t count = 0; count < options_.overloading_subscriber_count; ++count) {
+    const Subscriber subscriber = take_subscriber(ranges[ipv6_selector.select_item(1)]);
+    get_owner(subscriber).overloading_subscribers.push_back(subscriber);
   }
 }
 

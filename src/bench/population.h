@@ -12,7 +12,13 @@
 namespace chainkeeper::bench {
 
 // Each class takes its addresses from its own part of a subscriber prefix.
-enum class SubscriberClass : std::uint8_t { kStandard, kAggregate, kThrottled, kScanner };
+enum class SubscriberClass : std::uint8_t {
+  kStandard,
+  kAggregate,
+  kThrottled,
+  kScanner,
+  kOverloading
+};
 
 // Returns the part of `prefix` that holds `subscriber_class`.
 Prefix get_class_prefix(const Prefix& prefix, SubscriberClass subscriber_class);
@@ -25,8 +31,9 @@ struct Subscriber {
 
 struct PartitionHosts {
   std::vector<Subscriber> subscribers;
-  std::vector<Subscriber> throttled_subscribers;  // Each has one flow, beyond `flow_count`.
-  std::vector<Subscriber> scanners;               // Empty in most partitions.
+  std::vector<Subscriber> throttled_subscribers;    // Each has one flow, beyond `flow_count`.
+  std::vector<Subscriber> scanners;                 // Empty in most partitions.
+  std::vector<Subscriber> overloading_subscribers;  // They have no flows of the workload.
   std::vector<std::uint32_t> public_addresses;
   std::uint64_t flow_count = 0;
   // The probes that scanners send for each other attempt of this partition.
@@ -79,6 +86,7 @@ class Population {
   void add_subscribers();
   void add_throttled_subscribers();
   void add_scanners();
+  void add_overloading_subscribers();
 
   TrafficOptions options_;
   AddressPlan plan_;

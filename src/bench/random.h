@@ -49,5 +49,6 @@ inline constexpr std::uint64_t kRuleStream = 2;
 inline constexpr std::uint64_t kFirstPartitionStream = 3;
 inline constexpr std::uint64_t kFaultStream = UINT64_MAX;
 inline constexpr std::uint64_t kMobileContentStream = UINT64_MAX - 1;
+inline constexpr std::uint64_t kOverloadStream = UINT64_MAX - 2;
 
 }  // namespace chainkeeper::bench

@@ -199,9 +199,11 @@ std::string format_cpu(const Json& summary) {
 std::vector<std::string> check_expected_counts(const LoadedChain& chain, const Report& report) {
   const StreamCounters& sent = report.totals.sent;
   std::vector<std::string> errors;
-  if (report.observations.planted_alert_count != sent.signature_count) {
-    errors.push_back(fmt::format("{} planted signatures raised {} alerts", sent.signature_count,
-                                 report.observations.planted_alert_count));
+  const std::uint64_t alert_count = report.observations.planted_alert_count;
+  if (alert_count > sent.signature_count ||
+      alert_count < sent.signature_count - sent.signature_after_gap_count) {
+    errors.push_back(
+        fmt::format("{} planted signatures raised {} alerts", sent.signature_count, alert_count));
   }
   const std::uint64_t drop_count = count_drops(chain, report.totals, kOverLimitReason);
   // With the live clock, the rate limiter also refills its buckets between two trials.
@@ -272,6 +274,9 @@ Json make_report_summary(const LoadedChain& chain, const TrafficOptions& traffic
   summary["stolen_cpu_share"] = measurement.stolen_share;
   summary["disturbed"] = measurement.is_disturbed();
   if (report.search) add_search(*report.search, summary);
+  if (const auto& plan = measurement.plan.overload) {
+    summary["overload"] = describe_overload(*plan, measurement.result.overload);
+  }
   return summary;
 }
 
@@ -301,6 +306,7 @@ std::string format_report_summary(const Json& summary) {
   text += format_memory(summary.at("memory"));
   if (summary.contains("search")) text += format_search(summary.at("search"));
   if (summary.contains("soak")) text += format_soak(summary.at("soak"));
+  if (summary.contains("overload")) text += format_overload(summary.at("overload"));
   text += fmt::format("failovers   {:.0f} of instances, {:.0f} leader elections\n",
                       get_number("/instance_failovers"), get_number("/leader_failovers"));
   text += fmt::format("limit       no loss and p99 <= 5 ms at {:.0f} packets/s: {}\n",

@@ -15,6 +15,7 @@ constexpr std::uint32_t kMaxBurstPacketCount = 512;
 constexpr std::uint64_t kClosedLoopPendingCount = 2048;
 // All partitions share the shards, whose queues must stay short in a large cluster too.
 constexpr std::uint64_t kClosedLoopClusterPendingCount = 131'072;
+constexpr std::uint64_t kOpenLoopPendingCount = UINT64_MAX;
 // The packets that are not queued this long after the end of a trial count as lost.
 constexpr Duration kGracePeriod = 2s;
 constexpr Duration kOutcomeTimeout = 60s;
@@ -28,7 +29,8 @@ Sender::Sender(const ClusterAccess& access, const SenderOptions& options,
       transport_(options.address),
       client_(transport_, access,
               {.max_datagram_byte_count = options.max_datagram_byte_count,
-               .ignores_payload_waivers = options.ignores_payload_waivers}),
+               .ignores_payload_waivers = options.ignores_payload_waivers,
+               .sheds_load = true}),
       partitions_(std::move(partitions)),
       partitions_by_index_(access.layout.partition_count) {
   transport_.set_busy_poll_duration(options.busy_poll_duration);
@@ -62,7 +64,8 @@ TrialResult Sender::run_open_loop(TrialControl& control) {
       if (has_sent_all() || control.is_aborted || control.late_count > control.max_late_count)
         break;
       const Time due_time = std::min(control.start + (now - control.wall_start), control.end);
-      if (!send_packets(due_time, UINT64_MAX)) {
+      const bool has_more_overload = control.overload && send_overload(now - control.wall_start);
+      if (!send_packets(due_time, kOpenLoopPendingCount) && !has_more_overload) {
         flush_time += ((now - flush_time) / flush_interval_ + 1) * flush_interval_;
       }
       now = get_monotonic_time();
@@ -104,9 +107,16 @@ MonotonicTime Sender::poll(MonotonicTime now) { return client_.poll(now); }
 
 void Sender::handle_outcome(std::uint32_t partition, const Outcome& outcome) {
   outcome_time_ = datagram_time_;
-  const Time due_time = partitions_by_index_[partition]->handle_outcome(outcome);
-  if (outcome.verdict == Verdict::kLost) return;
+  PartitionTraffic& traffic = *partitions_by_index_[partition];
+  const bool is_added = traffic.awaits_added_packet();
+  const Time due_time = traffic.handle_outcome(outcome);
   const Duration latency = (datagram_time_ - control_->wall_start) - (due_time - control_->start);
+  if (control_->overload) [[unlikely]] {
+    TrafficTotals& totals = is_added ? result_.overload.get_added() : get_phase_totals(due_time);
+    ++totals.offered_count;
+    totals.add_outcome(outcome, /*ip_byte_count=*/0, latency);
+  }
+  if (outcome.verdict == Verdict::kLost || is_added) return;
   result_.traffic.add_outcome(outcome, /*ip_byte_count=*/0, latency);  // The streams count bytes.
   if (latency > latency_limit_) {
     result_.add_late_packet(partition, due_time - control_->start, latency);
@@ -126,6 +136,7 @@ void Sender::begin_trial(TrialControl& control) {
   initial_counters_ = sum_counters();
   initial_edge_counters_ = client_.get_edge().get_counters();
   unreported_late_count_ = 0;
+  overload_positions_.assign(partitions_.size(), 0);
   outcome_time_ = get_monotonic_time();
 }
 
@@ -140,15 +151,73 @@ bool Sender::send_packets(Time end, std::uint64_t max_pending_count) {
       traffic->record_due_time(time);
       return edge.append_record(partition, kind, time, byte_count);
     };
+    const bool may_shed =
+        max_pending_count == kOpenLoopPendingCount && edge.is_congested(partition);
     std::uint32_t packet_count = 0;
     while (packet_count < kMaxBurstPacketCount && edge.has_capacity(partition) &&
-           traffic->get_stream().write_next(end, allocate)) {
+           (may_shed ? offer_packet(*traffic, end)
+                     : traffic->get_stream().write_next(end, allocate))) {
       ++packet_count;
     }
     has_more |= packet_count == kMaxBurstPacketCount;
   }
   edge.flush();
   return has_more;
+}
+
+// Queues or sheds the next packet of the workload. Returns false if none is due before `end`.
+bool Sender::offer_packet(PartitionTraffic& traffic, Time end) {
+  Record record;
+  const auto allocate = [&](RecordKind kind, Time time, std::size_t byte_count) {
+    record = {kind, time, ByteView(offered_packet_).first(byte_count)};
+    return MutableByteView(offered_packet_);
+  };
+  if (!traffic.get_stream().write_next(end, allocate)) return false;
+  EdgeClient& edge = client_.get_edge();
+  if (edge.admit_record(traffic.get_partition(), record)) {
+    traffic.record_due_time(record.time);
+    return edge.submit_record(traffic.get_partition(), record);
+  }
+  traffic.record_shed_packet(record.time);
+  shed_byte_count_ += record.body.size();
+  if (control_->overload) ++get_phase_totals(record.time).offered_count;
+  return true;
+}
+
+// Offers the packets of the overload that are due at `offset` from the start of the trial. Returns
+// whether more are due. Those that it has not offered by the overload's end are never counted.
+bool Sender::send_overload(Duration offset) {
+  const OverloadPlan& plan = *control_->overload;
+  if (plan.get_phase(offset) != OverloadPhase::kDuring) return false;
+  EdgeClient& edge = client_.get_edge();
+  bool has_more = false;
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    PartitionTraffic& traffic = *partitions_[index];
+    OverloadStream& stream = traffic.get_overload_stream();
+    const double rate = plan.packets_per_second * traffic.get_overload_share();
+    const auto due_count = static_cast<std::uint64_t>(rate * to_seconds(offset - plan.start));
+    std::uint64_t& position = overload_positions_[index];
+    for (const std::uint64_t end = std::min(due_count, position + kMaxBurstPacketCount);
+         position < end; ++position) {
+      const std::optional<OverloadStep> step = stream.choose_step();
+      if (!step) continue;
+      const Record record = stream.write_step(*step, offered_packet_);
+      if (edge.admit_record(traffic.get_partition(), record) &&
+          edge.submit_record(traffic.get_partition(), record)) {
+        traffic.record_added_packet(
+            *step, control_->start + plan.start +
+                       std::chrono::duration_cast<Duration>(1s * (position / rate)));
+      } else {
+        ++result_.overload.get_added().offered_count;
+      }
+    }
+    has_more |= position < due_count;
+  }
+  return has_more;
+}
+
+TrafficTotals& Sender::get_phase_totals(Time due_time) {
+  return result_.overload.get_others(control_->overload->get_phase(due_time - control_->start));
 }
 
 bool Sender::has_sent_all() const {
@@ -174,6 +243,7 @@ TrialResult Sender::finish_trial(std::uint64_t unsent_count) {
     receive_outcomes(1ms);
   }
   result_.set_sent(sum_counters() - initial_counters_, unsent_count);
+  result_.traffic.byte_count -= std::exchange(shed_byte_count_, 0);
   result_.traffic.duration = outcome_time_ - control_->wall_start;
   const EdgeCounters& current = client_.get_edge().get_counters();
   const EdgeCounters& initial = initial_edge_counters_;

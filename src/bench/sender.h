@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <vector>
@@ -40,6 +41,7 @@ struct TrialControl {
   std::uint64_t max_late_count = UINT64_MAX;
   std::atomic<std::uint64_t> late_count = 0;
   std::atomic<bool> is_aborted = false;  // After an error in any thread.
+  std::optional<OverloadPlan> overload;
 };
 
 // Sends the traffic of some partitions, and receives their outcomes. One thread at a time runs it.
@@ -55,8 +57,8 @@ class Sender final : private Node {
   // Sends the packets before `control.end` as fast as the cluster answers.
   TrialResult run_closed_loop(TrialControl& control);
 
-  // Sends each packet when it is due. It gives up on the rest when `control.max_late_count` is
-  // exceeded, or a while after the end.
+  // Sends each packet when it is due, or sheds it as a gateway would. It gives up on the rest when
+  // `control.max_late_count` is exceeded, or a while after the end.
   TrialResult run_open_loop(TrialControl& control);
 
   // Advances every partition to `control.end`.
@@ -75,6 +77,9 @@ class Sender final : private Node {
   StreamCounters sum_counters() const;
   void begin_trial(TrialControl& control);
   bool send_packets(Time end, std::uint64_t max_pending_count);
+  bool offer_packet(PartitionTraffic& traffic, Time end);
+  bool send_overload(Duration offset);
+  TrafficTotals& get_phase_totals(Time due_time);
   bool has_sent_all() const;
   void receive_outcomes(Duration max_wait);
   TrialResult finish_trial(std::uint64_t unsent_count = 0);
@@ -91,6 +96,9 @@ class Sender final : private Node {
   StreamCounters initial_counters_;
   EdgeCounters initial_edge_counters_;
   std::uint64_t unreported_late_count_ = 0;
+  std::vector<std::uint64_t> overload_positions_;  // The past send times of each of partitions_.
+  std::array<std::uint8_t, kFullPacketBytes> offered_packet_{};
+  std::uint64_t shed_byte_count_ = 0;
   Duration busy_time_{};
   MonotonicTime datagram_time_;
   MonotonicTime idle_time_;     // When no record was pending last.

@@ -1,5 +1,7 @@
 #include "bench/traffic_model.h"
 
+#include "bench/web_content.h"
+
 namespace chainkeeper::bench {
 namespace {
 
@@ -18,6 +20,7 @@ constexpr std::array<ShapeCounts, 2> kMobileShapeCounts{
     {{Direction::kInbound, 503, 72, 38}, {Direction::kOutbound, 67, 60, 284}}};
 constexpr std::uint32_t kMinShortBytes = 100;
 constexpr std::uint32_t kMaxShortBytes = 600;
+constexpr std::size_t kOverloadDownloadBytes = 250'000;
 
 }  // namespace
 
@@ -28,6 +31,17 @@ TrafficModel::TrafficModel(const TrafficOptions& traffic_options, const AddressP
       payloads(options.seed) {
   if (options.workload == Workload::kMobile) {
     mobile_content = std::make_unique<MobileContent>(options.seed, payloads);
+  }
+  if (options.overload == OverloadKind::kText || options.overload == OverloadKind::kZeros) {
+    Random random(options.seed, kOverloadStream);
+    const auto [request, response] =
+        make_http_download(options.overload == OverloadKind::kText, kOverloadDownloadBytes, random);
+    const auto add_message = [&](Direction direction, const std::string& bytes) {
+      overload_download.push_back(
+          {direction, payloads.append_bytes(bytes), static_cast<std::uint32_t>(bytes.size())});
+    };
+    add_message(Direction::kOutbound, request);
+    add_message(Direction::kInbound, response);
   }
   auto* shape = shapes.begin();
   for (const ShapeCounts& counts : mobile_content ? kMobileShapeCounts : kShapeCounts) {

@@ -29,6 +29,7 @@ struct TrafficModel {
   PayloadPool payloads;
   std::unique_ptr<const MobileContent> mobile_content;  // Null for the other workloads.
   std::array<PacketShape, 1024> shapes;                 // Each is equally likely.
+  Exchange overload_download;  // A request and its response, if the overload has payload.
 };
 
 }  // namespace chainkeeper::bench

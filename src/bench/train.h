@@ -44,6 +44,7 @@ class Train {
   std::uint32_t get_size() const { return size_; }
   void clear() { size_ = next_index_ = 0; }
   const PacketSpec& take_packet() { return packets_[next_index_++]; }
+  const PacketSpec& get_taken_packet() const { return packets_[next_index_ - 1]; }
 
   std::uint32_t count_bytes() const {
     std::uint32_t byte_count = 0;

@@ -35,6 +35,7 @@ void TrialResult::merge(const TrialResult& other) {
   sent += other.sent;
   traffic.merge(other.traffic);
   late_count += other.late_count;
+  overload.merge(other.overload);
   for (std::size_t index = 0; index < other.late_seconds.size(); ++index) {
     for (const auto& [partition, late] : other.late_seconds[index]) {
       get_or_add_second(late_seconds, index)[partition].merge(late);

@@ -5,9 +5,11 @@
 #include <chrono>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string_view>
 #include <vector>
 
+#include "bench/overload.h"
 #include "bench/packet_stream.h"
 #include "traffic/summary.h"
 
@@ -24,6 +26,7 @@ struct TrialPlan {
   double packets_per_second = 0;
   Duration duration{};
   bool stops_on_failure = false;  // Ends the trial once it can no longer meet the limit.
+  std::optional<OverloadPlan> overload;
 };
 
 struct LatePackets {
@@ -46,11 +49,13 @@ struct TrialResult {
   TrafficTotals traffic;
   std::uint64_t late_count = 0;
   std::vector<LateSecond> late_seconds;  // Up to the last second that has a late packet.
+  OverloadResult overload;
 
   // `offset` is the time from the start of the trial at which the packet was due.
   void add_late_packet(std::uint32_t partition, Duration offset, Duration latency);
 
-  // Sets `sent`, and the totals that follow from it, once every packet has its outcome.
+  // Sets `sent`, which includes the shed packets, and the totals that follow from it, once every
+  // packet has its outcome.
   void set_sent(const StreamCounters& counters, std::uint64_t unsent_count);
 
   // Adds a result of other partitions in the same interval.

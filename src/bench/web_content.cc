@@ -218,4 +218,12 @@ HttpExchange make_http_exchange(Random& random) {
   return exchange;
 }
 
+HttpExchange make_http_download(bool is_text, std::size_t byte_count, Random& random) {
+  const TextFormat& format = kTextFormats.front();
+  return {expand_fragment("GET /~w HTTP/1.1\r\nHost: ~h\r\n\r\n", random),
+          "HTTP/1.1 200 OK\r\n" +
+              (is_text ? format_body(format.content_type, make_text(format, byte_count, random))
+                       : format_body("application/octet-stream", std::string(byte_count, '\0')))};
+}
+
 }  // namespace chainkeeper::bench

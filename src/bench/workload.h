@@ -10,8 +10,12 @@ namespace chainkeeper::bench {
 
 enum class Workload : std::uint8_t { kOperator, kSmall, kConnections, kShared, kMobile };
 
-// Throws InputError.
+// What the subscribers of an overload send.
+enum class OverloadKind : std::uint8_t { kNone, kPackets, kFlows, kText, kZeros };
+
+// Both throw InputError.
 Workload parse_workload(std::string_view name);
+OverloadKind parse_overload_kind(std::string_view name);
 std::string_view get_name(Workload workload);
 std::uint64_t get_default_flow_count(Workload workload);
 
@@ -57,6 +61,8 @@ struct TrafficOptions {
   // Only flows that need no translation end. No packet then waits for the outcome of another, so a
   // backlog can grow while commits are withheld.
   bool keeps_translated_flows = false;
+  OverloadKind overload = OverloadKind::kNone;
+  std::uint16_t overloading_subscriber_count = 0;
 };
 
 }  // namespace chainkeeper::bench

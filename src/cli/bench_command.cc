@@ -34,6 +34,10 @@ struct BenchFlags {
   bool prints_json = false;
   bool runs_in_process = false;
   bool is_soak = false;
+  std::string overload_kind;
+  std::optional<double> overload_rate;
+  std::optional<Duration> overload_duration;
+  std::optional<std::uint32_t> overloading_subscriber_count;
 
   std::optional<std::uint32_t> partition_count;
   std::optional<std::uint32_t> store_node_count;
@@ -136,6 +140,33 @@ bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags, const Ch
   return options;
 }
 
+void plan_overload(const BenchFlags& flags, bench::TrafficOptions& traffic,
+                   bench::BenchmarkOptions& options) {
+  if (flags.overload_kind.empty() && !flags.overload_rate && !flags.overload_duration &&
+      !flags.overloading_subscriber_count) {
+    return;
+  }
+  if (flags.overload_kind.empty() || !flags.overload_rate || flags.runs_in_process ||
+      !bench::runs_as_deployed(traffic.workload)) {
+    throw InputError(
+        "an overload needs --overload, --overload-rate and --workload mobile, and excludes "
+        "--in-process");
+  }
+  traffic.overload = bench::parse_overload_kind(flags.overload_kind);
+  traffic.overloading_subscriber_count =
+      static_cast<std::uint16_t>(check_range("--overload-subscribers",
+                                             flags.overloading_subscriber_count.value_or(
+                                                 (bench::get_subscriber_count(traffic) + 99) / 100),
+                                             1, UINT16_MAX));
+  const Duration start = options.duration / 8;
+  const Duration duration = flags.overload_duration.value_or(6 * start);
+  if (duration < 1ms || duration > options.duration - start) {
+    throw InputError("--overload-duration: expected 1ms to 7/8 of --duration");
+  }
+  options.overload = {check_range("--overload-rate", *flags.overload_rate, 1, 1e9), start,
+                      start + duration};
+}
+
 // Each process touches the memory for its share of the flows, and for a backlog, before the start.
 void plan_heaps(const ClusterConfig& cluster, std::uint64_t flow_count,
                 bench::BenchmarkOptions& options) {
@@ -176,11 +207,12 @@ void assign_cpus(const BenchFlags& flags, const LoadedChain& chain,
 
 int run_bench(const BenchFlags& flags, const FunctionRegistry& registry) {
   const bench::Workload workload = bench::parse_workload(flags.workload.name);
-  const bench::TrafficOptions traffic =
+  bench::TrafficOptions traffic =
       make_traffic_options(flags.workload, bench::get_default_flow_count(workload));
   const std::uint32_t core_count = list_usable_cpus().size();
   const LoadedChain chain = load_bench_chain(flags, traffic, core_count, registry);
   bench::BenchmarkOptions options = make_benchmark_options(flags, chain.config, core_count);
+  plan_overload(flags, traffic, options);
   assign_cpus(flags, chain, options);
   if (!options.service_cpus.empty()) plan_heaps(chain.config.cluster, traffic.flow_count, options);
   if (!flags.faults_path.empty()) {
@@ -209,6 +241,17 @@ int run_bench(const BenchFlags& flags, const FunctionRegistry& registry) {
   fmt::print(flags.prints_json ? stderr : stdout, "{}", bench::format_report_summary(summary));
   if (flags.prints_json) print_json(summary);
   return errors.empty() ? kExitSuccess : kExitFailure;
+}
+
+void add_overload_options(Command& command, BenchFlags& flags) {
+  command.add_option("--overload KIND", flags.overload_kind,
+                     "Further subscribers add load to `mobile`, in the trial that has the faults: "
+                     "packets, flows, text or zeros");
+  command.add_option("--overload-rate PPS", flags.overload_rate, "Their packets per second");
+  command.add_option("--overload-duration TIME", flags.overload_duration,
+                     "From 1/8 of the timed part on; default 3/4 of it");
+  command.add_option("--overload-subscribers N", flags.overloading_subscriber_count,
+                     "Default: 1% of the workload's subscribers");
 }
 
 void add_tuning_options(Command& command, BenchFlags& flags) {
@@ -262,6 +305,7 @@ void add_bench_command(Command& program, const FunctionRegistry& registry) {
   command.add_flag("--in-process", flags.runs_in_process,
                    "Run the functions in this process, with no replication or sockets");
   command.add_flag("--json", flags.prints_json, "Print the summary as one line of JSON");
+  add_overload_options(command, flags);
   add_tuning_options(command, flags);
   command.set_footer(
       "Exit status: 0 if the run was verified, whether or not it met the limit; 1 if it was not, "

@@ -98,6 +98,59 @@ TEST_F(PartitionTrafficTest, RegeneratesTheRecordsAfterStallsRateChangesAndEarly
   EXPECT_TRUE(std::ranges::equal(regenerated.get_view(), records_.get_view()));
 }
 
+TEST(OverloadTrafficTest, RegeneratesTheRecordsWithoutShedPacketsAndWithAddedOnes) {
+  for (const OverloadKind kind :
+       {OverloadKind::kPackets, OverloadKind::kFlows, OverloadKind::kText}) {
+    const TrafficModel model{
+        {.workload = Workload::kMobile,
+         .flow_count = 200,
+         .overload = kind,
+         .overloading_subscriber_count = 3},
+        {.subscriber_prefixes = {*parse_prefix("100.64.0.0/10"), *parse_prefix("2001:db8::/32")}}};
+    PartitionTraffic traffic(model, 0);
+    Random random(/*seed=*/1, /*stream=*/0);
+    ByteWriter records;
+    std::size_t answered_byte_count = 0;
+    std::size_t added_count = 0;
+    std::size_t added_outcome_count = 0;
+    std::array<std::uint8_t, kFullPacketBytes> buffer{};
+    Record record;
+    const auto allocate = [&](RecordKind record_kind, Time /*time*/, std::size_t byte_count) {
+      record = {record_kind, Time{}, ByteView(buffer).first(byte_count)};
+      return MutableByteView(buffer);
+    };
+    while (traffic.get_stream().get_next_time() < kOpeningEndTime) {
+      for (int count = 0; count < 20 && traffic.get_stream().write_next(kOpeningEndTime, allocate);
+           ++count) {
+        random.generate_below(4) == 0 ? traffic.record_shed_packet({})
+                                      : write_record(records, record);
+        const std::optional<OverloadStep> step = traffic.get_overload_stream().choose_step();
+        if (!step) continue;
+        record = traffic.get_overload_stream().write_step(*step, buffer);
+        if (random.generate_below(4) == 0) continue;
+        write_record(records, record);
+        traffic.record_added_packet(*step, {});
+        ++added_count;
+      }
+      for (ByteReader reader(records.get_view().subspan(answered_byte_count));
+           !reader.is_at_end();) {
+        record = read_record(reader);
+        added_outcome_count += traffic.awaits_added_packet() ? 1 : 0;
+        traffic.handle_outcome({.kind = record.kind, .packet = record.body});
+      }
+      answered_byte_count = records.size();
+    }
+
+    traffic.rewind();
+    ByteWriter regenerated;
+    traffic.read_records(regenerated, SIZE_MAX);
+
+    EXPECT_GT(added_count, 1000);
+    EXPECT_EQ(added_outcome_count, added_count);
+    EXPECT_TRUE(std::ranges::equal(regenerated.get_view(), records.get_view()));
+  }
+}
+
 TEST_F(PartitionTrafficTest, RejectsOutcomesOtherThanThoseThatItReceived) {
   run_until(kOpeningEndTime, SIZE_MAX);
   traffic_.rewind();
