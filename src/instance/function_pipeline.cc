@@ -8,8 +8,10 @@
 namespace chainkeeper {
 namespace {
 
-// After this long without a reply the instance looks for a new leader of the shard.
-constexpr Duration kLocateDelay = 6ms;
+// After this long without a reply the instance looks for a new leader of the shard, in case that
+// leader's announcement is lost. The delay grows with the number of clients.
+constexpr Duration kMinLocateDelay = 6ms;
+constexpr Duration kMaxLocateDelay = 100ms;
 // A new leader or a closed connection causes a resend at once; this covers the remaining losses.
 constexpr Duration kResendTimeout = 200ms;
 constexpr Duration kMaxResendInterval = 1600ms;
@@ -123,7 +125,9 @@ bool FunctionPipeline::has_lost_request(std::uint16_t shard) const {
 
 MonotonicTime FunctionPipeline::poll() {
   if (unanswered_count_ == 0) return MonotonicTime::max();
-  if (context_.now < progress_time_ + kLocateDelay) return progress_time_ + kLocateDelay;
+  const Duration locate_delay =
+      std::clamp(context_.locator->get_min_interval(), kMinLocateDelay, kMaxLocateDelay);
+  if (context_.now < progress_time_ + locate_delay) return progress_time_ + locate_delay;
   for (const FunctionBatch::Request& request : get_part(*open_batches_.front()).requests) {
     if (request.reply) continue;
     const GroupId shard = GroupId::for_shard(function_.id, request.shard);
@@ -134,7 +138,7 @@ MonotonicTime FunctionPipeline::poll() {
   const Duration interval =
       std::clamp(resend_time_ - progress_time_, kResendTimeout, kMaxResendInterval);
   if (context_.now - std::max(progress_time_, resend_time_) >= interval) send_probes();
-  return context_.now + kLocateDelay / 2;
+  return context_.now + locate_delay / 2;
 }
 
 void FunctionPipeline::add_requests(OpenBatch& batch, Phase phase) {

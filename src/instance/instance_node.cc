@@ -102,7 +102,7 @@ MonotonicTime InstanceNode::poll(MonotonicTime now) {
     }
   }
   if (context_.loader.poll()) reports_.note_change();
-  context_.peers.poll(now);  // Its links need no more heartbeats than one per kPollInterval.
+  if (context_.shard_links) context_.shard_links->poll_members(shards_, now);
   for (const GroupId& shard : shards_) {
     if (context_.shard_links->poll(shard, now)) resend_shard_requests();
   }

@@ -26,6 +26,23 @@ void ShardLinks::check_all_links(MonotonicTime now) {
   check_end_ = now + kCheckDuration;
 }
 
+void ShardLinks::poll_members(const std::vector<GroupId>& shards, MonotonicTime now) {
+  // A standby then knows the leaders before a failover, and the network keeps its state for the
+  // paths to all members, such as neighbor entries and tunnels.
+  constexpr Duration kRefreshInterval = 10s;
+  if (now >= next_refresh_time_ && !shards.empty()) {
+    // The jitter separates instances that started together.
+    next_refresh_time_ =
+        now + kRefreshInterval / 2 +
+        Duration(hash_value(now.time_since_epoch().count()) % kRefreshInterval.count());
+    for (const GroupId& shard : shards) locator_.refresh(shard, now);
+  }
+  // PeerMonitor counts its timeouts in heartbeats, so they grow with this interval.
+  if (now < next_heartbeat_time_) return;
+  next_heartbeat_time_ = now + locator_.get_min_interval();
+  peers_.poll(now);
+}
+
 bool ShardLinks::poll(const GroupId& shard, MonotonicTime now) {
   if (locator_.is_stalled(shard, now)) check_all_links(now);
   if (now >= check_end_ && !failure_times_.contains(shard)) return false;

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <vector>
 
 #include "protocol/group_locator.h"
 #include "protocol/peer_monitor.h"
@@ -25,6 +26,8 @@ class ShardLinks {
 
   // Call it before PeerMonitor::handle_disconnect.
   void handle_disconnect(const GroupId& shard, const NodeId& peer, MonotonicTime now);
+  // Sends the heartbeats and the periodic queries that are due.
+  void poll_members(const std::vector<GroupId>& shards, MonotonicTime now);
   // Returns true if the link works again, and requests may have been lost.
   bool poll(const GroupId& shard, MonotonicTime now);
 
@@ -35,6 +38,8 @@ class ShardLinks {
   MonotonicTime check_start_;
   MonotonicTime check_end_;
   std::set<NodeId> probed_leaders_;  // With full-size segments, in this check.
+  MonotonicTime next_heartbeat_time_;
+  MonotonicTime next_refresh_time_;
 };
 
 }  // namespace chainkeeper

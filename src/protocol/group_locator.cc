@@ -7,7 +7,7 @@
 namespace chainkeeper {
 namespace {
 
-constexpr Duration kMinQueryInterval = 4ms;
+constexpr Duration kQueryIntervalPerClient = 1ms;
 constexpr Duration kMaxQueryInterval = 100ms;
 // Callers ask whenever a reply takes a few milliseconds, which on a slow network is always. Each
 // answer that confirms the known leader therefore lengthens the interval by a small share, and the
@@ -22,6 +22,8 @@ constexpr std::size_t kMaxSeedCount = 4096;
 // Longer than an election takes.
 constexpr Duration kMinStallDuration = 100ms;
 constexpr Duration kMaxNoticeInterval = 400ms;
+// A notice causes several times as many messages as a query.
+constexpr int kNoticeIntervalFactor = 4;
 
 }  // namespace
 
@@ -29,6 +31,11 @@ std::set<NodeId> GroupLocator::Group::list_members() const {
   std::set<NodeId> members(location.members.begin(), location.members.end());
   members.insert(hinted_members.begin(), hinted_members.end());
   return members;
+}
+
+void GroupLocator::set_client_count(std::size_t client_count) {
+  min_interval_ =
+      std::max(kMinQueryInterval, static_cast<int>(client_count) * kQueryIntervalPerClient);
 }
 
 void GroupLocator::add_seeds(const std::vector<SocketAddress>& seeds) {
@@ -56,12 +63,12 @@ void GroupLocator::refresh(const GroupId& group_id, MonotonicTime now) {
   const bool is_confirmed = std::exchange(group.is_confirmed, false);
   if (is_confirmed && group.confirmed_interval >= kMinFollowerInterval) {
     group.first_query_time = now;
-    group.next_query_time = now + group.confirmed_interval;
+    group.next_query_time = now + std::max(group.confirmed_interval, min_interval_);
     if (query_next_follower(group)) return;
   }
   group.next_query_time =
       now + std::clamp(std::max((now - group.first_query_time) / 16, group.confirmed_interval),
-                       kMinQueryInterval, kMaxQueryInterval);
+                       min_interval_, std::max(min_interval_, kMaxQueryInterval));
 
   std::set<SocketAddress> addresses;
   for (const NodeId& member : group.list_members()) addresses.insert(member.address);
@@ -88,7 +95,8 @@ void GroupLocator::notify_members(const GroupId& group_id, Channel channel,
   Group& group = groups_[group_id];
   if (now < group.next_notice_time) return;
   group.next_notice_time =
-      now + std::clamp((now - progress_time) / 2, kMinStallDuration / 2, kMaxNoticeInterval);
+      now + std::max({std::min((now - progress_time) / 2, kMaxNoticeInterval),
+                      kMinStallDuration / 2, kNoticeIntervalFactor * min_interval_});
   const bool is_unresolved = now - group.unresolved_time.value_or(now) >= kMinStallDuration / 2;
   for (const NodeId& member : group.list_members()) {
     transport_.send_datagram(
@@ -141,7 +149,7 @@ bool GroupLocator::handle_location(const GroupLocation& location) {
   if (location.leader.is_empty() || std::is_lt(order)) {
     if (!location.members.empty()) add_routes({{location.group, location.members}});
     // An election is under way or has just ended, so the next query is urgent.
-    if (std::is_gteq(order) && std::exchange(group.confirmed_interval, {}) != Duration::zero()) {
+    if (std::is_gteq(order) && std::exchange(group.confirmed_interval, {}) >= min_interval_) {
       group.next_query_time = {};
     }
     return false;

@@ -35,6 +35,7 @@ struct StreamLocateGroup {
   LocateGroup query;
 };
 
+// The new leader of a shard also sends it, unasked, to the shard's clients.
 struct StreamGroupLocation {
   static constexpr MessageType kType = MessageType::kStreamGroupLocation;
   GroupLocation location;
@@ -64,6 +65,12 @@ class GroupLocator {
   GroupLocator(Transport& transport, std::uint64_t cluster_id)
       : transport_(transport), cluster_id_(cluster_id) {}
 
+  // Lengthens the intervals of queries and notices, so that `client_count` clients of one group
+  // together send it a bounded number per second. Otherwise an overloaded group would get more
+  // queries the later it answers, and never recover.
+  void set_client_count(std::size_t client_count);
+  Duration get_min_interval() const { return min_interval_; }
+
   // Adds store nodes to ask.
   void add_seeds(const std::vector<SocketAddress>& seeds);
   void add_routes(const std::vector<GroupRoute>& routes);
@@ -88,6 +95,8 @@ class GroupLocator {
   bool handle_location(const GroupLocation& location);
 
  private:
+  static constexpr Duration kMinQueryInterval = 4ms;
+
   struct Group {
     GroupLocation location;
     std::vector<NodeId> hinted_members;
@@ -110,6 +119,7 @@ class GroupLocator {
 
   Transport& transport_;
   std::uint64_t cluster_id_;
+  Duration min_interval_ = kMinQueryInterval;
   std::map<GroupId, Group> groups_;
   std::vector<SocketAddress> seeds_;
   std::size_t next_seed_ = 0;

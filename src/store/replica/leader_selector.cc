@@ -11,7 +11,11 @@ namespace {
 constexpr Duration kClientRetention = 60s;
 // A client repeats ClientWaiting more often than this.
 constexpr Duration kClientWaitLifetime = 1s;
-constexpr std::size_t kMaxClientCount = 2048;
+// Each client in the sample can cost every replica heartbeats and probes. All clients of an
+// overloaded shard wait, and probes for all of them would keep it overloaded.
+constexpr std::size_t kMaxClientCount = 8;
+// A client stays in the sample for this long after its wait, since its link stays monitored.
+constexpr Duration kMinClientRetention = 4s;
 // A peer that resumes after a pause answers all replicas within this time, which is no reason to
 // hand over.
 constexpr Duration kHandoverDelay = 100ms;
@@ -24,7 +28,7 @@ const InstanceAssignment& get_assigned_instances(const PartitionState* partition
 }  // namespace
 
 void LeaderSelector::record_waiting_client(const PeerLink& link) {
-  Client* client = find_or_add_client(link);
+  Client* client = find_or_add_client(link, /*is_waiting=*/true);
   if (client == nullptr) return;
   has_new_wait_ |= store_.now >= client->wait_end;
   client->wait_end = store_.now + kClientWaitLifetime;
@@ -73,13 +77,21 @@ void LeaderSelector::fill_report(const PartitionState* partition, ReplicaReport&
   }
 }
 
-LeaderSelector::Client* LeaderSelector::find_or_add_client(const PeerLink& link) {
+LeaderSelector::Client* LeaderSelector::find_or_add_client(const PeerLink& link, bool is_waiting) {
   auto found = clients_.find(link);
   if (found == clients_.end()) {
     std::erase_if(clients_, [&](const auto& entry) {
       return store_.now - entry.second.contact_time > kClientRetention;
     });
-    if (clients_.size() >= kMaxClientCount) return nullptr;
+    if (clients_.size() >= kMaxClientCount) {
+      if (!is_waiting) return nullptr;
+      const auto oldest = std::ranges::min_element(
+          clients_, {}, [](const auto& entry) { return entry.second.wait_end; });
+      const MonotonicTime wait_end = oldest->second.wait_end;
+      if (wait_end != MonotonicTime{} && store_.now < wait_end + kMinClientRetention)
+        return nullptr;
+      clients_.erase(oldest);
+    }
     found = clients_.try_emplace(link).first;
   }
   found->second.contact_time = store_.now;

@@ -23,7 +23,7 @@ class LeaderSelector {
   LeaderSelector(StoreContext& store, const GroupId& group, Raft& raft)
       : store_(store), group_(group), raft_(raft) {}
 
-  void record_request(const NodeId& client) { find_or_add_client({client}); }
+  void record_request(const NodeId& client) { find_or_add_client({client}, /*is_waiting=*/false); }
   void record_waiting_client(const PeerLink& link);
   void request_transfer(const NodeId& target);
 
@@ -54,7 +54,8 @@ class LeaderSelector {
     std::optional<PeerLink> unverified_link;  // While it stays so, no other is queried.
   };
 
-  Client* find_or_add_client(const PeerLink& link);
+  // Returns null if `link` is not in the sample of clients, and the sample is full.
+  Client* find_or_add_client(const PeerLink& link, bool is_waiting);
   std::set<PeerLink> list_clients(const PartitionState* partition) const;
   std::vector<PeerLink> list_missing_links(const PartitionState* partition);
   Coverage compute_coverage(const PartitionState* partition, const LinkPredicate& has_link) const;
@@ -64,7 +65,8 @@ class LeaderSelector {
   StoreContext& store_;
   GroupId group_;
   Raft& raft_;
-  // It outlives a term, so that a new leader knows the client that it took over for.
+  // A sample that prefers the clients that have waited. It outlives a term, so that a new leader
+  // knows the client that it took over for.
   std::map<PeerLink, Client> clients_;
   Term term_ = 0;
   bool has_new_wait_ = false;          // Since the last poll.

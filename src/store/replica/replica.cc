@@ -1,6 +1,7 @@
 #include "store/replica/replica.h"
 
 #include <algorithm>
+#include <set>
 
 #include <spdlog/spdlog.h>
 
@@ -248,11 +249,13 @@ std::unique_ptr<StateMachine> Replica::make_state(const BootstrapGroup& command)
   if (group_.is_partition()) {
     return std::make_unique<PartitionState>(command.chain, command.config_version, group_.index);
   }
+  shard_clients_.resize(store_.layout.partition_count);
   const auto function_index = find_function_index(store_.layout.functions, group_.function_id);
   return std::make_unique<ShardState>(*store_.function_types[function_index.value()],
                                       group_.function_id,
                                       [this](const NodeId& requester, ShardReply reply) {
                                         reply.shard_generation = generation_;
+                                        shard_clients_.at(reply.id.partition) = requester;
                                         if (raft_.is_leader())
                                           store_.transport.send_message(requester, reply);
                                       });
@@ -291,6 +294,16 @@ void Replica::update_role() {
     partition_leader_ = std::make_unique<PartitionLeader>(
         LeaderContext{store_, static_cast<PartitionState&>(*state_), clock_, group_.index,
                       generation_, leading_term_});
+  } else {
+    announce_shard_leader();
+  }
+}
+
+// Hundreds of clients cannot each poll for a new leader at a short interval.
+void Replica::announce_shard_leader() {
+  const StreamGroupLocation announcement{get_location()};
+  for (const NodeId& client : std::set(shard_clients_.begin(), shard_clients_.end())) {
+    if (!client.is_empty()) store_.transport.send_message(client, announcement);
   }
 }
 

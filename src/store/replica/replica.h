@@ -103,6 +103,7 @@ class Replica final : private RaftHost {
   bool log_recovery();
   void propose_shard_entry(const NodeId& requester, const std::optional<ShardRequest>& request,
                            PauseEpoch pause_epoch = 0);
+  void announce_shard_leader();
   void report_log_growth();
   void note_changes();
 
@@ -119,6 +120,7 @@ class Replica final : private RaftHost {
   Term recovery_term_ = 0;  // In which this replica proposed a RecoveryEntry.
   std::unique_ptr<PartitionLeader> partition_leader_;
   MonotonicTime last_shard_entry_time_;
+  std::vector<NodeId> shard_clients_;  // By partition: the sender of its last applied request.
   NodeId previous_leader_;
 
   std::map<NodeId, Offer> offers_;  // By receiver.
