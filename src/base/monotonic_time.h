@@ -13,6 +13,12 @@ using std::chrono_literals::operator""us;  // NOLINT(misc-unused-using-decls)
 using std::chrono_literals::operator""ms;  // NOLINT(misc-unused-using-decls)
 using std::chrono_literals::operator""s;   // NOLINT(misc-unused-using-decls)
 
+// Returns the first multiple of `interval` after `time`. Timers that use it expire together, so
+// their messages share writes.
+inline MonotonicTime get_next_multiple(MonotonicTime time, Duration interval) {
+  return time + interval - time.time_since_epoch() % interval;
+}
+
 inline double to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }

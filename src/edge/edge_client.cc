@@ -4,11 +4,15 @@
 #include <array>
 #include <tuple>
 
+#include "base/smoothed_delay.h"
+
 namespace chainkeeper {
 namespace {
 
 // Feedback waits this long for an ingress frame that can carry it.
 constexpr Duration kFeedbackDelay = 1ms;
+// That delay and the interval of probes grow with the stream's latency, up to this value.
+constexpr Duration kMaxSmoothedLatency = 40ms;
 constexpr std::size_t kInitialPayloadBytes = 1472;  // Until the route to the leader is known.
 constexpr std::size_t kBlockBytes = std::size_t{255} << 10U;
 constexpr Duration kProbeInterval = 8ms;
@@ -149,11 +153,12 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
         frame->time = now;
       }
       send_frames(stream);
-      if (!stream.leader || now - stream.progress_time >= kProbeInterval) {
+      const Duration probe_interval = std::max(kProbeInterval, 2 * stream.latency);
+      if (!stream.leader || now - stream.progress_time >= probe_interval) {
         const GroupId group = GroupId::for_partition(stream.partition);
         locator_.refresh(group, now);
         locator_.record_wait(group, Channel::kDatagrams, stream.progress_time, now);
-        if (stream.leader && now - stream.probe_time >= kProbeInterval) {
+        if (stream.leader && now - stream.probe_time >= probe_interval) {
           stream.probe_time = now;
           stream.link.send_report(/*is_probe=*/true, prepare_output(stream));
         }
@@ -297,6 +302,7 @@ void EdgeClient::retire_record(Stream& stream, Visitor visit) {
   const Frame& retired = stream.frames.front();
   const Duration delay = now_ - retired.time.value_or(now_);
   delays_.add_delay(delay, retired.end - retired.first);
+  stream.latency = smooth_delay(stream.latency, std::min(delay, kMaxSmoothedLatency), /*weight=*/16);
   if (shedder_) shedder_->get_controller(stream.partition).record_frame_delay(delay);
   stream.frames.pop_front();
   --stream.stamped_frame_count;
@@ -345,7 +351,9 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
       handle_outcome_(stream.partition, outcome);
     });
   }
-  if (!stream.feedback_deadline) stream.feedback_deadline = now_ + kFeedbackDelay;
+  if (!stream.feedback_deadline) {
+    stream.feedback_deadline = now_ + std::max(kFeedbackDelay, stream.latency);
+  }
 }
 
 // With a live clock the edge does not know the next stamp time, so waivers expire by its own clock.

@@ -136,6 +136,7 @@ class EdgeClient {
     std::optional<MonotonicTime> feedback_deadline;
     MonotonicTime progress_time;
     MonotonicTime probe_time;
+    Duration latency{};  // Smoothed, from the closing of a frame to its last outcome.
   };
 
   void set_max_frame_size(Stream& stream, std::size_t path_payload_byte_count) const;

@@ -34,6 +34,14 @@ Duration Raft::get_shortest_round_trip() const {
   return shortest;
 }
 
+Duration Raft::get_deferral_interval() const {
+  const Duration round_trip_time = get_shortest_round_trip();
+  const bool is_measured = round_trip_time < options_.heartbeat_interval;
+  if (!is_measured || options_.min_deferral_interval == 0s) return options_.min_deferral_interval;
+  return std::max(options_.min_deferral_interval,
+                  std::min(kDeferralFactor * round_trip_time, options_.heartbeat_interval / 2));
+}
+
 // Returns the time at which the choice may change without any input.
 MonotonicTime Raft::select_deferred_followers(MonotonicTime now) {
   const bool may_defer =
@@ -58,9 +66,7 @@ MonotonicTime Raft::select_deferred_followers(MonotonicTime now) {
   if (!has_backlog) return MonotonicTime::max();
   if (now >= leadership_->next_deferred_time) {
     advance_deferred_index();
-    leadership_->next_deferred_time =
-        now + std::max(options_.min_deferral_interval, std::min(kDeferralFactor * round_trip_time,
-                                                                options_.heartbeat_interval / 2));
+    leadership_->next_deferred_time = now + get_deferral_interval();
   }
   return std::min(deadline, leadership_->next_deferred_time);
 }

@@ -31,6 +31,7 @@ struct RaftOptions {
   Duration heartbeat_interval = 100ms;
   Duration election_timeout = 1s;
 
+  // These two grow with the round trip, like the interval of deferral.
   Duration commit_announcement_delay = 5ms;  // Applies if no entry carries the commit index.
   Duration probe_interval = 20ms;            // Applies while entries are unacknowledged.
   Duration snapshot_offer_interval = 500ms;
@@ -152,6 +153,10 @@ class Raft {
     return static_cast<double>(log_.get_total_byte_count()) / options_.max_log_byte_count;
   }
 
+  // Returns the interval of a leader's messages that nothing waits for. It grows with the round
+  // trip.
+  Duration get_deferral_interval() const;
+
   // Returns the latest membership, which may be uncommitted.
   const Membership& get_membership() const { return log_.get_membership(); }
   // Returns whether the membership is committed, is not joint and has no learners.
@@ -262,6 +267,7 @@ class Raft {
   MonotonicTime replicate(Follower& follower, MonotonicTime now);
   void pace_catch_up(Follower& follower);
   bool can_send_entry(const Follower& follower) const;
+  MonotonicTime get_next_heartbeat_time(MonotonicTime previous_time) const;
   MonotonicTime get_probe_time(const Follower& follower) const;
   void send_append(Follower& follower, MonotonicTime now);
   void offer_snapshot(Follower& follower, MonotonicTime now);

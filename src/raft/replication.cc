@@ -114,7 +114,7 @@ void Raft::handle_rejection(Follower& follower, const AppendResponse& response) 
 void Raft::check_quorum(MonotonicTime now) {
   const bool has_interval_ended = now >= leadership_->next_interval_time;
   if (has_interval_ended) {
-    leadership_->next_interval_time = now + options_.heartbeat_interval;
+    leadership_->next_interval_time = get_next_heartbeat_time(now);
     leadership_->expired_index = std::exchange(leadership_->interval_index, get_last_index());
   }
   const auto max_interval_count = options_.election_timeout / options_.heartbeat_interval;
@@ -223,16 +223,22 @@ bool Raft::can_send_entry(const Follower& follower) const {
           in_flight_byte_count < options_.catch_up_byte_count);
 }
 
+// All groups of a node send their heartbeats together.
+MonotonicTime Raft::get_next_heartbeat_time(MonotonicTime previous_time) const {
+  return get_next_multiple(previous_time + options_.heartbeat_interval / 2,
+                           options_.heartbeat_interval);
+}
+
 MonotonicTime Raft::get_probe_time(const Follower& follower) const {
-  Duration delay = options_.heartbeat_interval;
-  if (follower.is_alive && !follower.needs_snapshot) {
-    if (follower.sent_commit_index < std::min(commit_index_, follower.sent_index)) {
-      delay = options_.commit_announcement_delay;
-    } else if (follower.match_index < follower.sent_index) {
-      delay = options_.probe_interval;
-    }
+  const bool lacks_commit_index =
+      follower.sent_commit_index < std::min(commit_index_, follower.sent_index);
+  if (!follower.is_alive || follower.needs_snapshot ||
+      (!lacks_commit_index && follower.match_index >= follower.sent_index)) {
+    return get_next_heartbeat_time(follower.last_send_time);
   }
-  return follower.last_send_time + std::max(delay, Duration{1});
+  const Duration delay =
+      lacks_commit_index ? options_.commit_announcement_delay : options_.probe_interval;
+  return follower.last_send_time + std::max({delay, get_deferral_interval(), Duration{1}});
 }
 
 void Raft::send_append(Follower& follower, MonotonicTime now) {

@@ -15,6 +15,8 @@
 
 namespace chainkeeper {
 
+inline constexpr Duration kMinDeferralInterval = 4ms;
+
 struct StoreOptions {
   NodeOptions node;
   bool allows_fault_injection = false;
@@ -50,7 +52,9 @@ struct StoreContext {
 
   MonotonicTime now;
   MonotonicTime withhold_commits_until;
-  // Standbys are not urgent, so all of them get their deltas together, at intervals.
+  // Standbys are not urgent, so all of them get their deltas together, as often as a deferred
+  // follower gets entries.
+  Duration deferral_interval = kMinDeferralInterval;
   bool is_standby_turn = false;
   bool has_standby_backlog = false;
 

@@ -5,11 +5,6 @@
 #include <spdlog/spdlog.h>
 
 namespace chainkeeper {
-namespace {
-
-constexpr Duration kStandbyInterval = 4ms;
-
-}  // namespace
 
 NodeReport StoreNode::make_report() const {
   NodeReport report{.role = NodeRole::kStore,
@@ -29,11 +24,11 @@ NodeReport StoreNode::make_report() const {
                     .document_revision = document_.revision,
                     .functions_hash = hash_functions(store_.layout),
                     .stored_versions = store_.bundles.list_versions()};
-  for (const auto& [group, replica] : replicas_) {
-    report.replicas.push_back(replica->make_report());
-    const Duration clock_offset = replica->get_clock_offset();
+  replicas_.visit_replicas([&](const Replica& replica) {
+    report.replicas.push_back(replica.make_report());
+    const Duration clock_offset = replica.get_clock_offset();
     if (abs(clock_offset) > abs(report.clock_offset)) report.clock_offset = clock_offset;
-  }
+  });
   return report;
 }
 
@@ -80,22 +75,16 @@ void StoreNode::handle_datagram(const SocketAddress& from, ByteView datagram, Mo
 void StoreNode::handle_disconnect(const NodeId& peer, MonotonicTime now) {
   store_.now = now;
   store_.peers.handle_disconnect(peer);
-  for (const auto& [group, replica] : replicas_) replica->handle_disconnect(peer);
+  replicas_.visit_replicas([&](Replica& replica) { replica.handle_disconnect(peer); });
+  replicas_.activate_all();
 }
 
 MonotonicTime StoreNode::poll(MonotonicTime now) {
   store_.now = now;
   MonotonicTime deadline = store_.peers.poll(now);
   store_.clocks.poll(now);
-  store_.is_standby_turn = now >= next_standby_turn_;
-  store_.has_standby_backlog = false;
-  if (store_.is_standby_turn) {
-    next_standby_turn_ = now + kStandbyInterval;
-    store_.snapshots.expire_offers(now);
-  }
-  for (const auto& [group, replica] : replicas_) deadline = std::min(deadline, replica->poll());
+  deadline = std::min(deadline, replicas_.poll());
   store_.remote_links.poll(now);
-  if (store_.has_standby_backlog) deadline = std::min(deadline, next_standby_turn_);
   if (store_.reports.take_turn(now)) {
     store_.transport.send_message(store_.reports.get_controller(), make_report());
   }
@@ -136,8 +125,9 @@ bool StoreNode::handle_data_message(const NodeId& from, ByteView message) {
           leader->handle_shard_recovery(report);
       },
       [&](const ReadEvents& request) {
-        if (PartitionLeader* leader = find_leader(request.partition))
-          leader->handle_read_events(from, request);
+        Replica* replica = replicas_.wake_replica(GroupId::for_partition(request.partition));
+        if (replica != nullptr && replica->get_partition_leader() != nullptr)
+          replica->get_partition_leader()->handle_read_events(from, request);
       });
 }
 
@@ -146,7 +136,11 @@ bool StoreNode::handle_snapshot_message(const NodeId& from, ByteView message) {
       message,
       [&](const FetchPieces& fetch) { store_.snapshots.handle_fetch(from, fetch, store_.now); },
       [&](Pieces pieces) {
-        for (const auto& [group, replica] : replicas_) replica->handle_pieces(from, pieces);
+        replicas_.visit_replicas([&](Replica& replica) {
+          if (!replica.is_downloading()) return;
+          replicas_.activate_replica(replica.get_group());
+          replica.handle_pieces(from, pieces);
+        });
       },
       [&](const RaftSnapshotOffer& offer) {
         if (Replica* replica = find_or_add_replica(offer.group, offer.generation)) {
@@ -285,13 +279,14 @@ void StoreNode::join_cluster(const JoinCluster& command) {
 void StoreNode::store_bundle(StoredBundle bundle) {
   if (!is_own_cluster(bundle.cluster_id)) return;
   std::vector<ConfigVersion> used_versions;
-  for (const auto& [group, replica] : replicas_) replica->append_used_versions(used_versions);
+  replicas_.visit_replicas(
+      [&](const Replica& replica) { replica.append_used_versions(used_versions); });
   store_.bundles.add_bundle(std::move(bundle), used_versions);
 }
 
 void StoreNode::answer_location_query(const SocketAddress& from, const LocateGroup& query) {
   if (!is_own_cluster(query.cluster_id)) return;
-  Replica* replica = find_replica(query.group);
+  Replica* replica = replicas_.wake_replica(query.group);
   if (replica != nullptr && !replica->get_raft().is_empty()) {
     store_.transport.send_datagram(from, replica->get_location());
   } else if (const auto route = routes_.find(query.group); route != routes_.end()) {
@@ -301,23 +296,18 @@ void StoreNode::answer_location_query(const SocketAddress& from, const LocateGro
   }
 }
 
-Replica* StoreNode::find_replica(const GroupId& group) {
-  const auto found = replicas_.find(group);
-  return found == replicas_.end() ? nullptr : found->second.get();
-}
-
 Replica* StoreNode::find_replica(const GroupId& group, Generation generation) {
-  Replica* replica = find_replica(group);
+  Replica* replica = replicas_.wake_replica(group);
   return replica != nullptr && replica->get_generation() == generation ? replica : nullptr;
 }
 
 Replica* StoreNode::find_or_add_replica(const GroupId& group, Generation generation) {
   if (!store_.layout.has_group(group)) return nullptr;
-  std::unique_ptr<Replica>& replica = replicas_[group];
-  if (!replica || replica->get_generation() < generation) {
-    replica = std::make_unique<Replica>(store_, group, generation);
+  Replica* replica = replicas_.wake_replica(group);
+  if (replica == nullptr || replica->get_generation() < generation) {
+    return &replicas_.create_replica(group, generation);
   }
-  return replica->get_generation() == generation ? replica.get() : nullptr;
+  return replica->get_generation() == generation ? replica : nullptr;
 }
 
 PartitionLeader* StoreNode::find_leader(std::uint16_t partition) {

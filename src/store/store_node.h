@@ -1,10 +1,9 @@
 #pragma once
 
 #include <map>
-#include <memory>
 #include <string>
 
-#include "store/replica/replica.h"
+#include "store/replica_scheduler.h"
 
 namespace chainkeeper {
 
@@ -17,7 +16,8 @@ class StoreNode final : public Node {
 
   void set_controller(const NodeId& controller) { store_.reports.set_controller(controller); }
   NodeReport make_report() const;
-  Replica* find_replica(const GroupId& group);
+  // These two activate the replica.
+  Replica* find_replica(const GroupId& group) { return replicas_.activate_replica(group); }
   // Returns null unless this node is the ready leader of `partition`.
   PartitionLeader* find_leader(std::uint16_t partition);
 
@@ -38,6 +38,7 @@ class StoreNode final : public Node {
   bool is_own_cluster(std::uint64_t cluster_id) const {
     return cluster_id != 0 && cluster_id == store_.layout.cluster_id;
   }
+  // These three are for input that idle groups have too, and do not activate the replica.
   Replica* find_replica(const GroupId& group, Generation generation);
   // Creates an empty replica if there is none, or only one of an older generation.
   Replica* find_or_add_replica(const GroupId& group, Generation generation);
@@ -45,13 +46,12 @@ class StoreNode final : public Node {
 
   const FunctionRegistry& registry_;
   StoreContext store_;
-  std::map<GroupId, std::unique_ptr<Replica>> replicas_;
+  ReplicaScheduler replicas_{store_};
   std::map<GroupId, std::vector<NodeId>> routes_;
   std::uint64_t routes_revision_ = 0;
   std::uint64_t layout_revision_ = 0;  // JoinCluster::spec_revision
   ClusterDocument document_;
   std::string join_error_;
-  MonotonicTime next_standby_turn_;
 };
 
 }  // namespace chainkeeper

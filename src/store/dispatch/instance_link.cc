@@ -124,8 +124,14 @@ MonotonicTime InstanceLink::get_next_probe_time(BatchIndex accepted_batch) const
                        cache_.get_finished_batch() >= context_.state.get_checkpoint().batch &&
                        std::min(cache_.get_finished_batch(), accepted_batch) >= dispatched_batch;
   if (is_idle) return last_time + kIdleProbeInterval;
-  const bool awaits_standby = is_warm() && !is_active_ && health_.awaits_answer();
-  return last_time + (awaits_standby ? kStandbyProbeTimeout : InstanceHealth::kProbeInterval);
+  if (!is_warm() || is_active_) return last_time + InstanceHealth::kProbeInterval;
+  if (health_.awaits_answer()) return last_time + kStandbyProbeTimeout;
+  // A probe shares a write with the deltas, if there are any.
+  const Duration turn_delay =
+      is_urgent_ || context_.store.is_standby_turn ? 0s : context_.store.deferral_interval;
+  return last_time + turn_delay +
+         std::max(InstanceHealth::kProbeInterval,
+                  is_urgent_ ? 0s : 2 * context_.store.deferral_interval);
 }
 
 void InstanceLink::send_probe() {

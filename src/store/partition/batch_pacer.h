@@ -34,6 +34,8 @@ class BatchPacer {
     last_edge_ = edge;
   }
 
+  Duration get_latency() const { return latency_; }
+
   // `end_sequence` follows the last record of the batch.
   void record_batch(std::uint64_t end_sequence, MonotonicTime now) {
     batch_time_ = now;

@@ -8,6 +8,8 @@ namespace chainkeeper {
 namespace {
 
 // Feedback and acknowledgements wait this long for a frame or an entry that can carry them.
+// These three are minimums. Each grows with the chain's latency, which sets the interval of
+// batches.
 constexpr Duration kFeedbackDelay = 3ms;
 constexpr Duration kAcknowledgeDelay = 5ms;
 constexpr Duration kEdgeProbeInterval = 8ms;
@@ -134,7 +136,7 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   MonotonicTime deadline = MonotonicTime::max();
 
   if (edge.reported_stamped < session.stamped && !edge.feedback_deadline) {
-    edge.feedback_deadline = now + kFeedbackDelay;
+    edge.feedback_deadline = now + std::max(kFeedbackDelay, 2 * stamper_.get_latency());
   }
   if (edge.is_window_full && stamper_.has_capacity()) {
     edge.is_window_full = false;
@@ -146,13 +148,16 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   if (edge.feedback_deadline) deadline = *edge.feedback_deadline;
 
   if (!session.frames.empty() && session.frames.back().end > edge.acknowledged) {
-    const Duration interval = std::max(kEdgeProbeInterval, (now - edge.last_frame_time) / 8);
+    const Duration interval = std::max(
+        {kEdgeProbeInterval, 4 * stamper_.get_latency(), (now - edge.last_frame_time) / 8});
     if (now - edge.last_send_time >= interval) send_report(edge, /*is_probe=*/true);
     deadline = std::min(deadline, edge.last_send_time + interval);
   }
 
   if (edge.proposed_acknowledged < edge.acknowledged) {
-    if (!edge.acknowledge_deadline) edge.acknowledge_deadline = now + kAcknowledgeDelay;
+    if (!edge.acknowledge_deadline) {
+      edge.acknowledge_deadline = now + std::max(kAcknowledgeDelay, 2 * stamper_.get_latency());
+    }
     if (now < *edge.acknowledge_deadline) return std::min(deadline, *edge.acknowledge_deadline);
     context_.propose(AcknowledgeEntry{edge.id, edge.acknowledged});
     edge.proposed_acknowledged = edge.acknowledged;

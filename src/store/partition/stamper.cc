@@ -12,7 +12,11 @@ namespace {
 constexpr std::size_t kMaxBatchBytes = std::size_t{448} << 10U;
 // A batch waits this long for the remaining frames of a burst.
 constexpr Duration kMaxBurstDuration = 300us;
-constexpr Duration kTickInterval = 100ms;
+// An idle partition gets a tick in one of every few slots of this length, so that a cluster with
+// many partitions has not many more ticks. The slots start at Raft's heartbeats.
+constexpr Duration kTickSlotDuration = 100ms;
+constexpr std::uint32_t kPartitionsPerTickSlot = 100;
+constexpr std::uint32_t kMaxTickSlotCount = 10;
 
 // The encoded size of a StampEntry before its records, which is the same for all.
 std::size_t get_header_byte_count() {
@@ -142,7 +146,7 @@ MonotonicTime Stamper::poll() {
                                      (awaits_more_ ? kMaxBurstDuration : 0s);
     if (now < close_time) return close_time;
   }
-  const bool is_idle = open_entry_.empty() && now - last_batch_time_ >= kTickInterval &&
+  const bool is_idle = open_entry_.empty() && now >= get_tick_time() &&
                        accepted_byte_count_ == context_.state.get_stamped_byte_count() &&
                        context_.state.get_stamped().batch == context_.state.get_checkpoint().batch;
   if (is_idle && context_.store.layout.clock_mode == ClockMode::kLive && has_capacity()) {
@@ -150,6 +154,15 @@ MonotonicTime Stamper::poll() {
   }
   close_batch();
   return MonotonicTime::max();
+}
+
+MonotonicTime Stamper::get_tick_time() const {
+  const std::uint32_t slot_count = std::clamp(
+      context_.store.layout.partition_count / kPartitionsPerTickSlot, 1U, kMaxTickSlotCount);
+  const Duration offset = context_.partition % slot_count * kTickSlotDuration;
+  return get_next_multiple(last_batch_time_ + kTickSlotDuration / 2 + offset,
+                           slot_count * kTickSlotDuration) -
+         offset;
 }
 
 std::uint64_t Stamper::get_window_byte_count() const {

@@ -22,6 +22,9 @@ class Stamper {
   // PartitionState::get_stamped_byte_count reaches this once all records added so far are stamped.
   std::uint64_t get_accepted_byte_count() const { return accepted_byte_count_; }
 
+  // Returns the smoothed time from the proposal of a batch to its commit.
+  Duration get_latency() const { return pacer_.get_latency(); }
+
   // Proposes `epoch` if it is new. No stamp follows the entry of a pause.
   void set_pause_epoch(PauseEpoch epoch);
 
@@ -29,6 +32,7 @@ class Stamper {
   MonotonicTime poll();
 
  private:
+  MonotonicTime get_tick_time() const;
   std::uint64_t get_window_byte_count() const;
   void open_run(const RecordRun& run, std::size_t expected_byte_count);
   void report_clock_offset();

@@ -9,7 +9,6 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kShardTickInterval = 250ms;
-constexpr Duration kDeferralInterval = 4ms;
 
 }  // namespace
 
@@ -17,7 +16,7 @@ Replica::Replica(StoreContext& store, const GroupId& group, Generation generatio
     : store_(store),
       group_(group),
       generation_(generation),
-      raft_({.min_deferral_interval = kDeferralInterval}, store.transport.get_id(),
+      raft_({.min_deferral_interval = kMinDeferralInterval}, store.transport.get_id(),
             mix_hash(store.transport.get_id().incarnation, group.function_id << 16U | group.index),
             *this) {}
 
@@ -140,6 +139,7 @@ MonotonicTime Replica::poll() {
   const LogIndex last_index = raft_.get_last_index();
   update_role();
   if (partition_leader_) {
+    store_.deferral_interval = raft_.get_deferral_interval();
     deadline = std::min(deadline, partition_leader_->poll());
     if (raft_.can_propose()) {
       for (SharedBytes& entry : partition_leader_->get_proposals()) raft_.propose(std::move(entry));

@@ -36,6 +36,8 @@ class Replica final : private RaftHost {
   // The replica starts empty.
   Replica(StoreContext& store, const GroupId& group, Generation generation);
 
+  const GroupId& get_group() const { return group_; }
+  bool is_downloading() const { return download_.has_value(); }
   Generation get_generation() const { return generation_; }
   Raft& get_raft() { return raft_; }
   LeaderSelector& get_leader_selector() { return leader_selector_; }

@@ -1,0 +1,77 @@
+#include "store/replica_scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace chainkeeper {
+namespace {
+
+constexpr Duration kActiveDuration = 1s;
+
+}  // namespace
+
+Replica* ReplicaScheduler::wake_replica(const GroupId& group) {
+  Entry* entry = wake_entry(group);
+  return entry == nullptr ? nullptr : entry->replica.get();
+}
+
+Replica* ReplicaScheduler::activate_replica(const GroupId& group) {
+  Entry* entry = wake_entry(group);
+  if (entry == nullptr) return nullptr;
+  entry->active_end = store_.now + kActiveDuration;
+  return entry->replica.get();
+}
+
+void ReplicaScheduler::activate_all() {
+  for (Entry& entry : entries_) {
+    entry.deadline = MonotonicTime::min();
+    entry.active_end = store_.now + kActiveDuration;
+  }
+}
+
+Replica& ReplicaScheduler::create_replica(const GroupId& group, Generation generation) {
+  const auto [found, is_new] = indexes_.try_emplace(group, entries_.size());
+  if (is_new) entries_.emplace_back();
+  entries_[found->second].replica = std::make_unique<Replica>(store_, group, generation);
+  return *activate_replica(group);
+}
+
+MonotonicTime ReplicaScheduler::poll() {
+  const MonotonicTime now = store_.now;
+  if (have_links_changed()) activate_all();
+  const bool is_heartbeat = std::exchange(heartbeat_count_, store_.peers.get_heartbeat_count()) !=
+                            store_.peers.get_heartbeat_count();
+  store_.is_standby_turn = now >= next_standby_turn_;
+  if (store_.is_standby_turn) {
+    next_standby_turn_ = now + store_.deferral_interval;
+    store_.snapshots.expire_offers(now);
+  }
+  MonotonicTime deadline = MonotonicTime::max();
+  for (Entry& entry : entries_) {
+    if (now >= entry.deadline || (is_heartbeat && now < entry.active_end)) {
+      store_.has_standby_backlog = false;
+      entry.deadline = entry.replica->poll();
+      if (store_.has_standby_backlog) entry.deadline = std::min(entry.deadline, next_standby_turn_);
+    }
+    deadline = std::min(deadline, entry.deadline);
+  }
+  return deadline;
+}
+
+ReplicaScheduler::Entry* ReplicaScheduler::wake_entry(const GroupId& group) {
+  const auto found = indexes_.find(group);
+  if (found == indexes_.end()) return nullptr;
+  entries_[found->second].deadline = MonotonicTime::min();
+  return &entries_[found->second];
+}
+
+bool ReplicaScheduler::have_links_changed() {
+  const std::vector<FailedLink> previous =
+      std::exchange(failed_links_, store_.peers.list_failed_links());
+  return !std::ranges::equal(previous, failed_links_,
+                             [](const FailedLink& first, const FailedLink& second) {
+                               return first.peer == second.peer && first.fault == second.fault;
+                             });
+}
+
+}  // namespace chainkeeper
