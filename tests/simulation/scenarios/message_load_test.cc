@@ -1,0 +1,114 @@
+// The messages that carry no traffic stay few when the groups, the clients or the round trip grow.
+#include <set>
+
+#include "simulation/scenarios/scenario.h"
+#include "store/store_node.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+class MessageLoadTest : public Scenario {
+ protected:
+  // Starts a cluster in which one shard has kClientCount clients.
+  Cluster& start_cluster_with_many_clients() {
+    settings.partition_count = settings.instance_count = kClientCount;
+    settings.mean_burst_interval = 1ms;
+    Cluster& cluster = start_cluster();
+    cluster.run_for(500ms);
+    return cluster;
+  }
+
+  static constexpr int kClientCount = 48;
+};
+
+TEST_F(MessageLoadTest, StalledShardGetsABoundedRateOfQueriesAndHeartbeats) {
+  Cluster& cluster = start_cluster_with_many_clients();
+  const Process* leader = wait_for_leader(kFirstShard).process;
+  std::size_t datagram_count = 0;
+  std::set<const Process*> waiting_clients;
+  cluster.get_network().add_observer([&](const Envelope& envelope) {
+    if (envelope.kind == InputKind::kDatagram && envelope.to == leader) {
+      const bool is_client = std::ranges::count(cluster.get_instances(), envelope.from) > 0;
+      envelope.visit<Ping>([&](const Ping&) { datagram_count += is_client ? 1 : 0; });
+      envelope.visit<LocateGroup>([&](const LocateGroup&) { datagram_count += is_client ? 1 : 0; });
+    }
+    envelope.visit<ClientWaiting>([&](const ClientWaiting& notice) {
+      if (notice.group == kFirstShard) waiting_clients.insert(envelope.from);
+    });
+  });
+  drop_if<ShardReply>([](const Envelope&, const ShardReply&) { return true; });
+  cluster.run_for(1s);
+
+  ASSERT_GT(waiting_clients.size(), kClientCount / 2);
+  EXPECT_LE(datagram_count, 2'100);
+  cluster.finish();
+}
+
+TEST_F(MessageLoadTest, ClientsFindANewShardLeaderWithoutAQuery) {
+  Cluster& cluster = start_cluster_with_many_clients();
+  std::set<const Process*> old_clients;
+  std::set<const Process*> new_clients;
+  Process* old_leader = wait_for_leader(kFirstShard).process;
+  observe<ShardRequest>([&](const Envelope& envelope, const ShardRequest&) {
+    (envelope.to == old_leader ? old_clients : new_clients).insert(envelope.from);
+  });
+  cluster.run_for(500ms);
+  cluster.get_network().set_filter([](const Envelope& envelope) {
+    bool is_query = false;
+    envelope.visit<LocateGroup>(
+        [&](const LocateGroup& query) { is_query = query.group == kFirstShard; });
+    envelope.visit<StreamLocateGroup>([&](const StreamLocateGroup&) { is_query = true; });
+    return !is_query;
+  });
+  cluster.get_network().kill(*old_leader, /*is_silent=*/true);
+  cluster.run_for(500ms);
+
+  ASSERT_GT(old_clients.size(), kClientCount / 2);
+  EXPECT_GT(new_clients.size(), kClientCount / 2);
+  cluster.finish();
+}
+
+TEST_F(MessageLoadTest, SlowNetworkAddsNoQueriesOrEmptyAppendsToSteadyTraffic) {
+  settings.partition_count = 1;
+  settings.network.latency = 2ms;
+  settings.mean_burst_interval = 15ms;
+  Cluster& cluster = start_cluster();
+  cluster.run_for(3s);
+  std::size_t batch_count = 0;
+  std::size_t query_count = 0;
+  std::size_t empty_append_count = 0;
+  observe<ProcessBatch>([&](const Envelope&, const ProcessBatch&) { ++batch_count; });
+  observe<LocateGroup>([&](const Envelope&, const LocateGroup& query) {
+    query_count += query.group == kFirstPartition ? 1 : 0;
+  });
+  observe<RaftEnvelope>([&](const Envelope&, const RaftEnvelope& raft) {
+    const auto* request = std::get_if<AppendRequest>(&raft.message);
+    if (raft.group == kFirstPartition && request != nullptr && request->entries.empty()) {
+      ++empty_append_count;
+    }
+  });
+  cluster.run_for(3s);
+
+  ASSERT_GT(batch_count, 100);
+  EXPECT_LT(query_count, batch_count / 10);
+  EXPECT_LT(empty_append_count, batch_count / 4);
+  cluster.finish();
+}
+
+TEST_F(MessageLoadTest, ManyIdlePartitionsAllGetTicksAtABoundedTotalRate) {
+  settings.partition_count = 300;
+  settings.mean_burst_interval = 500us;
+  Cluster& cluster = start_cluster();
+  cluster.set_sending(false);
+  cluster.run_for(500ms);
+  std::vector<int> tick_counts(settings.partition_count);
+  observe<ProcessBatch>(
+      [&](const Envelope&, const ProcessBatch& batch) { ++tick_counts[batch.header.partition]; });
+  cluster.run_for(1200ms);
+
+  EXPECT_GE(std::ranges::min(tick_counts), 3);
+  EXPECT_LE(std::ranges::max(tick_counts), 5);
+}
+
+}  // namespace
+}  // namespace chainkeeper::simulation
