@@ -97,12 +97,13 @@ class CoordinatedSession {
 
   void measure() {
     Report& report = result_.report;
-    for (const double& rate : options_.rates) {
+    std::vector<Scenario> scenarios = options_.scenarios;
+    scenarios.insert(scenarios.begin(), options_.rates.size() - scenarios.size(), Scenario::kNone);
+    for (std::size_t index = 0; index < options_.rates.size(); ++index) {
+      const double rate = options_.rates[index];
       coordinator_.run_trial({rate, kWarmUpDuration}, options_.latency_limit);
-      const Scenario scenario =
-          &rate == &options_.rates.back() ? options_.scenario : Scenario::kNone;
       report.measurement =
-          measure_trial({rate, options_.duration}, options_.latency_limit, scenario);
+          measure_trial({rate, options_.duration}, options_.latency_limit, scenarios[index]);
     }
     if (options_.search_start_rate > 0) search_highest_rate();
     report.totals = coordinator_.get_totals();
@@ -126,10 +127,12 @@ class CoordinatedSession {
     const ClusterStatus before = fetch_status();
     const Time start_time(std::chrono::system_clock::now());
     spdlog::info("starting a trial at {:.0f} packets/s", plan.packets_per_second);
+    const std::uint64_t scenario_packet_count =
+        options_.scenario_packet_count.value_or(get_default_packet_count(scenario));
     std::future<void> scenario_task;
     if (scenario != Scenario::kNone) {
-      scenario_task = std::async(std::launch::async, run_scenario, scenario,
-                                 options_.scenario_packet_count, options_.etcd, plan.duration);
+      scenario_task = std::async(std::launch::async, run_scenario, scenario, scenario_packet_count,
+                                 options_.etcd, plan.duration);
     }
     Measurement measurement{plan, coordinator_.run_trial(plan, latency_limit)};
     if (scenario_task.valid()) scenario_task.get();
@@ -148,7 +151,7 @@ class CoordinatedSession {
          list_group_increases(before, after, &GroupStatus::suppressed_operation_count)) {
       measurement.suppressed_operation_count += count;
     }
-    result_.scenario_error += check_scenario(scenario, options_.scenario_packet_count, counters,
+    result_.scenario_error += check_scenario(scenario, scenario_packet_count, counters,
                                              measurement.suppressed_operation_count);
 
     Json trial = make_traffic_summary(chain_, result.traffic);
@@ -159,6 +162,10 @@ class CoordinatedSession {
                   {"instance_failovers", counters.instance_failover_count},
                   {"leader_failovers", counters.leader_failover_count},
                   {"instance_moves", counters.instance_move_count},
+                  {"moved_packets_in_flight", counters.moved_record_count},
+                  {"replayed_packets", counters.replayed_record_count},
+                  {"duplicate_operations_suppressed", measurement.suppressed_operation_count},
+                  {"shared_operations", measurement.shared_operation_count},
                   {"busiest_shard_operations_per_second",
                    std::ranges::max(operation_counts) / to_seconds(result.traffic.duration)},
                   {"late_seconds", describe_late_seconds(result)}});

@@ -19,8 +19,8 @@ struct ClusterBenchmarkOptions {
   std::uint32_t generator_count = 0;
   std::vector<double> rates;  // One trial each.
   Duration duration{};
-  Scenario scenario = Scenario::kNone;  // In the last of those trials.
-  std::uint64_t scenario_packet_count = 0;
+  std::vector<Scenario> scenarios;  // One in each of the last of those trials.
+  std::optional<std::uint64_t> scenario_packet_count;
   double search_start_rate = 0;  // If not 0, a search for the highest rate follows those trials.
   Duration search_duration{};    // Of each trial of the search.
   Duration search_latency_limit{};

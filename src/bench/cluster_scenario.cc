@@ -1,6 +1,7 @@
 #include "bench/cluster_scenario.h"
 
 #include <algorithm>
+#include <set>
 
 #include <spdlog/spdlog.h>
 
@@ -13,14 +14,14 @@ namespace {
 constexpr Duration kDeliveryTime = 500ms;
 constexpr Duration kIsolationDuration = std::chrono::hours{24};
 
-// Returns the uncommitted packets that `instance` has received, or all instances if it is empty.
+// Returns the uncommitted packets that `instances` have received, or all if it is empty.
 std::uint64_t count_pending_packets(const ClusterStatus& status, std::size_t segment,
-                                    const NodeId& instance = {}) {
+                                    const std::set<NodeId>& instances = {}) {
   std::uint64_t count = 0;
   for (const GroupStatus& group : status.groups) {
     if (!group.partition || segment >= group.partition->segments.size()) continue;
     const SegmentReport& segment_report = group.partition->segments[segment];
-    if (instance.is_empty() || segment_report.active_instance == instance) {
+    if (instances.empty() || instances.contains(segment_report.active_instance)) {
       count += segment_report.pending_record_count;
     }
   }
@@ -58,20 +59,23 @@ class ScenarioRunner {
         fmt::format("{} spare instances had taken their partitions", added_count));
   }
 
-  void isolate_instance(std::uint64_t packet_count) {
+  void isolate_instances(std::uint64_t packet_count) {
     const std::uint8_t segment = get_segment_index(*status_.layout, "scan_detector");
-    const NodeId instance = status_.segments[segment].placement.partitions.front().active;
+    const std::set<NodeId> instances = select_instances(status_.segments[segment]);
     client_.wait_for_status(
         [&](const ClusterStatus& status) {
-          return count_pending_packets(status, segment, instance) >= packet_count;
+          return count_pending_packets(status, segment, instances) >= packet_count;
         },
-        fmt::format("{} packets were in flight at one instance", packet_count));
-    spdlog::info("cutting off the scan detector at {}", to_string(instance.address));
-    transport_.send_message(instance, InjectIsolation{kIsolationDuration});
+        fmt::format("{} packets were in flight at {} of the instances", packet_count,
+                    instances.size()));
+    spdlog::info("cutting off {} of the scan detector's instances", instances.size());
+    for (const NodeId& instance : instances) {
+      transport_.send_message(instance, InjectIsolation{kIsolationDuration});
+    }
     deliver_messages();
     client_.wait_for_status(
         [&](const ClusterStatus& status) {
-          return count_pending_packets(status, segment, instance) == 0;
+          return count_pending_packets(status, segment, instances) == 0;
         },
         "the standbys had taken over");
   }
@@ -85,6 +89,21 @@ class ScenarioRunner {
   }
 
  private:
+  // Returns active instances of one failure domain, so that their standbys remain.
+  std::set<NodeId> select_instances(const SegmentStatus& segment) const {
+    const auto get_domain = [&](const NodeId& id) {
+      const NodeStatus* node = status_.find_node(id);
+      return node == nullptr ? std::string() : node->failure_domain;
+    };
+    const std::string domain = get_domain(segment.placement.partitions.front().active);
+    std::set<NodeId> instances;
+    for (const auto& partition : segment.placement.partitions) {
+      if (get_domain(partition.active) == domain) instances.insert(partition.active);
+      if (instances.size() * 10 >= segment.instance_count) break;
+    }
+    return instances;
+  }
+
   void deliver_messages() {
     MessageReceiver receiver([](const NodeId&, ByteView) {});
     const MonotonicTime end_time = get_monotonic_time() + kDeliveryTime;
@@ -109,7 +128,7 @@ void run_scenario(Scenario scenario, std::uint64_t packet_count, const EtcdEndpo
                   Duration timeout) {
   ScenarioRunner runner(etcd, timeout);
   if (scenario == Scenario::kScaleOut) runner.scale_out(packet_count);
-  if (scenario == Scenario::kLongReplay) runner.isolate_instance(packet_count);
+  if (scenario == Scenario::kLongReplay) runner.isolate_instances(packet_count);
   runner.withhold_commits(0s);
 }
 

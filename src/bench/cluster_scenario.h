@@ -13,11 +13,16 @@ namespace chainkeeper::bench {
 enum class Scenario : std::uint8_t {
   kNone,
   kScaleOut,    // A quarter more IDS instances take a fifth of the partitions.
-  kLongReplay,  // A scan detector instance goes silent for good.
+  kLongReplay,  // A tenth of the scan detector instances, in one failure domain, go silent for
+                // good.
 };
 
 // Throws InputError.
 Scenario parse_scenario(std::string_view name);
+
+constexpr std::uint64_t get_default_packet_count(Scenario scenario) {
+  return scenario == Scenario::kScaleOut ? 50'000 : 1'000'000;
+}
 
 // Withholds commits until `packet_count` packets are in flight at the instances that lose their
 // partitions, and then causes the event. The nodes must allow fault injection. Throws

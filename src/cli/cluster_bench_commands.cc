@@ -18,8 +18,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr double kSearchStartRatePerNode = 2'000;
-constexpr std::uint64_t kScaleOutPacketCount = 50'000;
-constexpr std::uint64_t kLongReplayPacketCount = 1'000'000;
 
 struct CoordinatorFlags {
   ClusterOptions cluster;
@@ -28,7 +26,7 @@ struct CoordinatorFlags {
   std::uint32_t shard_count = 1;
   std::string layout;
   std::vector<std::string> instance_counts;
-  std::string scenario;
+  std::vector<std::string> scenarios;
   bench::ClusterBenchmarkOptions benchmark{.duration = 20s,
                                            .search_duration = 20s,
                                            .search_latency_limit = 1s,
@@ -49,7 +47,9 @@ void check_flags(const CoordinatorFlags& flags) {
     if (duration < 10ms || duration > 24h)
       throw InputError(fmt::format("{}: expected 10ms to 24h", name));
   }
-  if (!flags.scenario.empty() && options.rates.empty()) throw InputError("--scenario needs --rate");
+  if (flags.scenarios.size() > options.rates.size()) {
+    throw InputError("each --scenario needs a --rate");
+  }
   if (options.flush_interval < 1us || options.flush_interval > 100ms) {
     throw InputError("--flush-interval: expected 1us to 100ms");
   }
@@ -63,11 +63,8 @@ void apply_defaults(CoordinatorFlags& flags) {
   if (options.rates.empty() && options.search_start_rate == 0) {
     options.search_start_rate = kSearchStartRatePerNode * options.node_count;
   }
-  options.scenario = bench::parse_scenario(flags.scenario);
-  if (options.scenario_packet_count == 0) {
-    options.scenario_packet_count = options.scenario == bench::Scenario::kScaleOut
-                                        ? kScaleOutPacketCount
-                                        : kLongReplayPacketCount;
+  for (const std::string& name : flags.scenarios) {
+    options.scenarios.push_back(bench::parse_scenario(name));
   }
 }
 
@@ -99,7 +96,7 @@ int run_coordinator(CoordinatorFlags& flags, const FunctionRegistry& registry) {
   apply_defaults(flags);
   bench::TrafficOptions traffic = make_traffic_options(
       flags.workload, bench::get_default_flow_count(bench::parse_workload(flags.workload.name)));
-  traffic.keeps_translated_flows = flags.benchmark.scenario != bench::Scenario::kNone;
+  traffic.keeps_translated_flows = !flags.scenarios.empty();
   const LoadedChain chain = load_builtin_chain(flags, traffic, registry);
   flags.benchmark.etcd = get_etcd_endpoints(flags.cluster);
   flags.benchmark.handle_trial = [](const Json& trial) {
@@ -150,8 +147,9 @@ void add_coordinator_command(Command& program, const FunctionRegistry& registry)
   command.add_option("--rate PPS", options.rates,
                      "Packets per second of one trial; may be repeated");
   command.add_option("--duration TIME", options.duration, "Length of such a trial; default 20s");
-  command.add_option("--scenario NAME", flags.scenario,
-                     "Run `scale-out` or `long-replay` in the last --rate trial; the nodes need "
+  command.add_option("--scenario NAME", flags.scenarios,
+                     "Run `scale-out` or `long-replay` in the last --rate trial, or if repeated in "
+                     "the last trials; the nodes need "
                      "--allow-fault-injection");
   command.add_option("--scenario-packets N", options.scenario_packet_count,
                      "Packets that must be in flight; default 50000, or 1000000 for `long-replay`");
