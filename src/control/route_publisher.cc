@@ -26,6 +26,9 @@ bool RoutePublisher::publish_routes(const ClusterView& view, CommandSender& send
     base_revision_ = base_revision;
     next_change_time_ = now + view.stores.size() * kChangeIntervalPerStore;
   }
+  std::vector<std::uint32_t> instance_counts(view.spec.segments.size());
+  std::ranges::transform(view.spec.segments, instance_counts.begin(), &SegmentSpec::instance_count);
+  if (std::exchange(instance_counts_, instance_counts) != instance_counts) encode_routes(view);
   const auto publish = [&](const KnownNode& node, const RouteMessage& message) {
     if (node.report.routes_revision == message.revision) return;
     sender.send_encoded_command(node.id, message.revision, message.bytes);
@@ -44,10 +47,12 @@ bool RoutePublisher::publish_routes(const ClusterView& view, CommandSender& send
 }
 
 RoutePublisher::RouteMessage RoutePublisher::make_message(const ClusterView& view,
-                                                          std::vector<GroupRoute> routes) {
-  const std::uint64_t revision = hash_bytes(encode_to_bytes(routes).get_view());
+                                                          std::vector<GroupRoute> routes,
+                                                          std::uint32_t instance_count) {
+  const std::uint64_t revision = hash_bytes(encode_to_bytes(routes).get_view()) + instance_count;
   return {revision, CommandSender::encode_message(
-                        UpdateRoutes{view.get_cluster_id(), revision, std::move(routes)})};
+                        UpdateRoutes{view.get_cluster_id(), revision, std::move(routes),
+                                     /*base_revision=*/0, instance_count})};
 }
 
 std::vector<GroupRoute> RoutePublisher::observe_routes(const ClusterView& view) const {
@@ -77,7 +82,9 @@ void RoutePublisher::encode_routes(const ClusterView& view) {
     for (const GroupRoute& route : routes_) {
       if (find_function_index(functions, route.group.function_id)) shard_routes.push_back(route);
     }
-    instance_messages_.push_back(make_message(view, std::move(shard_routes)));
+    instance_messages_.push_back(
+        make_message(view, std::move(shard_routes),
+                     view.spec.segments[instance_messages_.size()].instance_count));
   }
 }
 

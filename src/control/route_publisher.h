@@ -19,11 +19,13 @@ class RoutePublisher {
     SharedBytes bytes;
   };
 
-  static RouteMessage make_message(const ClusterView& view, std::vector<GroupRoute> routes);
+  static RouteMessage make_message(const ClusterView& view, std::vector<GroupRoute> routes,
+                                   std::uint32_t instance_count = 0);
   std::vector<GroupRoute> observe_routes(const ClusterView& view) const;
   void encode_routes(const ClusterView& view);
 
-  std::vector<GroupRoute> routes_;  // Parallel to ClusterView::groups.
+  std::vector<GroupRoute> routes_;              // Parallel to ClusterView::groups.
+  std::vector<std::uint32_t> instance_counts_;  // By segment.
   RouteMessage store_message_;
   RouteMessage change_message_;  // For the store nodes that are at `base_revision_`.
   std::uint64_t base_revision_ = 0;

@@ -302,7 +302,8 @@ void EdgeClient::retire_record(Stream& stream, Visitor visit) {
   const Frame& retired = stream.frames.front();
   const Duration delay = now_ - retired.time.value_or(now_);
   delays_.add_delay(delay, retired.end - retired.first);
-  stream.latency = smooth_delay(stream.latency, std::min(delay, kMaxSmoothedLatency), /*weight=*/16);
+  stream.latency =
+      smooth_delay(stream.latency, std::min(delay, kMaxSmoothedLatency), /*weight=*/16);
   if (shedder_) shedder_->get_controller(stream.partition).record_frame_delay(delay);
   stream.frames.pop_front();
   --stream.stamped_frame_count;

@@ -189,6 +189,8 @@ void InstanceNode::handle_control_message(const NodeId& from, ByteView message) 
 void InstanceNode::update_routes(const UpdateRoutes& command) {
   routes_revision_ = command.revision;
   context_.locator->add_routes(command.routes);
+  context_.locator->set_client_count(command.instance_count);
+  context_.shard_requests.set_client_count(command.instance_count);
   for (const GroupId& shard : std::exchange(shards_, {})) {
     if (std::ranges::count(command.routes, shard, &GroupRoute::group) == 0) {
       context_.shard_links->forget_shard(shard);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/smoothed_delay.h"
+
 namespace chainkeeper {
 namespace {
 
@@ -9,6 +11,10 @@ namespace {
 constexpr Duration kHoldThreshold = 1ms;
 // A node that no longer leads the shard sends no reply.
 constexpr Duration kMaxHoldTime = 50ms;
+// Writes are spaced by this multiple of the round trip above kHoldThreshold, but only as far as
+// needed for all clients together to send one per kLeaderWriteInterval.
+constexpr int kSpacingFactor = 8;
+constexpr Duration kLeaderWriteInterval = 50us;
 constexpr Duration kFormerLeaderRetention = 2s;
 
 }  // namespace
@@ -16,7 +22,9 @@ constexpr Duration kFormerLeaderRetention = 2s;
 void ShardRequestSender::send_request(const NodeId& leader_id, const ShardRequest& request,
                                       MonotonicTime now) {
   Leader& leader = leaders_[leader_id];
-  if (leader.held_requests.empty() && now < leader.unanswered_time.value_or(now) + kHoldThreshold) {
+  if (leader.held_requests.empty() && now < leader.unanswered_time.value_or(now) + kHoldThreshold &&
+      now >= get_next_write_time(leader)) {
+    leader.write_time = now;
     leader.unanswered_time = leader.unanswered_time.value_or(now);
     return transport_.send_message(leader_id, request);
   }
@@ -28,8 +36,11 @@ void ShardRequestSender::send_request(const NodeId& leader_id, const ShardReques
 void ShardRequestSender::handle_reply(const NodeId& from, MonotonicTime now) {
   const auto found = leaders_.find(from);
   if (found == leaders_.end()) return;
-  found->second.unanswered_time.reset();
-  found->second.reply_time = now;
+  Leader& leader = found->second;
+  if (const auto write_time = std::exchange(leader.unanswered_time, std::nullopt)) {
+    leader.round_trip_time = smooth_delay(leader.round_trip_time, now - *write_time, /*weight=*/4);
+  }
+  leader.reply_time = now;
 }
 
 std::map<NodeId, Duration> ShardRequestSender::list_silences(MonotonicTime now) const {
@@ -43,21 +54,28 @@ MonotonicTime ShardRequestSender::poll(MonotonicTime now) {
   for (auto& [id, leader] : leaders_) deadline = std::min(deadline, poll_leader(id, leader, now));
   std::erase_if(leaders_, [&](const auto& entry) {
     const Leader& leader = entry.second;
-    return now >= leader.unanswered_time.value_or(leader.reply_time) + kFormerLeaderRetention;
+    return leader.held_requests.empty() &&
+           now >= leader.unanswered_time.value_or(leader.reply_time) + kFormerLeaderRetention;
   });
   return deadline;
 }
 
+MonotonicTime ShardRequestSender::get_next_write_time(const Leader& leader) const {
+  return leader.write_time + std::clamp(kSpacingFactor * (leader.round_trip_time - kHoldThreshold),
+                                        Duration::zero(), client_count_ * kLeaderWriteInterval);
+}
+
 MonotonicTime ShardRequestSender::poll_leader(const NodeId& id, Leader& leader, MonotonicTime now) {
   if (leader.held_requests.empty()) return MonotonicTime::max();
-  if (leader.unanswered_time && now < *leader.unanswered_time + kMaxHoldTime) {
-    return *leader.unanswered_time + kMaxHoldTime;
-  }
+  MonotonicTime write_time = get_next_write_time(leader);
+  if (leader.unanswered_time)
+    write_time = std::max(write_time, *leader.unanswered_time + kMaxHoldTime);
+  if (now < write_time) return write_time;
   for (const MessageBuffer& message : leader.held_requests) {
     transport_.send_encoded_message(id, message);
   }
   leader.held_requests.clear();
-  leader.unanswered_time = now;
+  leader.unanswered_time = leader.write_time = now;
   return MonotonicTime::max();
 }
 

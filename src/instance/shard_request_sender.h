@@ -11,10 +11,14 @@ namespace chainkeeper {
 
 // Sends the shard requests of all partitions of one instance. While a shard leader is slow to
 // reply, further requests wait, and leave in one write when it does. The writes that a leader
-// receives per round trip are then bounded by the number of instances, not of batches.
+// receives per round trip are then bounded by the number of instances, not of batches. The
+// clients of a slow leader also space their writes, so that hundreds of them wait in their own
+// queues and not in the leader's, which its heartbeats share.
 class ShardRequestSender {
  public:
   explicit ShardRequestSender(Transport& transport) : transport_(transport) {}
+
+  void set_client_count(std::uint32_t client_count) { client_count_ = client_count; }
 
   void send_request(const NodeId& leader, const ShardRequest& request, MonotonicTime now);
 
@@ -29,12 +33,16 @@ class ShardRequestSender {
   struct Leader {
     std::optional<MonotonicTime> unanswered_time;  // Of the first write since the last reply.
     MonotonicTime reply_time;
+    MonotonicTime write_time;
+    Duration round_trip_time{};  // Smoothed.
     std::vector<MessageBuffer> held_requests;
   };
 
+  MonotonicTime get_next_write_time(const Leader& leader) const;
   MonotonicTime poll_leader(const NodeId& id, Leader& leader, MonotonicTime now);
 
   Transport& transport_;
+  std::uint32_t client_count_ = 1;
   std::map<NodeId, Leader> leaders_;
 };
 

@@ -181,6 +181,7 @@ struct UpdateRoutes {
   std::vector<GroupRoute> routes;
   // If not 0, `routes` has only the changes since this revision, and a node at another ignores it.
   std::uint64_t base_revision = 0;
+  std::uint32_t instance_count = 0;  // For an instance: of its segment, which all use `routes`.
 };
 
 // Creates a group. For one cluster, group and generation the sender must never use two
