@@ -36,6 +36,13 @@ Replica& ReplicaScheduler::create_replica(const GroupId& group, Generation gener
   return *activate_replica(group);
 }
 
+void ReplicaScheduler::erase_replicas(absl::FunctionRef<bool(const GroupId&)> predicate) {
+  std::erase_if(entries_,
+                [&](const Entry& entry) { return predicate(entry.replica->get_group()); });
+  indexes_.clear();
+  for (const Entry& entry : entries_) indexes_.emplace(entry.replica->get_group(), indexes_.size());
+}
+
 MonotonicTime ReplicaScheduler::poll() {
   const MonotonicTime now = store_.now;
   if (have_links_changed()) activate_all();

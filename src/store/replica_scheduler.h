@@ -24,6 +24,7 @@ class ReplicaScheduler {
   void activate_all();
   // Replaces the replica of `group`, if there is one, by an empty and active one.
   Replica& create_replica(const GroupId& group, Generation generation);
+  void erase_replicas(absl::FunctionRef<bool(const GroupId&)> predicate);
 
   // Calls `visit(Replica&)` in the order of the groups. It schedules no poll.
   template <typename Visitor>

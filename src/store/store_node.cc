@@ -263,8 +263,8 @@ void StoreNode::join_cluster(const JoinCluster& command) {
   if (store_.layout.cluster_id != 0 && !is_update) return;
   try {
     store_.function_types = find_function_types(layout, registry_);
-    std::erase_if(replicas_, [&](const auto& replica) {
-      const FunctionConfig* function = store_.layout.find_function(replica.first.function_id);
+    replicas_.erase_replicas([&](const GroupId& group) {
+      const FunctionConfig* function = store_.layout.find_function(group.function_id);
       return function != nullptr && std::ranges::count(layout.functions, *function) == 0;
     });
     store_.layout = layout;

@@ -63,5 +63,24 @@ TEST_F(ShardRequestSenderTest, SendsHeldRequestsAtTheDeadlineWithoutAReply) {
   EXPECT_EQ(transport.batches, (Batches{1, 2}));
 }
 
+TEST_F(ShardRequestSenderTest, SpacesTheWritesOfManyClientsOnlyWhileTheLeaderIsSlow) {
+  sender.set_client_count(1000);
+  // Returns the time from a request to its write, after 100 round trips of `round_trip_time`.
+  const auto measure_hold_time = [&](Duration round_trip_time) {
+    Duration hold_time{};
+    for (int count = 0; count < 100; ++count) {
+      transport.batches.clear();
+      send_after(0ms, 1);
+      hold_time = transport.batches.empty() ? sender.poll(now) - now : 0s;
+      sender.poll(now += hold_time);
+      EXPECT_EQ(transport.batches, Batches{1});
+      sender.handle_reply(leader, now += round_trip_time);
+    }
+    return hold_time;
+  };
+  EXPECT_EQ(measure_hold_time(10ms), 40ms);
+  EXPECT_EQ(measure_hold_time(500us), 0s);
+}
+
 }  // namespace
 }  // namespace chainkeeper
