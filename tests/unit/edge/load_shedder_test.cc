@@ -48,9 +48,7 @@ class LoadShedderTest : public testing::Test {
  protected:
   // Starts at 70% of the capacity. Each of `downloaders` has more load than each of `causers` will.
   LoadShedderTest() {
-    run_for(5s);
-    browsers.packets_per_second = 0.5 * kCapacity;
-    run_for(2s);
+    run_for(7s);
     reset_counters();
   }
 
@@ -83,7 +81,7 @@ class LoadShedderTest : public testing::Test {
     }
   }
 
-  Group browsers{0, 10'000};
+  Group browsers{0, 10'000, 0.5 * kCapacity};
   Group downloaders{10'000, 4, 0.2 * kCapacity};
   Group causers{10'004, 100};
   double speed = 1;
