@@ -51,6 +51,27 @@ std::map<std::string, std::vector<Duration>> subtract_busy_times(
   return busy_times;
 }
 
+// Gives each generator thread the CPU of its partition's leader, if the CpuPlan asks for that.
+GeneratorOptions choose_generator_cpus(const BenchmarkOptions& options, LocalCluster& cluster) {
+  GeneratorOptions generator = options.generator;
+  if (!options.cluster.shares_store_cpus) return generator;
+  const std::vector<LocalProcess> processes = cluster.list_processes();
+  std::map<std::uint32_t, std::optional<std::uint32_t>> cpus_by_partition;
+  for (const NodeReport& node : cluster.collect_reports()) {
+    for (const ReplicaReport& replica : node.replicas) {
+      if (!replica.partition) continue;
+      cpus_by_partition[replica.group.index] =
+          std::ranges::find(processes, replica.leader, &LocalProcess::id)->cpu;
+    }
+  }
+  for (const std::uint32_t partition : order_by_leader(cluster.get_access())) {
+    // A partition in an election has no leader.
+    generator.cpus.push_back(
+        cpus_by_partition[partition].value_or(options.cluster.cpus[partition]));
+  }
+  return generator;
+}
+
 // A cluster and its load.
 class Session {
  public:
@@ -59,7 +80,8 @@ class Session {
         options_(options),
         cluster_(std::in_place, chain, options.cluster),
         access_(cluster_->get_access()),
-        generator_(model, access_, options.generator, [this] { check_processes(); }) {}
+        generator_(model, access_, choose_generator_cpus(options, *cluster_),
+                   [this] { check_processes(); }) {}
 
   void measure(Report& report) {
     generator_.open_flows();

@@ -158,13 +158,15 @@ ChainOptions get_default_chain_options(Workload workload, std::uint32_t core_cou
   }
   options.instance_counts = {{"nat", 4}, {"scan_detector", 4}, {"rate_limiter", 4}, {"ids", 4}};
   options.layout = layout;
-  if (!is_large_machine) return options;
-  if (layout == Layout::kCombined) {
-    // Each partition has a store node and an instance, which gives the largest batches.
-    options.partition_count = store_node_count;
-    for (auto& [function, count] : options.instance_counts) count = store_node_count;
+  if (layout == Layout::kCombined && core_count >= 14) {
+    // Each partition has a store node and an instance, which gives the largest batches. Two cores
+    // remain: for the controller, and for a replica set that holds only the shards.
+    options.partition_count = (core_count - 2) / 6 * 3;
+    options.store_node_count = options.partition_count + 3;
+    for (auto& [function, count] : options.instance_counts) count = options.partition_count;
     return options;
   }
+  if (!is_large_machine) return options;
   // Short packets leave the store nodes little to copy, so the functions get more of the CPUs.
   const bool has_long_packets = workload == Workload::kOperator || workload == Workload::kMobile;
   options.store_node_count = has_long_packets ? store_node_count + 3 : store_node_count - 3;

@@ -35,17 +35,37 @@ std::uint32_t count_nodes_without_shards(const ChainConfig& config) {
   return cluster.partition_count - cluster.partition_count % cluster.replica_count;
 }
 
+bool has_two_cpus_per_partition(const ChainConfig& config, std::size_t cpu_count) {
+  const ClusterConfig& cluster = config.cluster;
+  return config.segments.size() == 1 &&
+         config.segments.front().instance_count == cluster.partition_count &&
+         cluster.store_node_count == cluster.partition_count + cluster.replica_count &&
+         cluster.partition_count % cluster.replica_count == 0 &&
+         cpu_count >= 2 * cluster.partition_count + 2;
+}
+
+CpuPlan assign_cpu_pairs(const ClusterConfig& cluster, const std::vector<std::uint32_t>& cpus) {
+  const auto instance_cpus = cpus.end() - cluster.partition_count;
+  CpuPlan plan{.node_cpus = {instance_cpus - cluster.partition_count, instance_cpus},
+               .service_cpus = {cpus[0]}};
+  plan.node_cpus.resize(cluster.store_node_count, cpus[1]);
+  plan.node_cpus.insert(plan.node_cpus.end(), instance_cpus, cpus.end());
+  return plan;
+}
+
 }  // namespace
 
 std::uint32_t choose_thread_count(const ChainConfig& config, std::uint32_t core_count) {
-  const std::uint32_t preferred_count = config.cluster.partition_count / 2;
-  std::uint32_t cpu_count = preferred_count + config.cluster.store_node_count + 1;
-  for (const SegmentConfig& segment : config.segments) cpu_count += segment.instance_count;
-  return std::max({cpu_count <= core_count ? preferred_count : 0, core_count / 8, 1U});
+  return has_two_cpus_per_partition(config, core_count) ? config.cluster.partition_count
+                                                        : std::max(core_count / 8, 1U);
 }
 
 std::optional<CpuPlan> plan_dedicated_cpus(const LoadedChain& chain, std::uint32_t thread_count,
                                            const std::vector<std::uint32_t>& cpus) {
+  if (thread_count == chain.config.cluster.partition_count &&
+      has_two_cpus_per_partition(chain.config, cpus.size())) {
+    return assign_cpu_pairs(chain.config.cluster, cpus);
+  }
   std::vector<bool> is_dedicated(chain.config.cluster.store_node_count, true);
   for (const SegmentConfig& segment : chain.config.segments) {
     is_dedicated.insert(

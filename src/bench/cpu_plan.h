@@ -10,17 +10,22 @@ namespace chainkeeper::bench {
 
 struct CpuPlan {
   std::vector<std::uint32_t> node_cpus;  // Of the store nodes, then of each segment's instances.
-  std::vector<std::uint32_t> generator_cpus;
-  std::vector<std::uint32_t> service_cpus;  // For the controller, etcd and background threads.
+  std::vector<std::uint32_t> generator_cpus;  // Empty if each thread runs on its leader's CPU.
+  std::vector<std::uint32_t> service_cpus;    // For the controller, etcd and background threads.
 };
 
-// Returns one generator thread per 8 cores, or one per two partitions if no node needs those CPUs.
+// Returns one generator thread per partition if each partition can have two CPUs, and otherwise one
+// per 8 cores.
 std::uint32_t choose_thread_count(const ChainConfig& config, std::uint32_t core_count);
 
-// Gives a CPU of its own to each store node, generator thread and instance that reads payload, and
-// leaves one for the controller and etcd. The other instances share the rest, at most two to a CPU.
-// If `cpus` is too short for that, store nodes that lead one partition and hold no shard share too.
-// Returns nothing if it is still too short.
+// If it can, gives each partition two CPUs: one for its instance, and one that its leader shares
+// with its generator thread, so that the packets pass between those two in a cache. The store nodes
+// of the shards then share one CPU.
+//
+// Otherwise gives a CPU of its own to each store node, generator thread and instance that reads
+// payload, and leaves one for the controller and etcd. The other instances share the rest, at most
+// two to a CPU. If `cpus` is too short for that, store nodes that lead one partition and hold no
+// shard share too. Returns nothing if it is still too short.
 std::optional<CpuPlan> plan_dedicated_cpus(const LoadedChain& chain, std::uint32_t thread_count,
                                            const std::vector<std::uint32_t>& cpus);
 

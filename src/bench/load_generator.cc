@@ -16,6 +16,12 @@ using namespace std::chrono_literals;
 
 constexpr Duration kHealthCheckInterval = 500ms;
 
+// Each batch costs a dozen messages, which only a light load can afford every 200 us.
+Duration choose_flush_interval(double partition_packets_per_second) {
+  return std::chrono::duration_cast<Duration>(
+      800us * std::clamp(partition_packets_per_second / 200'000, 0.25, 1.0));
+}
+
 }  // namespace
 
 std::vector<std::uint32_t> order_by_leader(const ClusterAccess& access) {
@@ -63,6 +69,10 @@ void LoadGenerator::open_flows() {
 TrialResult LoadGenerator::run_trial(const TrialPlan& plan,
                                      const ProgressHandler& report_progress) {
   for (const auto& traffic : partitions_) traffic->set_rate(time_, plan.packets_per_second);
+  if (options_.scales_flush_interval) {
+    const Duration interval = choose_flush_interval(plan.packets_per_second / partitions_.size());
+    for (const auto& sender : senders_) sender->set_flush_interval(interval);
+  }
   TrialControl control{.start = time_, .end = time_ + plan.duration, .overload = plan.overload};
   if (plan.stops_on_failure) {
     control.max_late_count = static_cast<std::uint64_t>(kMaxLateShare * plan.packets_per_second *

@@ -13,6 +13,7 @@ namespace chainkeeper::bench {
 struct GeneratorOptions {
   std::uint32_t thread_count = 1;
   SenderOptions sender;
+  bool scales_flush_interval = false;  // With each trial's rate, instead of the one in `sender`.
   std::size_t prefault_byte_count = 0;
   std::vector<std::uint32_t> cpus;  // Each thread is pinned to the next of these, if any.
 };

@@ -52,6 +52,7 @@ class Sender final : private Node {
   Sender(const ClusterAccess& access, const SenderOptions& options,
          std::vector<PartitionTraffic*> partitions);
 
+  void set_flush_interval(Duration interval) { flush_interval_ = interval; }
   void set_latency_limit(Duration limit) { latency_limit_ = limit; }
 
   // Sends the packets before `control.end` as fast as the cluster answers.

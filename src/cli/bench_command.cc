@@ -191,6 +191,7 @@ void assign_cpus(const BenchFlags& flags, const LoadedChain& chain,
   if (plan) {
     options.cluster.cpus = plan->node_cpus;
     options.cluster.has_dedicated_cpus = true;
+    options.cluster.shares_store_cpus = plan->generator_cpus.empty();
     options.generator.cpus = plan->generator_cpus;
     options.service_cpus = plan->service_cpus;
   } else if (flags.pins_cpus) {
@@ -202,7 +203,8 @@ void assign_cpus(const BenchFlags& flags, const LoadedChain& chain,
   options.cluster.busy_poll_duration = options.generator.sender.busy_poll_duration =
       flags.busy_poll_duration.value_or(plan ? kBusyPollDuration : 0ms);
   Duration& flush_interval = options.generator.sender.flush_interval;
-  flush_interval = flags.flush_interval.value_or(plan ? flush_interval / 2 : flush_interval);
+  flush_interval = flags.flush_interval.value_or(flush_interval);
+  options.generator.scales_flush_interval = plan && !flags.flush_interval;
 }
 
 int run_bench(const BenchFlags& flags, const FunctionRegistry& registry) {
@@ -269,8 +271,8 @@ void add_tuning_options(Command& command, BenchFlags& flags) {
   command.add_option("--threads N", flags.thread_count,
                      "Generator threads; default from the core count");
   command.add_option("--flush-interval TIME", flags.flush_interval,
-                     "How often the generator sends the packets that are due; default 250us if "
-                     "there are enough CPUs to pin it, else 500us");
+                     "How often the generator sends the packets that are due; default 200us to "
+                     "800us, by the rate, if there are enough CPUs to pin it, else 500us");
   command.add_option("--max-datagram BYTES", flags.max_datagram_byte_count,
                      "Largest UDP payload between generator and cluster; 1 sends each packet "
                      "alone; default 65507, or 1472 for `mobile`");

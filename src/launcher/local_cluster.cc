@@ -176,13 +176,28 @@ LocalProcess LocalCluster::make_node(ProcessKind kind, const std::string& role,
        format_duration_flag("stall-timeout", timeouts.stall_timeout),
        format_duration_flag("edge-timeout", timeouts.edge_timeout)});
   if (!options_.cpus.empty()) {
-    const std::uint32_t cpu = options_.cpus[pinned_count_++ % options_.cpus.size()];
+    const std::uint32_t cpu = node.cpu.emplace(choose_cpu(name));
     node.spec.arguments.push_back(fmt::format("--cpu={}", cpu));
     // Nodes that share a CPU yield to each other, which need not work between sessions.
-    node.spec.has_own_session =
-        options_.has_dedicated_cpus && std::ranges::count(options_.cpus, cpu) == 1;
+    node.spec.has_own_session = options_.has_dedicated_cpus &&
+                                std::ranges::count(options_.cpus, cpu) == 1 &&
+                                (kind != ProcessKind::kStore || !options_.shares_store_cpus);
   }
   return node;
+}
+
+std::uint32_t LocalCluster::choose_cpu(const std::string& name) {
+  const std::vector<std::uint32_t>& cpus = options_.cpus;
+  const std::size_t index = cpus_by_name_.size();
+  if (index < cpus.size()) return cpus_by_name_[name] = cpus[index];
+  std::map<std::uint32_t, int> node_counts;
+  for (const auto& [other, cpu] : cpus_by_name_) ++node_counts[cpu];
+  for (const LocalProcess& process : list_processes()) {
+    if (process.cpu && !is_running(process)) --node_counts[*process.cpu];
+  }
+  // The last CPUs are those of instances.
+  return cpus_by_name_[name] = *std::ranges::min_element(
+             cpus.rbegin(), cpus.rend(), {}, [&](std::uint32_t cpu) { return node_counts[cpu]; });
 }
 
 LocalProcess LocalCluster::make_instance(std::size_t segment_index) {

@@ -30,9 +30,11 @@ struct LocalClusterOptions {
   Timeouts timeouts;
   Duration busy_poll_duration{};
   std::uint32_t controller_count = 1;
-  // Store nodes, then instances, are each pinned to the next of these CPUs. Empty for no pinning.
+  // Store nodes, then instances, are each pinned to the next of these CPUs, and further nodes to
+  // one with the fewest running nodes. Empty for no pinning.
   std::vector<std::uint32_t> cpus;
   bool has_dedicated_cpus = false;  // `cpus` has an entry for every initial node.
+  bool shares_store_cpus = false;   // Threads of this process run on the store nodes' CPUs.
   std::uint32_t store_prefault_mebibytes = 0;
   std::uint32_t instance_prefault_mebibytes = 0;
   // Null to start empty. Used only by the constructor, which does not mark the set as consumed.
@@ -48,6 +50,7 @@ struct LocalProcess {
   std::optional<std::uint32_t> host;  // The failure domain of a store node or an instance.
   pid_t pid = 0;
   NodeId id;  // Empty for etcd and the collector.
+  std::optional<std::uint32_t> cpu;
 };
 
 // A cluster of child processes on free loopback ports. They are named "etcd", "controller",
@@ -98,6 +101,7 @@ class LocalCluster {
   ProcessSpec make_empty_etcd_spec();
   LocalProcess make_process(ProcessKind kind, const std::string& name, const std::string& command);
   LocalProcess make_node(ProcessKind kind, const std::string& role, std::uint32_t first_host);
+  std::uint32_t choose_cpu(const std::string& name);
   LocalProcess make_instance(std::size_t segment_index);
   std::vector<LocalProcess> start_processes(std::vector<LocalProcess> processes);
   void initialize_cluster(const LoadedChain& chain, std::uint32_t node_count);
@@ -114,7 +118,7 @@ class LocalCluster {
 
   std::mutex start_mutex_;  // Serializes the methods that start processes, and guards the counts.
   std::map<std::string, std::uint32_t> name_counts_;  // By role.
-  std::uint32_t pinned_count_ = 0;
+  std::map<std::string, std::uint32_t> cpus_by_name_;
   std::uint32_t etcd_start_count_ = 0;
 
   mutable std::mutex mutex_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <set>
 
 #include <gtest/gtest.h>
 
@@ -48,7 +47,7 @@ TEST(CpuPlanTest, StoreNodesWithShardsKeepDedicatedCpus) {
   }
 }
 
-TEST(CpuPlanTest, CombinedLayoutGivesEveryNodeAndThreadItsOwnCpu) {
+TEST(CpuPlanTest, CombinedLayoutGivesEachPartitionTwoCpus) {
   const ChainOptions options =
       get_default_chain_options(Workload::kOperator, 32, Layout::kCombined);
   const LoadedChain chain =
@@ -59,8 +58,13 @@ TEST(CpuPlanTest, CombinedLayoutGivesEveryNodeAndThreadItsOwnCpu) {
   const CpuPlan plan =
       plan_dedicated_cpus(chain, choose_thread_count(chain.config, 32), cpus).value_or(CpuPlan{});
 
-  EXPECT_EQ(plan.generator_cpus.size(), 6);
-  EXPECT_EQ(std::set(plan.node_cpus.begin(), plan.node_cpus.end()).size(), 24);
+  EXPECT_TRUE(plan.generator_cpus.empty());
+  ASSERT_EQ(plan.node_cpus.size(), 18 + 15);
+  for (std::size_t index = 0; index < plan.node_cpus.size(); ++index) {
+    const bool holds_shards = index >= 15 && index < 18;
+    EXPECT_EQ(std::ranges::count(plan.node_cpus, plan.node_cpus[index]), holds_shards ? 3 : 1);
+    EXPECT_EQ(std::ranges::count(plan.service_cpus, plan.node_cpus[index]), 0);
+  }
 }
 
 TEST(CpuPlanTest, SmallMachineHasNoPlan) {
