@@ -4,6 +4,7 @@
 #include <stdexcept>
 #include <thread>
 
+#include "base/prefetch.h"
 #include "gateway/batched_udp_socket.h"
 #include "gateway/flow_hash.h"
 #include "packet/parser.h"
@@ -15,6 +16,7 @@ namespace {
 constexpr std::size_t kTotalQueueBytes = std::size_t{256} << 20U;
 constexpr std::size_t kMinPartitionQueueBytes = std::size_t{1} << 20U;
 constexpr Duration kSendRetryInterval = 100us;
+constexpr std::size_t kHandoffPrefetchBytes = 1536;  // The records are in another CPU's cache.
 constexpr int kPollsPerFlushInterval = 4;
 constexpr Duration kMaxPollInterval = 250us;  // One poll reads at most kMaxReceiveBatchPackets.
 // A thread polls after a period in which its packets had at most this mean spacing.
@@ -157,6 +159,10 @@ void GatewayWorker::receive_handoffs() {
     for (ByteReader reader(records); !reader.is_at_end(); --handoff_balance_) {
       const Record record = read_record(reader);
       ++load_packet_count_;
+      if (const ByteView rest = reader.get_remaining();
+          rest.size() >= kHandoffPrefetchBytes + record.body.size()) {
+        prefetch_range(rest.subspan(kHandoffPrefetchBytes, record.body.size()));
+      }
       if (record.kind == RecordKind::kHairpinPacket) {
         forwarder_.submit_packet(record.kind, record.body);
       } else {

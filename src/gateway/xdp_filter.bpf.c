@@ -47,7 +47,8 @@ static __always_inline bool is_tunnel_frame(const struct ethhdr* ethernet, const
 }
 
 // Returns whether the frame has an IP packet that a router would forward.
-static __always_inline bool is_transit_frame(const struct ethhdr* ethernet, const void* end) {
+static __always_inline bool is_transit_frame(const struct ethhdr* ethernet, const void* end,
+                                             const struct XdpSettings* device) {
   const struct iphdr* ipv4 = (const void*)(ethernet + 1);
   const struct ipv6hdr* ipv6 = (const void*)(ethernet + 1);
   struct in6_addr destination = {};
@@ -59,7 +60,8 @@ static __always_inline bool is_transit_frame(const struct ethhdr* ethernet, cons
   } else {
     return false;
   }
-  return !bpf_map_lookup_elem(&host_addresses, &destination);
+  return !device->host_suffixes[destination.s6_addr[15]] ||
+         !bpf_map_lookup_elem(&host_addresses, &destination);
 }
 
 SEC("xdp")
@@ -74,6 +76,6 @@ int filter_frame(struct xdp_md* context) {
     if (ethernet->h_dest[index] != device->device_mac[index]) return XDP_PASS;
   }
   const bool is_for_gateway = device->tunnel_port != 0 ? is_tunnel_frame(ethernet, end, device)
-                                                       : is_transit_frame(ethernet, end);
+                                                       : is_transit_frame(ethernet, end, device);
   return is_for_gateway ? bpf_redirect_map(&sockets, context->rx_queue_index, XDP_DROP) : XDP_PASS;
 }

@@ -7,7 +7,6 @@
 #include <bpf/libbpf.h>
 
 #include "gateway/host_network.h"
-#include "gateway/xdp_settings.h"
 #include "net/file_descriptor.h"
 
 // The compiled program; see chainkeeper_embed_bpf_program in cmake/modules.cmake.
@@ -23,12 +22,11 @@ XdpFilter::XdpFilter(const std::string& device, const MacAddress& device_mac,
     : object_(bpf_object__open_mem(xdp_filter_bytes, xdp_filter_byte_count, nullptr),
               bpf_object__close),
       link_(nullptr, bpf_link__destroy),
-      selects_tunnel_(tunnel_address.port != 0) {
+      settings_{htonl(tunnel_address.ip), htons(tunnel_address.port)} {
   check_system_call(object_ ? bpf_object__load(object_.get()) : -1,
                     "cannot load the XDP program, which needs CAP_BPF and CAP_NET_ADMIN");
-  XdpSettings settings{htonl(tunnel_address.ip), htons(tunnel_address.port)};
-  std::ranges::copy(device_mac, settings.device_mac);
-  update_map("settings", get_bytes(std::uint32_t{0}), get_bytes(settings));
+  std::ranges::copy(device_mac, settings_.device_mac);
+  store_settings();
   update_host_addresses();
   link_.reset(bpf_program__attach_xdp(bpf_object__next_program(object_.get(), nullptr),
                                       static_cast<int>(if_nametoindex(device.c_str()))));
@@ -41,7 +39,7 @@ void XdpFilter::add_socket(std::uint32_t queue_index, int descriptor) {
 }
 
 void XdpFilter::update_host_addresses() {
-  if (selects_tunnel_) return;
+  if (settings_.tunnel_port != 0) return;
   const std::vector<IpAddress> old_addresses =
       std::exchange(host_addresses_, list_host_addresses());
   if (old_addresses == host_addresses_) return;
@@ -52,7 +50,13 @@ void XdpFilter::update_host_addresses() {
   }
   for (const IpAddress& address : host_addresses_) {
     update_map("host_addresses", get_bytes(address), get_bytes(std::uint8_t{1}));
+    settings_.host_suffixes[address.bytes.back()] = 1;
   }
+  store_settings();
+}
+
+void XdpFilter::store_settings() {
+  update_map("settings", get_bytes(std::uint32_t{0}), get_bytes(settings_));
 }
 
 void XdpFilter::update_map(const char* name, ByteView key, ByteView value) {

@@ -7,6 +7,7 @@
 
 #include "base/node_id.h"
 #include "gateway/ethernet.h"
+#include "gateway/xdp_settings.h"
 
 struct bpf_link;
 struct bpf_object;
@@ -26,11 +27,12 @@ class XdpFilter {
   void update_host_addresses();
 
  private:
+  void store_settings();
   void update_map(const char* name, ByteView key, ByteView value);
 
   std::unique_ptr<bpf_object, void (*)(bpf_object*)> object_;
   std::unique_ptr<bpf_link, int (*)(bpf_link*)> link_;
-  bool selects_tunnel_;
+  XdpSettings settings_;
   std::vector<IpAddress> host_addresses_;
 };
 

@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include "base/invariant.h"
+#include "base/prefetch.h"
 #include "gateway/ethernet.h"
 #include "net/file_descriptor.h"
 
@@ -70,22 +71,25 @@ XdpSocket::XdpSocket(const std::string& device, std::uint32_t queue_index, std::
 std::size_t XdpSocket::receive_frames(std::size_t max_count,
                                       absl::FunctionRef<void(MutableByteView)> handle_frame) {
   constexpr std::uint32_t kPrefetchDistance = 2;
+  constexpr std::uint32_t kHeaderPrefetchDistance = 8;
+  constexpr std::size_t kHeaderBytes = 128;
   std::uint32_t first = 0;
   std::uint32_t first_fill = 0;
   const std::uint32_t count = xsk_ring_cons__peek(&receive_ring_, max_count, &first);
   const std::uint32_t reserved_count = xsk_ring_prod__reserve(&fill_ring_, count, &first_fill);
   CHECK_INVARIANT(reserved_count == count, "the fill ring has no room for {} chunks", count);
-  for (std::uint32_t index = 0; index < count; ++index) {
-    if (index + kPrefetchDistance < count) {
-      const xdp_desc& later =
-          *xsk_ring_cons__rx_desc(&receive_ring_, first + index + kPrefetchDistance);
-      for (std::size_t offset = 0; offset < later.len; offset += 64) {
-        __builtin_prefetch(memory_.get() + later.addr + offset);
-      }
-    }
+  const auto get_frame = [&](std::uint32_t index) {
     const xdp_desc& frame = *xsk_ring_cons__rx_desc(&receive_ring_, first + index);
-    handle_frame({memory_.get() + frame.addr, frame.len});
-    *xsk_ring_prod__fill_addr(&fill_ring_, first_fill + index) = frame.addr;
+    return MutableByteView{memory_.get() + frame.addr, frame.len};
+  };
+  for (std::uint32_t index = 0; index < count; ++index) {
+    if (index + kHeaderPrefetchDistance < count) {
+      prefetch_range({get_frame(index + kHeaderPrefetchDistance).data(), kHeaderBytes});
+    }
+    if (index + kPrefetchDistance < count) prefetch_range(get_frame(index + kPrefetchDistance));
+    const MutableByteView frame = get_frame(index);
+    handle_frame(frame);
+    *xsk_ring_prod__fill_addr(&fill_ring_, first_fill + index) = frame.data() - memory_.get();
   }
   xsk_ring_cons__release(&receive_ring_, count);
   xsk_ring_prod__submit(&fill_ring_, count);

@@ -10,18 +10,12 @@
 #include <string_view>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/shared_bytes.h"
 #include "chainkeeper/time.h"
 #include "traffic/mapped_file.h"
 
 namespace chainkeeper {
-
-inline void prefetch_range(ByteView bytes) {
-  constexpr std::size_t kLineBytes = 64;
-  for (std::size_t offset = 0; offset < bytes.size(); offset += kLineBytes) {
-    __builtin_prefetch(bytes.data() + offset);
-  }
-}
 
 // An IP packet without its link-layer header and padding. It may be malformed.
 struct CapturedPacket {
