@@ -74,8 +74,12 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
   const std::unique_ptr<InterfaceSet> interfaces = open_interfaces();
   const std::size_t thread_count = options.thread_count.value_or(choose_gateway_thread_count(
       get_usable_cpu_count(), interfaces->get_max_thread_count(), cluster.plan.partition_count));
+  const auto prepare_thread = [thread_count](std::size_t index) {
+    use_prefaulted_heap();
+    pin_pool_thread(index, thread_count);
+  };
   Gateway gateway(*interfaces, cluster.access, cluster.plan,
-                  {thread_count, options.worker, use_prefaulted_heap});
+                  {thread_count, options.worker, prepare_thread});
   std::optional<ReadinessDevices> readiness;
   if (options.announces) readiness.emplace();
   // A local cluster that replaces another has an etcd of its own.

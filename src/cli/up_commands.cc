@@ -26,6 +26,7 @@ struct UpOptions {
   ClusterOptions cluster;
   std::filesystem::path config_path;
   std::uint32_t controller_count = 1;
+  std::uint32_t prefault_mebibytes = 0;
   Timeouts timeouts;
   bool uses_capture_time = false;
   bool stays_in_foreground = false;
@@ -117,6 +118,8 @@ int run_up(const UpOptions& options, const FunctionRegistry& registry) {
       .random_seed = generate_random_id(),
       .timeouts = options.timeouts,
       .controller_count = options.controller_count,
+      .store_prefault_mebibytes = options.prefault_mebibytes,
+      .instance_prefault_mebibytes = options.prefault_mebibytes,
       .restorer = restorer ? &*restorer : nullptr};
   run_supervisor(chain, directory, cluster, [&](const SocketAddress& etcd) {
     print_ready(options, chain, directory, etcd, restorer.has_value());
@@ -174,6 +177,8 @@ void add_up_and_down_commands(Command& program, const FunctionRegistry& registry
   up.add_option("--controllers N", options.controller_count, "Controllers to start (default: 1)");
   up.add_option("--failure-timeout TIME", options.timeouts.failure_timeout,
                 "A peer that is silent for this long has failed (default: 50ms)");
+  up.add_option("--prefault MIB", options.prefault_mebibytes,
+                "Each store node and instance touches this much heap before serving (default: 0)");
   up.add_flag("--capture-time", options.uses_capture_time,
               "Take time from replayed captures instead of the clock");
   up.add_flag("--foreground", options.stays_in_foreground,

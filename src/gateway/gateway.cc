@@ -92,9 +92,9 @@ Gateway::Gateway(InterfaceSet& interfaces, const ClusterAccess& access, const Ad
   }
   for (std::size_t index = 0; index < options.count; ++index) {
     threads_[index].thread = std::jthread([&thread = threads_[index], &queue = queues_[index],
-                                           options](const std::stop_token& token) {
+                                           index, options](const std::stop_token& token) {
       const std::stop_callback wake_on_stop(token, [&] { queue.wake_consumer(); });
-      options.prepare_thread();
+      options.prepare_thread(index);
       thread.run_until_stopped(token);
     });
     pthread_setname_np(threads_[index].thread.native_handle(),

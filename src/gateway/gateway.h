@@ -16,7 +16,7 @@ inline constexpr std::size_t kMaxGatewayThreadCount = 64;
 struct GatewayThreadOptions {
   std::size_t count = 1;
   WorkerOptions worker;
-  std::function<void()> prepare_thread = [] {};
+  std::function<void(std::size_t index)> prepare_thread = [](std::size_t) {};
 };
 
 // Returns one thread for every four CPUs, at most 8 and `max_count`, and rounded down to a divisor

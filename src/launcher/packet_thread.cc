@@ -13,6 +13,7 @@
 #include <fmt/format.h>
 #include <jemalloc/jemalloc.h>
 
+#include "base/parallel.h"
 #include "chainkeeper/config.h"
 #include "net/file_descriptor.h"
 
@@ -120,6 +121,11 @@ unsigned create_prefaulted_arena() {
 #endif
 
 }  // namespace
+
+void pin_pool_thread(std::size_t index, std::size_t thread_count) {
+  const std::vector<std::uint32_t> cpus = list_usable_cpus();
+  if (cpus.size() == thread_count) pin_thread({cpus[index]});
+}
 
 void pin_thread(const std::vector<std::uint32_t>& cpus) {
   cpu_set_t mask{};

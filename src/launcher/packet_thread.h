@@ -11,6 +11,10 @@ namespace chainkeeper {
 // Throws InputError if none of them is usable.
 void pin_thread(const std::vector<std::uint32_t>& cpus);
 
+// Gives the calling thread, which has `index` in a pool of `thread_count`, a CPU of its own if the
+// pool has exactly one usable CPU for each thread.
+void pin_pool_thread(std::size_t index, std::size_t thread_count);
+
 // Makes the calling thread allocate from a heap whose pages a background thread has already
 // touched. The first touch of a huge page takes up to 20 ms in a virtual machine. The heap never
 // shrinks. Call this before pin_thread, so that the background thread gets another CPU.
