@@ -75,7 +75,10 @@ ForwardingChecker::ForwardingChecker(const AddressPlan& plan, std::size_t flow_c
 void ForwardingChecker::record_sent_packet(MutableByteView packet, Direction direction,
                                            bool opens_flow, MonotonicTime due_time) {
   SentPacket& sent = packets_[sent_count_ % kCapacity];
-  if (sent_count_ >= kCapacity) retire_packet(sent);
+  if (sent_count_ >= kCapacity) {
+    prefetch_later_packets();
+    retire_packet(sent);
+  }
   store_big_endian16(&packet[get_tag_offset(packet)], sent_count_++ % kTagCount);
   const bool is_ipv4 = starts_with_ipv4(packet);
   if (is_ipv4) set_ipv4_checksum(packet.first(ipv4::kMinHeaderBytes));
@@ -97,9 +100,12 @@ void ForwardingChecker::record_sent_packet(MutableByteView packet, Direction dir
 std::optional<MonotonicTime> ForwardingChecker::match_received_packet(
     ByteView packet, Direction direction, std::uint64_t arrival_number) {
   if (packet.size() < kTransportOffset + udp::kHeaderBytes) return std::nullopt;
+  const std::uint64_t tag = load_big_endian16(&packet[get_tag_offset(packet)]);
+  for (std::uint64_t index = tag; index < kCapacity; index += kTagCount) {
+    __builtin_prefetch(&packets_[index]);
+  }
   const PacketIdentity identity = identify_packet(packet, direction);
-  for (std::uint64_t index = load_big_endian16(&packet[get_tag_offset(packet)]); index < kCapacity;
-       index += kTagCount) {
+  for (std::uint64_t index = tag; index < kCapacity; index += kTagCount) {
     SentPacket& sent = packets_[index];
     std::uint64_t digest = sent.digest;
     if (digest != identity.digest || !sent.digest.compare_exchange_strong(digest, 0)) continue;
@@ -126,6 +132,16 @@ ForwardingCounts ForwardingChecker::finish_checks() {
   return counts_;
 }
 
+// Loads what retire_packet will need. A packet that has arrived no longer changes.
+void ForwardingChecker::prefetch_later_packets() const {
+  constexpr std::uint64_t kDistance = 8;
+  __builtin_prefetch(&packets_[(sent_count_ + 2 * kDistance) % kCapacity]);
+  const SentPacket& packet = packets_[(sent_count_ + kDistance) % kCapacity];
+  if (packet.arrival_number == 0) return;
+  __builtin_prefetch(&last_arrivals_[packet.flow_hash % kTagCount]);
+  private_endpoints_.prefetch(pack_endpoint(packet.ipv4_protocol, packet.get_public_endpoint()));
+}
+
 void ForwardingChecker::retire_packet(SentPacket& packet) {
   if (packet.arrival_number == 0 && packet.digest.exchange(0) != 0) {
     ++counts_.missing_count;
@@ -143,8 +159,7 @@ void ForwardingChecker::retire_packet(SentPacket& packet) {
 
 bool ForwardingChecker::check_translation(const SentPacket& packet) {
   const bool is_outbound = packet.direction == Direction::kOutbound;
-  const Translation& public_endpoint =
-      is_outbound ? packet.received_endpoint : packet.sent_endpoint;
+  const Translation& public_endpoint = packet.get_public_endpoint();
   const std::uint64_t public_key = pack_endpoint(packet.ipv4_protocol, public_endpoint);
   const std::uint64_t private_key = pack_endpoint(
       packet.ipv4_protocol, is_outbound ? packet.sent_endpoint : packet.received_endpoint);

@@ -54,7 +54,7 @@ class ForwardingChecker {
   ForwardingCounts finish_checks();
 
  private:
-  struct SentPacket {
+  struct alignas(64) SentPacket {
     std::atomic<std::uint64_t> digest = 0;  // The thread that clears it owns the next two fields.
     std::atomic<std::uint64_t> arrival_number = 0;
     Translation received_endpoint;
@@ -64,6 +64,10 @@ class ForwardingChecker {
     Direction direction{};
     std::uint8_t ipv4_protocol = 0;  // 0 for IPv6.
     bool opens_flow = false;
+
+    const Translation& get_public_endpoint() const {
+      return direction == Direction::kOutbound ? received_endpoint : sent_endpoint;
+    }
   };
 
   struct FlowArrival {
@@ -71,6 +75,7 @@ class ForwardingChecker {
     std::uint64_t arrival_number = 0;
   };
 
+  void prefetch_later_packets() const;
   void retire_packet(SentPacket& packet);
   bool check_translation(const SentPacket& packet);
 

@@ -8,6 +8,7 @@
 #include <stdexcept>
 #include <thread>
 
+#include "launcher/packet_thread.h"
 #include "net/socket_transport.h"
 
 namespace chainkeeper::bench {
@@ -22,11 +23,18 @@ constexpr std::uint32_t kMaxRouterBurstCount = 256;
 // In a closed loop, this rate turns the workload's delays into numbers of packets.
 constexpr double kClosedLoopRate = 1e6;
 
-// The main thread sets each time once. They are far in the future until then.
+// The trials follow each other without a gap, and each begins with its warm-up.
 struct RouterSchedule {
-  std::atomic<MonotonicTime> warm_up_start = MonotonicTime::max();
-  std::atomic<MonotonicTime> timed_start = MonotonicTime::max();
-  std::atomic<MonotonicTime> timed_end = MonotonicTime::max();
+  // Returns the index of the trial at `now`, or 0 before the first.
+  std::size_t get_trial_index(MonotonicTime now) const { return get_elapsed(now) / period; }
+  bool is_timed(MonotonicTime now) const {
+    return get_trial_index(now) < trial_count && get_elapsed(now) % period >= kRouterWarmUpDuration;
+  }
+  Duration get_elapsed(MonotonicTime now) const { return now - std::min(now, start.load()); }
+
+  std::size_t trial_count = 0;
+  Duration period{};
+  std::atomic<MonotonicTime> start = MonotonicTime::max();  // Set once the flows are open.
   std::atomic<bool> is_stopped = false;
 };
 
@@ -37,23 +45,28 @@ class StreamSender {
                const RouterOptions& options)
       : checker(plan, traffic.flow_count / traffic.streams.size()),
         stream_(stream),
-        packets_per_second_(options.packets_per_second),
+        rates_(options.rates),
         window_packet_count_(
             std::max<std::uint64_t>(options.window_packet_count / traffic.streams.size(), 1)),
         max_skip_count_(traffic.has_stream_per_partition ? 64 : 0) {}
 
   // Returns whether more packets could be sent at once.
-  bool send_packets(Interfaces& interfaces, MonotonicTime start, MonotonicTime now) {
+  bool send_packets(Interfaces& interfaces, const RouterSchedule& schedule, MonotonicTime now) {
     learn_translations(now);
+    const MonotonicTime start = schedule.start;
     const bool is_opening = now < start;
-    if (is_opening) {
-      has_opened = stream_.get_next_time() >= kOpeningEndTime;
-    } else if (!std::exchange(has_started_, true)) {
-      stream_.set_rate(kOpeningEndTime, packets_per_second_.value_or(kClosedLoopRate));
+    if (stream_.get_next_time() >= trial_end_) {
+      has_opened = true;
+      if (!is_opening && started_trial_count_ < schedule.trial_count) {
+        stream_.set_rate(trial_end_,
+                         rates_.empty() ? kClosedLoopRate : rates_[started_trial_count_]);
+        trial_end_ = rates_.empty() ? Time::max() : trial_end_ + schedule.period;
+        ++started_trial_count_;
+      }
     }
-    const bool is_open_loop = packets_per_second_ && !is_opening;
-    Time end = is_opening ? kOpeningEndTime : Time::max();
-    if (is_open_loop) end = kOpeningEndTime + (now - start);
+    const bool is_open_loop = !rates_.empty() && !is_opening;
+    const Time end =
+        is_open_loop ? std::min(trial_end_, kOpeningEndTime + (now - start)) : trial_end_;
     const std::uint64_t allowed_count = is_open_loop ? UINT64_MAX : update_window(now);
     for (std::uint32_t count = 0; count < kMaxRouterBurstCount; ++count) {
       const auto packet = count < allowed_count ? stream_.write_next(end, buffer_) : std::nullopt;
@@ -105,14 +118,15 @@ class StreamSender {
   }
 
   RouterStream& stream_;
-  std::optional<double> packets_per_second_;
+  std::vector<double> rates_;
   std::uint64_t window_packet_count_;
   std::uint64_t max_skip_count_;
   std::vector<std::uint8_t> buffer_ = std::vector<std::uint8_t>(kMaxPacketBytes);
   std::deque<AwaitedPacket> awaited_packets_;
   std::uint64_t window_start_ = 0;
   MonotonicTime progress_time_;
-  bool has_started_ = false;
+  std::size_t started_trial_count_ = 0;
+  Time trial_end_ = kOpeningEndTime;  // In the stream's time.
 };
 
 // Sends some of the streams, and receives from its own queues the packets of any.
@@ -124,20 +138,22 @@ class RouterThread {
         traffic_(traffic),
         senders_(senders),
         schedule_(schedule),
-        interfaces_(interfaces.open_queues(share, counters_)) {
+        interfaces_(interfaces.open_queues(share, counters_)),
+        trials_(schedule.trial_count) {
     for (const int descriptor : interfaces_->get_descriptors()) {
       poll_requests_.push_back({descriptor, POLLIN});
     }
   }
 
   void run_until_stopped() {
+    pin_pool_thread(share_.index, share_.thread_count);
     while (!schedule_.is_stopped) {
       bool has_more = false;
       for (std::size_t index = share_.index; index < senders_.size();
            index += share_.thread_count) {
         const MonotonicTime now = get_monotonic_time();
-        if (now >= schedule_.timed_end.load()) break;
-        has_more |= senders_[index].send_packets(*interfaces_, schedule_.warm_up_start, now);
+        if (schedule_.get_trial_index(now) >= schedule_.trial_count) break;
+        has_more |= senders_[index].send_packets(*interfaces_, schedule_, now);
       }
       interfaces_->flush();
       // A thread that waited on its sockets would be woken by the gateway's CPU, at its expense.
@@ -151,9 +167,12 @@ class RouterThread {
   MonotonicTime get_last_arrival_time() const { return last_arrival_time_; }
 
   void add_results(RouterReport& report) const {
-    report.timed_traffic.packet_count += timed_traffic_.packet_count;
-    report.timed_traffic.byte_count += timed_traffic_.byte_count;
-    report.latencies.merge(latencies_);
+    for (std::size_t index = 0; index < trials_.size(); ++index) {
+      RouterTrial& total = report.trials[index];
+      total.traffic.packet_count += trials_[index].traffic.packet_count;
+      total.traffic.byte_count += trials_[index].traffic.byte_count;
+      total.latencies.merge(trials_[index].latencies);
+    }
     report.checks.unmatched_count += unmatched_count_;
     report.router_drop_count += counters_.get_drop_count(GatewayDrop::kReceiveBufferFull) +
                                 counters_.get_drop_count(GatewayDrop::kSendFailed);
@@ -164,7 +183,8 @@ class RouterThread {
   std::uint64_t receive_packets() {
     if (poll(poll_requests_.data(), poll_requests_.size(), /*timeout=*/0) <= 0) return 0;
     const MonotonicTime now = last_arrival_time_ = get_monotonic_time();
-    const bool is_timed = now >= schedule_.timed_start.load() && now < schedule_.timed_end.load();
+    RouterTrial* trial =
+        schedule_.is_timed(now) ? &trials_[schedule_.get_trial_index(now)] : nullptr;
     const std::uint64_t initial_count = arrival_count_;
     const Interfaces::PacketHandler handle_packet = [&](Side side, ByteView packet) {
       const Direction direction =
@@ -172,9 +192,9 @@ class RouterThread {
       ForwardingChecker& checker = senders_[traffic_.find_stream(packet, direction)].checker;
       const auto due_time = checker.match_received_packet(packet, direction, ++arrival_count_);
       unmatched_count_ += due_time ? 0 : 1;
-      if (!due_time || !is_timed) return;
-      timed_traffic_.add_packet(packet);
-      latencies_.add_sample(now - *due_time);
+      if (!due_time || trial == nullptr) return;
+      trial->traffic.add_packet(packet);
+      trial->latencies.add_sample(now - *due_time);
     };
     for (const pollfd& request : poll_requests_) {
       if (request.revents != 0) interfaces_->receive_packets(request.fd, handle_packet);
@@ -188,12 +208,11 @@ class RouterThread {
   const RouterSchedule& schedule_;
   GatewayCounters counters_;
   std::unique_ptr<Interfaces> interfaces_;
+  std::vector<RouterTrial> trials_;
   std::vector<pollfd> poll_requests_;
   std::atomic<MonotonicTime> last_arrival_time_ = get_monotonic_time();
   std::uint64_t arrival_count_ = 0;
   std::uint64_t unmatched_count_ = 0;
-  TrafficCounter timed_traffic_;
-  LatencyHistogram latencies_;
 };
 
 void run_router_schedule(RouterSchedule& schedule, const std::deque<StreamSender>& senders,
@@ -210,13 +229,12 @@ void run_router_schedule(RouterSchedule& schedule, const std::deque<StreamSender
     }
     std::this_thread::sleep_for(10ms);
   }
-  const MonotonicTime timed_start = get_monotonic_time() + kRouterWarmUpDuration;
-  schedule.timed_end = timed_start + options.duration;
-  schedule.timed_start = timed_start;
-  schedule.warm_up_start = timed_start - kRouterWarmUpDuration;
-  for (const MonotonicTime time : {timed_start, timed_start + options.duration}) {
-    std::this_thread::sleep_until(time);
-    options.take_sample();
+  MonotonicTime time = schedule.start = get_monotonic_time();
+  for (std::size_t trial_index = 0; trial_index < schedule.trial_count; ++trial_index) {
+    for (const Duration duration : {kRouterWarmUpDuration, options.duration}) {
+      std::this_thread::sleep_until(time += duration);
+      options.take_sample(trial_index);
+    }
   }
   const MonotonicTime deadline = get_monotonic_time() + kGatewaySilenceTimeout;
   while (!is_silent_for(kArrivalTimeout) && get_monotonic_time() < deadline) {
@@ -228,13 +246,14 @@ void run_router_schedule(RouterSchedule& schedule, const std::deque<StreamSender
 
 RouterReport run_routers(InterfaceSet& interfaces, const AddressPlan& plan, RouterTraffic& traffic,
                          const RouterOptions& options) {
-  RouterSchedule schedule;
+  RouterSchedule schedule{options.count_trials(), kRouterWarmUpDuration + options.duration};
   std::deque<StreamSender> senders;
   for (const auto& stream : traffic.streams) senders.emplace_back(*stream, plan, traffic, options);
   std::deque<RouterThread> threads;
   for (std::size_t index = 0; index < options.thread_count; ++index) {
-    threads.emplace_back(interfaces, ThreadShare{index, options.thread_count}, traffic, senders,
-                         schedule);
+    // On a veth device with two queues per thread, each queue then carries one direction.
+    const ThreadShare share{index, options.thread_count, /*sends_on_first_queue=*/true};
+    threads.emplace_back(interfaces, share, traffic, senders, schedule);
   }
   std::deque<std::future<void>> results;
   try {
@@ -249,7 +268,7 @@ RouterReport run_routers(InterfaceSet& interfaces, const AddressPlan& plan, Rout
   schedule.is_stopped = true;
   for (std::future<void>& result : results) result.get();
 
-  RouterReport report;
+  RouterReport report{std::vector<RouterTrial>(schedule.trial_count)};
   for (const RouterThread& thread : threads) thread.add_results(report);
   for (StreamSender& sender : senders) report.checks += sender.checker.finish_checks();
   for (const auto& stream : traffic.streams) report.sent += stream->get_counters();

@@ -20,7 +20,8 @@ struct RouterFlags {
   std::filesystem::path config_path;
   std::filesystem::path config_output_path;
   std::optional<std::uint32_t> packet_byte_count;
-  std::optional<double> rate;
+  std::optional<std::uint32_t> partition_count;
+  std::vector<double> rates;
   std::uint32_t window_packet_count = 4096;
   std::uint32_t thread_count = 1;
   Duration duration = 20s;
@@ -43,27 +44,27 @@ bench::RouterOptions make_router_options(const RouterFlags& flags) {
   if (flags.duration < 10ms || flags.duration > std::chrono::hours{24}) {
     throw InputError("--duration: expected 10ms to 24h");
   }
-  check_range("--rate", flags.rate.value_or(1), 1, 1e9);
+  for (const double rate : flags.rates) check_range("--rate", rate, 1, 1e9);
   check_range("--window", flags.window_packet_count, 1, bench::ForwardingChecker::kCapacity / 2.0);
   check_range("--threads", flags.thread_count, 1, 64);
   check_range("--packet-size", flags.packet_byte_count.value_or(bench::kFullPacketBytes),
               bench::kSmallPacketBytes, bench::kFullPacketBytes);
-  return {flags.thread_count, flags.rate, flags.window_packet_count, flags.duration};
+  return {flags.thread_count, flags.rates, flags.window_packet_count, flags.duration};
 }
 
-Json summarize_router_report(const bench::RouterReport& report, Duration duration) {
+Json summarize_router_trial(const bench::RouterTrial& trial, Duration duration) {
+  return {{"packets_per_second", trial.traffic.packet_count / to_seconds(duration)},
+          {"gigabits_per_second", trial.traffic.byte_count * 8e-9 / to_seconds(duration)},
+          {"latency_us",
+           {{"p50", trial.latencies.get_quantile(0.5) / 1us},
+            {"p99", trial.latencies.get_quantile(0.99) / 1us},
+            {"max", trial.latencies.get_max() / 1us}}}};
+}
+
+Json summarize_router_report(const bench::RouterReport& report) {
   const bench::ForwardingCounts& checks = report.checks;
-  const auto get_microseconds = [&](double fraction) {
-    return report.latencies.get_quantile(fraction) / 1us;
-  };
   return {{"checked", checks.forwarded_count > 0 && checks.unmatched_count == 0 &&
                           checks.mistranslated_count == 0 && checks.reordered_count == 0},
-          {"packets_per_second", report.timed_traffic.packet_count / to_seconds(duration)},
-          {"gigabits_per_second", report.timed_traffic.byte_count * 8e-9 / to_seconds(duration)},
-          {"latency_us",
-           {{"p50", get_microseconds(0.5)},
-            {"p99", get_microseconds(0.99)},
-            {"max", report.latencies.get_max() / 1us}}},
           {"sent", report.sent.packet_count},
           {"scanner_probes", report.sent.probe_count},
           {"over_limit_packets", report.sent.over_limit_count},
@@ -84,7 +85,13 @@ int run_router_bench(const RouterFlags& flags, const FunctionRegistry& registry)
     throw InputError("expected either --config or --write-config");
   }
   if (flags.config_path.empty()) {
-    bench::ChainOptions chain = bench::get_default_chain_options(workload, get_usable_cpu_count());
+    bench::ChainOptions chain = bench::get_default_chain_options(workload, get_usable_cpu_count(),
+                                                                 bench::Layout::kCombined);
+    if (flags.partition_count) {
+      chain.partition_count = check_range("--partitions", *flags.partition_count, 1, 255);
+      chain.store_node_count = (chain.partition_count + 2) / 3 * 3;
+      apply_instance_count(std::to_string(std::max(chain.partition_count, 4U)), chain);
+    }
     chain.rules_path = choose_rules_path(flags.workload);
     write_chain_files(bench::make_builtin_chain(traffic_options, chain), flags.config_output_path);
     return kExitSuccess;
@@ -99,16 +106,20 @@ int run_router_bench(const RouterFlags& flags, const FunctionRegistry& registry)
           ? bench::make_uniform_traffic(traffic_options, plan, *flags.packet_byte_count,
                                         options.thread_count)
           : bench::make_workload_traffic(model.emplace(traffic_options, plan), plan);
-  std::vector<double> cpu_seconds(flags.pids.size());
-  options.take_sample = [&] {  // The second call leaves the differences.
+  std::vector cpu_seconds(options.count_trials(), std::vector<double>(flags.pids.size()));
+  options.take_sample = [&](std::size_t trial_index) {  // The second call leaves the differences.
     for (std::size_t index = 0; index < flags.pids.size(); ++index) {
-      cpu_seconds[index] =
-          read_process_cpu_seconds(static_cast<pid_t>(flags.pids[index])) - cpu_seconds[index];
+      double& seconds = cpu_seconds[trial_index][index];
+      seconds = read_process_cpu_seconds(static_cast<pid_t>(flags.pids[index])) - seconds;
     }
   };
-  Json summary = summarize_router_report(
-      bench::run_routers(*open_interfaces(), plan, traffic, options), flags.duration);
-  summary["cpu_seconds"] = cpu_seconds;
+  const bench::RouterReport report = bench::run_routers(*open_interfaces(), plan, traffic, options);
+  Json summary = summarize_router_report(report);
+  for (std::size_t index = 0; index < report.trials.size(); ++index) {
+    Json& trial = summary["trials"][index] =
+        summarize_router_trial(report.trials[index], flags.duration);
+    trial["cpu_seconds"] = cpu_seconds[index];
+  }
   print_json(summary);
   return summary["checked"] == true ? kExitSuccess : kExitFailure;
 }
@@ -122,17 +133,20 @@ void add_router_bench_command(Command& program, const FunctionRegistry& registry
   add_workload_options(command, flags.workload, "4000000");
   command.add_option("--write-config FILE", flags.config_output_path,
                      "Only write the workload's built-in chain, for a cluster on the usable CPUs");
+  command.add_option("--partitions N", flags.partition_count,
+                     "With --write-config: this many, each with a store node and an instance");
   command.add_option("--config FILE", flags.config_path, "The chain that the cluster runs");
   command.add_option("--packet-size BYTES", flags.packet_byte_count,
                      "Instead of the workload, send UDP packets of this size on random flows");
-  command.add_option("--rate PPS", flags.rate,
-                     "Offered packets per second; default: as many as --window allows");
+  command.add_option("--rate PPS", flags.rates,
+                     "Offered packets per second; repeat it for further trials. Default: as many "
+                     "as --window allows");
   command.add_option("--window N", flags.window_packet_count,
                      "Packets in flight while the flows open, and without --rate; default 4096");
-  command.add_option("--duration TIME", flags.duration, "Length of the timed part; default 20s");
+  command.add_option("--duration TIME", flags.duration, "Timed length of each trial; default 20s");
   command.add_option("--threads N", flags.thread_count, "Default 1");
   command.add_option("--watch-pid PID", flags.pids,
-                     "Report the CPU time of this process in the timed part; may be repeated");
+                     "Report the CPU time of this process in each trial; may be repeated");
   add_interface_options(command, flags.interfaces);
   command.set_footer(
       "It plays both routers, so the peers are the gateways. It prints one line of JSON, and "

@@ -58,6 +58,8 @@ class Interfaces {
 struct ThreadShare {
   std::size_t index = 0;
   std::size_t thread_count = 1;
+  // With AF_XDP a thread sends on the last of its queues, unless this is set.
+  bool sends_on_first_queue = false;
 };
 
 // What the Interfaces of all threads have in common. It outlives them. One thread calls its

@@ -99,11 +99,13 @@ XdpQueues::XdpQueues(XdpLinks& links, const ThreadShare& share, GatewayCounters&
           "{} threads need as many receive queues, but {} has {}; see `ethtool --set-channels`",
           share.thread_count, device.name, device.queue_count));
     }
+    const std::size_t first_index = queues_.size();
     for (std::size_t index = share.index; index < device.queue_count; index += share.thread_count) {
       queues_.emplace_back(device, index, kSides[send_sockets_.size()]);
       device.filter.add_socket(index, queues_.back().socket.get_descriptor());
     }
-    send_sockets_.push_back(&queues_.back().socket);
+    send_sockets_.push_back(
+        &(share.sends_on_first_queue ? queues_[first_index] : queues_.back()).socket);
   }
 }
 
