@@ -77,3 +77,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The log of {{ $labels.instance }} names a replica whose state was wrong."
+      - alert: ChainkeeperResourceNearLimit
+        expr: max by (function, resource) (chainkeeper_function_usage / chainkeeper_function_limit) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A partition of {{ $labels.function }} uses {{ $value | humanizePercentage }} of its {{ $labels.resource }}."
+      - alert: ChainkeeperRulesLost
+        expr: |
+          max by (function) (chainkeeper_function_usage{resource="rules"})
+            <= 0.9 * max by (function) (max_over_time(chainkeeper_function_usage{resource="rules"}[1h]))
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.function }} has only {{ $value }} rules. Run `chainkeeper check` on its configuration."
+      - alert: ChainkeeperRadiusRequestsFailing
+        expr: |
+          sum by (result) (rate(chainkeeper_radius_requests_total{
+            result!~"applied|unchanged|no_subscriber"}[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Accounting requests end as {{ $labels.result }}, so plans and identities may be wrong."

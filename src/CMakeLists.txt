@@ -60,6 +60,8 @@ chainkeeper_add_module(monitoring monitoring chainkeeper_protocol PkgConfig::htt
 
 chainkeeper_add_module(collector collector chainkeeper_edge absl::time)
 
+chainkeeper_add_module(radius radius chainkeeper_edge)
+
 chainkeeper_add_module(verify verify chainkeeper_edge)
 
 chainkeeper_add_module(traffic traffic chainkeeper_edge chainkeeper_verify PkgConfig::pcap)
@@ -74,7 +76,8 @@ endif()
 chainkeeper_add_module(bench bench chainkeeper_gateway chainkeeper_traffic chainkeeper_launcher)
 
 chainkeeper_add_module(cli cli chainkeeper_store chainkeeper_instance chainkeeper_gateway
-  chainkeeper_launcher chainkeeper_collector chainkeeper_monitoring chainkeeper_bench CLI11::CLI11)
+  chainkeeper_launcher chainkeeper_collector chainkeeper_monitoring chainkeeper_radius
+  chainkeeper_bench CLI11::CLI11)
 target_compile_definitions(chainkeeper_cli PRIVATE CHAINKEEPER_VERSION="${PROJECT_VERSION}")
 
 add_library(chainkeeper_program INTERFACE)

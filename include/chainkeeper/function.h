@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -13,10 +14,18 @@
 #include "chainkeeper/context.h"
 #include "chainkeeper/migration.h"
 #include "chainkeeper/packet.h"
+#include "chainkeeper/session.h"
 #include "chainkeeper/shared.h"
 #include "chainkeeper/table.h"
 
 namespace chainkeeper {
+
+// How much of a resource, such as "flows", a function uses in one partition.
+struct ResourceUsage {
+  std::string resource;
+  std::uint64_t count = 0;
+  std::optional<std::uint64_t> limit;
+};
 
 // Handles the packets of one partition. Its results must depend only on its configuration, its
 // tables and the arguments of its callbacks: the runtime may replace the object between any two
@@ -60,9 +69,22 @@ class Function {
                                 std::span<const OperationResult> /*results*/,
                                 Context& /*context*/) {}
 
+  // Process phase. Limits the effect of a RADIUS request, for this function and all later ones. The
+  // NAT does that, because it knows the sessions; other functions keep the default.
+  virtual SessionEffect admit_session(const SessionReport& /*report*/) {
+    return SessionEffect::kHandover;
+  }
+
+  // Process phase. Runs for a RADIUS request that is neither repeated nor late. If the address
+  // changes hands, process_release precedes it at the same stamp.
+  virtual void process_session(const SessionReport& /*report*/, Context& /*context*/) {}
+
   // Process phase. Runs in `chainkeeper run` after the capture's last packet. No later timer will
   // run, so the function reports what it still awaits.
   virtual void process_capture_end(Context& /*context*/) {}
+
+  // Runs between batches, for the instance's metrics. It must be quick, and must not throw.
+  virtual std::vector<ResourceUsage> get_usage() const { return {}; }
 
   // The last two may call Table::prefetch and Table::peek, and affect only speed.
 

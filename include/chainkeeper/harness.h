@@ -68,6 +68,9 @@ class Harness {
   // Ends the state of the subscriber that has `address` in every function.
   void release_subscriber(const IpAddress& address);
 
+  // Passes `report` through the chain, as the RADIUS listener does.
+  SessionEffect report_session(const SessionReport& report);
+
   // Runs process_capture_end in every partition.
   void finish_capture();
 

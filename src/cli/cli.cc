@@ -73,6 +73,7 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
   add_collector_command(program);
   add_block_commands(program);
   add_subscriber_commands(program);
+  add_radius_command(program);
 
   add_key_option(program);
   add_keygen_command(program);

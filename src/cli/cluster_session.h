@@ -18,9 +18,15 @@ struct ClusterSession {
 
   void run_for(Duration duration);
 
+  // Learns of new store nodes. Throws std::runtime_error if `access` is that of another cluster.
+  void apply_lookup(const ClusterAccess& access);
+
   RunningCluster cluster;
   SocketTransport transport;
   ClusterClient client;
 };
+
+// Retries until etcd answers and holds a live cluster. Throws InputError, as for a wrong key.
+RunningCluster wait_for_cluster(const EtcdEndpoints& etcd);
 
 }  // namespace chainkeeper

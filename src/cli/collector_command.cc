@@ -1,6 +1,4 @@
 // `collector` writes a cluster's events to disk.
-#include <thread>
-
 #include <spdlog/spdlog.h>
 
 #include "cli/cluster_options.h"
@@ -16,39 +14,12 @@ namespace {
 // Each commit costs five disk flushes, however many events it has.
 constexpr Duration kCommitInterval = 200ms;
 constexpr int kCommitsPerLogLine = 5;
-constexpr Duration kStartRetryInterval = 500ms;
 
 struct CollectorOptions {
   ClusterOptions cluster;
   MonitoringOptions monitoring;
   std::filesystem::path directory;
 };
-
-// Retries until etcd answers and holds a live cluster. Throws InputError, as for a wrong key.
-RunningCluster wait_for_cluster(const EtcdEndpoints& etcd) {
-  std::string logged_cause;
-  while (true) {
-    try {
-      if (auto cluster = confirm_cluster(find_cluster(etcd))) return std::move(*cluster);
-      throw std::runtime_error("no store node of the cluster in etcd answers");
-    } catch (const InputError&) {
-      throw;
-    } catch (const std::runtime_error& error) {
-      if (std::exchange(logged_cause, error.what()) != error.what()) {
-        spdlog::warn("cannot find the cluster, and keeps trying: {}", logged_cause);
-      }
-    }
-    std::this_thread::sleep_for(kStartRetryInterval);
-  }
-}
-
-// Learns of new store nodes. Collection continues while etcd is down.
-void apply_lookup(const ClusterAccess& access, ClusterSession& session) {
-  if (access.layout.cluster_id != session.cluster.access.layout.cluster_id) {
-    throw std::runtime_error("etcd now holds another cluster; start the collector again");
-  }
-  session.client.get_locator().add_seeds(access.store_addresses);
-}
 
 struct CollectorCounters {
   std::uint64_t event_count = 0;
@@ -102,7 +73,7 @@ int run_collector(const CollectorOptions& options) {
     if (metrics && metrics->is_snapshot_requested()) {
       metrics->publish_snapshot(std::bind_front(add_collector_metrics, counters));
     }
-    if (const auto update = watcher.take_update()) apply_lookup(update->access, session);
+    if (const auto update = watcher.take_update()) session.apply_lookup(update->access);
     if (round % kCommitsPerLogLine != 0) continue;
     if (logged_partition_count != counters.active_partition_count) {
       logged_partition_count = counters.active_partition_count;

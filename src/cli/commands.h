@@ -33,6 +33,7 @@ void add_collector_command(Command& program);
 void add_event_commands(Command& program);
 void add_block_commands(Command& program);
 void add_subscriber_commands(Command& program);
+void add_radius_command(Command& program);
 void add_running_config_command(Command& program);
 
 // Security. add_key_option adds --key-file to the subcommands that exist so far.

@@ -121,6 +121,25 @@ NodeOptions complete_node_options(NodeOptions node, std::string_view role, const
   }
 }
 
+MetricsServer::Snapshot take_metrics_snapshot(const StoreNode& node) {
+  return std::bind_front(add_node_metrics, node.make_report());
+}
+
+MetricsServer::Snapshot take_metrics_snapshot(const InstanceNode& node) {
+  std::vector<FunctionUsage> usages;
+  for (std::uint32_t partition = 0; partition < kMaxPartitionCount; ++partition) {
+    const SegmentPipeline* pipeline = node.find_loaded_pipeline(partition);
+    if (pipeline == nullptr) continue;
+    for (std::size_t offset = 0; const FunctionConfig& function : pipeline->get_functions()) {
+      usages.push_back({function.name, partition, pipeline->get_usage(offset++)});
+    }
+  }
+  return [report = node.make_report(), all_usages = std::move(usages)](MetricSet& metrics) {
+    add_node_metrics(report, metrics);
+    for (const FunctionUsage& usage : all_usages) add_usage_metrics(usage, metrics);
+  };
+}
+
 template <typename ReportingNode>
 [[noreturn]] void serve_node(SocketTransport& transport, ReportingNode& node,
                              const EtcdEndpoints& etcd, const ProcessOptions& options) {
@@ -135,8 +154,7 @@ template <typename ReportingNode>
   use_prefaulted_heap();
   if (options.cpu) pin_thread({*options.cpu});
   prefault_heap(std::size_t{options.prefault_mebibytes} << 20U);
-  serve_forever(transport, node, metrics.get(),
-                [&] { return std::bind_front(add_node_metrics, node.make_report()); });
+  serve_forever(transport, node, metrics.get(), [&] { return take_metrics_snapshot(node); });
 }
 
 void save_batch(const std::filesystem::path& directory, std::uint32_t partition, BatchIndex batch,

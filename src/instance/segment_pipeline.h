@@ -25,6 +25,9 @@ class SegmentPipeline {
   const TableSet& get_tables(std::size_t offset) const {
     return std::next(functions_.begin(), offset)->get_tables();
   }
+  std::vector<ResourceUsage> get_usage(std::size_t offset) const {
+    return std::next(functions_.begin(), offset)->get_usage();
+  }
   const std::vector<FunctionConfig>& get_functions() const { return configs_; }
   Generation get_generation() const { return header_.generation; }
   BatchIndex get_finished_batch() const { return finished_; }

@@ -117,6 +117,16 @@ void add_node_metrics(const NodeReport& report, MetricSet& metrics) {
   (is_store ? add_store_metrics : add_instance_metrics)(report, metrics);
 }
 
+void add_usage_metrics(const FunctionUsage& usage, MetricSet& metrics) {
+  for (const auto& [resource, count, limit] : usage.resources) {
+    const MetricLabels labels{{"function", usage.function},
+                              {"partition", std::to_string(usage.partition)},
+                              {"resource", resource}};
+    metrics.add_sample("function_usage", "How much of a resource a partition uses.", count, labels);
+    if (limit) metrics.add_sample("function_limit", "The limit of function_usage.", *limit, labels);
+  }
+}
+
 void add_cluster_metrics(const Json& status, MetricSet& metrics) {
   metrics.add_sample("cluster_status_available", "1 if etcd and the elected controller answer.",
                      !status.is_null());

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sodium.h>
-#include <sys/stat.h>
 
 #include <cstdlib>
 
@@ -11,6 +10,7 @@
 #include "base/invariant.h"
 #include "chainkeeper/config.h"
 #include "net/file_descriptor.h"
+#include "net/secret_file.h"
 
 namespace chainkeeper {
 namespace {
@@ -23,26 +23,14 @@ void initialize_sodium() { CHECK_INVARIANT(sodium_init() >= 0, "libsodium cannot
   throw InputError(fmt::format("key file {}: {}", path.string(), cause));
 }
 
-[[noreturn]] void reject_file_with_errno(const std::filesystem::path& path) {
-  reject_file(path, std::generic_category().message(errno));
-}
-
 }  // namespace
 
 ClusterKey ClusterKey::read_file(const std::filesystem::path& path) {
   initialize_sodium();
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat status {};
-  if (!file.is_open() || fstat(file.get(), &status) != 0) reject_file_with_errno(path);
-  if ((status.st_mode & S_IRWXO) != 0)
-    reject_file(path, "other users can access it; run chmod o= on it");
-  std::array<char, 256> text{};
-  const ssize_t text_size = read(file.get(), text.data(), text.size());
-  if (text_size < 0) reject_file_with_errno(path);
-
+  const std::string text = read_secret_file(path, "key file");
   ClusterKey key;
   std::size_t size = 0;
-  if (sodium_hex2bin(key.secret_.data(), key.secret_.size(), text.data(), text_size,
+  if (sodium_hex2bin(key.secret_.data(), key.secret_.size(), text.data(), text.size(),
                      " \r\n\xef\xbb\xbf", &size, nullptr) != 0 ||
       size != key.secret_.size()) {
     reject_file(path, "expected 64 hexadecimal digits; `chainkeeper keygen` writes such a file");
@@ -60,7 +48,7 @@ void ClusterKey::generate_file(const std::filesystem::path& path) {
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file.is_open() || write(file.get(), text.data(), text.size()) != std::ssize(text) ||
       fsync(file.get()) != 0) {
-    reject_file_with_errno(path);
+    reject_file(path, std::generic_category().message(errno));
   }
 }
 

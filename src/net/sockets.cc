@@ -103,6 +103,13 @@ int set_option(const FileDescriptor& socket, int level, int name, int value) {
   return setsockopt(socket.get(), level, name, &value, sizeof(value));
 }
 
+FileDescriptor open_datagram_socket(const SocketAddress& address) {
+  FileDescriptor socket = create_socket(SOCK_DGRAM);
+  enlarge_socket_buffers(socket);
+  bind_socket(socket, address);
+  return socket;
+}
+
 FileDescriptor open_shared_datagram_socket(const SocketAddress& address) {
   FileDescriptor socket = create_socket(SOCK_DGRAM);
   check_system_call(set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1), "SO_REUSEPORT");

@@ -18,6 +18,9 @@ std::size_t get_route_mtu(const SocketAddress& address);
 // Returns the result of setsockopt.
 int set_option(const FileDescriptor& socket, int level, int name, int value);
 
+// Returns a UDP socket with large buffers. Throws std::system_error if `address` is in use.
+FileDescriptor open_datagram_socket(const SocketAddress& address);
+
 // Returns a UDP socket with large buffers, whose address others may bind too (SO_REUSEPORT).
 FileDescriptor open_shared_datagram_socket(const SocketAddress& address);
 

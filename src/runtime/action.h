@@ -20,6 +20,7 @@ enum class ActionKind : std::uint8_t {
   kTranslate,       // address, port.
   kSetIpId,         // port: the identification.
   kReportCost,      // address: nanoseconds.
+  kLimitSession,    // code: the SessionEffect.
   kIcmpError,       // code: the ICMP type. port: the ICMP code. address: the source.
   kEmit,            // code: the Direction. address, port: offset and size in the emitted bytes.
   kWaivePayload,    // address: the lifetime in milliseconds.

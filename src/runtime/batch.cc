@@ -50,7 +50,10 @@ inline void ParsedBatch::stamp_record(ParsedRecord& record, RecordKind kind, Tim
   record.packet.is_hairpin = kind == RecordKind::kHairpinPacket;
   next_sequence_ += kind == RecordKind::kTick ? 0 : 1;
   has_malformed_packets_ |= record.parse_error != ParseError::kNone;
-  if (kind == RecordKind::kReload) [[unlikely]] {
+  if (is_packet(kind)) [[likely]]
+    return;
+  record.session_effect = SessionEffect::kHandover;
+  if (kind == RecordKind::kReload) {
     reloaded_versions_.push_back(get_reload_version(record.packet.bytes));
   }
 }
@@ -156,6 +159,8 @@ void ParsedBatch::apply_actions(ActionList actions) {
       if (packet.has_ports) packet.flow.local_port = action.port;
     } else if (action.kind == ActionKind::kSetIpId) {
       packet.ip_id = action.port;
+    } else if (action.kind == ActionKind::kLimitSession) {
+      records_[action.record_index].session_effect = static_cast<SessionEffect>(action.code);
     }
   }
 }

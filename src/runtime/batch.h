@@ -17,6 +17,8 @@ struct ParsedRecord {
   Packet packet;
   RecordKind kind = RecordKind::kTick;
   ParseError parse_error = ParseError::kNone;  // No function sees a malformed packet.
+  // Only for kSession: the limit that the earlier functions have set.
+  SessionEffect session_effect = SessionEffect::kHandover;
 };
 
 // Refers to the bytes that it was read from. The readers throw DecodeError.

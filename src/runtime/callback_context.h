@@ -86,6 +86,11 @@ class CallbackContext final : public Context {
   // Makes the outcome of the current command or release tell its sender that the callback threw.
   void reject_record() { add_action(ActionKind::kDrop, kExceptionReason, 0, 0); }
 
+  // Tells the later functions and the sender that the current session record has only `effect`.
+  void limit_session(SessionEffect effect) {
+    add_action(ActionKind::kLimitSession, static_cast<std::uint8_t>(effect), 0, 0);
+  }
+
   std::uint64_t generate_random() override;
   void emit_event(std::string_view event_type, const Json& fields) override;
   std::uint32_t get_shard_count() const override { return position_.shard_count; }

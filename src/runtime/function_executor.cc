@@ -20,6 +20,33 @@ void run_guarded(CallbackContext& context, Callback callback) {
   call_guarded(callback, [&](const std::exception& error) { context.handle_exception(error); });
 }
 
+// An exception also marks the outcome of the current record.
+template <typename Callback>
+void run_for_sender(CallbackContext& context, Callback callback) {
+  call_guarded(callback, [&](const std::exception& error) {
+    context.handle_exception(error);
+    context.reject_record();
+  });
+}
+
+void process_session_record(const ParsedRecord& record, Function& function,
+                            CallbackContext& context) {
+  if (record.session_effect == SessionEffect::kNone) return;
+  const SessionReport report = decode_session_report(record.packet.bytes);
+  SessionEffect effect = SessionEffect::kNone;
+  run_for_sender(context,
+                 [&] { effect = std::min(record.session_effect, function.admit_session(report)); });
+  if (effect != record.session_effect) context.limit_session(effect);
+  if (effect == SessionEffect::kNone) return;
+  if (effect == SessionEffect::kHandover) {
+    context.mark_deferred();
+    run_for_sender(context, [&] { function.process_release(report.subscriber, context); });
+  } else {
+    context.mark_dropped();  // The complete phase must skip the release too.
+  }
+  run_for_sender(context, [&] { function.process_session(report, context); });
+}
+
 // `result_readers` has the remaining results of each shard.
 OperationResult read_call_result(const FunctionOutput& output, const FunctionOutput::Call& call,
                                  std::span<ByteReader> result_readers) {
@@ -200,14 +227,6 @@ void FunctionExecutor::run_timers(Phase phase, const BoundFunction& bound, std::
 void FunctionExecutor::process_control_record(const ParsedRecord& record, CallbackContext& context,
                                               FunctionOutput& output) {
   const ByteView body = record.packet.bytes;
-  const auto run_for_sender = [&](auto callback) {
-    bool has_returned = false;
-    run_guarded(context, [&] {
-      callback();
-      has_returned = true;
-    });
-    if (!has_returned) context.reject_record();
-  };
   if (record.kind == RecordKind::kReload) {
     const bool is_kept = resolve_factory_(get_reload_version(body)) != nullptr;
     if (is_kept) select_config(get_reload_version(body));
@@ -217,11 +236,13 @@ void FunctionExecutor::process_control_record(const ParsedRecord& record, Callba
     run_guarded(context, [&] { current_->function->process_capture_end(context); });
   } else if (record.kind == RecordKind::kRelease) {
     context.mark_deferred();
-    run_for_sender([&] {
+    run_for_sender(context, [&] {
       current_->function->process_release(load_unaligned<IpAddress>(body.data()), context);
     });
+  } else if (record.kind == RecordKind::kSession) {
+    process_session_record(record, *current_->function, context);
   } else if (record.kind == RecordKind::kCommand && body[0] == position_.function_id) {
-    run_for_sender([&] {
+    run_for_sender(context, [&] {
       current_->function->process_command(Json::parse(get_text(body.subspan(1))), context);
     });
   }
@@ -265,6 +286,10 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
     run_guarded(context, [&] {
       if (record != nullptr && record->kind == RecordKind::kRelease) {
         (*bound)->function->complete_release(load_unaligned<IpAddress>(record->packet.bytes.data()),
+                                             control_results, context);
+      } else if (record != nullptr && record->kind == RecordKind::kSession &&
+                 !completion->is_dropped) {
+        (*bound)->function->complete_release(decode_session_report(record->packet.bytes).subscriber,
                                              control_results, context);
       } else {
         (*bound)->function->complete_timer(control_results, context);

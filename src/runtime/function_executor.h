@@ -39,6 +39,7 @@ class FunctionExecutor : private TableSetup {
   ResultLimiter& get_limiter(Phase phase) { return limiters_[to_index(phase)]; }
   TableSet& get_tables() { return tables_; }
   const TableSet& get_tables() const { return tables_; }
+  std::vector<ResourceUsage> get_usage() const { return current_->function->get_usage(); }
 
  private:
   using OperationCounts = Table<std::uint64_t, std::uint64_t>;  // By shard.

@@ -132,6 +132,8 @@ void MergedActions::apply_next(MutableByteView body, Outcome& outcome, ByteWrite
       write_generated_packet(action, emitted_packet, outcome.kind, body, generated);
     } else if (action.kind == ActionKind::kReportCost) [[unlikely]] {
       outcome.reported_cost += Duration{action.address};
+    } else if (action.kind == ActionKind::kLimitSession) [[unlikely]] {
+      outcome.session_effect = static_cast<SessionEffect>(action.code);
     }
   });
   outcome.generated = generated.get_view();

@@ -23,6 +23,7 @@ struct Outcome {
   Verdict verdict = Verdict::kForward;
   std::uint8_t drop_stage = 0;
   std::uint8_t drop_reason = 0;
+  SessionEffect session_effect = SessionEffect::kHandover;  // Only for RecordKind::kSession.
   Time time;
   std::uint64_t sequence = 0;  // A tick has that of the next record.
   ByteView packet;             // The rewritten packet, if it is forwarded.

@@ -7,7 +7,7 @@ namespace chainkeeper {
 void check_record(RecordKind kind, ByteView body) {
   const std::size_t body_byte_count = body.size();
   const bool is_valid =
-      is_packet(kind) ||
+      is_packet(kind) || kind == RecordKind::kSession ||
       ((kind == RecordKind::kTick || kind == RecordKind::kCaptureEnd) && body_byte_count == 0) ||
       (kind == RecordKind::kCommand && body_byte_count > 1) ||
       (kind == RecordKind::kRelease && body_byte_count == sizeof(IpAddress)) ||
@@ -16,6 +16,7 @@ void check_record(RecordKind kind, ByteView body) {
     throw DecodeError(fmt::format("record has kind {} and a body of {} bytes",
                                   static_cast<int>(kind), body_byte_count));
   }
+  if (kind == RecordKind::kSession) decode_session_report(body);
   if (kind != RecordKind::kReload) return;
   if (const auto chain = find_next_chain(body); chain && !chain->is_valid()) {
     throw DecodeError("reload record has an invalid chain");
@@ -26,6 +27,11 @@ std::vector<std::uint8_t> make_command_body(FunctionId function_id, std::string_
   std::vector<std::uint8_t> body{function_id};
   body.insert(body.end(), json.begin(), json.end());
   return body;
+}
+
+SessionReport decode_session_report(ByteView body) {
+  ByteReader reader(body);
+  return decode<SessionReport>(reader);
 }
 
 std::optional<Chain> find_next_chain(ByteView body) {

@@ -21,6 +21,7 @@ enum class RecordKind : std::uint8_t {
   kReload,         // The body is a ConfigVersion or a ConditionalReload.
   kRelease,        // The body is a subscriber's host key, an IpAddress.
   kCaptureEnd,     // Follows the last packet of `chainkeeper run`; has no body.
+  kSession,        // The body is a SessionReport.
 };
 
 // A packet of this size and the frame's header fit one UDP datagram.
@@ -104,6 +105,9 @@ inline std::size_t count_records(ByteView records) {
 }
 
 std::vector<std::uint8_t> make_command_body(FunctionId function_id, std::string_view json);
+
+// Throws DecodeError.
+SessionReport decode_session_report(ByteView body);
 
 // A reload that takes effect only if its sender had seen every earlier reload of the partition, and
 // the leader has its bundle. Otherwise the leader stamps it with the current version. A delayed

@@ -130,6 +130,9 @@ class Harness::Implementation {
     run_batch(partition, records);
   }
 
+  // Requires that the last batch was one session record.
+  SessionEffect get_session_effect() const { return full_batch_.get_records()[0].session_effect; }
+
   // Calls `visit(function_index, TableSet&)` for every partition and shard.
   template <typename Visitor>
   void visit_table_sets(Visitor visit) {
@@ -281,6 +284,13 @@ void Harness::release_subscriber(const IpAddress& address) {
   const IpAddress subscriber = get_host_key(address);
   implementation_->run_control_record(implementation_->chain.config.plan.get_partition(subscriber),
                                       RecordKind::kRelease, get_bytes(subscriber));
+}
+
+SessionEffect Harness::report_session(const SessionReport& report) {
+  implementation_->run_control_record(
+      implementation_->chain.config.plan.get_partition(report.subscriber), RecordKind::kSession,
+      encode_to_bytes(report).get_view());
+  return implementation_->get_session_effect();
 }
 
 void Harness::finish_capture() {

@@ -24,6 +24,11 @@ tests:
       - {series: chainkeeper_store_leader_failovers_total, values: 0+0x5 64+0x4 65+1x30}
       - {series: chainkeeper_store_instance_failovers_total, values: 0+0x10 1+1x30}
       - {series: chainkeeper_store_divergences_total, values: 0+0x10 1+0x30}
+      - {series: 'chainkeeper_function_usage{resource="port_blocks"}', values: 70+0x10 85+0x30}
+      - {series: 'chainkeeper_function_limit{resource="port_blocks"}', values: 100+0x40}
+      - {series: 'chainkeeper_function_usage{function="a",resource="rules"}', values: 100-0.5x10 60+0x30}
+      - {series: 'chainkeeper_radius_requests_total{result="unchanged"}', values: 0+9x40}
+      - {series: 'chainkeeper_radius_requests_total{result="bad_secret"}', values: 0+0x10 9+9x30}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -41,6 +46,9 @@ tests:
           - {labels: '{alertname="ChainkeeperClockOffset"}', value: 2}
           - {labels: '{alertname="ChainkeeperGatewayLosingPackets"}', value: 1}
           - {labels: '{alertname="ChainkeeperFrequentFailovers"}', value: 1}
+          - {labels: '{alertname="ChainkeeperResourceNearLimit"}', value: 1}
+          - {labels: '{alertname="ChainkeeperRulesLost"}', value: 1}
+          - {labels: '{alertname="ChainkeeperRadiusRequestsFailing"}', value: 1}
   - interval: 1m
     input_series:
       - {series: chainkeeper_cluster_stopped_partitions, values: 0+0x5}

@@ -6,7 +6,6 @@ import signal
 import socket
 import subprocess
 import urllib.parse
-import urllib.request
 from collections.abc import Callable
 from http import HTTPStatus
 from urllib.error import HTTPError
@@ -16,22 +15,13 @@ from ..blackbox.fixture import ROOT_DIRECTORY, SEED, ClusterTest, wait_until
 from ..blackbox.packets import UDP, Packet, encode_packet
 from ..blackbox.record import Json
 from ..blackbox.traffic import generate_mixed_traffic
+from .scrape import read_url, sum_samples
 
 METRIC_NAME = r"chainkeeper_[a-z_]+"
 # RFC 7348 section 5 for VNI 2, the outside, and then an Ethernet header for IPv4.
 VXLAN_HEADERS = bytes.fromhex("08000000 00000200 020000000002 020000000001 0800")
 # The NAT drops it, because the public port has no mapping.
 UNMAPPED_DATAGRAM = VXLAN_HEADERS + encode_packet(Packet(UDP, ("192.0.2.1", 53), ("198.18.0.1", 9)))
-
-
-def read_url(url: str) -> str:
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
-        return str(response.read().decode())
-
-
-def sum_samples(text: str, prefix: str) -> float:
-    return sum(float(line.rsplit(" ", 1)[1]) for line in text.splitlines()
-               if line.startswith(f"chainkeeper_{prefix}"))
 
 
 class MetricsTest(ClusterTest):
@@ -48,8 +38,8 @@ class MetricsTest(ClusterTest):
         texts: list[str] = []
 
         def is_done() -> object:
-            texts[:] = [text for role in ("controller", "store", "gateway", *self.chain.functions)
-                        for text in self.scrape_targets(f"{role}*")]
+            roles = ("controller", "store", "gateway", "radius", *self.chain.functions)
+            texts[:] = [text for role in roles for text in self.scrape_targets(f"{role}*")]
             try:
                 texts.extend(self.scrape_targets("collector*"))
             except HTTPError as error:
@@ -111,6 +101,11 @@ class MetricsTest(ClusterTest):
         self.run_command("replay", "--input", self.input_path, "--output-dir",
                          self.output_directory)
         self.wait_for_sum("controller*", "partition_packets_total", len(frames))
+        self.run_command("keygen", self.directory / "secret")
+        self.start_command("radius", "radius", "--listen=127.0.0.1:0", "--secret-file",
+                           self.directory / "secret")
+        wait_until(lambda: "listening" in (self.directory / "radius.log").read_text(),
+                   "the RADIUS listener started")
         self.start_gateway()(UNMAPPED_DATAGRAM)
         self.wait_for_sum("gateway*", 'gateway_chain_dropped_packets_total{function="nat"', 1)
         self.wait_for_sum("controller*", "partition_packets_total", len(frames) + 1)
@@ -120,13 +115,20 @@ class MetricsTest(ClusterTest):
             lambda text: sum_samples(text, "collector_events_total") > 0
             and sum_samples(text, "cluster_converged"),
             "the collector had written events and the cluster had converged")
-        self.assertEqual(len(texts), len(self.pids))  # With the gateway, and without etcd.
+        # With the gateway and the listener, and without etcd.
+        self.assertEqual(len(texts), len(self.pids) + 1)
         for text in texts:
             self.run_promtool("check", "metrics", text=text)
         output = "".join(texts)
         self.assertGreaterEqual(sum_samples(output, "store_packets_total"), len(frames))
         for name in ("store_busy_seconds_total", "instance_busy_seconds_total"):
             self.assertGreater(sum_samples(output, name), 0, name)
+        for resource, table in (("flows", "flows"), ("port_blocks", "blocks")):
+            rows = self.run_command("state", "--json", "--function=nat", "--table", table)
+            counts = dict(re.findall(
+                rf'usage{{function="nat",partition="(\d+)",resource="{resource}"}} (\d+)', output))
+            self.assertEqual(sum(map(int, counts.values())), len(rows.splitlines()), resource)
+        self.assertEqual(set(re.findall(r'resource="rules"} (\d+)', output)), {"2"})
         names = set(re.findall(f"^{METRIC_NAME}", output, re.MULTILINE))
         for file_name in ("alerts.yml", "dashboard.json"):
             content = (ROOT_DIRECTORY / "monitoring" / file_name).read_text()

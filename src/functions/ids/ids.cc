@@ -32,6 +32,7 @@ class IntrusionDetector : public Function {
   // The order of the tables is part of the saved state, so a new one goes last.
   IntrusionDetector(TableSetup& setup, Settings settings, const RuleSet& rules)
       : settings_(std::move(settings)),
+        rule_count_(rules.get_rule_count()),
         counters_(setup),
         quotas_(setup, settings_),
         buffers_(setup, quotas_),
@@ -72,6 +73,8 @@ class IntrusionDetector : public Function {
     matcher_.release_subscriber(subscriber);
     reporter_.process_release(get_host_id(subscriber), context);
   }
+
+  std::vector<ResourceUsage> get_usage() const override { return {{"rules", rule_count_}}; }
 
   void process_capture_end(Context& context) override {
     flows_.visit_undecided_flows([&](const FlowKey& key, Flow& flow) {
@@ -187,6 +190,7 @@ class IntrusionDetector : public Function {
   }
 
   const Settings settings_;
+  std::size_t rule_count_;
   CounterTable counters_;
   QuotaTable quotas_;
   BufferStore buffers_;

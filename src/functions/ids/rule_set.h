@@ -21,6 +21,7 @@ class RuleSet {
  public:
   RuleSet(std::vector<Rule> rules, const std::vector<Prefix>& subscriber_prefixes);
 
+  std::size_t get_rule_count() const { return rules_.size(); }
   const Rule& get_rule(std::uint32_t index) const { return rules_[index]; }
 
   std::optional<std::uint32_t> find_stream_rule(std::uint64_t rule_key) const;

@@ -107,9 +107,13 @@ void AddressPool::change_block_count(std::uint32_t address, AddressUsage& usage,
   update_alarm(totals, context);
 }
 
+std::uint64_t AddressPool::get_used_block_count() const {
+  const Totals* totals = totals_.peek(0);
+  return totals != nullptr ? totals->block_count : 0;
+}
+
 void AddressPool::update_alarm(const Totals& totals, Context& context) {
-  alarm_.update_usage(totals.block_count,
-                      usable_addresses_.size() * config_.get_blocks_per_address(), context);
+  alarm_.update_usage(totals.block_count, get_total_block_count(), context);
 }
 
 }  // namespace chainkeeper::nat

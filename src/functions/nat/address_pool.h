@@ -41,6 +41,12 @@ class AddressPool {
 
   void release_block(const PortBlock& block, Context& context);
 
+  // Both count only usable addresses.
+  std::uint64_t get_used_block_count() const;
+  std::uint64_t get_total_block_count() const {
+    return usable_addresses_.size() * config_.get_blocks_per_address();
+  }
+
   // Recomputes the totals after the usable addresses or the limits have changed.
   void recount_usage(Context& context);
 

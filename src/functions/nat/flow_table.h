@@ -48,6 +48,8 @@ class FlowTable {
 
   bool prefetch_rows(const Packet& packet, int round);
 
+  std::size_t get_flow_count() const { return flows_.get_row_count(); }
+
  private:
   // Keyed by the inside end.
   struct Mapping {

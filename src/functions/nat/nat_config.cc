@@ -71,6 +71,7 @@ void read_limits(ConfigReader& reader, NatConfig& config) {
       read_count("max_fragmented_datagrams_per_subscriber", 512);
   config.max_flows_per_partition = read_count("max_flows_per_partition", 4'000'000);
   config.max_subscribers_per_partition = read_count("max_subscribers_per_partition", 500'000);
+  config.max_sessions_per_partition = read_count("max_sessions_per_partition", 1'000'000);
   config.max_fragmented_datagrams_per_partition =
       read_count("max_fragmented_datagrams_per_partition", 65536);
 }

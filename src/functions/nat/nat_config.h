@@ -41,6 +41,7 @@ struct NatConfig {
   std::uint32_t max_fragmented_datagrams_per_subscriber = 0;
   std::uint32_t max_flows_per_partition = 0;
   std::uint32_t max_subscribers_per_partition = 0;
+  std::uint32_t max_sessions_per_partition = 0;
   std::uint32_t max_fragmented_datagrams_per_partition = 0;
 
   std::uint32_t get_blocks_per_address() const { return kPublicPortCount / port_block_size; }

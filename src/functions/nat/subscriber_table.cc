@@ -12,24 +12,13 @@ namespace {
 // A subscriber may create the mappings of this interval at once.
 constexpr Duration kMappingBurstInterval = std::chrono::seconds(1);
 
-// RFC 6888 REQ-12: the record has no destination.
-void emit_block_event(std::string_view action, const PortBlock& block,
-                      std::uint32_t subscriber_address, Context& context) {
-  // An initializer list would allocate a temporary array for each field.
-  Json fields;
-  fields["action"] = action;
-  fields["subscriber_ip"] = format_ipv4(subscriber_address);
-  fields["public_ip"] = format_ipv4(block.address);
-  fields["first_port"] = block.first_port;
-  fields["last_port"] = block.get_last_port();
-  context.emit_record("nat_block", fields);
-}
-
 }  // namespace
 
-SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config, AddressPool& pool)
+SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config, AddressPool& pool,
+                                 const SessionTable& sessions)
     : config_(config),
       pool_(pool),
+      sessions_(sessions),
       subscribers_(setup, "subscribers", {.max_row_count = config.max_subscribers_per_partition}),
       blocks_(setup, "blocks"),
       ports_(setup, "port_bitmaps") {
@@ -154,6 +143,28 @@ std::vector<PortBlock> SubscriberTable::list_blocks(std::uint32_t subscriber_add
     blocks.push_back(block);
   }
   return blocks;
+}
+
+// RFC 6888 REQ-12: the record has no destination.
+void SubscriberTable::emit_block_event(std::string_view action, const PortBlock& block,
+                                       std::uint32_t subscriber_address, Context& context) const {
+  // An initializer list would allocate a temporary array for each field.
+  Json fields;
+  fields["action"] = action;
+  fields["subscriber_ip"] = format_ipv4(subscriber_address);
+  fields["public_ip"] = format_ipv4(block.address);
+  fields["first_port"] = block.first_port;
+  fields["last_port"] = block.get_last_port();
+  sessions_.add_identity(get_host_id(IpAddress::from_ipv4(subscriber_address)), fields);
+  context.emit_record("nat_block", fields);
+}
+
+void SubscriberTable::emit_block_events(std::string_view action, std::uint32_t subscriber_address,
+                                        Context& context) const {
+  for (const PortBlock& block : list_blocks(subscriber_address)) {
+    if (blocks_.peek(block)->mapping_count == 0) continue;
+    emit_block_event(action, block, subscriber_address, context);
+  }
 }
 
 void SubscriberTable::release_subscriber(std::uint32_t subscriber_address) {

@@ -9,6 +9,7 @@
 #include "chainkeeper/context.h"
 #include "index_allocator.h"
 #include "nat_config.h"
+#include "session_table.h"
 #include "translation.h"
 
 namespace chainkeeper::nat {
@@ -18,7 +19,9 @@ namespace chainkeeper::nat {
 // subscriber has a row while its list is not empty.
 class SubscriberTable {
  public:
-  SubscriberTable(TableSetup& setup, const NatConfig& config, AddressPool& pool);
+  // `sessions` may be constructed later.
+  SubscriberTable(TableSetup& setup, const NatConfig& config, AddressPool& pool,
+                  const SessionTable& sessions);
 
   // Returns a public address and port for `inside`, or the limit that refuses it.
   Translation allocate_port(const TransportAddress& inside, Context& context);
@@ -27,10 +30,15 @@ class SubscriberTable {
 
   std::vector<PortBlock> list_blocks(std::uint32_t subscriber_address) const;
 
+  // Emits a nat_block event for each active block of the subscriber, and changes nothing.
+  void emit_block_events(std::string_view action, std::uint32_t subscriber_address,
+                         Context& context) const;
+
   // Leaves the subscriber's blocks in no list for the rest of their delay, so that the next holder
   // of its address cannot take them. Requires that it has no flow.
   void release_subscriber(std::uint32_t subscriber_address);
 
+  std::size_t get_subscriber_count() const { return subscribers_.get_row_count(); }
   bool is_at_flow_quota(std::uint32_t subscriber_address) const;
 
   // Requires that the subscriber has a port.
@@ -64,9 +72,12 @@ class SubscriberTable {
                                    Context& context);
   Translation allocate_from_block(const BlockRow& row, std::uint8_t protocol, Context& context);
   void return_block_to_pool(const BlockRow& row, Context& context);
+  void emit_block_event(std::string_view action, const PortBlock& block,
+                        std::uint32_t subscriber_address, Context& context) const;
 
   const NatConfig& config_;
   AddressPool& pool_;
+  const SessionTable& sessions_;
   Table<std::uint32_t, Subscriber> subscribers_;
   Table<PortBlock, BlockOwner> blocks_;
   IndexAllocator ports_;

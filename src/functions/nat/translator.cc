@@ -7,11 +7,12 @@ namespace chainkeeper::nat {
 Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t partition)
     : config_(config),
       pool_(setup, config, partition),
-      subscribers_(setup, config, pool_),
+      subscribers_(setup, config, pool_, sessions_),
       flows_(setup, config, subscribers_),
       fragments_(setup, config),
       refusal_reporter_(setup, config, pool_.get_first_address()),
-      reclaimer_(setup, config, flows_) {
+      reclaimer_(setup, config, flows_),
+      sessions_(setup, config) {
   fragments_.declare_windows(setup);
 }
 
@@ -101,14 +102,39 @@ void Translator::complete_timer(std::span<const OperationResult> results, Contex
 void Translator::process_reload(Context& context) { pool_.recount_usage(context); }
 
 void Translator::process_release(const IpAddress& subscriber, Context& context) {
-  if (!subscriber.is_ipv4()) return;
-  const std::uint32_t address = subscriber.to_ipv4();
+  if (subscriber.is_ipv4()) release_translations(subscriber.to_ipv4(), context);
+  sessions_.end_session(get_host_id(subscriber), context);
+}
+
+void Translator::release_translations(std::uint32_t address, Context& context) {
   flows_.visit_subscriber_flows(
       address, [&](const FlowTable::FlowRow& flow) { flows_.end_flow(flow.get_key(), context); });
   subscribers_.release_subscriber(address);
   fragments_.release_subscriber(address);
   refusal_reporter_.release_subscriber(address);
   reclaimer_.release_subscriber(address);
+}
+
+SessionEffect Translator::admit_session(const SessionReport& report) {
+  return sessions_.admit_report(report);
+}
+
+// A lease has one identity. So a subscriber that gets one starts a new lease of each of its blocks.
+void Translator::process_session(const SessionReport& report, Context& context) {
+  const IpAddress& subscriber = report.subscriber;
+  const bool renews_leases = subscriber.is_ipv4() && !sessions_.is_active(get_host_id(subscriber));
+  if (renews_leases) subscribers_.emit_block_events("release", subscriber.to_ipv4(), context);
+  sessions_.apply_report(report, context);
+  if (renews_leases) subscribers_.emit_block_events("allocate", subscriber.to_ipv4(), context);
+}
+
+std::vector<ResourceUsage> Translator::get_usage() const {
+  return {
+      {"port_blocks", pool_.get_used_block_count(), pool_.get_total_block_count()},
+      {"flows", flows_.get_flow_count(), config_.max_flows_per_partition},
+      {"subscribers", subscribers_.get_subscriber_count(), config_.max_subscribers_per_partition},
+      {"sessions", sessions_.get_session_count(), config_.max_sessions_per_partition},
+      {"active_sessions", sessions_.get_active_count()}};
 }
 
 bool Translator::prefetch_rows(const Packet& packet, int round) {

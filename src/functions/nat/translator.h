@@ -26,6 +26,9 @@ class Translator final : public Function {
   void complete_timer(std::span<const OperationResult> results, Context& context) override;
   void process_reload(Context& context) override;
   void process_release(const IpAddress& subscriber, Context& context) override;
+  SessionEffect admit_session(const SessionReport& report) override;
+  void process_session(const SessionReport& report, Context& context) override;
+  std::vector<ResourceUsage> get_usage() const override;
   bool prefetch_rows(const Packet& packet, int round) override;
 
  private:
@@ -33,6 +36,7 @@ class Translator final : public Function {
   bool is_bypassed(const Packet& packet) const;
   bool has_listed_local_end(const Packet& packet) const;
   Translation find_translation(const Packet& packet, Context& context);
+  void release_translations(std::uint32_t address, Context& context);
 
   const NatConfig& config_;
   AddressPool pool_;
@@ -41,6 +45,7 @@ class Translator final : public Function {
   FragmentTable fragments_;
   RefusalReporter refusal_reporter_;
   FlowReclaimer reclaimer_;
+  SessionTable sessions_;  // Saved state requires new tables to come last.
 };
 
 }  // namespace chainkeeper::nat

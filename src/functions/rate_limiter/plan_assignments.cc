@@ -32,18 +32,22 @@ HostId PlanAssignments::execute_command(const Json& command) {
   if (AddressPlan{settings_.partition_count}.get_partition(address->address) != partition_) {
     throw InputError(fmt::format("{} is not in partition {}", get_field("address"), partition_));
   }
-  const auto plan = std::ranges::find(settings_.plans, get_field("plan"), &Plan::name);
-  if (plan == settings_.plans.end()) {
-    throw InputError(fmt::format("no plan is named \"{}\"", get_field("plan")));
-  }
   const HostId subscriber = get_host_id(address->address);
+  assign_plan(subscriber, get_field("plan"));
+  return subscriber;
+}
+
+void PlanAssignments::assign_plan(HostId subscriber, const std::string& plan_name) {
+  const auto plan = std::ranges::find(settings_.plans, plan_name, &Plan::name);
+  if (plan == settings_.plans.end()) {
+    throw InputError(fmt::format("no plan is named \"{}\"", plan_name));
+  }
   const auto row = plans_.find_or_insert(subscriber);
   if (!row) {
     throw InputError(fmt::format("the partition has {} assigned plans, the limit of max_buckets",
                                  plans_.get_row_count()));
   }
   *row = get_plan_tag(plan->id);
-  return subscriber;
 }
 
 PlanTag PlanAssignments::get_plan(HostId subscriber) const {

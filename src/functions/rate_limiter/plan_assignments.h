@@ -15,6 +15,10 @@ class PlanAssignments {
   // Throws, and then changes nothing.
   HostId execute_command(const Json& command);
 
+  // Throws InputError, and then changes nothing.
+  void assign_plan(HostId subscriber, const std::string& plan_name);
+
+  std::size_t get_assignment_count() const { return plans_.get_row_count(); }
   PlanTag get_plan(HostId subscriber) const;
   void erase_assignment(HostId subscriber);
 

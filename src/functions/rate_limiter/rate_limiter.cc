@@ -122,16 +122,19 @@ class RateLimiter final : public Function {
   }
 
   void process_command(const Json& command, Context& context) override {
-    const Time now = context.get_time();
-    const HostId host = assignments_.execute_command(command);
-    for (const Direction direction : kDirections) {
-      const SubscriberRow row = subscribers_.find({host, direction});
-      if (!row) continue;
-      // The earlier reloads apply under the previous plan, and the new limit from now on.
-      update_limit(row, now);
-      row->assigned_plan = assignments_.get_plan(host);
-      update_limit(row, now);
-    }
+    apply_assignment(assignments_.execute_command(command), context.get_time());
+  }
+
+  void process_session(const SessionReport& report, Context& context) override {
+    if (report.status == SessionStatus::kStop || report.plan.empty()) return;
+    const HostId host = get_host_id(report.subscriber);
+    assignments_.assign_plan(host, report.plan);
+    apply_assignment(host, context.get_time());
+  }
+
+  std::vector<ResourceUsage> get_usage() const override {
+    return {{"buckets", subscribers_.get_row_count(), settings_.max_bucket_count},
+            {"assigned_plans", assignments_.get_assignment_count(), settings_.max_bucket_count}};
   }
 
   // The shard's bucket needs no operation: the first packet of a new row replaces it.
@@ -147,6 +150,17 @@ class RateLimiter final : public Function {
 
  private:
   using SubscriberRow = Table<SubscriberKey, Subscriber>::Row;
+
+  void apply_assignment(HostId host, Time now) {
+    for (const Direction direction : kDirections) {
+      const SubscriberRow row = subscribers_.find({host, direction});
+      if (!row) continue;
+      // The earlier reloads apply under the previous plan, and the new limit from now on.
+      update_limit(row, now);
+      row->assigned_plan = assignments_.get_plan(host);
+      update_limit(row, now);
+    }
+  }
 
   template <typename Value>
   static void erase_rows(Table<SubscriberKey, Value>& table, const IpAddress& subscriber) {

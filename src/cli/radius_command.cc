@@ -1,0 +1,122 @@
+// `radius` follows the subscribers' sessions from RADIUS accounting.
+#include <sys/socket.h>
+
+#include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/cluster_options.h"
+#include "cli/commands.h"
+#include "cli/control_record.h"
+#include "cli/monitoring_options.h"
+#include "control/cluster_watcher.h"
+#include "net/secret_file.h"
+#include "radius/accounting_server.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr std::size_t kMaxRequestsPerFlush = 256;
+
+struct RadiusCommandOptions {
+  ClusterOptions cluster;
+  MonitoringOptions monitoring;
+  SocketAddress address{INADDR_LOOPBACK, 1813};
+  std::filesystem::path secret_path;
+  std::string plan_attribute = "Filter-Id";
+};
+
+RadiusOptions make_radius_options(const RadiusCommandOptions& options) {
+  const std::map<std::string, PlanAttribute> attributes{
+      {"filter-id", PlanAttribute::kFilterId},
+      {"class", PlanAttribute::kClass},
+      {"called-station-id", PlanAttribute::kCalledStationId}};
+  const auto attribute = attributes.find(absl::AsciiStrToLower(options.plan_attribute));
+  if (attribute == attributes.end()) {
+    throw InputError(
+        fmt::format("--plan-attribute: \"{}\" is not Filter-Id, Class or "
+                    "Called-Station-Id",
+                    options.plan_attribute));
+  }
+  std::string secret = read_secret_file(options.secret_path, "secret file");
+  secret.resize(std::min(secret.size(), secret.find_first_of("\r\n")));
+  if (secret.empty()) {
+    throw InputError(
+        fmt::format("secret file {}: the first line is empty", options.secret_path.string()));
+  }
+  return {std::move(secret), attribute->second};
+}
+
+void add_radius_metrics(const AccountingCounters& counters, MetricSet& metrics) {
+  for (std::size_t index = 0; index < counters.size(); ++index) {
+    metrics.add_sample("radius_requests_total", "Accounting requests, by result.", counters[index],
+                       {{"result", std::string(kAccountingResultNames[index])}});
+  }
+}
+
+void receive_requests(const FileDescriptor& socket, AccountingServer& server) {
+  std::array<std::uint8_t, kMaxRadiusPacketBytes> buffer;
+  for (std::size_t count = 0; count < kMaxRequestsPerFlush; ++count) {
+    sockaddr_in client{};
+    socklen_t client_size = sizeof(client);
+    const ssize_t byte_count = recvfrom(socket.get(), buffer.data(), buffer.size(), 0,
+                                        reinterpret_cast<sockaddr*>(&client), &client_size);
+    if (byte_count < 0) return;
+    server.handle_request(from_sockaddr(client), ByteView(buffer).first(byte_count),
+                          std::chrono::system_clock::now());
+  }
+}
+
+int run_radius(const RadiusCommandOptions& options) {
+  RadiusOptions radius_options = make_radius_options(options);
+  // A client accepts a response only from the address to which it has sent the request.
+  if (options.address.ip == INADDR_ANY) throw InputError("--listen: name one address, not 0.0.0.0");
+  const FileDescriptor socket = open_datagram_socket(options.address);
+  const ReservedName name = reserve_node_name(options.monitoring, "radius");
+  const auto metrics = start_monitoring(options.monitoring, name.name);
+  EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
+  ClusterSession session(wait_for_cluster(etcd));
+  select_function(session.cluster.chain, "nat", "");  // It holds the sessions.
+
+  EdgeClient& edge = session.client.get_edge();
+  AccountingServer server(edge, session.cluster.plan, std::move(radius_options),
+                          [&](const SocketAddress& client, ByteView response) {
+                            const sockaddr_in address = to_sockaddr(client);
+                            sendto(socket.get(), response.data(), response.size(), 0,
+                                   reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+                          });
+  session.transport.watch_descriptor(socket.get(), [&] {
+    receive_requests(socket, server);
+    edge.flush();
+  });
+  spdlog::info("listening on {}", to_string(get_local_address(socket)));
+  ClusterWatcher watcher(session.cluster, [&] { return etcd; });
+  while (true) {
+    session.run_for(100ms);
+    if (metrics && metrics->is_snapshot_requested()) {
+      metrics->publish_snapshot(std::bind_front(add_radius_metrics, server.get_counters()));
+    }
+    if (const auto update = watcher.take_update()) {
+      session.apply_lookup(update->access);
+      server.set_address_plan(update->plan);
+    }
+  }
+}
+
+}  // namespace
+
+void add_radius_command(Command& program) {
+  Command& radius =
+      program.add_subcommand("radius", "Follow the subscribers' sessions from RADIUS accounting");
+  auto& options = radius.create_options<RadiusCommandOptions>();
+  radius.add_option("--listen HOST:PORT", options.address, "UDP (default: 127.0.0.1:1813)");
+  radius.add_required_option("--secret-file FILE", options.secret_path,
+                             "Its first line is the shared secret");
+  radius.add_option("--plan-attribute NAME", options.plan_attribute,
+                    "Names the plan: Filter-Id (default), Class or Called-Station-Id");
+  add_cluster_options(radius, options.cluster);
+  add_monitoring_options(radius, options.monitoring);
+  radius.set_footer("The chain needs a nat. A cluster can have any number of these listeners.");
+  radius.set_action([&] { return run_radius(options); });
+}
+
+}  // namespace chainkeeper

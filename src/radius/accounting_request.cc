@@ -1,0 +1,218 @@
+#include "radius/accounting_request.h"
+
+#include <openssl/crypto.h>
+#include <openssl/evp.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <chrono>
+
+#include <nlohmann/json.hpp>
+
+#include "base/byte_reader.h"
+#include "base/invariant.h"
+#include "base/json_text.h"
+
+namespace chainkeeper {
+namespace {
+
+using Seconds = std::chrono::seconds;
+
+constexpr std::uint8_t kRequestCode = 4;
+constexpr std::uint8_t kResponseCode = 5;
+constexpr std::size_t kLengthOffset = 2;
+constexpr std::size_t kAuthenticatorOffset = 4;
+constexpr std::size_t kAuthenticatorBytes = 16;
+constexpr std::size_t kHeaderBytes = 20;
+
+// RFC 2865, 2866, 2869, 3162 and 6911.
+constexpr std::uint8_t kUserName = 1;
+constexpr std::uint8_t kFramedIpAddress = 8;
+constexpr std::uint8_t kVendorSpecific = 26;
+constexpr std::uint8_t kCallingStationId = 31;
+constexpr std::uint8_t kProxyState = 33;
+constexpr std::uint8_t kAcctStatusType = 40;
+constexpr std::uint8_t kAcctDelayTime = 41;
+constexpr std::uint8_t kAcctSessionId = 44;
+constexpr std::uint8_t kAcctSessionTime = 46;
+constexpr std::uint8_t kEventTimestamp = 55;
+constexpr std::uint8_t kFramedIpv6Prefix = 97;
+constexpr std::uint8_t kFramedIpv6Address = 168;
+// 3GPP TS 29.061.
+constexpr std::uint32_t k3gppVendorId = 10415;
+constexpr std::uint8_t k3gppImsi = 1;
+
+// A session with a later start time would make the next sessions of its address look late.
+constexpr Seconds kMaxClockLead{300};
+
+struct Attribute {
+  std::uint8_t type = 0;
+  ByteView value;
+};
+
+class AttributeList {
+ public:
+  explicit AttributeList(ByteView bytes) {
+    for (ByteReader reader(bytes); !reader.is_at_end();) {
+      const auto type = reader.read<std::uint8_t>();
+      const auto length = reader.read<std::uint8_t>();
+      if (length < 2) throw DecodeError(fmt::format("attribute {} has Length {}", type, length));
+      attributes_.push_back({type, reader.read_bytes(length - 2)});
+    }
+  }
+
+  auto begin() const { return attributes_.begin(); }
+  auto end() const { return attributes_.end(); }
+
+  // Returns the first value of `type`, or "".
+  std::string_view get_string(std::uint8_t type) const {
+    const auto found = std::ranges::find(attributes_, type, &Attribute::type);
+    return found == end() ? "" : get_text(found->value);
+  }
+
+  std::optional<std::uint32_t> find_integer(std::uint8_t type) const {
+    const auto found = std::ranges::find(attributes_, type, &Attribute::type);
+    if (found == end()) return std::nullopt;
+    check_value_size(*found, 4, 4);
+    return load_big_endian32(found->value.data());
+  }
+
+  static void check_value_size(const Attribute& attribute, std::size_t minimum,
+                               std::size_t maximum) {
+    if (attribute.value.size() >= minimum && attribute.value.size() <= maximum) return;
+    throw DecodeError(fmt::format("attribute {} has a value of {} bytes, expected {} to {}",
+                                  attribute.type, attribute.value.size(), minimum, maximum));
+  }
+
+ private:
+  std::vector<Attribute> attributes_;
+};
+
+// Returns nothing for other attributes, and for a prefix that has several /64s.
+std::optional<IpAddress> find_framed_address(const Attribute& attribute) {
+  ByteView bytes = attribute.value;
+  if (attribute.type == kFramedIpAddress) {
+    AttributeList::check_value_size(attribute, 4, 4);
+    return IpAddress::from_ipv4(load_big_endian32(bytes.data()));
+  }
+  if (attribute.type == kFramedIpv6Prefix) {
+    AttributeList::check_value_size(attribute, 2, 18);  // A reserved byte, the length, the prefix.
+    if (bytes[1] < 64) return std::nullopt;
+    AttributeList::check_value_size(attribute, 2 + (bytes[1] + 7) / 8, 18);
+    bytes = bytes.subspan(2);
+  } else if (attribute.type == kFramedIpv6Address) {
+    AttributeList::check_value_size(attribute, 16, 16);
+  } else {
+    return std::nullopt;
+  }
+  IpAddress network;
+  std::ranges::copy(bytes.first(8), network.bytes.begin());
+  return network;
+}
+
+std::string format_identity(const AttributeList& attributes) {
+  nlohmann::json identity = nlohmann::json::object();
+  const auto add_field = [&](const char* key, std::string_view value) {
+    if (!value.empty()) identity[key] = value;
+  };
+  add_field("user_name", attributes.get_string(kUserName));
+  add_field("calling_station_id", attributes.get_string(kCallingStationId));
+  for (const auto& [type, value] : attributes) {
+    if (type == kVendorSpecific && value.size() >= 4 &&
+        load_big_endian32(value.data()) == k3gppVendorId) {
+      add_field("imsi", AttributeList(value.subspan(4)).get_string(k3gppImsi));
+    }
+  }
+  return format_json_line(identity);
+}
+
+Seconds get_event_time(const AttributeList& attributes, Time arrival_time) {
+  const auto arrival = std::chrono::floor<Seconds>(arrival_time.time_since_epoch());
+  const std::optional<std::uint32_t> timestamp = attributes.find_integer(kEventTimestamp);
+  if (!timestamp) return arrival - Seconds(attributes.find_integer(kAcctDelayTime).value_or(0));
+  if (Seconds(*timestamp) <= arrival + kMaxClockLead) return Seconds(*timestamp);
+  throw DecodeError(fmt::format("Event-Timestamp is {} s ahead of this host's clock",
+                                *timestamp - arrival.count()));
+}
+
+std::vector<SessionReport> make_reports(const AttributeList& attributes,
+                                        PlanAttribute plan_attribute, Time arrival_time) {
+  constexpr std::array kStatuses{SessionStatus::kStart, SessionStatus::kStop,
+                                 SessionStatus::kInterim};
+  const std::optional<std::uint32_t> status_type = attributes.find_integer(kAcctStatusType);
+  if (!status_type) throw DecodeError("Acct-Status-Type is missing");
+  if (*status_type == 0 || *status_type > kStatuses.size()) return {};
+  const std::string_view session_id = attributes.get_string(kAcctSessionId);
+  if (session_id.empty()) throw DecodeError("Acct-Session-Id is missing");
+
+  const Seconds event_time = get_event_time(attributes, arrival_time);
+  const std::optional<std::uint32_t> age = attributes.find_integer(kAcctSessionTime);
+  SessionReport report{
+      .status = kStatuses[*status_type - 1],
+      // Saved state holds this hash, so its algorithm is fixed.
+      .session_id = XXH64(session_id.data(), session_id.size(), /*seed=*/0) | 1U,
+      .start_time = Time(std::max(event_time - Seconds(age.value_or(0)), Seconds::zero())),
+      .plan = std::string(attributes.get_string(static_cast<std::uint8_t>(plan_attribute))),
+      .identity = format_identity(attributes)};
+  if (report.status != SessionStatus::kStart) report.revision = age.value_or(event_time.count());
+
+  std::vector<SessionReport> reports;
+  for (const Attribute& attribute : attributes) {
+    if (const auto address = find_framed_address(attribute)) {
+      reports.emplace_back(report).subscriber = *address;
+    }
+  }
+  return reports;
+}
+
+std::vector<std::uint8_t> make_response(ByteView request_header, const AttributeList& attributes,
+                                        std::string_view secret) {
+  std::vector<std::uint8_t> response(request_header.begin(), request_header.end());
+  for (const auto& [type, value] : attributes) {
+    if (type != kProxyState) continue;  // RFC 2865 section 5.33.
+    response.insert(response.end(), {type, static_cast<std::uint8_t>(value.size() + 2)});
+    response.insert(response.end(), value.begin(), value.end());
+  }
+  response[0] = kResponseCode;
+  store_big_endian16(&response[kLengthOffset], response.size());
+  sign_radius_packet(response, secret);
+  return response;
+}
+
+bool is_authentic(ByteView request, std::string_view secret) {
+  std::vector<std::uint8_t> expected(request.begin(), request.end());
+  std::fill_n(&expected[kAuthenticatorOffset], kAuthenticatorBytes, 0);
+  sign_radius_packet(expected, secret);
+  return CRYPTO_memcmp(expected.data(), request.data(), kHeaderBytes) == 0;
+}
+
+}  // namespace
+
+std::optional<AccountingRequest> parse_accounting_request(ByteView datagram,
+                                                          const RadiusOptions& options,
+                                                          Time arrival_time) {
+  const ByteView header = ByteReader(datagram).read_bytes(kHeaderBytes);
+  if (header[0] != kRequestCode) {
+    throw DecodeError(fmt::format("Code is {}, expected {}", header[0], kRequestCode));
+  }
+  // RFC 2866 section 3: the bytes after Length are padding.
+  const std::size_t length = load_big_endian16(&header[kLengthOffset]);
+  if (length < kHeaderBytes || length > std::min(datagram.size(), kMaxRadiusPacketBytes)) {
+    throw DecodeError(fmt::format("Length is {} in {} bytes", length, datagram.size()));
+  }
+  const ByteView packet = datagram.first(length);
+  if (!is_authentic(packet, options.secret)) return std::nullopt;
+  const AttributeList attributes(packet.subspan(kHeaderBytes));
+  return AccountingRequest{make_reports(attributes, options.plan_attribute, arrival_time),
+                           make_response(header, attributes, options.secret)};
+}
+
+void sign_radius_packet(MutableByteView packet, std::string_view secret) {
+  CHECK_INVARIANT(packet.size() >= kHeaderBytes, "packet has {} bytes", packet.size());
+  const std::string input = std::string(get_text(packet)).append(secret);
+  CHECK_INVARIANT(EVP_Digest(input.data(), input.size(), &packet[kAuthenticatorOffset], nullptr,
+                             EVP_md5(), nullptr) == 1,
+                  "OpenSSL does not offer MD5, which RADIUS requires");
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,94 @@
+#include "radius/accounting_server.h"
+
+#include <algorithm>
+#include <bit>
+
+#include <spdlog/spdlog.h>
+
+namespace chainkeeper {
+namespace {
+
+// For each partition, so that a stopped one delays no other.
+constexpr std::size_t kMaxPendingRecordCount = 16'384;
+
+AccountingResult get_result(const Outcome& outcome) {
+  const bool has_effect = outcome.session_effect != SessionEffect::kNone;
+  if (outcome.verdict == Verdict::kForward) {
+    return has_effect ? AccountingResult::kApplied : AccountingResult::kUnchanged;
+  }
+  return outcome.verdict == Verdict::kDrop && has_effect ? AccountingResult::kFunctionError
+                                                         : AccountingResult::kFailed;
+}
+
+}  // namespace
+
+AccountingServer::AccountingServer(EdgeClient& edge, AddressPlan plan, RadiusOptions options,
+                                   ResponseSender send_response)
+    : edge_(edge),
+      plan_(std::move(plan)),
+      options_(std::move(options)),
+      send_response_(std::move(send_response)),
+      pending_requests_(plan_.partition_count) {
+  edge.set_outcome_handler(std::bind_front(&AccountingServer::handle_outcome, this));
+}
+
+void AccountingServer::handle_request(const SocketAddress& client, ByteView datagram,
+                                      Time arrival_time) {
+  try {
+    auto request = parse_accounting_request(datagram, options_, arrival_time);
+    request ? submit_request(client, std::move(*request))
+            : finish_request({.client = client, .result = AccountingResult::kBadSecret});
+  } catch (const DecodeError& error) {
+    finish_request({.client = client, .result = AccountingResult::kMalformed}, error.what());
+  }
+}
+
+void AccountingServer::submit_request(const SocketAddress& client, AccountingRequest request) {
+  std::erase_if(request.reports, [&](const SessionReport& report) {
+    return !plan_.is_subscriber(report.subscriber);
+  });
+  if (std::ranges::any_of(request.reports, [&](const SessionReport& report) {
+        const std::uint32_t partition = plan_.get_partition(report.subscriber);
+        return pending_requests_[partition].size() >= kMaxPendingRecordCount ||
+               !edge_.has_capacity(partition);
+      })) {
+    return finish_request({.client = client, .result = AccountingResult::kOverloaded});
+  }
+  const auto pending =
+      std::make_shared<PendingRequest>(client, std::move(request.response), request.reports.size());
+  if (request.reports.empty()) finish_request(*pending);
+  for (const SessionReport& report : request.reports) {
+    const std::uint32_t partition = plan_.get_partition(report.subscriber);
+    const SharedBytes body = encode_to_bytes(report);
+    std::ranges::copy(
+        body.get_view(),
+        edge_.append_record(partition, RecordKind::kSession, {}, body.size()).begin());
+    pending_requests_[partition].push_back(pending);
+  }
+}
+
+void AccountingServer::handle_outcome(std::uint32_t partition, const Outcome& outcome) {
+  auto& queue = pending_requests_[partition];
+  CHECK_INVARIANT(!queue.empty(), "partition {} has an outcome without a request", partition);
+  PendingRequest& request = *queue.front();
+  request.result = std::max(request.result, get_result(outcome));
+  if (--request.record_count == 0) {
+    finish_request(request, outcome.verdict == Verdict::kLost
+                                ? "its outcome was lost"
+                                : "see `events --type function_error`");
+  }
+  queue.pop_front();
+}
+
+void AccountingServer::finish_request(const PendingRequest& request, std::string_view cause) {
+  const auto index = static_cast<std::size_t>(request.result);
+  const std::uint64_t count = ++counters_[index];
+  if (request.result < AccountingResult::kFailed) send_response_(request.client, request.response);
+  // Anyone can send a bad request, and must not be able to fill the log.
+  if (request.result > AccountingResult::kApplied && std::has_single_bit(count)) {
+    spdlog::warn("a request of {} has the result {} ({} so far){}{}", to_string(request.client),
+                 kAccountingResultNames[index], count, cause.empty() ? "" : ": ", cause);
+  }
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,179 @@
+"""The RADIUS listener, with FreeRADIUS's radclient and with a mock packet gateway under faults.
+
+CHAINKEEPER_SESSION_COUNT sets the number of addresses, which then all change hands once.
+"""
+
+import json
+import os
+import random
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from ipaddress import IPv4Address
+from signal import SIGCONT, SIGKILL, SIGSTOP
+from socket import SOCK_DGRAM, socket
+from threading import Timer
+
+from ..blackbox.chain import FUNCTION_SETTINGS, Chain
+from ..blackbox.fixture import SEED, TIMEOUT_SECONDS
+from ..blackbox.record import Json, parse_json_lines
+from ..monitoring.scrape import read_url, sum_samples
+from .access_network import (PROBE_BYTES, SECRET, START, STOP, AccessNetwork, Address, ProbeResult,
+                             Script, Session)
+from .deployment import DeploymentTest
+
+SESSION_COUNT = int(os.environ.get("CHAINKEEPER_SESSION_COUNT", 400))
+ATTACHES_PER_SECOND = 5000
+FIRST_ADDRESS = int(IPv4Address("100.112.0.0"))
+CHAIN = Chain(
+    partition_count=2, has_live_clock=True, has_ipv6=True,
+    settings={"nat": FUNCTION_SETTINGS["nat"] + "port_block_size = 128\n",
+              "rate_limiter": 'rate = "1Gbit/s"\nidle_timeout = "3600s"\n' + "".join(
+                  f'[[function.plan]]\nname = "plan-{plan}"\nrate = "8bit/s"\n'
+                  f'burst = {plan * PROBE_BYTES + 100}\n' for plan in (1, 2, 3))})
+
+
+class RadiusTest(DeploymentTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.start_cluster(CHAIN, [])
+        self.secret_path = self.directory / "secret"
+        self.secret_path.touch(mode=0o600)
+        self.secret_path.write_bytes(SECRET + b"\n")
+
+    def start_listener(self, name: str, address: Address, *flags: str) -> None:
+        self.pids[name] = self.start_command(name, "radius", "--listen={}:{}".format(*address),
+                                             "--secret-file", self.secret_path, *flags).pid
+
+    def list_rows(self, *flags: str) -> list[Json]:
+        return parse_json_lines(self.run_command("state", "--json", *flags))
+
+
+class RadclientTest(RadiusTest):
+    def send_request(self, attributes: str, secret: bytes = SECRET, timeout: int = 0) -> bool:
+        """Returns whether a valid response came within `timeout` seconds, if that is set."""
+        return subprocess.run(
+            ["radclient", "-r1", f"-t{timeout or TIMEOUT_SECONDS}", "{}:{}".format(*self.address),
+             "acct", secret.decode()], input=attributes, text=True, capture_output=True
+        ).returncode == 0
+
+    def test_radclient_starts_and_stops_a_session_and_bad_requests_change_nothing(self) -> None:
+        self.address, metrics_port = self.reserve_udp_address(), self.reserve_port()
+        self.start_listener("radius", self.address, f"--metrics-listen={metrics_port}")
+        self.wait_for_log("radius", "listening on")
+        addresses = "Framed-IP-Address=100.64.0.7,Framed-IPv6-Prefix=fd00:1::/64,"
+        start = (addresses + 'Acct-Status-Type=Start,Acct-Session-Id=a,Filter-Id=plan-2,'
+                 'User-Name="\\"zoë\\"",Calling-Station-Id=15550100,3GPP-IMSI=001010000000007')
+        self.assertTrue(self.send_request(start))
+        identity = {"user_name": '"zoë"', "calling_station_id": "15550100",
+                    "imsi": "001010000000007"}
+        rows = self.list_rows()
+        self.assertCountEqual([(row["key"], row["value"]) for row in rows],
+                              [(key, value) for key in ("100.64.0.7", "fd00:1::/64")
+                               for value in ({"identity": identity}, {"plan": "plan-2"})])
+
+        stop = addresses + "Acct-Status-Type=Stop,Acct-Session-Id=a"
+        self.assertTrue(self.send_request(start))
+        self.assertTrue(self.send_request("Acct-Status-Type=Accounting-On"))
+        self.assertFalse(self.send_request(stop, b"another secret", timeout=1))
+        self.assertFalse(self.send_request(addresses + "Acct-Status-Type=Stop", timeout=1))
+        self.assertEqual(self.list_rows(), rows)
+
+        self.assertTrue(self.send_request(stop))
+        self.assertTrue(self.send_request(start))
+        self.assertEqual(self.list_rows(), [])
+        self.assertTrue(self.send_request(start.replace("=a", "=b").replace("plan-2", "unknown")))
+        self.assertEqual({row["table"] for row in self.list_rows()}, {"sessions"})
+
+        # Without a majority nothing commits, so nothing is answered.
+        self.pause_processes("store:0", "store:1")
+        self.addCleanup(self.send_signal, SIGCONT, "store:0", "store:1")
+        self.assertFalse(self.send_request(start.replace("=a", "=c"), timeout=1))
+        metrics = read_url(f"http://127.0.0.1:{metrics_port}/metrics")
+        expected = {"applied": 2, "unchanged": 2, "no_subscriber": 1, "function_error": 1,
+                    "bad_secret": 1, "malformed": 1}
+        self.assertEqual({result: sum_samples(metrics, f'radius_requests_total{{result="{result}"')
+                          for result in expected}, expected)
+
+
+class HandoverTest(RadiusTest):
+    def test_each_holder_has_its_plan_and_identity_and_inherits_nothing_under_faults(self) -> None:
+        self.random = random.Random(SEED)
+        self.sessions: list[Session] = []
+        self.results: dict[int, ProbeResult] = {}  # By session.
+        listeners = [self.reserve_udp_address() for _ in range(2)]
+        for index, address in enumerate(listeners):
+            self.start_listener(f"radius:{index}", address)
+            self.wait_for_log(f"radius:{index}", "listening on")
+        self.start_gateway("--threads=1")
+        network = AccessNetwork(self.enterContext(socket(type=SOCK_DGRAM)), listeners, self.router,
+                                self.gateway_address)
+
+        def restart_listener() -> None:
+            self.send_signal(SIGKILL, "radius:0")
+            os.waitid(os.P_PID, self.pids["radius:0"], os.WEXITED | os.WNOWAIT)
+            self.start_listener("radius:2", listeners[0])
+
+        def pause_store() -> None:
+            self.send_signal(SIGSTOP, "store:1")
+            Timer(0.3, self.send_signal, (SIGCONT, "store:1")).start()
+
+        faults = [restart_listener, lambda: self.send_signal(SIGKILL, "nat:0"), pause_store,
+                  lambda: self.send_signal(SIGKILL, "rate_limiter:0", "ids:0"),
+                  lambda: self.send_signal(SIGKILL, "store:0")]
+        for phase_faults in ([], faults):
+            start_time = time.monotonic()
+            network.run_scripts(self.generate_attaches(phase_faults), ATTACHES_PER_SECOND,
+                                max_active_count=SESSION_COUNT // 50)
+            delays = sorted(network.response_seconds)
+            print(f"{SESSION_COUNT / (time.monotonic() - start_time):.0f} attaches/s,",
+                  f"{len(delays)} requests, {network.retransmission_count} retransmissions;",
+                  "response p50, p99 and maximum in ms:",
+                  *(f"{delays[int((len(delays) - 1) * rank)] * 1e3:.1f}" for rank in (.5, .99, 1)))
+            network.response_seconds.clear()
+        self.assertEqual(
+            {row["key"]: row["value"]["identity"] for row in self.list_rows("--table=sessions")},
+            {str(IPv4Address(session.address)): {"user_name": str(session.number)}
+             for session in self.sessions[SESSION_COUNT:]})
+        self.check_lookups()
+
+    def generate_attaches(self, faults: list[Callable[[], None]]) -> Iterator[Script]:
+        faults_by_index = {SESSION_COUNT * (rank + 1) // (len(faults) + 1): fault
+                           for rank, fault in enumerate(faults)}
+        for index in range(SESSION_COUNT):
+            if index in faults_by_index:
+                faults_by_index[index]()
+            self.sessions.append(Session(len(self.sessions), FIRST_ADDRESS + index,
+                                         self.random.randint(1, 3), int(time.time())))
+            yield self.attach_subscriber(self.sessions[-1], self.sessions[index])
+
+    def attach_subscriber(self, session: Session, first_holder: Session) -> Script:
+        has_predecessor = session is not first_holder
+        if has_predecessor and self.random.random() < 0.8:  # The other Stops are lost or late.
+            yield first_holder, STOP
+        yield session, START
+        # The previous holder has emptied its bucket.
+        result = self.results[session.number] = yield session, None
+        self.assertEqual(result.forwarded_count, session.plan, session)
+        if has_predecessor and self.random.random() < 0.1:
+            for request in ((session, START), (first_holder, START), (first_holder, STOP)):
+                yield request
+            self.assertEqual((yield session, None), result._replace(forwarded_count=0), session)
+
+    def check_lookups(self) -> None:
+        """Checks every session against the events, and a sample against the look-up."""
+        self.wait_for_events()
+        allocations = {
+            (event["public_ip"], event["first_port"], int(event["identity"]["user_name"])): event
+            for event in map(json.loads, self.run_command("events", "--type=nat_block").splitlines())
+            if event["action"] == "allocate" and "identity" in event}
+        self.assertEqual(len(allocations), len(self.sessions))
+        sample = set(self.random.sample(range(len(self.sessions)), 10))
+        for number, (_, address, port) in self.results.items():
+            event = allocations[address, port - port % 128, number]
+            for flags in ([f"--port={port}"], []) if number in sample else ():
+                leases = parse_json_lines(self.run_command(
+                    "events", "--json", "--public-ip", address, "--at", event["timestamp"], *flags))
+                self.assertEqual([lease["identity"] for lease in leases
+                                  if flags or lease["first_port"] == event["first_port"]],
+                                 [{"user_name": str(number)}])
