@@ -18,7 +18,7 @@ constexpr Duration kStartRetryInterval = 500ms;
 ClusterSession::ClusterSession(RunningCluster running_cluster)
     : cluster(std::move(running_cluster)),
       transport(find_source_address(cluster.access.store_addresses.at(0))),
-      client(transport, cluster.access) {}
+      client(transport, cluster.access, {.sends_commands = true}) {}
 
 void ClusterSession::run_until(const std::function<bool()>& is_done, Duration timeout,
                                std::string_view goal) {

@@ -159,7 +159,8 @@ bool ConfigReconciler::activate_config(const ClusterView& view, bool is_spec_pub
       continue;
     }
     if (edge_ == nullptr) {
-      edge_ = std::make_unique<ClusterClient>(transport_, ClusterAccess{view.spec.layout});
+      edge_ = std::make_unique<ClusterClient>(transport_, ClusterAccess{view.spec.layout},
+                                              EdgeOptions{.sends_commands = true});
       next_submit_times_.resize(view.spec.layout.partition_count);
     }
     edge_->get_locator().add_routes({{group.group, group.leader.report->voters}});

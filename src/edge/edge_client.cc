@@ -42,7 +42,7 @@ EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const Cluste
       clock_mode_(layout.clock_mode),
       options_(options),
       streams_(layout.partition_count),
-      output_{transport} {
+      output_{.transport = transport, .is_authenticated_whole = options.sends_commands} {
   if (options.sheds_load && clock_mode_ == ClockMode::kLive) {
     shedder_.emplace(layout.partition_count, transport.get_id().incarnation);
   }
@@ -82,6 +82,9 @@ MutableByteView EdgeClient::append_record(std::uint32_t partition, RecordKind ki
 }
 
 bool EdgeClient::submit_record(std::uint32_t partition, const Record& record) {
+  CHECK_INVARIANT(options_.sends_commands || !is_command(record.kind),
+                  "a record of kind {} needs EdgeOptions::sends_commands",
+                  static_cast<int>(record.kind));
   if (!has_capacity(partition)) return false;
   // std::ranges::copy of libstdc++ 12 does not call memmove for spans.
   std::copy_n(record.body.data(), record.body.size(),
@@ -246,7 +249,7 @@ StreamOutput& EdgeClient::prepare_output(Stream& stream) {
       output_.header,
       IngressHeader{cluster_id_, incarnation, stream.partition, stream.generation, stream.term,
                     static_cast<std::uint16_t>(stream.link.get_max_payload_bytes()), stream.stamped,
-                    stream.received});
+                    stream.received, options_.sends_commands});
   set_datagram_header(output_.continuation_header,
                       IngressContinuation{incarnation, stream.partition});
   stream.feedback_deadline.reset();

@@ -26,6 +26,8 @@ struct EdgeOptions {
   // Also sends the payloads that the functions have waived. It gains nothing, and exists to measure
   // the bypass; see journal/payload-bypass.md.
   bool ignores_payload_waivers = false;
+  // Required for any record that is_command. It makes each datagram's tag cover all its bytes.
+  bool sends_commands = false;
   // For a sender that cannot wait, and so calls admit_record. It has no effect in capture time.
   bool sheds_load = false;
 };

@@ -53,7 +53,8 @@ SendWindow::SentSegment DatagramStream::send_segment(const SegmentHeader& header
   encode(writer, header);
   const std::size_t max_byte_count = mtu_.get_max_datagram_bytes();
   const ByteView segment = bytes.first(std::min(bytes.size(), max_byte_count - writer.size()));
-  output.transport.send_bulk_datagram(output.peer, {writer.get_view(), segment, max_byte_count});
+  output.transport.send_bulk_datagram(
+      output.peer, {writer.get_view(), segment, max_byte_count, output.is_authenticated_whole});
   const auto datagram_byte_count = static_cast<std::uint16_t>(writer.size() + segment.size());
   writer.truncate(owner_byte_count);
   return {segment.size(), datagram_byte_count};
@@ -73,8 +74,8 @@ void DatagramStream::send_padded_report(LossReport report, bool is_probe, std::s
   encode(writer, StreamHeader{{window_.get_base(), assembler_.get_received(), std::move(report)},
                               {window_.get_end(), window_.take_serial(), is_probe}});
   const std::vector<std::uint8_t> padding(byte_count - std::min(byte_count, writer.size()));
-  output.transport.send_bulk_datagram(output.peer,
-                                      {writer.get_view(), padding, PathMtu::kBaseBytes});
+  output.transport.send_bulk_datagram(output.peer, {writer.get_view(), padding, PathMtu::kBaseBytes,
+                                                    output.is_authenticated_whole});
   writer.truncate(owner_byte_count);
 }
 

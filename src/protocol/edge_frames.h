@@ -28,6 +28,8 @@ struct IngressHeader {
   std::uint16_t max_datagram_byte_count = 0;  // For the egress.
   EdgeSequence stamped = 0;                   // The edge sends no record before this one again.
   EdgeSequence received = 0;                  // It has the outcomes before this one.
+  // The datagrams of both directions are authenticated whole. Only then may they hold commands.
+  bool sends_commands = false;
 };
 
 // Followed by a SegmentHeader.
@@ -76,7 +78,7 @@ struct EgressFrameHeader {
 };
 
 // What precedes the segment in a datagram.
-inline constexpr std::size_t kIngressHeaderBytes = 79;
+inline constexpr std::size_t kIngressHeaderBytes = 80;
 inline constexpr std::size_t kIngressContinuationBytes = 24;
 inline constexpr std::size_t kEgressHeaderBytes = 78;
 static_assert(kIngressContinuationBytes <= kAuthenticatedContinuationBytes);

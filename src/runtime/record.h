@@ -30,6 +30,11 @@ inline constexpr std::size_t kMaxBatchRecordCount = 8192;
 
 constexpr bool is_packet(RecordKind kind) { return kind <= RecordKind::kHairpinPacket; }
 
+// Returns true for the records of operators, as opposed to traffic and the time of a capture.
+constexpr bool is_command(RecordKind kind) {
+  return kind > RecordKind::kTick && kind != RecordKind::kCaptureEnd;
+}
+
 constexpr Direction get_direction(RecordKind kind) {
   return kind == RecordKind::kOutboundPacket ? Direction::kOutbound : Direction::kInbound;
 }

@@ -140,7 +140,7 @@ class CorruptedCluster {
           add_node<InstanceNode>(registry, InstanceOptions{.loads_in_background = false}));
     }
     add_node<ClusterClient>(ClusterAccess{layout_, {stores[0].address}},
-                            EdgeOptions{.max_datagram_byte_count = 200});
+                            EdgeOptions{.max_datagram_byte_count = 200, .sends_commands = true});
     configure_nodes(chain.bundle, stores, assignment);
     stores_ = std::move(stores);
     assignment_ = std::move(assignment);

@@ -42,6 +42,7 @@ struct Settings {
   bool allows_divergence = false;     // For runs that corrupt a replica.
 
   std::size_t max_datagram_byte_count = 1472;
+  bool sends_commands = true;
   Duration mean_burst_interval = 5ms;  // Of each edge.
   int max_burst_packet_count = 8;
   int max_payload_byte_count = 30;

@@ -14,7 +14,9 @@ TrafficEdge::TrafficEdge(Transport& transport, const ClusterAccess& access, cons
       settings_(settings),
       oracle_(oracle),
       read_capture_clock_(std::move(read_capture_clock)),
-      client_(transport, access, {.max_datagram_byte_count = settings.max_datagram_byte_count}),
+      client_(transport, access,
+              {.max_datagram_byte_count = settings.max_datagram_byte_count,
+               .sends_commands = settings.sends_commands}),
       random_(transport.get_id().incarnation),
       source_(random_.draw(), settings.max_payload_byte_count, settings.max_flow_packet_count),
       pending_records_(plan.partition_count) {
@@ -72,7 +74,8 @@ void TrafficEdge::send_burst() {
   const std::size_t function_index = random_.draw_below(settings_.function_types.size());
   const int choice = random_.draw_between(0, 19);
   if (choice == 0) submit_record(partition, RecordKind::kTick);
-  if (choice == 1 && settings_.function_types[function_index] == "digest") {
+  if (choice == 1 && settings_.sends_commands &&
+      settings_.function_types[function_index] == "digest") {
     submit_record(partition, RecordKind::kCommand, make_command_body(function_index, "{}"));
   }
 }

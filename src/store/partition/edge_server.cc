@@ -42,6 +42,7 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
   const MonotonicTime now = context_.store.now;
   Edge& edge = get_or_add_edge(header.edge_incarnation, from);
   edge.address = from;
+  edge.sends_commands = header.sends_commands;
   edge.last_frame_time = now;
   if (header.generation != context_.generation || header.term != context_.term) {
     edge.feedback_deadline = now;
@@ -122,7 +123,7 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
     return false;
   }
   edge.accepted += stamper_.add_records({edge.id, edge.address, edge.accepted, edge.acknowledged},
-                                        records, header.has_more);
+                                        records, header.has_more, edge.sends_commands);
   edge.last_stamp_byte_count = stamper_.get_accepted_byte_count();
   edge.proposed_acknowledged = edge.acknowledged;
   edge.acknowledge_deadline.reset();
@@ -199,6 +200,7 @@ void EdgeServer::release_frame(Edge& edge, const OutcomeFrame& outcomes) {
 StreamOutput& EdgeServer::prepare_output(Edge& edge) {
   const EdgeSession& session = get_session(edge.id);
   output_.peer = edge.address;
+  output_.is_authenticated_whole = edge.sends_commands;
   set_datagram_header(
       output_.header,
       EgressHeader{edge.id, context_.partition, context_.generation, context_.term,

@@ -29,6 +29,7 @@ class EdgeServer {
     EdgeId id = 0;
     SocketAddress address;
     std::size_t max_datagram_byte_count = 0;  // 0 until the edge has addressed this leader.
+    bool sends_commands = false;
     MonotonicTime last_frame_time;
     DatagramStream stream;
 

@@ -36,6 +36,18 @@ Duration get_queueing_delay(const PartitionState& state, EdgeId edge, Time now) 
   return now - state.get_pending_batch(checkpoint + 1).stamp.end_time;
 }
 
+// Throws DecodeError for a command, which someone on the path may have written over the packets.
+std::size_t count_traffic_records(ByteView records, ClockMode clock_mode) {
+  std::size_t count = 0;
+  for (ByteReader reader(records); !reader.is_at_end(); ++count) {
+    const RecordKind kind = read_record(reader).kind;
+    if (kind > RecordKind::kTick && (is_command(kind) || clock_mode == ClockMode::kLive)) {
+      throw DecodeError("a frame that is not authenticated whole has a command");
+    }
+  }
+  return count;
+}
+
 }  // namespace
 
 Stamper::Stamper(LeaderContext& context)
@@ -58,8 +70,11 @@ bool Stamper::is_window_half_full() const {
   return get_window_byte_count() >= context_.store.layout.window_byte_count / 2;
 }
 
-std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool has_more) {
-  const std::size_t record_count = count_records(records);
+std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool has_more,
+                                 bool allows_commands) {
+  const std::size_t record_count =
+      allows_commands ? count_records(records)
+                      : count_traffic_records(records, context_.store.layout.clock_mode);
   std::vector<RecordRun>& runs = open_header_.runs;
   if (open_entry_.size() + std::span(runs).size_bytes() + records.size() > kMaxBatchBytes ||
       open_header_.record_count + record_count > kMaxBatchRecordCount) {

@@ -15,9 +15,10 @@ class Stamper {
   bool is_window_half_full() const;
 
   // Adds `records`, which `run` describes up to its record count. Returns their number. With
-  // `has_more` the batch waits briefly for further records. Throws DecodeError and then adds
-  // nothing.
-  std::size_t add_records(const RecordRun& run, ByteView records, bool has_more);
+  // `has_more` the batch waits briefly for further records. Throws DecodeError, as for a command
+  // without `allows_commands`, and then adds nothing.
+  std::size_t add_records(const RecordRun& run, ByteView records, bool has_more,
+                          bool allows_commands);
 
   // PartitionState::get_stamped_byte_count reaches this once all records added so far are stamped.
   std::uint64_t get_accepted_byte_count() const { return accepted_byte_count_; }
