@@ -7,6 +7,7 @@
 
 #include "base/append.h"
 #include "base/node_id.h"
+#include "state/row_diff.h"
 
 namespace chainkeeper {
 namespace {
@@ -35,9 +36,10 @@ Time get_timer_deadline(const std::uint8_t* row) {
 
 }  // namespace
 
-RawTable::RawTable(std::size_t key_byte_count, std::size_t value_byte_count, bool tracks_changes,
-                   PhaseSummary& summary)
-    : key_byte_count_(detail::round_up_to_words(key_byte_count)),
+RawTable::RawTable(std::size_t table_index, std::size_t key_byte_count,
+                   std::size_t value_byte_count, bool tracks_changes, PhaseSummary& summary)
+    : table_index_(table_index),
+      key_byte_count_(detail::round_up_to_words(key_byte_count)),
       tracks_changes_(tracks_changes),
       summary_(summary),
       hash_seed_(get_hash_seed()),
@@ -48,8 +50,11 @@ RawRow RawTable::open_row(std::uint32_t slot) {
   if (tracks_changes_ && (load_word(row) & kOpenedFlag) == 0) {
     opened_slots_.push_back(slot);
     summary_.opened_byte_count += kWordBytes + get_row_byte_count();
-    original_rows_.write_bytes({row, get_row_byte_count()});
-    store_unaligned(row, load_word(row) | kOpenedFlag);
+    std::uint8_t* original = original_rows_.extend(get_row_byte_count());
+    std::memcpy(original, row, get_row_byte_count());
+    const std::uint64_t header = load_word(row) | kOpenedFlag;
+    store_unaligned(row, header);
+    store_unaligned(original, header);
   }
   return {this, row, slot};
 }
@@ -84,6 +89,8 @@ void RawTable::erase_row(RawRow row) {
 void RawTable::schedule_row(std::uint32_t slot, Time deadline) {
   timers_.schedule(slot, deadline);
   summary_.earliest_deadline = std::min(summary_.earliest_deadline, deadline);
+  Time& bound = summary_.deadline_bounds[table_index_];
+  bound = std::min(bound, deadline);
 }
 
 void RawTable::prefetch_buckets() const {
@@ -147,7 +154,7 @@ void RawTable::expire_rows(Time deadline, const std::function<void(RawRow)>& han
     sort_by_key(due_slots_);
     due_slots_.erase(std::unique(due_slots_.begin(), due_slots_.end()), due_slots_.end());
   }
-  std::array<std::uint8_t, detail::kMaxRowBytes> key{};
+  std::array<std::uint8_t, detail::kMaxRowBytes> key;
   for (const std::uint32_t slot : due_slots_) {
     const RawRow row = open_row(slot);
     // The handler of an earlier row may have erased or extended this one.
@@ -161,37 +168,32 @@ void RawTable::expire_rows(Time deadline, const std::function<void(RawRow)>& han
   }
 }
 
-void RawTable::write_delta(std::size_t table_index, ByteWriter& writer) {
+void RawTable::write_delta(ByteWriter& writer) {
   if (opened_slots_.empty()) return;
   const std::size_t row_byte_count = get_row_byte_count();
   const std::size_t header_byte_count = count_change_header_bytes(row_byte_count);
   const std::size_t section_offset = writer.size();
   std::uint8_t* const section =
-      writer.extend(sizeof(DeltaSection) + opened_slots_.size() * (kWordBytes + row_byte_count));
+      writer.extend(sizeof(DeltaSection) + opened_slots_.size() * (kWordBytes + row_byte_count) +
+                    kDiffOverrunBytes);
   std::uint8_t* output = section + sizeof(DeltaSection);
   const std::uint8_t* original = original_rows_.data();
   for (const std::uint32_t slot : opened_slots_) {
     std::uint8_t* row = rows_.get_mutable_row(slot);
-    store_unaligned(row, load_word(row) & ~kOpenedFlag);
     std::uint8_t* words = output + header_byte_count;
-    std::uint32_t mask = 0;
-    if (is_used(row)) {
-      for (std::size_t offset = 0; offset < row_byte_count; offset += kWordBytes) {
-        const std::uint64_t word = load_word(row, offset);
-        const bool has_changed = word != load_word(original, offset);
-        store_unaligned(words, word);
-        words += has_changed ? kWordBytes : 0;
-        mask |= static_cast<std::uint32_t>(has_changed) << (offset / kWordBytes);
-      }
-    }
+    const std::uint32_t mask =
+        is_used(row) ? copy_changed_words({row, row_byte_count}, original, words) : 0;
+    store_unaligned(row, load_word(row) & ~kOpenedFlag);
     if (mask != 0 || is_used(original) != is_used(row) || (!is_used(row) && is_page_start(slot))) {
       store_change_header(output, header_byte_count, slot, mask);
-      output = words;
+      // Clearing the flag before the comparison would stall its wider load.
+      store_unaligned(words, load_word(words) & ~((mask & 1U) * kOpenedFlag));
+      output = words + std::popcount(mask) * kWordBytes;
     }
     original += row_byte_count;
   }
   const std::size_t change_byte_count = output - section - sizeof(DeltaSection);
-  store_unaligned(section, DeltaSection{static_cast<std::uint16_t>(table_index),
+  store_unaligned(section, DeltaSection{static_cast<std::uint16_t>(table_index_),
                                         static_cast<std::uint16_t>(row_byte_count),
                                         static_cast<std::uint32_t>(change_byte_count)});
   writer.truncate(section_offset + (change_byte_count == 0 ? 0 : output - section));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <vector>
@@ -18,8 +19,11 @@ namespace chainkeeper {
 
 // What the tables of one phase maintain together, so that no packet has to ask each of them.
 struct PhaseSummary {
+  PhaseSummary() { deadline_bounds.fill(kNever); }
+
   Time earliest_deadline = kNever;    // A lower bound.
   std::size_t opened_byte_count = 0;  // An upper bound of the row changes in the next delta.
+  std::array<Time, kMaxTableCount> deadline_bounds;  // Lower bounds, by table index.
 };
 
 // The rows of one table, with the structures derived from them: index, free slots and timers.
@@ -29,14 +33,16 @@ class RawTable {
 
   // The table adds to `summary` every deadline that it schedules and every row that it opens. If
   // `tracks_changes`, the caller must call write_delta regularly.
-  RawTable(std::size_t key_byte_count, std::size_t value_byte_count, bool tracks_changes,
-           PhaseSummary& summary);
+  RawTable(std::size_t table_index, std::size_t key_byte_count, std::size_t value_byte_count,
+           bool tracks_changes, PhaseSummary& summary);
 
   detail::TableLookup get_lookup() { return {index_, rows_, prefetch_list_, hash_seed_}; }
   detail::RawRow open_row(std::uint32_t slot);
   detail::RawRow insert_row(const std::uint8_t* key, std::uint32_t hash, Time deadline);
   void erase_row(detail::RawRow row);
   void schedule_row(std::uint32_t slot, Time deadline);
+
+  bool has_prefetched_keys() const { return !prefetch_list_.get_hashes().empty(); }
 
   // A lookup misses the cache twice. The first call loads the index buckets of the keys passed to
   // Table::prefetch. The second, once those have had time to arrive, loads their rows.
@@ -45,8 +51,6 @@ class RawTable {
 
   // Prefetches the rows of as many insertions as there were since the previous call.
   void prefetch_free_rows(PrefetchQueue& queue);
-
-  Time get_deadline_bound() const { return timers_.get_lower_bound(); }
 
   // Returns the earliest row deadline if it is at or before `now`; otherwise a lower bound of it
   // that is after `now`. Calls `prefetcher` for rows that will expire soon.
@@ -60,7 +64,7 @@ class RawTable {
   void expire_rows(Time deadline, const std::function<void(detail::RawRow)>& handler);
 
   // Appends the changes since the previous call.
-  void write_delta(std::size_t table_index, ByteWriter& writer);
+  void write_delta(ByteWriter& writer);
 
   // Both throw DecodeError.
   void prefetch_changes(const DeltaSection& section, ByteView changes, PrefetchQueue& queue) const;
@@ -106,6 +110,7 @@ class RawTable {
   void queue_index_change(std::uint32_t slot, const std::uint8_t* row, bool is_insertion);
   void apply_index_changes();
 
+  std::size_t table_index_;
   std::size_t key_byte_count_;  // Padded to whole words.
   bool tracks_changes_;
   PhaseSummary& summary_;
@@ -117,11 +122,12 @@ class RawTable {
   SlotAllocator slots_;
   TimerQueue timers_;
   std::vector<IndexChange> index_changes_;  // Applied together, so that their misses overlap.
-  std::size_t insertion_count_ = 0;         // Since prefetch_free_rows.
   std::vector<std::uint32_t> due_slots_;
-  // The rows handed out since the last delta, and their content at that time.
-  std::vector<std::uint32_t> opened_slots_;
+  // The content of the rows handed out since the last delta, at that time, and their slots.
   ByteWriter original_rows_;
+  // Each batch reads the rest even of an unused table, so its sizes share one cache line.
+  alignas(64) std::vector<std::uint32_t> opened_slots_;
+  std::size_t insertion_count_ = 0;  // Since prefetch_free_rows.
   detail::PrefetchList prefetch_list_;
 };
 

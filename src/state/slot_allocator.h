@@ -41,7 +41,9 @@ class SlotAllocator {
   }
 
   void prefetch(std::uint32_t slot) const {
-    if (slot / 64 < used_.size()) __builtin_prefetch(&used_[slot / 64]);
+    if (slot / 64 >= used_.size()) return;
+    __builtin_prefetch(&used_[slot / 64]);
+    __builtin_prefetch(&full_words_[slot / 64 / 64]);
   }
 
   void mark_used(std::uint32_t slot) {

@@ -17,7 +17,7 @@ TableSetup::Declaration& TableSet::declare_table(TableDeclarations& declarations
   }
   if (index == entries_.size()) {
     entries_.push_back({std::string(name), phase,
-                        std::make_unique<RawTable>(key_byte_count, value_byte_count,
+                        std::make_unique<RawTable>(index, key_byte_count, value_byte_count,
                                                    tracks_changes_, summaries_[to_index(phase)])});
   } else if (entries_[index].name != name) {
     throw std::logic_error(fmt::format("table {} is declared as '{}', but was '{}'", index, name,
@@ -29,7 +29,6 @@ TableSetup::Declaration& TableSet::declare_table(TableDeclarations& declarations
 inline Time TableSet::find_next_deadline(std::size_t table_index, Time now,
                                          const TableDeclarations* declarations) {
   RawTable& table = *entries_[table_index].table;
-  if (const Time bound = table.get_deadline_bound(); bound > now) return bound;
   bool has_prefetched = false;
   const Time deadline = table.find_next_deadline(now, [&](const std::uint8_t* row) {
     has_prefetched = true;
@@ -45,27 +44,32 @@ void TableSet::expire_rows(Phase phase, Time now,
                            const std::function<void(std::size_t, detail::RawRow)>& handler,
                            const TableDeclarations* declarations) {
   Time& earliest = summaries_[to_index(phase)].earliest_deadline;
+  const std::span bounds(summaries_[to_index(phase)].deadline_bounds.data(), entries_.size());
+  now = std::min(now, kNever - Duration{1});
   while (true) {
-    earliest = kNever;
-    std::size_t earliest_index = 0;
-    for (std::size_t index = 0; index < entries_.size(); ++index) {
-      if (entries_[index].phase != phase) continue;
-      const Time deadline = find_next_deadline(index, now, declarations);
-      if (deadline < earliest) {
-        earliest = deadline;
-        earliest_index = index;
-      }
+    Time::rep min_count = kNever.time_since_epoch().count();
+    for (std::size_t index = 0; index < bounds.size(); ++index) {
+      if (bounds[index] <= now) bounds[index] = find_next_deadline(index, now, declarations);
+      min_count = std::min(min_count, bounds[index].time_since_epoch().count());
     }
-    if (earliest > now || earliest == kNever) return;
+    earliest = Time{Duration{min_count}};
+    if (earliest > now) return;
+    const std::size_t earliest_index = std::ranges::find(bounds, earliest) - bounds.begin();
     entries_[earliest_index].table->expire_rows(
         earliest, [&](detail::RawRow row) { handler(earliest_index, row); });
   }
 }
 
 void TableSet::prefetch_found_rows() {
-  for (const Entry& entry : entries_) entry.table->prefetch_buckets();
+  std::array<RawTable*, kMaxTableCount> tables;
+  std::size_t table_count = 0;
+  for (const Entry& entry : entries_) {
+    tables[table_count] = entry.table.get();
+    table_count += entry.table->has_prefetched_keys() ? 1 : 0;
+  }
+  for (const RawTable* table : std::span(tables).first(table_count)) table->prefetch_buckets();
   PrefetchQueue queue;
-  for (Entry& entry : entries_) entry.table->prefetch_found_rows(queue);
+  for (RawTable* table : std::span(tables).first(table_count)) table->prefetch_found_rows(queue);
   queue.load_ranges();
 }
 
@@ -76,8 +80,8 @@ void TableSet::prefetch_free_rows() {
 
 void TableSet::write_delta(Phase phase, ByteWriter& writer) {
   summaries_[to_index(phase)].opened_byte_count = 0;
-  for (std::size_t index = 0; index < entries_.size(); ++index) {
-    if (entries_[index].phase == phase) entries_[index].table->write_delta(index, writer);
+  for (Entry& entry : entries_) {
+    if (entry.phase == phase) entry.table->write_delta(writer);
   }
 }
 
