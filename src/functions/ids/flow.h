@@ -120,7 +120,7 @@ struct Flow {
 };
 
 inline Direction reverse_direction(Direction direction) {
-  return direction == Direction::kOutbound ? Direction::kInbound : Direction::kOutbound;
+  return static_cast<Direction>(static_cast<unsigned>(direction) ^ 1U);
 }
 
 // A SYN takes the sequence number before its data (RFC 7413 section 3).

@@ -37,7 +37,10 @@ void FlowInspector::inspect_packet(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   Flow& flow = inspection.flow;
   flows_.update_state(inspection);
-  if (packet.protocol == kTcp) inspect_acknowledgement(inspection);
+  if (packet.protocol == kTcp &&
+      (flow.has_rare_blobs || flow.is_undecided(reverse_direction(packet.direction)))) {
+    inspect_acknowledgement(inspection);
+  }
   if (reporter_.enforce_block(packet, flow, inspection.context)) return;
   if (flow.is_passed) return flows_.skip_payload(flow, packet);
   if (packet.protocol == kTcp && !accept_segment(inspection)) return;
@@ -95,7 +98,7 @@ void FlowInspector::inspect_unconfirmed(Inspection& inspection, bool has_bad_che
 }
 
 // Returns false, having handled the segment, if its receiver may discard its data.
-bool FlowInspector::accept_segment(Inspection& inspection) {
+[[gnu::always_inline]] inline bool FlowInspector::accept_segment(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   if (inspection.get_stream().get_next_position() - kOrigin >= settings_.stream_depth) return true;
   if (inspection.flow.has_rare_blobs && ambiguous_.conflicts_with_segment(inspection))
@@ -121,7 +124,7 @@ bool FlowInspector::accept_segment(Inspection& inspection) {
   return false;
 }
 
-void FlowInspector::match_packet(Inspection& inspection) {
+[[gnu::always_inline]] inline void FlowInspector::match_packet(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   matcher_.start_packet(inspection);
   matcher_.match_headers(packet.protocol == kTcp ? reassembler_.inspect_segment(inspection)
@@ -172,9 +175,7 @@ void FlowInspector::inspect_acknowledgement(Inspection& inspection) {
     }
   }
   reassembler_.record_acknowledgement(inspection);
-  if (!inspection.flow.is_undecided(direction)) [[likely]] {
-    return;
-  }
+  if (!inspection.flow.is_undecided(direction)) return;
   if (const auto sequence = find_replied_sequence(packet, peer)) {
     finish_message(inspection, direction, *sequence, peer.has_fin);
   }

@@ -210,6 +210,18 @@ void FlowTable::update_state(Inspection& inspection) {
     flow.is_established = flow.is_answered();
     return;
   }
+  // Most segments change nothing.
+  const Stream& peer = flow.get_stream(reverse_direction(packet.direction));
+  if (!flow.is_established || flow.is_reset || !stream.has_sent || !stream.has_origin ||
+      peer.is_origin_disputed || has_flags(packet, kTcpSyn) || packet.is_hairpin) {
+    update_connection(inspection);
+  }
+}
+
+[[gnu::noinline]] void FlowTable::update_connection(Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  Flow& flow = inspection.flow;
+  Stream& stream = inspection.get_stream();
   if (!flow.is_established) detect_checksum_offload(flow, packet);
   if (has_flags(packet, kTcpSyn)) {
     handle_syn(inspection);
@@ -222,8 +234,10 @@ void FlowTable::update_state(Inspection& inspection) {
       join_stream(stream, packet, packet.direction == flow.client_direction);
     }
   }
-  if (has_flags(packet, kTcpAck) && !has_flags(packet, kTcpRst))
+  if (flow.get_stream(reverse_direction(packet.direction)).is_origin_disputed &&
+      has_flags(packet, kTcpAck) && !has_flags(packet, kTcpRst)) [[unlikely]] {
     resolve_disputed_origin(flow, packet);
+  }
   stream.has_sent = true;
   flow.is_hairpin |= packet.is_hairpin;
 }
@@ -271,7 +285,6 @@ void FlowTable::handle_syn(Inspection& inspection) {
 void FlowTable::resolve_disputed_origin(Flow& flow, const Packet& packet) {
   const Direction direction = reverse_direction(packet.direction);
   Stream& stream = flow.get_stream(direction);
-  if (!stream.is_origin_disputed) return;
   const bool has_syn = has_flags(packet, kTcpSyn);
   if (!is_near_stream(stream, packet.tcp_acknowledgement)) {
     restart_stream(flow, packet.flow, direction, packet.tcp_acknowledgement);

@@ -67,6 +67,7 @@ class FlowTable {
   ConnectionlessRow find_or_create_connectionless_row(const Packet& packet, Counters& counters);
   void finish_packet(const RowHandle& row, Flow& flow, const Packet& packet);
   void release_flow(const FlowKey& key, Flow flow, Context& context);
+  void update_connection(Inspection& inspection);
   void handle_syn(Inspection& inspection);
   void resolve_disputed_origin(Flow& flow, const Packet& packet);
   void restart_stream(Flow& flow, const FlowKey& key, Direction direction,

@@ -252,10 +252,4 @@ void LiteralScanner::scan_database(std::string_view bytes,
   }
 }
 
-void sort_unique(std::vector<std::uint32_t>& indexes) {
-  if (indexes.size() < 2) return;
-  std::ranges::sort(indexes);
-  indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
-}
-
 }  // namespace chainkeeper::ids

@@ -1,6 +1,7 @@
 // Finds which of many literals occur in a buffer.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -77,6 +78,10 @@ void scan_distinct_parts(std::string_view bytes, Scan scan) {
 }
 
 // Sorts `indexes`, and removes repeats.
-void sort_unique(std::vector<std::uint32_t>& indexes);
+inline void sort_unique(std::vector<std::uint32_t>& indexes) {
+  if (indexes.size() < 2) return;
+  std::ranges::sort(indexes);
+  indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
+}
 
 }  // namespace chainkeeper::ids

@@ -61,15 +61,28 @@ auto find_partial_matches(const std::vector<PartialMatch>& partial_matches,
 
 }  // namespace
 
+Matcher::Matcher(TableSetup& setup, const RuleSet& rules) : rules_(rules), step_budget_(setup) {
+  hosts_.fill({.is_subscriber = rules.is_subscriber(0)});
+}
+
+inline const Matcher::Host& Matcher::classify_host(const IpAddress& address, Host& host) const {
+  if (address != host.address) {
+    const __uint128_t number = to_number(address);
+    host = {address, number, rules_.is_subscriber(number)};
+  }
+  return host;
+}
+
 void Matcher::start_packet(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   const bool has_ports = packet.protocol == kTcp || packet.protocol == kUdp;
   inspection_ = &inspection;
-  source_address_ = to_number(packet.get_source_address());
-  destination_address_ = to_number(packet.get_destination_address());
   source_port_ = has_ports ? packet.get_source_port() : 0;
   destination_port_ = has_ports ? packet.get_destination_port() : 0;
-  networks_ = rules_.classify_addresses(source_address_, destination_address_);
+  const std::size_t source_index = packet.is_outbound() ? 0 : 1;
+  source_ = &classify_host(packet.get_source_address(), hosts_[source_index]);
+  destination_ = &classify_host(packet.get_destination_address(), hosts_[1 - source_index]);
+  networks_ = 2 * source_->is_subscriber + destination_->is_subscriber;
   select_group();
   matches_.clear();
   parser_step_count_ = 0;
@@ -77,18 +90,17 @@ void Matcher::start_packet(Inspection& inspection) {
   search_state_ = {};
 }
 
-void Matcher::select_group() {
+[[gnu::always_inline]] inline void Matcher::select_group() {
   has_http_rules_ = may_be_http(*inspection_);
   group_ = &rules_.get_payload_group(get_rule_protocol(inspection_->packet), has_http_rules_,
                                      inspection_->is_to_server(), networks_);
-  ports_ = group_->select_ports(source_port_, destination_port_);
+  group_->select_ports(source_port_, destination_port_, ports_);
 }
 
-void Matcher::match_headers(bool has_new_payload) {
-  if (!group_->has_header_rules()) return;
+void Matcher::match_header_rules(bool has_new_payload) {
   header_rules_.clear();
   ports_.select_rules(&PortRules::header_probes, {}, header_rules_);
-  group_->select_address_rules(source_address_, destination_address_, header_rules_);
+  group_->select_address_rules(source_->number, destination_->number, header_rules_);
   filter_rules(header_rules_);
   const bool is_repeat = !has_new_payload && !inspection_->packet.payload.empty();
   for (const std::uint32_t rule_index : header_rules_) {
@@ -258,8 +270,8 @@ bool Matcher::matches_endpoints(std::uint32_t rule_index) const {
   if (const auto is_match = rules_.match_networks(rule_index, networks_)) return *is_match;
   const Rule& rule = rules_.get_rule(rule_index);
   const auto matches_pair = [&](const EndpointSet& source, const EndpointSet& destination) {
-    return destination.contains(destination_address_, destination_port_) &&
-           source.contains(source_address_, source_port_);
+    return destination.contains(destination_->number, destination_port_) &&
+           source.contains(source_->number, source_port_);
   };
   return matches_pair(rule.source, rule.destination) ||
          (rule.is_bidirectional && matches_pair(rule.destination, rule.source));
@@ -308,8 +320,7 @@ std::optional<Range> Matcher::find_in_buffer(const MatchPlan& plan, const Window
   return range;
 }
 
-void Matcher::filter_rules(RuleIndexes& rule_indexes) const {
-  if (rule_indexes.empty()) return;
+void Matcher::remove_other_rules(RuleIndexes& rule_indexes) const {
   sort_unique(rule_indexes);
   std::erase_if(rule_indexes, [&](std::uint32_t index) { return !matches_endpoints(index); });
 }

@@ -44,7 +44,7 @@ struct PartialMatch {
 
 class Matcher {
  public:
-  Matcher(TableSetup& setup, const RuleSet& rules) : rules_(rules), step_budget_(setup) {}
+  Matcher(TableSetup& setup, const RuleSet& rules);
 
   // `inspection` must outlive the calls for this packet.
   void start_packet(Inspection& inspection);
@@ -60,7 +60,9 @@ class Matcher {
   const Rule& get_rule(const Match& match) const { return rules_.get_rule(match.rule_index); }
 
   // Matches the rules that need no payload.
-  void match_headers(bool has_new_payload);
+  void match_headers(bool has_new_payload) {
+    if (group_->has_header_rules()) match_header_rules(has_new_payload);
+  }
 
   // Selects the rules that may match in `window`. Returns whether any stream rule was selected.
   bool select_rules(const Window& window);
@@ -91,7 +93,9 @@ class Matcher {
   void match_final_payload(const Window& payload);
 
   // Sorts the indexes, and removes repeats and the rules for other endpoints.
-  void filter_rules(RuleIndexes& rule_indexes) const;
+  void filter_rules(RuleIndexes& rule_indexes) const {
+    if (!rule_indexes.empty()) remove_other_rules(rule_indexes);
+  }
 
   // Calls search_stage, and charges the work to the subscriber.
   StageResult find_stage(const Stage& stage, const Window& window, Position cursor);
@@ -104,6 +108,16 @@ class Matcher {
   bool matches_pattern(const BufferPattern& pattern, std::string_view bytes, bool is_open = false);
 
  private:
+  struct Host {
+    IpAddress address;
+    __uint128_t number = 0;
+    bool is_subscriber = false;
+  };
+
+  // Sets `host`, unless it has `address` already.
+  const Host& classify_host(const IpAddress& address, Host& host) const;
+  void match_header_rules(bool has_new_payload);
+  void remove_other_rules(RuleIndexes& rule_indexes) const;
   bool matches_endpoints(std::uint32_t rule_index) const;
   bool has_stream_match(std::uint32_t rule_index) const;
   void start_search(std::size_t byte_count);
@@ -127,8 +141,9 @@ class Matcher {
   NetworkPair networks_ = 0;
   bool has_http_rules_ = false;  // Of group_.
   PortSelection ports_;          // Of group_.
-  __uint128_t source_address_ = 0;
-  __uint128_t destination_address_ = 0;
+  std::array<Host, 2> hosts_;    // The local and the remote one, which a train of packets repeats.
+  const Host* source_ = nullptr;
+  const Host* destination_ = nullptr;
   std::uint16_t source_port_ = 0;
   std::uint16_t destination_port_ = 0;
   bool is_search_undecided_ = false;  // PlanSearch::awaits_message_end of the latest search.

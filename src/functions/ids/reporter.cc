@@ -46,14 +46,13 @@ Reporter::Reporter(TableSetup& setup, const Settings& settings, const RuleSet& r
       counted_alert_budget_(setup, "counted_alert_budgets", Phase::kComplete,
                             settings.alert_limit) {}
 
-bool Reporter::enforce_block(const Packet& packet, const Flow& flow, Context& context) const {
+void Reporter::apply_block(const Packet& packet, const Flow& flow, Context& context) const {
   if (flow.is_blocked) {
     context.drop(get_block_reason(flow));
-  } else if (flow.may_be_blocked) [[unlikely]] {
+  } else {
     context.call(
         TestFlowBlock{make_event_subject(packet, flow.allocation.id).flow_id, get_flow_seconds()});
   }
-  return flow.is_blocked;
 }
 
 void Reporter::report_matches(const Inspection& inspection, const RuleMatches& matches) {

@@ -33,7 +33,12 @@ class Reporter {
 
   // Drops a packet of a blocked flow, and returns whether it did. If only the shared state knows,
   // the packet is dropped in the complete phase.
-  bool enforce_block(const Packet& packet, const Flow& flow, Context& context) const;
+  bool enforce_block(const Packet& packet, const Flow& flow, Context& context) const {
+    if (flow.is_blocked || flow.may_be_blocked) [[unlikely]] {
+      apply_block(packet, flow, context);
+    }
+    return flow.is_blocked;
+  }
 
   // Applies the action of an alert or drop rule, or leaves that to the shared state.
   void report_matches(const Inspection& inspection, const RuleMatches& matches);
@@ -52,6 +57,7 @@ class Reporter {
   void complete_release(HostId subscriber, Context& context);
 
  private:
+  void apply_block(const Packet& packet, const Flow& flow, Context& context) const;
   // Deferred to the complete phase.
   struct Report {
     static constexpr std::uint8_t kCode = 16;

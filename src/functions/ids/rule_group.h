@@ -46,7 +46,14 @@ struct PortRules {
 // The parts of a group that apply to one packet.
 class PortSelection {
  public:
-  void add_rules(const PortRules& rules) { rules_[count_++] = &rules; }
+  // The last two may be null.
+  void set_rules(const PortRules& most_ports, const PortRules* source_port,
+                 const PortRules* destination_port) {
+    rules_ = {&most_ports, source_port != nullptr ? source_port : destination_port,
+              destination_port};
+    count_ = 1 + (source_port != nullptr) + (destination_port != nullptr);
+  }
+
   std::span<const PortRules* const> get_rules() const { return {rules_.data(), count_}; }
 
   // Appends the rules of the probes in `list` that apply to `window`.
@@ -80,14 +87,10 @@ class RuleGroup {
   // Call once, after the last rule was added. `scanner` has at least the group's literals, sorted.
   void compile(std::shared_ptr<const PayloadScanner> scanner);
 
-  PortSelection select_ports(std::uint16_t source_port, std::uint16_t destination_port) const {
-    PortSelection selection;
-    selection.add_rules(most_ports_);
-    if (const PortRules* rules = by_source_port_.find(source_port)) selection.add_rules(*rules);
-    if (const PortRules* rules = by_destination_port_.find(destination_port)) {
-      selection.add_rules(*rules);
-    }
-    return selection;
+  void select_ports(std::uint16_t source_port, std::uint16_t destination_port,
+                    PortSelection& selection) const {
+    selection.set_rules(most_ports_, by_source_port_.find(source_port),
+                        by_destination_port_.find(destination_port));
   }
 
   bool has_header_rules() const { return has_header_rules_; }

@@ -43,9 +43,7 @@ class RuleSet {
     return payload_groups_[get_group_index(protocol, has_http_rules)][is_to_server][networks];
   }
 
-  NetworkPair classify_addresses(__uint128_t source, __uint128_t destination) const {
-    return 2 * subscribers_.contains(source) + subscribers_.contains(destination);
-  }
+  bool is_subscriber(__uint128_t address) const { return subscribers_.contains(address); }
 
   // Returns whether the rule's addresses and ports match, if `networks` alone decides that.
   std::optional<bool> match_networks(std::uint32_t index, NetworkPair networks) const {

@@ -21,10 +21,7 @@ std::uint16_t hash_segment(std::string_view bytes) {
 void StreamInspector::deliver(Inspection& inspection, std::string_view bytes, bool is_payload) {
   Stream& stream = inspection.get_stream();
   const Position position = stream.get_next_position();
-  load_context(inspection);
-  const std::size_t context_size = window_bytes_.size();
-  window_bytes_.insert(window_bytes_.end(), bytes.begin(), bytes.end());
-  const Window window = make_window(position, context_size);
+  const Window window = load_window(inspection, bytes);
   applications_.inspect_stream(inspection, bytes);
 
   stream.awaits_message_end = false;
@@ -40,8 +37,12 @@ void StreamInspector::deliver(Inspection& inspection, std::string_view bytes, bo
   stream.is_last_segment_undecided = is_payload_undecided;
   if (has_stream_rules || is_payload_undecided) retain_bytes(inspection, window, resume_position);
 
-  stream.tail_size = std::min(kTailBytes, window.bytes.size());
-  std::copy_n(window.bytes.end() - stream.tail_size, stream.tail_size, stream.tail.begin());
+  const std::size_t tail_size = std::min(kTailBytes, window.bytes.size());
+  stream.tail_size = tail_size;
+  // A copy of constant size needs no call.
+  tail_size == kTailBytes
+      ? std::memcpy(stream.tail.data(), window.bytes.end() - kTailBytes, kTailBytes)
+      : std::memcpy(stream.tail.data(), window.bytes.data(), tail_size);
   stream.last_segment_size = std::min<std::size_t>(bytes.size(), UINT16_MAX);
   stream.last_segment_hash = hash_segment(bytes.substr(bytes.size() - stream.last_segment_size));
   stream.set_next_position(window.get_end());
@@ -49,8 +50,7 @@ void StreamInspector::deliver(Inspection& inspection, std::string_view bytes, bo
 
 void StreamInspector::finish_message(Inspection& inspection) {
   Stream& stream = inspection.get_stream();
-  load_context(inspection);
-  Window window = make_window(stream.get_next_position(), window_bytes_.size());
+  Window window = load_window(inspection, {});
   window.is_open = false;
   matcher_.select_rules(window);
   const Position resume_position = match_stream(inspection, window);
@@ -87,31 +87,28 @@ bool StreamInspector::conflicts_with_delivered(const Inspection& inspection, Pos
       hash_segment(segment.get_bytes(last_segment)) != stream.last_segment_hash) {
     return true;
   }
-  load_context(inspection);
-  const Window context{.bytes = {window_bytes_.data(), window_bytes_.size()},
-                       .begin = next - static_cast<Position>(window_bytes_.size())};
+  const Window context = load_window(inspection, {});
   const Range overlap = range.intersect({context.begin, next});
   return !overlap.is_empty() && context.get_bytes(overlap) != segment.get_bytes(overlap);
 }
 
 void StreamInspector::fork_stream(const Inspection& inspection, StreamFork& fork) {
-  load_context(inspection);
+  const Window context = load_window(inspection, {});
   load_partial_matches(inspection);
-  fork = {inspection.get_stream().get_next_position(), window_bytes_, partial_matches_};
+  fork = {context.get_end(), {context.bytes.begin(), context.bytes.end()}, partial_matches_};
 }
 
 void StreamInspector::deliver_to_fork(StreamFork& fork, std::string_view bytes) {
-  window_bytes_ = fork.retained_bytes;
-  window_bytes_.insert(window_bytes_.end(), bytes.begin(), bytes.end());
-  const Window window = make_window(fork.end, fork.retained_bytes.size());
+  std::ranges::copy(fork.retained_bytes, reserve_window(fork.retained_bytes.size()));
+  const Window window = complete_window(fork.end, fork.retained_bytes.size(), bytes);
   matcher_.select_rules(window);
   const Position retained_begin =
       get_retained_begin(window, matcher_.match_stream(window, fork.partial_matches));
   matcher_.prune_partial_matches(fork.partial_matches, retained_begin);
   matcher_.remove_obsolete_matches(fork.partial_matches);
   fork.end = window.get_end();
-  fork.retained_bytes.assign(window_bytes_.end() - (fork.end - retained_begin),
-                             window_bytes_.end());
+  const std::string_view retained = window.get_bytes({retained_begin, fork.end});
+  fork.retained_bytes.assign(retained.begin(), retained.end());
 }
 
 Position StreamInspector::get_retained_begin(const Window& window, Position resume_position) const {
@@ -120,20 +117,36 @@ Position StreamInspector::get_retained_begin(const Window& window, Position resu
   return std::max(window.begin, std::min(needed_begin, end - static_cast<Position>(kTailBytes)));
 }
 
-// Sets window_bytes_ to the known bytes before the next position.
-void StreamInspector::load_context(const Inspection& inspection) {
-  const Stream& stream = inspection.get_stream();
-  if (inspection.get_owner().has_blob(BlobKind::kRetainedBytes)) {
-    buffers_.load(inspection.get_owner(), BlobKind::kRetainedBytes, window_bytes_);
-  } else {
-    window_bytes_.assign(stream.tail.begin(), stream.tail.begin() + stream.tail_size);
+inline char* StreamInspector::reserve_window(std::size_t byte_count) {
+  if (window_bytes_.size() < byte_count) [[unlikely]] {
+    window_bytes_.resize(byte_count);
   }
+  return window_bytes_.data();
 }
 
-// Returns the window of window_bytes_, whose first `context_size` bytes end at `position`.
-Window StreamInspector::make_window(Position position, std::size_t context_size) const {
+// Returns the known bytes before the next position, followed by `bytes`.
+[[gnu::always_inline]] inline Window StreamInspector::load_window(const Inspection& inspection,
+                                                                  std::string_view bytes) {
+  const Stream& stream = inspection.get_stream();
+  std::size_t context_size = stream.tail_size;
+  if (inspection.get_owner().has_blob(BlobKind::kRetainedBytes)) {
+    buffers_.load(inspection.get_owner(), BlobKind::kRetainedBytes, retained_bytes_);
+    context_size = retained_bytes_.size();
+    std::copy_n(retained_bytes_.data(), context_size, reserve_window(context_size));
+  } else {
+    std::memcpy(reserve_window(kTailBytes), stream.tail.data(), kTailBytes);
+  }
+  return complete_window(stream.get_next_position(), context_size, bytes);
+}
+
+// Appends `bytes` to the first `context_size` of window_bytes_, which end at `position`.
+[[gnu::always_inline]] inline Window StreamInspector::complete_window(Position position,
+                                                                      std::size_t context_size,
+                                                                      std::string_view bytes) {
+  const std::size_t size = context_size + bytes.size();
+  bytes.copy(reserve_window(size) + context_size, bytes.size());
   const Position begin = position - static_cast<Position>(context_size);
-  return {.bytes = {window_bytes_.data(), window_bytes_.size()},
+  return {.bytes = {window_bytes_.data(), size},
           .begin = begin,
           .origin = kOrigin,
           .is_continuation = context_size >= kTailBytes && begin != kOrigin,

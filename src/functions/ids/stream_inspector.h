@@ -46,8 +46,9 @@ class StreamInspector {
 
  private:
   Position get_retained_begin(const Window& window, Position resume_position) const;
-  void load_context(const Inspection& inspection);
-  Window make_window(Position position, std::size_t context_size) const;
+  char* reserve_window(std::size_t byte_count);
+  Window load_window(const Inspection& inspection, std::string_view bytes);
+  Window complete_window(Position position, std::size_t context_size, std::string_view bytes);
   void load_partial_matches(const Inspection& inspection);
   Position match_stream(const Inspection& inspection, const Window& window);
   void retain_bytes(Inspection& inspection, const Window& window, Position resume_position);
@@ -56,7 +57,8 @@ class StreamInspector {
   BufferStore& buffers_;
   Matcher& matcher_;
   ApplicationInspector& applications_;
-  std::vector<char> window_bytes_;
+  std::vector<char> window_bytes_;  // Never shrinks, so that reuse initializes nothing.
+  std::vector<char> retained_bytes_;
   std::vector<PartialMatch> partial_matches_;
   std::vector<PartialMatch> stored_partial_matches_;
 };
