@@ -255,7 +255,7 @@ class Table {
     return {&table_, row, slot};
   }
 
-  [[gnu::noinline]] Row insert_absent(const Key& key, Time deadline) {
+  [[gnu::noinline]] Row insert_absent(Key key, Time deadline) {
     if (is_full()) return Row();
     const PaddedKey padded = pad_key(key);
     const Row row(detail::insert_row(table_, get_bytes(padded).data(), hash_key(padded),

@@ -266,7 +266,7 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
     return std::span<const OperationResult>(callback_results_);
   };
   // Most deferred packets have called nothing.
-  const auto complete_packet = [&](const Packet& packet) {
+  const auto complete_packet = [&](const Packet& packet) __attribute__((always_inline)) {
     std::span<const OperationResult> packet_results;
     if (completion->call_count != 0) packet_results = read_results();
     context.begin_callback(completion->record_index, packet.sequence, completion->time, &packet);
@@ -302,9 +302,12 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
   const std::span<const ParsedRecord> records = batch.get_records();
   for (std::size_t index = 0;; ++index) {
     // Without a reload or a timer, only the records with completions matter.
-    if (bound + 1 == output.functions.end() &&
-        !tables_.has_due_rows(Phase::kComplete, batch.get_end_time())) {
+    const bool awaits_reload = bound + 1 != output.functions.end();
+    for (; !awaits_reload && !tables_.has_due_rows(Phase::kComplete, batch.get_end_time());
+         ++index) {
       index = completion == output.completions.end() ? records.size() : completion->record_index;
+      if (index == records.size() || completion->is_timer || !is_packet(records[index].kind)) break;
+      complete_packet(records[index].packet);
     }
     const bool is_end = index == records.size();
     const std::uint64_t sequence =

@@ -57,7 +57,7 @@ class PlanTable {
   PlanTable(TableSetup& setup, std::string_view name, Phase phase, const Settings& settings,
             std::uint32_t partition);
 
-  Value& get_value(const PlanKey& key, Time now) {
+  [[gnu::always_inline]] Value& get_value(const PlanKey& key, Time now) {
     return *plans_.find_or_insert(key, now + kCheckInterval);
   }
 

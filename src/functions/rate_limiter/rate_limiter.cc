@@ -74,18 +74,13 @@ class RateLimiter final : public Function {
     const SubscriberKey key = get_subscriber_key(packet);
     const SubscriberRow row =
         find_or_add_row(subscribers_, key, now, [&] { return make_subscriber(key, now); });
-    const PlanTag assigned_plan = row ? row->assigned_plan : assignments_.get_plan(key.get_id());
-    const Plan& plan = settings_.get_plan(key.get_id(), assigned_plan);
-    PlanTable::Value& plan_row = plans_.get_value({plan.id, key.get_direction()}, now);
-    if (row) {
-      apply_reloads(key.get_id(), *row, plan, plan_row.generation, now);
-      police_packet(packet, *row, plan, plan_row, context);
-      return;
+    if (!row) [[unlikely]] {
+      return process_untracked_packet(packet, context);
     }
-    // The table is full: the packet gets a full bucket, and only an aggregate limit applies.
-    Subscriber untracked{.bucket = TokenBucket(plan.limit, now)};
-    if (!plan.aggregate_limit) ++plan_row.untracked_packet_count;
-    police_packet(packet, untracked, plan, plan_row, context);
+    const Plan& plan = get_recent_plan(key.get_id(), row->assigned_plan);
+    PlanTable::Value& plan_row = plans_.get_value({plan.id, key.get_direction()}, now);
+    apply_reloads(key.get_id(), *row, plan, plan_row.generation, now);
+    police_packet(packet, *row, plan, plan_row, context);
   }
 
   void complete_packet(const Packet& packet, std::span<const OperationResult> results,
@@ -177,7 +172,27 @@ class RateLimiter final : public Function {
     return {static_cast<std::uint32_t>(generation), assigned_plan, TokenBucket(plan.limit, now)};
   }
 
-  void process_foreign_error(const Packet& packet, Context& context) {
+  // The packets of a train have one subscriber.
+  const Plan& get_recent_plan(HostId host, PlanTag assigned_plan) {
+    if (recent_plan_key_ != std::pair(host, assigned_plan)) {
+      recent_plan_key_ = {host, assigned_plan};
+      recent_plan_ = &settings_.get_plan(host, assigned_plan);
+    }
+    return *recent_plan_;
+  }
+
+  // The table is full: the packet gets a full bucket, and only an aggregate limit applies.
+  [[gnu::noinline]] void process_untracked_packet(const Packet& packet, Context& context) {
+    const Time now = context.get_time();
+    const HostId host = get_subscriber_key(packet).get_id();
+    const Plan& plan = settings_.get_plan(host, assignments_.get_plan(host));
+    PlanTable::Value& plan_row = plans_.get_value({plan.id, packet.direction}, now);
+    Subscriber untracked{.bucket = TokenBucket(plan.limit, now)};
+    if (!plan.aggregate_limit) ++plan_row.untracked_packet_count;
+    police_packet(packet, untracked, plan, plan_row, context);
+  }
+
+  [[gnu::noinline]] void process_foreign_error(const Packet& packet, Context& context) {
     const Time now = context.get_time();
     const Plan& plan = settings_.get_plan(get_host_id(packet.icmp_error_source), PlanTag::kNone);
     const bool has_passed = error_policer_.police_error(packet, plan, now);
@@ -185,22 +200,31 @@ class RateLimiter final : public Function {
     if (!has_passed) context.drop(DropReason::kOverSubscriberRate);
   }
 
-  // Returns the row with a refreshed deadline, or no row if `table` has no capacity for it. The
-  // deadline is rounded up so that it changes only four times per idle timeout.
+  // Returns the row with a refreshed deadline, or no row if `table` has no capacity for it.
   template <typename Value, typename MakeValue>
   typename Table<SubscriberKey, Value>::Row find_or_add_row(Table<SubscriberKey, Value>& table,
                                                             const SubscriberKey& key, Time now,
                                                             MakeValue make_value) {
-    const Time idle_end = now + settings_.idle_timeout;
-    const Time deadline = idle_end + settings_.idle_timeout / 4;
-    auto row = table.find(key);
-    if (row) {
-      if (row.get_deadline() < idle_end) row.set_deadline(deadline);
-    } else if (has_capacity(table, key)) {
-      row = table.insert(key, deadline);
-      *row = make_value();
+    const auto row = table.find(key);
+    if (!row) [[unlikely]] {
+      return add_row(table, key, now, make_value);
     }
+    if (row.get_deadline() < now + settings_.idle_timeout) row.set_deadline(get_idle_deadline(now));
     return row;
+  }
+
+  template <typename Value, typename MakeValue>
+  [[gnu::noinline]] typename Table<SubscriberKey, Value>::Row add_row(
+      Table<SubscriberKey, Value>& table, SubscriberKey key, Time now, MakeValue make_value) {
+    if (!has_capacity(table, key)) return {};
+    const auto row = table.insert(key, get_idle_deadline(now));
+    *row = make_value();
+    return row;
+  }
+
+  // It is rounded up so that it changes only four times per idle timeout.
+  Time get_idle_deadline(Time now) const {
+    return now + settings_.idle_timeout + settings_.idle_timeout / 4;
   }
 
   // Remote hosts can send to any unused address of the subscriber prefixes. Half of the table is
@@ -216,6 +240,11 @@ class RateLimiter final : public Function {
   void apply_reloads(HostId host, Subscriber& subscriber, const Plan& plan,
                      std::uint64_t generation, Time now) const {
     if (subscriber.generation == generation && subscriber.bucket.get_limit() == plan.limit) return;
+    apply_new_limits(host, subscriber, plan, generation, now);
+  }
+
+  [[gnu::noinline]] void apply_new_limits(HostId host, Subscriber& subscriber, const Plan& plan,
+                                          std::uint64_t generation, Time now) const {
     while (subscriber.generation < generation) {
       const RateLimit previous_limit = subscriber.bucket.get_limit();
       history_.apply_reload(++subscriber.generation, host, subscriber.assigned_plan, plan.limit,
@@ -227,23 +256,26 @@ class RateLimiter final : public Function {
     subscriber.bucket.set_limit(plan.limit, now);
   }
 
-  static void police_packet(const Packet& packet, Subscriber& subscriber, const Plan& plan,
-                            PlanTable::Value& plan_row, Context& context) {
+  [[gnu::noinline]] static void police_in_shard(const Packet& packet, Subscriber& subscriber,
+                                                const Plan& plan, Context& context) {
     const Time now = context.get_time();
-    if (plan.aggregate_limit) {
-      context.call(PolicePacket{.plan = plan.id,
-                                .aggregate_limit = *plan.aggregate_limit,
-                                .subscriber = get_subscriber_key(packet).get_id(),
-                                .stamp_time = now,
-                                .lower_bound = subscriber.bucket,
-                                .byte_count = packet.ip_byte_count,
-                                .direction = packet.direction,
-                                .replaces_bucket = subscriber.shared_plan != plan.id});
-      subscriber.bucket.take_saturating(packet.ip_byte_count, now);
-      subscriber.shared_plan = plan.id;
-      return;
-    }
-    const bool has_passed = subscriber.bucket.try_take(packet.ip_byte_count, now);
+    context.call(PolicePacket{.plan = plan.id,
+                              .aggregate_limit = *plan.aggregate_limit,
+                              .subscriber = get_subscriber_key(packet).get_id(),
+                              .stamp_time = now,
+                              .lower_bound = subscriber.bucket,
+                              .byte_count = packet.ip_byte_count,
+                              .direction = packet.direction,
+                              .replaces_bucket = subscriber.shared_plan != plan.id});
+    subscriber.bucket.take_saturating(packet.ip_byte_count, now);
+    subscriber.shared_plan = plan.id;
+  }
+
+  [[gnu::always_inline]] static void police_packet(const Packet& packet, Subscriber& subscriber,
+                                                   const Plan& plan, PlanTable::Value& plan_row,
+                                                   Context& context) {
+    if (plan.aggregate_limit) return police_in_shard(packet, subscriber, plan, context);
+    const bool has_passed = subscriber.bucket.try_take(packet.ip_byte_count, context.get_time());
     subscriber.shared_plan = {};
     subscriber.counters.add_packet(packet, has_passed);
     plan_row.counters.add_packet(packet, has_passed);
@@ -272,6 +304,8 @@ class RateLimiter final : public Function {
   PlanTable aggregate_plans_;
   ErrorPolicer error_policer_;
   PlanAssignments assignments_;
+  std::pair<HostId, PlanTag> recent_plan_key_;
+  const Plan* recent_plan_ = &settings_.get_plan({}, {});
 };
 
 FunctionFactory load_limiter(ConfigReader& config, const AddressPlan& plan) {

@@ -32,8 +32,8 @@ bool BlockFilter::filter_retransmission(const Packet& packet, Duration block_tim
   return filter_attempt(packet, block_time, now);
 }
 
-bool BlockFilter::filter_packet(const Packet& packet, Time now) {
-  const FlowRow flow = find_flow(packet.flow);
+bool BlockFilter::filter_affected_packet(const Packet& packet, Time now) {
+  const FlowRow flow = refused_flows_.find(packet.flow);
   if (!flow) return false;
   // The other end opens a flow of its own. Otherwise a forged attempt could keep a subscriber from
   // reaching the blocked address.
@@ -52,11 +52,7 @@ void BlockFilter::forget_subscriber(HostId subscriber) {
 }
 
 BlockFilter::FlowRow BlockFilter::find_flow(const FlowKey& key) {
-  if (refused_flows_.get_row_count() == 0 ||
-      affected_subscribers_.peek(get_host_id(key.local_address)) == nullptr) {
-    return {};
-  }
-  return refused_flows_.find(key);
+  return is_subscriber_affected(key) ? refused_flows_.find(key) : FlowRow{};
 }
 
 bool BlockFilter::has_capacity(Direction direction) const {

@@ -17,7 +17,9 @@ class BlockFilter {
   // source's block.
   bool filter_attempt(const Packet& packet, Duration block_time, Time now);
   bool filter_retransmission(const Packet& packet, Duration block_time, Time now);
-  bool filter_packet(const Packet& packet, Time now);
+  bool filter_packet(const Packet& packet, Time now) {
+    return is_subscriber_affected(packet.flow) && filter_affected_packet(packet, now);
+  }
 
   // Removes the refused flows that `subscriber` has started.
   void forget_subscriber(HostId subscriber);
@@ -31,6 +33,12 @@ class BlockFilter {
 
   using FlowRow = Table<FlowKey, RefusedFlow>::Row;
 
+  [[gnu::always_inline]] bool is_subscriber_affected(const FlowKey& key) const {
+    return refused_flows_.get_row_count() != 0 &&
+           affected_subscribers_.peek(get_host_id(key.local_address)) != nullptr;
+  }
+
+  bool filter_affected_packet(const Packet& packet, Time now);
   FlowRow find_flow(const FlowKey& key);
   bool has_capacity(Direction direction) const;
   void refresh_flow(FlowRow flow, Time now);
