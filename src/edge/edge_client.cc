@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/smoothed_delay.h"
+#include "runtime/record_prefetch.h"
 
 namespace chainkeeper {
 namespace {
@@ -20,17 +21,6 @@ constexpr Duration kProbeInterval = 8ms;
 constexpr std::size_t kMaxWaiverEntryCount = 2'000'000;
 // `flush` reads no clock, so it assumes this delay since the last poll.
 constexpr Duration kMaxWaiverClockLag = 100ms;
-
-// The records in flight exceed the second-level cache, and the hardware's prefetcher stops at each
-// page. This loads the bytes that follow `record` at a fixed distance, which need not exist.
-void prefetch_later_record(const std::uint8_t* record, std::size_t byte_count) {
-  constexpr std::size_t kDistanceBytes = 4096;
-  const std::uintptr_t start = reinterpret_cast<std::uintptr_t>(record) + kDistanceBytes;
-  for (std::size_t offset = 0; offset < byte_count; offset += 64) {
-    // NOLINTNEXTLINE(performance-no-int-to-ptr)
-    __builtin_prefetch(reinterpret_cast<const void*>(start + offset));
-  }
-}
 
 }  // namespace
 
@@ -77,7 +67,7 @@ MutableByteView EdgeClient::append_record(std::uint32_t partition, RecordKind ki
   if (is_frame_full) send_frames(stream);
   std::uint8_t* record = stream.block.get_mutable_data() + stream.block_offset;
   stream.block_offset += byte_count;
-  prefetch_later_record(record, byte_count);
+  prefetch_later_records({record, byte_count});
   return write_record_header(record, kind, time, body_byte_count);
 }
 
@@ -298,7 +288,7 @@ void EdgeClient::retire_record(Stream& stream, Visitor visit) {
   std::uint8_t* body = bytes.get_mutable_data() + stream.received_offset + kRecordHeaderBytes;
   stream.received_offset += kRecordHeaderBytes + record.body.size();
   ++stream.received;
-  prefetch_later_record(body, kRecordHeaderBytes + record.body.size());
+  prefetch_later_records({body, kRecordHeaderBytes + record.body.size()});
   visit(record, MutableByteView{body, record.body.size()});
   if (stream.received < stream.frames.front().end) return;
   record_stamped_frames(stream, stream.received);

@@ -6,6 +6,7 @@
 
 #include "runtime/guarded_call.h"
 #include "runtime/operation.h"
+#include "runtime/record_prefetch.h"
 
 namespace chainkeeper {
 namespace {
@@ -114,6 +115,7 @@ void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& o
       run_timers(Phase::kProcess, *current_, index, packet.sequence, packet.time, context);
     }
     if (is_visible(record)) {
+      if (type_.needs_payload) prefetch_later_records(packet.bytes);
       context.begin_callback(index, packet.sequence, packet.time, &packet);
       if (!context.admit_packet(batch.get_next_sequence())) continue;
       run_guarded(context, [&] {
