@@ -113,18 +113,17 @@ class Table {
         max_row_count_(options.max_row_count) {}
 
   [[gnu::always_inline]] Row find(const Key& key) {
-    detail::RawRow row = locate_row(pad_key(key));
-    if (row.data != nullptr &&
-        (load_unaligned<std::uint64_t>(row.data) & detail::kOpenedFlag) == 0) {
-      row.data = detail::open_row(table_, row.slot);
+    auto [row, slot] = locate_row(pad_key(key));
+    if (row != nullptr && (load_unaligned<std::uint64_t>(row) & detail::kOpenedFlag) == 0) {
+      row = detail::open_row(table_, slot);
     }
-    return Row(row);
+    return Row({&table_, row});
   }
 
   // Returns the value for reading, or null. Cheaper than find(). The pointer is valid until the
   // next call of find() or insert().
   [[gnu::always_inline]] const Value* peek(const Key& key) const {
-    const std::uint8_t* row = locate_row(pad_key(key)).data;
+    const std::uint8_t* row = locate_row(pad_key(key)).first;
     return row == nullptr ? nullptr : reinterpret_cast<const Value*>(row + kValueOffset);
   }
 
@@ -235,8 +234,9 @@ class Table {
     return detail::hash_key(get_bytes(key), lookup_.hash_seed);
   }
 
-  // The row must be opened before it is written.
-  [[gnu::always_inline]] detail::RawRow locate_row(const PaddedKey& key) const {
+  // Returns the row, or null, and its slot. The row must be opened before it is written.
+  [[gnu::always_inline]] std::pair<std::uint8_t*, std::uint32_t> locate_row(
+      const PaddedKey& key) const {
     std::uint8_t* row = nullptr;
     const auto has_key = [&](std::uint32_t slot) {
       row = lookup_.pages.locate_row(slot, kRowBytes);
@@ -248,11 +248,11 @@ class Table {
       return difference == 0;
     };
     std::uint32_t& recent_slot = recent_slots_[key.back() % recent_slots_.size()];
-    if (recent_slot != kNoSlot && has_key(recent_slot)) return {&table_, row, recent_slot};
+    if (recent_slot != kNoSlot && has_key(recent_slot)) return {row, recent_slot};
     const std::uint32_t slot = lookup_.index.find(hash_key(key), has_key);
     if (slot == kNoSlot) return {};
     recent_slot = slot;
-    return {&table_, row, slot};
+    return {row, slot};
   }
 
   [[gnu::noinline]] Row insert_absent(Key key, Time deadline) {

@@ -152,17 +152,22 @@ void CallbackContext::issue_operation(std::uint8_t code, std::uint64_t shard_key
   }
   if (delivery == Delivery::kDefer) {
     ByteWriter& operations = output_.deferred_operations;
-    append_fields(output_.calls, FunctionOutput::kNoShard,
-                  static_cast<std::uint32_t>(operations.size()));
+    add_call(FunctionOutput::kNoShard, operations);
     return write_operation(operations, {get_time(), code, needs_result, operation});
   }
   if (position_.shard_count == 0) throw std::logic_error("the function type has no shared state");
   const std::uint32_t shard = position_.shard_count == 1 ? 0 : shard_key % position_.shard_count;
   ShardOperations& operations = output_.operations[to_index(phase_)][shard];
-  if (needs_result)
-    append_fields(output_.calls, shard, static_cast<std::uint32_t>(operations.bytes.size()));
+  if (needs_result) add_call(shard, operations.bytes);
   write_operation(operations.bytes, {get_time(), code, needs_result, operation});
   ++operations.count;
+}
+
+// The operation is about to be appended to `operations`.
+void CallbackContext::add_call(std::uint32_t shard, const ByteWriter& operations) {
+  append_fields(output_.calls, shard, static_cast<std::uint32_t>(operations.size()));
+  ++call_count_;
+  is_deferred_ = true;
 }
 
 void CallbackContext::drop_packet(std::uint8_t reason, DropState state) {

@@ -45,18 +45,17 @@ class CallbackContext final : public Context {
     sequence_ = sequence;
     packet_ = packet;
     random_state_ = salt;
-    first_call_ = output_.calls.size();
+    call_count_ = 0;
     emitted_byte_count_ = 0;
     is_deferred_ = false;
     is_dropped_ = packet != nullptr && packet->drop_state != DropState::kNone;
   }
 
-  // Ends a callback of the process phase, and notes whether it needs the complete phase.
+  // Ends a callback of the process phase, and records whether it needs the complete phase.
   void end_callback(bool is_timer) {
-    if (output_.calls.size() == first_call_ && !is_deferred_) return;
-    append_fields(output_.completions, static_cast<std::uint32_t>(record_index_),
-                  static_cast<std::uint32_t>(output_.calls.size() - first_call_), get_time(),
-                  is_timer, is_dropped_);
+    if (!is_deferred_) return;
+    append_fields(output_.completions, static_cast<std::uint32_t>(record_index_), call_count_,
+                  get_time(), is_timer, is_dropped_);
   }
 
   void mark_deferred() { is_deferred_ = true; }
@@ -115,6 +114,7 @@ class CallbackContext final : public Context {
                        Delivery delivery) override;
   void drop_packet(std::uint8_t reason, DropState state) override;
 
+  void add_call(std::uint32_t shard, const ByteWriter& operations);
   void refuse_packet(std::uint64_t end_sequence);
   void write_event(std::string json, EventKind kind, std::uint64_t count = 0);
   std::string format_json(std::string_view event_type, const Json& fields) const;
@@ -135,8 +135,8 @@ class CallbackContext final : public Context {
   std::uint64_t sequence_ = 0;
   const Packet* packet_ = nullptr;
   std::uint64_t random_state_ = 0;
-  std::size_t first_call_ = 0;
   std::size_t emitted_byte_count_ = 0;
+  std::uint32_t call_count_ = 0;
   bool is_deferred_ = false;
   bool is_dropped_ = false;
 };

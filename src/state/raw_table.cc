@@ -56,7 +56,7 @@ RawRow RawTable::open_row(std::uint32_t slot) {
     store_unaligned(row, header);
     store_unaligned(original, header);
   }
-  return {this, row, slot};
+  return {this, row};
 }
 
 RawRow RawTable::insert_row(const std::uint8_t* key, std::uint32_t hash, Time deadline) {
@@ -76,11 +76,25 @@ RawRow RawTable::insert_row(const std::uint8_t* key, std::uint32_t hash, Time de
   return row;
 }
 
+inline std::uint32_t RawTable::find_slot(const std::uint8_t* row, std::uint32_t hash) const {
+  const std::uint32_t found =
+      index_.find(hash, [&](std::uint32_t slot) { return rows_.get_row(slot) == row; });
+  CHECK_INVARIANT(found != detail::SlotIndex::kNoSlot,
+                  "a row was used after its callback returned");
+  return found;
+}
+
+void RawTable::reschedule_row(const std::uint8_t* row, Time deadline) {
+  schedule_row(find_slot(row, hash_row(row)), deadline);
+}
+
 void RawTable::erase_row(RawRow row) {
   if (!is_used(row.data)) throw std::logic_error("Row::erase was called on an erased row");
-  index_.erase(hash_row(row.data), row.slot);
-  group_index_.erase(row.slot);
-  slots_.mark_free(row.slot);
+  const std::uint32_t hash = hash_row(row.data);
+  const std::uint32_t slot = find_slot(row.data, hash);
+  index_.erase(hash, slot);
+  group_index_.erase(slot);
+  slots_.mark_free(slot);
   const std::uint64_t opened_flag = load_word(row.data) & kOpenedFlag;
   std::memset(row.data, 0, get_row_byte_count());
   store_unaligned(row.data, opened_flag);
@@ -351,7 +365,7 @@ RawRow insert_row(RawTable& table, const std::uint8_t* key, std::uint32_t hash, 
 void erase_row(RawRow row) { row.table->erase_row(row); }
 
 void reschedule_row(RawRow row, Time earlier_deadline) {
-  row.table->schedule_row(row.slot, earlier_deadline);
+  row.table->reschedule_row(row.data, earlier_deadline);
 }
 
 void set_group_function(RawTable& table, GroupFunction get_group) {

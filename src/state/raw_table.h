@@ -40,7 +40,7 @@ class RawTable {
   detail::RawRow open_row(std::uint32_t slot);
   detail::RawRow insert_row(const std::uint8_t* key, std::uint32_t hash, Time deadline);
   void erase_row(detail::RawRow row);
-  void schedule_row(std::uint32_t slot, Time deadline);
+  void reschedule_row(const std::uint8_t* row, Time deadline);
 
   bool has_prefetched_keys() const { return !prefetch_list_.get_hashes().empty(); }
 
@@ -101,6 +101,8 @@ class RawTable {
   };
 
   std::uint32_t hash_row(const std::uint8_t* row) const;
+  std::uint32_t find_slot(const std::uint8_t* row, std::uint32_t hash) const;
+  void schedule_row(std::uint32_t slot, Time deadline);
   void add_to_group(std::uint32_t slot, const std::uint8_t* row);
   void visit_in_key_order(std::vector<std::uint32_t>& slots,
                           const std::function<void(detail::RawRow)>& visit);

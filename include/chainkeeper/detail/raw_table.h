@@ -33,10 +33,10 @@ constexpr std::size_t round_up_to_words(std::size_t byte_count) {
   return (byte_count + kWordBytes - 1) / kWordBytes * kWordBytes;
 }
 
+// Two words, so that it is passed and returned in registers.
 struct RawRow {
   RawTable* table = nullptr;
   std::uint8_t* data = nullptr;  // Null if there is no row.
-  std::uint32_t slot = 0;
 };
 
 inline Time get_row_deadline(const std::uint8_t* row) {

@@ -210,6 +210,7 @@ void Matcher::match_isolated(const Window& window, bool defers_flowbit_rules) {
 }
 
 bool Matcher::match_payload(const Window& payload, Range new_bytes) {
+  if (selection_.packet_rules.empty() && !group_->has_packet_probes()) return false;
   Window window{.bytes = payload.bytes, .begin = payload.begin, .origin = payload.begin};
   select_payload_rules(window);
   bool is_undecided = false;

@@ -45,7 +45,6 @@ bool Reassembler::inspect_segment(Inspection& inspection) {
   }
   if ((packet.tcp_flags & kTcpUrg) != 0) urgent_filter_.record_pointer(inspection);
 
-  const Window whole_segment = segment;
   const Position depth_end = kOrigin + settings_.stream_depth;
   segment.bytes = segment.bytes.substr(0, std::max<Position>(depth_end - segment.begin, 0));
   bool has_new_bytes = !segment.bytes.empty();
@@ -56,7 +55,8 @@ bool Reassembler::inspect_segment(Inspection& inspection) {
   } else if (has_new_bytes) {
     has_new_bytes = inspect_unordered(inspection, segment);
   }
-  if (whole_segment.get_end() > depth_end) pass_depth(inspection, whole_segment);
+  segment.bytes = get_text(packet.payload);
+  if (segment.get_end() > depth_end) pass_depth(inspection, segment);
   return has_new_bytes;
 }
 

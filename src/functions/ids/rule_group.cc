@@ -128,8 +128,10 @@ void RuleGroup::add_packet_rule(const Rule& rule, std::uint32_t rule_index) {
   has_header_rules_ |= rule.payload_plan.chains.empty();
   if (rule.payload_plan.chains.empty()) return add_probe(rule, &PortRules::header_probes, probe);
   const Content* content = rule.payload_plan.find_best_content();
-  if (needs_packet_probe(rule, probe, content))
+  if (needs_packet_probe(rule, probe, content)) {
+    has_packet_probes_ = true;
     return add_probe(rule, &PortRules::packet_probes, probe);
+  }
   add_literal(rule, content->literal).packet_rules.push_back(rule_index);
 }
 

@@ -93,6 +93,7 @@ class RuleGroup {
                         by_destination_port_.find(destination_port));
   }
 
+  bool has_packet_probes() const { return has_packet_probes_; }
   bool has_header_rules() const { return has_header_rules_; }
 
   void select_address_rules(__uint128_t source, __uint128_t destination,
@@ -118,6 +119,7 @@ class RuleGroup {
   void assign_matchers(const std::map<PortRules*, std::vector<std::uint32_t>>& literal_indexes);
 
   std::shared_ptr<const PayloadScanner> scanner_;
+  bool has_packet_probes_ = false;
   bool has_header_rules_ = false;
   PortRules most_ports_;
   AddressIndex by_source_address_;
