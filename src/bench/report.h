@@ -16,10 +16,14 @@
 namespace chainkeeper::bench {
 
 // The counters of nodes that a summary adds up.
-inline constexpr std::array kSummedCounters{
-    &NodeCounters::refused_record_count,    &NodeCounters::replayed_record_count,
-    &NodeCounters::instance_failover_count, &NodeCounters::instance_move_count,
-    &NodeCounters::moved_record_count,      &NodeCounters::leader_failover_count};
+inline constexpr std::array kSummedCounters{&NodeCounters::refused_record_count,
+                                            &NodeCounters::replayed_record_count,
+                                            &NodeCounters::instance_failover_count,
+                                            &NodeCounters::instance_move_count,
+                                            &NodeCounters::moved_record_count,
+                                            &NodeCounters::leader_failover_count,
+                                            &NodeCounters::hedge_count,
+                                            &NodeCounters::slow_node_switch_count};
 
 // A trial, and what the cluster did during it.
 struct Measurement {

@@ -11,6 +11,7 @@
 #include "instance/shard_request_sender.h"
 #include "protocol/data_messages.h"
 #include "protocol/group_locator.h"
+#include "protocol/message_tunnels.h"
 #include "runtime/batch.h"
 #include "runtime/function_output.h"
 
@@ -81,6 +82,7 @@ struct InstanceContext {
   std::optional<GroupLocator> locator;    // Set when the instance joins a cluster.
   std::optional<ShardLinks> shard_links;  // Set with `locator`.
   ShardRequestSender shard_requests{transport};
+  MessageTunnels tunnels{transport};
   BusyResponder busy_responder{transport};
   NodeCounters counters;
   MonotonicTime now;

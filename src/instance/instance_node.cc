@@ -8,6 +8,8 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kPollInterval = 20ms;
+// A sleeping loop is descheduled only past its deadline. Steady traffic arrives before this one.
+constexpr Duration kActivePollInterval = 5ms;
 
 // Runs `handle`. Malformed input may have changed the cache in part, so it is then discarded.
 template <typename Handler>
@@ -40,6 +42,7 @@ NodeReport InstanceNode::make_report() const {
                     .min_report_interval = reports_.get_min_interval(),
                     .requested_segment = options_.requested_segment};
   report.busy_time = context_.transport.get_busy_time();
+  report.descheduled_time = context_.transport.get_descheduled_time();
   report.heap_byte_count = options_.node.get_heap_byte_count();
   report.failed_links = context_.peers.list_failed_links();
   report.peer_silences = context_.shard_requests.list_silences(context_.now);
@@ -73,7 +76,12 @@ void InstanceNode::handle_datagram(const SocketAddress& from, ByteView datagram,
   dispatch(datagram, [&](const StreamQuery&) {
     if (context_.shard_links) context_.shard_links->check_all_links(now);
   });
-  if (context_.peers.handle_datagram(from, datagram, now)) return;
+  if (context_.peers.handle_datagram(from, datagram, now) ||
+      context_.tunnels.handle_datagram(
+          from, datagram, now,
+          [&](const NodeId& peer, ByteView message) { handle_message(peer, message, now); })) {
+    return;
+  }
   dispatch(datagram, [&](const GroupLocation& location) { handle_location(location); });
 }
 
@@ -104,14 +112,16 @@ MonotonicTime InstanceNode::poll(MonotonicTime now) {
   if (context_.loader.poll()) reports_.note_change();
   if (context_.shard_links) context_.shard_links->poll_members(shards_, now);
   for (const GroupId& shard : shards_) {
+    if (context_.tunnels.is_in_use()) context_.shard_links->monitor_link(shard);
     if (context_.shard_links->poll(shard, now)) resend_shard_requests();
   }
-  MonotonicTime deadline = now + kPollInterval;
+  MonotonicTime deadline =
+      now + (std::exchange(has_leader_input_, false) ? kActivePollInterval : kPollInterval);
   for (auto& [partition, cache] : caches_) deadline = std::min(deadline, cache.poll());
   deadline = std::min(deadline, context_.shard_requests.poll(now));
   if (reports_.take_turn(now))
     context_.transport.send_message(reports_.get_controller(), make_report());
-  return deadline;
+  return std::min(deadline, context_.tunnels.poll(context_.peers, now));
 }
 
 template <typename Handler>
@@ -120,6 +130,7 @@ void InstanceNode::handle_leader_message(const NodeId& from, const LeaderHeader&
   if (header.partition >= context_.layout.partition_count) return;
   PartitionCache& cache =
       caches_.try_emplace(header.partition, context_, header.partition).first->second;
+  has_leader_input_ = true;
   if (cache.accept_header(from, header)) run_on_cache(cache, handle);
 }
 

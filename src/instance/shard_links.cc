@@ -43,6 +43,11 @@ void ShardLinks::poll_members(const std::vector<GroupId>& shards, MonotonicTime 
   peers_.poll(now);
 }
 
+void ShardLinks::monitor_link(const GroupId& shard) {
+  const NodeId& leader = locator_.get_location(shard).leader;
+  if (!leader.is_empty()) peers_.is_alive(leader);
+}
+
 bool ShardLinks::poll(const GroupId& shard, MonotonicTime now) {
   if (locator_.is_stalled(shard, now)) check_all_links(now);
   if (now >= check_end_ && !failure_times_.contains(shard)) return false;

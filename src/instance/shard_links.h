@@ -24,6 +24,8 @@ class ShardLinks {
 
   void forget_shard(const GroupId& shard) { failure_times_.erase(shard); }
 
+  // Lets PeerMonitor judge the link, which is how it finds packet loss.
+  void monitor_link(const GroupId& shard);
   // Call it before PeerMonitor::handle_disconnect.
   void handle_disconnect(const GroupId& shard, const NodeId& peer, MonotonicTime now);
   // Sends the heartbeats and the periodic queries that are due.

@@ -72,7 +72,7 @@ MonotonicTime ShardRequestSender::poll_leader(const NodeId& id, Leader& leader, 
     write_time = std::max(write_time, *leader.unanswered_time + kMaxHoldTime);
   if (now < write_time) return write_time;
   for (const MessageBuffer& message : leader.held_requests) {
-    transport_.send_encoded_message(id, message);
+    transport_.route_message(id, message);
   }
   leader.held_requests.clear();
   leader.unanswered_time = leader.write_time = now;

@@ -10,6 +10,7 @@
 #include "base/monotonic_time.h"
 #include "base/node_id.h"
 #include "net/message_buffer.h"
+#include "net/slowdown.h"
 #include "net/stream_status.h"
 
 namespace chainkeeper {
@@ -37,6 +38,15 @@ struct BulkDatagram {
   // The transport may pad it to this size, to send it together with larger ones.
   std::size_t max_padded_byte_count = 0;
   bool is_authenticated_whole = false;  // Otherwise its tag may cover only the headers.
+};
+
+// Carries some of a node's messages instead of its connections.
+class MessageRoute {
+ public:
+  virtual ~MessageRoute() = default;
+
+  // Returns false if `message` must take the connection.
+  virtual bool send_message(const NodeId& to, const MessageBuffer& message) = 0;
 };
 
 // Messages usually arrive once and in order, but may be lost, repeated or reordered. A message
@@ -69,6 +79,10 @@ class Transport {
   // Waiting does not count, whether the loop sleeps or polls.
   virtual Duration get_busy_time() const { return {}; }
 
+  // Both are as of the start of the current iteration; see slowdown.h.
+  const Slowdown& get_slowdown() const { return slowdown_tracker_.get_slowdown(); }
+  Duration get_descheduled_time() const { return slowdown_tracker_.get_descheduled_time(); }
+
   // A handler that may take long calls this often. About once per millisecond it sends the queued
   // output, and passes the control datagrams that have arrived to `handle` instead of the Node.
   virtual void interrupt_long_handler(
@@ -80,12 +94,19 @@ class Transport {
   // Discards the connection to `peer` and the messages that wait for it.
   virtual void disconnect(const NodeId& peer) = 0;
 
+  // `route` may be null.
+  void set_message_route(MessageRoute* route) { route_ = route; }
+
+  void route_message(const NodeId& to, const MessageBuffer& message) {
+    if (route_ == nullptr || !offer_to_route(to, message)) send_encoded_message(to, message);
+  }
+
   // Sends the byte `Message::kType` and the encoded message.
   template <typename Message>
   void send_message(const NodeId& to, const Message& message) {
     message_.write(Message::kType);
     encode(message_, message);
-    send_encoded_message(to, message_);
+    route_message(to, message_);
     message_.clear();
   }
 
@@ -97,7 +118,16 @@ class Transport {
     send_encoded_datagram(to, datagram_.get_view());
   }
 
+ protected:
+  // Requires a route. The simulator extends it, to observe what the route takes.
+  virtual bool offer_to_route(const NodeId& to, const MessageBuffer& message) {
+    return route_->send_message(to, message);
+  }
+  SlowdownTracker& get_slowdown_tracker() { return slowdown_tracker_; }
+
  private:
+  SlowdownTracker slowdown_tracker_;
+  MessageRoute* route_ = nullptr;
   MessageBuffer message_;
   ByteWriter datagram_;
 };

@@ -119,6 +119,8 @@ void SocketTransport::run_once(Node& node, Duration max_wait) {
   const int event_count = wait_for_events(events, deadline);
   now = get_monotonic_time();
   wait_time_ += now - wait_start;
+  descheduling_meter_.record_iteration(std::clamp(deadline, wait_start, now) - wait_start, now,
+                                       get_slowdown_tracker());
   has_unaccounted_input_ = event_count > 0;
   if (event_count > 0) last_input_time_ = now;
   interruption_time_ = now;

@@ -12,6 +12,7 @@
 
 #include "net/connection.h"
 #include "net/datagram_port.h"
+#include "net/descheduling_meter.h"
 #include "net/handshake.h"
 #include "net/node.h"
 #include "net/sockets.h"
@@ -139,6 +140,7 @@ class SocketTransport final : public Transport {
   InjectIsolation isolation_{.blocks_input = false, .blocks_output = false};
   Duration busy_time_{};
   Duration wait_time_{};
+  DeschedulingMeter descheduling_meter_;
   bool has_unaccounted_input_ = false;  // The time since last_input_time_ is not in busy_time_.
   MonotonicTime isolation_end_;
   MonotonicTime link_check_time_;

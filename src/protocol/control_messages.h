@@ -98,7 +98,9 @@ struct NodeCounters {
   std::uint64_t instance_failover_count = 0;  // One per partition and segment.
   std::uint64_t instance_move_count = 0;      // Planned switches.
   std::uint64_t moved_record_count = 0;  // In flight at the old instance during planned switches.
-  std::uint64_t leader_failover_count = 0;  // Elections won after a leader failed.
+  std::uint64_t hedge_count = 0;  // Times that a standby got the batches of a paused instance.
+  std::uint64_t slow_node_switch_count = 0;  // From a slow instance, or from this node as a leader.
+  std::uint64_t leader_failover_count = 0;   // Elections won after a leader failed.
   std::uint64_t divergence_count = 0;  // Comparisons in which the replicas of a group differed.
 };
 
@@ -122,6 +124,7 @@ struct NodeReport {
   NodeCounters counters;
   Duration min_report_interval{};     // From the last LimitReports.
   Duration busy_time{};               // Transport::get_busy_time.
+  Duration descheduled_time{};        // See net/slowdown.h. A part of it is in busy_time too.
   std::uint64_t heap_byte_count = 0;  // Allocated by the event loop, and not yet freed.
   std::vector<FailedLink> failed_links;
   std::map<NodeId, Duration> peer_silences;  // The time since it last heard each peer.

@@ -30,6 +30,7 @@ class DatagramStream {
   std::size_t get_max_payload_bytes() const { return mtu_.get_ceiling() + kDatagramTrailerBytes; }
 
   bool can_send_frame() const { return window_.is_open(); }
+  bool has_frames_in_flight() const { return window_.get_base() < window_.get_end(); }
   // Returns the offset after the last frame that was sent.
   std::uint64_t get_end_offset() const { return window_.get_end(); }
 

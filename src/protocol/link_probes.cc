@@ -8,7 +8,7 @@ bool answer_probe_datagram(Transport& transport, const SocketAddress& from, Byte
       datagram,
       [&](const Ping& ping) {
         if (ping.receiver_incarnation != incarnation) return;
-        transport.send_datagram(from, Pong{incarnation, ping.nonce});
+        transport.send_datagram(from, Pong{incarnation, ping.nonce, transport.get_slowdown()});
       },
       [&](const StreamQuery& query) {
         if (query.receiver_incarnation != incarnation) return;
@@ -21,7 +21,8 @@ bool answer_probe_datagram(Transport& transport, const SocketAddress& from, Byte
 
 bool answer_probe_message(Transport& transport, const NodeId& from, ByteView message) {
   return dispatch(message, [&](const StreamPing& ping) {
-    transport.send_message(from, StreamPong{ping.heartbeat, ping.padding});
+    transport.send_message(from,
+                           StreamPong{ping.heartbeat, ping.padding, transport.get_slowdown()});
   });
 }
 

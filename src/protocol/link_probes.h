@@ -18,6 +18,7 @@ struct Pong {
   static constexpr DatagramType kType = DatagramType::kPong;
   std::uint64_t sender_incarnation = 0;
   std::uint64_t nonce = 0;
+  Slowdown slowdown;
 };
 
 // Travels behind the data on the connection, so its answer shows that the data has arrived.
@@ -31,6 +32,7 @@ struct StreamPong {
   static constexpr MessageType kType = MessageType::kStreamPong;
   std::uint64_t heartbeat = 0;  // 0 in answer to a StreamQuery.
   ByteView padding;
+  Slowdown slowdown;
 };
 
 // Asks why a StreamPing has no answer. The receiver sends a StreamReport, and also writes to the

@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
+#include "base/smoothed_delay.h"
+
 namespace chainkeeper {
 namespace {
 
@@ -24,6 +28,13 @@ constexpr std::uint64_t kMaxLostHeartbeatCount = 5;
 // is therefore at least this multiple of the longest recent gap below Timeouts::failure_timeout.
 constexpr int kJitterFactor = 2;
 constexpr Duration kJitterRetention = 10s;
+// A wrong suspicion costs a few round trips, so on a fast network no longer wait pays. Jitter
+// raises a timeout to at most this many.
+constexpr int kMaxJitterRoundTripCount = 32;
+// A link is lossy from the first share of lost heartbeats until it falls below the second.
+constexpr double kLossyShare = 0.03;
+constexpr double kLosslessShare = 0.005;
+constexpr int kLossWeight = 128;
 
 }  // namespace
 
@@ -37,6 +48,20 @@ std::optional<LinkFault> PeerMonitor::Peer::get_fault() const {
 bool PeerMonitor::Peer::is_usable(Channel channel) const {
   return !is_silent &&
          !(channel == Channel::kStream ? stream->is_blocked() : are_datagrams_blocked);
+}
+
+void PeerMonitor::Peer::count_answer() {
+  ++answer_count;
+  awaits_extra_answer = false;
+}
+
+// `count` heartbeats were lost before one that was answered. A long series is a cut.
+void PeerMonitor::Peer::record_lost_heartbeats(std::uint64_t count) {
+  if (count >= kMaxLostHeartbeatCount) return;
+  lost_share += ((count > 0 ? 1 : 0) - lost_share) / kLossWeight;
+  const bool was_lossy = is_lossy;
+  is_lossy = lost_share > (was_lossy ? kLosslessShare : kLossyShare);
+  if (is_lossy && !was_lossy) spdlog::warn("the link to {} loses packets", to_string(id));
 }
 
 bool PeerMonitor::is_usable(const PeerLink& link) {
@@ -56,6 +81,13 @@ bool PeerMonitor::has_answered_after(const NodeId& peer_id, std::uint64_t heartb
   return !peer.is_silent && peer.answered_heartbeat > heartbeat_count;
 }
 
+void PeerMonitor::send_extra_heartbeat(const NodeId& peer_id) {
+  Peer& peer = use_peer({peer_id});
+  if (std::exchange(peer.awaits_extra_answer, true)) return;
+  if (!peer.are_datagrams_blocked) return send_ping(peer);
+  transport_.send_message(peer.id, StreamPing{heartbeat_count_});
+}
+
 std::vector<FailedLink> PeerMonitor::list_failed_links() const {
   std::vector<FailedLink> links;
   for (const auto& [incarnation, peer] : peers_) {
@@ -64,6 +96,14 @@ std::vector<FailedLink> PeerMonitor::list_failed_links() const {
     }
   }
   return links;
+}
+
+std::vector<NodeId> PeerMonitor::list_lossy_peers() const {
+  std::vector<NodeId> ids;
+  for (const auto& [incarnation, peer] : peers_) {
+    if (peer.is_lossy && peer.stream && !peer.get_fault()) ids.push_back(peer.id);
+  }
+  return ids;
 }
 
 std::map<NodeId, Duration> PeerMonitor::list_silences() const {
@@ -80,7 +120,8 @@ bool PeerMonitor::handle_datagram(const SocketAddress& from, ByteView datagram, 
              datagram, [&](const Pong& pong) { handle_pong(pong, now); },
              [&](const StreamReport& report) {
                Peer* peer = find_peer(report.sender_incarnation);
-               if (peer != nullptr && peer->stream) peer->stream->handle_report(report);
+               if (peer != nullptr && peer->stream)
+                 peer->stream->handle_report(report, peer->is_lossy);
              });
 }
 
@@ -95,15 +136,19 @@ bool PeerMonitor::handle_message(const NodeId& from, ByteView message, Monotonic
 void PeerMonitor::handle_pong(const Pong& pong, MonotonicTime now) {
   Peer* peer = find_peer(pong.sender_incarnation);
   const std::uint64_t heartbeat = pong.nonce - transport_.get_id().incarnation;
-  if (peer == nullptr || heartbeat <= peer->datagram_heartbeat || heartbeat > heartbeat_count_) {
+  if (peer == nullptr || heartbeat < peer->datagram_heartbeat || heartbeat > heartbeat_count_) {
     return;
   }
-  const Duration gap = now - std::exchange(peer->last_pong, now);
-  if (gap < timeouts_.failure_timeout &&
-      (gap >= longest_gap_ || now - longest_gap_time_ >= kJitterRetention)) {
-    longest_gap_ = gap;
-    longest_gap_time_ = now;
-  }
+  peer->count_answer();
+  if (heartbeat == peer->datagram_heartbeat) return;
+  record_gap(now - std::exchange(peer->last_pong, now), now);
+  const auto later_heartbeat_count = static_cast<Duration::rep>(heartbeat_count_ - heartbeat);
+  round_trip_time_ =
+      smooth_delay(round_trip_time_,
+                   now - heartbeat_time_ + later_heartbeat_count * timeouts_.heartbeat_interval,
+                   /*weight=*/32);
+  peer->slowdown = pong.slowdown;
+  peer->record_lost_heartbeats(heartbeat - peer->datagram_heartbeat - 1);
   peer->datagram_heartbeat = heartbeat;
   peer->are_datagrams_blocked = false;
   record_answer(*peer, heartbeat, now);
@@ -123,10 +168,10 @@ MonotonicTime PeerMonitor::poll(MonotonicTime now) {
   // Time in which this node sent no heartbeat says nothing about its peers.
   const Duration local_stall = now - next_heartbeat_time_;
   // A timeout that jitter has raised needs no more heartbeats than the configured one.
-  const double stretch =
-      std::max(1.0, 1.0 * kJitterFactor * longest_gap_ / timeouts_.failure_timeout);
+  const double stretch = std::max(1.0, 1.0 * get_jitter_timeout() / timeouts_.failure_timeout);
   next_heartbeat_time_ =
       now + std::chrono::duration_cast<Duration>(stretch * timeouts_.heartbeat_interval);
+  heartbeat_time_ = now;
   ++heartbeat_count_;
   std::erase_if(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;
@@ -162,6 +207,8 @@ void PeerMonitor::handle_stream_pong(Peer& peer, const StreamPong& pong, Monoton
   if (pong.heartbeat == 0 || pong.heartbeat > heartbeat_count_) return;
   peer.are_datagrams_blocked |= pong.heartbeat > peer.datagram_heartbeat + kMaxLostHeartbeatCount;
   peer.stream->handle_pong(pong, now);
+  peer.slowdown = pong.slowdown;
+  peer.count_answer();
   record_answer(peer, pong.heartbeat, now);
 }
 
@@ -176,6 +223,18 @@ void PeerMonitor::record_answer(Peer& peer, std::uint64_t heartbeat, MonotonicTi
   peer.last_return = now;
 }
 
+void PeerMonitor::record_gap(Duration gap, MonotonicTime now) {
+  if (gap < timeouts_.failure_timeout &&
+      (gap >= longest_gap_ || now - longest_gap_time_ >= kJitterRetention)) {
+    longest_gap_ = gap;
+    longest_gap_time_ = now;
+  }
+}
+
+Duration PeerMonitor::get_jitter_timeout() const {
+  return std::min(kJitterFactor * longest_gap_, kMaxJitterRoundTripCount * round_trip_time_);
+}
+
 void PeerMonitor::poll_peer(Peer& peer, Duration local_stall) {
   peer.last_answer = std::min(peer.last_answer + local_stall, now_);
   peer.last_pong = std::min(peer.last_pong + local_stall, now_);
@@ -183,7 +242,7 @@ void PeerMonitor::poll_peer(Peer& peer, Duration local_stall) {
     peer.timeout = timeouts_.failure_timeout;
   }
   const Duration timeout = std::max(
-      {peer.timeout, kJitterFactor * longest_gap_,
+      {peer.timeout, get_jitter_timeout(),
        (peer.are_datagrams_blocked ? kStreamTimeoutFactor : 1) * timeouts_.failure_timeout});
   if (!peer.is_silent && now_ - peer.last_answer >= timeout) {
     peer.is_silent = peer.has_timed_out = true;
@@ -193,10 +252,14 @@ void PeerMonitor::poll_peer(Peer& peer, Duration local_stall) {
       heartbeat_count_ % kUnusedHeartbeatDivisor != 0) {
     return;
   }
+  send_ping(peer);
+  if (peer.stream) poll_stream(peer);
+}
+
+void PeerMonitor::send_ping(const Peer& peer) {
   transport_.send_datagram(
       peer.id.address,
       Ping{peer.id.incarnation, transport_.get_id().incarnation + heartbeat_count_});
-  if (peer.stream) poll_stream(peer);
 }
 
 void PeerMonitor::poll_stream(Peer& peer) {

@@ -28,12 +28,24 @@ class PeerMonitor {
   // Returns whether `link` is usable, and has just proved it. Ask again until it has.
   bool verify(const PeerLink& link);
 
+  // Returns what the last answer of `peer` said.
+  Slowdown get_slowdown(const NodeId& peer) { return use_peer({peer}).slowdown; }
+
   std::uint64_t get_heartbeat_count() const { return heartbeat_count_; }
   // Returns whether the process of `peer` runs: it is not silent, and has answered a heartbeat
   // after the first `heartbeat_count`.
   bool has_answered_after(const NodeId& peer, std::uint64_t heartbeat_count);
 
+  // Repeats the last heartbeat, unless the answer to such a repetition is outstanding.
+  void send_extra_heartbeat(const NodeId& peer);
+  std::uint64_t get_answer_count(const NodeId& peer) { return use_peer({peer}).answer_count; }
+
+  // Returns the smoothed time that all peers take to answer a heartbeat.
+  Duration get_round_trip_time() const { return round_trip_time_; }
+
   std::vector<FailedLink> list_failed_links() const;
+  // Returns the peers of streams whose links work, but lose a few percent of the heartbeats.
+  std::vector<NodeId> list_lossy_peers() const;
   // Returns the time since the last answer of each peer that is not silent.
   std::map<NodeId, Duration> list_silences() const;
 
@@ -53,7 +65,12 @@ class PeerMonitor {
     bool is_silent = false;
     bool has_timed_out = false;
     bool are_datagrams_blocked = false;
+    bool awaits_extra_answer = false;
+    bool is_lossy = false;
+    double lost_share = 0;  // Of heartbeats; smoothed.
+    Slowdown slowdown;
     Duration timeout{};
+    std::uint64_t answer_count = 0;        // Repeated ones too.
     std::uint64_t answered_heartbeat = 0;  // On either channel.
     std::uint64_t datagram_heartbeat = 0;  // The last that a Pong answered.
     MonotonicTime last_use;
@@ -66,13 +83,18 @@ class PeerMonitor {
 
     std::optional<LinkFault> get_fault() const;
     bool is_usable(Channel channel) const;
+    void count_answer();
+    void record_lost_heartbeats(std::uint64_t count);
   };
 
   Peer& use_peer(const PeerLink& link);
   Peer* find_peer(std::uint64_t incarnation);
   void handle_stream_pong(Peer& peer, const StreamPong& pong, MonotonicTime now);
   void record_answer(Peer& peer, std::uint64_t heartbeat, MonotonicTime now) const;
+  void record_gap(Duration gap, MonotonicTime now);
+  Duration get_jitter_timeout() const;
   void poll_peer(Peer& peer, Duration local_stall);
+  void send_ping(const Peer& peer);
   void poll_stream(Peer& peer);
 
   Transport& transport_;
@@ -81,7 +103,9 @@ class PeerMonitor {
   std::uint64_t heartbeat_count_ = 0;
   Duration longest_gap_{};  // Between two pongs of any one peer.
   MonotonicTime longest_gap_time_;
+  Duration round_trip_time_{};
   MonotonicTime now_;
+  MonotonicTime heartbeat_time_;
   MonotonicTime next_heartbeat_time_;
 };
 

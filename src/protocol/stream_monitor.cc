@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kStreamProbeInterval = 50ms;
 // With the first report, this many span 300 ms, in which TCP retransmits at least once.
 constexpr int kMaxIdleReportCount = 5;
+// A link that loses heartbeats can lose the first two retransmissions as well.
+constexpr int kMaxLossyIdleReportCount = 30;
 constexpr Duration kVerificationInterval = 150ms;
 // It fills a segment at any MTU up to that of jumbo frames.
 constexpr std::array<std::uint8_t, 9216> kProbePadding{};
@@ -41,12 +43,13 @@ void StreamMonitor::handle_pong(const StreamPong& pong, MonotonicTime now) {
   verification_end_ = now + 2 * kVerificationInterval;
 }
 
-void StreamMonitor::handle_report(const StreamReport& report) {
+void StreamMonitor::handle_report(const StreamReport& report, bool has_packet_loss) {
   // One report counts per query, so the burst from a peer that was paused counts once.
   if (!std::exchange(awaits_report_, false)) return;
   outbound_.record_status(report.status);
   inbound_.record_status(transport_.get_stream_status(peer_));
-  if (std::max(outbound_.idle_count, inbound_.idle_count) >= kMaxIdleReportCount) {
+  if (std::max(outbound_.idle_count, inbound_.idle_count) >=
+      (has_packet_loss ? kMaxLossyIdleReportCount : kMaxIdleReportCount)) {
     if (!is_blocked_) {
       spdlog::warn("the connection to {} delivers nothing, although heartbeats pass",
                    to_string(peer_));

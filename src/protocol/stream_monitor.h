@@ -19,7 +19,7 @@ class StreamMonitor {
   bool verify(MonotonicTime now);
 
   void handle_pong(const StreamPong& pong, MonotonicTime now);
-  void handle_report(const StreamReport& report);
+  void handle_report(const StreamReport& report, bool has_packet_loss);
   void handle_disconnect();
   // TCP retransmits ever more slowly during a cut, so a new connection recovers sooner.
   void reset_connection();

@@ -213,6 +213,7 @@ enum class DatagramType : std::uint8_t {
 
   kIngress = 128,
   kEgress,
+  kTunnel,
   kIngressContinuation = 255,
 };
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/control_messages.h"
+#include "protocol/message_tunnels.h"
 #include "protocol/node_options.h"
 #include "protocol/peer_monitor.h"
 #include "protocol/remote_links.h"
@@ -40,6 +41,7 @@ struct StoreContext {
   Transport& transport;
   StoreOptions options;
   PeerMonitor peers;
+  MessageTunnels tunnels{transport};
   RemoteLinks remote_links{transport};
   HostClocks clocks;
   SnapshotServer snapshots;

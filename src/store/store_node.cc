@@ -15,6 +15,7 @@ NodeReport StoreNode::make_report() const {
                     .counters = store_.counters,
                     .min_report_interval = store_.reports.get_min_interval(),
                     .busy_time = store_.transport.get_busy_time(),
+                    .descheduled_time = store_.transport.get_descheduled_time(),
                     .heap_byte_count = store_.options.node.get_heap_byte_count(),
                     .failed_links = store_.peers.list_failed_links(),
                     .peer_silences = store_.peers.list_silences(),
@@ -59,7 +60,12 @@ void StoreNode::handle_datagram(const SocketAddress& from, ByteView datagram, Mo
     }
     return;
   }
-  if (store_.peers.handle_datagram(from, datagram, now)) return;
+  if (store_.peers.handle_datagram(from, datagram, now) ||
+      store_.tunnels.handle_datagram(
+          from, datagram, now,
+          [&](const NodeId& peer, ByteView message) { handle_message(peer, message, now); })) {
+    return;
+  }
   dispatch(
       datagram,
       [&](const ClientWaiting& notice) {
@@ -88,7 +94,7 @@ MonotonicTime StoreNode::poll(MonotonicTime now) {
   if (store_.reports.take_turn(now)) {
     store_.transport.send_message(store_.reports.get_controller(), make_report());
   }
-  return deadline;
+  return std::min(deadline, store_.tunnels.poll(store_.peers, now));
 }
 
 bool StoreNode::handle_data_message(const NodeId& from, ByteView message) {

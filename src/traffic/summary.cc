@@ -24,6 +24,8 @@ void add_cluster(const ClusterTotals& cluster, Json& summary) {
   summary["refused_at_full_window"] = sum_counter(&NodeCounters::refused_record_count);
   summary["instance_moves"] = sum_counter(&NodeCounters::instance_move_count);
   summary["moved_packets_in_flight"] = sum_counter(&NodeCounters::moved_record_count);
+  summary["hedges"] = sum_counter(&NodeCounters::hedge_count);
+  summary["slow_node_switches"] = sum_counter(&NodeCounters::slow_node_switch_count);
   summary["faults_injected"] = cluster.injected_fault_count;
   summary["cpu_seconds"] = cluster.cpu_seconds;
 }

@@ -9,26 +9,18 @@ namespace chainkeeper::simulation {
 
 void FaultInjector::inject_faults(Duration duration) {
   std::vector<Fault> faults;
-  for (const Fault fault : {&FaultInjector::kill_store,
-                            &FaultInjector::kill_instance,
-                            &FaultInjector::restart_edge,
-                            &FaultInjector::pause_process,
-                            &FaultInjector::delay_process,
-                            &FaultInjector::isolate_process,
-                            &FaultInjector::cut_link,
-                            &FaultInjector::split_network,
-                            &FaultInjector::reset_connection,
-                            &FaultInjector::degrade_network,
-                            &FaultInjector::withhold_commits,
-                            &FaultInjector::transfer_leadership,
-                            &FaultInjector::step_wall_clock,
-                            &FaultInjector::kill_controller,
-                            &FaultInjector::cut_controller_from_etcd,
-                            &FaultInjector::stop_etcd,
-                            &FaultInjector::scale_segment,
-                            &FaultInjector::move_partitions,
-                            &FaultInjector::drain_node,
-                            &FaultInjector::reload_config}) {
+  for (const Fault fault :
+       {&FaultInjector::kill_store,          &FaultInjector::kill_instance,
+        &FaultInjector::restart_edge,        &FaultInjector::pause_process,
+        &FaultInjector::throttle_process,    &FaultInjector::delay_process,
+        &FaultInjector::isolate_process,     &FaultInjector::cut_link,
+        &FaultInjector::split_network,       &FaultInjector::reset_connection,
+        &FaultInjector::degrade_network,     &FaultInjector::withhold_commits,
+        &FaultInjector::transfer_leadership, &FaultInjector::step_wall_clock,
+        &FaultInjector::kill_controller,     &FaultInjector::cut_controller_from_etcd,
+        &FaultInjector::stop_etcd,           &FaultInjector::scale_segment,
+        &FaultInjector::move_partitions,     &FaultInjector::drain_node,
+        &FaultInjector::reload_config}) {
     faults.insert(faults.end(), random_.draw_element({0, 0, 1, 3}), fault);
   }
   if (cluster_.get_settings().absent_functions.size() > 1) {
@@ -123,6 +115,16 @@ std::string FaultInjector::pause_process() {
   const Duration duration = draw_duration();
   process.pause(duration);
   return fmt::format("pause {} for {} ms", process.get_name(), duration / 1ms);
+}
+
+std::string FaultInjector::throttle_process() {
+  Process& process = draw_process();
+  const Duration period = random_.draw_element({10ms, 50ms});
+  const Duration pause_duration = period * random_.draw_element({1, 5, 9}) / 10;
+  const Duration duration = draw_duration();
+  process.throttle(pause_duration, period, duration);
+  return fmt::format("pause {} for {} of each {} ms, for {} ms", process.get_name(),
+                     pause_duration / 1ms, period / 1ms, duration / 1ms);
 }
 
 std::string FaultInjector::delay_process() {

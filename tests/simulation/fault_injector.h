@@ -41,6 +41,7 @@ class FaultInjector {
   std::string kill_instance();
   std::string restart_edge();
   std::string pause_process();
+  std::string throttle_process();
   std::string delay_process();
   std::string isolate_process();
   std::string cut_link();

@@ -16,14 +16,26 @@ constexpr Duration kMaxDelayAfterHealing = 100ms;
 
 std::size_t get_address_index(const SocketAddress& address) { return address.port - kFirstPort; }
 
+SharedBytes join_parts(const MessageBuffer& message) {
+  ByteWriter bytes(message.size());
+  message.visit_parts([&](ByteView part) { bytes.write_bytes(part); });
+  return bytes.release();
+}
+
 }  // namespace
 
 void Process::send_encoded_message(const NodeId& to, const MessageBuffer& message) {
   Process* receiver = network_.find_process(to);
   if (receiver == nullptr) return;
-  ByteWriter bytes(message.size());
-  message.visit_parts([&](ByteView part) { bytes.write_bytes(part); });
-  network_.transmit({InputKind::kMessage, this, receiver, bytes.release()});
+  network_.transmit({InputKind::kMessage, this, receiver, join_parts(message)});
+}
+
+bool Process::offer_to_route(const NodeId& to, const MessageBuffer& message) {
+  if (!Transport::offer_to_route(to, message)) return false;
+  const Envelope envelope{InputKind::kMessage, this, network_.find_process(to),
+                          join_parts(message)};
+  for (const Network::Observer& observer : network_.send_observers_) observer(envelope);
+  return true;
 }
 
 void Process::send_encoded_datagram(const SocketAddress& to, ByteView datagram) {
@@ -67,7 +79,17 @@ void Process::wake() {
   wake_at(network_.scheduler_.get_time() + network_.random_.draw_between(0us, max_input_delay_));
 }
 
+void Process::throttle(Duration pause_duration, Duration period, Duration duration) {
+  Scheduler& scheduler = network_.scheduler_;
+  for (Duration offset{}; offset < duration; offset += period) {
+    scheduler.schedule_after(offset, [this, pause_duration, start_time = scheduler.get_time()] {
+      if (network_.heal_time_ < start_time) pause(pause_duration);
+    });
+  }
+}
+
 void Process::pause(Duration duration) {
+  if (resume_time_ <= iteration_time_) pause_time_ = network_.scheduler_.get_time();
   resume_time_ = std::max(resume_time_, network_.scheduler_.get_time() + duration);
 }
 
@@ -84,6 +106,7 @@ void Process::run_iteration() {
   wake_time_ = Duration::max();
   if (!is_alive()) return;
   if (is_paused()) return wake_at(resume_time_);
+  record_descheduled_time();
   // A process that was stopped in the middle of its loop polls before it reads its input.
   if (time == resume_time_ && network_.random_.draw_chance(0.5)) node_->poll(get_time());
   for (const Scheduler::Task& task : std::exchange(tasks_, {})) task();
@@ -103,6 +126,14 @@ void Process::run_iteration() {
   // An unchanged deadline still has its event.
   if (std::exchange(timer_time_, timer_time) == timer_time) wake_time_ = timer_time;
   wake_at(timer_time);
+}
+
+void Process::record_descheduled_time() {
+  const Duration time = network_.scheduler_.get_time();
+  const Duration descheduled_time =
+      resume_time_ > iteration_time_ ? resume_time_ - pause_time_ : 0s;
+  get_slowdown_tracker().record_interval(time - std::exchange(iteration_time_, time),
+                                         descheduled_time, get_time());
 }
 
 Duration Process::enqueue_message(std::size_t byte_count) {
@@ -285,6 +316,16 @@ void Network::schedule_arrival(const Envelope& envelope, Link& link) {
       });
 }
 
+void Network::observe_tunneled_messages(const Envelope& datagram) {
+  datagram.to->tunnel_decoder_.handle_datagram(
+      datagram.from->id_.address, datagram.bytes.get_view(), {},
+      [&](const NodeId&, ByteView bytes) {
+        const Envelope message{InputKind::kMessage, datagram.from, datagram.to,
+                               SharedBytes::copy_from(bytes)};
+        for (const Observer& observer : delivery_observers_) observer(message);
+      });
+}
+
 // A DecodeError is not caught, because every simulated node sends well-formed bytes.
 void Network::deliver(const Envelope& envelope) {
   Process& receiver = *envelope.to;
@@ -297,6 +338,7 @@ void Network::deliver(const Envelope& envelope) {
     case InputKind::kMessage:
       return receiver.node_->handle_message(from, bytes, receiver.get_time());
     case InputKind::kDatagram:
+      observe_tunneled_messages(envelope);
       return receiver.node_->handle_datagram(from.address, bytes, receiver.get_time());
     case InputKind::kDisconnect:
       return receiver.node_->handle_disconnect(from, receiver.get_time());

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "net/node.h"
+#include "protocol/message_tunnels.h"
 #include "protocol/types.h"
 #include "simulation/random.h"
 #include "simulation/scheduler.h"
@@ -91,6 +92,8 @@ class Process final : public Transport {
   // Schedules a poll, for a caller that has used the node directly.
   void wake();
   void pause(Duration duration);
+  // Pauses the process for `pause_duration` of each `period`, until `duration` ends or a heal.
+  void throttle(Duration pause_duration, Duration period, Duration duration);
   // Makes the process wait up to `delay` before it handles input, as an overloaded one does.
   void set_max_input_delay(Duration delay) { max_input_delay_ = delay; }
   // Makes the process's messages to all peers share one queue of this rate. Datagrams bypass it.
@@ -99,8 +102,10 @@ class Process final : public Transport {
  private:
   friend Network;
 
+  bool offer_to_route(const NodeId& to, const MessageBuffer& message) override;
   void wake_at(Duration time);
   void run_iteration();
+  void record_descheduled_time();
   // Returns the time at which the message's last byte leaves.
   Duration enqueue_message(std::size_t byte_count);
 
@@ -109,11 +114,14 @@ class Process final : public Transport {
   NodeId id_;
   Duration clock_offset_;
   std::unique_ptr<Node> node_;
+  MessageTunnels tunnel_decoder_{*this};  // Shows tunneled input to the delivery observers.
   std::deque<Envelope> inputs_;
   std::vector<Scheduler::Task> tasks_;
   Duration wake_time_ = Duration::max();
   Duration timer_time_{};
+  Duration pause_time_{};  // The start of the first pause since the last iteration.
   Duration resume_time_{};
+  Duration iteration_time_{};
   Duration max_input_delay_ = kDefaultMaxInputDelay;
   Duration byte_duration_{};
   Duration send_queue_end_time_{};
@@ -201,6 +209,7 @@ class Network {
   void close_connection(Process& closer, Process& peer);
   void transmit(const Envelope& envelope);
   void schedule_arrival(const Envelope& envelope, Link& link);
+  void observe_tunneled_messages(const Envelope& datagram);
   void deliver(const Envelope& envelope);
 
   Scheduler& scheduler_;

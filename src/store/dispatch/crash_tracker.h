@@ -24,6 +24,7 @@ class CrashTracker {
   void handle_disconnect(const NodeId& peer);
   void poll();
 
+  bool has_suspect() const { return !failed_instances_.empty(); }
   bool is_suspended() const;
   bool has_alarm() const;
   std::string describe_crashes() const;

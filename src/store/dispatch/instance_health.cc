@@ -1,20 +1,16 @@
 #include "store/dispatch/instance_health.h"
 
-#include <algorithm>
-
 namespace chainkeeper {
 namespace {
 
 // A new leader waits this long for a preferred instance before it uses one that answered sooner.
 constexpr Duration kFirstAnswerTimeout = 10ms;
-constexpr Duration kMinPenalty = 1s;
-constexpr Duration kMaxPenalty = 32s;
 
 }  // namespace
 
 bool InstanceHealth::is_ready(MonotonicTime now) const {
   const bool is_overdue = unanswered_probe_ && now - unanswered_probe_->time > kProbeInterval / 2;
-  return is_caught_up_ && !is_overdue && !is_cut_from_shard_ && now >= penalty_end_;
+  return is_caught_up_ && !is_overdue && !is_cut_from_shard_ && !penalty_.is_active(now);
 }
 
 bool InstanceHealth::awaits_first_answer(MonotonicTime now) const {
@@ -37,15 +33,12 @@ void InstanceHealth::record_answer(std::optional<BatchIndex> finished_batch,
 
 void InstanceHealth::record_link_failure() {
   is_caught_up_ = false;
-  probe_time_.reset();
+  request_probe();
 }
 
 void InstanceHealth::penalize(MonotonicTime now) {
   // Failures during a penalty belong to the same incident.
-  if (now < penalty_end_) return;
-  penalty_ = now - penalty_end_ < kMaxPenalty ? std::clamp(2 * penalty_, kMinPenalty, kMaxPenalty)
-                                              : kMinPenalty;
-  penalty_end_ = now + penalty_;
+  if (!penalty_.is_active(now)) penalty_.record_fault(now);
 }
 
 }  // namespace chainkeeper

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/penalty.h"
 #include "protocol/types.h"
 
 namespace chainkeeper {
@@ -17,6 +18,7 @@ class InstanceHealth {
   bool is_caught_up() const { return is_caught_up_; }
   bool is_cut_from_shard() const { return is_cut_from_shard_; }
   bool is_ready(MonotonicTime now) const;
+  bool was_penalized() const { return penalty_.was_imposed(); }
   bool awaits_answer() const { return unanswered_probe_.has_value(); }
   bool awaits_first_answer(MonotonicTime now) const;
   // Returns the time of the last probe, or nothing if a probe is due at once.
@@ -25,6 +27,7 @@ class InstanceHealth {
   void record_probe(BatchIndex checkpoint, MonotonicTime now);
   // `finished_batch` is absent unless the cache is warm.
   void record_answer(std::optional<BatchIndex> finished_batch, bool is_cut_from_shard = false);
+  void request_probe() { probe_time_.reset(); }
   void record_link_failure();
   // Keeps the instance from being ready for some time, longer on each repetition.
   void penalize(MonotonicTime now);
@@ -41,8 +44,7 @@ class InstanceHealth {
   bool has_answered_ = false;
   bool is_caught_up_ = false;
   bool is_cut_from_shard_ = false;
-  MonotonicTime penalty_end_;
-  Duration penalty_{};
+  Penalty penalty_{/*max_duration=*/32s};
 };
 
 }  // namespace chainkeeper

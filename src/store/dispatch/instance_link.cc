@@ -17,7 +17,8 @@ InstanceLink::InstanceLink(LeaderContext& context, std::size_t segment_index, co
       segment_index_(segment_index),
       id_(id),
       cache_(context, segment_index, id),
-      health_(context.store.now) {}
+      health_(context.store.now),
+      pauses_(context.store.peers, id) {}
 
 bool InstanceLink::is_ready_to_take_over() const {
   return is_warm() && health_.is_ready(context_.store.now);
@@ -42,6 +43,7 @@ void InstanceLink::activate(BatchIndex accepted_batch) {
 void InstanceLink::deactivate() {
   is_active_ = false;
   window_ = {};
+  pauses_.reset();
 }
 
 void InstanceLink::detach() {
@@ -70,6 +72,9 @@ void InstanceLink::handle_position(const InstancePosition& position, BatchIndex 
 
 void InstanceLink::handle_result(BatchIndex batch) {
   if (!is_warm()) return;
+  if (!window_.is_empty() && batch > cache_.get_finished_batch()) {
+    pauses_.record_progress(context_.store.now - get_wait_start());
+  }
   cache_.record_finished(batch);
   window_.record_finished(batch);
 }
@@ -82,10 +87,11 @@ MonotonicTime InstanceLink::poll(BatchIndex accepted_batch, bool is_urgent) {
     return MonotonicTime::max();
   }
   cache_.poll(is_active_, is_urgent);
+  const MonotonicTime deadline = detect_pause();
   const MonotonicTime probe_time = get_next_probe_time(accepted_batch);
-  if (context_.store.now < probe_time) return probe_time;
+  if (context_.store.now < probe_time) return std::min(deadline, probe_time);
   send_probe();
-  return context_.store.now + InstanceHealth::kProbeInterval;
+  return std::min(deadline, context_.store.now + InstanceHealth::kProbeInterval);
 }
 
 std::optional<BatchIndex> InstanceLink::get_next_batch() const {
@@ -110,14 +116,25 @@ bool InstanceLink::is_stalled() const {
   return window_.is_stalled(context_.store.now, context_.store.options.node.timeouts.stall_timeout);
 }
 
+MonotonicTime InstanceLink::detect_pause() {
+  if (window_.is_empty()) {
+    pauses_.reset();
+    return MonotonicTime::max();
+  }
+  const bool was_paused = pauses_.is_paused();
+  const MonotonicTime deadline = pauses_.poll(get_wait_start(), context_.store.now);
+  // It sends no results for the batches that it takes from deltas.
+  if (was_paused && !pauses_.is_paused()) health_.request_probe();
+  return deadline;
+}
+
 MonotonicTime InstanceLink::get_next_probe_time(BatchIndex accepted_batch) const {
   const std::optional<MonotonicTime> probe_time = health_.get_probe_time();
   if (!probe_time) return context_.store.now;
   // An active instance that returns results needs no probes.
-  const MonotonicTime last_time =
-      is_active_ && !health_.is_cut_from_shard()
-          ? std::max({*probe_time, work_start_time_, cache_.get_progress_time()})
-          : *probe_time;
+  const MonotonicTime last_time = is_active_ && !health_.is_cut_from_shard()
+                                      ? std::max(*probe_time, get_wait_start())
+                                      : *probe_time;
   const BatchIndex dispatched_batch = window_.get_dispatched_batch();
   const bool is_idle = is_warm() && !health_.awaits_answer() &&
                        (is_active_ || health_.is_caught_up()) &&

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
 #include "store/dispatch/cache_replicator.h"
 #include "store/dispatch/dispatch_window.h"
 #include "store/dispatch/instance_health.h"
+#include "store/dispatch/pause_detector.h"
 
 namespace chainkeeper {
 
@@ -27,6 +29,7 @@ class InstanceLink {
   void activate(BatchIndex accepted_batch);
   void deactivate();
   void penalize() { health_.penalize(context_.store.now); }
+  bool has_lost_work() const { return health_.was_penalized(); }
   void detach();
 
   void handle_position(const InstancePosition& position, BatchIndex accepted_batch);
@@ -39,11 +42,16 @@ class InstanceLink {
   // Returns the batch to dispatch next, or nothing if the instance cannot take one now.
   std::optional<BatchIndex> get_next_batch() const;
   void dispatch(ProcessBatch& message);
+  bool is_paused() const { return pauses_.is_paused(); }
   bool is_stalled() const;
   bool has_unfinished_batches() const { return !window_.is_empty(); }
 
  private:
   void send_deltas() { cache_.send_deltas(/*is_paced=*/!is_active_ && !is_urgent_); }
+  MonotonicTime get_wait_start() const {
+    return std::max(work_start_time_, cache_.get_progress_time());
+  }
+  MonotonicTime detect_pause();
   MonotonicTime get_next_probe_time(BatchIndex accepted_batch) const;
   void send_probe();
 
@@ -56,6 +64,7 @@ class InstanceLink {
   CacheReplicator cache_;
   DispatchWindow window_;  // Empty unless active.
   InstanceHealth health_;
+  PauseDetector pauses_;
 };
 
 }  // namespace chainkeeper

@@ -4,6 +4,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "raft/membership.h"
+
 namespace chainkeeper {
 
 SegmentRouter::SegmentRouter(LeaderContext& context, std::size_t segment_index)
@@ -31,8 +33,12 @@ void SegmentRouter::handle_result(const NodeId& from, BatchIndex batch) {
 }
 
 void SegmentRouter::handle_disconnect(const NodeId& peer) {
+  if (hedge_ != nullptr && hedge_->get_id() == peer) {
+    penalize_link(*hedge_);
+    end_hedge();
+  }
   if (active_ != nullptr && active_->get_id() == peer && dispatched_batch_ > accepted_batch_) {
-    penalize_active_link();
+    penalize_link(*active_);
     has_lost_instance_ = true;
     switch_to(nullptr);
   }
@@ -47,20 +53,25 @@ MonotonicTime SegmentRouter::poll() {
   for (const auto& link : links_) {
     deadline = std::min(deadline, link->poll(accepted_batch_, is_urgent));
   }
+  if (hedge_ != nullptr && !hedge_->is_warm()) {
+    penalize_link(*hedge_);
+    end_hedge();
+  }
   select_active_link();
+  update_hedge();
   return deadline;
 }
 
 std::optional<BatchIndex> SegmentRouter::get_next_batch() const {
   if (active_ == nullptr || crashes_.is_suspended()) return std::nullopt;
-  return active_->get_next_batch();
+  return get_target()->get_next_batch();
 }
 
 void SegmentRouter::dispatch(ProcessBatch& message, std::size_t record_count) {
   if (message.batch <= dispatched_batch_)
     context_.store.counters.replayed_record_count += record_count;
   dispatched_batch_ = std::max(dispatched_batch_, message.batch);
-  active_->dispatch(message);
+  get_target()->dispatch(message);
 }
 
 void SegmentRouter::fill_report(SegmentReport& report, std::string& alarm) const {
@@ -95,53 +106,96 @@ void SegmentRouter::update_links() {
     if (link.get() == active_) {
       links_.push_back(std::move(link));
     } else {
+      if (link.get() == hedge_) end_hedge();
       link->detach();
     }
   }
   context_.store.reports.note_change();
 }
 
-void SegmentRouter::select_active_link() {
+// Requires a warm active instance.
+void SegmentRouter::switch_to_better_link() {
   NodeCounters& counters = context_.store.counters;
-  const bool has_failed = active_ != nullptr && !active_->is_warm();
-  if (active_ != nullptr && !has_failed) {
-    const bool is_stalled = active_->is_stalled();
-    for (const auto& link : links_) {
-      if (link.get() == active_ && !is_stalled) return;
-      if (link.get() == active_ || !link->is_ready_to_take_over()) continue;
-      if (is_stalled) {
-        penalize_active_link();
-        note_failover(*link, "stalled");
-      } else {
-        ++counters.instance_move_count;
-        counters.moved_record_count += count_uncommitted_records();
-      }
-      return switch_to(link.get());
+  const bool is_stalled = active_->is_stalled();
+  const Slowdown slowdown = context_.store.peers.get_slowdown(active_->get_id());
+  const bool is_assigned = contains_node(assigned_ids_, active_->get_id());
+  bool is_preferred = true;
+  for (const auto& link : links_) {
+    is_preferred &= link.get() != active_;
+    if (!is_preferred && !is_stalled && !slowdown.has_penalty) return;
+    if (link.get() == active_ || !link->is_ready_to_take_over()) continue;
+    const Slowdown other_slowdown = context_.store.peers.get_slowdown(link->get_id());
+    const bool may_move = link->has_lost_work() ? slowdown.may_return_work_to(other_slowdown)
+                                                : !other_slowdown.should_yield_to(slowdown);
+    if (is_stalled) {
+      penalize_link(*active_);
+      record_failover(*link, "stalled");
+    } else if (slowdown.should_yield_to(other_slowdown)) {
+      active_->penalize();
+      ++counters.slow_node_switch_count;
+      log_switch(*link,
+                 fmt::format("is descheduled {}% of the time", slowdown.descheduled_percent));
+    } else if (is_preferred && (may_move || !is_assigned)) {
+      ++counters.instance_move_count;
+      counters.moved_record_count += count_uncommitted_records();
+    } else {
+      continue;
     }
-    return;
+    return switch_to(link.get());
   }
-  if (has_failed) penalize_active_link();
+}
+
+void SegmentRouter::select_active_link() {
+  const bool has_failed = active_ != nullptr && !active_->is_warm();
+  if (active_ != nullptr && !has_failed) return switch_to_better_link();
+  if (has_failed) penalize_link(*active_);
   has_lost_instance_ |= has_failed;
   InstanceLink* replacement = find_replacement();
   if (replacement != nullptr) {
     // A new leader never had the instance that failed together with the former leader.
     const bool is_preferred_dead = !context_.store.peers.is_alive(links_.front()->get_id());
     if (std::exchange(has_lost_instance_, false) || is_preferred_dead) {
-      note_failover(*replacement, "failed");
+      record_failover(*replacement, "failed");
     }
   }
   switch_to(replacement);
 }
 
-void SegmentRouter::penalize_active_link() {
-  active_->penalize();
-  if (active_->has_unfinished_batches()) {
-    crashes_.note_failure(active_->get_id(), accepted_batch_ + 1, dispatched_batch_);
+void SegmentRouter::update_hedge() {
+  // The standby must repeat these batches before it reaches the late one.
+  constexpr BatchIndex kMaxUncommittedBatchCount = 16;
+  if (hedge_ != nullptr && !active_->has_unfinished_batches()) end_hedge();
+  if (hedge_ != nullptr || active_ == nullptr || !active_->is_paused() || crashes_.has_suspect() ||
+      accepted_batch_ > context_.state.get_checkpoint().batch + kMaxUncommittedBatchCount) {
+    return;
+  }
+  const auto standby = std::ranges::find_if(links_, [&](const auto& link) {
+    return link.get() != active_ && link->is_ready_to_take_over() &&
+           !context_.store.peers.get_slowdown(link->get_id()).has_penalty;
+  });
+  if (standby == links_.end()) return;
+  ++context_.store.counters.hedge_count;
+  hedge_ = standby->get();
+  hedge_->activate(accepted_batch_);
+}
+
+void SegmentRouter::end_hedge() {
+  if (hedge_ != nullptr) std::exchange(hedge_, nullptr)->deactivate();
+}
+
+void SegmentRouter::penalize_link(InstanceLink& link) {
+  link.penalize();
+  if (link.has_unfinished_batches()) {
+    crashes_.note_failure(link.get_id(), accepted_batch_ + 1, dispatched_batch_);
   }
 }
 
-void SegmentRouter::note_failover(const InstanceLink& replacement, std::string_view cause) {
+void SegmentRouter::record_failover(const InstanceLink& replacement, std::string_view cause) {
   ++context_.store.counters.instance_failover_count;
+  log_switch(replacement, cause);
+}
+
+void SegmentRouter::log_switch(const InstanceLink& replacement, std::string_view cause) const {
   spdlog::info("partition {}: the {} instance {}; switching to {}", context_.partition,
                context_.state.get_chain().segments[segment_index_].name, cause,
                to_string(replacement.get_id()));
@@ -160,7 +214,11 @@ void SegmentRouter::switch_to(InstanceLink* link) {
   if (active_ == nullptr) crashes_.note_replacement();
   if (active_ != nullptr) active_->deactivate();
   active_ = link;
-  if (active_ != nullptr) active_->activate(accepted_batch_);
+  if (active_ != hedge_) {
+    end_hedge();
+    if (active_ != nullptr) active_->activate(accepted_batch_);
+  }
+  hedge_ = nullptr;
   context_.store.reports.note_change();
 }
 

@@ -11,6 +11,9 @@ namespace chainkeeper {
 
 // Chooses which of a segment's assigned instances gets a partition's batches. A result is a pure
 // function of the logs, so a switch needs no agreement, and either instance's result is good.
+//
+// While the active instance is paused, a standby gets its batches as a hedge. That is no failover:
+// the active instance stays so, and has the batches back as soon as it has caught up.
 class SegmentRouter {
  public:
   SegmentRouter(LeaderContext& context, std::size_t segment_index);
@@ -37,10 +40,15 @@ class SegmentRouter {
  private:
   InstanceLink* find_link(const NodeId& id) const;
   void update_links();
+  void switch_to_better_link();
   void select_active_link();
   InstanceLink* find_replacement() const;
-  void penalize_active_link();
-  void note_failover(const InstanceLink& replacement, std::string_view cause);
+  void update_hedge();
+  void end_hedge();
+  InstanceLink* get_target() const { return hedge_ != nullptr ? hedge_ : active_; }
+  void penalize_link(InstanceLink& link);
+  void record_failover(const InstanceLink& replacement, std::string_view cause);
+  void log_switch(const InstanceLink& replacement, std::string_view cause) const;
   void switch_to(InstanceLink* link);
   std::uint64_t count_uncommitted_records() const;
 
@@ -50,6 +58,7 @@ class SegmentRouter {
   // In order of preference. An active instance that is no longer assigned comes last.
   std::vector<std::unique_ptr<InstanceLink>> links_;
   InstanceLink* active_ = nullptr;
+  InstanceLink* hedge_ = nullptr;  // Another link, and only while there is an active one.
   bool has_lost_instance_ = false;
 
   BatchIndex accepted_batch_;

@@ -13,7 +13,9 @@ constexpr Duration kClientRetention = 60s;
 constexpr Duration kClientWaitLifetime = 1s;
 // Each client in the sample can cost every replica heartbeats and probes. All clients of an
 // overloaded shard wait, and probes for all of them would keep it overloaded.
-constexpr std::size_t kMaxClientCount = 8;
+constexpr std::size_t kMaxShardClientCount = 8;
+// A partition has all its edges in the sample, because an edge has no standby.
+constexpr std::size_t kMaxPartitionClientCount = 2048;
 // A client stays in the sample for this long after its wait, since its link stays monitored.
 constexpr Duration kMinClientRetention = 4s;
 // A peer that resumes after a pause answers all replicas within this time, which is no reason to
@@ -36,8 +38,14 @@ void LeaderSelector::record_waiting_client(const PeerLink& link) {
 
 // The controller repeats its command for as long as it wants the transfer.
 void LeaderSelector::request_transfer(const NodeId& target) {
+  if (target != store_.transport.get_id() && raft_.get_membership().is_voter(target) &&
+      !find_faster_leader()) {
+    set_transfer_request(target);
+  }
+}
+
+void LeaderSelector::set_transfer_request(const NodeId& target) {
   constexpr Duration kRequestLifetime = 400ms;
-  if (target == store_.transport.get_id() || !raft_.get_membership().is_voter(target)) return;
   if (!transfer_request_ || transfer_request_->target != target) transfer_request_ = {target};
   transfer_request_->deadline = store_.now + kRequestLifetime;
 }
@@ -58,7 +66,15 @@ void LeaderSelector::poll(const PartitionState* partition) {
   const std::optional<NodeId> successor = find_better_leader(partition);
   if (!successor) {
     best_time_ = now;
+    const std::optional<NodeId> faster_voter = find_faster_leader();
+    if (faster_voter) set_transfer_request(*faster_voter);
     if (!transfer_request_ || !verify_transfer(partition, *transfer_request_)) return;
+    if (faster_voter) {
+      ++store_.counters.slow_node_switch_count;
+      spdlog::warn("handing {} over to {}, because this node is descheduled {}% of the time",
+                   store_.layout.format_group(group_), to_string(*faster_voter),
+                   store_.transport.get_slowdown().descheduled_percent);
+    }
     raft_.transfer_leadership(std::exchange(transfer_request_, std::nullopt)->target, now);
   } else if (now - best_time_ >= kHandoverDelay) {
     spdlog::warn("handing {} over to {}, because the link to {} has failed",
@@ -83,7 +99,8 @@ LeaderSelector::Client* LeaderSelector::find_or_add_client(const PeerLink& link,
     std::erase_if(clients_, [&](const auto& entry) {
       return store_.now - entry.second.contact_time > kClientRetention;
     });
-    if (clients_.size() >= kMaxClientCount) {
+    if (clients_.size() >=
+        (group_.is_partition() ? kMaxPartitionClientCount : kMaxShardClientCount)) {
       if (!is_waiting) return nullptr;
       const auto oldest = std::ranges::min_element(
           clients_, {}, [](const auto& entry) { return entry.second.wait_end; });
@@ -170,7 +187,24 @@ std::optional<NodeId> LeaderSelector::find_better_leader(const PartitionState* p
   return best_coverage > compute_coverage(partition, is_usable) ? best_voter : std::nullopt;
 }
 
+// The voters are in the controller's order of preference.
+std::optional<NodeId> LeaderSelector::find_faster_leader() const {
+  const Slowdown& slowdown = store_.transport.get_slowdown();
+  if (!slowdown.has_penalty || !raft_.can_propose()) return std::nullopt;
+  for (const NodeId& voter : raft_.get_caught_up_voters()) {
+    if (voter != store_.transport.get_id() &&
+        slowdown.should_yield_to(store_.peers.get_slowdown(voter))) {
+      return voter;
+    }
+  }
+  return std::nullopt;
+}
+
 bool LeaderSelector::verify_transfer(const PartitionState* partition, TransferRequest& request) {
+  if (!store_.transport.get_slowdown().may_return_work_to(
+          store_.peers.get_slowdown(request.target))) {
+    return false;
+  }
   const auto is_kept = [&](const PeerLink& link) {
     if (!store_.peers.is_usable(link)) return true;
     const bool is_verified = store_.remote_links.verify(request.target, link, store_.now);

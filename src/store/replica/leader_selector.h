@@ -17,7 +17,7 @@ namespace chainkeeper {
 // and instances of a partition, or the instances that use a shard. Raft itself ensures only that
 // the leader reaches a quorum. A leader hands over to a follower that reaches more of them, and
 // obeys the controller only if the target reaches all that it does, so leadership does not
-// oscillate.
+// oscillate. A slow leader hands over on the same condition, and is no target for a while.
 class LeaderSelector {
  public:
   LeaderSelector(StoreContext& store, const GroupId& group, Raft& raft)
@@ -60,6 +60,8 @@ class LeaderSelector {
   std::vector<PeerLink> list_missing_links(const PartitionState* partition);
   Coverage compute_coverage(const PartitionState* partition, const LinkPredicate& has_link) const;
   std::optional<NodeId> find_better_leader(const PartitionState* partition);
+  std::optional<NodeId> find_faster_leader() const;
+  void set_transfer_request(const NodeId& target);
   bool verify_transfer(const PartitionState* partition, TransferRequest& request);
 
   StoreContext& store_;

@@ -25,9 +25,13 @@ class PeerMonitorTest : public testing::Test {
   // Returns whether the peer is alive after `duration`.
   bool run(Duration duration, bool does_peer_answer) {
     for (const MonotonicTime end = now + duration; now < end; now += 1ms) {
+      const std::uint64_t previous_nonce = transport.last_nonce;
       monitor.poll(now);
       monitor.is_alive(peer);
-      if (does_peer_answer) monitor.handle_pong({peer.incarnation, transport.last_nonce}, now);
+      if (transport.last_nonce != previous_nonce) pong_time = now + round_trip_time;
+      if (does_peer_answer && now >= pong_time) {
+        monitor.handle_pong({peer.incarnation, transport.last_nonce}, now);
+      }
     }
     return monitor.is_alive(peer);
   }
@@ -36,6 +40,8 @@ class PeerMonitorTest : public testing::Test {
   PeerMonitor monitor{transport, {}};
   NodeId peer{2};
   MonotonicTime now{100s};
+  MonotonicTime pong_time;
+  Duration round_trip_time{};
 };
 
 TEST_F(PeerMonitorTest, SuspectsASilentPeerAfterTheFailureTimeout) {
@@ -76,7 +82,16 @@ TEST_F(PeerMonitorTest, RaisesTheTimeoutOnlyWhileSuspicionsProveWrong) {
   EXPECT_FALSE(run(70ms, false));
 }
 
+TEST_F(PeerMonitorTest, KeepsTheTimeoutAfterANearMissOnAFastNetwork) {
+  round_trip_time = 1ms;
+  run(1s, true);
+  EXPECT_TRUE(run(30ms, false));
+  run(1s, true);
+  EXPECT_FALSE(run(55ms, false));
+}
+
 TEST_F(PeerMonitorTest, RaisesTheTimeoutForAWhileAfterANearMiss) {
+  round_trip_time = 4ms;
   run(100ms, true);
   EXPECT_TRUE(run(30ms, false));
   run(1s, true);
@@ -92,9 +107,10 @@ TEST_F(PeerMonitorTest, SendsFewerHeartbeatsWhileJitterRaisesTheTimeout) {
     run(1s, true);
     return transport.last_nonce - first_nonce;
   };
+  round_trip_time = 4ms;
   run(100ms, true);
   EXPECT_EQ(count_heartbeats_per_second(), 100);
-  run(35ms, false);
+  run(35ms + round_trip_time, false);
   EXPECT_NEAR(count_heartbeats_per_second(), 55, 2);
   run(11s, true);
   EXPECT_EQ(count_heartbeats_per_second(), 100);

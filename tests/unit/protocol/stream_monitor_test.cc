@@ -34,7 +34,7 @@ class StreamMonitorTest : public testing::Test {
     for (const MonotonicTime end = now + duration; now < end; now += 10ms) {
       deliver_bytes();
       monitor.poll(++heartbeat, /*is_peer_silent=*/false, now);
-      monitor.handle_report({.status = peer_status});
+      monitor.handle_report({.status = peer_status}, /*has_packet_loss=*/false);
     }
   }
 

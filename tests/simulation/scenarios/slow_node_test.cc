@@ -1,0 +1,156 @@
+// Packets do not wait for a node that runs only part of the time, or for TCP on a lossy link.
+#include <algorithm>
+
+#include "simulation/scenarios/scenario.h"
+#include "store/replica/replica.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+constexpr Duration kMaxNormalDelay = 5ms;
+
+class DelayTest : public Scenario {
+ protected:
+  DelayTest() {
+    settings.partition_count = 1;
+    settings.mean_burst_interval = 3ms;
+  }
+
+  static Duration measure_longest_delay(Cluster& cluster, Duration duration) {
+    Duration delay{};
+    for (Duration elapsed{}; elapsed < duration; elapsed += 500us) {
+      cluster.run_for(500us);
+      delay = std::max(delay, cluster.get_edge(0).get_longest_wait());
+    }
+    return delay;
+  }
+
+  std::uint64_t count_failovers() const {
+    return sum_counter(&NodeCounters::instance_failover_count) +
+           sum_counter(&NodeCounters::leader_failover_count);
+  }
+};
+
+// The parameter is for how many of every 50 ms the node is paused.
+class SlowNodeTest : public DelayTest, public testing::WithParamInterface<int> {
+ protected:
+  static void check_throttling(Cluster& cluster, Process& node) {
+    node.throttle(GetParam() * 1ms, 50ms, 60s);
+    cluster.run_for(1s);
+    EXPECT_LE(measure_longest_delay(cluster, 3s), kMaxNormalDelay);
+  }
+};
+
+TEST_P(SlowNodeTest, PartitionLeaderLosesItsWorkUntilItIsFastAgain) {
+  Cluster& cluster = start_cluster();
+  Process& leader = *wait_for_leader(kFirstPartition).process;
+  check_throttling(cluster, leader);
+  EXPECT_NE(wait_for_leader(kFirstPartition).process, &leader);
+  cluster.get_network().heal();
+  cluster.run_for(900ms);
+  EXPECT_NE(wait_for_leader(kFirstPartition).process, &leader);
+  cluster.run_for(2s);
+  EXPECT_EQ(wait_for_leader(kFirstPartition).process, &leader);
+  cluster.finish();
+}
+
+TEST_P(SlowNodeTest, ShardLeaderLosesItsWork) {
+  Cluster& cluster = start_cluster();
+  check_throttling(cluster, *wait_for_leader(kFirstShard).process);
+  cluster.finish();
+}
+
+TEST_P(SlowNodeTest, InstanceLosesItsWorkUntilItIsFastAgain) {
+  Cluster& cluster = start_cluster();
+  Process& instance = get_active_instance(0);
+  check_throttling(cluster, instance);
+  EXPECT_NE(&get_active_instance(0), &instance);
+  cluster.get_network().heal();
+  cluster.run_for(900ms);
+  EXPECT_NE(&get_active_instance(0), &instance);
+  cluster.run_for(2s);
+  EXPECT_EQ(&get_active_instance(0), &instance);
+  cluster.finish();
+}
+
+INSTANTIATE_TEST_SUITE_P(, SlowNodeTest, testing::Values(25, 45),
+                         testing::PrintToStringParamName());
+
+TEST_F(DelayTest, NoWorkMovesIfAllNodesAreSlow) {
+  Cluster& cluster = start_cluster();
+  for (Process* process : cluster.get_network().get_processes()) process->throttle(5ms, 10ms, 3s);
+  cluster.run_for(2s);
+  ASSERT_TRUE(get_active_instance(0).get_slowdown().has_penalty);
+  cluster.run_for(3s);
+  EXPECT_EQ(sum_counter(&NodeCounters::slow_node_switch_count) + count_failovers(), 0);
+  cluster.finish();
+}
+
+TEST_F(DelayTest, StandbyCoversShortPausesWithoutAFailover) {
+  Cluster& cluster = start_cluster();
+  Process& instance = get_active_instance(0);
+  instance.throttle(35ms, 400ms, 2s);
+  EXPECT_LE(measure_longest_delay(cluster, 2s), 2 * kMaxNormalDelay);
+  EXPECT_EQ(sum_counter(&NodeCounters::hedge_count), 5);
+  EXPECT_EQ(count_failovers(), 0);
+
+  const Process* receiver = nullptr;
+  observe<ProcessBatch>(
+      [&](const Envelope& envelope, const ProcessBatch&) { receiver = envelope.to; });
+  cluster.run_for(50ms);
+  EXPECT_EQ(receiver, &instance);
+  cluster.finish();
+}
+
+TEST_F(DelayTest, NeitherABacklogNorAWaitForAShardIsHedged) {
+  Cluster& cluster = start_cluster();
+  Process& leader = *wait_for_leader(kFirstPartition).process;
+  Process& shard_leader = *wait_for_leader(kFirstShard).process;
+  ASSERT_NE(&leader, &shard_leader);
+  shard_leader.pause(35ms);
+  EXPECT_GT(measure_longest_delay(cluster, 100ms), 20ms);
+  cluster.get_network().delay_messages(leader, get_active_instance(0), 100ms);
+  EXPECT_GT(measure_longest_delay(cluster, 200ms), 80ms);
+  EXPECT_EQ(sum_counter(&NodeCounters::hedge_count), 0);
+  cluster.finish();
+}
+
+TEST_F(DelayTest, EarlierShortPausesDoNotDelayAFailover) {
+  Cluster& cluster = start_cluster();
+  for (Process* store : cluster.get_stores()) {
+    store->pause(38ms);
+    cluster.run_for(400ms);
+  }
+  ASSERT_EQ(count_failovers(), 0);
+  wait_for_leader(kFirstPartition).process->pause(500ms);
+  EXPECT_LE(measure_longest_delay(cluster, 400ms), 70ms);
+  cluster.finish();
+}
+
+// Each lost segment stops its connection for the retransmission timeout of Linux.
+TEST_F(DelayTest, MessagesAvoidTcpWhileLinksLosePackets) {
+  Cluster& cluster = start_cluster();
+  Network& network = cluster.get_network();
+  Random random(settings.seed);
+  network.get_conditions().datagram_loss_probability = 0.05;
+  network.set_filter([&](const Envelope& envelope) {
+    if (envelope.kind == InputKind::kMessage && random.draw_chance(0.05) &&
+        !envelope.to->get_stream_status(envelope.from->get_id()).has_unread_input) {
+      network.delay_messages(*envelope.from, *envelope.to, 200ms);
+    }
+    return true;
+  });
+  ASSERT_GT(measure_longest_delay(cluster, 3s), 150ms);
+  EXPECT_LE(measure_longest_delay(cluster, 3s), 50ms);
+
+  network.heal();
+  cluster.run_for(7s);
+  int datagram_count = 0;
+  observe<TunnelHeader>([&](const Envelope&, const TunnelHeader&) { ++datagram_count; });
+  EXPECT_LE(measure_longest_delay(cluster, 500ms), kMaxNormalDelay);
+  EXPECT_EQ(datagram_count, 0);
+  cluster.finish();
+}
+
+}  // namespace
+}  // namespace chainkeeper::simulation

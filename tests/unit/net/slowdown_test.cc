@@ -1,0 +1,61 @@
+#include "net/slowdown.h"
+
+#include <thread>
+
+#include <gtest/gtest.h>
+
+#include "net/descheduling_meter.h"
+#include "net/socket_transport.h"
+
+namespace chainkeeper {
+namespace {
+
+class SlowdownTest : public testing::Test {
+ protected:
+  Slowdown run_for(Duration duration, int descheduled_percent) {
+    for (const MonotonicTime end = now + duration; now < end;) {
+      now += 10ms;
+      tracker.record_interval(10ms, descheduled_percent * 100us, now);
+    }
+    return tracker.get_slowdown();
+  }
+
+  SlowdownTracker tracker;
+  MonotonicTime now{100s};
+};
+
+TEST_F(SlowdownTest, WorkLeavesOnlyForAMuchFasterNode) {
+  EXPECT_FALSE(run_for(10s, 20).should_yield_to({}));
+  const Slowdown slowdown = run_for(2s, 50);
+  EXPECT_TRUE(slowdown.should_yield_to({20}));
+  EXPECT_FALSE(slowdown.should_yield_to({30}));
+  EXPECT_FALSE(slowdown.should_yield_to({0, /*has_penalty=*/true}));
+}
+
+// A node with a CPU quota is slow only while it has work.
+TEST_F(SlowdownTest, PenaltyDoublesWhileTheSlownessReturns) {
+  for (const Duration expected_penalty : {1s, 2s, 4s, 8s, 16s, 16s}) {
+    EXPECT_TRUE(run_for(300ms, 50).has_penalty);
+    EXPECT_FALSE(Slowdown{}.may_return_work_to(run_for(expected_penalty - 100ms, 0)));
+    EXPECT_TRUE(Slowdown{}.may_return_work_to(run_for(300ms, 0)));
+  }
+  run_for(17s, 0);
+  run_for(300ms, 50);
+  EXPECT_FALSE(run_for(1200ms, 0).has_penalty);
+}
+
+TEST_F(SlowdownTest, MeterCountsASleepOnlyIfTheLoopDidNotAskForIt) {
+  DeschedulingMeter meter;
+  const MonotonicTime start_time = get_monotonic_time();
+  meter.record_iteration({}, start_time, tracker);
+  std::this_thread::sleep_for(20ms);
+  const MonotonicTime wake_time = get_monotonic_time();
+  meter.record_iteration(wake_time - start_time, wake_time, tracker);
+  EXPECT_EQ(tracker.get_descheduled_time(), 0s);
+  std::this_thread::sleep_for(100ms);
+  meter.record_iteration({}, get_monotonic_time(), tracker);
+  EXPECT_GT(tracker.get_descheduled_time(), 50ms);
+}
+
+}  // namespace
+}  // namespace chainkeeper
