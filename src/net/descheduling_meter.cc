@@ -1,5 +1,7 @@
 #include "net/descheduling_meter.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <ctime>
 #include <utility>
@@ -9,6 +11,10 @@ namespace chainkeeper {
 void DeschedulingMeter::record_iteration(Duration wait_time, MonotonicTime now,
                                          SlowdownTracker& tracker) {
   constexpr Duration kSampleInterval = 1ms;
+  // With one CPU, a host's nodes and its kernel deschedule each other whenever they are busy, and
+  // the work would only move on from host to host; see journal/slow-nodes.md.
+  static const bool has_one_cpu = sysconf(_SC_NPROCESSORS_ONLN) == 1;
+  if (has_one_cpu) return;
   wait_time_ += wait_time;
   const Duration interval = now - sample_time_.value_or(now);
   if (sample_time_ && interval < kSampleInterval) return;
