@@ -61,7 +61,6 @@ MutableByteView EdgeClient::append_record(std::uint32_t partition, RecordKind ki
     stream.open_frame_offset = stream.block_offset = 0;
   }
   if (stream.closed == stream.appended) stream.block_offset += kIngressFrameHeaderBytes;
-  if (stream.appended == stream.received) stream.progress_time = now_;
   ++stream.appended;
   stream.queued_byte_count += byte_count;
   if (is_frame_full) send_frames(stream);
@@ -146,6 +145,7 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
         frame->time = now;
       }
       send_frames(stream);
+      stream.progress_time = std::max(stream.progress_time, *stream.frames.front().time);
       const Duration probe_interval = std::max(kProbeInterval, 2 * stream.latency);
       if (!stream.leader || now - stream.progress_time >= probe_interval) {
         const GroupId group = GroupId::for_partition(stream.partition);

@@ -11,10 +11,12 @@ namespace {
 constexpr Duration kHoldThreshold = 1ms;
 // A node that no longer leads the shard sends no reply.
 constexpr Duration kMaxHoldTime = 50ms;
-// Writes are spaced by this multiple of the round trip above kHoldThreshold, but only as far as
-// needed for all clients together to send one per kLeaderWriteInterval.
-constexpr int kSpacingFactor = 8;
-constexpr Duration kLeaderWriteInterval = 50us;
+// Writes are spaced by a multiple of the round trip above this threshold, but by no more than all
+// clients together need to send one per kLeaderWriteInterval.
+constexpr Duration kSpacingThreshold = 4ms;
+constexpr int kSpacingFactor = 6;
+constexpr Duration kLeaderWriteInterval = 1ms;
+constexpr Duration kMaxSpacing = 60ms;
 constexpr Duration kFormerLeaderRetention = 2s;
 
 }  // namespace
@@ -61,8 +63,9 @@ MonotonicTime ShardRequestSender::poll(MonotonicTime now) {
 }
 
 MonotonicTime ShardRequestSender::get_next_write_time(const Leader& leader) const {
-  return leader.write_time + std::clamp(kSpacingFactor * (leader.round_trip_time - kHoldThreshold),
-                                        Duration::zero(), client_count_ * kLeaderWriteInterval);
+  return leader.write_time +
+         std::clamp(kSpacingFactor * (leader.round_trip_time - kSpacingThreshold), Duration::zero(),
+                    std::min(client_count_ * kLeaderWriteInterval, kMaxSpacing));
 }
 
 MonotonicTime ShardRequestSender::poll_leader(const NodeId& id, Leader& leader, MonotonicTime now) {

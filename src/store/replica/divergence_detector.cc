@@ -65,7 +65,8 @@ void DivergenceDetector::finish_comparison(Generation generation) {
   const std::optional<NodeId> diverged = find_diverged_voter();
   if (!diverged) {
     first_page_ = comparison_->next_page.value_or(first_page_);
-    deadline_ = store_.now + (first_page_ == 0 ? kPassInterval : kComparisonInterval);
+    const Duration interval = std::max(kComparisonInterval, 4 * raft_.get_deferral_interval());
+    deadline_ = store_.now + (first_page_ == 0 ? kPassInterval : interval);
     return;
   }
   deadline_ = store_.now + kPassInterval;
