@@ -7,7 +7,10 @@
 namespace chainkeeper {
 namespace {
 
-constexpr Duration kQueryIntervalPerClient = 1ms;
+// Each client of a group beyond this count lengthens the intervals of all.
+constexpr int kSmallClientCount = 8;
+constexpr Duration kQueryIntervalPerClient = 5ms;
+constexpr Duration kMaxSharedInterval = 1s;
 constexpr Duration kMaxQueryInterval = 100ms;
 // Callers ask whenever a reply takes a few milliseconds, which on a slow network is always. Each
 // answer that confirms the known leader therefore lengthens the interval by a small share, and the
@@ -35,7 +38,8 @@ std::set<NodeId> GroupLocator::Group::list_members() const {
 
 void GroupLocator::set_client_count(std::size_t client_count) {
   min_interval_ =
-      std::max(kMinQueryInterval, static_cast<int>(client_count) * kQueryIntervalPerClient);
+      std::clamp((static_cast<int>(client_count) - kSmallClientCount) * kQueryIntervalPerClient,
+                 kMinQueryInterval, kMaxSharedInterval);
 }
 
 void GroupLocator::add_seeds(const std::vector<SocketAddress>& seeds) {

@@ -18,6 +18,7 @@ struct LocateGroup {
   GroupId group;
 };
 
+// The new leader of a shard also sends it, unasked, to the shard's clients.
 struct GroupLocation {
   static constexpr DatagramType kType = DatagramType::kGroupLocation;
   std::uint64_t cluster_id = 0;
@@ -35,7 +36,6 @@ struct StreamLocateGroup {
   LocateGroup query;
 };
 
-// The new leader of a shard also sends it, unasked, to the shard's clients.
 struct StreamGroupLocation {
   static constexpr MessageType kType = MessageType::kStreamGroupLocation;
   GroupLocation location;

@@ -294,7 +294,7 @@ void StoreNode::answer_location_query(const SocketAddress& from, const LocateGro
   if (!is_own_cluster(query.cluster_id)) return;
   Replica* replica = replicas_.wake_replica(query.group);
   if (replica != nullptr && !replica->get_raft().is_empty()) {
-    store_.transport.send_datagram(from, replica->get_location());
+    replica->answer_location_query(from);
   } else if (const auto route = routes_.find(query.group); route != routes_.end()) {
     store_.transport.send_datagram(
         from, GroupLocation{

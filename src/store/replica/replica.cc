@@ -1,7 +1,6 @@
 #include "store/replica/replica.h"
 
 #include <algorithm>
-#include <set>
 
 #include <spdlog/spdlog.h>
 
@@ -9,6 +8,8 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kShardTickInterval = 250ms;
+// Every instance, a standby too, queries all members of its shards more often than this.
+constexpr Duration kShardClientRetention = 60s;
 
 }  // namespace
 
@@ -113,6 +114,13 @@ void Replica::handle_shard_request(const NodeId& from, const ShardRequest& reque
   }
   leader_selector_.record_request(from);
   propose_shard_entry(from, request);
+}
+
+void Replica::answer_location_query(const SocketAddress& from) {
+  store_.transport.send_datagram(from, get_location());
+  if (!group_.is_partition() && shard_clients_.insert_or_assign(from, store_.now).second) {
+    expire_shard_clients();
+  }
 }
 
 void Replica::handle_waiting_client(const PeerLink& client) {
@@ -249,13 +257,11 @@ std::unique_ptr<StateMachine> Replica::make_state(const BootstrapGroup& command)
   if (group_.is_partition()) {
     return std::make_unique<PartitionState>(command.chain, command.config_version, group_.index);
   }
-  shard_clients_.resize(store_.layout.partition_count);
   const auto function_index = find_function_index(store_.layout.functions, group_.function_id);
   return std::make_unique<ShardState>(*store_.function_types[function_index.value()],
                                       group_.function_id,
                                       [this](const NodeId& requester, ShardReply reply) {
                                         reply.shard_generation = generation_;
-                                        shard_clients_.at(reply.id.partition) = requester;
                                         if (raft_.is_leader())
                                           store_.transport.send_message(requester, reply);
                                       });
@@ -301,10 +307,16 @@ void Replica::update_role() {
 
 // Hundreds of clients cannot each poll for a new leader at a short interval.
 void Replica::announce_shard_leader() {
-  const StreamGroupLocation announcement{get_location()};
-  for (const NodeId& client : std::set(shard_clients_.begin(), shard_clients_.end())) {
-    if (!client.is_empty()) store_.transport.send_message(client, announcement);
-  }
+  expire_shard_clients();
+  const GroupLocation location = get_location();
+  for (const auto& [address, time] : shard_clients_)
+    store_.transport.send_datagram(address, location);
+}
+
+void Replica::expire_shard_clients() {
+  std::erase_if(shard_clients_, [&](const auto& client) {
+    return store_.now - client.second > kShardClientRetention;
+  });
 }
 
 // Returns whether the log has the current generation. That entry can discard batches, so the

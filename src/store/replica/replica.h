@@ -59,6 +59,7 @@ class Replica final : private RaftHost {
   void handle_snapshot_request(const NodeId& from, const RequestSnapshot& request);
   // Throws DecodeError.
   void handle_shard_request(const NodeId& from, const ShardRequest& request);
+  void answer_location_query(const SocketAddress& from);
   void handle_waiting_client(const PeerLink& client);
   void handle_disconnect(const NodeId& peer);
   MonotonicTime poll();
@@ -105,6 +106,7 @@ class Replica final : private RaftHost {
   bool log_recovery();
   void propose_shard_entry(const NodeId& requester, const std::optional<ShardRequest>& request,
                            PauseEpoch pause_epoch = 0);
+  void expire_shard_clients();
   void announce_shard_leader();
   void report_log_growth();
   void note_changes();
@@ -122,7 +124,7 @@ class Replica final : private RaftHost {
   Term recovery_term_ = 0;  // In which this replica proposed a RecoveryEntry.
   std::unique_ptr<PartitionLeader> partition_leader_;
   MonotonicTime last_shard_entry_time_;
-  std::vector<NodeId> shard_clients_;  // By partition: the sender of its last applied request.
+  std::map<SocketAddress, MonotonicTime> shard_clients_;  // With the time of the last query.
   NodeId previous_leader_;
 
   std::map<NodeId, Offer> offers_;  // By receiver.

@@ -40,7 +40,7 @@ TEST_F(MessageLoadTest, StalledShardGetsABoundedRateOfQueriesAndHeartbeats) {
   cluster.run_for(1s);
 
   ASSERT_GT(waiting_clients.size(), kClientCount / 2);
-  EXPECT_LE(datagram_count, 2'100);
+  EXPECT_LE(datagram_count, 600);
   cluster.finish();
 }
 
