@@ -149,6 +149,8 @@ void add_gateway_command(Command& program, const FunctionRegistry& registry) {
                      "Under load, how long a packet may wait for a larger batch (default 500us)");
   command.add_flag("--no-payload-bypass", options.worker.ignores_payload_waivers,
                    "Also send the payload that no function will read");
+  command.add_flag("--no-shedding", options.worker.queues_overload,
+                   "Queue an overload instead of shedding it, for a load test with a closed loop");
   command.add_flag("--announce", options.announces,
                    "Tell the host's routing daemon when this gateway can forward");
   command.add_option("--withdraw-time TIME", options.withdraw_duration,

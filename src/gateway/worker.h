@@ -15,6 +15,7 @@ namespace chainkeeper {
 struct WorkerOptions {
   Duration flush_interval = 500us;       // As in FlushSchedule.
   bool ignores_payload_waivers = false;  // As in EdgeOptions.
+  bool queues_overload = false;          // Instead of shedding it.
 };
 
 // The event loop of one thread of a gateway. It reads its own queues of the interfaces, hands each
