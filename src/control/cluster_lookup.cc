@@ -9,10 +9,9 @@ namespace {
 // Tries each endpoint once.
 template <typename Reader>
 auto read_from_any_endpoint(const EtcdEndpoints& endpoints, const Reader& read) {
-  EtcdClient etcd(endpoints);
   for (std::size_t attempt = 1;; ++attempt) {
     try {
-      return read(etcd);
+      return read();
     } catch (const EtcdError&) {
       if (attempt == endpoints.size()) throw;
     }
@@ -54,11 +53,15 @@ PackedBundle read_bundle(EtcdClient& etcd, ConfigVersion version,
 }
 
 RunningCluster find_cluster(const EtcdEndpoints& etcd) {
-  const auto summary =
-      decode_etcd_value<ClusterSummary>(read_from_any_endpoint(etcd, [](EtcdClient& client) {
-        check_key_fingerprint(client);
-        return client.read_key(kSummaryKey);
-      }));
+  EtcdClient client(etcd);
+  return find_cluster(etcd, client);
+}
+
+RunningCluster find_cluster(const EtcdEndpoints& etcd, EtcdClient& client) {
+  const auto summary = decode_etcd_value<ClusterSummary>(read_from_any_endpoint(etcd, [&] {
+    check_key_fingerprint(client);
+    return client.read_key(kSummaryKey);
+  }));
   if (!summary) {
     throw std::runtime_error(fmt::format("etcd at {} holds no cluster; run `init` first",
                                          to_string(etcd.front().address)));
@@ -79,8 +82,8 @@ bool can_find_cluster(const EtcdEndpoints& etcd, std::uint64_t cluster_id) {
 }
 
 ConfigBundle fetch_config_bundle(const EtcdEndpoints& etcd, ConfigVersion version) {
-  return unpack_bundle(read_from_any_endpoint(
-      etcd, [&](EtcdClient& client) { return read_bundle(client, version); }));
+  EtcdClient client(etcd);
+  return unpack_bundle(read_from_any_endpoint(etcd, [&] { return read_bundle(client, version); }));
 }
 
 LoadedChain load_running_chain(const EtcdEndpoints& etcd, const RunningCluster& cluster,

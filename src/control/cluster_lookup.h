@@ -19,6 +19,8 @@ struct RunningCluster {
 };
 
 RunningCluster find_cluster(const EtcdEndpoints& etcd);
+// Uses the connections of `client`, whose endpoints are `etcd`.
+RunningCluster find_cluster(const EtcdEndpoints& etcd, EtcdClient& client);
 
 // Returns whether find_cluster finds `cluster_id`, and throws nothing. The controller writes the
 // summary asynchronously, so a new cluster can be ready before it.

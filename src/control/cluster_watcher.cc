@@ -101,14 +101,21 @@ void ClusterWatcher::watch_cluster(const std::stop_token& token) {
       const std::scoped_lock lock(mutex_);
       update_ = std::move(update);
     } catch (const std::exception& error) {
+      etcd_.reset();  // The certificate files may have changed.
       if (std::exchange(has_failed, true)) continue;
       spdlog::warn("keeping the last known configuration: {}", error.what());
     }
   }
 }
 
-RunningCluster ClusterWatcher::find_current_cluster() const {
-  RunningCluster found = find_cluster(get_endpoints_());
+RunningCluster ClusterWatcher::find_current_cluster() {
+  EtcdEndpoints endpoints = get_endpoints_();
+  if (!etcd_ || !std::ranges::equal(endpoints, endpoints_, {}, &EtcdEndpoint::address,
+                                    &EtcdEndpoint::address)) {
+    etcd_.emplace(endpoints);
+    endpoints_ = std::move(endpoints);
+  }
+  RunningCluster found = find_cluster(endpoints_, *etcd_);
   const std::uint64_t cluster_id = found.access.layout.cluster_id;
   if (cluster_id != current_.access.layout.cluster_id) {
     if (auto confirmed = confirm_cluster(found)) return std::move(*confirmed);

@@ -24,11 +24,13 @@ class ClusterWatcher {
 
  private:
   void watch_cluster(const std::stop_token& token);
-  RunningCluster find_current_cluster() const;
+  RunningCluster find_current_cluster();
   bool wait_for_next_lookup(const std::stop_token& token);
 
   RunningCluster current_;  // Only for the thread.
   std::function<EtcdEndpoints()> get_endpoints_;
+  EtcdEndpoints endpoints_;
+  std::optional<EtcdClient> etcd_;  // Of `endpoints_`. A TLS handshake costs more than a lookup.
   std::mutex mutex_;
   std::optional<RunningCluster> update_;
   std::jthread thread_;

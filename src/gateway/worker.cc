@@ -21,7 +21,7 @@ constexpr int kPollsPerFlushInterval = 4;
 constexpr Duration kMaxPollInterval = 250us;  // One poll reads at most kMaxReceiveBatchPackets.
 // A thread polls after a period in which its packets had at most this mean spacing.
 constexpr Duration kLoadPeriod = 2ms;
-constexpr Duration kMaxPolledPacketSpacing = 40us;
+constexpr Duration kMaxPolledPacketSpacing = 100us;
 
 }  // namespace
 
