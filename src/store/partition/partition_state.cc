@@ -339,6 +339,7 @@ void PartitionState::evict_idle_session() {
 // The large buffers travel as pieces of their own, by reference.
 std::vector<SharedBytes*> PartitionState::list_buffers(Core& core) {
   std::vector<SharedBytes*> buffers;
+  buffers.reserve(core.pending_batches.size() + core.event_log.batches.size());
   for (StampedBatch& batch : core.pending_batches) buffers.push_back(&batch.stamp.records);
   for (auto& [edge, session] : core.sessions) {
     for (OutcomeFrame& frame : session.frames) buffers.push_back(&frame.actions);
