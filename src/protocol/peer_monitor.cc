@@ -31,6 +31,13 @@ constexpr Duration kJitterRetention = 10s;
 // A wrong suspicion costs a few round trips, so on a fast network no longer wait pays. Jitter
 // raises a timeout to at most this many.
 constexpr int kMaxJitterRoundTripCount = 32;
+// A peer is distant if none of its answers, of at least this many, was faster than this. Such a
+// path has software hops, at which heartbeats cost as much as batches. A node with a distant peer
+// sends fewer, and uses the highest timeout that jitter can cause.
+constexpr std::uint64_t kMinDistantAnswerCount = 32;
+constexpr Duration kDistantRoundTrip = 400us;
+constexpr int kDistantStretch = 3;
+constexpr std::uint64_t kDistantProbeDivisor = 5;  // Heartbeats per probe of a healthy connection.
 // A link is lossy from the first share of lost heartbeats until it falls below the second.
 constexpr double kLossyShare = 0.03;
 constexpr double kLosslessShare = 0.005;
@@ -143,10 +150,10 @@ void PeerMonitor::handle_pong(const Pong& pong, MonotonicTime now) {
   if (heartbeat == peer->datagram_heartbeat) return;
   record_gap(now - std::exchange(peer->last_pong, now), now);
   const auto later_heartbeat_count = static_cast<Duration::rep>(heartbeat_count_ - heartbeat);
-  round_trip_time_ =
-      smooth_delay(round_trip_time_,
-                   now - heartbeat_time_ + later_heartbeat_count * timeouts_.heartbeat_interval,
-                   /*weight=*/32);
+  const Duration round_trip =
+      now - heartbeat_time_ + later_heartbeat_count * timeouts_.heartbeat_interval;
+  round_trip_time_ = smooth_delay(round_trip_time_, round_trip, /*weight=*/32);
+  peer->shortest_round_trip = std::min(peer->shortest_round_trip, round_trip);
   peer->slowdown = pong.slowdown;
   peer->record_lost_heartbeats(heartbeat - peer->datagram_heartbeat - 1);
   peer->datagram_heartbeat = heartbeat;
@@ -167,8 +174,15 @@ MonotonicTime PeerMonitor::poll(MonotonicTime now) {
   if (now < next_heartbeat_time_) return next_heartbeat_time_;
   // Time in which this node sent no heartbeat says nothing about its peers.
   const Duration local_stall = now - next_heartbeat_time_;
+  has_distant_peer_ = std::ranges::any_of(peers_, [](const auto& entry) {
+    return entry.second.answer_count >= kMinDistantAnswerCount &&
+           !entry.second.are_datagrams_blocked &&
+           entry.second.shortest_round_trip >= kDistantRoundTrip;
+  });
   // A timeout that jitter has raised needs no more heartbeats than the configured one.
-  const double stretch = std::max(1.0, 1.0 * get_jitter_timeout() / timeouts_.failure_timeout);
+  const double stretch =
+      has_distant_peer_ ? kDistantStretch
+                        : std::max(1.0, 1.0 * get_jitter_timeout() / timeouts_.failure_timeout);
   next_heartbeat_time_ =
       now + std::chrono::duration_cast<Duration>(stretch * timeouts_.heartbeat_interval);
   heartbeat_time_ = now;
@@ -232,6 +246,7 @@ void PeerMonitor::record_gap(Duration gap, MonotonicTime now) {
 }
 
 Duration PeerMonitor::get_jitter_timeout() const {
+  if (has_distant_peer_) return kJitterFactor * timeouts_.failure_timeout;
   return std::min(kJitterFactor * longest_gap_, kMaxJitterRoundTripCount * round_trip_time_);
 }
 
@@ -272,6 +287,8 @@ void PeerMonitor::poll_stream(Peer& peer) {
   if (!peer.get_fault() && peer.datagram_heartbeat + 1 < heartbeat_count_) {
     peer.stream->request_probe();
   }
+  if (has_distant_peer_ && peer.stream->is_idle() && heartbeat_count_ % kDistantProbeDivisor != 0)
+    return;
   peer.stream->poll(heartbeat_count_, peer.is_silent, now_);
 }
 

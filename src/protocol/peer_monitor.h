@@ -70,6 +70,7 @@ class PeerMonitor {
     double lost_share = 0;  // Of heartbeats; smoothed.
     Slowdown slowdown;
     Duration timeout{};
+    Duration shortest_round_trip = Duration::max();
     std::uint64_t answer_count = 0;        // Repeated ones too.
     std::uint64_t answered_heartbeat = 0;  // On either channel.
     std::uint64_t datagram_heartbeat = 0;  // The last that a Pong answered.
@@ -104,6 +105,7 @@ class PeerMonitor {
   Duration longest_gap_{};  // Between two pongs of any one peer.
   MonotonicTime longest_gap_time_;
   Duration round_trip_time_{};
+  bool has_distant_peer_ = false;
   MonotonicTime now_;
   MonotonicTime heartbeat_time_;
   MonotonicTime next_heartbeat_time_;

@@ -18,6 +18,11 @@ class StreamMonitor {
   // Returns whether full-size segments have passed recently, and makes the next probes test that.
   bool verify(MonotonicTime now);
 
+  // Returns whether the connection works, and no probe is requested or unanswered.
+  bool is_idle() const {
+    return !is_blocked_ && !awaits_pong_ && next_probe_time_ != MonotonicTime{};
+  }
+
   void handle_pong(const StreamPong& pong, MonotonicTime now);
   void handle_report(const StreamReport& report, bool has_packet_loss);
   void handle_disconnect();

@@ -28,7 +28,9 @@ class PeerMonitorTest : public testing::Test {
       const std::uint64_t previous_nonce = transport.last_nonce;
       monitor.poll(now);
       monitor.is_alive(peer);
-      if (transport.last_nonce != previous_nonce) pong_time = now + round_trip_time;
+      if (transport.last_nonce != previous_nonce) {
+        pong_time = now + (std::exchange(is_next_pong_immediate, false) ? 0s : round_trip_time);
+      }
       if (does_peer_answer && now >= pong_time) {
         monitor.handle_pong({peer.incarnation, transport.last_nonce}, now);
       }
@@ -42,6 +44,7 @@ class PeerMonitorTest : public testing::Test {
   MonotonicTime now{100s};
   MonotonicTime pong_time;
   Duration round_trip_time{};
+  bool is_next_pong_immediate = true;  // So the peer is not distant.
 };
 
 TEST_F(PeerMonitorTest, SuspectsASilentPeerAfterTheFailureTimeout) {
@@ -99,6 +102,17 @@ TEST_F(PeerMonitorTest, RaisesTheTimeoutForAWhileAfterANearMiss) {
   EXPECT_FALSE(run(30ms, false));
   run(11s, true);
   EXPECT_FALSE(run(65ms, false));
+}
+
+TEST_F(PeerMonitorTest, SendsAThirdOfTheHeartbeatsToADistantPeerAndDoublesItsTimeout) {
+  round_trip_time = 2ms;
+  is_next_pong_immediate = false;
+  run(1s, true);
+  const std::uint64_t first_nonce = transport.last_nonce;
+  run(3s, true);
+  EXPECT_EQ(transport.last_nonce - first_nonce, 100);
+  EXPECT_TRUE(run(70ms, false));
+  EXPECT_FALSE(run(60ms, false));
 }
 
 TEST_F(PeerMonitorTest, SendsFewerHeartbeatsWhileJitterRaisesTheTimeout) {
