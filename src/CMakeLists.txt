@@ -82,6 +82,7 @@ target_compile_definitions(chainkeeper_cli PRIVATE CHAINKEEPER_VERSION="${PROJEC
 
 add_library(chainkeeper_program INTERFACE)
 target_link_libraries(chainkeeper_program INTERFACE chainkeeper_cli chainkeeper_functions)
+target_link_options(chainkeeper_program INTERFACE LINKER:--build-id)  # For get_program_version.
 
 add_executable(chainkeeper cli/main/main.cc)
 target_link_libraries(chainkeeper PRIVATE chainkeeper_program)

@@ -7,8 +7,10 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "base/protocol_version.h"
 #include "chainkeeper/program.h"
 #include "cli/commands.h"
+#include "cli/program_version.h"
 
 // Read by jemalloc. Huge pages shorten lookups in large tables, and freed buffers stay mapped for
 // the next burst.
@@ -43,8 +45,9 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
   spdlog::set_default_logger(spdlog::stderr_logger_mt("chainkeeper"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
 
-  Command program("chainkeeper", "Runs chains of stateful network functions with replicated state",
-                  CHAINKEEPER_VERSION);
+  Command program(
+      "chainkeeper", "Runs chains of stateful network functions with replicated state",
+      fmt::format("{}, protocol {}", to_string(get_program_version()), kProtocolVersion));
   // Traffic.
   add_generate_command(program, registry);
   add_bench_command(program, registry);
@@ -67,7 +70,7 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
   add_placement_commands(program);
   add_recover_command(program);
   add_save_commands(program);
-  add_restart_command(program);
+  add_restart_command(program, registry);
   add_state_command(program, registry);
   add_event_commands(program);
   add_collector_command(program);

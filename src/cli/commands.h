@@ -27,7 +27,7 @@ void add_status_command(Command& program, const FunctionRegistry& registry);
 void add_placement_commands(Command& program);
 void add_recover_command(Command& program);
 void add_save_commands(Command& program);
-void add_restart_command(Command& program);
+void add_restart_command(Command& program, const FunctionRegistry& registry);
 void add_state_command(Command& program, const FunctionRegistry& registry);
 void add_collector_command(Command& program);
 void add_event_commands(Command& program);

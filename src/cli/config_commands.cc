@@ -7,6 +7,7 @@
 #include "cli/output.h"
 #include "cli/status_problems.h"
 #include "control/state_restorer.h"
+#include "launcher/supervisor.h"
 
 namespace chainkeeper {
 namespace {
@@ -39,13 +40,20 @@ int run_check(const ConfigOptions& options, const FunctionRegistry& registry) {
                       text);
 }
 
+bool is_reload_abandoned(const ClusterStatus& status, ConfigVersion version) {
+  return status.pending_version != version && status.config.version != version;
+}
+
+void check_reload_not_abandoned(const ClusterStatus& status, ConfigVersion version) {
+  if (!is_reload_abandoned(status, version)) return;
+  throw std::runtime_error(status.reload_error.empty()
+                               ? "a later reload has replaced this one"
+                               : "the configuration is unchanged: " + status.reload_error);
+}
+
 bool is_reload_complete(const ClusterStatus& status, ConfigVersion version) {
   if (status.pending_version == version) return false;
-  if (status.config.version != version) {
-    throw std::runtime_error(status.reload_error.empty()
-                                 ? "a later reload has replaced this one"
-                                 : "the configuration is unchanged: " + status.reload_error);
-  }
+  check_reload_not_abandoned(status, version);
   return status.is_active_in_all_partitions(version) &&
          status.layout->functions == status.config.chain.functions;
 }
@@ -112,6 +120,31 @@ std::vector<std::string> list_ignored_changes(const ChainConfig& current, const 
   return warnings;
 }
 
+void start_new_segments(ControllerClient& client, const std::optional<LocalEndpoints>& local,
+                        const ChainConfig& current, const ChainConfig& next) {
+  for (const SegmentConfig& segment : next.segments) {
+    if (find_segment(current.segments, segment.name)) continue;
+    if (local) {
+      start_local_instances(client, local->supervisor, segment.name,
+                            std::max(segment.instance_count, segment.scaling.max_instance_count));
+    } else {
+      print_warnings(
+          {fmt::format("the reload takes effect once a spare or an `instance --function {}` runs",
+                       segment.name)});
+    }
+  }
+}
+
+// The supervisor starts each instance for a segment, so one without any has lost it.
+void stop_removed_segments(ControllerClient& client, const std::optional<LocalEndpoints>& local) {
+  if (!local) return;
+  std::vector<NodeId> ids;
+  for (const NodeStatus& node : client.fetch_status().nodes) {
+    if (node.role == NodeRole::kInstance && !node.segment_index) ids.push_back(node.id);
+  }
+  stop_local_nodes(client, local->supervisor, ids);
+}
+
 int run_reload(const ConfigOptions& options, const FunctionRegistry& registry) {
   const LoadedChain chain = load_chain_and_warn(options.config_path, registry);
   OperatorSession session(options);
@@ -127,9 +160,15 @@ int run_reload(const ConfigOptions& options, const FunctionRegistry& registry) {
   print_warnings(list_ignored_changes(current, chain.config));
 
   session.client.send_request(make_reload_request(chain, current_version));
-  session.client.wait_for_status(
-      [&](const ClusterStatus& status) { return is_reload_complete(status, chain.version); },
-      "every partition used the new configuration; the reload continues");
+  const std::optional<LocalEndpoints> local = find_local_endpoints(options.cluster);
+  start_new_segments(session.client, local, current, chain.config);
+  const auto is_done = [&](const ClusterStatus& status) {
+    return is_reload_abandoned(status, chain.version) || is_reload_complete(status, chain.version);
+  };
+  const ClusterStatus status = session.client.wait_for_status(
+      is_done, "every partition used the new configuration; the reload continues");
+  stop_removed_segments(session.client, local);
+  check_reload_not_abandoned(status, chain.version);
   const bool has_changed = chain.version != current_version;
   const std::string version = format_version(chain.version);
   return print_result(options, {{"version", version}, {"changed", has_changed}},
@@ -165,7 +204,8 @@ void add_config_commands(Command& program, const FunctionRegistry& registry) {
                        "belong to a cluster are refused.");
   init.set_action([&] { return run_init(init_options, registry); });
 
-  Command& reload = program.add_subcommand("reload", "Change rules, plans or the NAT pool");
+  Command& reload = program.add_subcommand(
+      "reload", "Change rules, plans, the NAT pool or the list of functions");
   ConfigOptions& reload_options = add_config_option(reload);
   reload.add_flag("--force", reload_options.accepts_item_loss,
                   "Reload even if over half of a function's rules are lost");

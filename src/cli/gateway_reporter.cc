@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/json_text.h"
+#include "cli/program_version.h"
 #include "control/controller_client.h"
 
 namespace chainkeeper {
@@ -46,7 +47,8 @@ NodeReport GatewayReporter::make_report() {
   NodeReport report{.role = NodeRole::kGateway,
                     .name = name_,
                     .cluster_id = gateway_.get_layout().cluster_id,
-                    .min_report_interval = reports_.get_min_interval()};
+                    .min_report_interval = reports_.get_min_interval(),
+                    .version = get_program_version()};
   const MonotonicTime now = get_monotonic_time();
   DelaySummary& new_delays = recent_delays_.emplace_back(now, DelaySummary{}).second;
   std::vector<NodeId> worker_ids;

@@ -8,6 +8,7 @@
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
 #include "cli/monitoring_options.h"
+#include "cli/program_version.h"
 #include "cli/status_json.h"
 #include "control/controller_client.h"
 #include "control/controller_watcher.h"
@@ -41,7 +42,7 @@ struct ProcessOptions {
   std::string function;
   std::filesystem::path crash_directory;
   bool holds_only_shards = false;
-  ControllerOptions controller;
+  ControllerOptions controller{.version = get_program_version()};
   bool keeps_even_counts = false;
 };
 
@@ -104,6 +105,7 @@ NodeOptions complete_node_options(NodeOptions node, std::string_view role, const
     throw InputError("--stall-timeout and --edge-timeout must be above 0");
   }
   node.name = choose_node_name(node, role, id);
+  node.version = get_program_version();
   node.get_heap_byte_count = get_thread_heap_byte_count;
   if (node.failure_domain.empty()) node.failure_domain = get_host_name();
   return node;

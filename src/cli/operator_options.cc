@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/output.h"
+#include "launcher/supervisor.h"
 
 namespace chainkeeper {
 namespace {
@@ -75,6 +76,38 @@ std::string get_node_name(const ClusterStatus& status, const NodeId& id) {
 
 std::string format_version(ConfigVersion version) {
   return fmt::format("{:016x}", static_cast<std::uint64_t>(version));
+}
+
+void start_local_instances(ControllerClient& client, const NodeId& supervisor,
+                           const std::string& segment, std::uint32_t count) {
+  const std::vector<NodeId> started = request_instances(supervisor, segment, count);
+  const auto have_reported = [&](const ClusterStatus& status) {
+    return std::ranges::all_of(started, [&](const NodeId& id) { return status.find_node(id); });
+  };
+  client.wait_for_status(have_reported, "the new instances reported to the controller");
+}
+
+std::vector<NodeStatus> list_segment_instances(const ClusterStatus& status,
+                                               const std::string& segment) {
+  const std::uint8_t index = get_segment_index(*status.layout, segment);
+  std::vector<NodeStatus> nodes = status.nodes;
+  std::erase_if(nodes, [&](const NodeStatus& node) {
+    return node.segment_index != index || node.state == NodeState::kDead;
+  });
+  return nodes;
+}
+
+void stop_local_nodes(ControllerClient& client, const NodeId& supervisor,
+                      const std::vector<NodeId>& ids) {
+  if (ids.empty()) return;
+  const std::vector<NodeId> stopped = request_stop(supervisor, ids);
+  const auto are_dead = [&](const ClusterStatus& status) {
+    return std::ranges::all_of(stopped, [&](const NodeId& id) {
+      const NodeStatus* node = status.find_node(id);
+      return node == nullptr || node->state == NodeState::kDead;
+    });
+  };
+  client.wait_for_status(are_dead, "the controller noticed the stopped instances");
 }
 
 }  // namespace chainkeeper

@@ -41,4 +41,16 @@ std::string get_node_name(const ClusterStatus& status, const NodeId& id);
 
 std::string format_version(ConfigVersion version);
 
+// Makes a local cluster run `count` instances of `segment`, and waits until the new ones report.
+void start_local_instances(ControllerClient& client, const NodeId& supervisor,
+                           const std::string& segment, std::uint32_t count);
+
+// Returns the live instances that run `segment`, or were started for it.
+std::vector<NodeStatus> list_segment_instances(const ClusterStatus& status,
+                                               const std::string& segment);
+
+// Kills those of `ids` that the supervisor has started, and waits until the controller notices.
+void stop_local_nodes(ControllerClient& client, const NodeId& supervisor,
+                      const std::vector<NodeId>& ids);
+
 }  // namespace chainkeeper

@@ -47,12 +47,9 @@ int run_scale(const PlacementOptions& options) {
   check_scale_request(request, *session.status.layout, session.status.config);
   if (const auto local = find_local_endpoints(options.cluster)) {
     const std::uint32_t drained_count = session.status.count_drained_instances(segment);
-    const std::vector<NodeId> started =
-        request_instances(local->supervisor, segment, options.instance_count + drained_count);
-    const auto have_reported = [&](const ClusterStatus& status) {
-      return std::ranges::all_of(started, [&](const NodeId& id) { return status.find_node(id); });
-    };
-    session.client.wait_for_status(have_reported, "the new instances reported to the controller");
+    start_local_instances(session.client, local->supervisor,
+                          session.status.layout->segments[segment].name,
+                          options.instance_count + drained_count);
   }
   session.client.send_request(request);
   const SegmentPlacement after = wait_for_segment(session.client, segment);

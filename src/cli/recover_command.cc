@@ -11,7 +11,13 @@ struct RecoverOptions : OperatorOptions {
   bool accepts_loss = false;
 };
 
+bool is_halted(const GroupStatus& group) { return group.partition && group.partition->is_halted; }
+
 std::string describe_loss(const GroupStatus& group) {
+  if (is_halted(group)) {
+    return "is halted, and runs its uncommitted batches again. Their shared operations may count "
+           "twice";
+  }
   const bool has_survivor = group.replica_count > 0;
   if (group.group.is_partition()) {
     return has_survivor
@@ -41,7 +47,7 @@ int run_recover(const RecoverOptions& options) {
   Json result = {{"recovered", false}, {"groups", Json::array()}};
   std::map<std::string, std::vector<std::string>> names_by_loss;
   for (const GroupStatus& group : session.status.groups) {
-    if (group.health != GroupHealth::kLost) continue;
+    if (group.health != GroupHealth::kLost && !is_halted(group)) continue;
     request.lost_generations[group.group] = group.generation;
     const std::string name = session.status.layout->format_group(group.group);
     result["groups"].push_back({{"group", name},
@@ -76,8 +82,8 @@ int run_recover(const RecoverOptions& options) {
 }  // namespace
 
 void add_recover_command(Command& program) {
-  Command& command =
-      program.add_subcommand("recover", "Restart the groups that have lost a majority of replicas");
+  Command& command = program.add_subcommand(
+      "recover", "Restart the groups that have lost their majority, or are halted");
   auto& options = command.create_options<RecoverOptions>();
   command.add_flag("--accept-data-loss", options.accepts_loss, "Restart the groups");
   add_operator_options(command, options, 60s,

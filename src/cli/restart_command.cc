@@ -1,15 +1,21 @@
-// `restart`: a rolling restart of the local cluster.
+// `restart`: a rolling restart or upgrade of the local cluster.
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
 #include "cli/operator_options.h"
 #include "cli/output.h"
+#include "cli/program_version.h"
 #include "cli/status_problems.h"
+#include "control/cluster_lookup.h"
 #include "launcher/supervisor.h"
 
 namespace chainkeeper {
 namespace {
+
+struct RestartOptions : OperatorOptions {
+  bool upgrades = false;
+};
 
 bool is_healthy(const ClusterStatus& status) {
   return status.is_converged && get_cluster_health(status) == ClusterHealth::kHealthy;
@@ -43,7 +49,42 @@ void restart_node(ControllerClient& client, const NodeId& supervisor, const Node
       fmt::format("the cluster was healthy after the restart of {}; see `status`", node.name));
 }
 
-int run_restart(const OperatorOptions& options) {
+// Makes the supervisor use this program. Throws InputError if that cannot run the cluster's chain.
+void select_this_program(const LocalEndpoints& local, const ClusterStatus& status,
+                         const FunctionRegistry& registry) {
+  const LoadedChain chain = load_running_chain({local.etcd}, find_cluster({local.etcd}), registry);
+  check_running_table_layouts(status.table_layouts, describe_table_layouts(chain));
+  request_executable(local.supervisor, std::filesystem::read_symlink("/proc/self/exe"));
+}
+
+// The new instances start before the old ones are drained, so each build always has its standbys.
+// Returns the names of the old ones.
+std::vector<std::string> replace_instances(ControllerClient& client, const NodeId& supervisor,
+                                           const std::string& segment) {
+  const ClusterStatus status =
+      client.wait_for_status(&ClusterStatus::is_converged, "the cluster was stable; see `status`");
+  const std::vector<NodeStatus> instances = list_segment_instances(status, segment);
+  std::vector<NodeId> ids;
+  std::vector<std::string> names;
+  for (const NodeStatus& instance : instances) {
+    if (instance.version.build == get_program_version().build) continue;
+    ids.push_back(instance.id);
+    names.push_back(instance.name);
+  }
+  const SegmentConfig& config = status.layout->segments[get_segment_index(*status.layout, segment)];
+  const std::uint32_t count =
+      std::max(status.get_segment(segment).instance_count,
+               config.scaling.is_enabled() ? config.scaling.max_instance_count : 0);
+  start_local_instances(client, supervisor, segment, ids.size() + count);
+  client.send_request(DrainRequest{ids});
+  client.wait_for_status([&](const ClusterStatus& current) { return current.are_drained(ids); },
+                         fmt::format("the old instances of {} were drained", segment));
+  stop_local_nodes(client, supervisor, ids);
+  start_local_instances(client, supervisor, segment, count);  // If a new one has died meanwhile.
+  return names;
+}
+
+int run_restart(const RestartOptions& options, const FunctionRegistry& registry) {
   const std::optional<LocalEndpoints> local = find_local_endpoints(options.cluster);
   if (!local)
     throw InputError(
@@ -51,7 +92,14 @@ int run_restart(const OperatorOptions& options) {
         "hosts");
   std::vector<std::string> names = list_process_names(get_cluster_directory(options.cluster));
   std::erase(names, "etcd");
-  if (!is_healthy(ControllerClient({local->etcd}, options.timeout).fetch_status())) {
+  const ClusterStatus initial = OperatorSession(options).status;
+  if (options.upgrades) {
+    select_this_program(*local, initial, registry);
+    for (const NodeStatus& node : initial.nodes) {
+      if (node.role == NodeRole::kInstance) std::erase(names, node.name);
+    }
+  }
+  if (!is_healthy(initial)) {
     print_warnings({"waiting until the cluster is healthy; `status` shows why it is not"});
   }
   for (const std::string& name : names) {
@@ -67,6 +115,13 @@ int run_restart(const OperatorOptions& options) {
       restart_node(client, local->supervisor, *node, status.replica_count);
     }
   }
+  for (const SegmentConfig& segment : initial.config.chain.segments) {
+    if (!options.upgrades) break;
+    if (!options.prints_json) fmt::print(stderr, "Replacing the instances of {}\n", segment.name);
+    ControllerClient client({local->etcd}, options.timeout);
+    std::ranges::move(replace_instances(client, local->supervisor, segment.name),
+                      std::back_inserter(names));
+  }
   ControllerClient({local->etcd}, options.timeout)
       .wait_for_status(is_healthy, "the cluster was healthy");
   return print_result(options, {{"restarted", names}},
@@ -75,14 +130,15 @@ int run_restart(const OperatorOptions& options) {
 
 }  // namespace
 
-void add_restart_command(Command& program) {
+void add_restart_command(Command& program, const FunctionRegistry& registry) {
   Command& command = program.add_subcommand(
       "restart", "Restart the local cluster's processes one at a time, under load");
-  auto& options = command.create_options<OperatorOptions>();
+  auto& options = command.create_options<RestartOptions>();
+  command.add_flag("--upgrade", options.upgrades, "Make the new processes run this program");
   add_operator_options(command, options, 300s,
                        "Drains each node if another can take its work, and waits until the cluster "
                        "is healthy before the next. --timeout is per process.");
-  command.set_action([&] { return run_restart(options); });
+  command.set_action([&] { return run_restart(options, registry); });
 }
 
 }  // namespace chainkeeper

@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/operator_options.h"
 #include "cli/output.h"
+#include "cli/program_version.h"
 #include "cli/status_json.h"
 #include "cli/status_problems.h"
 
@@ -38,6 +39,18 @@ std::string format_chain(const ClusterStatus& status) {
   return fmt::format("{}", fmt::join(segments, " > "));
 }
 
+std::string format_versions(const ClusterStatus& status) {
+  std::map<std::string, int> counts{{to_string(status.controller_version), 1}};
+  for (const NodeStatus& node : status.nodes) {
+    if (node.state != NodeState::kDead) ++counts[to_string(node.version)];
+  }
+  std::vector<std::string> parts;
+  parts.reserve(counts.size());
+  for (const auto& [version, count] : counts)
+    parts.push_back(fmt::format("{} x{}", version, count));
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
 void print_overview(const ClusterStatus& cluster, const Json& status) {
   const Json& partitions = status["partitions"];
   std::uint64_t redundant_count = 0;
@@ -56,6 +69,7 @@ void print_overview(const ClusterStatus& cluster, const Json& status) {
                     status.contains("pending_config_version") ? ", loading another" : "")},
        {"Health", format_cell(status["health"])},
        {"Chain", format_chain(cluster)},
+       {"Version", format_versions(cluster)},
        {"Redundancy",
         fmt::format("{} of {} groups have {} replicas", redundant_count,
                     partitions.size() + status["shards"].size(), format_cell(status["replicas"]))},
@@ -77,6 +91,7 @@ void print_nodes(const Json& nodes, const std::string& role) {
                   is_store ? "LEADER" : "ACTIVE", is_store ? "FOLLOWER" : "STANDBY", "PACKETS/S",
                   is_store ? "MEMORY" : "FUNCTION"}};
   if (!is_store) rows.front().emplace_back("LOAD");
+  rows.front().emplace_back("BUILD");
   for (const Json& node : nodes) {
     if (node["role"] != role) continue;
     std::vector<std::string>& row = rows.emplace_back();
@@ -87,6 +102,7 @@ void print_nodes(const Json& nodes, const std::string& role) {
     }
     row.push_back(is_store ? format_bytes(node["state_bytes"]) : format_cell(node["function"]));
     if (!is_store) row.push_back(format_cell(node["load_percent"]) + "%");
+    row.push_back(format_cell(node["build"]).substr(0, 7));
   }
   fmt::print("\n");
   print_table(rows);

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "base/protocol_version.h"
 #include "cli/operator_options.h"
 #include "cli/status_problems.h"
 #include "runtime/action.h"
@@ -21,6 +22,10 @@ constexpr std::array kClusterHealthNames{"uninitialized", "healthy", "degraded",
 
 Json make_name_json(const ClusterStatus& status, const NodeId& id) {
   return id.is_empty() ? Json() : Json(get_node_name(status, id));
+}
+
+Json make_version_json(const ProgramVersion& version) {
+  return {{"version", version.release}, {"build", to_string(version.build)}};
 }
 
 Json make_gateway_json(const NodeStatus& node) {
@@ -91,7 +96,8 @@ Json make_instances_json(const ClusterStatus& status, const PartitionReport& rep
     for (const FunctionConfig& function : segment.select_functions(status.layout->functions)) {
       instances[function.name] = {
           {"active", make_name_json(status, segment_report.active_instance)},
-          {"standbys", standbys}};
+          {"standbys", standbys},
+          {"build", to_string(segment_report.build)}};
     }
   }
   return instances;
@@ -167,10 +173,16 @@ Json make_status_json(const ClusterStatus& status, const FunctionRegistry& regis
   Json json = {{"health", kClusterHealthNames.at(static_cast<std::size_t>(health))},
                {"problems", list_problems(status)},
                {"nodes", Json::array()}};
-  for (const NodeStatus& node : status.nodes) json["nodes"].push_back(make_node_json(status, node));
+  for (const NodeStatus& node : status.nodes) {
+    json["nodes"]
+        .emplace_back(make_node_json(status, node))
+        .update(make_version_json(node.version));
+  }
   if (!status.layout) return json;
   json.update({{"cluster_id", fmt::format("{:016x}", status.layout->cluster_id)},
                {"config_version", format_version(status.config.version)},
+               {"protocol_version", kProtocolVersion},
+               {"controller", make_version_json(status.controller_version)},
                {"replicas", status.replica_count},
                {"redundant", status.is_redundant()},
                {"converged", status.is_converged},

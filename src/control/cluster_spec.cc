@@ -3,12 +3,12 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/protocol_version.h"
 
 namespace chainkeeper {
 
 namespace {
 
-constexpr std::uint32_t kSpecFormat = 2;
 constexpr std::uint32_t kMaxReplicaCount = 5;
 
 bool is_valid_layout(const ClusterLayout& layout) {
@@ -62,17 +62,14 @@ void check_spec_size(const ClusterSpec& spec) {
 
 std::string encode_spec(const ClusterSpec& spec) {
   ByteWriter writer;
-  writer.write(kSpecFormat);
+  writer.write(kProtocolMagic);
   encode(writer, spec);
   return std::string(get_text(writer.get_view()));
 }
 
 ClusterSpec decode_spec(ByteView bytes) {
   ByteReader reader(bytes);
-  if (const auto format = reader.read<std::uint32_t>(); format != kSpecFormat) {
-    throw DecodeError(
-        fmt::format("the cluster document has format {}, expected {}", format, kSpecFormat));
-  }
+  check_protocol_magic(reader.read<std::uint64_t>(), "the cluster document");
   return decode<ClusterSpec>(reader);
 }
 

@@ -9,9 +9,9 @@
 #include <string>
 #include <vector>
 
-#include "control/table_layouts.h"
 #include "protocol/packed_bundle.h"
 #include "protocol/types.h"
+#include "runtime/table_layouts.h"
 
 namespace chainkeeper {
 

@@ -41,6 +41,7 @@ struct NodeStatus {
   GatewayReport gateway;
   bool is_silent =
       false;  // It is dead, but its connection did not close as that of a process does.
+  ProgramVersion version;
 };
 
 enum class GroupHealth : std::uint8_t {
@@ -91,6 +92,7 @@ struct ClusterStatus {
   PauseEpoch pause_epoch = 0;
   std::set<std::string> state_directories;  // Those that may hold a set of the current pause.
   TableLayouts table_layouts;
+  ProgramVersion controller_version;
   std::vector<LinkStatus> failed_links;
   std::set<NodeId> unreported_nodes;  // Dead to the controller, but heard by other nodes.
 

@@ -118,7 +118,7 @@ bool ConfigReconciler::load_segments(const ClusterView& view, const Placement& p
             byte_count > kMaxUnacknowledgedBundleByteCount) {
           continue;
         }
-        const SharedBytes& message = get_load_message(view.spec.layout, version, *bundle, segment);
+        const SharedBytes& message = get_load_message(view.spec, version, *bundle, segment);
         sender.send_encoded_command(node->id, static_cast<std::uint64_t>(version), message);
         byte_count += message.size();
       }
@@ -127,14 +127,15 @@ bool ConfigReconciler::load_segments(const ClusterView& view, const Placement& p
   return is_loaded;
 }
 
-const SharedBytes& ConfigReconciler::get_load_message(const ClusterLayout& layout,
+const SharedBytes& ConfigReconciler::get_load_message(const ClusterSpec& spec,
                                                       ConfigVersion version,
                                                       const PackedBundle& bundle,
                                                       std::uint8_t segment_index) {
   SharedBytes& message = load_messages_[{version, segment_index}];
   if (message.empty()) {
+    const ClusterLayout& layout = spec.layout;
     const SegmentConfig& segment = layout.segments[segment_index];
-    LoadSegment command{layout.cluster_id, segment.name, {}, version, bundle};
+    LoadSegment command{layout.cluster_id, segment.name, {}, version, bundle, spec.table_layouts};
     for (const FunctionConfig& function : segment.select_functions(layout.functions)) {
       command.function_names.push_back(function.name);
     }

@@ -40,7 +40,7 @@ class ConfigReconciler {
  private:
   void observe_spec(const ClusterSpec& spec, MonotonicTime now);
   bool load_segments(const ClusterView& view, const Placement& placement, CommandSender& sender);
-  const SharedBytes& get_load_message(const ClusterLayout& layout, ConfigVersion version,
+  const SharedBytes& get_load_message(const ClusterSpec& spec, ConfigVersion version,
                                       const PackedBundle& bundle, std::uint8_t segment_index);
   bool activate_config(const ClusterView& view, bool is_spec_published, MonotonicTime now);
 

@@ -55,7 +55,8 @@ bool publish_functions(const ClusterView& view, CommandSender& sender) {
   bool is_published = true;
   for (const KnownNode* store : view.stores) {
     if (store->report.cluster_id == 0 || store->report.functions_hash == hash) continue;
-    sender.send_command(store->id, JoinCluster{view.spec.layout, view.spec.revision});
+    sender.send_command(store->id,
+                        JoinCluster{view.spec.layout, view.spec.revision, view.spec.table_layouts});
     is_published = false;
   }
   return is_published;
@@ -246,7 +247,8 @@ void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
   bool is_joined = true;
   for (const auto& [id, node] : registry_.get_nodes()) {
     if (!node.is_alive || node.report.cluster_id != 0) continue;
-    sender_.send_command(id, JoinCluster{view.spec.layout});
+    sender_.send_command(
+        id, JoinCluster{.layout = view.spec.layout, .table_layouts = view.spec.table_layouts});
     is_joined &= !node.report.join_error.empty();
   }
   if (!planner_) {
@@ -409,6 +411,7 @@ std::optional<ControlReply> Controller::answer_request(const OperatorRequest& re
 ClusterStatus Controller::describe_cluster(const ClusterView* view) const {
   if (view == nullptr) return build_status(registry_);
   ClusterStatus status = build_status(*view, planner_->get_placement());
+  status.controller_version = options_.version;
   status.is_converged = convergence_.is_store_converged && !unsaved_spec_ &&
                         std::ranges::all_of(convergence_.is_segment_converged, std::identity{});
   for (std::size_t index = 0; index < status.segments.size(); ++index) {

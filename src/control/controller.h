@@ -41,6 +41,7 @@ struct ControllerOptions {
   Duration restart_timeout = 30s;
   // Without it, every node of a role keeps an equal number of partitions, however busy it is.
   bool balances_load = true;
+  ProgramVersion version;
 };
 
 class Controller final : public Node {

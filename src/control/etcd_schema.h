@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/codec.h"
+#include "base/protocol_version.h"
 #include "control/cluster_spec.h"
 #include "control/etcd_client.h"
 
@@ -37,7 +38,7 @@ PackedBundle read_bundle(
 
 template <typename T>
 std::string encode_etcd_value(const T& value) {
-  return std::string(get_text(encode_to_bytes(value).get_view()));
+  return std::string(get_text(encode_to_bytes(std::pair(kProtocolMagic, value)).get_view()));
 }
 
 // Throws DecodeError.
@@ -45,6 +46,7 @@ template <typename T>
 std::optional<T> decode_etcd_value(const EtcdEntry& entry) {
   if (!entry.value) return std::nullopt;
   ByteReader reader(get_text_bytes(*entry.value));
+  check_protocol_magic(reader.read<std::uint64_t>(), "the cluster in etcd");
   return decode<T>(reader);
 }
 

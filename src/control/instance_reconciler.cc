@@ -43,6 +43,29 @@ void add_fallback_instances(const ClusterView& view, std::size_t partition,
 
 }  // namespace
 
+// Only an instance of the same build can replay the batches of the preferred one.
+void add_standby_of_same_build(const ClusterView& view, const std::vector<Candidate>& instances,
+                               std::size_t partition,
+                               const std::function<bool(const NodeId&)>& is_usable,
+                               std::vector<NodeId>& assignment) {
+  const auto get_build = [&](const NodeId& id) {
+    const KnownNode* node = view.registry.find_live_node(id);
+    return node == nullptr ? BuildId{} : node->report.version.build;
+  };
+  const auto count_instances = [&](BuildId build) {
+    return std::ranges::count(assignment, build, get_build);
+  };
+  if (assignment.size() < 2 || count_instances(BuildId{}) > 0) return;
+  const BuildId build = get_build(assignment.front());
+  if (count_instances(build) > 1) return;
+  for (std::size_t step = 0; step < instances.size(); ++step) {
+    const NodeId& id = instances[(partition + step) % instances.size()].id;
+    if (id != assignment.front() && get_build(id) == build && is_usable(id)) {
+      return assignment.push_back(id);
+    }
+  }
+}
+
 std::vector<NodeId> get_next_assignment(const InstancePair& plan,
                                         const SegmentReport& segment_report,
                                         const std::function<bool(const NodeId&)>& is_usable) {
@@ -86,6 +109,8 @@ std::vector<bool> reconcile_assignments(const ClusterView& view, const Placement
       const InstancePair plan = adapt_to_leader(segments[segment], partition, placement.topology,
                                                 view.groups[partition].leader.node);
       next.push_back(get_next_assignment(plan, segment_report, is_usable));
+      add_standby_of_same_build(view, segments[segment].instances, partition, is_usable,
+                                next.back());
       const auto is_cut_off = [&](const NodeId& node) {
         return view.is_cut_off(node, segment, partition);
       };

@@ -90,7 +90,9 @@ class SpecEditor {
       const GroupView& group = view_.groups[position];
       const auto lost = request.lost_generations.find(group.group);
       if (lost == request.lost_generations.end() || lost->second != group.generation) continue;
-      if (get_group_health(view_, group) != GroupHealth::kLost) {
+      const PartitionReport* report = group.find_partition_report();
+      const bool is_halted = report != nullptr && report->is_halted;
+      if (!is_halted && get_group_health(view_, group) != GroupHealth::kLost) {
         throw InputError(fmt::format("{} has a quorum again, so nothing was recovered",
                                      next_.layout.format_group(group.group)));
       }
@@ -154,6 +156,7 @@ class SpecEditor {
 
   GroupOrigin make_recovery_origin(std::size_t position) const {
     const GroupView& group = view_.groups[position];
+    if (group.leader.report != nullptr) return {{group.leader.node}, /*has_survivor=*/true};
     // A recovery whose survivor died before it took effect leaves only obsolete replicas.
     const auto& survivors = group.replicas.empty() ? group.obsolete_replicas : group.replicas;
     if (!survivors.empty()) {

@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "control/table_layouts.h"
 #include "protocol/snapshot.h"
+#include "runtime/table_layouts.h"
 
 namespace chainkeeper {
 

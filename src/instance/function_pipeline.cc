@@ -24,6 +24,7 @@ FunctionPipeline::FunctionPipeline(InstanceContext& context, const LeaderHeader&
       partition_(start.partition),
       generation_(start.generation),
       recovery_epoch_(start.recovery_epoch),
+      lost_build_count_(start.lost_build_count),
       function_(std::move(function)),
       executor_(
           get_function_type(context.registry, function_.type),
@@ -164,7 +165,7 @@ void FunctionPipeline::send_request(OpenBatch& batch, FunctionBatch::Request& re
   context_.shard_requests.send_request(
       leader,
       ShardRequest{{shard, partition_, generation_, recovery_epoch_, request.phase, batch.index,
-                    epoch_, is_probe},
+                    epoch_, is_probe, lost_build_count_},
                    operations.first_index,
                    checkpoint_,
                    is_oldest,

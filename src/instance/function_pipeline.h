@@ -64,6 +64,7 @@ class FunctionPipeline {
   std::uint16_t partition_;
   Generation generation_;
   RecoveryEpoch recovery_epoch_;
+  std::uint16_t lost_build_count_;
   FunctionConfig function_;
   std::size_t part_index_ = 0;
   FunctionExecutor executor_;

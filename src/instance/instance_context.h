@@ -76,6 +76,7 @@ class BatchPool {
 struct InstanceContext {
   Transport& transport;
   const FunctionRegistry& registry;
+  BuildId build;
   SegmentLoader loader;
   PeerMonitor peers;
   ClusterLayout layout;  // Its functions may be outdated: each leader names those of its partition.

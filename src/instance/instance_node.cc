@@ -28,7 +28,8 @@ InstanceNode::InstanceNode(Transport& transport, const FunctionRegistry& registr
                            InstanceOptions options)
     : registry_(registry),
       options_(std::move(options)),
-      context_{transport, registry, SegmentLoader(registry, options_.loads_in_background),
+      context_{transport, registry, options_.node.version.build,
+               SegmentLoader(registry, options_.loads_in_background),
                PeerMonitor(transport, options_.node.timeouts)},
       reports_(options_.node.report_interval) {}
 
@@ -55,6 +56,7 @@ NodeReport InstanceNode::make_report() const {
     shortest = std::min(shortest, silence);
   }
   report.join_error = join_error_;
+  report.version = options_.node.version;
   report.function_types = list_type_names(registry_);
   context_.loader.fill_report(report);
   report.cached_partition_count =

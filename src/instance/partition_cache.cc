@@ -13,13 +13,15 @@ constexpr Duration kAbandonTimeout = 20s;
 
 bool PartitionCache::accept_header(const NodeId& from, const LeaderHeader& header) {
   const auto order =
-      std::tie(header.generation, header.recovery_epoch, header.term, header.epoch) <=>
-      std::tie(header_.generation, header_.recovery_epoch, header_.term, header_.epoch);
+      std::tie(header.generation, header.recovery_epoch, header.lost_build_count, header.term,
+               header.epoch) <=> std::tie(header_.generation, header_.recovery_epoch,
+                                          header_.lost_build_count, header_.term, header_.epoch);
   if (std::is_lt(order)) return false;
   if (std::is_gt(order)) {
     has_reported_gap_ = false;
     if (header.generation != header_.generation ||
-        header.recovery_epoch != header_.recovery_epoch || (fetcher_ && from != leader_)) {
+        header.recovery_epoch != header_.recovery_epoch ||
+        header.lost_build_count != header_.lost_build_count || (fetcher_ && from != leader_)) {
       discard();
     }
   }
@@ -36,9 +38,7 @@ void PartitionCache::handle_probe(const ProbeInstance& probe) {
   if (pipeline_ && pipeline_->get_functions() != probe.functions)
     change_functions(probe, is_available);
   if (!is_available) {
-    context_.transport.send_message(
-        leader_, InstancePosition{partition_, header_.generation, header_.term, header_.epoch,
-                                  CacheState::kUnavailable});
+    context_.transport.send_message(leader_, make_position(CacheState::kUnavailable));
     return;
   }
   if (fetcher_ && probe.is_urgent) fetcher_->end_pause(context_.now);
@@ -111,7 +111,8 @@ void PartitionCache::handle_pieces(const NodeId& from, Pieces& pieces) {
 
 void PartitionCache::handle_reply(ShardReply& reply) {
   if (!is_loaded() || reply.id.partition_generation != header_.generation ||
-      reply.id.recovery_epoch != header_.recovery_epoch) {
+      reply.id.recovery_epoch != header_.recovery_epoch ||
+      reply.id.lost_build_count != header_.lost_build_count) {
     return;
   }
   const std::vector<FunctionConfig>& functions = pipeline_->get_functions();
@@ -161,11 +162,16 @@ void PartitionCache::send_halt() {
                                   HaltPartition{partition_, header_.generation, halt_reason_});
 }
 
+InstancePosition PartitionCache::make_position(CacheState state) const {
+  InstancePosition position{partition_, header_.generation, header_.term, header_.epoch, state};
+  position.build = context_.build;
+  return position;
+}
+
 void PartitionCache::send_position(bool has_gap) {
   // A halt is not replicated, so a new leader must receive it before it activates this instance.
   if (halted_batch_ > header_.checkpoint) send_halt();
-  InstancePosition position{partition_, header_.generation, header_.term, header_.epoch,
-                            pipeline_ ? CacheState::kLoading : CacheState::kAbsent};
+  InstancePosition position = make_position(pipeline_ ? CacheState::kLoading : CacheState::kAbsent);
   if (is_loaded()) {
     position.state = CacheState::kLoaded;
     position.finished_batch = pipeline_->get_finished_batch();

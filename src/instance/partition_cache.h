@@ -43,6 +43,7 @@ class PartitionCache {
   void change_functions(const ProbeInstance& probe, bool is_available);
   void halt_partition(BatchIndex batch, const FunctionConfig& function, std::string_view defect);
   void send_halt();
+  InstancePosition make_position(CacheState state) const;
   void send_position(bool has_gap);
   void report_gap();
   void send_result(const BatchResult& result);

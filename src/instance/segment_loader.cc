@@ -20,6 +20,21 @@ ConfigBundle unpack_command_bundle(const LoadSegment& command) {
   throw InputError("the configuration does not have the version that the controller named");
 }
 
+// The result has only the functions, types and factories. Throws InputError.
+LoadedChain load_functions_of_segment(const ConfigBundle& bundle, const FunctionRegistry& registry,
+                                      const std::vector<std::string>& names) {
+  const std::vector<FunctionConfig> functions = parse_chain_config(bundle, registry).functions;
+  LoadedChain chain;
+  for (const std::string& name : names) {
+    const std::optional<std::size_t> index = find_function_index(functions, name);
+    if (!index) continue;
+    chain.config.functions.push_back(functions[*index]);
+    chain.types.push_back(get_function_type(registry, functions[*index].type));
+    chain.factories.push_back(load_function(bundle, registry, *index));
+  }
+  return chain;
+}
+
 }  // namespace
 
 bool SegmentLoader::is_loaded(ConfigVersion version) const {
@@ -57,12 +72,12 @@ void SegmentLoader::start_load(const LoadSegment& command) {
     return;
   auto load = [&registry = registry_, command] {
     const ConfigBundle bundle = unpack_command_bundle(command);
+    const LoadedChain chain = load_functions_of_segment(bundle, registry, command.function_names);
+    check_running_table_layouts(command.table_layouts, describe_table_layouts(chain));
     Factories factories;
-    const ChainConfig config = parse_chain_config(bundle, registry);
-    for (const std::string& name : command.function_names) {
-      const std::optional<std::size_t> index = find_function_index(config.functions, name);
-      if (!index) continue;
-      factories[name] = std::make_shared<FunctionFactory>(load_function(bundle, registry, *index));
+    for (std::size_t index = 0; index < chain.factories.size(); ++index) {
+      factories[chain.config.functions[index].name] =
+          std::make_shared<FunctionFactory>(chain.factories[index]);
     }
     return factories;
   };

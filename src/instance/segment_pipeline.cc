@@ -127,6 +127,7 @@ void SegmentPipeline::advance() {
   while (finished_ < finished_batch) {
     BatchResult result{header_.partition, header_.generation, header_.recovery_epoch, ++finished_};
     OpenBatch& batch = *open_batches_.front();
+    result.lost_build_count = header_.lost_build_count;
     result.results.reserve(functions_.size());
     for (FunctionBatch& function : batch.functions) {
       result.results.push_back(std::move(function.result));

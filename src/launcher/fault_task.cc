@@ -182,7 +182,7 @@ void FaultTask::scale_segment(ControllerClient& client, std::uint32_t count) {
   const std::uint32_t drained_count =
       wait_for_layout(client).count_drained_instances(fault_.target.index);
   wait_for_nodes(client,
-                 context_.cluster.start_instances(fault_.target.index, count + drained_count));
+                 context_.cluster.start_instances(fault_.target.name, count + drained_count));
   client.send_request(ScaleRequest{static_cast<std::uint8_t>(fault_.target.index), count});
 }
 

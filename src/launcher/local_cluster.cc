@@ -55,7 +55,7 @@ LocalCluster::LocalCluster(const LoadedChain& chain, const LocalClusterOptions& 
     const SegmentConfig& config = config_.segments[segment];
     const std::uint32_t count = std::max(config.instance_count, config.scaling.max_instance_count);
     for (std::uint32_t index = 0; index < count; ++index) {
-      processes.push_back(make_instance(segment));
+      processes.push_back(make_instance(config.name));
     }
   }
   initialize_cluster(chain, std::ranges::count_if(start_processes(std::move(processes)), is_node));
@@ -93,10 +93,16 @@ void LocalCluster::kill_processes(const std::vector<LocalProcess>& processes) {
   for (const LocalProcess& process : processes) group_.kill_process(process.pid);
 }
 
+void LocalCluster::set_executable(const std::filesystem::path& executable) {
+  const std::scoped_lock lock(start_mutex_);
+  options_.executable = executable;
+}
+
 bool LocalCluster::restart_process(const std::string& name) {
   const std::scoped_lock lock(start_mutex_);
   for (LocalProcess& process : list_processes()) {
     if (process.spec.name != name || is_running(process)) continue;
+    process.spec.program = options_.executable;
     if (process.kind == ProcessKind::kEtcd) {
       // The new process needs the ports of the old one.
       group_.wait_for_exit(process.pid);
@@ -108,18 +114,17 @@ bool LocalCluster::restart_process(const std::string& name) {
   return false;
 }
 
-std::vector<LocalProcess> LocalCluster::start_instances(std::size_t segment_index,
+std::vector<LocalProcess> LocalCluster::start_instances(const std::string& segment,
                                                         std::uint32_t count) {
   const std::scoped_lock lock(start_mutex_);
-  const std::string& role = config_.segments.at(segment_index).name;
+
   const std::size_t running_count =
       std::ranges::count_if(list_processes(), [&](const LocalProcess& process) {
-        return process.kind == ProcessKind::kInstance && process.spec.role == role &&
+        return process.kind == ProcessKind::kInstance && process.spec.role == segment &&
                is_running(process);
       });
   std::vector<LocalProcess> instances;
-  while (running_count + instances.size() < count)
-    instances.push_back(make_instance(segment_index));
+  while (running_count + instances.size() < count) instances.push_back(make_instance(segment));
   return start_processes(std::move(instances));
 }
 
@@ -200,14 +205,14 @@ std::uint32_t LocalCluster::choose_cpu(const std::string& name) {
              cpus.rbegin(), cpus.rend(), {}, [&](std::uint32_t cpu) { return node_counts[cpu]; });
 }
 
-LocalProcess LocalCluster::make_instance(std::size_t segment_index) {
+LocalProcess LocalCluster::make_instance(const std::string& segment) {
   std::uint32_t first_host = config_.cluster.store_node_count;
-  for (std::size_t index = 0; index < segment_index; ++index) {
-    first_host += config_.segments[index].instance_count;
+  for (const SegmentConfig& earlier : config_.segments) {
+    if (earlier.name == segment) break;
+    first_host += earlier.instance_count;
   }
-  const std::string& name = config_.segments[segment_index].name;
-  LocalProcess instance = make_node(ProcessKind::kInstance, name, first_host);
-  instance.spec.arguments.push_back("--function=" + name);
+  LocalProcess instance = make_node(ProcessKind::kInstance, segment, first_host);
+  instance.spec.arguments.push_back("--function=" + segment);
   return instance;
 }
 

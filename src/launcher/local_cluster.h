@@ -89,11 +89,14 @@ class LocalCluster {
   void pause_process(const LocalProcess& process) { group_.pause_process(process.pid); }
   void resume_process(const LocalProcess& process) { group_.resume_process(process.pid); }
 
+  // Every process but etcd that starts from now on runs `executable`.
+  void set_executable(const std::filesystem::path& executable);
+
   // Starts the process of this name again, empty, unless it is running. Returns whether it did.
   bool restart_process(const std::string& name);
 
   // Starts instances of a segment until `count` are running, and returns the new ones.
-  std::vector<LocalProcess> start_instances(std::size_t segment_index, std::uint32_t count);
+  std::vector<LocalProcess> start_instances(const std::string& segment, std::uint32_t count);
   LocalProcess add_store();
   void start_collector(const std::filesystem::path& events_directory);
 
@@ -102,7 +105,7 @@ class LocalCluster {
   LocalProcess make_process(ProcessKind kind, const std::string& name, const std::string& command);
   LocalProcess make_node(ProcessKind kind, const std::string& role, std::uint32_t first_host);
   std::uint32_t choose_cpu(const std::string& name);
-  LocalProcess make_instance(std::size_t segment_index);
+  LocalProcess make_instance(const std::string& segment);
   std::vector<LocalProcess> start_processes(std::vector<LocalProcess> processes);
   void initialize_cluster(const LoadedChain& chain, std::uint32_t node_count);
   void throw_if_crashed() const;

@@ -29,11 +29,11 @@ std::atomic<bool> is_stop_requested;
 // The supervisor has a transport of its own, so these can reuse the controller's message types.
 struct StartInstances {
   static constexpr MessageType kType = ControlRequest::kType;
-  std::uint8_t segment_index = 0;
+  std::string segment;
   std::uint32_t count = 0;
 };
 
-struct StartedProcesses {
+struct SupervisorReply {
   static constexpr MessageType kType = ControlReply::kType;
   std::vector<NodeId> ids;
   std::string error;
@@ -44,7 +44,28 @@ struct RestartProcess {
   std::string name;
 };
 
-StartedProcesses restart_process(LocalCluster& cluster, const RestartProcess& request) {
+struct StopProcesses {
+  static constexpr MessageType kType = MessageType::kNodeReport;
+  std::vector<NodeId> ids;
+};
+
+struct SetExecutable {
+  static constexpr MessageType kType = MessageType::kJoinCluster;
+  std::string path;
+};
+
+SupervisorReply stop_processes(LocalCluster& cluster, const StopProcesses& request) {
+  std::vector<LocalProcess> processes = cluster.list_processes();
+  std::erase_if(processes, [&](const LocalProcess& process) {
+    return std::ranges::count(request.ids, process.id) == 0;
+  });
+  cluster.kill_processes(processes);
+  SupervisorReply reply;
+  for (const LocalProcess& process : processes) reply.ids.push_back(process.id);
+  return reply;
+}
+
+SupervisorReply restart_process(LocalCluster& cluster, const RestartProcess& request) {
   const auto list_named = [&] {
     std::vector<LocalProcess> processes = cluster.list_processes();
     std::erase_if(processes,
@@ -57,7 +78,7 @@ StartedProcesses restart_process(LocalCluster& cluster, const RestartProcess& re
   } catch (const std::exception& error) {
     return {.error = error.what()};
   }
-  StartedProcesses reply;
+  SupervisorReply reply;
   for (const LocalProcess& process : list_named()) reply.ids.push_back(process.id);
   return reply;
 }
@@ -66,17 +87,17 @@ template <typename Request>
 std::vector<NodeId> call_supervisor(const NodeId& supervisor, const Request& request) {
   SocketTransport transport(kAnyLoopbackPort);
   const auto reply =
-      exchange_messages<StartedProcesses>(transport, supervisor, request, kRequestTimeout);
+      exchange_messages<SupervisorReply>(transport, supervisor, request, kRequestTimeout);
   if (!reply) throw std::runtime_error("the supervisor of the local cluster does not answer");
   if (!reply->error.empty()) throw std::runtime_error(reply->error);
   return reply->ids;
 }
 
-StartedProcesses start_instances(LocalCluster& cluster, const StartInstances& request) {
-  StartedProcesses reply;
+SupervisorReply start_instances(LocalCluster& cluster, const StartInstances& request) {
+  SupervisorReply reply;
   try {
     const std::uint32_t count = std::min(request.count, kMaxInstanceCount);
-    for (const LocalProcess& process : cluster.start_instances(request.segment_index, count)) {
+    for (const LocalProcess& process : cluster.start_instances(request.segment, count)) {
       reply.ids.push_back(process.id);
     }
   } catch (const std::exception& error) {
@@ -138,6 +159,13 @@ void serve_until_stopped(LocalCluster& cluster, SocketTransport& transport, Down
         [&](const StartInstances& request) {
           transport.send_message(from, start_instances(cluster, request));
         },
+        [&](const StopProcesses& request) {
+          transport.send_message(from, stop_processes(cluster, request));
+        },
+        [&](const SetExecutable& request) {
+          cluster.set_executable(request.path);
+          transport.send_message(from, SupervisorReply{});
+        },
         [&](const RestartProcess& request) {
           transport.send_message(from, restart_process(cluster, request));
         });
@@ -194,15 +222,23 @@ void stop_supervisor(const ClusterDirectory& directory) {
   }
 }
 
-std::vector<NodeId> request_instances(const NodeId& supervisor, std::uint8_t segment_index,
+std::vector<NodeId> request_instances(const NodeId& supervisor, const std::string& segment,
                                       std::uint32_t count) {
-  return call_supervisor(supervisor, StartInstances{segment_index, count});
+  return call_supervisor(supervisor, StartInstances{segment, count});
 }
 
 NodeId request_restart(const NodeId& supervisor, const std::string& name) {
   const std::vector<NodeId> ids = call_supervisor(supervisor, RestartProcess{name});
   if (ids.empty()) throw std::runtime_error(fmt::format("`up` did not start {}", name));
   return ids.front();
+}
+
+std::vector<NodeId> request_stop(const NodeId& supervisor, const std::vector<NodeId>& ids) {
+  return call_supervisor(supervisor, StopProcesses{ids});
+}
+
+void request_executable(const NodeId& supervisor, const std::string& path) {
+  call_supervisor(supervisor, SetExecutable{path});
 }
 
 std::vector<std::string> list_process_names(const ClusterDirectory& directory) {

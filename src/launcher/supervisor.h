@@ -22,11 +22,17 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
 void stop_supervisor(const ClusterDirectory& directory);
 
 // Makes the supervisor start instances of a segment until `count` run. Returns the new ones.
-std::vector<NodeId> request_instances(const NodeId& supervisor, std::uint8_t segment_index,
+std::vector<NodeId> request_instances(const NodeId& supervisor, const std::string& segment,
                                       std::uint32_t count);
 
 // Makes the supervisor kill a process and start it again. Returns its new ID, if it has one.
 NodeId request_restart(const NodeId& supervisor, const std::string& name);
+
+// Makes the supervisor kill those of `ids` that it has started, and returns them.
+std::vector<NodeId> request_stop(const NodeId& supervisor, const std::vector<NodeId>& ids);
+
+// Makes the supervisor start all further processes from `path`.
+void request_executable(const NodeId& supervisor, const std::string& path);
 
 // Returns the names of the supervisor's running processes.
 std::vector<std::string> list_process_names(const ClusterDirectory& directory);

@@ -1,13 +1,9 @@
 #include "net/handshake.h"
 
 #include "base/codec.h"
+#include "base/protocol_version.h"
 
 namespace chainkeeper {
-namespace {
-
-constexpr std::uint64_t kProtocolMagic = 0x0001'5045'454b'4843;  // "CHKEEP", version 1.
-
-}  // namespace
 
 Handshake::Handshake(const NodeId& self, const NodeId& peer, const ClusterKey* key,
                      bool allows_plaintext)
@@ -35,9 +31,8 @@ std::optional<MessageBuffer> Handshake::handle_message(ByteView message) {
 }
 
 void Handshake::handle_hello(const Hello& hello) {
-  if (hello.magic != kProtocolMagic || hello.sender.is_empty()) {
-    throw DecodeError("the peer does not use version 1 of the Chainkeeper protocol");
-  }
+  check_protocol_magic(hello.magic, "the peer");
+  if (hello.sender.is_empty()) throw DecodeError("the peer has no node ID");
   if (hello.has_key != (key_ != nullptr)) {
     throw DecodeError(hello.has_key ? "the peer uses a cluster key, and this process has none"
                                     : "the peer has no cluster key");

@@ -16,6 +16,7 @@
 #include "protocol/link_health.h"
 #include "protocol/packed_bundle.h"
 #include "protocol/types.h"
+#include "runtime/table_layouts.h"
 
 namespace chainkeeper {
 
@@ -39,6 +40,7 @@ struct SegmentReport {
   std::vector<NodeId> warm_instances;      // Includes the active one.
   std::uint64_t pending_record_count = 0;  // Dispatched and not yet committed.
   bool is_in_chain = true;                 // Otherwise a reload will add it, or has removed it.
+  BuildId build{};                         // That runs its batches.
 };
 
 // Known only to the leader of a partition.
@@ -60,6 +62,7 @@ struct PartitionReport {
   Duration stall_duration{};  // For which batches have waited without any commit.
   // Of `assignment` and `segments`. A controller puts all three in the order of its layout.
   std::vector<std::string> segment_names;
+  bool is_halted = false;
 };
 
 struct ReplicaReport {
@@ -150,6 +153,8 @@ struct NodeReport {
   std::uint32_t cached_partition_count = 0;
 
   GatewayReport gateway;  // Only from a gateway.
+
+  ProgramVersion version;
 };
 
 struct RequestReport {
@@ -170,6 +175,7 @@ struct JoinCluster {
   // If not 0, a store node that is a member already takes the functions of `layout`, unless it has
   // those of a later revision of the spec. It frees the shards of all others.
   std::uint64_t spec_revision = 0;
+  TableLayouts table_layouts;  // A store node refuses to join if those of its shards differ.
 };
 
 inline std::uint64_t hash_functions(const ClusterLayout& layout) {
@@ -268,6 +274,7 @@ struct LoadSegment {
   std::vector<std::string> function_names;  // It loads those that `bundle` has.
   ConfigVersion version{};  // Of `bundle`, which takes too long to unpack on the event loop.
   PackedBundle bundle;
+  TableLayouts table_layouts;  // The load fails if those of this program differ.
 };
 
 // Makes an instance of a removed segment a spare again, unless it still has a cache.

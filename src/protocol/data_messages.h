@@ -23,6 +23,10 @@ struct LeaderHeader {
   std::uint32_t epoch = 0;    // Counts the times that the leader went back to resend.
   BatchIndex checkpoint = 0;  // The last batch whose commit entry is on a majority.
   RecoveryEpoch recovery_epoch = 0;
+  // Counts the times that the partition lost a build with uncommitted batches. No cache and no
+  // uncommitted result outlives such a loss. Shards ignore it, so they still detect other
+  // operations.
+  std::uint16_t lost_build_count = 0;
 };
 
 // Asks for an InstancePosition.
@@ -51,6 +55,7 @@ struct InstancePosition {
   BatchIndex processed_batch = 0;  // The process phase is done up to here.
   bool has_gap = false;            // A message of this epoch is missing.
   bool is_cut_from_shard = false;
+  BuildId build{};
 };
 
 // Replaces the instance's cache by the segment's tables as of the header's checkpoint.
@@ -114,6 +119,7 @@ struct BatchResult {
   BatchIndex batch = 0;
   std::vector<SharedBytes> results;  // An encoded FunctionResult for each function of the segment.
   SharedBytes parser_actions;        // Only from a segment that needs payload.
+  std::uint16_t lost_build_count = 0;
 };
 
 struct DetachInstance {
@@ -145,8 +151,9 @@ struct ShardRequestId {
   RecoveryEpoch recovery_epoch = 0;
   Phase phase = Phase::kProcess;
   BatchIndex batch = 0;
-  std::uint32_t epoch = 0;  // Counts the times that the instance resent; only echoed.
-  bool is_probe = false;    // Sent again after a timeout; only echoed.
+  std::uint32_t epoch = 0;             // Counts the times that the instance resent; only echoed.
+  bool is_probe = false;               // Sent again after a timeout; only echoed.
+  std::uint16_t lost_build_count = 0;  // Only echoed.
 };
 
 struct ShardRequest {

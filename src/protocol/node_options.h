@@ -14,6 +14,7 @@ struct NodeOptions {
   Timeouts timeouts;
   Duration report_interval = 200ms;
   std::uint64_t (*get_heap_byte_count)() = [] { return std::uint64_t{0}; };
+  ProgramVersion version;
 };
 
 }  // namespace chainkeeper

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include <fmt/core.h>
+
 #include "base/monotonic_time.h"
 #include "base/node_id.h"
 #include "config/chain_config.h"
@@ -29,6 +31,18 @@ using RecoveryEpoch = std::uint32_t;
 using PauseEpoch = std::uint64_t;
 
 constexpr bool is_paused(PauseEpoch epoch) { return epoch % 2 == 1; }
+
+// Identifies an executable. Two builds of a function may give different results. 0 is none.
+enum class BuildId : std::uint64_t {};
+
+inline std::string to_string(BuildId build) {
+  return fmt::format("{:016x}", static_cast<std::uint64_t>(build));
+}
+
+struct ProgramVersion {
+  std::string release;
+  BuildId build{1};
+};
 
 // A replication group: a partition, or a shard of a function.
 struct GroupId {

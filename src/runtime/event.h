@@ -16,6 +16,10 @@ inline constexpr std::string_view kPartitionRecoveredEvent = "partition_recovere
 // The event_type with which the store reports that a reload has added or removed functions.
 inline constexpr std::string_view kChainChangedEvent = "chain_changed";
 
+// The event_type with which the store reports that a segment runs on another build from `sequence`
+// on.
+inline constexpr std::string_view kBuildChangedEvent = "build_changed";
+
 // The event_type with which the store reports that stamp time and the hosts' wall clocks differ by
 // more than kMaxClockOffset. It is repeated at least every kClockOffsetInterval.
 inline constexpr std::string_view kClockOffsetEvent = "clock_offset";

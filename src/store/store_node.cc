@@ -24,7 +24,8 @@ NodeReport StoreNode::make_report() const {
                     .holds_only_shards = store_.options.holds_only_shards,
                     .document_revision = document_.revision,
                     .functions_hash = hash_functions(store_.layout),
-                    .stored_versions = store_.bundles.list_versions()};
+                    .stored_versions = store_.bundles.list_versions(),
+                    .version = store_.options.node.version};
   replicas_.visit_replicas([&](const Replica& replica) {
     report.replicas.push_back(replica.make_report());
     const Duration clock_offset = replica.get_clock_offset();
@@ -268,7 +269,10 @@ void StoreNode::join_cluster(const JoinCluster& command) {
                          command.spec_revision >= layout_revision_;
   if (store_.layout.cluster_id != 0 && !is_update) return;
   try {
-    store_.function_types = find_function_types(layout, registry_);
+    auto types = find_function_types(layout, registry_);
+    check_running_table_layouts(command.table_layouts,
+                                describe_shard_layouts(layout.functions, registry_));
+    store_.function_types = std::move(types);
     replicas_.erase_replicas([&](const GroupId& group) {
       const FunctionConfig* function = store_.layout.find_function(group.function_id);
       return function != nullptr && std::ranges::count(layout.functions, *function) == 0;

@@ -1,7 +1,9 @@
 #include "simulation/cluster.h"
 
+#include "chainkeeper/program.h"
 #include "instance/instance_node.h"
 #include "simulation/cache_checker.h"
+#include "simulation/digest_function.h"
 #include "simulation/require.h"
 #include "simulation/state_description.h"
 #include "store/store_node.h"
@@ -18,7 +20,7 @@ constexpr Duration kCacheCheckInterval = 5ms;
 
 Cluster::Cluster(Settings settings)
     : settings_(std::move(settings)),
-      chains_{load_chain(make_config_bundle(settings_, 0), settings_.registry)},
+      chains_{load_chain(make_config_bundle(settings_, 0), get_registry({}))},
       network_(scheduler_, settings_.seed),
       control_plane_(scheduler_, network_, settings_) {
   network_.get_conditions() = settings_.network;
@@ -206,7 +208,7 @@ bool Cluster::cancel_drains(const ClusterStatus& status) {
 
 ReloadRequest Cluster::make_reload_request(ConfigVersion replaced_version) {
   const LoadedChain& chain = chains_.emplace_back(
-      load_chain(make_config_bundle(settings_, std::ssize(chains_)), settings_.registry));
+      load_chain(make_config_bundle(settings_, std::ssize(chains_)), get_registry({})));
   return chainkeeper::make_reload_request(chain, replaced_version);
 }
 
@@ -232,7 +234,7 @@ Process& Cluster::start_store(std::size_t index) {
   return process;
 }
 
-Process& Cluster::start_instance(std::size_t index) {
+Process& Cluster::start_instance_of_build(std::size_t index, BuildId build) {
   Process& process =
       network_.replace_process(instances_, "instance", index, settings_.find_host_index(index));
   Settings whole_chain = settings_;
@@ -242,7 +244,8 @@ Process& Cluster::start_instance(std::size_t index) {
   InstanceOptions options{.node = make_node_options(process, index), .loads_in_background = false};
   const std::size_t segment_index = index / settings_.instance_count;
   if (segment_index < segments.size()) options.requested_segment = segments[segment_index].name;
-  process.start<InstanceNode>(process, settings_.registry, options);
+  options.node.version.build = build;
+  process.start<InstanceNode>(process, get_registry(build), options);
   control_plane_.register_node<InstanceNode>(process);
   return process;
 }
@@ -353,6 +356,18 @@ void Cluster::record_layout(const JoinCluster& command) {
   layout_ = command.layout;
   layout_revision_ = command.spec_revision;
   for (const FunctionConfig& function : layout_.functions) functions_[function.id] = function;
+}
+
+const FunctionRegistry& Cluster::get_registry(BuildId build) {
+  if (settings_.build_count == 1) return settings_.registry;
+  const auto get_build = [this, build](const std::string& function, std::uint32_t partition,
+                                       std::uint64_t sequence) {
+    return static_cast<std::uint64_t>(
+        build != BuildId{} ? build : oracle_->get_build(function, partition, sequence));
+  };
+  FunctionRegistry registry = get_builtin_functions();
+  registry.push_back(make_digest_type({get_build, settings_.builds_change_operations}));
+  return registries_.try_emplace(build, std::move(registry)).first->second;
 }
 
 void Cluster::start_traffic() {

@@ -66,7 +66,8 @@ class Cluster {
 
   // Each kills the process at `index`, if there is one, and starts a new incarnation.
   Process& start_store(std::size_t index);
-  Process& start_instance(std::size_t index);
+  Process& start_instance(std::size_t index) { return start_instance_of_build(index, BuildId{1}); }
+  Process& start_instance_of_build(std::size_t index, BuildId build);
   Process& start_edge(std::size_t index);
 
   const std::vector<Process*>& get_stores() const { return stores_; }
@@ -120,12 +121,15 @@ class Cluster {
   bool cancel_drains(const ClusterStatus& status);  // Returns whether there was one.
   void initialize(InitRequest init, const SnapshotMap& initial_snapshots);
   void record_layout(const JoinCluster& command);
+  // Build 0 is that of the verifier, which runs each packet as the build that was sent it.
+  const FunctionRegistry& get_registry(BuildId build);
   void start_traffic();
   void poll_collector();
   void poll_caches();
   void wait_for_outcomes();
 
   Settings settings_;
+  std::map<BuildId, FunctionRegistry> registries_;
   std::deque<LoadedChain> chains_;  // By revision.
   Duration wall_clock_offset_ = 1'800'000'000s;
   std::map<std::size_t, Duration> host_clock_offsets_;  // By store index.

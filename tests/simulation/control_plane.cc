@@ -4,7 +4,7 @@ namespace chainkeeper::simulation {
 namespace {
 
 // Shorter than the defaults, so that repairs happen while a run's other faults still do.
-constexpr ControllerOptions kControllerOptions{
+const ControllerOptions kControllerOptions{
     .node_timeout = 400ms, .settling_time = 200ms, .restart_timeout = 1s};
 constexpr Duration kLeaseDuration = 200ms;
 constexpr Duration kMaxPollInterval = 20ms;

@@ -16,6 +16,8 @@ struct DigestSettings {
   std::uint64_t salt = 0;
   Duration timeout{};
   std::uint32_t max_flow_count = 0;
+  std::string name;
+  DigestBuild build;
 };
 
 struct Digest {
@@ -70,8 +72,9 @@ class DigestSharedState final : public SharedState {
 
 class DigestFunction final : public Function {
  public:
-  DigestFunction(TableSetup& setup, const DigestSettings& settings)
+  DigestFunction(TableSetup& setup, const DigestSettings& settings, std::uint32_t partition)
       : settings_(settings),
+        partition_(partition),
         process_total_(setup, "process_total"),
         flows_(setup, "flows", {.max_row_count = settings.max_flow_count}),
         complete_total_(setup, "complete_total", {.phase = Phase::kComplete}),
@@ -88,7 +91,13 @@ class DigestFunction final : public Function {
   }
 
   void process_packet(const Packet& packet, Context& context) override {
-    const std::uint64_t word = mix_hash(hash_bytes(packet.payload, packet.sequence), packet.ip_id);
+    std::uint64_t word = mix_hash(hash_bytes(packet.payload, packet.sequence), packet.ip_id);
+    if (settings_.build.get_build) {
+      const std::uint64_t build =
+          settings_.build.get_build(settings_.name, partition_, packet.sequence);
+      context.emit_event("build", {{"value", build}});
+      if (settings_.build.changes_operations) word ^= build;
+    }
     const std::uint64_t digest = update_total(process_total_, word, context);
     const auto flow = flows_.find_or_insert(hash_value(packet.flow));
     if (!flow) return context.drop(DropReason::kFlowLimit);
@@ -154,29 +163,33 @@ class DigestFunction final : public Function {
   }
 
   DigestSettings settings_;
+  std::uint32_t partition_;
   DigestTable process_total_;
   DigestTable flows_;
   DigestTable complete_total_;
   DigestTable subscribers_;
 };
 
-FunctionFactory load_digest(ConfigReader& config, const AddressPlan& /*plan*/) {
+FunctionFactory load_digest(const DigestBuild& build, ConfigReader& config,
+                            const AddressPlan& /*plan*/) {
   const DigestSettings settings{
       .salt = static_cast<std::uint64_t>(config.get_integer("salt", 0, 0, 1'000'000)),
       .timeout = config.get_duration("timeout", 50ms),
-      .max_flow_count = static_cast<std::uint32_t>(config.get_integer("max_flows", 64, 1, 1024))};
-  return [settings](TableSetup& setup, std::uint32_t /*partition*/) {
-    return std::make_unique<DigestFunction>(setup, settings);
+      .max_flow_count = static_cast<std::uint32_t>(config.get_integer("max_flows", 64, 1, 1024)),
+      .name = config.get_string("name", "digest"),
+      .build = build};
+  return [settings](TableSetup& setup, std::uint32_t partition) {
+    return std::make_unique<DigestFunction>(setup, settings, partition);
   };
 }
 
 }  // namespace
 
-FunctionType make_digest_type() {
+FunctionType make_digest_type(const DigestBuild& build) {
   return {.name = "digest",
           .drop_reasons = {"flow_limit", "process_digest", "complete_digest"},
           .needs_payload = true,
-          .load = load_digest,
+          .load = std::bind_front(load_digest, build),
           .create_shared_state = [](SharedSetup& setup) {
             return std::make_unique<DigestSharedState>(setup);
           }};

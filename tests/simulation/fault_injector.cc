@@ -26,6 +26,9 @@ void FaultInjector::inject_faults(Duration duration) {
   if (cluster_.get_settings().absent_functions.size() > 1) {
     faults.insert(faults.end(), faults.size() / 4 + 1, &FaultInjector::reload_config);
   }
+  if (cluster_.get_settings().build_count > 1) {
+    faults.insert(faults.end(), faults.size() / 4 + 1, &FaultInjector::kill_instance);
+  }
   const Duration max_interval = random_.draw_element({20ms, 60ms, 200ms}) * time_scale_;
   Scheduler& scheduler = cluster_.get_scheduler();
   for (const Duration end = scheduler.get_time() + duration * time_scale_;
@@ -101,8 +104,10 @@ std::string FaultInjector::kill_store() {
 
 std::string FaultInjector::kill_instance() {
   const std::size_t index = random_.draw_below(cluster_.get_instances().size());
-  return kill_and_restart(*cluster_.get_instances()[index],
-                          [&cluster = cluster_, index] { cluster.start_instance(index); });
+  const auto build = static_cast<BuildId>(1 + fault_count_ % cluster_.get_settings().build_count);
+  return kill_and_restart(*cluster_.get_instances()[index], [&cluster = cluster_, index, build] {
+    cluster.start_instance_of_build(index, build);
+  });
 }
 
 std::string FaultInjector::restart_edge() {

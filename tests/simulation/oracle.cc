@@ -53,10 +53,14 @@ class Oracle::Source final : public PartitionSource {
 Oracle::Oracle(Network& network, const ClusterLayout& layout)
     : layout_(layout), partitions_(layout.partition_count) {
   network.add_observer([this](const Envelope& envelope) {
+    envelope.visit<InstancePosition>([&](const InstancePosition& position) {
+      instance_builds_[envelope.from] = position.build;
+    });
     envelope.visit<ProcessBatch>([&](const ProcessBatch& message) {
       const std::uint16_t partition = message.header.partition;
       const Chain& chain =
           envelope.from->get_node<StoreNode>().find_leader(partition)->get_state().get_chain();
+      record_build(message, chain, instance_builds_.at(envelope.to));
       const auto segment = std::ranges::find_if(
           chain.segments, [&](const SegmentConfig& other) { return chain.needs_payload(other); });
       const bool has_payload = segment != chain.segments.end();
@@ -64,6 +68,33 @@ Oracle::Oracle(Network& network, const ClusterLayout& layout)
       partitions_[partition].dispatched_messages.push_back({envelope.bytes, has_payload});
     });
   });
+}
+
+void Oracle::record_build(const ProcessBatch& message, const Chain& chain, BuildId build) {
+  const LeaderHeader& header = message.header;
+  const DispatchedBuild current{header.lost_build_count, build, message.first_sequence};
+  const SegmentConfig& segment = chain.get_segment_of(message.earlier_actions.size());
+  for (const FunctionConfig& function : segment.select_functions(chain.functions)) {
+    DispatchedBuild& known = partitions_[header.partition]
+                                 .builds[function.name]
+                                 .try_emplace(message.batch, current)
+                                 .first->second;
+    if (known.lost_build_count < current.lost_build_count) known = current;
+    require(known.build == build || known.lost_build_count > current.lost_build_count ||
+                !is_history_intact_,
+            "partition {}: two builds of {} were sent batch {}", header.partition, function.name,
+            message.batch);
+  }
+}
+
+BuildId Oracle::get_build(const std::string& function, std::uint32_t partition,
+                          std::uint64_t sequence) const {
+  BuildId build{};
+  for (const auto& [batch, dispatched] : partitions_[partition].builds.at(function)) {
+    if (dispatched.first_sequence > sequence) break;
+    build = dispatched.build;
+  }
+  return build;
 }
 
 void Oracle::add_outcome(std::uint32_t partition, const Record& record, const Outcome& outcome) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/data_messages.h"
 #include "simulation/network.h"
 #include "verify/verifier.h"
 
@@ -26,6 +27,10 @@ class Oracle {
   // Allows sequences to repeat, as they may after a group has lost committed state.
   void note_data_loss() { is_history_intact_ = false; }
 
+  // Returns the build of the instances that were last sent a record for `function`.
+  BuildId get_build(const std::string& function, std::uint32_t partition,
+                    std::uint64_t sequence) const;
+
   // Returns, by partition, the latest position of any outcome.
   std::vector<StampPosition> get_positions() const;
 
@@ -47,7 +52,14 @@ class Oracle {
     bool has_payload = false;  // Without it, an unanswered packet cannot be verified.
   };
 
+  struct DispatchedBuild {
+    std::uint16_t lost_build_count = 0;
+    BuildId build{};
+    std::uint64_t first_sequence = 0;
+  };
+
   struct Partition {
+    std::map<std::string, std::map<BatchIndex, DispatchedBuild>> builds;  // By function.
     RecordMap records;
     std::vector<DispatchedMessage> dispatched_messages;  // With repeats.
     std::uint64_t unanswered_count = 0;
@@ -56,11 +68,13 @@ class Oracle {
 
   class Source;
 
+  void record_build(const ProcessBatch& message, const Chain& chain, BuildId build);
   RecordMap complete_records(std::uint32_t partition, std::uint64_t end_sequence) const;
 
   ClusterLayout layout_;
 
   std::vector<Partition> partitions_;
+  std::map<const Process*, BuildId> instance_builds_;
   bool is_history_intact_ = true;
 };
 

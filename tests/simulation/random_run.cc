@@ -29,6 +29,7 @@ void draw_chain_changes(Settings& settings, Random& random) {
     const std::size_t last_index = settings.function_types.size() - 1;
     if (absent.contains(last_index - 1)) absent.erase(last_index);
   }
+  settings.build_count = random.draw_between(1, 3);
 }
 
 Settings draw_settings(std::uint64_t seed, int time_scale, Random& random) {

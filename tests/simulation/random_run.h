@@ -8,7 +8,7 @@
 
 namespace chainkeeper::simulation {
 
-// From this seed on, reloads also add and remove functions.
+// From this seed on, reloads also add and remove functions, and instances can have several builds.
 inline constexpr std::uint64_t kFirstChainChangeSeed = 100'000'000;
 
 struct RunResult {

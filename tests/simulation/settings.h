@@ -37,9 +37,13 @@ struct Settings {
   NetworkConditions network;
   Duration wall_clock_skew{};  // Between each store node and the next.
   std::function<void(std::uint32_t, BatchIndex, ByteView)> save_suspended_batch;
-  bool waits_for_convergence = true;  // Before the traffic starts.
-  bool allows_lost_outcomes = false;  // For runs in which edges expire.
-  bool allows_divergence = false;     // For runs that corrupt a replica.
+  // With more than 1, the digest functions of the builds differ, and a restarted instance may get
+  // any.
+  int build_count = 1;
+  bool builds_change_operations = false;  // As in DigestBuild.
+  bool waits_for_convergence = true;      // Before the traffic starts.
+  bool allows_lost_outcomes = false;      // For runs in which edges expire.
+  bool allows_divergence = false;         // For runs that corrupt a replica.
 
   std::size_t max_datagram_byte_count = 1472;
   bool sends_commands = true;

@@ -36,7 +36,8 @@ LeaderHeader CacheReplicator::make_header() const {
           context_.term,
           epoch_,
           context_.state.get_checkpoint().batch,
-          context_.state.get_recovery_epoch()};
+          context_.state.get_recovery_epoch(),
+          context_.state.get_lost_build_count()};
 }
 
 bool CacheReplicator::check_position(const InstancePosition& position, bool is_urgent) {

@@ -27,7 +27,9 @@ void Dispatcher::handle_position(const NodeId& from, const InstancePosition& pos
 }
 
 void Dispatcher::handle_result(const NodeId& from, BatchResult& result) {
-  if (result.recovery_epoch != context_.state.get_recovery_epoch()) return;
+  if (result.recovery_epoch != context_.state.get_recovery_epoch() ||
+      result.lost_build_count != context_.state.get_lost_build_count())
+    return;
   const auto router = std::ranges::find_if(
       routers_, [&](const SegmentRouter& other) { return other.has_link(from); });
   if (router == routers_.end() || result.batch > context_.state.get_stamped().batch) return;
@@ -87,7 +89,7 @@ MonotonicTime Dispatcher::poll() {
   }
   MonotonicTime deadline = MonotonicTime::max();
   for (SegmentRouter& router : routers_) deadline = std::min(deadline, router.poll());
-  if (!halt_reason_.empty()) return deadline;
+  if (!halt_reason_.empty() || context_.is_changing_build()) return deadline;
   bool has_more_work = false;
   for (std::size_t segment = 0; segment < routers_.size(); ++segment) {
     has_more_work |= dispatch_batches(segment);
@@ -99,7 +101,8 @@ MonotonicTime Dispatcher::poll() {
 void Dispatcher::fill_report(PartitionReport& report) const {
   for (const SegmentRouter& router : routers_)
     router.fill_report(report.segments.emplace_back(), report.alarm);
-  if (!halt_reason_.empty()) report.alarm = halt_reason_;
+  report.is_halted = !halt_reason_.empty();
+  if (report.is_halted) report.alarm = halt_reason_;
 }
 
 // A batch is in the state only once its stamp entry is committed, so none is dispatched earlier.

@@ -18,6 +18,7 @@ class InstanceLink {
   InstanceLink(LeaderContext& context, std::size_t segment_index, const NodeId& id);
 
   const NodeId& get_id() const { return id_; }
+  BuildId get_build() const { return build_; }  // 0 until its first position.
   bool is_warm() const { return cache_.is_warm(); }
   // A switch to such an instance delays no packet noticeably.
   bool is_ready_to_take_over() const;
@@ -58,6 +59,7 @@ class InstanceLink {
   LeaderContext& context_;
   std::uint8_t segment_index_;
   NodeId id_;
+  BuildId build_{};
   bool is_active_ = false;
   bool is_urgent_ = false;
   MonotonicTime work_start_time_;  // Of the activation, or the last dispatch to an empty window.

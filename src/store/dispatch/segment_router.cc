@@ -57,14 +57,18 @@ MonotonicTime SegmentRouter::poll() {
     penalize_link(*hedge_);
     end_hedge();
   }
+  awaits_build_change_ = false;
   select_active_link();
+  builds_.poll(active_, links_);
   update_hedge();
   return deadline;
 }
 
 std::optional<BatchIndex> SegmentRouter::get_next_batch() const {
-  if (active_ == nullptr || crashes_.is_suspended()) return std::nullopt;
-  return get_target()->get_next_batch();
+  if (active_ == nullptr || crashes_.is_suspended() || !builds_.has_logged_build(*active_))
+    return std::nullopt;
+  const std::optional<BatchIndex> batch = get_target()->get_next_batch();
+  return awaits_build_change_ && batch > dispatched_batch_ ? std::nullopt : batch;
 }
 
 void SegmentRouter::dispatch(ProcessBatch& message, std::size_t record_count) {
@@ -79,6 +83,7 @@ void SegmentRouter::fill_report(SegmentReport& report, std::string& alarm) const
   for (const auto& link : links_) {
     if (link->is_warm()) report.warm_instances.push_back(link->get_id());
   }
+  report.build = context_.state.get_build(segment_index_);
   report.pending_record_count = count_uncommitted_records();
   if (crashes_.has_alarm()) alarm = "suspended: " + crashes_.describe_crashes();
 }
@@ -127,19 +132,21 @@ void SegmentRouter::switch_to_better_link() {
     const Slowdown other_slowdown = context_.store.peers.get_slowdown(link->get_id());
     const bool may_move = link->has_lost_work() ? slowdown.may_return_work_to(other_slowdown)
                                                 : !other_slowdown.should_yield_to(slowdown);
+    const bool is_slower = slowdown.should_yield_to(other_slowdown);
+    if (!is_stalled && !is_slower && !(is_preferred && (may_move || !is_assigned))) continue;
+    awaits_build_change_ = !builds_.can_activate(*link, dispatched_batch_);
+    if (awaits_build_change_) continue;
     if (is_stalled) {
       penalize_link(*active_);
       record_failover(*link, "stalled");
-    } else if (slowdown.should_yield_to(other_slowdown)) {
+    } else if (is_slower) {
       active_->penalize();
       ++counters.slow_node_switch_count;
       log_switch(*link,
                  fmt::format("is descheduled {}% of the time", slowdown.descheduled_percent));
-    } else if (is_preferred && (may_move || !is_assigned)) {
+    } else {
       ++counters.instance_move_count;
       counters.moved_record_count += count_uncommitted_records();
-    } else {
-      continue;
     }
     return switch_to(link.get());
   }
@@ -171,6 +178,7 @@ void SegmentRouter::update_hedge() {
   }
   const auto standby = std::ranges::find_if(links_, [&](const auto& link) {
     return link.get() != active_ && link->is_ready_to_take_over() &&
+           link->get_build() == active_->get_build() &&
            !context_.store.peers.get_slowdown(link->get_id()).has_penalty;
   });
   if (standby == links_.end()) return;
@@ -203,7 +211,9 @@ void SegmentRouter::log_switch(const InstanceLink& replacement, std::string_view
 
 InstanceLink* SegmentRouter::find_replacement() const {
   for (const auto& link : links_) {
-    if (link->is_warm() && context_.store.peers.is_alive(link->get_id())) return link.get();
+    if (link->is_warm() && context_.store.peers.is_alive(link->get_id()) &&
+        builds_.can_activate(*link, dispatched_batch_))
+      return link.get();
     if (link->awaits_first_position() && !has_lost_instance_) break;
   }
   return nullptr;

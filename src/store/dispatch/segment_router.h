@@ -4,13 +4,15 @@
 #include <string>
 #include <vector>
 
+#include "store/dispatch/build_guard.h"
 #include "store/dispatch/crash_tracker.h"
 #include "store/dispatch/instance_link.h"
 
 namespace chainkeeper {
 
 // Chooses which of a segment's assigned instances gets a partition's batches. A result is a pure
-// function of the logs, so a switch needs no agreement, and either instance's result is good.
+// function of the logs, so a switch needs no agreement, and the result of either instance of one
+// build is good.
 //
 // While the active instance is paused, a standby gets its batches as a hedge. That is no failover:
 // the active instance stays so, and has the batches back as soon as it has caught up.
@@ -64,6 +66,9 @@ class SegmentRouter {
   BatchIndex accepted_batch_;
   BatchIndex dispatched_batch_;  // Starts at the last batch that an earlier leader may have sent.
   CrashTracker crashes_;
+  BuildGuard builds_{context_, segment_index_};
+  // A better instance has another build, so no further batch is dispatched until it takes over.
+  bool awaits_build_change_ = false;
 };
 
 }  // namespace chainkeeper

@@ -75,6 +75,13 @@ struct ChainEntry {
   Chain chain;
 };
 
+// The batches after the checkpoint run `segment` on `build`.
+struct BuildEntry {
+  std::string segment;
+  BuildId build{};
+  bool is_previous_lost = false;  // The previous build may have run some of them.
+};
+
 // Precedes the first stamp of a generation above 0.
 struct RecoveryEntry {
   Generation generation = 0;
@@ -92,8 +99,8 @@ struct ClockOffsetEntry {
   Duration offset{};
 };
 
-using PartitionEntry =
-    std::variant<StampEntry, CommitEntry, AcknowledgeEntry, AcknowledgeEventsEntry, AssignEntry,
-                 PauseEntry, RecoveryEntry, ShardRecoveryEntry, ClockOffsetEntry, ChainEntry>;
+using PartitionEntry = std::variant<StampEntry, CommitEntry, AcknowledgeEntry,
+                                    AcknowledgeEventsEntry, AssignEntry, PauseEntry, RecoveryEntry,
+                                    ShardRecoveryEntry, ClockOffsetEntry, ChainEntry, BuildEntry>;
 
 }  // namespace chainkeeper

@@ -28,8 +28,8 @@ void PartitionLeader::prefer_local_instances() {
 }
 
 Dispatcher& PartitionLeader::get_dispatcher() {
-  const BatchIndex chain_start = context_.state.get_chain_start();
-  if (std::exchange(chain_start_, chain_start) != chain_start) dispatcher_.emplace(context_);
+  const std::pair origin{context_.state.get_chain_start(), context_.state.get_lost_build_count()};
+  if (std::exchange(dispatcher_origin_, origin) != origin) dispatcher_.emplace(context_);
   return *dispatcher_;
 }
 

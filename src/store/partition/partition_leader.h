@@ -35,9 +35,11 @@ class PartitionLeader {
   LeaderContext context_;
   EdgeServer edges_;
   EventServer events_;
-  // Never empty; replaced in each recovery epoch, and for each chain.
+  // Never empty; replaced in each recovery epoch, for each chain, and when a build is lost.
   std::optional<Dispatcher> dispatcher_;
-  BatchIndex chain_start_ = context_.state.get_chain_start();  // Of the dispatcher.
+  // The state's chain start and lost build count when the dispatcher was created.
+  std::pair<BatchIndex, std::uint16_t> dispatcher_origin_{context_.state.get_chain_start(),
+                                                          context_.state.get_lost_build_count()};
   // Not empty from the proposal of a ShardRecoveryEntry until the dispatcher is replaced. It then
   // has the state's generations after all proposals.
   ShardGenerations proposed_shard_generations_;

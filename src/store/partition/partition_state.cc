@@ -147,6 +147,15 @@ void PartitionState::apply(ChainEntry& entry) {
   core_.next_chain = std::move(entry);
 }
 
+void PartitionState::apply(const BuildEntry& entry) {
+  ++core_.build_entry_count;
+  if (entry.is_previous_lost) ++core_.lost_build_count;
+  const std::optional<std::uint8_t> index = find_segment(core_.chain.segments, entry.segment);
+  if (index && std::exchange(core_.builds[*index], entry.build) != BuildId{}) {
+    core_.unreported_builds.push_back(entry);
+  }
+}
+
 // Takes effect at the checkpoint. A new function gets no rows, and no deltas in the retained
 // batches.
 void PartitionState::set_chain(Chain chain) {
@@ -169,6 +178,11 @@ void PartitionState::set_chain(Chain chain) {
   });
   for (const SegmentConfig& segment : core_.chain.segments) {
     if (!find_segment(chain.segments, segment.name)) core_.named_assignment.erase(segment.name);
+  }
+  const std::vector<BuildId> old_builds = std::exchange(core_.builds, {});
+  for (const SegmentConfig& segment : chain.segments) {
+    const std::optional<std::uint8_t> index = find_segment(core_.chain.segments, segment.name);
+    core_.builds.push_back(index ? old_builds[*index] : BuildId{});
   }
   core_.chain = std::move(chain);
   core_.chain_start = checkpoint_.batch;
@@ -231,6 +245,11 @@ ByteWriter PartitionState::make_store_events(const StampedBatch& batch) {
   }
   if (const auto clock = core_.clock_offsets.extract(batch.get_index())) {
     write_event(kClockOffsetEvent, {{"offset_seconds", to_seconds(clock.mapped().offset)}});
+  }
+  for (const BuildEntry& entry : std::exchange(core_.unreported_builds, {})) {
+    write_event(kBuildChangedEvent, {{"segment", entry.segment},
+                                     {"build", to_string(entry.build)},
+                                     {"previous_lost", entry.is_previous_lost}});
   }
   if (core_.chain_end == batch.get_index()) {
     const Json fields{{"functions", core_.next_chain.chain.list_function_names()},

@@ -115,6 +115,11 @@ class PartitionState final : public StateMachine {
     return core_.chain_end.value_or(get_stamped().batch);
   }
 
+  // Returns 0 until the segment's first BuildEntry.
+  BuildId get_build(std::size_t segment_index) const { return core_.builds[segment_index]; }
+  std::uint32_t get_build_entry_count() const { return core_.build_entry_count; }
+  std::uint16_t get_lost_build_count() const { return core_.lost_build_count; }
+
   const InstanceAssignment& get_assignment() const { return core_.assignment; }
   const NamedAssignment& get_named_assignment() const { return core_.named_assignment; }
   ReplicatedTables& get_tables(std::size_t function_index) { return tables_[function_index]; }
@@ -140,7 +145,11 @@ class PartitionState final : public StateMachine {
     Chain chain;
     BatchIndex chain_start = 0;
     ChainEntry next_chain;  // The last one; it is obsolete unless its reload is stamped.
-    std::optional<BatchIndex> chain_end;  // The uncommitted batch of that reload.
+    std::optional<BatchIndex> chain_end;        // The uncommitted batch of that reload.
+    std::vector<BuildId> builds;                // By segment.
+    std::vector<BuildEntry> unreported_builds;  // The next commit gives each an event.
+    std::uint32_t build_entry_count = 0;
+    std::uint16_t lost_build_count = 0;
     NamedAssignment named_assignment;
     InstanceAssignment assignment;  // Follows from the named one and the chain.
     std::map<std::uint16_t, std::uint64_t> drop_counts;  // By stage << 8 | reason.
@@ -165,6 +174,7 @@ class PartitionState final : public StateMachine {
   void apply(const AcknowledgeEventsEntry& entry);
   void apply(AssignEntry& entry);
   void apply(ChainEntry& entry);
+  void apply(const BuildEntry& entry);
   void apply(const PauseEntry& entry) { core_.pause_epoch = entry.epoch; }
   void apply(const RecoveryEntry& entry);
   void apply(const ShardRecoveryEntry& entry);

@@ -1,6 +1,7 @@
 // Reloads that add or remove functions.
 #include <gmock/gmock.h>
 
+#include "runtime/payload_waiver.h"
 #include "simulation/random_run.h"
 #include "simulation/scenarios/scenario.h"
 #include "store/replica/replica.h"
@@ -118,6 +119,23 @@ TEST_F(ChainChangeTest, VerifiesRandomFaults) {
   for (std::uint64_t seed = kFirstChainChangeSeed; seed < kFirstChainChangeSeed + 40; ++seed) {
     EXPECT_EQ(run_seed(seed).violation, std::nullopt) << "seed " << seed;
   }
+}
+
+TEST_F(ChainChangeTest, ReusesAnIdAfterAllOthers) {
+  settings.function_types = {"digest", "digest"};
+  settings.joined_functions = {1};
+  settings.absent_functions = {{1}, {}};
+  settings.partition_count = 1;
+  settings.mean_burst_interval = 200ms;
+  Cluster& cluster = start_cluster();
+  std::vector<int> ids;
+  while (ids.size() < 250) {
+    ids.push_back(change_chain(cluster).back());
+    EXPECT_NE(get_stage_bit(to_stage(ids.back())), get_stage_bit(to_stage(0)));
+    change_chain(cluster);
+  }
+  EXPECT_EQ(std::ranges::count(ids, 1), 2);
+  cluster.require_progress();
 }
 
 }  // namespace

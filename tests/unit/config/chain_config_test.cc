@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "base/monotonic_time.h"
@@ -260,6 +261,23 @@ TEST_F(ChainConfigTest, AllowsReloadToAppendPublicPrefixesOnly) {
               ThrowsMessage<InputError>(HasSubstr("public_prefixes can only be appended")));
   EXPECT_THAT([&] { check_change(kFilter + "[cluster]\npartitions = 8"); },
               ThrowsMessage<InputError>(HasSubstr("cluster.partitions cannot change")));
+}
+
+TEST_F(ChainConfigTest, AllowsReloadToAddAndRemoveFunctionsButNotToChangeThem) {
+  const auto check_change = [&](std::string_view functions) {
+    const auto parse = [&](std::string_view list) {
+      const std::string text =
+          fmt::format("network.subscriber_prefixes = ['10.0.0.0/8']\nfunction = [{}]", list);
+      return parse_chain_config({"chain.toml", text}, registry_);
+    };
+    check_reload(parse("{type = 'filter', name = 'a'}, {type = 'filter', name = 'b'}"),
+                 parse(functions));
+  };
+  EXPECT_NO_THROW(check_change("{type = 'filter', name = 'c'}, {type = 'filter', name = 'b'}"));
+  EXPECT_THAT([&] { check_change("{type = 'filter', name = 'b'}, {type = 'filter', name = 'a'}"); },
+              ThrowsMessage<InputError>(HasSubstr("a precedes b")));
+  EXPECT_THAT([&] { check_change("{type = 'filter', name = 'b', shards = 2}"); },
+              ThrowsMessage<InputError>(HasSubstr("the shard count of function b cannot change")));
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "control/table_layouts.h"
+#include "runtime/table_layouts.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-// Describes how a program lays out its rows, so that saved state is never read in another layout.
+// Describes how a program lays out its rows, so that state is never read in another layout.
 #pragma once
 
 #include <cstdint>
@@ -35,5 +35,11 @@ void check_table_layouts(const TableLayouts& saved, const TableLayouts& current)
 
 // Returns those of `layouts` that belong to one of `functions`.
 TableLayouts select_table_layouts(TableLayouts layouts, std::span<const FunctionConfig> functions);
+
+// The same for a node that joins a running cluster, and only for the owners in `current`.
+void check_running_table_layouts(TableLayouts running, const TableLayouts& current);
+
+TableLayouts describe_shard_layouts(std::span<const FunctionConfig> functions,
+                                    const FunctionRegistry& registry);
 
 }  // namespace chainkeeper

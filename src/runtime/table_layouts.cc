@@ -1,4 +1,4 @@
-#include "control/table_layouts.h"
+#include "runtime/table_layouts.h"
 
 #include <algorithm>
 
@@ -91,6 +91,27 @@ TableLayouts select_table_layouts(TableLayouts layouts, std::span<const Function
     selected.insert(layouts.extract(describe_shards(function)));
   }
   return selected;
+}
+
+void check_running_table_layouts(TableLayouts running, const TableLayouts& current) {
+  std::erase_if(running, [&](const auto& entry) { return !current.contains(entry.first); });
+  try {
+    check_table_layouts(running, current);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("this build needs a planned stop: {}", error.what()));
+  }
+}
+
+TableLayouts describe_shard_layouts(std::span<const FunctionConfig> functions,
+                                    const FunctionRegistry& registry) {
+  TableLayouts layouts;
+  for (const FunctionConfig& function : functions) {
+    if (function.shard_count == 0) continue;
+    const FunctionType& type = get_function_type(registry, function.type);
+    layouts[describe_shards(function)] =
+        describe_tables(type.state_version, ShardExecutor(type).get_tables());
+  }
+  return layouts;
 }
 
 }  // namespace chainkeeper

@@ -1,0 +1,120 @@
+// Instances of two builds. The oracle requires that no batch reaches both.
+#include "instance/instance_node.h"
+#include "simulation/scenarios/scenario.h"
+#include "store/store_node.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+constexpr BuildId kNewBuild{2};
+
+class UpgradeTest : public Scenario {
+ protected:
+  UpgradeTest() {
+    settings.function_types = {"digest", "digest"};
+    settings.partition_count = 1;
+    settings.build_count = 2;
+    settings.builds_change_operations = true;
+  }
+
+  // Starts two spares of the new build, and drains the old instances of the first segment.
+  static void start_upgrade(Cluster& cluster) {
+    for (const std::size_t index : {4, 5}) cluster.start_instance_of_build(index, kNewBuild);
+    cluster.run_for(300ms);
+    const std::vector<Process*>& instances = cluster.get_instances();
+    const DrainRequest request{{instances[0]->get_id(), instances[1]->get_id()}};
+    ASSERT_EQ(cluster.call_controller(request).code, ReplyCode::kAccepted);
+  }
+
+  // Replaces both instances of the first segment while their batches are uncommitted.
+  void lose_old_build(Cluster& cluster) {
+    withhold_commits(200ms);
+    cluster.run_for(100ms);
+    for (const std::size_t index : {0, 1}) cluster.start_instance_of_build(index, kNewBuild);
+    cluster.start_store(get_store_index(*wait_for_leader(kFirstPartition).process));
+  }
+
+  void wait_for_new_build(Cluster& cluster) {
+    cluster.wait_until("the new build",
+                       [&] { return get_partition_report(0).segments[0].build == kNewBuild; });
+  }
+};
+
+TEST_F(UpgradeTest, SwitchesBuildsAtOneStamp) {
+  settings.mean_burst_interval = 200us;
+  Cluster& cluster = start_cluster();
+  start_upgrade(cluster);
+  wait_for_new_build(cluster);
+  cluster.finish();
+  EXPECT_GT(count_events(R"("value":1})"), 0);
+  EXPECT_GT(count_events(R"("value":2})"), 0);
+  EXPECT_EQ(sum_counter(&NodeCounters::instance_failover_count), 0);
+}
+
+TEST_F(UpgradeTest, ReplaysOnTheOldBuildAlthoughTheNewOneIsPreferred) {
+  Cluster& cluster = start_cluster();
+  withhold_commits(3s);
+  start_upgrade(cluster);
+  cluster.wait_until("four warm instances", [&] {
+    return get_partition_report(0).segments[0].warm_instances.size() == 4;
+  });
+  cluster.get_network().kill(get_active_instance(0));
+  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+
+  wait_for_new_build(cluster);
+  EXPECT_GT(cluster.get_wire_monitor().get_reproduced_count(), 0);
+  cluster.finish();
+}
+
+TEST_F(UpgradeTest, ContinuesExactlyAfterTheLossOfABuildWithTheSameOperations) {
+  settings.builds_change_operations = false;
+  Cluster& cluster = start_cluster();
+  bool has_lost_build = false;
+  observe<ProcessBatch>([&](const Envelope&, const ProcessBatch& batch) {
+    has_lost_build |= batch.header.lost_build_count > 0;
+  });
+  lose_old_build(cluster);
+  cluster.finish();
+  EXPECT_TRUE(has_lost_build);
+}
+
+TEST_F(UpgradeTest, HaltsUntilRecoverAfterTheLossOfABuildWithOtherOperations) {
+  Cluster& cluster = start_cluster();
+  lose_old_build(cluster);
+  cluster.wait_for_status("the halt", [](const ClusterStatus& status) {
+    return status.groups[0].partition && status.groups[0].partition->is_halted;
+  });
+
+  cluster.note_data_loss();
+  ASSERT_EQ(cluster.call_controller(RecoverRequest{{{kFirstPartition, 0}}}).code,
+            ReplyCode::kAccepted);
+  cluster.require_progress();
+}
+
+TEST_F(UpgradeTest, RefusesNodesWithAnotherStateVersion) {
+  settings.build_count = 1;
+  Cluster& cluster = start_cluster();
+  static FunctionRegistry registry = settings.registry;
+  registry.back().state_version = 1;
+  Process& store = cluster.get_network().add_process("store:new");
+  store.start<StoreNode>(
+      store, registry,
+      StoreOptions{.node = {.name = store.get_name()}, .read_wall_clock = [] { return Time(); }});
+  cluster.get_control_plane().register_node<StoreNode>(store);
+  Process& instance = cluster.get_network().add_process("instance:new");
+  instance.start<InstanceNode>(
+      instance, registry,
+      InstanceOptions{.node = {.name = instance.get_name()}, .loads_in_background = false});
+  cluster.get_control_plane().register_node<InstanceNode>(instance);
+  cluster.call_controller(ScaleRequest{0, 3});
+
+  cluster.wait_for_status("two refusals", [](const ClusterStatus& status) {
+    return std::ranges::count_if(status.nodes, [](const NodeStatus& node) {
+             return node.error.find("needs a planned stop") != std::string::npos;
+           }) == 2;
+  });
+  cluster.finish();
+}
+
+}  // namespace
+}  // namespace chainkeeper::simulation
