@@ -26,6 +26,9 @@ set_source_files_properties(unit/bench/traffic_test.cc PROPERTIES COMPILE_OPTION
 # Unoptimized, its 1,000 randomized runs take minutes with sanitizers.
 target_compile_options(raft_test PRIVATE -O1)
 
+chainkeeper_add_test(format unit/format chainkeeper_cli)
+target_compile_definitions(format_test PRIVATE SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
+
 add_subdirectory(cluster)
 foreach(module control launcher)
   chainkeeper_add_test(${module} unit/${module} chainkeeper_cluster_support chainkeeper_store

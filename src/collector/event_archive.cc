@@ -168,7 +168,13 @@ bool EventArchive::load_checkpoint(Time now) {
   }
   checkpoint_ = decode<Checkpoint>(reader);
   checkpoint_.format_1_cursors.clear();
-  if (!reader.is_at_end()) progress_ = decode<Progress>(reader);
+  if (!reader.is_at_end()) {
+    if (const auto version = ByteReader(reader).read<std::uint32_t>(); version != kFormatVersion) {
+      throw InputError(fmt::format("{} has format version {}, and this program reads 1 to {}",
+                                   path.string(), version, kFormatVersion));
+    }
+    progress_ = decode<Progress>(reader);
+  }
   // If an operator has moved the file, the last lines may be repeated, but are never lost.
   if (get_file_size() < checkpoint_.offset) {
     std::string lines = std::move(checkpoint_.lines);

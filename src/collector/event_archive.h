@@ -50,7 +50,9 @@ class EventArchive {
   // Returns once the added events are durable.
   void commit_events(Time now);
 
- private:
+  // Covers the checkpoint and coverage files.
+  static constexpr std::uint32_t kFormatVersion = 2;
+
   struct Checkpoint {
     std::uint64_t cluster_id = 0;
     ClockMode clock_mode = ClockMode::kLive;
@@ -62,11 +64,13 @@ class EventArchive {
 
   // Follows the Checkpoint in its file, except in format 1.
   struct Progress {
+    std::uint32_t format_version = kFormatVersion;
     CollectorId collector_id = 0;
     std::vector<EventReader::Cursor> cursors;
     PartitionRanges file_ranges;  // Of the current file.
   };
 
+ private:
   bool load_checkpoint(Time now);
   void save_checkpoint() const;
   void write_files() const;

@@ -16,8 +16,6 @@ namespace chainkeeper {
 namespace {
 
 constexpr std::string_view kMagic = "CKSTATE\n";
-// Also covers the layout of pages, the hash of subscribers to partitions, and that of shard keys.
-constexpr std::uint32_t kFormatVersion = 2;
 constexpr std::size_t kChecksumBytes = sizeof(std::uint64_t);
 constexpr const char* kManifestFile = "manifest";
 
@@ -44,7 +42,7 @@ template <typename... Parts>
 void write_checked_file(const std::filesystem::path& path, const Parts&... parts) {
   ByteWriter content;
   content.write_bytes(get_text_bytes(kMagic));
-  content.write(kFormatVersion);
+  content.write(kSavedStateFormatVersion);
   (encode(content, parts), ...);
   content.write<std::uint64_t>(XXH3_64bits(content.data(), content.size()));
   std::filesystem::create_directories(path.parent_path());
@@ -63,9 +61,9 @@ Content read_checked_file(const std::filesystem::path& path) {
     ByteReader reader(bytes.get_view());
     if (get_text(reader.read_bytes(kMagic.size())) != kMagic)
       throw DecodeError("its signature is wrong");
-    if (const auto version = reader.read<std::uint32_t>(); version != kFormatVersion) {
+    if (const auto version = reader.read<std::uint32_t>(); version != kSavedStateFormatVersion) {
       throw InputError(fmt::format("{} has format version {}, and this program reads only {}",
-                                   path.string(), version, kFormatVersion));
+                                   path.string(), version, kSavedStateFormatVersion));
     }
     const std::size_t checked_byte_count = bytes.size() - kChecksumBytes;
     if (load_unaligned<std::uint64_t>(bytes.data() + checked_byte_count) !=

@@ -12,6 +12,9 @@
 
 namespace chainkeeper {
 
+// Also covers the layout of pages, the hash of subscribers to partitions, and that of shard keys.
+inline constexpr std::uint32_t kSavedStateFormatVersion = 2;
+
 // One pause of one cluster. Its groups do not change, so saving it twice gives an equivalent set.
 struct SavedSetId {
   std::uint64_t cluster_id = 0;

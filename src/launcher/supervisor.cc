@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "control/controller_client.h"
+#include "launcher/supervisor_messages.h"
 
 namespace chainkeeper {
 namespace {
@@ -25,34 +26,6 @@ constexpr int kStopSignal = SIGQUIT;
 
 std::atomic<bool> is_down_requested;
 std::atomic<bool> is_stop_requested;
-
-// The supervisor has a transport of its own, so these can reuse the controller's message types.
-struct StartInstances {
-  static constexpr MessageType kType = ControlRequest::kType;
-  std::string segment;
-  std::uint32_t count = 0;
-};
-
-struct SupervisorReply {
-  static constexpr MessageType kType = ControlReply::kType;
-  std::vector<NodeId> ids;
-  std::string error;
-};
-
-struct RestartProcess {
-  static constexpr MessageType kType = MessageType::kRequestReport;
-  std::string name;
-};
-
-struct StopProcesses {
-  static constexpr MessageType kType = MessageType::kNodeReport;
-  std::vector<NodeId> ids;
-};
-
-struct SetExecutable {
-  static constexpr MessageType kType = MessageType::kJoinCluster;
-  std::string path;
-};
 
 SupervisorReply stop_processes(LocalCluster& cluster, const StopProcesses& request) {
   std::vector<LocalProcess> processes = cluster.list_processes();

@@ -10,13 +10,12 @@ constexpr std::string_view kPacketsFileName = "packets.bin";
 constexpr std::string_view kStoreFileName = "store.bin";
 constexpr std::string_view kMagic = "chainkeeper record\n";
 // Raise it when the encoding, or a table or a result of a built-in function, changes.
-constexpr std::uint32_t kFormatVersion = 4;
 
 void write_record_file(const std::filesystem::path& path,
                        const std::function<void(OutputFile&)>& write_content) {
   OutputFile file(path);
   file.write(kMagic);
-  file.write(get_bytes(kFormatVersion));
+  file.write(get_bytes(kRecordFormatVersion));
   write_content(file);
   file.flush();
 }
@@ -30,9 +29,9 @@ MappedFile read_record_file(const std::filesystem::path& path, Parser parse) {
   }
   try {
     ByteReader reader(file.get_view().subspan(kMagic.size()));
-    if (const auto version = reader.read<std::uint32_t>(); version != kFormatVersion) {
+    if (const auto version = reader.read<std::uint32_t>(); version != kRecordFormatVersion) {
       throw InputError(fmt::format("{}: the format version is {}, and this program reads {}",
-                                   path.string(), version, kFormatVersion));
+                                   path.string(), version, kRecordFormatVersion));
     }
     parse(reader);
   } catch (const DecodeError& error) {

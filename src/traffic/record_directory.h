@@ -11,6 +11,8 @@
 
 namespace chainkeeper {
 
+inline constexpr std::uint32_t kRecordFormatVersion = 4;
+
 struct RecordedStore {
   std::uint64_t random_seed = 0;
   ConfigBundle bundle;

@@ -136,7 +136,6 @@ class PartitionState final : public StateMachine {
   // Returns the end of the last stamped batch that has a reload record, or 0.
   std::uint64_t get_reload_end_sequence() const { return core_.reload_end_sequence; }
 
- private:
   // Everything that a snapshot has besides the checkpoint and the tables.
   struct Core {
     std::deque<StampedBatch> pending_batches;  // Stamped, and not committed.
@@ -165,6 +164,7 @@ class PartitionState final : public StateMachine {
     ShardGenerations shard_generations;
   };
 
+ private:
   static std::vector<SharedBytes*> list_buffers(Core& core);
 
   void apply_stamp(LogIndex index, StampEntry& entry);

@@ -38,7 +38,6 @@ class ShardState final : public StateMachine {
   bool add_to_digest(PageDigest& digest) override;
   void fill_report(ReplicaReport& report) const override;
 
- private:
   struct ExecutedRequest {
     BatchIndex batch = 0;
     std::uint64_t first_index = 0;
@@ -63,6 +62,7 @@ class ShardState final : public StateMachine {
     void trim_requests(BatchIndex committed_batch);
   };
 
+ private:
   ShardReply answer_request(const ShardEntry& entry);
   ExecutedRequest execute_request(const ShardEntry& entry, Origin& origin, std::uint64_t digest,
                                   std::size_t operation_count);

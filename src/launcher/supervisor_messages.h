@@ -1,0 +1,36 @@
+// Requests to the supervisor of a local cluster. It has a transport of its own, so these can reuse
+// the types of other messages.
+#pragma once
+
+#include "control/controller_messages.h"
+
+namespace chainkeeper {
+
+struct StartInstances {
+  static constexpr MessageType kType = ControlRequest::kType;
+  std::string segment;
+  std::uint32_t count = 0;
+};
+
+struct SupervisorReply {
+  static constexpr MessageType kType = ControlReply::kType;
+  std::vector<NodeId> ids;
+  std::string error;
+};
+
+struct RestartProcess {
+  static constexpr MessageType kType = MessageType::kRequestReport;
+  std::string name;
+};
+
+struct StopProcesses {
+  static constexpr MessageType kType = MessageType::kNodeReport;
+  std::vector<NodeId> ids;
+};
+
+struct SetExecutable {
+  static constexpr MessageType kType = MessageType::kJoinCluster;
+  std::string path;
+};
+
+}  // namespace chainkeeper
