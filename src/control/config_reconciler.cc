@@ -1,5 +1,7 @@
 #include "control/config_reconciler.h"
 
+#include <set>
+
 #include "control/chain_change.h"
 
 namespace chainkeeper {
@@ -18,6 +20,20 @@ bool contains_version(const std::vector<ConfigVersion>& versions, ConfigVersion 
 bool lacks_version(const NodeReport& instance, ConfigVersion version) {
   return !contains_version(instance.loaded_versions, version) &&
          !contains_version(instance.loading_versions, version);
+}
+
+// An instance that has left the placement can be the only one of its build, and must then finish
+// the batches that it may have started.
+std::set<NodeId> list_needed_instances(const ClusterView& view, const Placement& placement,
+                                       std::size_t segment) {
+  std::set<NodeId> ids;
+  for (const Candidate& instance : placement.segments[segment].instances) ids.insert(instance.id);
+  for (const GroupView& group : view.groups) {
+    if (const PartitionReport* report = group.find_partition_report()) {
+      ids.insert(report->assignment[segment].begin(), report->assignment[segment].end());
+    }
+  }
+  return ids;
 }
 
 void unload_removed_segments(const ClusterView& view, CommandSender& sender) {
@@ -109,11 +125,13 @@ bool ConfigReconciler::load_segments(const ClusterView& view, const Placement& p
   bool is_loaded = true;
   std::size_t byte_count = 0;
   for (std::size_t segment = 0; segment < placement.segments.size(); ++segment) {
-    for (const Candidate& instance : placement.segments[segment].instances) {
-      const KnownNode* node = view.registry.find_live_node(instance.id);
+    for (const NodeId& id : list_needed_instances(view, placement, segment)) {
+      const KnownNode* node = view.registry.find_live_node(id);
       if (node == nullptr) continue;
       for (const auto& [version, bundle] : bundles) {
-        is_loaded &= contains_version(node->report.loaded_versions, version);
+        is_loaded &=
+            contains_version(node->report.loaded_versions, version) ||
+            std::ranges::count(placement.segments[segment].instances, id, &Candidate::id) == 0;
         if (!lacks_version(node->report, version) ||
             byte_count > kMaxUnacknowledgedBundleByteCount) {
           continue;

@@ -169,6 +169,7 @@ void Cluster::wait_for_status(std::string_view description,
 
 void Cluster::wait_for_convergence() {
   wait_for_status("the controller to converge", [&](const ClusterStatus& status) {
+    if (status.is_converged) record_layout({*status.layout, layout_revision_});
     return !cancel_drains(status) && status.is_converged && status.is_redundant() &&
            is_fully_redundant();
   });
