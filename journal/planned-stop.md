@@ -21,6 +21,14 @@ Only the chosen design was built. The others were rejected on paper.
 A shard's high-water marks are not saved, because they belong to partition generations that the new
 cluster lacks. The first request of each origin sets its mark, as after a recovery.
 
+## Why a set is consistent
+
+The controller stores an odd pause revision (first called an epoch), and each partition logs it and stamps nothing
+after it. Once every partition has committed its batches, and so its shared operations, each shard logs the revision. A
+leader offers its snapshot only if it is flushed at that revision, so a replaced one cannot. The manifest is written
+last, and only if the revision and the generations are unchanged. A controller that finds a later revision in a group
+than in its spec adopts it; the set's directory is then unknown, so `resume` needs `--state-dir`.
+
 ## Measurements
 
 One run on the shared 32-core machine, with other builds running: 1,000,048 flows through four

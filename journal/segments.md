@@ -9,7 +9,7 @@ leader parsed it once more to write descriptors (`roofline.md`).
 
 A segment is the unit of dispatch, placement and scaling. State, deltas, shard requests and results stay per
 function, so the log entries, the saved state and the verifier did not change, and a planned stop can change the
-segments. Segments are still named by index, not by a stable ID.
+segments. Stable IDs came later (`chain-changes.md`).
 
 - One parsed batch serves all functions. Function k + 1 takes it when function k has run its complete phase, and
   so no longer reads it. Each function keeps its own position, so one that waits for a shard holds up no earlier one.

@@ -194,6 +194,7 @@ Json make_status_json(const ClusterStatus& status, const FunctionRegistry& regis
     const SegmentStatus& segment = status.get_segment(config.name);
     for (const FunctionConfig& function : config.select_functions(status.config.chain.functions)) {
       json["functions"].push_back({{"name", function.name},
+                                   {"id", function.id},
                                    {"type", function.type},
                                    {"segment", config.name},
                                    {"instances", segment.placement.instances.size()},
