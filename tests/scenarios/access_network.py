@@ -18,6 +18,7 @@ START, STOP = 1, 2
 RETRANSMIT_SECONDS = 0.5
 PROBE_BYTES, MARKER_BYTES = 1400, 28
 SERVER_ADDRESS = 0xc0000201
+UDP_SEGMENT = 103  # Linux then sends several datagrams with one call.
 
 Address = tuple[str, int]
 
@@ -103,9 +104,10 @@ class AccessNetwork:
             self.send_request(token, 0)
         else:
             self.probes[session.number] = script, 0
-            for frame in [encode_probe(session, PROBE_BYTES)] * 4:
-                self.router.sendto(frame, self.gateway)
-            self.router.sendto(encode_probe(session, MARKER_BYTES), self.gateway)
+            probe = encode_probe(session, PROBE_BYTES)
+            self.router.sendmsg([probe] * 4 + [encode_probe(session, MARKER_BYTES)],
+                                [(socket.SOL_UDP, UDP_SEGMENT, struct.pack("H", len(probe)))], 0,
+                                self.gateway)
 
     def send_request(self, token: int, attempt: int) -> None:
         if token in self.requests:

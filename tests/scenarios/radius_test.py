@@ -134,7 +134,7 @@ class HandoverTest(RadiusTest):
         self.assertEqual(
             {row["key"]: row["value"]["identity"] for row in self.list_rows("--table=sessions")},
             {str(IPv4Address(session.address)): {"user_name": str(session.number)}
-             for session in self.sessions[SESSION_COUNT:]})
+             for session in self.sessions})
         self.check_lookups()
 
     def generate_attaches(self, faults: list[Callable[[], None]]) -> Iterator[Script]:
