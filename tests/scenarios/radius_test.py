@@ -3,7 +3,6 @@
 CHAINKEEPER_SESSION_COUNT sets the number of addresses, which then all change hands once.
 """
 
-import json
 import os
 import random
 import subprocess
@@ -118,10 +117,11 @@ class HandoverTest(RadiusTest):
             self.send_signal(SIGSTOP, "store:1")
             Timer(0.3, self.send_signal, (SIGCONT, "store:1")).start()
 
-        faults = [restart_listener, lambda: self.send_signal(SIGKILL, "nat:0"), pause_store,
-                  lambda: self.send_signal(SIGKILL, "rate_limiter:0", "ids:0"),
-                  lambda: self.send_signal(SIGKILL, "store:0")]
-        for phase_faults in ([], faults):
+        faults: list[Callable[[], None]] = [
+            restart_listener, lambda: self.send_signal(SIGKILL, "nat:0"), pause_store,
+            lambda: self.send_signal(SIGKILL, "rate_limiter:0", "ids:0"),
+            lambda: self.send_signal(SIGKILL, "store:0")]
+        for phase_faults in (faults[:0], faults):
             start_time = time.monotonic()
             network.run_scripts(self.generate_attaches(phase_faults), ATTACHES_PER_SECOND,
                                 max_active_count=SESSION_COUNT // 50)
@@ -163,15 +163,15 @@ class HandoverTest(RadiusTest):
     def check_lookups(self) -> None:
         """Checks every session against the events, and a sample against the look-up."""
         self.wait_for_events()
+        events = parse_json_lines(self.run_command("events", "--type=nat_block"))
         allocations = {
             (event["public_ip"], event["first_port"], int(event["identity"]["user_name"])): event
-            for event in map(json.loads, self.run_command("events", "--type=nat_block").splitlines())
-            if event["action"] == "allocate" and "identity" in event}
+            for event in events if event["action"] == "allocate" and "identity" in event}
         self.assertEqual(len(allocations), len(self.sessions))
         sample = set(self.random.sample(range(len(self.sessions)), 10))
         for number, (_, address, port) in self.results.items():
             event = allocations[address, port - port % 128, number]
-            for flags in ([f"--port={port}"], []) if number in sample else ():
+            for flags in [[f"--port={port}"], []] if number in sample else []:
                 leases = parse_json_lines(self.run_command(
                     "events", "--json", "--public-ip", address, "--at", event["timestamp"], *flags))
                 self.assertEqual([lease["identity"] for lease in leases

@@ -67,6 +67,14 @@ class Process final : public Transport {
   const NodeId& get_id() const override { return id_; }
   void send_encoded_message(const NodeId& to, const MessageBuffer& message) override;
   void send_encoded_datagram(const SocketAddress& to, ByteView datagram) override;
+  void send_bulk_datagram(const SocketAddress& to, const BulkDatagram& datagram) override {
+    // A new leader announces itself before it knows the edge. Any tag covers all of that header.
+    has_sent_partial_tag_ |= !datagram.is_authenticated_whole && !datagram.body.empty() &&
+                             DatagramType{datagram.header[0]} != DatagramType::kTunnel;
+    Transport::send_bulk_datagram(to, datagram);
+  }
+  // Counts only the streams between edges and leaders.
+  bool has_sent_partial_tag() const { return has_sent_partial_tag_; }
   StreamStatus get_stream_status(const NodeId& peer) const override;
   void disconnect(const NodeId& peer) override;
 
@@ -125,6 +133,7 @@ class Process final : public Transport {
   Duration max_input_delay_ = kDefaultMaxInputDelay;
   Duration byte_duration_{};
   Duration send_queue_end_time_{};
+  bool has_sent_partial_tag_ = false;
   bool is_hung_ = false;
   bool refuses_connections_ = false;
   bool is_output_discarded_ = false;
