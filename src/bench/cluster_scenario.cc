@@ -50,7 +50,8 @@ class ScenarioRunner {
         },
         fmt::format("{} packets were in flight", total_count));
     spdlog::info("scaling the IDS from {} to {} instances", old_count, old_count + added_count);
-    client_.send_request(ScaleRequest{segment, old_count + added_count});
+    client_.send_request(
+        ScaleRequest{status_.layout->segments[segment].name, old_count + added_count});
     client_.wait_for_status(
         [&](const ClusterStatus& status) {
           const SegmentStatus& ids = status.segments[segment];

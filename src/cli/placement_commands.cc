@@ -21,13 +21,13 @@ struct PlacementOptions : OperatorOptions {
 };
 
 // Returns the segment's placement once every partition runs as planned.
-SegmentPlacement wait_for_segment(ControllerClient& client, std::size_t segment) {
+SegmentPlacement wait_for_segment(ControllerClient& client, const std::string& segment) {
   const auto is_done = [&](const ClusterStatus& status) {
-    return status.segments.at(segment).is_settled();
+    return status.get_segment(segment).is_settled();
   };
   return client
       .wait_for_status(is_done, "every partition ran on its instance; the change continues")
-      .segments[segment]
+      .get_segment(segment)
       .placement;
 }
 
@@ -43,7 +43,7 @@ std::vector<std::size_t> list_moved_partitions(const SegmentPlacement& before,
 int run_scale(const PlacementOptions& options) {
   OperatorSession session(options);
   const std::uint8_t segment = get_segment_index(*session.status.layout, options.segment);
-  const ScaleRequest request{segment, options.instance_count};
+  const ScaleRequest request{options.segment, options.instance_count};
   check_scale_request(request, *session.status.layout, session.status.config);
   if (const auto local = find_local_endpoints(options.cluster)) {
     const std::uint32_t drained_count = session.status.count_drained_instances(segment);
@@ -52,7 +52,7 @@ int run_scale(const PlacementOptions& options) {
                           options.instance_count + drained_count);
   }
   session.client.send_request(request);
-  const SegmentPlacement after = wait_for_segment(session.client, segment);
+  const SegmentPlacement after = wait_for_segment(session.client, options.segment);
   if (after.instances.size() < options.instance_count) {
     throw std::runtime_error(
         fmt::format("{} runs on {} of {} instances; it will use the next ones that start",
@@ -91,7 +91,7 @@ int run_move(const PlacementOptions& options) {
                        : options.partitions;
   session.client.send_request(make_move_request(status, segment, partitions, targets[0]));
 
-  const SegmentPlacement after = wait_for_segment(session.client, segment);
+  const SegmentPlacement after = wait_for_segment(session.client, options.segment);
   Json moves = Json::array();
   std::string text;
   for (const std::size_t partition : list_moved_partitions(before, after)) {

@@ -29,7 +29,7 @@ InitRequest make_init_request(const LoadedChain& chain, ClockMode clock_mode,
 MoveRequest make_move_request(const ClusterStatus& status, std::size_t segment_index,
                               const std::vector<std::uint16_t>& partitions, const NodeId& target) {
   const std::vector<InstancePair>& pairs = status.segments.at(segment_index).placement.partitions;
-  MoveRequest request{static_cast<std::uint8_t>(segment_index)};
+  MoveRequest request{status.layout->segments[segment_index].name};
   for (const std::uint16_t partition : partitions) {
     if (partition >= pairs.size()) {
       throw InputError(fmt::format("partition {} does not exist; the cluster has {} partitions",
@@ -37,8 +37,8 @@ MoveRequest make_move_request(const ClusterStatus& status, std::size_t segment_i
     }
     const NodeId& instance = target.is_empty() ? pairs[partition].standby : target;
     if (instance.is_empty()) {
-      throw InputError(fmt::format("{} has no second instance to move to; use `scale` first",
-                                   status.layout->segments[segment_index].name));
+      throw InputError(
+          fmt::format("{} has no second instance to move to; use `scale` first", request.segment));
     }
     request.active_instances[partition] = instance;
   }

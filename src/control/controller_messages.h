@@ -29,12 +29,12 @@ struct InitRequest {
 
 // Also ends the effect of earlier moves.
 struct ScaleRequest {
-  std::uint8_t segment_index = 0;
+  std::string segment;  // Its name, or that of one of its functions.
   std::uint32_t instance_count = 0;
 };
 
 struct MoveRequest {
-  std::uint8_t segment_index = 0;
+  std::string segment;                               // Its name, or that of one of its functions.
   std::map<std::uint16_t, NodeId> active_instances;  // By partition.
 };
 

@@ -27,20 +27,20 @@ class SpecEditor {
   }
 
   void operator()(const ScaleRequest& request) {
-    get_segment(request.segment_index) = {.instance_count = request.instance_count};
+    next_.segments[get_segment_index(next_.layout, request.segment)] = {.instance_count =
+                                                                            request.instance_count};
     check_scale_request(request, next_.layout, next_.config);
   }
 
   void operator()(const MoveRequest& request) {
-    PinnedPartitions& pins = get_segment(request.segment_index).pins;
-    const std::vector<NodeId> instances =
-        placement_.segments[request.segment_index].list_instance_nodes();
+    const std::size_t index = get_segment_index(next_.layout, request.segment);
+    PinnedPartitions& pins = next_.segments[index].pins;
+    const std::vector<NodeId> instances = placement_.segments[index].list_instance_nodes();
     if (!std::ranges::is_permutation(instances, pins.instances)) pins = {instances};
     for (const auto& [partition, instance] : request.active_instances) {
       if (!contains_node(instances, instance)) {
         throw InputError(fmt::format("the target {} is not a running instance of {}",
-                                     to_string(instance.address),
-                                     next_.layout.segments[request.segment_index].name));
+                                     to_string(instance.address), request.segment));
       }
       pins.active_instances[partition] = instance;
     }
@@ -119,11 +119,6 @@ class SpecEditor {
       const PartitionReport* report = group.find_partition_report();
       return report != nullptr && report->config_version == version;
     });
-  }
-
-  SegmentSpec& get_segment(std::size_t index) {
-    if (index < next_.segments.size()) return next_.segments[index];
-    throw InputError(fmt::format("function index {} does not exist", index));
   }
 
   bool remains(const KnownNode* node) const {
@@ -228,8 +223,8 @@ void check_scale_request(const ScaleRequest& request, const ClusterLayout& layou
     throw InputError(fmt::format("the instance count is {}, expected 1 to {}",
                                  request.instance_count, kMaxInstanceCount));
   }
-  const auto index =
-      find_segment(config.chain.segments, layout.segments[request.segment_index].name);
+  const auto index = find_segment(config.chain.segments,
+                                  layout.segments[get_segment_index(layout, request.segment)].name);
   if (index && config.chain.segments[*index].scaling.is_enabled()) {
     const ScalingPolicy& policy = config.chain.segments[*index].scaling;
     if (request.instance_count < policy.min_instance_count ||

@@ -183,7 +183,7 @@ void FaultTask::scale_segment(ControllerClient& client, std::uint32_t count) {
       wait_for_layout(client).count_drained_instances(fault_.target.index);
   wait_for_nodes(client,
                  context_.cluster.start_instances(fault_.target.name, count + drained_count));
-  client.send_request(ScaleRequest{static_cast<std::uint8_t>(fault_.target.index), count});
+  client.send_request(ScaleRequest{fault_.target.name, count});
 }
 
 void FaultTask::move_partitions(ControllerClient& client) {

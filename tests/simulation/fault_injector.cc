@@ -245,10 +245,10 @@ std::string FaultInjector::stop_etcd() {
 }
 
 std::string FaultInjector::scale_segment() {
-  const ScaleRequest request{draw_segment(),
+  const ScaleRequest request{cluster_.get_layout().segments[draw_segment()].name,
                              static_cast<std::uint32_t>(random_.draw_between(1, 4))};
   cluster_.get_operator().send_request(request);
-  return fmt::format("scale function {} to {}", request.segment_index, request.instance_count);
+  return fmt::format("scale {} to {}", request.segment, request.instance_count);
 }
 
 std::string FaultInjector::move_partitions() {

@@ -104,7 +104,7 @@ TEST_F(RegressionTest, OldSpecIsNotChangedBeforeTheStoreNodesReport) {
   control_plane.start_controller(0);
   // These changes would take the old spec's revision past that of the store nodes' copy.
   for (std::uint32_t count = 0; count < 10; ++count) {
-    cluster.get_operator().send_request(ScaleRequest{0, 1 + count % 2});
+    cluster.get_operator().send_request(ScaleRequest{"digest_0", 1 + count % 2});
     cluster.run_for(200ms);
   }
   EXPECT_EQ(control_plane.get_etcd_write_count(), write_count);

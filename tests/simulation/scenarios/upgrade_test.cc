@@ -106,7 +106,7 @@ TEST_F(UpgradeTest, RefusesNodesWithAnotherStateVersion) {
       instance, registry,
       InstanceOptions{.node = {.name = instance.get_name()}, .loads_in_background = false});
   cluster.get_control_plane().register_node<InstanceNode>(instance);
-  cluster.call_controller(ScaleRequest{0, 3});
+  cluster.call_controller(ScaleRequest{"digest_0", 3});
 
   cluster.wait_for_status("two refusals", [](const ClusterStatus& status) {
     return std::ranges::count_if(status.nodes, [](const NodeStatus& node) {

@@ -52,7 +52,7 @@ TEST_F(AutoscalerTest, FollowsARampFromFourToTwelveInstancesAndBack) {
 
 TEST_F(AutoscalerTest, IgnoresBurstsAndDips) {
   start_cluster(20);
-  cluster.send_request(ScaleRequest{0, 8});
+  cluster.send_request(ScaleRequest{"nat", 8});
   for (int round = 0; round < 3; ++round) {
     apply_load(8, 1500ms);
     apply_load(0, 7s);
@@ -73,8 +73,9 @@ TEST_F(AutoscalerTest, TakesOnlyTheSparesThatExistAndSurvivesAnElection) {
 
 TEST_F(AutoscalerTest, KeepsTheCountWithinTheConfiguredRange) {
   start_cluster(20);
-  EXPECT_THAT(cluster.send_request(ScaleRequest{0, 13}).reason, HasSubstr("max_instances (12)"));
-  cluster.send_request(ScaleRequest{0, 10});
+  EXPECT_THAT(cluster.send_request(ScaleRequest{"nat", 13}).reason,
+              HasSubstr("max_instances (12)"));
+  cluster.send_request(ScaleRequest{"nat", 10});
   const LoadedChain next = load_test_chain(kScaledPartitionCount, 4, "max_instances = 5");
   cluster.send_request(
       ReloadRequest{chain.version, make_config_revision(next), pack_bundle(next.bundle)});

@@ -104,7 +104,7 @@ TEST_F(ControllerTest, StartsRedundantGroupsWithWarmStandbysAndThenSendsNothing)
 
 TEST_F(ControllerTest, InitNeedsEnoughStoresAndHappensOnce) {
   cluster.add_stores(2);
-  EXPECT_THAT(cluster.send_request(ScaleRequest{0, 1}), IsRejectedWith("run `init` first"));
+  EXPECT_THAT(cluster.send_request(ScaleRequest{"nat", 1}), IsRejectedWith("run `init` first"));
   EXPECT_THAT(cluster.send_request(make_init(kClusterId)), IsRejectedWith("2 store nodes"));
   start_cluster(1);
   EXPECT_THAT(cluster.send_request(make_init(kClusterId)), IsAccepted());
@@ -184,7 +184,7 @@ TEST_F(ControllerTest, DissolvesASetWhoseDeadMemberDoesNotReturn) {
 
 TEST_F(ControllerTest, ScaleAndMoveChangeOnlyThePartitionsThatTheyMust) {
   const std::vector<NodeId> initial = list_active_instances(start_cluster(3, 6), 0);
-  ASSERT_THAT(cluster.send_request(ScaleRequest{0, 4}), IsAccepted());
+  ASSERT_THAT(cluster.send_request(ScaleRequest{"nat", 4}), IsAccepted());
   const ClusterStatus scaled = cluster.wait_until_converged();
   EXPECT_EQ(count_differences(initial, list_active_instances(scaled, 0)), kPartitionCount / 2);
 
@@ -193,7 +193,7 @@ TEST_F(ControllerTest, ScaleAndMoveChangeOnlyThePartitionsThatTheyMust) {
   cluster.replace_controller();
   const std::vector<NodeId> moved = list_active_instances(cluster.wait_until_converged(), 0);
   EXPECT_EQ(count_differences(list_active_instances(scaled, 0), moved), 3);
-  EXPECT_THAT(cluster.send_request(MoveRequest{0, {{0, stores[0]}}}),
+  EXPECT_THAT(cluster.send_request(MoveRequest{"nat", {{0, stores[0]}}}),
               IsRejectedWith("not a running instance"));
 }
 
@@ -212,7 +212,7 @@ TEST_F(ControllerTest, SegmentWithoutInstancesGetsTheNextSpare) {
 
 TEST_F(ControllerTest, NewOrPausedControllerMovesNothing) {
   start_cluster(7, 7);
-  ASSERT_THAT(cluster.send_request(ScaleRequest{1, 3}), IsAccepted());
+  ASSERT_THAT(cluster.send_request(ScaleRequest{"scan_detector", 3}), IsAccepted());
   cluster.wait_until_converged();
   cluster.command_counts.clear();
 
@@ -231,7 +231,7 @@ TEST_F(ControllerTest, AdoptsTheNewestSpecFromStoresWhenEtcdIsOldEmptyOrOfAnothe
   ClusterSpec foreign_spec = old_spec;
   foreign_spec.layout.cluster_id = 99;
   foreign_spec.revision = 1000;
-  ASSERT_THAT(cluster.send_request(ScaleRequest{0, 3}), IsAccepted());
+  ASSERT_THAT(cluster.send_request(ScaleRequest{"nat", 3}), IsAccepted());
   cluster.wait_until_converged();
   const std::string expected = encode_spec(cluster.stored_spec.value());
   cluster.command_counts.clear();

@@ -128,12 +128,12 @@ TEST_F(LocalityTest, MoveAndScaleTakePrecedenceOverLocality) {
   EXPECT_EQ(count_remote_actives(cluster.wait_until_converged()), 2);
 
   const NodeId added = cluster.add_instances(1).front();
-  cluster.send_request(ScaleRequest{0, 4});
+  cluster.send_request(ScaleRequest{"nat", 4});
   const ClusterStatus scaled = cluster.wait_until_converged();
   EXPECT_EQ(scaled.find_node(added)->primary_count, 3);
   EXPECT_EQ(count_remote_actives(scaled), 3);
 
-  cluster.send_request(ScaleRequest{0, 3});
+  cluster.send_request(ScaleRequest{"nat", 3});
   expect_local_layout();
 }
 
