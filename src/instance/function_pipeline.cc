@@ -67,10 +67,10 @@ void FunctionPipeline::handle_reply(ShardReply& reply) {
   if (id.batch > finished_ && id.batch <= get_processed_batch()) {
     if (status == ShardStatus::kExecuted) accept_reply(reply);
     // The requests that follow a mismatch get kGap, and a resend would only repeat that.
-    if (status == ShardStatus::kMismatch) ++epoch_;
-    if (status == ShardStatus::kGap && id.epoch == epoch_) resend_requests();
+    if (status == ShardStatus::kMismatch) ++attempt_;
+    if (status == ShardStatus::kGap && id.attempt == attempt_) resend_requests();
   }
-  if (id.is_probe && id.epoch == epoch_ && has_lost_request(id.shard.index)) resend_requests();
+  if (id.is_probe && id.attempt == attempt_ && has_lost_request(id.shard.index)) resend_requests();
 }
 
 void FunctionPipeline::accept_reply(ShardReply& reply) {
@@ -88,7 +88,7 @@ void FunctionPipeline::accept_reply(ShardReply& reply) {
 }
 
 void FunctionPipeline::resend_requests() {
-  ++epoch_;
+  ++attempt_;
   resend_time_ = context_.now;
   std::set<std::pair<Phase, std::uint16_t>> started_streams;
   for (OpenBatch* batch : open_batches_) {
@@ -102,7 +102,7 @@ void FunctionPipeline::resend_requests() {
 // A shard that is only slow must not get its whole backlog again, so a timeout repeats just the
 // oldest request for each shard.
 void FunctionPipeline::send_probes() {
-  ++epoch_;
+  ++attempt_;
   resend_time_ = context_.now;
   std::set<std::uint16_t> probed_shards;
   for (OpenBatch* batch : open_batches_) {
@@ -119,7 +119,7 @@ bool FunctionPipeline::has_lost_request(std::uint16_t shard) const {
   return std::ranges::any_of(open_batches_, [&](OpenBatch* batch) {
     return std::ranges::any_of(
         get_part(*batch).requests, [&](const FunctionBatch::Request& request) {
-          return request.shard == shard && !request.reply && request.epoch != epoch_;
+          return request.shard == shard && !request.reply && request.attempt != attempt_;
         });
   });
 }
@@ -156,7 +156,7 @@ void FunctionPipeline::add_requests(OpenBatch& batch, Phase phase) {
 
 void FunctionPipeline::send_request(OpenBatch& batch, FunctionBatch::Request& request,
                                     bool is_oldest, bool is_probe) {
-  request.epoch = epoch_;
+  request.attempt = attempt_;
   const GroupId shard = GroupId::for_shard(function_.id, request.shard);
   const NodeId& leader = context_.locator->get_location(shard).leader;
   if (leader.is_empty()) return context_.locator->refresh(shard, context_.now);
@@ -165,7 +165,7 @@ void FunctionPipeline::send_request(OpenBatch& batch, FunctionBatch::Request& re
   context_.shard_requests.send_request(
       leader,
       ShardRequest{{shard, partition_, generation_, recovery_epoch_, request.phase, batch.index,
-                    epoch_, is_probe, lost_build_count_},
+                    attempt_, is_probe, lost_build_count_},
                    operations.first_index,
                    checkpoint_,
                    is_oldest,

@@ -76,7 +76,7 @@ class FunctionPipeline {
   std::vector<ByteView> shard_results_;
 
   std::size_t unanswered_count_ = 0;
-  std::uint32_t epoch_ = 0;
+  std::uint32_t attempt_ = 0;
   MonotonicTime progress_time_;
   MonotonicTime resend_time_;
 };

@@ -23,7 +23,7 @@ struct FunctionBatch {
   struct Request {
     Phase phase = Phase::kProcess;
     std::uint16_t shard = 0;
-    std::uint32_t epoch = 0;  // In which it was last sent.
+    std::uint32_t attempt = 0;  // In which it was last sent.
     std::optional<ShardReply> reply;
   };
 

@@ -12,10 +12,10 @@ constexpr Duration kAbandonTimeout = 20s;
 }  // namespace
 
 bool PartitionCache::accept_header(const NodeId& from, const LeaderHeader& header) {
-  const auto order =
-      std::tie(header.generation, header.recovery_epoch, header.lost_build_count, header.term,
-               header.epoch) <=> std::tie(header_.generation, header_.recovery_epoch,
-                                          header_.lost_build_count, header_.term, header_.epoch);
+  const auto order = std::tie(header.generation, header.recovery_epoch, header.lost_build_count,
+                              header.term, header.attempt) <=>
+                     std::tie(header_.generation, header_.recovery_epoch, header_.lost_build_count,
+                              header_.term, header_.attempt);
   if (std::is_lt(order)) return false;
   if (std::is_gt(order)) {
     has_reported_gap_ = false;
@@ -163,7 +163,7 @@ void PartitionCache::send_halt() {
 }
 
 InstancePosition PartitionCache::make_position(CacheState state) const {
-  InstancePosition position{partition_, header_.generation, header_.term, header_.epoch, state};
+  InstancePosition position{partition_, header_.generation, header_.term, header_.attempt, state};
   position.build = context_.build;
   return position;
 }

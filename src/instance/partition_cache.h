@@ -53,7 +53,7 @@ class PartitionCache {
   NodeId leader_;
   LeaderHeader header_;  // The newest one.
   MonotonicTime contact_time_;
-  bool has_reported_gap_ = false;  // In this epoch.
+  bool has_reported_gap_ = false;  // In this attempt.
 
   std::optional<SegmentPipeline> pipeline_;
   ShardGenerations shard_generations_;  // Those whose results the pipeline may use.

@@ -20,7 +20,7 @@ struct LeaderHeader {
   std::uint16_t partition = 0;
   Generation generation = 0;
   std::uint64_t term = 0;
-  std::uint32_t epoch = 0;    // Counts the times that the leader went back to resend.
+  std::uint32_t attempt = 0;  // Counts the times that the leader went back to resend.
   BatchIndex checkpoint = 0;  // The last batch whose commit entry is on a majority.
   RecoveryEpoch recovery_epoch = 0;
   // Counts the times that the partition lost a build with uncommitted batches. No cache and no
@@ -49,11 +49,11 @@ struct InstancePosition {
   std::uint16_t partition = 0;
   Generation generation = 0;
   std::uint64_t term = 0;
-  std::uint32_t epoch = 0;
+  std::uint32_t attempt = 0;
   CacheState state = CacheState::kUnavailable;  // kUnavailable: the segment is not loaded.
   BatchIndex finished_batch = 0;   // Both phases and all operations are done up to here.
   BatchIndex processed_batch = 0;  // The process phase is done up to here.
-  bool has_gap = false;            // A message of this epoch is missing.
+  bool has_gap = false;            // A message of this attempt is missing.
   bool is_cut_from_shard = false;
   BuildId build{};
 };
@@ -151,7 +151,7 @@ struct ShardRequestId {
   RecoveryEpoch recovery_epoch = 0;
   Phase phase = Phase::kProcess;
   BatchIndex batch = 0;
-  std::uint32_t epoch = 0;             // Counts the times that the instance resent; only echoed.
+  std::uint32_t attempt = 0;           // Counts the times that the instance resent; only echoed.
   bool is_probe = false;               // Sent again after a timeout; only echoed.
   std::uint16_t lost_build_count = 0;  // Only echoed.
 };

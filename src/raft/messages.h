@@ -22,8 +22,8 @@ struct RaftEntry {
 struct AppendRequest {
   Term term = 0;
   // Changes whenever the leader rewinds this follower. The leader ignores responses of other
-  // epochs, so one lost message causes one retransmission, however many requests followed it.
-  std::uint64_t epoch = 0;
+  // attempts, so one lost message causes one retransmission, however many requests followed it.
+  std::uint64_t attempt = 0;
   LogIndex previous_index = 0;
   Term previous_term = 0;
   LogIndex commit_index = 0;
@@ -35,7 +35,7 @@ enum class AppendStatus : std::uint8_t { kAccepted, kRejected, kEmptyReplica };
 
 struct AppendResponse {
   Term term = 0;
-  std::uint64_t epoch = 0;
+  std::uint64_t attempt = 0;
   AppendStatus status = AppendStatus::kAccepted;
   LogIndex match_index = 0;     // If rejected, the next previous_index that the leader should try.
   LogIndex rejected_index = 0;  // If rejected, the previous_index of the request.

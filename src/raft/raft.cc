@@ -139,7 +139,7 @@ void Raft::reset_log(const SnapshotMetadata& base) {
 }
 
 void Raft::handle(const NodeId& from, AppendRequest& request, MonotonicTime now) {
-  AppendResponse rejection{.epoch = request.epoch,
+  AppendResponse rejection{.attempt = request.attempt,
                            .status = AppendStatus::kRejected,
                            .rejected_index = request.previous_index};
   if (accept_leader(from, request.term, now)) {
@@ -147,8 +147,8 @@ void Raft::handle(const NodeId& from, AppendRequest& request, MonotonicTime now)
     const bool is_match = request.previous_index <= commit_index_ ||
                           log_.contains(request.previous_index, request.previous_term);
     was_append_rejected_ = is_empty() || !is_match;
-    if (was_append_rejected_ || request.epoch != leader_epoch_) send_acknowledgement();
-    leader_epoch_ = request.epoch;
+    if (was_append_rejected_ || request.attempt != leader_attempt_) send_acknowledgement();
+    leader_attempt_ = request.attempt;
     if (!was_append_rejected_) return append_from_leader(request);
     if (is_empty()) rejection.status = AppendStatus::kEmptyReplica;
     const bool has_gap = request.previous_index > get_last_index();
@@ -174,8 +174,8 @@ void Raft::append_from_leader(AppendRequest& request) {
 void Raft::send_acknowledgement() {
   if (!unsent_match_index_) return;
   host_.send_raft_message(
-      leader_,
-      AppendResponse{.term = term_, .epoch = leader_epoch_, .match_index = *unsent_match_index_});
+      leader_, AppendResponse{
+                   .term = term_, .attempt = leader_attempt_, .match_index = *unsent_match_index_});
   unsent_match_index_.reset();
 }
 

@@ -174,7 +174,7 @@ class Raft {
   // What the leader knows about one other member.
   struct Follower {
     NodeId id;
-    std::uint64_t epoch = 0;
+    std::uint64_t attempt = 0;
     LogIndex match_index = 0;
     LogIndex sent_index = 0;
     LogIndex sent_commit_index = 0;
@@ -302,7 +302,7 @@ class Raft {
   LogIndex trim_index_ = 0;
   LogIndex min_snapshot_index_ = 0;
 
-  std::uint64_t leader_epoch_ = 0;  // The epoch of the leader's latest request.
+  std::uint64_t leader_attempt_ = 0;  // The attempt of the leader's latest request.
   std::optional<LogIndex> unsent_match_index_;
   bool was_append_rejected_ = false;
   MonotonicTime leader_contact_time_;
@@ -312,7 +312,7 @@ class Raft {
   MonotonicTime last_pre_vote_time_;
 
   std::optional<Leadership> leadership_;
-  std::uint64_t last_epoch_ = 0;
+  std::uint64_t last_attempt_ = 0;
 };
 
 }  // namespace chainkeeper

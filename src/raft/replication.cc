@@ -53,9 +53,10 @@ Raft::Follower* Raft::find_follower(const NodeId& id) {
   return const_cast<Follower*>(std::as_const(*this).find_follower(id));
 }
 
-// Starts an epoch whose first request follows `sent_index`, or the compacted index if it is higher.
+// Starts an attempt whose first request follows `sent_index`, or the compacted index if it is
+// higher.
 void Raft::rewind(Follower& follower, LogIndex sent_index) {
-  follower.epoch = ++last_epoch_;
+  follower.attempt = ++last_attempt_;
   follower.sent_index = std::max(sent_index, log_.get_compacted_index());
   follower.acknowledged_offset = log_.get_end_offset(follower.sent_index);
   follower.is_probe_due = true;
@@ -74,7 +75,7 @@ void Raft::handle(const NodeId& from, const AppendResponse& response, MonotonicT
   Follower* follower = find_follower(from);
   if (follower == nullptr || response.term != term_) return;
   follower->silent_interval_count = 0;
-  if (response.epoch != follower->epoch || response.match_index > get_last_index()) return;
+  if (response.attempt != follower->attempt || response.match_index > get_last_index()) return;
   if (response.status == AppendStatus::kAccepted) {
     handle_acceptance(*follower, response.match_index);
     note_round_trip(*follower, now);
@@ -99,7 +100,7 @@ void Raft::handle_acceptance(Follower& follower, LogIndex match_index) {
 void Raft::handle_rejection(Follower& follower, const AppendResponse& response) {
   const bool is_replica_empty = response.status == AppendStatus::kEmptyReplica;
   if (!is_replica_empty && response.rejected_index <= follower.match_index) {
-    // Either the response was reordered or the follower was cleared. A new epoch shows which.
+    // Either the response was reordered or the follower was cleared. A new attempt shows which.
     rewind(follower, follower.match_index);
     follower.match_index = 0;
   } else if (is_replica_empty || response.rejected_index <= log_.get_compacted_index()) {
@@ -243,7 +244,7 @@ MonotonicTime Raft::get_probe_time(const Follower& follower) const {
 
 void Raft::send_append(Follower& follower, MonotonicTime now) {
   AppendRequest request{.term = term_,
-                        .epoch = follower.epoch,
+                        .attempt = follower.attempt,
                         .previous_index = follower.sent_index,
                         .previous_term = log_.get_term(follower.sent_index),
                         .commit_index = commit_index_,

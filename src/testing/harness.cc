@@ -22,14 +22,14 @@ constexpr std::size_t kMaxWaiverEntryCount = 65'536;
 
 class Harness::Implementation {
  public:
-  struct Stage {
+  struct FunctionState {
     std::unique_ptr<FunctionExecutor> executor;
     ReplicatedTables replica;
     FunctionOutput output;
   };
 
   struct Partition {
-    std::vector<Stage> stages;
+    std::vector<FunctionState> functions;
     std::uint64_t next_sequence = 0;
     std::uint64_t next_record_number = 0;  // Also counts ticks.
     WaiverTable waivers{kMaxWaiverEntryCount};
@@ -46,7 +46,8 @@ class Harness::Implementation {
         shards[function].push_back(std::make_unique<ShardExecutor>(get_type(function)));
       }
       for (std::size_t partition = 0; partition < partitions.size(); ++partition) {
-        partitions[partition].stages.emplace_back().executor = make_executor(partition, function);
+        partitions[partition].functions.emplace_back().executor =
+            make_executor(partition, function);
       }
     }
   }
@@ -103,10 +104,11 @@ class Harness::Implementation {
     full_batch_.write_parser_actions(parser_actions);
 
     std::vector<ActionList> actions{{parser_actions.get_view(), {}}};
-    for (std::size_t function = 0; function < partition.stages.size(); ++function) {
-      Stage& stage = partition.stages[function];
-      run_stage(function, stage, get_type(function).needs_payload ? full_batch_ : header_batch_);
-      actions.push_back(stage.output.get_action_list());
+    for (std::size_t function = 0; function < partition.functions.size(); ++function) {
+      FunctionState& function_state = partition.functions[function];
+      run_function(function, function_state,
+                   get_type(function).needs_payload ? full_batch_ : header_batch_);
+      actions.push_back(function_state.output.get_action_list());
       full_batch_.apply_actions(actions.back());
       header_batch_.apply_actions(actions.back());
     }
@@ -138,7 +140,7 @@ class Harness::Implementation {
   void visit_table_sets(Visitor visit) {
     for (std::size_t function = 0; function < shards.size(); ++function) {
       for (Partition& partition : partitions) {
-        visit(function, partition.stages[function].executor->get_tables());
+        visit(function, partition.functions[function].executor->get_tables());
       }
       for (const auto& shard : shards[function]) visit(function, shard->get_tables());
     }
@@ -155,26 +157,26 @@ class Harness::Implementation {
   std::size_t delta_byte_count = 0;
 
  private:
-  void run_stage(std::size_t function, Stage& stage, const ParsedBatch& batch) {
+  void run_function(std::size_t function, FunctionState& function_state, const ParsedBatch& batch) {
     std::vector<ByteWriter> results(shards[function].size());
     std::vector<ByteView> result_views(results.size());
     const auto execute_operations = [&](Phase phase) {
       for (std::size_t shard = 0; shard < results.size(); ++shard) {
         shards[function][shard]->execute_operations(
-            stage.output.operations[to_index(phase)][shard].bytes.get_view(), std::nullopt,
+            function_state.output.operations[to_index(phase)][shard].bytes.get_view(), std::nullopt,
             results[shard]);
         result_views[shard] = results[shard].get_view();
       }
     };
-    stage.executor->process_batch(batch, stage.output);
+    function_state.executor->process_batch(batch, function_state.output);
     execute_operations(Phase::kProcess);
-    stage.executor->complete_batch(batch, result_views, stage.output);
+    function_state.executor->complete_batch(batch, result_views, function_state.output);
     execute_operations(Phase::kComplete);
-    for (const ByteWriter& delta : stage.output.deltas) {
-      stage.replica.apply_delta(delta.get_view());
+    for (const ByteWriter& delta : function_state.output.deltas) {
+      function_state.replica.apply_delta(delta.get_view());
       delta_byte_count += delta.size();
     }
-    visit_logged_events(stage.output.events.get_view(), [&](const LoggedEvent& event) {
+    visit_logged_events(function_state.output.events.get_view(), [&](const LoggedEvent& event) {
       events.push_back(Json::parse(std::get<FunctionEvent>(event).json));
     });
   }
@@ -313,13 +315,13 @@ void Harness::reload(std::string_view config, const Files& files) {
 
 void Harness::fail_over() {
   for (std::size_t partition = 0; partition < implementation_->partitions.size(); ++partition) {
-    auto& stages = implementation_->partitions[partition].stages;
-    for (std::size_t function = 0; function < stages.size(); ++function) {
-      stages[function].executor = implementation_->make_executor(partition, function);
-      std::vector<RowStore>& tables = stages[function].replica.get_tables();
+    auto& functions = implementation_->partitions[partition].functions;
+    for (std::size_t function = 0; function < functions.size(); ++function) {
+      functions[function].executor = implementation_->make_executor(partition, function);
+      std::vector<RowStore>& tables = functions[function].replica.get_tables();
       for (std::size_t table = 0; table < tables.size(); ++table) {
         for (const SharedBytes& page : tables[table].share_pages()) {
-          stages[function].executor->get_tables().append_page(table, page);
+          functions[function].executor->get_tables().append_page(table, page);
         }
       }
     }
@@ -338,7 +340,7 @@ std::vector<Json> Harness::get_state() {
                       {"value", value}});
     };
     for (const auto& partition : implementation_->partitions) {
-      partition.stages[function].executor->describe_rows(get_time(), add_row);
+      partition.functions[function].executor->describe_rows(get_time(), add_row);
     }
     for (const auto& shard : implementation_->shards[function]) shard->describe_rows(add_row);
   }

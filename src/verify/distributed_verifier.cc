@@ -9,8 +9,8 @@ class RoundCoordinator {
  public:
   RoundCoordinator(ReexecutionContext& context, std::size_t worker_count)
       : context_(context), shards_(context), inputs_(worker_count) {
-    // A remote request has no stage here, so `waiting_stage` carries its key.
-    context.wake_stage = [this](std::uint32_t /*partition*/, std::size_t key) {
+    // A remote request has no step here, so `waiting_step` carries its key.
+    context.wake_step = [this](std::uint32_t /*partition*/, std::size_t key) {
       finished_keys_.push_back(key);
     };
   }

@@ -34,7 +34,7 @@ PartitionReexecutor::PartitionReexecutor(ReexecutionContext& context, std::uint3
       config_version_(context.layout.initial_config_version),
       processed_batches_(context.layout.functions.size()),
       event_checker_(context.layout, context.history.partitions[partition].events),
-      inputs_(get_stage_count(context.layout.functions.size())) {
+      inputs_(get_step_count(context.layout.functions.size())) {
   const Snapshot* initial = context.find_initial_snapshot(GroupId::for_partition(partition));
   if (initial != nullptr) {
     const auto summary = read_summary<PartitionSummary>(*initial);
@@ -65,9 +65,9 @@ PartitionReexecutor::PartitionReexecutor(ReexecutionContext& context, std::uint3
   std::ranges::sort(boundaries_);
 }
 
-PartitionReexecutor::Progress PartitionReexecutor::advance_stage(std::size_t stage) {
-  if (stage == 0) return advance_reading();
-  return stage == get_check_stage() ? advance_checking() : advance_function(stage - 1);
+PartitionReexecutor::Progress PartitionReexecutor::advance_step(std::size_t step) {
+  if (step == 0) return advance_reading();
+  return step == get_check_step() ? advance_checking() : advance_function(step - 1);
 }
 
 PipelineState PartitionReexecutor::get_state() const {
@@ -93,23 +93,23 @@ PartitionReexecutor::Progress PartitionReexecutor::advance_reading() {
 }
 
 PartitionReexecutor::Progress PartitionReexecutor::advance_function(std::size_t function_index) {
-  const std::size_t stage = function_index + 1;
+  const std::size_t step = function_index + 1;
   BatchQueue& processed = processed_batches_[function_index];
   const auto has_results = [&] { return is_answered(processed, Phase::kProcess); };
-  if (!has_results() && has_input(stage)) {
-    run_phase(*processed.emplace_back(take_input(stage)), function_index, Phase::kProcess);
+  if (!has_results() && has_input(step)) {
+    run_phase(*processed.emplace_back(take_input(step)), function_index, Phase::kProcess);
   }
   const bool has_output = has_results();
   if (has_output) {
     run_phase(*processed.front(), function_index, Phase::kComplete);
-    add_input(stage + 1, std::move(processed.front()));
+    add_input(step + 1, std::move(processed.front()));
     processed.pop_front();
   }
-  return {has_output, has_results() || has_input(stage)};
+  return {has_output, has_results() || has_input(step)};
 }
 
 PartitionReexecutor::Progress PartitionReexecutor::advance_checking() {
-  while (has_input(get_check_stage())) completed_batches_.push_back(take_input(get_check_stage()));
+  while (has_input(get_check_step())) completed_batches_.push_back(take_input(get_check_step()));
   if (!is_answered(completed_batches_, Phase::kComplete)) return {};
   std::unique_ptr<Batch> batch = std::move(completed_batches_.front());
   completed_batches_.pop_front();
@@ -125,23 +125,22 @@ bool PartitionReexecutor::is_answered(const BatchQueue& batches, Phase phase) {
   return !batches.empty() && batches.front()->pending_request_counts[to_index(phase)] == 0;
 }
 
-bool PartitionReexecutor::has_input(std::size_t stage) {
+bool PartitionReexecutor::has_input(std::size_t step) {
   const std::lock_guard lock(input_mutex_);
-  return !inputs_[stage].empty();
+  return !inputs_[step].empty();
 }
 
-std::unique_ptr<PartitionReexecutor::Batch> PartitionReexecutor::take_input(std::size_t stage) {
+std::unique_ptr<PartitionReexecutor::Batch> PartitionReexecutor::take_input(std::size_t step) {
   const std::lock_guard lock(input_mutex_);
-  std::unique_ptr<Batch> batch = std::move(inputs_[stage].front());
-  inputs_[stage].pop_front();
+  std::unique_ptr<Batch> batch = std::move(inputs_[step].front());
+  inputs_[step].pop_front();
   return batch;
 }
 
 // The free batch that was used last is the most likely to be in a cache.
-void PartitionReexecutor::add_input(std::size_t stage, std::unique_ptr<Batch> batch) {
+void PartitionReexecutor::add_input(std::size_t step, std::unique_ptr<Batch> batch) {
   const std::lock_guard lock(input_mutex_);
-  inputs_[stage].insert(stage == 0 ? inputs_[stage].begin() : inputs_[stage].end(),
-                        std::move(batch));
+  inputs_[step].insert(step == 0 ? inputs_[step].begin() : inputs_[step].end(), std::move(batch));
 }
 
 bool PartitionReexecutor::is_pipeline_full() const {
@@ -293,7 +292,7 @@ void PartitionReexecutor::submit_operations(Batch& batch, std::size_t function_i
          phase},
         {operations[shard].bytes.get_view(), operations[shard].count, batch.first_sequence,
          batch.precedes_snapshot, phase == Phase::kProcess ? &batch.results[shard] : nullptr,
-         &pending_count, phase == Phase::kProcess ? function_index + 1 : get_check_stage()});
+         &pending_count, phase == Phase::kProcess ? function_index + 1 : get_check_step()});
   }
 }
 

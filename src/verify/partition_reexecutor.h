@@ -11,26 +11,26 @@
 
 namespace chainkeeper {
 
-// Re-executes one partition as a pipeline of batches. Stage 0 reads a batch, stage k + 1 runs both
-// phases of function k, and the last stage checks the outcomes and returns the batch to stage 0. A
+// Re-executes one partition as a pipeline of batches. Step 0 reads a batch, step k + 1 runs both
+// phases of function k, and the last step checks the outcomes and returns the batch to step 0. A
 // shard's recorded order can make a batch wait for operations of later batches, so each phase
-// advances by itself. Different stages may run in different threads at once.
+// advances by itself. Different steps may run in different threads at once.
 class PartitionReexecutor {
  public:
   struct Progress {
-    bool has_output = false;     // The next stage has new input.
+    bool has_output = false;     // The next step has new input.
     bool has_more_work = false;  // Another call may make progress without a wake-up.
   };
 
-  static std::size_t get_stage_count(std::size_t function_count) { return function_count + 2; }
+  static std::size_t get_step_count(std::size_t function_count) { return function_count + 2; }
 
   PartitionReexecutor(ReexecutionContext& context, std::uint32_t partition,
                       PartitionSource& source);
 
-  // Passes at most one batch through `stage`.
-  Progress advance_stage(std::size_t stage);
+  // Passes at most one batch through `step`.
+  Progress advance_step(std::size_t step);
 
-  // The remaining methods require that no stage runs.
+  // The remaining methods require that no step runs.
 
   PipelineState get_state() const;
 
@@ -45,7 +45,7 @@ class PartitionReexecutor {
     ParsedBatch parsed;
     std::uint64_t first_sequence = 0;
     ConfigVersion config_version{};  // At its start.
-    FunctionSet functions;           // Those of its chain. It passes the other stages unchanged.
+    FunctionSet functions;           // Those of its chain. It passes the other steps unchanged.
     bool precedes_snapshot = false;
     bool ends_at_snapshot = false;
     bool is_last = false;
@@ -60,9 +60,9 @@ class PartitionReexecutor {
   Progress advance_function(std::size_t function_index);
   Progress advance_checking();
   static bool is_answered(const BatchQueue& batches, Phase phase);
-  std::unique_ptr<Batch> take_input(std::size_t stage);
-  void add_input(std::size_t stage, std::unique_ptr<Batch> batch);
-  bool has_input(std::size_t stage);
+  std::unique_ptr<Batch> take_input(std::size_t step);
+  void add_input(std::size_t step, std::unique_ptr<Batch> batch);
+  bool has_input(std::size_t step);
 
   bool is_pipeline_full() const;
   void read_batch(Batch& batch);
@@ -78,7 +78,7 @@ class PartitionReexecutor {
   std::size_t get_shard_count(std::size_t function_index) const {
     return context_.layout.functions[function_index].shard_count;
   }
-  std::size_t get_check_stage() const { return inputs_.size() - 1; }
+  std::size_t get_check_step() const { return inputs_.size() - 1; }
 
   ReexecutionContext& context_;
   std::uint32_t partition_;
@@ -87,7 +87,7 @@ class PartitionReexecutor {
   PartitionSummary final_summary_;
   std::size_t batch_record_count_;  // At most.
 
-  // Of stage 0.
+  // Of step 0.
   StampPosition position_;  // The end of the last batch that was read.
   ConfigVersion config_version_;
   FunctionSet functions_;
@@ -100,14 +100,14 @@ class PartitionReexecutor {
   std::vector<std::unique_ptr<FunctionExecutor>> executors_;  // Null until the function is added.
   std::vector<BatchQueue> processed_batches_;                 // Between the two phases.
 
-  // Of the last stage.
+  // Of the last step.
   BatchQueue completed_batches_;
   EventChecker event_checker_;
 
   std::atomic<std::size_t> batch_count_ = 0;        // Read and not yet checked.
   std::atomic<std::size_t> record_byte_count_ = 0;  // Of those batches.
   std::mutex input_mutex_;
-  std::vector<BatchQueue> inputs_;  // By stage. Stage 0 has the free batches.
+  std::vector<BatchQueue> inputs_;  // By step. Step 0 has the free batches.
   std::mutex state_mutex_;          // Also guards the reference counts of `final_snapshot_`.
   std::optional<std::string> state_violation_;
 };

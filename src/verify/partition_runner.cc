@@ -10,15 +10,15 @@ PartitionRunner::PartitionRunner(ReexecutionContext& context,
     : context_(context),
       sources_(sources.begin(), sources.end()),
       options_(options),
-      stage_count_(PartitionReexecutor::get_stage_count(context.layout.functions.size())),
+      step_count_(PartitionReexecutor::get_step_count(context.layout.functions.size())),
       partitions_(sources.size()),
-      tasks_(sources.size() * stage_count_) {
-  context.wake_stage = [this](std::uint32_t partition, std::size_t stage) {
+      tasks_(sources.size() * step_count_) {
+  context.wake_step = [this](std::uint32_t partition, std::size_t step) {
     const std::lock_guard lock(mutex_);
-    if (schedule_stage(partition, stage)) condition_.notify_one();
+    if (schedule_step(partition, step)) condition_.notify_one();
   };
   for (std::size_t partition = 0; partition < sources.size(); ++partition) {
-    if (sources[partition] != nullptr) schedule_stage(partition, 0);
+    if (sources[partition] != nullptr) schedule_step(partition, 0);
   }
 }
 
@@ -36,12 +36,12 @@ void PartitionRunner::run(const std::function<std::vector<std::uint32_t>()>& res
 
 void PartitionRunner::extend_pipeline(std::uint32_t partition) {
   if (partitions_[partition]) partitions_[partition]->extend_pipeline();
-  schedule_stage(partition, 0);
+  schedule_step(partition, 0);
 }
 
-// Returns whether the stage entered the queue. Requires `mutex_` once threads run.
-bool PartitionRunner::schedule_stage(std::uint32_t partition, std::size_t stage, bool is_urgent) {
-  const std::size_t index = partition * stage_count_ + stage;
+// Returns whether the step entered the queue. Requires `mutex_` once threads run.
+bool PartitionRunner::schedule_step(std::uint32_t partition, std::size_t step, bool is_urgent) {
+  const std::size_t index = partition * step_count_ + step;
   if (std::exchange(tasks_[index].is_scheduled, true) || tasks_[index].is_running) return false;
   queue_.insert(is_urgent ? queue_.begin() : queue_.end(), index);
   return true;
@@ -70,8 +70,8 @@ void PartitionRunner::run_worker(const std::function<std::vector<std::uint32_t>(
 }
 
 void PartitionRunner::run_next_task(std::unique_lock<std::mutex>& lock) {
-  const std::uint32_t partition = queue_.front() / stage_count_;
-  const std::size_t stage = queue_.front() % stage_count_;
+  const std::uint32_t partition = queue_.front() / step_count_;
+  const std::size_t step = queue_.front() % step_count_;
   Task& task = tasks_[queue_.front()];
   queue_.pop_front();
   task = {.is_running = true};
@@ -85,16 +85,16 @@ void PartitionRunner::run_next_task(std::unique_lock<std::mutex>& lock) {
       partitions_[partition] =
           std::make_unique<PartitionReexecutor>(context_, partition, *sources_[partition]);
     }
-    progress = partitions_[partition]->advance_stage(stage);
+    progress = partitions_[partition]->advance_step(step);
   });
   lock.lock();
   --running_count_;
   if (std::exchange(task, {}).is_scheduled || progress.has_more_work) {
-    schedule_stage(partition, stage);
+    schedule_step(partition, step);
   }
   // This thread continues with the same batch, which keeps the pipelines short.
   if (progress.has_output) {
-    schedule_stage(partition, (stage + 1) % stage_count_, /*is_urgent=*/true);
+    schedule_step(partition, (step + 1) % step_count_, /*is_urgent=*/true);
   }
 }
 

@@ -20,9 +20,9 @@ struct OperationRequest {
   std::uint64_t first_sequence = 0;  // Of the batch.
   bool precedes_snapshot = false;    // The partition's final snapshot includes the batch.
   ByteWriter* results = nullptr;     // Null for the complete phase, which needs none.
-  // Decremented once all operations are executed. At zero `waiting_stage` is woken.
+  // Decremented once all operations are executed. At zero `waiting_step` is woken.
   std::atomic<std::uint32_t>* pending_request_count = nullptr;
-  std::size_t waiting_stage = 0;
+  std::size_t waiting_step = 0;
 };
 
 struct RequestRoute {
@@ -45,8 +45,8 @@ struct ReexecutionContext {
   const StoreHistory& history;
   std::size_t pipeline_record_count = 0;   // What a partition may hold without a stall.
   std::set<FunctionId> removed_functions;  // As in VerifierOptions.
-  // Makes a stage of a partition run again. Safe in any thread.
-  std::function<void(std::uint32_t partition, std::size_t stage)> wake_stage;
+  // Makes a step of a partition run again. Safe in any thread.
+  std::function<void(std::uint32_t partition, std::size_t step)> wake_step;
   // Passes operations to their shard. Safe in any thread.
   std::function<void(const RequestRoute& route, const OperationRequest& request)> submit_request;
 
@@ -57,7 +57,7 @@ struct ReexecutionContext {
   RowCounts row_counts;
 
   void finish_request(std::uint32_t partition, const OperationRequest& request) const {
-    if (--*request.pending_request_count == 0) wake_stage(partition, request.waiting_stage);
+    if (--*request.pending_request_count == 0) wake_step(partition, request.waiting_step);
   }
 
   // Throws Violation unless the tables of `phase` equal those of one function in `stored`.

@@ -22,7 +22,7 @@ CacheReplicator::CacheReplicator(LeaderContext& context, std::size_t segment_ind
     : context_(context),
       segment_(context.state.get_chain().segments[segment_index]),
       instance_(instance),
-      epoch_(context.allocate_epoch()),
+      attempt_(context.allocate_epoch()),
       progress_time_(context.store.now) {}
 
 bool CacheReplicator::needs_deltas() const {
@@ -34,7 +34,7 @@ LeaderHeader CacheReplicator::make_header() const {
   return {context_.partition,
           context_.generation,
           context_.term,
-          epoch_,
+          attempt_,
           context_.state.get_checkpoint().batch,
           context_.state.get_recovery_epoch(),
           context_.state.get_lost_build_count()};
@@ -56,7 +56,7 @@ bool CacheReplicator::check_position(const InstancePosition& position, bool is_u
 }
 
 void CacheReplicator::rewind(BatchIndex finished_batch) {
-  epoch_ = context_.allocate_epoch();
+  attempt_ = context_.allocate_epoch();
   finished_ = followed_ = finished_batch;
   set_state(State::kWarm);
 }
@@ -69,7 +69,7 @@ void CacheReplicator::record_finished(BatchIndex batch) {
 }
 
 void CacheReplicator::forget_position() {
-  if (state_ != State::kUnknown) epoch_ = context_.allocate_epoch();
+  if (state_ != State::kUnknown) attempt_ = context_.allocate_epoch();
   set_state(State::kUnknown);
 }
 
@@ -119,7 +119,7 @@ void CacheReplicator::send_snapshot(bool is_urgent) {
   Snapshot snapshot;
   context_.state.share_segment_pages(segment_, snapshot);
   const PartitionSummary& checkpoint = context_.state.get_checkpoint();
-  epoch_ = context_.allocate_epoch();
+  attempt_ = context_.allocate_epoch();
   finished_ = followed_ = checkpoint.batch;
   set_state(State::kLoading);
   snapshot_growth_ = context_.state.get_retained_growth();

@@ -17,7 +17,7 @@ class CacheReplicator {
   CacheReplicator(LeaderContext& context, std::size_t segment_index, const NodeId& instance);
 
   bool is_warm() const { return state_ == State::kWarm; }
-  std::uint32_t get_epoch() const { return epoch_; }
+  std::uint32_t get_attempt() const { return attempt_; }
   BatchIndex get_finished_batch() const { return finished_; }
   BatchIndex get_followed_batch() const { return followed_; }
   // Returns when the state last changed, or the instance last finished a batch.
@@ -28,7 +28,7 @@ class CacheReplicator {
 
   // Returns whether the cache can continue from `position`. If not, it is loaded again.
   bool check_position(const InstancePosition& position, bool is_urgent);
-  // Starts an epoch in which the cache is warm, and all after `finished_batch` is sent again.
+  // Starts an attempt in which the cache is warm, and all after `finished_batch` is sent again.
   void rewind(BatchIndex finished_batch);
   void record_finished(BatchIndex batch);
   // Messages may be lost, so the cache's position is unknown.
@@ -47,7 +47,7 @@ class CacheReplicator {
   const SegmentConfig& segment_;
   NodeId instance_;
   State state_ = State::kUnknown;
-  std::uint32_t epoch_;
+  std::uint32_t attempt_;
   MonotonicTime progress_time_;
   SnapshotHandle snapshot_;          // While it is loading.
   double snapshot_growth_ = 0;       // The state's retained growth when the snapshot was taken.

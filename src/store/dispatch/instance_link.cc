@@ -52,7 +52,7 @@ void InstanceLink::detach() {
 
 void InstanceLink::handle_position(const InstancePosition& position, BatchIndex accepted_batch) {
   build_ = position.build;
-  if (position.epoch != cache_.get_epoch() ||
+  if (position.attempt != cache_.get_attempt() ||
       position.processed_batch > context_.state.get_stamped().batch ||
       position.finished_batch > position.processed_batch) {
     return;

@@ -33,8 +33,8 @@ PartitionReport Scenario::get_partition_report(std::uint32_t partition) {
 Process& Scenario::get_active_instance(std::uint32_t partition, std::size_t segment_index) {
   Process* instance = nullptr;
   cluster_->wait_until("an active instance", [&] {
-    const SegmentReport stage = get_partition_report(partition).segments.at(segment_index);
-    instance = cluster_->get_network().find_process(stage.active_instance);
+    const SegmentReport segment = get_partition_report(partition).segments.at(segment_index);
+    instance = cluster_->get_network().find_process(segment.active_instance);
     return instance != nullptr;
   });
   return *instance;

@@ -72,9 +72,9 @@ TEST_F(LocalClusterTest, IsReadyWhenTheConstructorReturns) {
   ASSERT_EQ(status.groups.size(), 5);
   EXPECT_TRUE(status.is_redundant());
   for (const GroupStatus& group : std::span(status.groups).first(4)) {
-    const SegmentReport& stage = group.partition.value().segments.at(0);
-    EXPECT_FALSE(stage.active_instance.is_empty());
-    EXPECT_EQ(stage.warm_instances.size(), 2);
+    const SegmentReport& segment = group.partition.value().segments.at(0);
+    EXPECT_FALSE(segment.active_instance.is_empty());
+    EXPECT_EQ(segment.warm_instances.size(), 2);
   }
 }
 

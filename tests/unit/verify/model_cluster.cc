@@ -96,7 +96,7 @@ class ModelCluster {
         continue;
       }
       for (std::size_t function = 0; function < chain.types.size(); ++function) {
-        partitions_[group.index].stages.emplace_back().executor =
+        partitions_[group.index].functions.emplace_back().executor =
             make_function_executor(chains_, chain.version, group.index, function, 7);
       }
     }
@@ -127,7 +127,7 @@ class ModelCluster {
     std::array<std::array<ByteWriter, 2>, 3> results;  // By function and shard.
   };
 
-  struct Stage {
+  struct FunctionState {
     std::unique_ptr<FunctionExecutor> executor;
     std::size_t processed_count = 0;
     std::size_t completed_count = 0;
@@ -136,7 +136,7 @@ class ModelCluster {
 
   struct Partition {
     std::deque<Batch> batches;
-    std::deque<Stage> stages;
+    std::deque<FunctionState> functions;
     ByteWriter open_records;
     std::uint64_t next_sequence = 0;
   };
@@ -199,32 +199,34 @@ class ModelCluster {
   }
 
   static bool process_batch(Partition& partition, std::size_t function) {
-    Stage& stage = partition.stages[function];
-    const std::size_t ready_count =
-        function == 0 ? partition.batches.size() : partition.stages[function - 1].completed_count;
-    if (stage.processed_count == ready_count) return false;
-    Batch& batch = partition.batches[stage.processed_count++];
-    stage.executor->process_batch(batch.parsed, batch.outputs[function]);
+    FunctionState& function_state = partition.functions[function];
+    const std::size_t ready_count = function == 0
+                                        ? partition.batches.size()
+                                        : partition.functions[function - 1].completed_count;
+    if (function_state.processed_count == ready_count) return false;
+    Batch& batch = partition.batches[function_state.processed_count++];
+    function_state.executor->process_batch(batch.parsed, batch.outputs[function]);
     return true;
   }
 
   static bool complete_batch(Partition& partition, std::size_t function) {
-    Stage& stage = partition.stages[function];
-    if (stage.completed_count == std::ranges::min(stage.executed_counts[0])) return false;
-    Batch& batch = partition.batches[stage.completed_count++];
+    FunctionState& function_state = partition.functions[function];
+    if (function_state.completed_count == std::ranges::min(function_state.executed_counts[0]))
+      return false;
+    Batch& batch = partition.batches[function_state.completed_count++];
     const std::array results{batch.results[function][0].get_view(),
                              batch.results[function][1].get_view()};
-    stage.executor->complete_batch(batch.parsed, results, batch.outputs[function]);
+    function_state.executor->complete_batch(batch.parsed, results, batch.outputs[function]);
     batch.parsed.apply_actions(batch.outputs[function].get_action_list());
     return true;
   }
 
   bool execute_request(std::size_t partition, std::size_t function, Phase phase,
                        std::size_t index) {
-    Stage& stage = partitions_[partition].stages[function];
-    std::size_t& executed_count = stage.executed_counts[to_index(phase)][index];
-    if (executed_count ==
-        (phase == Phase::kProcess ? stage.processed_count : stage.completed_count)) {
+    FunctionState& function_state = partitions_[partition].functions[function];
+    std::size_t& executed_count = function_state.executed_counts[to_index(phase)][index];
+    if (executed_count == (phase == Phase::kProcess ? function_state.processed_count
+                                                    : function_state.completed_count)) {
       return false;
     }
     Batch& batch = partitions_[partition].batches[executed_count++];
@@ -253,8 +255,8 @@ class ModelCluster {
     snapshot = {{.bytes = encode_to_bytes(
                      PartitionSummary{partition.batches.size(), partition.next_sequence, time_,
                                       chains_[index == reloaded_partition_ ? 1 : 0]->version})}};
-    for (std::size_t function = 0; function < partition.stages.size(); ++function) {
-      append_tables(snapshot, function, partition.stages[function].executor->get_tables());
+    for (std::size_t function = 0; function < partition.functions.size(); ++function) {
+      append_tables(snapshot, function, partition.functions[function].executor->get_tables());
     }
   }
 
