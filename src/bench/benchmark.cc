@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <ctime>
+#include <future>
 #include <numeric>
 #include <stdexcept>
 
@@ -11,6 +12,7 @@
 #include "base/parallel.h"
 #include "bench/node_reports.h"
 #include "bench/rate_search.h"
+#include "bench/reloads.h"
 #include "launcher/fault_injector.h"
 #include "launcher/packet_thread.h"
 #include "verify/verifier.h"
@@ -78,6 +80,7 @@ class Session {
   Session(const LoadedChain& chain, const TrafficModel& model, const BenchmarkOptions& options)
       : config_(chain.config),
         options_(options),
+        reloaded_chains_(make_chain_versions(chain, options.reload_count)),
         cluster_(std::in_place, chain, options.cluster),
         access_(cluster_->get_access()),
         generator_(model, access_, choose_generator_cpus(options, *cluster_),
@@ -115,7 +118,8 @@ class Session {
         sum_groups(cluster_->collect_reports(), &ReplicaReport::state_byte_count);
     check_processes();
     cluster_.reset();
-    const std::array chains{&chain};
+    std::vector chains{&chain};
+    for (const LoadedChain& reloaded : reloaded_chains_) chains.push_back(&reloaded);
     const MonotonicTime start_time = get_monotonic_time();
     const std::clock_t start_clock = std::clock();
     MonotonicTime print_time = start_time;
@@ -193,10 +197,16 @@ class Session {
     if (has_faults && options_.is_soak) {
       random_injector.emplace(*cluster_, config_, options_.cluster.random_seed, options_.duration);
     }
+    std::future<void> reloads;
+    if (has_faults) {
+      reloads = std::async(std::launch::async, run_reloads, cluster_->get_etcd_endpoints(),
+                           std::cref(reloaded_chains_));
+    }
     report.measurement = measure_trial({.packets_per_second = packets_per_second,
                                         .duration = options_.duration,
                                         .overload = has_faults ? options_.overload : std::nullopt},
                                        &injector);
+    if (reloads.valid()) reloads.get();
     report.measurement.memory_samples = monitor.finish();
     report.measurement.cluster.injected_fault_count = injector.get_injected_count();
     if (!random_injector) return;
@@ -240,6 +250,7 @@ class Session {
 
   const ChainConfig& config_;
   const BenchmarkOptions& options_;
+  std::vector<LoadedChain> reloaded_chains_;
   std::optional<LocalCluster> cluster_;
   ClusterAccess access_;
   LoadGenerator generator_;

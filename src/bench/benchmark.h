@@ -14,6 +14,7 @@ struct BenchmarkOptions {
   Duration duration{};
   FaultSchedule faults;
   std::optional<OverloadPlan> overload;  // In the same trial as the faults.
+  std::uint32_t reload_count = 0;        // Likewise.
   bool is_soak = false;                  // Random faults instead of `faults`.
   std::uint32_t core_count = 1;
   std::vector<std::uint32_t> service_cpus;  // See CpuPlan; empty for no pinning.

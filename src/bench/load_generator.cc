@@ -112,7 +112,7 @@ const StoreHistory& LoadGenerator::read_history() {
 std::vector<PartitionSource*> LoadGenerator::rewind_sources() {
   std::vector<PartitionSource*> sources;
   for (const auto& traffic : partitions_) {
-    traffic->rewind();
+    traffic->rewind(collector_.get_history().partitions.at(traffic->get_partition()).reloads);
     sources.push_back(traffic.get());
   }
   return sources;

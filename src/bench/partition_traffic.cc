@@ -67,7 +67,8 @@ Time PartitionTraffic::take_stamp_time() {
   return stamps_.empty() ? Time{} : stamps_.front().time;
 }
 
-void PartitionTraffic::rewind() {
+void PartitionTraffic::rewind(std::span<const ReloadStamp> reloads) {
+  reloads_.assign(reloads.begin(), reloads.end());
   end_time_ = stream_->get_next_time();
   next_change_index_ = 0;
   stream_.emplace(model_, partition_, /*learns_translations=*/true, stream_->take_translations());
@@ -92,7 +93,16 @@ void PartitionTraffic::read_records(ByteWriter& records, std::size_t max_record_
     const Time end = is_last_rate ? end_time_ : rate_changes_[next_change_index_].previous_end;
     const bool is_edited =
         !edits_.empty() && edits_.front().position == stream_->get_counters().packet_count;
-    if (is_edited && !edits_.front().is_shed) {
+    if (!reloads_.empty() && !skipped_sequences_.empty() &&
+        skipped_sequences_.front() == read_count_) {
+      const ReloadStamp& reload = reloads_.front();
+      write_record(records,
+                   {RecordKind::kReload, reload.batch_end_time, get_bytes(reload.version)});
+      reloads_.pop_front();
+      skipped_sequences_.pop_front();
+      ++read_count_;
+      ++record_count;
+    } else if (is_edited && !edits_.front().is_shed) {
       const OverloadStep step = edits_.front().get_step();
       const Record record = overload_stream_->write_step(step, buffer);
       std::ranges::copy(record.body, allocate(record.kind, {}, record.body.size()).begin());

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "bench/overload_stream.h"
@@ -53,6 +54,10 @@ class PartitionTraffic final : public PartitionSource {
 
   // Returns the time at which the packet was due.
   Time handle_outcome(const Outcome& outcome) {
+    for (std::uint64_t sequence = position_.next_sequence; sequence < outcome.sequence;
+         ++sequence) {
+      skipped_sequences_.push_back(sequence);
+    }
     position_.advance(outcome);
     if (outcome.kind == RecordKind::kTick && outcome.verdict != Verdict::kLost)
       return last_due_time_;
@@ -67,11 +72,14 @@ class PartitionTraffic final : public PartitionSource {
     return uses_live_clock_ ? record_stamp(outcome) : outcome.time;
   }
 
-  // Restarts the stream, for the methods of PartitionSource.
-  void rewind();
+  // Restarts the stream, for the methods of PartitionSource. `reloads` have the sequence numbers
+  // that no outcome had.
+  void rewind(std::span<const ReloadStamp> reloads = {});
 
   void read_records(ByteWriter& records, std::size_t max_record_count) override;
-  void check_outcome(const Outcome& expected) override { digests_.check_outcome(expected); }
+  void check_outcome(const Outcome& expected) override {
+    if (expected.kind != RecordKind::kReload) digests_.check_outcome(expected);
+  }
   void check_end() override { digests_.check_end(); }
 
  private:
@@ -109,6 +117,8 @@ class PartitionTraffic final : public PartitionSource {
   std::deque<Time> due_times_;        // Of the packets without an outcome.
   std::deque<StampPosition> stamps_;  // The first sequence with each stamp time.
   std::uint64_t read_count_ = 0;
+  std::deque<std::uint64_t> skipped_sequences_;
+  std::deque<ReloadStamp> reloads_;
   std::deque<std::uint64_t> refused_sequences_;  // See Outcome::is_omission_refused.
 };
 

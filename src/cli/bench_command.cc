@@ -34,6 +34,7 @@ struct BenchFlags {
   bool prints_json = false;
   bool runs_in_process = false;
   bool is_soak = false;
+  std::uint32_t reload_count = 0;
   std::string overload_kind;
   std::optional<double> overload_rate;
   std::optional<Duration> overload_duration;
@@ -116,6 +117,9 @@ bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags, const Ch
     throw InputError("--soak needs --rate, and excludes --faults and --in-process");
   }
   const bench::Workload workload = bench::parse_workload(flags.workload.name);
+  if (flags.reload_count > 0 && (flags.runs_in_process || !bench::runs_as_deployed(workload))) {
+    throw InputError("--reloads needs --workload mobile, and excludes --in-process");
+  }
   if (flags.flush_interval && (*flags.flush_interval < 1us || *flags.flush_interval > 100ms)) {
     throw InputError("--flush-interval: expected 1us to 100ms");
   }
@@ -127,6 +131,8 @@ bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags, const Ch
   bench::BenchmarkOptions options{
       .rates = flags.rates,
       .duration = parse_trial_duration(flags.duration),
+      .reload_count =
+          static_cast<std::uint32_t>(check_range("--reloads", flags.reload_count, 0, 20)),
       .is_soak = flags.is_soak,
       .core_count = core_count,
       .generator = {.thread_count = thread_count, .sender = flags.sender},
@@ -302,6 +308,8 @@ void add_bench_command(Command& program, const FunctionRegistry& registry) {
   command.add_option("--duration TIME", flags.duration, "Length of the timed part; default 20s");
   command.add_option("--faults FILE", flags.faults_path,
                      "Fault schedule; without --rate it runs at 70% of the highest rate");
+  command.add_option("--reloads N", flags.reload_count,
+                     "Reload the whole configuration N times, in the trial that has the faults");
   command.add_flag("--soak", flags.is_soak,
                    "Inject a random fault every few seconds, and fail unless memory stays flat");
   command.add_flag("--in-process", flags.runs_in_process,

@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "chainkeeper/table.h"
+#include "config/chain_config.h"
 
 namespace chainkeeper {
 
@@ -69,7 +70,13 @@ struct StoreEvent {
   std::string json;  // As in FunctionEvent.
 };
 
-using LoggedEvent = std::variant<FunctionEvent, SharedOrder, StoreEvent>;
+// Says that a batch has a reload. With it, an edge that did not send that record can be verified.
+struct ReloadStamp {
+  ConfigVersion version{};
+  Time batch_end_time;
+};
+
+using LoggedEvent = std::variant<FunctionEvent, SharedOrder, StoreEvent, ReloadStamp>;
 
 // Returns null for an entry that is not for users.
 const std::string* find_event_json(const LoggedEvent& event);

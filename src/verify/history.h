@@ -59,6 +59,7 @@ struct StampPosition {
 struct PartitionEvents {
   std::vector<FunctionEvent> events;  // In log order.
   std::vector<OrderStream> order_streams;
+  std::vector<ReloadStamp> reloads;
   // With a live clock, timers keep firing after the final snapshot. If this is later than that
   // snapshot, it is the time of the checkpoint at which `events` ends.
   Time end_time;

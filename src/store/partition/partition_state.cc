@@ -251,6 +251,9 @@ ByteWriter PartitionState::make_store_events(const StampedBatch& batch) {
                                      {"build", to_string(entry.build)},
                                      {"previous_lost", entry.is_previous_lost}});
   }
+  if (batch.stamp.reloaded_version != ConfigVersion{}) {
+    encode(events, LoggedEvent{ReloadStamp{batch.stamp.reloaded_version, batch.stamp.end_time}});
+  }
   if (core_.chain_end == batch.get_index()) {
     const Json fields{{"functions", core_.next_chain.chain.list_function_names()},
                       {"first_sequence", checkpoint_.next_sequence}};
