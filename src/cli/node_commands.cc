@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
+#include "base/parallel.h"
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
 #include "cli/monitoring_options.h"
@@ -195,9 +196,10 @@ int run_instance(const ProcessOptions& options, const FunctionRegistry& registry
   const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
   SocketTransport transport(check_listen_address(options.address), options.allows_fault_injection);
   const std::string role = options.function.empty() ? "instance" : options.function;
-  InstanceNode node(
-      transport, registry,
-      {complete_node_options(options.node, role, transport.get_id()), options.function});
+  InstanceNode node(transport, registry,
+                    {.node = complete_node_options(options.node, role, transport.get_id()),
+                     .requested_segment = options.function,
+                     .demote_thread = std::bind_front(demote_thread, list_usable_cpus())});
   serve_node(transport, node, etcd, options);
 }
 

@@ -29,7 +29,7 @@ InstanceNode::InstanceNode(Transport& transport, const FunctionRegistry& registr
     : registry_(registry),
       options_(std::move(options)),
       context_{transport, registry, options_.node.version.build,
-               SegmentLoader(registry, options_.loads_in_background),
+               SegmentLoader(registry, options_.loads_in_background, options_.demote_thread),
                PeerMonitor(transport, options_.node.timeouts)},
       reports_(options_.node.report_interval) {}
 

@@ -12,6 +12,8 @@ struct InstanceOptions {
   NodeOptions node;
   std::string requested_segment;  // Only reported; the controller assigns the segment.
   bool loads_in_background = true;
+  // If set, it runs first in each thread whose work must not delay the event loop.
+  std::function<void()> demote_thread;
 };
 
 // A process that runs one segment for any number of partitions.

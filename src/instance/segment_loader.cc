@@ -37,6 +37,17 @@ LoadedChain load_functions_of_segment(const ConfigBundle& bundle, const Function
 
 }  // namespace
 
+// No packet competes with the first load, and some may wait for it.
+template <typename Task>
+auto SegmentLoader::start_task(Task task) const {
+  return std::async(
+      loads_in_background_ ? std::launch::async : std::launch::deferred,
+      [task = std::move(task), demote = loaded_.empty() ? nullptr : demote_thread_]() mutable {
+        if (demote) demote();
+        return task();
+      });
+}
+
 bool SegmentLoader::is_loaded(ConfigVersion version) const {
   return std::ranges::find(loaded_, version, &Loaded::version) != loaded_.end();
 }
@@ -81,8 +92,7 @@ void SegmentLoader::start_load(const LoadSegment& command) {
     }
     return factories;
   };
-  const auto policy = loads_in_background_ ? std::launch::async : std::launch::deferred;
-  loads_.push_back({version, std::async(policy, std::move(load))});
+  loads_.push_back({version, start_task(std::move(load))});
 }
 
 bool SegmentLoader::poll() {
@@ -91,7 +101,7 @@ bool SegmentLoader::poll() {
   Load& load = loads_.front();
   try {
     loaded_.push_back({load.version, load.factories.get()});
-    if (loaded_.size() > kMaxLoadedVersionCount) loaded_.pop_front();
+    if (loaded_.size() > kMaxLoadedVersionCount) evict_oldest_version();
     clear_error(load.version);
   } catch (const InputError& error) {
     // The controller repeats a load that it still needs, which restores an evicted error.
@@ -103,6 +113,16 @@ bool SegmentLoader::poll() {
   }
   loads_.pop_front();
   return true;
+}
+
+// Freeing a large rule set takes too long for the event loop.
+void SegmentLoader::evict_oldest_version() {
+  std::erase_if(evictions_, [](const std::future<void>& eviction) {
+    return eviction.wait_for(0s) != std::future_status::timeout;
+  });
+  evictions_.push_back(start_task(
+      [factories = std::move(loaded_.front().factories)]() mutable { factories.clear(); }));
+  loaded_.pop_front();
 }
 
 void SegmentLoader::fill_report(NodeReport& report) const {

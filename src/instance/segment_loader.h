@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <future>
 #include <list>
 #include <map>
@@ -16,9 +17,12 @@ namespace chainkeeper {
 // Loads the configurations of an instance's segment, and keeps the last few.
 class SegmentLoader {
  public:
-  // Without `loads_in_background`, poll() does the loading.
-  SegmentLoader(const FunctionRegistry& registry, bool loads_in_background)
-      : registry_(registry), loads_in_background_(loads_in_background) {}
+  // Without `loads_in_background`, poll() does the loading. See InstanceOptions for the rest.
+  SegmentLoader(const FunctionRegistry& registry, bool loads_in_background,
+                std::function<void()> demote_thread)
+      : registry_(registry),
+        loads_in_background_(loads_in_background),
+        demote_thread_(std::move(demote_thread)) {}
 
   bool is_loaded(ConfigVersion version) const;
   // Returns null unless `version` is loaded, and has a function of this segment with `name`.
@@ -53,8 +57,14 @@ class SegmentLoader {
     Factories factories;
   };
 
+  template <typename Task>
+  auto start_task(Task task) const;
+  void evict_oldest_version();
+
   const FunctionRegistry& registry_;
   bool loads_in_background_;
+  std::function<void()> demote_thread_;
+  std::list<std::future<void>> evictions_;
   std::string segment_;  // Empty for a spare.
   std::list<Load> loads_;
   std::deque<Loaded> loaded_;  // Oldest first.

@@ -135,6 +135,12 @@ void pin_thread(const std::vector<std::uint32_t>& cpus) {
   }
 }
 
+void demote_thread(const std::vector<std::uint32_t>& cpus) {
+  constexpr int kNiceIncrement = 10;  // Leaves it a tenth of a busy CPU.
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
+  pin_thread(cpus);
+}
+
 void use_prefaulted_heap() {
 #ifndef CHAINKEEPER_SANITIZE  // The sanitizers replace the allocator.
   static const unsigned arena = create_prefaulted_arena();

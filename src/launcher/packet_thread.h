@@ -15,6 +15,10 @@ void pin_thread(const std::vector<std::uint32_t>& cpus);
 // pool has exactly one usable CPU for each thread.
 void pin_pool_thread(std::size_t index, std::size_t thread_count);
 
+// Lowers the priority of the calling thread, and lets it use `cpus`. Otherwise it would take half
+// of the CPU to which its parent is pinned.
+void demote_thread(const std::vector<std::uint32_t>& cpus);
+
 // Makes the calling thread allocate from a heap whose pages a background thread has already
 // touched. The first touch of a huge page takes up to 20 ms in a virtual machine. The heap never
 // shrinks. Call this before pin_thread, so that the background thread gets another CPU.
