@@ -92,7 +92,7 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
   accepted_byte_count_ += records.size();
 
   const bool is_live = context_.store.layout.clock_mode == ClockMode::kLive;
-  bool ends_chain = false;
+  bool has_reload = false;
   std::uint8_t* copy = open_entry_.extend(records.size());
   std::memcpy(copy, records.data(), records.size());
   for (ByteReader reader(records); !reader.is_at_end();) {
@@ -103,8 +103,8 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
     if (record.kind == RecordKind::kTick) continue;
     ++next_sequence_;
     if (record.kind == RecordKind::kReload) {
-      ends_chain = stamp_reload({copy + offset + kRecordHeaderBytes, record.body.size()},
-                                reader.is_at_end());
+      has_reload = true;
+      stamp_reload({copy + offset + kRecordHeaderBytes, record.body.size()}, reader.is_at_end());
     }
   }
   RecordRun& last_run = runs.back();
@@ -115,13 +115,12 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
   last_run.end_time = time_;
   open_header_.record_count += record_count;
   open_header_.sequence_count += next_sequence_ - first_sequence;
-  if (ends_chain) close_batch();
+  // A reload may change the chain, and ReloadStamp gives it the time of its batch's end.
+  if (has_reload) close_batch();
   return record_count;
 }
 
-// Returns whether the reload changes the chain, so that it must end the batch.
-bool Stamper::stamp_reload(MutableByteView body, bool is_last_record) {
-  bool ends_chain = false;
+void Stamper::stamp_reload(MutableByteView body, bool is_last_record) {
   if (body.size() > sizeof(ConfigVersion)) {
     ByteReader reader(body);
     auto reload = decode<ConditionalReload>(reader);
@@ -132,8 +131,8 @@ bool Stamper::stamp_reload(MutableByteView body, bool is_last_record) {
         context_.store.bundles.find_bundle(reload.version) == nullptr) {
       reload.version = config_version_;
     }
-    ends_chain = reload.version != config_version_ && reload.chain &&
-                 reload.chain->functions != context_.state.get_chain().functions;
+    const bool ends_chain = reload.version != config_version_ && reload.chain &&
+                            reload.chain->functions != context_.state.get_chain().functions;
     if (ends_chain) {
       context_.propose(ChainEntry{reload.version, std::move(*reload.chain)});
     } else {
@@ -143,7 +142,6 @@ bool Stamper::stamp_reload(MutableByteView body, bool is_last_record) {
   }
   open_header_.reloaded_version = config_version_ = get_reload_version(body);
   reload_end_sequence_ = next_sequence_;
-  return ends_chain;
 }
 
 void Stamper::set_pause_epoch(PauseEpoch epoch) {

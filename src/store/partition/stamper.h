@@ -38,7 +38,7 @@ class Stamper {
   void open_run(const RecordRun& run, std::size_t expected_byte_count);
   void report_clock_offset();
   void close_batch();
-  bool stamp_reload(MutableByteView body, bool is_last_record);
+  void stamp_reload(MutableByteView body, bool is_last_record);
 
   LeaderContext& context_;
   BatchPacer pacer_;
