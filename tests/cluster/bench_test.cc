@@ -47,6 +47,16 @@ TEST_F(BenchTest, VerifiesMobileTrafficWithTheLiveClockThroughAFailover) {
       << "latency counts from the due time, not the stamp";
 }
 
+TEST_F(BenchTest, VerifiesMobileTrafficThroughAnOverloadAndAReload) {
+  const Json summary =
+      run_bench({"--workload", "mobile", "--rate", "5000", "--duration", "1s", "--reloads", "1",
+                 "--overload", "text", "--overload-rate", "1e6", "--overload-duration", "200ms"});
+
+  const Json& added = summary["overload"]["added"];
+  EXPECT_GT(added["offered"], added["lost_before_stamp"]);
+  EXPECT_NEAR(summary["overload"]["others"]["during"]["offered"], 1000, 10);
+}
+
 TEST_F(BenchTest, SoakInjectsRandomFaultsAndSamplesTheMemory) {
   const Json summary =
       run_bench({"--soak", "--rate", "2000", "--duration", "12s", "--seed", "101"});
