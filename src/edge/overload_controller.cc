@@ -22,7 +22,7 @@ constexpr Duration kBaselineDelayPeriod = 3s;
 
 constexpr int kSurgeGrowthCount = 3;
 constexpr double kSurgeLoadFactor = 1.25;
-constexpr double kSurgeExcessCost = 5000;
+constexpr double kSignificantCost = 2500;
 
 constexpr Duration kBacklogDelay = 100ms;
 constexpr Duration kBacklogDuration = 3s;
@@ -69,6 +69,8 @@ void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, M
   const Duration target_delay = get_target_delay();
   if (episode_) {
     Episode& episode = *episode_;
+    episode.queued_cost =
+        std::max(episode.queued_cost + episode.offered_cost - load * seconds, 0.0);
     // A stall must not lower the baseline.
     load = std::max(baseline_load_, processed_load_);
     const double factor = get_decay_factor(seconds, kHistogramPeriod);
@@ -115,7 +117,8 @@ bool OverloadController::detect_surge(Episode& episode, double seconds) const {
   } else if (*frame_delay_ < episode.max_frame_delay - kMinTargetDelay) {
     episode.growth_count = 0;
   }
-  return episode.growth_count == kSurgeGrowthCount && episode.excess_cost >= kSurgeExcessCost;
+  return episode.growth_count == kSurgeGrowthCount &&
+         std::min(episode.excess_cost, episode.queued_cost) >= kSignificantCost;
 }
 
 // Returns the load that the partition processed while its backlog grew for too long.
@@ -134,9 +137,10 @@ std::optional<double> OverloadController::measure_capacity(Episode& episode, boo
   }
   backlog->max_delay = std::max(backlog->max_delay, *frame_delay_);
   const Duration duration = now - backlog->time;
-  // A constant delay may be that of the path, which shedding does not shorten.
+  // Otherwise the delay may be that of the path, or the senders already adapt to it.
   const bool has_grown =
-      backlog->has_filled_queue || *frame_delay_ > backlog->delay + kBacklogDelay / 2;
+      backlog->has_filled_queue || (*frame_delay_ > backlog->delay + kBacklogDelay / 2 &&
+                                    episode.queued_cost >= kSignificantCost);
   if (!has_grown || duration < (episode.is_shedding ? kStallDuration : kBacklogDuration)) {
     return std::nullopt;
   }

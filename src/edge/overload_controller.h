@@ -61,6 +61,7 @@ class OverloadController {
     double histogram_seconds = 0;              // Decayed alike.
 
     double excess_cost = 0;  // A cumulative sum of the offered cost beyond the baseline.
+    double queued_cost = 0;  // The same beyond the processed cost.
     Duration max_frame_delay{};
     int growth_count = 0;  // The steps that raised `max_frame_delay` since the delay last fell.
     std::optional<Backlog> backlog;

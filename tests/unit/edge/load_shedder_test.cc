@@ -85,6 +85,7 @@ class LoadShedderTest : public testing::Test {
   Group downloaders{10'000, 4, 0.2 * kCapacity};
   Group causers{10'004, 100};
   double speed = 1;
+  std::size_t max_queued_count = SIZE_MAX;
   Duration path_delay = 1ms;
 
  private:
@@ -108,7 +109,8 @@ class LoadShedderTest : public testing::Test {
   void offer_packets(Group& group) {
     if (group.packets_per_second == 0) return;
     std::poisson_distribution<int> packet_counts(group.packets_per_second * to_seconds(kTick));
-    for (int count = packet_counts(random_); count > 0; --count) {
+    for (int count = packet_counts(random_); count > 0 && queue_.size() < max_queued_count;
+         --count) {
       const bool is_outbound = std::bernoulli_distribution(group.outbound_share)(random_);
       offer_packet(
           {&group,
@@ -267,6 +269,20 @@ TEST_F(LoadShedderTest, ShedsNothingOnASlowPath) {
   run_for(8s);
 
   expect_no_shedding();
+}
+
+TEST_F(LoadShedderTest, ShedsNothingFromSendersThatWaitForTheirWindow) {
+  max_queued_count = 1000;
+  browsers.packets_per_second = downloaders.packets_per_second = 0;
+  run_for(3s);
+  causers.packets_per_second = kCapacity;
+  for (const double next_speed : {0.5, 0.3, 0.2, 0.1, 0.04, 0.02}) {
+    speed = next_speed;
+    run_for(next_speed < 0.1 ? 2s : 50ms);
+  }
+
+  expect_no_shedding();
+  EXPECT_GT(causers.counters.max_delay, 200ms);
 }
 
 TEST_F(LoadShedderTest, KeepsBystandersThroughAFailoverDuringAnOverload) {
