@@ -12,13 +12,17 @@ namespace {
 
 // The reasons for these values are in journal/overload.md.
 constexpr Duration kMinTargetDelay = 5ms;
-constexpr Duration kMaxBaselineDelay = 40ms;
+constexpr Duration kMaxTargetDelay = 250ms;
+// A path with a longer baseline delay has jitter of many times that under load.
+constexpr Duration kSlowPathDelay = 4ms;
+constexpr int kJitterFactor = 40;
 
 // The time constants of the exponential averages.
 constexpr Duration kProcessedLoadPeriod = 30ms;
 constexpr Duration kHistogramPeriod = 100ms;
 constexpr Duration kBaselineLoadPeriod = 500ms;
-constexpr Duration kBaselineDelayPeriod = 3s;
+constexpr Duration kRisingDelayPeriod = 3s;
+constexpr Duration kFallingDelayPeriod = 500ms;
 
 constexpr int kSurgeGrowthCount = 3;
 constexpr double kSurgeLoadFactor = 1.25;
@@ -97,10 +101,10 @@ void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, M
   }
   if (!is_shedding()) {
     update_average(baseline_load_, load, seconds, kBaselineLoadPeriod);
-    if (frame_delay_) {
-      update_average(baseline_delay_seconds_,
-                     to_seconds(std::min({*frame_delay_, target_delay, kMaxBaselineDelay})),
-                     to_seconds(now - progress_time_), kBaselineDelayPeriod);
+    if (frame_delay_ && (!episode_ || episode_->queued_cost < kSignificantCost)) {
+      const double sample = to_seconds(std::min({*frame_delay_, target_delay, kMaxBaselineDelay}));
+      update_average(baseline_delay_seconds_, sample, to_seconds(now - progress_time_),
+                     sample > baseline_delay_seconds_ ? kRisingDelayPeriod : kFallingDelayPeriod);
     }
   }
   if (std::exchange(frame_delay_, std::nullopt)) progress_time_ = now;
@@ -180,7 +184,9 @@ void OverloadController::select_shed_bins(Episode& episode, double allowed_load)
 }
 
 Duration OverloadController::get_target_delay() const {
-  return kMinTargetDelay + std::chrono::duration_cast<Duration>(1.5s * baseline_delay_seconds_);
+  const auto delay = std::chrono::duration_cast<Duration>(1s * baseline_delay_seconds_);
+  return std::clamp(kJitterFactor * (delay - kSlowPathDelay), kMinTargetDelay + delay * 3 / 2,
+                    kMaxTargetDelay);
 }
 
 }  // namespace chainkeeper

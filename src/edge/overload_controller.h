@@ -43,6 +43,7 @@ class OverloadController {
 
  private:
   static constexpr Duration kStepInterval = 3ms;
+  static constexpr Duration kMaxBaselineDelay = 40ms;
   static constexpr std::size_t kBinCount = 96;  // Four for each factor of 2 in subscriber load.
 
   // The start of an interval in which the delay has been long, and has not shrunk.
@@ -91,7 +92,7 @@ class OverloadController {
   double processed_load_ = 0;
   // Both describe the time before any shedding.
   double baseline_load_ = 0;
-  double baseline_delay_seconds_ = 0;
+  double baseline_delay_seconds_ = to_seconds(kMaxBaselineDelay);
   std::uint16_t episode_count_ = 0;
   std::optional<Episode> episode_;
 };

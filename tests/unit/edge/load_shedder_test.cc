@@ -285,6 +285,22 @@ TEST_F(LoadShedderTest, ShedsNothingFromSendersThatWaitForTheirWindow) {
   EXPECT_GT(causers.counters.max_delay, 200ms);
 }
 
+TEST_F(LoadShedderTest, ShedsNothingWhenTheLoadRaisesTheJitterOfASlowPath) {
+  path_delay = 8ms;
+  browsers.packets_per_second = downloaders.packets_per_second = 100;
+  run_for(10s);
+  speed = 10;
+  for (const double share : {0.3, 0.5, 0.8}) {
+    browsers.packets_per_second = share * kCapacity;
+    for (int index = 0; index < 12; ++index) {
+      path_delay = 20ms + index % 4 * 30ms;
+      run_for(90ms);
+    }
+  }
+
+  expect_no_shedding();
+}
+
 TEST_F(LoadShedderTest, KeepsBystandersThroughAFailoverDuringAnOverload) {
   causers.packets_per_second = 1.3 * kCapacity;
   run_for(1s);
