@@ -234,6 +234,12 @@ std::vector<NodeId> SegmentPlacement::list_instance_nodes() const {
   return nodes;
 }
 
+NodeWeights SegmentPlacement::count_active_partitions() const {
+  NodeWeights counts = count_items(list_instance_nodes(), /*bins=*/{});
+  for (const InstancePair& pair : partitions) ++counts[pair.active];
+  return counts;
+}
+
 std::map<HostIp, std::uint32_t> StoreTopology::count_leaders() const {
   std::map<HostIp, std::uint32_t> counts;
   for (const PartitionSite& site : partitions) ++counts[site.leader_host];

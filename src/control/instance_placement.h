@@ -25,6 +25,7 @@ struct SegmentPlacement {
   bool is_pinned = false;  // By `move`. The active instances then do not follow the leaders.
 
   std::vector<NodeId> list_instance_nodes() const;
+  NodeWeights count_active_partitions() const;
 
   friend bool operator==(const SegmentPlacement&, const SegmentPlacement&) = default;
 };

@@ -9,116 +9,119 @@ namespace chainkeeper {
 namespace {
 
 constexpr double kMaxIdleUtilization = 0.1;
-constexpr Duration kMinBackoff = 10s;
-constexpr int kBackoffFactor = 4;
-constexpr Duration kMaxBackoff = 3600s;
 
-const std::string& get_node_name(const ClusterView& view, const NodeId& node) {
-  return view.registry.find_live_node(node)->report.name;
+// `get_node(partition)` is where a partition runs now, which after a node's slowdown is not where
+// it is planned.
+LoadDistribution make_distribution(const ClusterView& view, std::vector<NodeId> nodes,
+                                   const auto& get_node) {
+  absl::flat_hash_map<NodeId, std::uint32_t> bins;
+  for (std::uint32_t bin = 0; bin < nodes.size(); ++bin) bins[nodes[bin]] = bin;
+  LoadDistribution distribution{std::move(nodes)};
+  for (std::size_t partition = 0; partition < view.spec.layout.partition_count; ++partition) {
+    distribution.bins.push_back(bins[get_node(partition)]);
+  }
+  return distribution;
+}
+
+std::vector<NodeId> list_active_instances(const GroupView& partition) {
+  std::vector<NodeId> instances;
+  if (const PartitionReport* report = partition.find_partition_report()) {
+    for (const SegmentReport& segment : report->segments)
+      instances.push_back(segment.active_instance);
+  }
+  return instances;
+}
+
+// Only the move of a leader relieves the instances of its host.
+void add_local_instances(const ClusterView& view, LoadDistribution& distribution) {
+  for (std::size_t partition = 0; partition < distribution.bins.size(); ++partition) {
+    const GroupView& group = view.groups[partition];
+    for (const NodeId& instance : list_active_instances(group)) {
+      if (instance.get_host() != group.leader.node.get_host()) continue;
+      distribution.dependent_nodes.emplace_back(distribution.bins[partition], instance);
+    }
+  }
 }
 
 }  // namespace
 
-bool LoadBalancer::balance_leaders(const ClusterView& view, ReplicaPlacement& placement,
-                                   bool is_converged, MonotonicTime now) {
-  const std::uint32_t set_size = view.spec.replica_count;
-  const auto slots = std::span(placement.leader_slots).first(view.spec.layout.partition_count);
-  const auto classify_move = [&](std::uint32_t partition, std::uint32_t slot) {
-    return slots[partition] / set_size == slot / set_size ? MoveKind::kWarm : MoveKind::kCopy;
+bool LoadBalancer::balance_leaders(const ClusterView& view, const StoreTopology& topology,
+                                   ReplicaPlacement& placement, bool is_converged,
+                                   MonotonicTime now) {
+  const std::vector<NodeId> nodes = placement.list_slot_nodes();
+  const std::span slots(placement.leader_slots);
+  const std::size_t partition_count = view.spec.layout.partition_count;
+  Role role{"leader", make_distribution(view, nodes, [&](std::size_t partition) {
+              return view.groups[partition].leader.node;
+            })};
+  if (topology.store_counts.size() > 1) add_local_instances(view, role.distribution);
+  role.get_move_cost = [&](std::uint32_t partition, std::uint32_t slot) {
+    // Every partition waits for the shards, so a node that leads only those stays so.
+    const bool is_reserved = view.registry.find_live_node(nodes[slot])->report.holds_only_shards ||
+                             (std::ranges::count(slots.subspan(partition_count), slot) > 0 &&
+                              std::ranges::count(slots.first(partition_count), slot) == 0);
+    return is_reserved ? std::nullopt : std::optional(placement.get_move_cost(partition, slot));
   };
-  Assignment assignment{
-      "leader",
-      placement.list_slot_nodes(),
-      {{slots.begin(), slots.end()}, set_size, /*accepts_load=*/{}, classify_move}};
-  if (!run_step(view, assignment, placement.weights, is_converged, now)) return false;
-  for (std::size_t partition = 0; partition < slots.size(); ++partition) {
-    placement.move_leader(partition, assignment.distribution.bins[partition]);
-  }
-  return true;
+  role.move_partition = std::bind_front(&ReplicaPlacement::move_leader, &placement);
+  role.count_partitions = [&] { return count_items(nodes, slots.first(partition_count)); };
+  return run_step(view, role, placement.weights, is_converged, now);
 }
 
-bool LoadBalancer::balance_instances(const ClusterView& view, SegmentPlacement& placement,
-                                     bool is_converged, MonotonicTime now) {
-  Assignment assignment{"active instance", placement.list_instance_nodes()};
-  const std::vector<NodeId>& nodes = assignment.nodes;
-  std::vector<std::uint32_t>& indexes = assignment.distribution.bins;
-  absl::flat_hash_map<NodeId, std::uint32_t> node_indexes;
-  for (std::uint32_t index = 0; index < nodes.size(); ++index) node_indexes[nodes[index]] = index;
-  for (const InstancePair& pair : placement.partitions) {
-    indexes.push_back(node_indexes[pair.active]);
-  }
-  assignment.distribution.classify_move = [&](std::uint32_t partition, std::uint32_t index) {
-    return placement.partitions[partition].standby == nodes[index] ? MoveKind::kWarm
-                                                                   : MoveKind::kCopy;
+bool LoadBalancer::balance_instances(const ClusterView& view, const StoreTopology& topology,
+                                     SegmentPlacement& placement, bool is_converged,
+                                     MonotonicTime now) {
+  const std::vector<NodeId> nodes = placement.list_instance_nodes();
+  Role role{"active instance", make_distribution(view, nodes, [&](std::size_t partition) {
+              const auto& [active, standby] = placement.partitions[partition];
+              return contains_node(list_active_instances(view.groups[partition]), standby) ? standby
+                                                                                           : active;
+            })};
+  role.get_move_cost = [&](std::uint32_t partition, std::uint32_t bin) -> std::optional<MoveCost> {
+    const InstancePair& pair = placement.partitions[partition];
+    if (topology.get_pool(nodes[bin]) != topology.get_pool(pair.active)) return std::nullopt;
+    return pair.standby == nodes[bin] ? MoveCost::kWarm : MoveCost::kLoadsCache;
   };
-  if (!run_step(view, assignment, placement.weights, is_converged, now)) return false;
-  for (std::uint32_t partition = 0; partition < indexes.size(); ++partition) {
+  role.move_partition = [&](std::uint32_t partition, std::uint32_t bin) {
     InstancePair& pair = placement.partitions[partition];
-    if (pair.standby == nodes[indexes[partition]]) pair.standby = pair.active;
-    pair.active = nodes[indexes[partition]];
-  }
-  return true;
+    if (pair.standby == nodes[bin]) pair.standby = pair.active;
+    pair.active = nodes[bin];
+  };
+  role.count_partitions = std::bind_front(&SegmentPlacement::count_active_partitions, &placement);
+  return run_step(view, role, placement.weights, is_converged, now);
 }
 
-bool LoadBalancer::run_step(const ClusterView& view, Assignment& assignment, NodeWeights& weights,
+bool LoadBalancer::run_step(const ClusterView& view, const Role& role, NodeWeights& weights,
                             bool is_converged, MonotonicTime now) {
-  auto& [role, nodes, distribution] = assignment;
-  if (nodes.empty()) return false;
-  meter_.measure_load(view, nodes, distribution.bins, is_converged, now);
-  if (!is_converged) return false;
-  const std::span<const LoadWindow> windows = meter_.take_windows();
-  const auto is_candidate = std::bind_front(&ClusterView::is_candidate, &view);
-  if (windows.empty() || !std::ranges::all_of(nodes, is_candidate)) return false;
-  std::erase_if(backoffs_,
-                [&](const auto& entry) { return !contains_node(assignment.nodes, entry.first); });
-  if (clear_weights_if_idle(windows, weights, now)) return true;
-
-  for (const NodeId& node : nodes) {
-    distribution.accepts_load.push_back(now >= backoffs_[node].end_time);
+  const std::vector<NodeId>& nodes = role.distribution.nodes;
+  if (nodes.empty() || !meter_.measure_load(view, role.distribution, is_converged, now))
+    return false;
+  const auto recent_windows = meter_.get_windows().last(LoadMeter::kRecentWindowCount);
+  // Even counts are the best guess for a load that is not known, and a new controller may have
+  // inferred the weights from a repair.
+  if (std::ranges::all_of(recent_windows, [](const LoadWindow& window) {
+        return std::ranges::max(window.utilizations) < kMaxIdleUtilization;
+      })) {
+    return !std::exchange(weights, {}).empty();
   }
-  const std::vector<Exchange> exchanges = choose_exchanges(distribution, windows);
-  const std::vector<double>& utilizations = windows.back().utilizations;
+
+  const LoadModel model = fit_load_model(meter_.get_windows());
+  const std::vector<Exchange> exchanges =
+      choose_exchanges(model, recent_windows, role.get_move_cost);
+  const auto describe_bin = [&](std::uint32_t bin) {
+    return fmt::format("{} ({:.0f}% busy, slowness {:.2f})",
+                       view.registry.find_live_node(nodes[bin])->report.name,
+                       100 * recent_windows.back().utilizations[bin], model.slownesses[bin]);
+  };
   for (const Exchange& exchange : exchanges) {
     const auto& [item, source, target, returned_item] = exchange;
-    const auto format_item = [&](std::uint32_t position) {
-      return view.spec.layout.format_group(view.groups[position].group);
-    };
-    spdlog::info("balancing load: the {} of {} moves from {} ({:.0f}% busy) to {} ({:.0f}%){}",
-                 role, format_item(item), get_node_name(view, nodes[source]),
-                 100 * utilizations[source], get_node_name(view, nodes[target]),
-                 100 * utilizations[target],
-                 returned_item ? ", in exchange for " + format_item(*returned_item) : "");
-    exchange.apply_to(distribution.bins);
-    start_backoff(nodes[source], now);
-    backoffs_[nodes[target]].has_taken_load = true;
+    spdlog::info(
+        "balancing load: the {} of partition {} (packet cost {:.2f}) moves from {} to {}{}",
+        role.name, item, model.packet_costs[item], describe_bin(source), describe_bin(target),
+        returned_item ? fmt::format(", in exchange for partition {}", *returned_item) : "");
+    exchange.apply(role.move_partition);
   }
-  if (exchanges.empty()) return false;
-  weights = count_items(nodes, distribution.bins);
-  return true;
-}
-
-// Even counts are the best guess for a load that is not known, and a new controller may have
-// inferred the weights from a repair.
-bool LoadBalancer::clear_weights_if_idle(std::span<const LoadWindow> windows, NodeWeights& weights,
-                                         MonotonicTime now) {
-  const auto is_idle = [](const LoadWindow& window) {
-    return std::ranges::max(window.utilizations) < kMaxIdleUtilization;
-  };
-  const auto has_ended = [&](const auto& entry) { return now >= entry.second.end_time; };
-  if (weights.empty() || !std::ranges::all_of(windows, is_idle) ||
-      !std::ranges::all_of(backoffs_, has_ended)) {
-    return false;
-  }
-  weights.clear();
-  for (auto& [node, backoff] : backoffs_) backoff.has_taken_load = true;
-  return true;
-}
-
-void LoadBalancer::start_backoff(const NodeId& node, MonotonicTime now) {
-  Backoff& backoff = backoffs_[node];
-  if (std::exchange(backoff.has_taken_load, false)) backoff.duration *= kBackoffFactor;
-  backoff.duration = std::clamp(backoff.duration, kMinBackoff, kMaxBackoff);
-  backoff.end_time = now + backoff.duration;
+  if (!exchanges.empty()) weights = role.count_partitions();
+  return !exchanges.empty();
 }
 
 }  // namespace chainkeeper

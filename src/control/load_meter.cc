@@ -5,56 +5,69 @@ namespace {
 
 // Twice kMaxReportInterval, so that each window has a new report of every node.
 constexpr Duration kLoadWindow = 2s;
-constexpr std::size_t kWindowCount = 3;
-// An estimate: an operation has no payload to replicate, and passes through no chain.
-constexpr double kPacketsPerOperation = 0.25;
+// A machine's speed and a partition's traffic change, so older measurements would mislead.
+constexpr Duration kWindowRetention = 120s;
 
 }  // namespace
 
-void LoadMeter::measure_load(const ClusterView& view, const std::vector<NodeId>& nodes,
-                             const std::vector<std::uint32_t>& bins, bool is_converged,
-                             MonotonicTime now) {
-  // After a failover, the utilization of a node is not that of its items in `bins`.
-  if (nodes != nodes_ || bins != bins_ || (!is_converged && now >= window_end_)) {
-    *this = {};
-    nodes_ = nodes;
-    bins_ = bins;
+bool LoadMeter::measure_load(const ClusterView& view, const LoadDistribution& distribution,
+                             bool is_converged, MonotonicTime now) {
+  if (distribution.nodes != distribution_.nodes) *this = {};
+  if (distribution != distribution_ || (!is_converged && now >= window_end_)) {
+    distribution_ = distribution;
+    sample_.reset();
+    window_end_ = now;
+    consecutive_count_ = 0;
   }
-  if (!is_converged || now < window_end_) return;
+  if (!is_converged || now < window_end_) return false;
   std::optional<Sample> end = take_sample(view);
-  if (!end) return;  // The window continues until the election has ended.
+  if (!end) return false;  // The window continues until the election has ended.
+  if (sample_) add_window(*sample_, *end, now);
+  sample_ = std::move(end);
   window_end_ = now + kLoadWindow;
-  const std::optional<Sample> start = std::exchange(sample_, std::move(end));
-  if (!start) return;
-  if (windows_.size() == kWindowCount) windows_.erase(windows_.begin());
-  windows_.push_back({compute_rates(start->packet_counts, sample_->packet_counts),
-                      compute_rates(start->busy_seconds, sample_->busy_seconds)});
-  has_new_window_ = true;
+  return consecutive_count_ >= kRecentWindowCount;
 }
 
-std::span<const LoadWindow> LoadMeter::take_windows() {
-  if (!std::exchange(has_new_window_, false) || windows_.size() < kWindowCount) return {};
-  return windows_;
-}
-
-// Returns nothing if a group has no leader, or a node cannot take load.
+// Returns nothing if a partition has no leader, or a node cannot take load.
 std::optional<LoadMeter::Sample> LoadMeter::take_sample(const ClusterView& view) const {
   Sample sample;
-  for (const GroupView& group : std::span(view.groups).first(bins_.size())) {
-    const ReplicaReport* report = group.leader.report;
+  for (const GroupView& group : std::span(view.groups).first(distribution_.bins.size())) {
+    const PartitionReport* report = group.find_partition_report();
     if (report == nullptr) return std::nullopt;
-    sample.packet_counts.push_back(
-        {report->partition ? static_cast<double>(report->partition->stamped_record_count)
-                           : report->shared_operation_count * kPacketsPerOperation,
-         view.registry.find_live_node(group.leader.node)->report_time});
+    sample.packet_counts.push_back({static_cast<double>(report->stamped_record_count),
+                                    view.registry.find_live_node(group.leader.node)->report_time});
   }
-  for (const NodeId& id : nodes_) {
+  std::vector<NodeId> nodes = distribution_.nodes;
+  for (const auto& [bin, id] : distribution_.dependent_nodes) nodes.push_back(id);
+  for (const NodeId& id : nodes) {
     if (!view.is_candidate(id)) return std::nullopt;
     const KnownNode& node = *view.registry.find_live_node(id);
     sample.busy_seconds.push_back(
         {std::chrono::duration<double>(node.report.busy_time).count(), node.report_time});
   }
   return sample;
+}
+
+void LoadMeter::add_window(const Sample& start, const Sample& end, MonotonicTime now) {
+  std::vector<double> utilizations = compute_rates(start.busy_seconds, end.busy_seconds);
+  for (std::size_t index = distribution_.nodes.size();
+       const auto& [bin, id] : distribution_.dependent_nodes) {
+    utilizations[bin] = std::max(utilizations[bin], utilizations[index++]);
+  }
+  utilizations.resize(distribution_.nodes.size());
+  windows_.push_back({distribution_.bins, compute_rates(start.packet_counts, end.packet_counts),
+                      std::move(utilizations)});
+  window_times_.push_back(now);
+  ++consecutive_count_;
+  for (std::size_t index = 0; index + kRecentWindowCount < windows_.size();) {
+    if (windows_[index].bins == windows_[index + 1].bins ||
+        now - window_times_[index] > kWindowRetention) {
+      windows_.erase(windows_.begin() + index);
+      window_times_.erase(window_times_.begin() + index);
+    } else {
+      ++index;
+    }
+  }
 }
 
 // A late report or a new leader can leave a total without an increase. Its rate is then 0, which

@@ -5,21 +5,34 @@
 #include <vector>
 
 #include "control/cluster_view.h"
-#include "control/load_balance.h"
+#include "control/load_model.h"
 
 namespace chainkeeper {
 
-// Measures the utilization of some nodes, and the rates of the groups on them, in consecutive
-// windows during which their placement does not change.
+// Where the partitions run, for one role.
+struct LoadDistribution {
+  std::vector<NodeId> nodes;        // By bin.
+  std::vector<std::uint32_t> bins;  // By partition.
+  // Further nodes whose work moves with a bin's partitions. A bin is as busy as its busiest node.
+  std::vector<std::pair<std::uint32_t, NodeId>> dependent_nodes;
+
+  friend bool operator==(const LoadDistribution&, const LoadDistribution&) = default;
+};
+
+// Measures the utilization of some nodes, and the rates of the partitions on them, in windows
+// during which the distribution does not change.
 class LoadMeter {
  public:
-  // `bins` has an index into `nodes` for each of the first groups of `view`. A change of either
-  // discards the windows, and so does the end of a window unless `is_converged`.
-  void measure_load(const ClusterView& view, const std::vector<NodeId>& nodes,
-                    const std::vector<std::uint32_t>& bins, bool is_converged, MonotonicTime now);
+  // A decision needs this many consecutive windows, so that a burst moves nothing.
+  static constexpr std::size_t kRecentWindowCount = 3;
 
-  // Returns the latest windows if there are enough for a decision, at most once per window.
-  std::span<const LoadWindow> take_windows();
+  // Returns whether a window has ended that permits a decision. A change of `distribution` starts
+  // the count of recent windows again, and so does the end of a window unless `is_converged`.
+  bool measure_load(const ClusterView& view, const LoadDistribution& distribution,
+                    bool is_converged, MonotonicTime now);
+
+  // The last window of each earlier distribution on the same nodes, then the recent windows.
+  std::span<const LoadWindow> get_windows() const { return windows_; }
 
  private:
   struct Reading {
@@ -28,20 +41,21 @@ class LoadMeter {
   };
 
   struct Sample {
-    std::vector<Reading> packet_counts;  // By group.
-    std::vector<Reading> busy_seconds;   // By node.
+    std::vector<Reading> packet_counts;  // By partition.
+    std::vector<Reading> busy_seconds;   // Of the nodes, then of the dependent nodes.
   };
 
   std::optional<Sample> take_sample(const ClusterView& view) const;
+  void add_window(const Sample& start, const Sample& end, MonotonicTime now);
   static std::vector<double> compute_rates(const std::vector<Reading>& start,
                                            const std::vector<Reading>& end);
 
-  std::vector<NodeId> nodes_;
-  std::vector<std::uint32_t> bins_;
+  LoadDistribution distribution_;
   std::optional<Sample> sample_;  // The start of the current window.
   MonotonicTime window_end_;
   std::vector<LoadWindow> windows_;
-  bool has_new_window_ = false;
+  std::vector<MonotonicTime> window_times_;
+  std::size_t consecutive_count_ = 0;  // Of the windows since the last interruption.
 };
 
 }  // namespace chainkeeper

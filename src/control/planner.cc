@@ -139,14 +139,16 @@ void Planner::balance_load(const ClusterView& view, const Convergence& convergen
   next_balance_time_ = now + kBalanceInterval;
   const bool is_converged =
       convergence.is_store_converged && is_current() && !is_paused(view.spec.pause_epoch);
-  if (leader_balancer_.balance_leaders(view, placement_.replicas, is_converged, now)) {
+  if (leader_balancer_.balance_leaders(view, placement_.topology, placement_.replicas, is_converged,
+                                       now)) {
     return compute_placement(view);
   }
   for (std::size_t index = 0; index < placement_.segments.size(); ++index) {
     SegmentPlacement& segment = placement_.segments[index];
     if (get_valid_pins(view.spec.segments[index].pins, segment).empty() &&
         instance_balancers_[index].balance_instances(
-            view, segment, is_converged && convergence.is_segment_converged[index], now)) {
+            view, placement_.topology, segment,
+            is_converged && convergence.is_segment_converged[index], now)) {
       place_partitions(segment, placement_.topology, /*pins=*/{});
     }
   }
@@ -167,9 +169,7 @@ void Planner::infer_weights(const ClusterView& view) {
   for (std::size_t index = 0; index < placement_.segments.size(); ++index) {
     SegmentPlacement& segment = placement_.segments[index];
     if (!get_valid_pins(view.spec.segments[index].pins, segment).empty()) continue;
-    NodeWeights counts = count_items(segment.list_instance_nodes(), /*bins=*/{});
-    for (const InstancePair& pair : segment.partitions) ++counts[pair.active];
-    counts = select_candidates(view, std::move(counts));
+    NodeWeights counts = select_candidates(view, segment.count_active_partitions());
     if (counts.empty() || !has_item_on_each_candidate(view, counts)) continue;
     const auto [least, most] =
         std::ranges::minmax_element(counts, {}, &NodeWeights::value_type::second);

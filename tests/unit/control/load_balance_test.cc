@@ -13,77 +13,75 @@ namespace {
 using Bins = std::vector<std::uint32_t>;
 using Values = std::vector<double>;
 
-// Bins whose utilization is their packet rate times `costs`.
+// Bins whose utilization is `costs` times the sum of their items' `rates` times `item_costs`.
 struct Machines {
   Bins bins;
   Values rates;
   Values costs = Values(std::ranges::max(bins) + 1, 0.04);
+  Values item_costs = Values(bins.size(), 1);
+  MoveCostFunction get_move_cost = [](std::uint32_t, std::uint32_t) {
+    return MoveCost::kLoadsCache;
+  };
+  std::vector<LoadWindow> history;
 
   LoadWindow measure_window() const {
-    LoadWindow window{rates, Values(costs.size())};
+    LoadWindow window{bins, rates, Values(costs.size())};
     for (std::size_t item = 0; item < bins.size(); ++item) {
-      window.utilizations[bins[item]] += rates[item] * costs[bins[item]];
+      window.utilizations[bins[item]] += rates[item] * item_costs[item] * costs[bins[item]];
     }
     return window;
   }
 
   double get_peak() const { return std::ranges::max(measure_window().utilizations); }
 
-  LoadDistribution make_distribution() const {
-    return {bins, /*set_size=*/1, std::vector<bool>(costs.size(), true),
-            [](std::uint32_t, std::uint32_t) { return MoveKind::kCopy; }};
-  }
-
-  Bins rebalance(const LoadDistribution& distribution,
-                 const std::vector<LoadWindow>& windows) const {
+  Bins rebalance(const std::vector<LoadWindow>& windows) const {
+    std::vector<LoadWindow> all_windows = history;
+    all_windows.insert(all_windows.end(), windows.begin(), windows.end());
     Bins next = bins;
-    for (const Exchange& exchange : choose_exchanges(distribution, windows))
-      exchange.apply_to(next);
+    for (const Exchange& exchange :
+         choose_exchanges(fit_load_model(all_windows), windows, get_move_cost)) {
+      exchange.apply([&](std::uint32_t item, std::uint32_t bin) { next[item] = bin; });
+    }
     return next;
   }
 
-  Bins rebalance() const { return rebalance(make_distribution(), {measure_window()}); }
+  Bins rebalance() const { return rebalance({measure_window()}); }
+
+  // Returns the number of items that have moved.
+  int run_step() {
+    const Bins next = rebalance();
+    history.push_back(measure_window());
+    const Bins previous = std::exchange(bins, next);
+    return std::inner_product(previous.begin(), previous.end(), bins.begin(), 0, std::plus{},
+                              std::not_equal_to{});
+  }
 };
+
+// Both cases have the same utilizations until items 0 and 1 change bins.
+TEST(LoadModelTest, TellsACostlyItemFromASlowBinAfterOneExchange) {
+  for (const auto& [slowness, item_cost] : {std::pair(3.0, 1.0), std::pair(1.0, 3.0)}) {
+    Machines machines{{0, 1, 2, 3}, Values(4, 5)};
+    machines.costs[0] *= slowness;
+    machines.item_costs[0] = item_cost;
+    const LoadWindow before = machines.measure_window();
+    std::swap(machines.bins[0], machines.bins[1]);
+    machines.rates.assign(4, 8);
+    const LoadModel model = fit_load_model(std::array{before, machines.measure_window()});
+    EXPECT_NEAR(model.slownesses[0] / model.slownesses[1], slowness, 0.15 * slowness);
+    EXPECT_NEAR(model.packet_costs[0] / model.packet_costs[1], item_cost, 0.15 * item_cost);
+  }
+}
+
+TEST(ChooseExchangesTest, EndsWithACostlyItemAloneInABin) {
+  Machines machines{{0, 0, 1, 1, 2, 2, 3, 3}, Values(8, 4)};
+  machines.item_costs[0] = 4;
+  for (int step = 0; machines.run_step() > 0; ++step) ASSERT_LT(step, 4);
+  EXPECT_EQ(std::ranges::count(machines.bins, machines.bins[0]), 1);
+}
 
 TEST(ChooseExchangesTest, ExchangesAHeavyItemForALightOne) {
   Machines machines{{0, 0, 1, 1}, {9, 9, 4, 4}};
   EXPECT_EQ(machines.rebalance(), (Bins{1, 0, 0, 1}));
-}
-
-TEST(ChooseExchangesTest, MovesADisruptiveItemOnlyOffAnOverloadedBin) {
-  const Machines machines{{0, 0, 1, 1}, {9, 9, 4, 4}};
-  const auto rebalance = [&](std::uint32_t disruptive_bin) {
-    LoadDistribution distribution = machines.make_distribution();
-    distribution.classify_move = [&](std::uint32_t item, std::uint32_t) {
-      return machines.bins[item] == disruptive_bin ? MoveKind::kDisruptive : MoveKind::kWarm;
-    };
-    return machines.rebalance(distribution, {machines.measure_window()});
-  };
-  EXPECT_EQ(rebalance(0), (Bins{1, 0, 0, 1}));
-  EXPECT_EQ(rebalance(1), machines.bins);
-}
-
-// Items 2 and 3 are shards, whose requests cost far more than their rates suggest.
-TEST(ChooseExchangesTest, SeparatesDisruptiveItemsButDoesNotMoveOneThatIsAlone) {
-  const auto rebalance = [](const Bins& bins, const Values& utilizations) {
-    const Machines machines{bins, {10, 10, 1, 1}, Values(utilizations.size())};
-    LoadDistribution distribution = machines.make_distribution();
-    distribution.classify_move = [](std::uint32_t item, std::uint32_t bin) {
-      return item >= 2 && bin >= 2 ? MoveKind::kDisruptive : MoveKind::kForbidden;
-    };
-    return machines.rebalance(distribution, {{machines.rates, utilizations}});
-  };
-  EXPECT_EQ(rebalance({0, 1, 2, 3}, {0.5, 0.5, 0.7, 0.4, 0.1}), (Bins{0, 1, 2, 3}));
-  EXPECT_EQ(rebalance({0, 1, 2, 2}, {0.5, 0.5, 0.9, 0.3, 0.1}), (Bins{0, 1, 4, 2}));
-}
-
-TEST(ChooseExchangesTest, DoesNotSwapADisruptiveItemThatIsAlone) {
-  const Machines machines{{0, 1}, {10, 7}, {0.09, 0.04}};
-  LoadDistribution distribution = machines.make_distribution();
-  distribution.classify_move = [](std::uint32_t item, std::uint32_t) {
-    return item == 0 ? MoveKind::kDisruptive : MoveKind::kWarm;
-  };
-  EXPECT_EQ(machines.rebalance(distribution, {machines.measure_window()}), machines.bins);
 }
 
 TEST(ChooseExchangesTest, DoesNotSwapItemsOfNearlyEqualRates) {
@@ -96,12 +94,12 @@ TEST(ChooseExchangesTest, MovesAnItemOffASlowMachine) {
   EXPECT_EQ(machines.rebalance(), (Bins{1, 0, 1, 1}));
 }
 
-TEST(ChooseExchangesTest, DoublesTheRateOfABinOnlyToRelieveOneThatIsNearlySaturated) {
-  const auto rebalance = [](double source_utilization) {
-    return Machines{{0, 1, 2}, {1, 1, 1}, {source_utilization, 0.31, 0.4}}.rebalance();
+TEST(ChooseExchangesTest, DoublesTheRateOfABinOnlyToRelieveOneThatIsSeveralTimesAsBusy) {
+  const auto rebalance = [](double target_utilization) {
+    return Machines{{0, 1, 2}, {1, 1, 1}, {0.95, target_utilization, 0.5}}.rebalance();
   };
-  EXPECT_EQ(rebalance(0.82), (Bins{0, 1, 2}));
-  EXPECT_EQ(rebalance(0.95), (Bins{1, 1, 2}));
+  EXPECT_EQ(rebalance(0.45), (Bins{0, 1, 2}));
+  EXPECT_EQ(rebalance(0.25), (Bins{1, 1, 2}));
 }
 
 TEST(ChooseExchangesTest, KeepsASmallImbalanceAndOneThatNoExchangeReduces) {
@@ -114,36 +112,20 @@ TEST(ChooseExchangesTest, KeepsASmallImbalanceAndOneThatNoExchangeReduces) {
 TEST(ChooseExchangesTest, IgnoresABurstInOneWindow) {
   const Machines even{{0, 0, 1, 1}, {5, 5, 5, 5}};
   const Machines burst{even.bins, {9, 8, 1, 2}};
-  EXPECT_EQ(
-      even.rebalance(even.make_distribution(), {even.measure_window(), burst.measure_window()}),
-      even.bins);
+  EXPECT_EQ(even.rebalance({even.measure_window(), burst.measure_window()}), even.bins);
 }
 
 TEST(ChooseExchangesTest, PrefersBinsThatHaveTheStateAndAvoidsThoseThatAcceptNoLoad) {
-  const Machines machines{{0, 0, 1, 1, 2, 2}, {9, 8, 1, 2, 3, 4}};
-  LoadDistribution distribution = machines.make_distribution();
-  const auto get_target = [&] {
-    return choose_exchanges(distribution, std::array{machines.measure_window()}).at(0).target_bin;
+  const std::array windows{Machines{{0, 0, 1, 1, 2, 2}, {9, 8, 1, 2, 3, 4}}.measure_window()};
+  const auto get_target = [&](std::optional<MoveCost> last_bin_cost) {
+    const auto get_move_cost = [&](std::uint32_t, std::uint32_t bin) {
+      return bin == 2 ? last_bin_cost : MoveCost::kLoadsCache;
+    };
+    return choose_exchanges(fit_load_model(windows), windows, get_move_cost).at(0).target_bin;
   };
-  EXPECT_EQ(get_target(), 1);
-  distribution.classify_move = [](std::uint32_t, std::uint32_t bin) {
-    return bin == 1 ? MoveKind::kCopy : MoveKind::kWarm;
-  };
-  EXPECT_EQ(get_target(), 2);
-  distribution.accepts_load[2] = false;
-  EXPECT_EQ(get_target(), 1);
-}
-
-TEST(ChooseExchangesTest, AddsNoItemToASetWithAnOverloadedFollower) {
-  const Machines machines{{0, 0, 0, 1, 1, 1}, Values(6, 1), Values(4)};
-  LoadDistribution distribution = machines.make_distribution();
-  distribution.set_size = 2;
-  const auto rebalance = [&](double follower_utilization) {
-    return machines.rebalance(distribution,
-                              {{machines.rates, {0.8, 0.8, 0.01, follower_utilization}}});
-  };
-  EXPECT_NE(rebalance(0.01), machines.bins);
-  EXPECT_EQ(rebalance(0.8), machines.bins);
+  EXPECT_EQ(get_target(MoveCost::kLoadsCache), 1);
+  EXPECT_EQ(get_target(MoveCost::kWarm), 2);
+  EXPECT_EQ(get_target(std::nullopt), 1);
 }
 
 // Every other seed has machines whose speeds differ by up to a factor of 2.
@@ -165,11 +147,8 @@ TEST(ChooseExchangesTest, SettlesInSmallStepsThatNeverRaiseThePeak) {
     for (int step = 0;; ++step) {
       ASSERT_LT(step, 30);
       const double peak = machines.get_peak();
-      const Bins previous = std::exchange(machines.bins, machines.rebalance());
-      if (machines.bins == previous) break;
-      const int move_count =
-          std::inner_product(previous.begin(), previous.end(), machines.bins.begin(), 0,
-                             std::plus{}, std::not_equal_to{});
+      const int move_count = machines.run_step();
+      if (move_count == 0) break;
       EXPECT_LE(move_count, 2 * std::max(bin_count / 4, 2U));
       EXPECT_LE(machines.get_peak(), peak);
     }
@@ -310,8 +289,8 @@ TEST_F(BalancedClusterTest, KeepsEvenCountsIfBalancingIsOff) {
   EXPECT_EQ(measure_slow_machines(), std::pair(3, 6));
 }
 
-// Whichever NAT has partition 0 is overloaded, which contradicts every prediction.
-TEST(LoadBalancerTest, BacksOffIfTheOverloadFollowsThePartition) {
+// Whichever NAT has partition 0 is overloaded.
+TEST(LoadBalancerTest, LearnsThatTheOverloadFollowsThePartition) {
   MemoryCluster cluster(20ms);
   cluster.add_stores(3);
   cluster.add_instances(4);
@@ -328,8 +307,10 @@ TEST(LoadBalancerTest, BacksOffIfTheOverloadFollowsThePartition) {
     }
     cluster.run_for(1s);
   }
-  // Without the backoff there would be a move every 7 s.
-  EXPECT_THAT(move_seconds, testing::SizeIs(testing::AllOf(testing::Ge(3), testing::Le(6))));
+  // The second move follows the expiry of the first one's measurements.
+  ASSERT_THAT(move_seconds, testing::SizeIs(testing::AnyOf(2, 3)));
+  EXPECT_LT(move_seconds[0], 20);
+  EXPECT_GT(move_seconds[1], 120);
 }
 
 }  // namespace

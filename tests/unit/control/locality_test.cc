@@ -121,6 +121,20 @@ TEST_F(LocalityTest, WithoutASpareTheFollowersShareADeadHostsWorkAndASubstituteI
   EXPECT_EQ(expect_local_layout().find_node(hosts[6][0])->primary_count, 4);
 }
 
+TEST_F(LocalityTest, LeadersAndInstancesLeaveAHostWithSlowInstancesTogether) {
+  add_hosts(3);
+  cluster.start_traffic(start_cluster(/*partition_count=*/9, /*instance_count=*/3),
+                        std::vector(9, 1));
+  for (const std::vector<NodeId>& nodes : hosts) {
+    for (const NodeId& instance : std::span(nodes).subspan(1)) {
+      cluster.set_packet_cost(instance, nodes == hosts[0] ? 3000us : 700us);
+    }
+  }
+  cluster.run_for(8s);
+  EXPECT_EQ(expect_local_layout().find_node(hosts[0][1])->primary_count, 1);
+  EXPECT_EQ(cluster.count_moves_of_new_controller(3s), 0);
+}
+
 TEST_F(LocalityTest, MoveAndScaleTakePrecedenceOverLocality) {
   add_hosts(3);
   const ClusterStatus status = start_cluster(/*partition_count=*/12, /*instance_count=*/3);
