@@ -105,8 +105,12 @@ bool LoadBalancer::run_step(const ClusterView& view, const Role& role, NodeWeigh
   }
 
   const LoadModel model = fit_load_model(meter_.get_windows());
-  const std::vector<Exchange> exchanges =
-      choose_exchanges(model, recent_windows, role.get_move_cost);
+  const auto get_move_cost = [&](std::uint32_t partition, std::uint32_t bin) {
+    const bool is_allowed = view.is_candidate(nodes[bin]) &&
+                            view.is_candidate(nodes[role.distribution.bins[partition]]);
+    return is_allowed ? role.get_move_cost(partition, bin) : std::nullopt;
+  };
+  const std::vector<Exchange> exchanges = choose_exchanges(model, recent_windows, get_move_cost);
   const auto describe_bin = [&](std::uint32_t bin) {
     return fmt::format("{} ({:.0f}% busy, slowness {:.2f})",
                        view.registry.find_live_node(nodes[bin])->report.name,

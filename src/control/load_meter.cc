@@ -28,7 +28,7 @@ bool LoadMeter::measure_load(const ClusterView& view, const LoadDistribution& di
   return consecutive_count_ >= kRecentWindowCount;
 }
 
-// Returns nothing if a partition has no leader, or a node cannot take load.
+// Returns nothing if a partition has no leader. A dead node counts as idle.
 std::optional<LoadMeter::Sample> LoadMeter::take_sample(const ClusterView& view) const {
   Sample sample;
   for (const GroupView& group : std::span(view.groups).first(distribution_.bins.size())) {
@@ -40,10 +40,11 @@ std::optional<LoadMeter::Sample> LoadMeter::take_sample(const ClusterView& view)
   std::vector<NodeId> nodes = distribution_.nodes;
   for (const auto& [bin, id] : distribution_.dependent_nodes) nodes.push_back(id);
   for (const NodeId& id : nodes) {
-    if (!view.is_candidate(id)) return std::nullopt;
-    const KnownNode& node = *view.registry.find_live_node(id);
+    const KnownNode* node = view.registry.find_live_node(id);
     sample.busy_seconds.push_back(
-        {std::chrono::duration<double>(node.report.busy_time).count(), node.report_time});
+        node == nullptr
+            ? Reading{}
+            : Reading{static_cast<double>(node->report.busy_time / 1.0s), node->report_time});
   }
   return sample;
 }

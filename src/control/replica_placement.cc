@@ -29,7 +29,8 @@ class SetBuilder {
       domains.insert(store.domain);
       if (!members.contains(store.id)) spares_.push_back(store);
     }
-    required_domain_count_ = std::min<std::size_t>(constraints.replica_count, domains.size());
+    domain_count_ = domains.size();
+    required_domain_count_ = std::min<std::size_t>(constraints.replica_count, domain_count_);
   }
 
   // Earlier steps take precedence: redundancy, then separate domains, then capacity.
@@ -58,6 +59,21 @@ class SetBuilder {
       const auto found = stores_.find(member);
       return found != stores_.end() && found->second.holds_only_shards;
     });
+  }
+
+  // Returns whether each absent member can have a substitute in a domain of its own. That is safer
+  // than a spare in a member's domain, and copies less than dissolving the set.
+  bool can_use_substitutes(const ReplicaSet& set) const {
+    std::set<std::uint64_t> domains;
+    std::size_t absent_count = 0;
+    for (const NodeId& member : set) {
+      if (const auto found = stores_.find(member); found != stores_.end()) {
+        domains.insert(found->second.domain);
+      } else {
+        ++absent_count;
+      }
+    }
+    return 2 * absent_count < set.size() && domains.size() + absent_count <= domain_count_;
   }
 
   NodeId take_spare(std::size_t index) {
@@ -94,6 +110,7 @@ class SetBuilder {
   bool replace_absent_members(bool requires_new_domain) {
     bool has_changed = false;
     for (ReplicaSet& set : sets_) {
+      if (!requires_new_domain && can_use_substitutes(set)) continue;
       for (NodeId& member : set) {
         if (stores_.contains(member)) continue;
         if (const auto spare = take_spare_for(set, requires_new_domain)) {
@@ -120,6 +137,7 @@ class SetBuilder {
   }
 
   bool should_dissolve(const ReplicaSet& set, std::size_t complete_set_count) const {
+    if (can_use_substitutes(set)) return false;
     const auto is_drained = [&](const NodeId& id) {
       return contains_node(constraints_.drained_nodes, id);
     };
@@ -217,6 +235,7 @@ class SetBuilder {
   const ReplicaConstraints& constraints_;
   absl::flat_hash_map<NodeId, Candidate> stores_;
   std::vector<Candidate> spares_;
+  std::size_t domain_count_ = 0;
   std::size_t required_domain_count_ = 0;
 };
 

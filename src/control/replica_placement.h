@@ -41,8 +41,9 @@ struct ReplicaConstraints {
   std::uint32_t replica_count = 0;
   std::vector<Candidate> stores;
   std::vector<NodeId> drained_nodes;
-  // Whether a set with a dead member and no spare hands its groups to the other sets. That copies
-  // several times more state than a replacement, so the caller first waits for a restart.
+  // Whether a set that neither spares nor substitutes can complete hands its groups to the other
+  // sets. That copies several times more state than a replacement, so the caller first waits for a
+  // restart.
   bool dissolves_degraded_sets = false;
   // An operator has confirmed that the sets without a majority will not get it back.
   bool is_recovering = false;

@@ -171,15 +171,17 @@ TEST_F(ControllerTest, SpreadsGroupsOntoAddedStoresAndOffADrainedOne) {
   EXPECT_EQ(cluster.wait_until_converged().find_node(stores[0])->state, NodeState::kInUse);
 }
 
-TEST_F(ControllerTest, DissolvesASetWhoseDeadMemberDoesNotReturn) {
+TEST_F(ControllerTest, DissolvesASetWhoseDeadMembersDoNotReturn) {
   start_cluster(6);
-  cluster.kill_node(stores[0]);
-  for (const int spare_count : {0, 2}) {
-    const ClusterStatus status = cluster.wait_until_converged();
-    EXPECT_TRUE(status.is_redundant());
-    EXPECT_EQ(std::ranges::count(status.nodes, NodeState::kSpare, &NodeStatus::state), spare_count);
-    if (spare_count == 0) cluster.run_for(ControllerOptions{}.restart_timeout);
+  for (const NodeId& store : {stores[0], stores[1]}) {
+    cluster.kill_node(store);
+    EXPECT_TRUE(cluster.wait_until_converged().is_redundant());
   }
+  EXPECT_EQ(cluster.fetch_status().find_node(stores[2])->state, NodeState::kInUse);
+  cluster.run_for(ControllerOptions{}.restart_timeout);
+  const ClusterStatus status = cluster.wait_until_converged();
+  EXPECT_TRUE(status.is_redundant());
+  EXPECT_EQ(status.find_node(stores[2])->state, NodeState::kSpare);
 }
 
 TEST_F(ControllerTest, ScaleAndMoveChangeOnlyThePartitionsThatTheyMust) {

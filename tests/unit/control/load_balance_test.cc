@@ -282,6 +282,14 @@ TEST_F(BalancedClusterTest, ANewControllerDoesNotKeepTheCountsOfAFailover) {
   EXPECT_EQ(measure_rates().leaders[first_leader], 3);
 }
 
+TEST_F(BalancedClusterTest, SpreadsTheLoadOfASetWithASubstitute) {
+  start_traffic(1);
+  set_packet_costs(3ms);
+  cluster.kill_node(first_leader);
+  cluster.run_for(12s);
+  EXPECT_EQ(measure_peaks().first, 4);
+}
+
 TEST_F(BalancedClusterTest, KeepsEvenCountsIfBalancingIsOff) {
   cluster.replace_controller({.balances_load = false});
   start_slow_machines();

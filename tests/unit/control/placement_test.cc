@@ -59,8 +59,10 @@ void check_replica_properties(const ReplicaPlacement& placement,
   }
   const auto is_member = [&](const Candidate& store) { return members.contains(store.id); };
   const std::size_t live_member_count = std::ranges::count_if(constraints.stores, is_member);
-  // No spare is idle while a set lacks a member.
-  EXPECT_EQ(live_member_count, std::min(members.size(), constraints.stores.size()));
+  // No spare is idle while a set lacks a member and a substitute.
+  std::size_t replica_count = live_member_count;
+  for (const auto& substitutes : placement.substitutes) replica_count += substitutes.size();
+  EXPECT_TRUE(replica_count == members.size() || live_member_count == constraints.stores.size());
   std::vector<int> leader_counts(members.size());
   for (const std::uint32_t slot : placement.leader_slots) ++leader_counts.at(slot);
   EXPECT_LE(get_spread(leader_counts), 1);
@@ -123,27 +125,38 @@ TEST(ReplicaPlacementTest, KeepsUnevenWeightsAndGivesAReplacementTheMean) {
   EXPECT_EQ(place_and_count(), (NodeWeights{{make_id(1), 5}, {make_id(2), 3}, {make_id(3), 4}}));
 }
 
-TEST(ReplicaPlacementTest, DissolvesDegradedSetOnlyWhenAllowedAndMostSetsAreComplete) {
-  ReplicaConstraints constraints{kReplicaCount, make_candidates(9, 3)};
+TEST(ReplicaPlacementTest, PrefersASubstituteToASpareInAMembersDomainAndToDissolving) {
+  ReplicaConstraints constraints{kReplicaCount, make_candidates(10, 3)};
   const ReplicaPlacement before = place_new_groups(27, constraints);
-  constraints.stores.pop_back();
+  std::erase(constraints.stores, Candidate{make_id(8), 2});
+  constraints.dissolves_degraded_sets = true;
   ReplicaPlacement expected = before;
   expected.substitutes[2] = {make_id(2)};
   EXPECT_EQ(place_replicas(before, constraints), expected);
+}
+
+TEST(ReplicaPlacementTest, DissolvesDegradedSetOnlyWhenAllowed) {
+  ReplicaConstraints constraints{kReplicaCount, make_candidates(9, 1)};
+  const ReplicaPlacement before = place_new_groups(27, constraints);
+  constraints.stores.pop_back();
+  EXPECT_EQ(place_replicas(before, constraints), before);
 
   constraints.dissolves_degraded_sets = true;
   EXPECT_EQ(count_moved_groups(before, place_replicas(before, constraints)), 9);
+}
 
+TEST(ReplicaPlacementTest, DissolvesNoSetAfterTheLossOfOneOfThreeDomains) {
+  ReplicaConstraints constraints{kReplicaCount, make_candidates(9, 3)};
+  const ReplicaPlacement before = place_new_groups(27, constraints);
+  constraints.dissolves_degraded_sets = true;
   std::erase_if(constraints.stores, [](const Candidate& store) { return store.domain == 2; });
   EXPECT_EQ(place_replicas(before, constraints), before);
 }
 
-TEST(ReplicaPlacementTest, MergesDegradedSetsWhenEnoughDomainsRemain) {
-  ReplicaConstraints constraints{kReplicaCount, make_candidates(6, 6)};
+TEST(ReplicaPlacementTest, MergesSetsWithOneMemberWhenEnoughDomainsRemain) {
+  ReplicaConstraints constraints{kReplicaCount, make_candidates(9, 9)};
   const ReplicaPlacement before = place_new_groups(12, constraints);
-  std::erase_if(constraints.stores, [&](const Candidate& store) {
-    return store.id == before.replica_sets[0][0] || store.id == before.replica_sets[1][0];
-  });
+  std::erase_if(constraints.stores, [](const Candidate& store) { return store.domain % 3 != 0; });
   constraints.dissolves_degraded_sets = true;
   const ReplicaPlacement after = place_replicas(before, constraints);
   EXPECT_EQ(after.replica_sets.size(), 1);
