@@ -97,6 +97,11 @@ bool ClusterView::is_candidate(const NodeId& node) const {
          known->report.join_error.empty() && known->repair_error.empty() && !is_drained(node);
 }
 
+bool ClusterView::is_slow(const NodeId& node) const {
+  const KnownNode* known = registry.find_live_node(node);
+  return known != nullptr && known->is_slow;
+}
+
 bool ClusterView::is_cut_off(const NodeId& instance, std::size_t segment_index,
                              std::size_t partition) const {
   if (!links.has_failed_links()) return false;

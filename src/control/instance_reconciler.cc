@@ -10,15 +10,23 @@ bool is_plan_running(const InstancePair& plan, const SegmentReport& segment_repo
          (plan.standby.is_empty() || contains_node(segment_report.warm_instances, plan.standby));
 }
 
-// While the leader is not on its planned host, it uses a standby on its own.
-InstancePair adapt_to_leader(const SegmentPlacement& segment, std::size_t partition,
-                             const StoreTopology& topology, const NodeId& leader) {
-  const auto& [active, standby] = segment.partitions[partition];
-  const HostIp host = leader.get_host();
-  const bool prefers_standby = host != topology.partitions[partition].leader_host &&
-                               host != active.get_host() && host == standby.get_host();
-  return prefers_standby && !segment.is_pinned ? InstancePair{standby, active}
-                                               : InstancePair{active, standby};
+// A leader uses the standby while it has left a slow instance for it, or while it is on that
+// standby's host instead of its planned one.
+InstancePair adapt_to_leader(const ClusterView& view, const Placement& placement,
+                             std::size_t segment, std::size_t partition) {
+  InstancePair pair = placement.segments[segment].partitions[partition];
+  const GroupView& group = view.groups[partition];
+  const HostIp host = group.leader.node.get_host();
+  if (host != placement.topology.partitions[partition].leader_host &&
+      host != pair.active.get_host() && host == pair.standby.get_host() &&
+      !placement.segments[segment].is_pinned) {
+    std::swap(pair.active, pair.standby);
+  }
+  if (view.is_slow(pair.active) && !view.is_slow(pair.standby) &&
+      group.find_partition_report()->segments[segment].active_instance == pair.standby) {
+    std::swap(pair.active, pair.standby);
+  }
+  return pair;
 }
 
 // Appends an instance for each of `assignment` that is cut off. Those stay assigned, so that the
@@ -106,8 +114,7 @@ std::vector<bool> reconcile_assignments(const ClusterView& view, const Placement
         return known->report.segment == view.spec.layout.segments[segment].name &&
                !known->report.loaded_versions.empty();
       };
-      const InstancePair plan = adapt_to_leader(segments[segment], partition, placement.topology,
-                                                view.groups[partition].leader.node);
+      const InstancePair plan = adapt_to_leader(view, placement, segment, partition);
       next.push_back(get_next_assignment(plan, segment_report, is_usable));
       add_standby_of_same_build(view, segments[segment].instances, partition, is_usable,
                                 next.back());

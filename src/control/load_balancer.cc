@@ -106,7 +106,7 @@ bool LoadBalancer::run_step(const ClusterView& view, const Role& role, NodeWeigh
 
   const LoadModel model = fit_load_model(meter_.get_windows());
   const auto get_move_cost = [&](std::uint32_t partition, std::uint32_t bin) {
-    const bool is_allowed = view.is_candidate(nodes[bin]) &&
+    const bool is_allowed = view.is_candidate(nodes[bin]) && !view.is_slow(nodes[bin]) &&
                             view.is_candidate(nodes[role.distribution.bins[partition]]);
     return is_allowed ? role.get_move_cost(partition, bin) : std::nullopt;
   };

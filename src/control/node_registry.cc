@@ -5,6 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "net/slowdown.h"
 #include "protocol/report_schedule.h"
 
 namespace chainkeeper {
@@ -24,6 +25,9 @@ void update_rate(KnownNode& node, MonotonicTime now) {
   if (count < node.sampled_record_count || node.report.busy_time < node.sampled_busy_time) return;
   node.load = std::min(1.0, (node.report.busy_time - node.sampled_busy_time) / elapsed);
   node.sampled_busy_time = node.report.busy_time;
+  const Duration descheduled_time = node.report.descheduled_time - node.sampled_descheduled_time;
+  node.is_slow = 100 * (descheduled_time / elapsed) >= kSlowPercent;
+  node.sampled_descheduled_time = node.report.descheduled_time;
   node.records_per_second = (count - node.sampled_record_count) / elapsed.count();
   node.sampled_record_count = count;
   node.sample_time = now;
@@ -68,6 +72,7 @@ void NodeRegistry::record_report(const NodeId& from, NodeReport report, Monotoni
     node.id = from;
     node.sampled_record_count = report.counters.processed_record_count;
     node.sampled_busy_time = report.busy_time;
+    node.sampled_descheduled_time = report.descheduled_time;
     node.sample_time = now;
   }
   if (is_new || !node.is_alive) spdlog::info("{} at {} is up", report.name, to_string(from));

@@ -179,7 +179,10 @@ bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placeme
     }
     is_converged &= remove_excluded_replicas(view, group, sender);
     if (group.leader.node != planned.front()) {
-      transfers.push_back({&group, planned.front()});
+      if (!view.is_slow(planned.front()) || view.is_slow(group.leader.node) ||
+          !contains_node(planned, group.leader.node)) {
+        transfers.push_back({&group, planned.front()});
+      }
     } else if (voters == planned && !has_planned_successor(group, planned)) {
       changes.push_back({&group, std::move(voters)});
     }

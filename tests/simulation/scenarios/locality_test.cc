@@ -47,5 +47,28 @@ TEST_F(LocalityTest, ANewLeaderLeavesALiveRemoteInstanceForItsLocalStandby) {
   check_failover_without_controller(/*kills_instance=*/false);
 }
 
+TEST_F(LocalityTest, TheControllerConvergesWhileASlowHostHasNoWorkAndLaterReturnsIt) {
+  Cluster& cluster = start_cluster();
+  cluster.get_stores()[0]->throttle(25ms, 50ms, 60s);
+  cluster.get_instances()[0]->throttle(25ms, 50ms, 60s);
+  cluster.run_for(3s);
+  EXPECT_TRUE(cluster.call_controller(StatusRequest{}).status->is_converged);
+  EXPECT_EQ(expect_local_instances(), (std::vector{0, 3, 3}));
+  cluster.get_network().heal();
+  cluster.run_for(4s);
+  EXPECT_EQ(expect_local_instances(), (std::vector{2, 2, 2}));
+  cluster.finish();
+}
+
+TEST_F(LocalityTest, TheControllerConvergesWhileALeaderAvoidsItsSlowLocalInstance) {
+  Cluster& cluster = start_cluster();
+  Process& instance = get_active_instance(0);
+  instance.throttle(25ms, 50ms, 60s);
+  cluster.run_for(3s);
+  EXPECT_TRUE(cluster.call_controller(StatusRequest{}).status->is_converged);
+  EXPECT_NE(&get_active_instance(0), &instance);
+  cluster.finish();
+}
+
 }  // namespace
 }  // namespace chainkeeper::simulation
