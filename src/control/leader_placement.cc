@@ -121,6 +121,23 @@ class LeaderPlacer {
     }
   }
 
+  // Returns the other slots of the group's set, cyclically from its leader's. A node that leads
+  // only shards succeeds no partition's leader, unless no other can.
+  std::vector<std::uint32_t> list_possible_successors(std::size_t group) const {
+    const std::uint32_t leader = leader_slots_[group];
+    std::vector<std::uint32_t> slots;
+    for (std::uint32_t offset = 1; offset < set_size_; ++offset) {
+      slots.push_back(leader - leader % set_size_ + (leader + offset) % set_size_);
+    }
+    const auto leads_only_shards = [&](std::uint32_t slot) {
+      return shard_counts_[slot] > 0 && partition_counts_[slot] == 0;
+    };
+    if (group < partition_count_ && !std::ranges::all_of(slots, leads_only_shards)) {
+      std::erase_if(slots, leads_only_shards);
+    }
+    return slots;
+  }
+
   // Divides the groups of each leader evenly among its followers.
   void place_successors() {
     absl::flat_hash_map<std::pair<std::uint32_t, std::uint32_t>, std::uint32_t> pair_counts;
@@ -133,25 +150,20 @@ class LeaderPlacer {
     for (std::size_t group = 0; group < leader_slots_.size(); ++group) {
       const std::uint32_t leader = leader_slots_[group];
       const std::uint32_t successor = placement_.successor_slots[group];
+      const std::vector<std::uint32_t> slots = list_possible_successors(group);
       const std::size_t quota =
-          divide_rounding_up(partition_counts_[leader] + shard_counts_[leader], set_size_ - 1);
-      if (successor != leader && successor / set_size_ == leader / set_size_ &&
-          pair_counts[{leader, successor}] < quota) {
+          divide_rounding_up(partition_counts_[leader] + shard_counts_[leader], slots.size());
+      if (std::ranges::count(slots, successor) > 0 && pair_counts[{leader, successor}] < quota) {
         count_successor(group);
       } else {
         unplaced_groups.push_back(group);
       }
     }
     for (const std::size_t group : unplaced_groups) {
-      const std::uint32_t leader = leader_slots_[group];
-      const auto get_follower = [&](std::uint32_t index) {
-        return leader - leader % set_size_ + (leader + 1 + index) % set_size_;
-      };
       placement_.successor_slots[group] =
-          get_follower(find_cheapest(set_size_ - 1, [&](std::uint32_t index) {
-            const std::uint32_t follower = get_follower(index);
-            return std::pair(pair_counts[{leader, follower}], successor_counts[follower]);
-          }));
+          std::ranges::min(list_possible_successors(group), {}, [&](std::uint32_t slot) {
+            return std::pair(pair_counts[{leader_slots_[group], slot}], successor_counts[slot]);
+          });
       count_successor(group);
     }
   }

@@ -76,7 +76,7 @@ TEST_F(LocalityTest, PlacesInstancesWithLeadersAndSuccessorsAndANewControllerMov
 
 TEST_F(LocalityTest, GivesEachShardItsOwnLeaderAndReplicaSet) {
   add_hosts(9);
-  const ClusterStatus status = start_cluster(/*partition_count=*/14, /*instance_count=*/9);
+  const ClusterStatus status = start_cluster(/*partition_count=*/14, /*instance_count=*/7);
   std::set<NodeId> voters;
   for (const GroupStatus& shard : std::span(status.groups).subspan(14)) {
     EXPECT_EQ(status.find_node(shard.leader)->primary_count, 1);
