@@ -78,10 +78,16 @@ void NodeRegistry::record_report(const NodeId& from, NodeReport report, Monotoni
   if (is_new || !node.is_alive) spdlog::info("{} at {} is up", report.name, to_string(from));
   node.report = std::move(report);
   node.report_time = now;
-  node.expiry_time = now + get_timeout(node);
+  restart_timeout(node, now);
   node.is_alive = true;
   node.is_disconnected = false;
   update_rate(node, now);
+  for (const FailedLink& link : node.report.failed_links) {
+    const auto peer = nodes_.find(link.peer);
+    if (link.fault != LinkFault::kSilent || peer == nodes_.end()) continue;
+    peer->second.expiry_time =
+        std::min(peer->second.expiry_time, peer->second.confirmed_expiry_time);
+  }
 }
 
 bool NodeRegistry::record_disconnect(const NodeId& peer, MonotonicTime now) {
@@ -100,7 +106,7 @@ void NodeRegistry::record_stalled_repair(const NodeId& id, std::string error,
 
 void NodeRegistry::extend_timeouts(MonotonicTime now) {
   for (auto& [id, node] : nodes_) {
-    if (node.is_alive) node.expiry_time = now + get_timeout(node);
+    if (node.is_alive) restart_timeout(node, now);
   }
 }
 
@@ -147,9 +153,11 @@ std::vector<const KnownNode*> NodeRegistry::list_members(std::uint64_t cluster_i
 }
 
 // A node that reports rarely may miss two reports more.
-Duration NodeRegistry::get_timeout(const KnownNode& node) const {
-  return node_timeout_ +
-         2 * std::clamp(node.report.min_report_interval, Duration::zero(), kMaxReportInterval);
+void NodeRegistry::restart_timeout(KnownNode& node, MonotonicTime now) const {
+  node.confirmed_expiry_time = now + node_timeout_;
+  node.expiry_time =
+      node.confirmed_expiry_time +
+      2 * std::clamp(node.report.min_report_interval, Duration::zero(), kMaxReportInterval);
 }
 
 bool is_name_less(const std::string& left, const std::string& right) {

@@ -15,6 +15,7 @@ struct KnownNode {
   NodeReport report;  // The latest.
   MonotonicTime report_time;
   MonotonicTime expiry_time;
+  MonotonicTime confirmed_expiry_time;  // Applies if a peer reports that the node is silent.
   bool is_alive = true;
   bool is_disconnected = false;  // Since the latest report.
   // Why a repair onto this node stalled. It gets no replicas while this is not empty.
@@ -76,7 +77,7 @@ class NodeRegistry {
   std::vector<const KnownNode*> list_members(std::uint64_t cluster_id, NodeRole role) const;
 
  private:
-  Duration get_timeout(const KnownNode& node) const;
+  void restart_timeout(KnownNode& node, MonotonicTime now) const;
   void align_segments(NodeReport& report) const;
 
   Duration node_timeout_;

@@ -1,0 +1,32 @@
+#include "control/node_registry.h"
+
+#include <gtest/gtest.h>
+
+namespace chainkeeper {
+namespace {
+
+TEST(NodeRegistryTest, ANodeThatReportsRarelyGetsNoExtraTimeIfItIsAlsoSilentToAPeer) {
+  const NodeId silent{1, {1, 1}};
+  const NodeId unreported{2, {2, 1}};
+  const NodeId witness{3, {3, 1}};
+  const MonotonicTime start{100s};
+  NodeRegistry registry(/*node_timeout=*/2s);
+  NodeReport report{.min_report_interval = 1s};
+  registry.record_report(silent, report, start);
+  registry.record_report(unreported, report, start);
+  report.failed_links = {{silent, LinkFault::kSilent}};
+  registry.record_report(witness, report, start + 500ms);
+  registry.record_report(witness, report, start + 1500ms);
+
+  const auto is_alive_at = [&](const NodeId& node, Duration elapsed) {
+    registry.expire_nodes(start + elapsed);
+    return registry.find_live_node(node) != nullptr;
+  };
+  EXPECT_TRUE(is_alive_at(silent, 1900ms));
+  EXPECT_FALSE(is_alive_at(silent, 2s));
+  EXPECT_TRUE(is_alive_at(unreported, 3900ms));
+  EXPECT_FALSE(is_alive_at(unreported, 4s));
+}
+
+}  // namespace
+}  // namespace chainkeeper
