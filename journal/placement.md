@@ -138,3 +138,48 @@ second of up to 392 ms. That is now forbidden.
 | --- | --- | --- |
 | 15, with a busy loop on one store machine; four clusters | 100,000; 106,000; 76,000; 101,000 | 112,000; 125,000; 80,000; 112,000 |
 | 60, none slowed; alternating | 424,000; 404,000 | 424,000; 404,000 |
+
+## A model instead of special cases
+
+That balancer had ten constants in its prediction and four for its backoff and reset. It charged all
+utilization to the machine, so it passed a costly partition from node to node until the backoff grew.
+
+**The model** is utilization = slowness of the node × Σ (cost per packet × packet rate), fitted by a ridge
+regression on logarithms. Its data are the last three windows, and the last window of each earlier
+placement within two minutes. One placement cannot separate the two factors; one move can. In the unit test a
+threefold cost or slowness is recovered within 15% after one exchange. The backoff, the followers' share, the
+safety factor, the limit on a node's rate and the moves of shards are gone. Nine constants remain (two prior
+weights, iterations, retention, two gains, two thresholds, the size of a step), so the count fell only by a third.
+
+Timing each partition inside a node was rejected on paper. It measures the same product of two factors, and
+protocol code reads no clock.
+
+**Comparison.** A scratch program ran both `choose_exchanges` functions, the old one with its backoff and
+without followers' work, on 24 synthetic nodes at 45% for 300 s: 8% of slow drift, 5% of noise per window, 30
+seeds. Each cell has the mean of the highest utilization, and the number of moves. The synthetic nodes obey the
+new model's formula, which favours it.
+
+| Case | Partitions per node | Off | Old | New |
+| --- | --- | --- | --- | --- |
+| Equal | 3 | 55% | 54%, 22 | 54%, 10 |
+| Speeds differ by 25% | 3 | 77% | 56%, 29 | 55%, 27 |
+| Two costly partitions | 3 | 78% | 63%, 55 | 60%, 30 |
+| Both | 3 | 89% | 63%, 51 | 58%, 36 |
+| Two other nodes are half as fast each minute | 3 | 96% | 63%, 53 | 66%, 85 |
+| Equal | 1 | 57% | 55%, 47 | 57%, 18 |
+| Speeds differ | 1 | 79% | 66%, 23 | 63%, 40 |
+| Two costly partitions | 1 | 93% | 96%, 95 | 89%, 50 |
+| Both | 1 | 109% | 96%, 100 | 72%, 68 |
+| Two other nodes each minute | 1 | 97% | 82%, 57 | 91%, 138 |
+
+The new one is worse where speeds change faster than its measurements expire. It has not been compared on
+real machines.
+
+**What failed.** With equal priors (0.1) and one gain of 10% for moves and swaps, half of all noise looked like
+a partition's cost, and swaps that tested it made 36 to 192 moves. A stronger prior on costs (0.3
+against 0.03) and 15% for a swap removed most. 20% for a swap gave 5 and 8 moves in the equal cases, but left the
+hot-partition test at 6 units instead of 5.
+
+**Slow nodes.** Leaders take work from a descheduled node within a second, and refuse to return it. The controller
+then never converged, which stopped the balancer and made `scale` wait. It now accepts the actual leader or instance
+while the planned one is descheduled for a quarter of the time, and the balancer measures the actual placement.
