@@ -17,6 +17,7 @@ constexpr Duration kNodeStartTime = 5s;
 struct ConfigOptions : OperatorOptions {
   std::filesystem::path config_path;
   bool uses_capture_time = false;
+  bool uses_all_instances = false;
   std::filesystem::path state_directory;
   bool accepts_outdated_state = false;
   bool accepts_item_loss = false;
@@ -71,6 +72,7 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
   InitRequest request =
       make_init_request(chain, options.uses_capture_time ? ClockMode::kCapture : ClockMode::kLive,
                         generate_random_id(), generate_random_id());
+  request.uses_all_instances = options.uses_all_instances;
   ControllerClient client(get_etcd_endpoints(options.cluster), options.timeout);
   // A script may start the nodes and `init` together.
   const MonotonicTime deadline =
@@ -193,6 +195,8 @@ void add_config_commands(Command& program, const FunctionRegistry& registry) {
 
   Command& init = program.add_subcommand("init", "Create a cluster from the running nodes");
   ConfigOptions& init_options = add_config_option(init);
+  init.add_flag("--all-instances", init_options.uses_all_instances,
+                "Divide the running instances among the segments that do not autoscale");
   init.add_flag("--capture-time", init_options.uses_capture_time,
                 "Take time from replayed captures instead of the clock");
   init.add_option("--state-dir DIR", init_options.state_directory,

@@ -254,7 +254,7 @@ void add_node_commands(Command& program, const FunctionRegistry& registry) {
   controller.add_option("--node-timeout TIME", options.controller.node_timeout,
                         "A node that sends no report for this long is replaced (default: 2s)");
   controller.add_option("--restart-timeout TIME", options.controller.restart_timeout,
-                        "How long a replica set without a spare waits for a dead member before its "
+                        "How long a replica set that no other node can complete waits before its "
                         "groups move to other sets (default: 30s)");
   controller.add_flag("--no-load-balancing", options.keeps_even_counts,
                       "Keep equal numbers of partitions on the nodes, however busy they are");

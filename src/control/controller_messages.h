@@ -24,7 +24,8 @@ struct InitRequest {
   // controller then waits for their reports, instead of for ControllerOptions::settling_time.
   std::uint32_t node_count = 0;
   TableLayouts table_layouts;
-  NodeId snapshot_source;  // As in BootstrapGroup.
+  NodeId snapshot_source;           // As in BootstrapGroup.
+  bool uses_all_instances = false;  // Instead of the layout's instance counts.
 };
 
 // Also ends the effect of earlier moves.

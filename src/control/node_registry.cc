@@ -154,10 +154,10 @@ std::vector<const KnownNode*> NodeRegistry::list_members(std::uint64_t cluster_i
 
 // A node that reports rarely may miss two reports more.
 void NodeRegistry::restart_timeout(KnownNode& node, MonotonicTime now) const {
-  node.confirmed_expiry_time = now + node_timeout_;
-  node.expiry_time =
-      node.confirmed_expiry_time +
+  const Duration extra_timeout =
       2 * std::clamp(node.report.min_report_interval, Duration::zero(), kMaxReportInterval);
+  node.expiry_time = now + node_timeout_ + extra_timeout;
+  node.confirmed_expiry_time = now + std::max(node_timeout_, extra_timeout);
 }
 
 bool is_name_less(const std::string& left, const std::string& right) {

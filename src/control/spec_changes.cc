@@ -179,6 +179,40 @@ class SpecEditor {
   ClusterSpec& next_;
 };
 
+// Sets the instance counts of the `segments` that do not autoscale. A host whose store nodes are no
+// partition's leader or successor keeps its instances as spares.
+void divide_instances(const ClusterView& view, const StoreTopology& topology,
+                      std::vector<SegmentSpec>& segments) {
+  std::set<HostIp> spare_hosts;
+  for (const KnownNode* store : view.stores) spare_hosts.insert(store->id.get_host());
+  for (const PartitionSite& site : topology.partitions) {
+    spare_hosts.erase(site.leader_host);
+    spare_hosts.erase(site.successor_host);
+  }
+  std::vector<std::uint32_t> counts(segments.size());
+  std::int64_t free_count = 0;
+  for (const KnownNode* instance : view.instances) {
+    const std::optional<std::uint8_t> index = view.get_segment_index(instance->report);
+    if (!index) free_count += spare_hosts.contains(instance->id.get_host()) ? 0 : 1;
+    if (index && *index < counts.size()) ++counts[*index];
+  }
+  std::vector<std::size_t> fixed_indexes;
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    if (view.spec.config.chain.segments.at(index).scaling.is_enabled()) {
+      free_count -=
+          segments[index].instance_count - std::min(counts[index], segments[index].instance_count);
+    } else {
+      fixed_indexes.push_back(index);
+    }
+  }
+  for (; free_count > 0 && !fixed_indexes.empty(); --free_count) {
+    ++counts[std::ranges::min(fixed_indexes, {}, [&](std::size_t index) { return counts[index]; })];
+  }
+  for (const std::size_t index : fixed_indexes) {
+    segments[index].instance_count = std::clamp<std::uint32_t>(counts[index], 1, kMaxInstanceCount);
+  }
+}
+
 void check_nodes_are_new(const NodeRegistry& registry) {
   for (const auto& [id, node] : registry.get_nodes()) {
     if (!node.is_live_server() || node.report.cluster_id == 0) continue;
@@ -209,6 +243,8 @@ ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& re
                                  view.stores.size(), spec.replica_count));
   }
   const Planner planner(view, /*options=*/{}, /*now=*/{});
+  if (request.uses_all_instances)
+    divide_instances(view, planner.get_placement().topology, spec.segments);
   for (std::size_t position = 0; position < view.groups.size(); ++position) {
     spec.origins[view.groups[position].group] = {
         get_planned_members(view, planner.get_placement().replicas, position),

@@ -10,7 +10,7 @@ from .deployment import DeploymentTest
 
 CONFIG = """cluster.partitions = 6
 network.subscriber_prefixes = ["100.64.0.0/10"]
-function = [{type = "rate_limiter", instances = 3}]
+function = [{type = "rate_limiter"}]
 """
 
 
@@ -36,7 +36,7 @@ class HostTest(DeploymentTest):
         self.wait_for_status(lambda status: len(status["nodes"]) == 6, "all nodes registered")
         config_path = self.directory / "chain.toml"
         config_path.write_text(CONFIG)
-        self.run_command("init", "--config", config_path)
+        self.run_command("init", "--config", config_path, "--all-instances")
         status = self.wait_for_status(has_local_instances, "each leader used its host's instance")
         old_addresses = {node["address"] for node in status["nodes"] if node["name"][0] == "a"}
 

@@ -85,6 +85,27 @@ TEST_F(LocalityTest, GivesEachShardItsOwnLeaderAndReplicaSet) {
   EXPECT_EQ(voters.size(), 6);
 }
 
+TEST_F(LocalityTest, InitWithAllInstancesLeavesThoseOfASpareHost) {
+  add_hosts(4, /*store_count=*/2);
+  InitRequest init = make_init_request(load_test_chain(12, 2), ClockMode::kCapture, 1, 1);
+  init.uses_all_instances = true;
+  cluster.send_request(init);
+  const ClusterStatus status = expect_local_layout();
+  for (const SegmentStatus& segment : status.segments)
+    EXPECT_EQ(segment.placement.instances.size(), 6);
+  for (const NodeId& node : hosts[3]) EXPECT_EQ(status.find_node(node)->state, NodeState::kSpare);
+}
+
+TEST_F(LocalityTest, NoGroupHasTwoReplicasInADomainAfterTheDeathOfAHostWithSeveralStoreNodes) {
+  add_hosts(6, /*store_count=*/2);
+  cluster.replace_controller({.restart_timeout = 1s});
+  start_cluster(/*partition_count=*/12, /*instance_count=*/12);
+  kill_host(0);
+  cluster.run_for(2s);
+  for (const GroupStatus& group : expect_local_layout().groups)
+    EXPECT_FALSE(group.shares_failure_domain);
+}
+
 TEST_F(LocalityTest, ASpareHostTakesBothRolesOfADeadOne) {
   add_hosts(4);
   start_cluster(/*partition_count=*/6, /*instance_count=*/3);
