@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <new>
 #include <utility>
@@ -41,6 +42,14 @@ class SharedBytes {
     result.block_ = new (::operator new(sizeof(Block) + byte_count)) Block;
     result.bytes_ = {reinterpret_cast<std::uint8_t*>(result.block_ + 1), byte_count};
     return result;
+  }
+
+  // Returns a capacity of at least `byte_count` for a short-lived batch. The allocator caches freed
+  // buffers in four size classes per doubling; with one class it reuses fewer and warmer ones.
+  static std::size_t round_batch_capacity(std::size_t byte_count) {
+    const std::size_t block_byte_count = std::bit_ceil(sizeof(Block) + byte_count);
+    const bool is_batch = block_byte_count >= (64U << 10U) && block_byte_count <= (512U << 10U);
+    return is_batch ? block_byte_count - sizeof(Block) : byte_count;
   }
 
   static SharedBytes copy_from(ByteView source) {

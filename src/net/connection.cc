@@ -86,7 +86,9 @@ bool Connection::handle_buffered_input(const MessageHandler& handle) {
     writer_.release_read_bytes(header.read_byte_count);
     input = input.subspan(sizeof(FrameHeader));
     if (header.message_byte_count > input.size()) {
-      large_message_ = SharedBytes::allocate(header.message_byte_count);
+      const SharedBytes buffer =
+          SharedBytes::allocate(SharedBytes::round_batch_capacity(header.message_byte_count));
+      large_message_ = buffer.slice(buffer.get_view().first(header.message_byte_count));
       large_message_offset_ = input.size();
       std::memcpy(large_message_.get_mutable_data(), input.data(), input.size());
       input = input.last(0);

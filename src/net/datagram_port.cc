@@ -17,7 +17,6 @@ static_assert(kDatagramTrailerBytes == sizeof(DatagramSize) + sizeof(Authenticat
 constexpr std::size_t kIpAndUdpHeaderBytes = 28;
 constexpr std::size_t kMaxSegmentBytes = 9216;
 constexpr std::size_t kReceiveBufferBytes = 65'536;
-constexpr std::size_t kBuffersPerCall = 8;
 constexpr std::size_t kMaxBuffersPerReceive = 256;
 constexpr std::size_t kMaxDatagramBytesPerReceive = std::size_t{1} << 20U;
 
@@ -129,34 +128,27 @@ bool DatagramPort::send_parts(const SocketAddress& to, std::span<iovec> parts,
   return false;
 }
 
+// One buffer stays in the second-level cache; the several of a `recvmmsg` would not.
 void DatagramPort::receive(int descriptor, MutableByteView scratch, const Handler& handle) {
-  CHECK_INVARIANT(scratch.size() >= kBuffersPerCall * kReceiveBufferBytes, "scratch has {} bytes",
-                  scratch.size());
-  std::array<mmsghdr, kBuffersPerCall> headers;
-  std::array<iovec, kBuffersPerCall> vectors;
-  std::array<sockaddr_in, kBuffersPerCall> addresses;
-  std::array<ControlBuffer, kBuffersPerCall> controls;
+  CHECK_INVARIANT(scratch.size() >= kReceiveBufferBytes, "scratch has {} bytes", scratch.size());
   std::size_t byte_count = 0;
-  for (std::size_t total = 0;
-       total < kMaxBuffersPerReceive && byte_count < kMaxDatagramBytesPerReceive;
-       total += kBuffersPerCall) {
-    for (std::size_t index = 0; index < kBuffersPerCall; ++index) {
-      vectors[index] = to_iovec(scratch.subspan(index * kReceiveBufferBytes, kReceiveBufferBytes));
-      headers[index].msg_hdr = {&addresses[index], sizeof(sockaddr_in),  &vectors[index], 1,
-                                &controls[index],  sizeof(ControlBuffer)};
+  for (std::size_t buffer_count = 0;
+       buffer_count < kMaxBuffersPerReceive && byte_count < kMaxDatagramBytesPerReceive;
+       ++buffer_count) {
+    iovec vector = to_iovec(scratch);
+    sockaddr_in address{};
+    ControlBuffer control;
+    msghdr header{&address, sizeof(address), &vector, 1, &control, sizeof(control)};
+    const ssize_t result = recvmsg(descriptor, &header, 0);
+    if (result < 0) return;
+    const ByteView buffer = scratch.first(result);
+    const std::size_t step =
+        find_ancillary_value<int>(header, SOL_UDP, UDP_GRO).value_or(kReceiveBufferBytes);
+    for (std::size_t offset = 0; offset < buffer.size(); offset += step) {
+      receive_segment(from_sockaddr(address),
+                      buffer.subspan(offset, std::min(step, buffer.size() - offset)), handle);
     }
-    const int count = recvmmsg(descriptor, headers.data(), headers.size(), 0, nullptr);
-    for (int index = 0; index < count; ++index) {
-      const ByteView buffer = scratch.subspan(index * kReceiveBufferBytes, headers[index].msg_len);
-      const std::size_t step = find_ancillary_value<int>(headers[index].msg_hdr, SOL_UDP, UDP_GRO)
-                                   .value_or(kReceiveBufferBytes);
-      for (std::size_t offset = 0; offset < buffer.size(); offset += step) {
-        receive_segment(from_sockaddr(addresses[index]),
-                        buffer.subspan(offset, std::min(step, buffer.size() - offset)), handle);
-      }
-      byte_count += buffer.size();
-    }
-    if (count < static_cast<int>(kBuffersPerCall)) return;
+    byte_count += buffer.size();
   }
 }
 

@@ -14,7 +14,7 @@
 namespace chainkeeper {
 namespace {
 
-constexpr std::size_t kScratchBytes = std::size_t{512} << 10U;
+constexpr std::size_t kScratchBytes = std::size_t{64} << 10U;
 constexpr std::size_t kMaxQueuedBytes = 2 * kMaxMessageBytes;
 constexpr std::size_t kMaxHeldMessageCount = 65'536;
 constexpr Duration kHandshakeTimeout = 5s;

@@ -9,7 +9,7 @@
 namespace chainkeeper {
 namespace {
 
-constexpr std::size_t kMaxBatchBytes = std::size_t{448} << 10U;
+constexpr std::size_t kMaxBatchBytes = std::size_t{504} << 10U;
 // A batch waits this long for the remaining frames of a burst.
 constexpr Duration kMaxBurstDuration = 300us;
 // An idle partition gets a tick in one of every few slots of this length, so that a cluster with
@@ -194,7 +194,8 @@ void Stamper::open_run(const RecordRun& run, std::size_t expected_byte_count) {
   accepted_byte_count_ += kRunOverheadBytes;
   if (!open_entry_.empty()) return;
   open_time_ = context_.store.now;
-  open_entry_.reserve(get_header_byte_count() + expected_byte_count + 2 * sizeof(RecordRun));
+  open_entry_.reserve(SharedBytes::round_batch_capacity(
+      get_header_byte_count() + expected_byte_count + 2 * sizeof(RecordRun)));
   open_entry_.extend(get_header_byte_count());
 }
 
