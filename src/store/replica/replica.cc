@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kShardTickInterval = 250ms;
 // Every instance, a standby too, queries all members of its shards more often than this.
 constexpr Duration kShardClientRetention = 60s;
+// A follower that leads another partition needs up to a millisecond for one of its full batches.
+constexpr Duration kMinHedgeDelay = 1500us;
 
 }  // namespace
 
@@ -17,7 +19,8 @@ Replica::Replica(StoreContext& store, const GroupId& group, Generation generatio
     : store_(store),
       group_(group),
       generation_(generation),
-      raft_({.min_deferral_interval = kMinDeferralInterval}, store.transport.get_id(),
+      raft_({.min_deferral_interval = kMinDeferralInterval, .min_hedge_delay = kMinHedgeDelay},
+            store.transport.get_id(),
             mix_hash(store.transport.get_id().incarnation, group.function_id << 16U | group.index),
             *this) {}
 
