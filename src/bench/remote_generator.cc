@@ -30,6 +30,7 @@ class AssignedTraffic {
                  .address = {.ip = ip}},
                 create_partitions(assignment.partitions)) {
     history_.partitions.resize(layout_.partition_count);
+    history_.has_live_clock = layout_.clock_mode == ClockMode::kLive;
   }
 
   StepReply run_step(const StepRequest& request) {
