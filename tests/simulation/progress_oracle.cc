@@ -39,17 +39,22 @@ class ProgressOracle {
         if (!fault_.is_one_way) network.block(*receiver, *sender, fault_.packets, duration);
       }
     }
-    network.add_observer([fault = fault_, uses = shard_uses_,
+    network.add_observer([fault = fault_, uses = group_uses_,
                           &scheduler = cluster_.get_scheduler()](const Envelope& envelope) {
       const auto is_cut = [&](const Process* from, const Process* to) {
         return std::ranges::count(fault.senders, from) > 0 &&
                std::ranges::count(fault.receivers, to) > 0;
       };
-      envelope.visit<ShardRequest>([&](const ShardRequest& request) {
+      const auto record_use = [&](const GroupId& group) {
         if ((is_cut(envelope.from, envelope.to) || is_cut(envelope.to, envelope.from)) &&
-            uses->pairs.emplace(envelope.from, request.id.shard).second) {
+            uses->pairs.emplace(envelope.from, group).second) {
           uses->failover_end = scheduler.get_time() + kMaxFailoverDelay;
         }
+      };
+      envelope.visit<ShardRequest>(
+          [&](const ShardRequest& request) { record_use(request.id.shard); });
+      envelope.visit<IngressHeader>([&](const IngressHeader& header) {
+        record_use(GroupId::for_partition(header.partition));
       });
     });
   }
@@ -59,7 +64,7 @@ class ProgressOracle {
       cluster_.run_for(kProgressCheckInterval);
       const Duration delay = get_current_delay();
       longest_delay_ = std::max(longest_delay_, delay);
-      const bool is_first_use = cluster_.get_scheduler().get_time() < shard_uses_->failover_end;
+      const bool is_first_use = cluster_.get_scheduler().get_time() < group_uses_->failover_end;
       if (delay > max_delay && !(is_first_use && delay <= kMaxFailoverDelay)) {
         report_violation(fmt::format("a record waited for over {} ms {}", max_delay / 1ms, phase));
       }
@@ -98,8 +103,8 @@ class ProgressOracle {
   }
 
  private:
-  // An instance that rarely uses a shard meets the fault late. That failover is its first too.
-  struct ShardUses {
+  // A client that rarely uses a group meets the fault late. That failover is its first too.
+  struct GroupUses {
     std::set<std::pair<const Process*, GroupId>> pairs;  // That have used a failed link.
     Duration failover_end{};
   };
@@ -128,7 +133,7 @@ class ProgressOracle {
   Cluster& cluster_;
   const PartialFault& fault_;
   std::uint64_t saved_batch_count_ = cluster_.get_saved_batch_count();
-  std::shared_ptr<ShardUses> shard_uses_ = std::make_shared<ShardUses>();
+  std::shared_ptr<GroupUses> group_uses_ = std::make_shared<GroupUses>();
   Duration longest_delay_{};
   ClusterStatus status_;
 };
@@ -137,6 +142,7 @@ class ProgressOracle {
 
 ProgressResult check_progress(Cluster& cluster, const PartialFault& fault, bool kills_controllers) {
   cluster.require_progress();
+  cluster.withhold_commits({});  // That fault could otherwise still await a follower's election.
   cluster.set_sending(true);
   cluster.run_for(100ms);
   const Remedy remedy = find_remedy(cluster, fault);
