@@ -40,6 +40,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is busy {{ $value | humanizePercentage }} of the time."
+      - alert: ChainkeeperNodeSlow
+        expr: rate(chainkeeper_node_descheduled_seconds_total[2m]) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gets no CPU {{ $value | humanizePercentage }} of the time. Look for a CPU quota or a competing process."
       - alert: ChainkeeperEventsUncollected
         expr: max(chainkeeper_partition_uncollected_event_bytes) > 16 * 2^20
         for: 1m

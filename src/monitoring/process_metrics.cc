@@ -20,6 +20,11 @@ void add_store_metrics(const NodeReport& report, MetricSet& metrics) {
                      counters.instance_failover_count);
   metrics.add_sample("store_instance_moves_total", "Planned switches between instances.",
                      counters.instance_move_count);
+  metrics.add_sample("store_hedges_total",
+                     "Times that a standby got the batches of a paused instance.",
+                     counters.hedge_count);
+  metrics.add_sample("store_slow_node_switches_total", "Switches from a slow instance or leader.",
+                     counters.slow_node_switch_count);
   metrics.add_sample("store_leader_failovers_total", "Elections won after a leader failed.",
                      counters.leader_failover_count);
   metrics.add_sample("store_divergences_total",
@@ -114,6 +119,9 @@ void add_node_metrics(const NodeReport& report, MetricSet& metrics) {
                       {"failure_domain", report.failure_domain}});
   metrics.add_sample(is_store ? "store_busy_seconds_total" : "instance_busy_seconds_total",
                      "Time spent on input. Its rate is the load.", to_seconds(report.busy_time));
+  metrics.add_sample("node_descheduled_seconds_total",
+                     "Time in which the node should have run, and had no CPU.",
+                     to_seconds(report.descheduled_time));
   (is_store ? add_store_metrics : add_instance_metrics)(report, metrics);
 }
 
