@@ -14,6 +14,9 @@ class ConfigCommandTest(ClusterTest):
         self.run_command("check", "--config", chain.write_config(self.directory))
         self.run_command("config", expected_status=2)
         self.run_command("keygen", key_path)
+        self.environment["CHAINKEEPER_AUTHENTICATE_PACKETS"] = "yes"
+        self.run_command("config", expected_status=2)
+        self.environment["CHAINKEEPER_AUTHENTICATE_PACKETS"] = "1"  # Every link then uses TLS.
         self.start_cluster(chain, [])
 
         paths = [self.config_path, self.directory / "chain.rules"]
