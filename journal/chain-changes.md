@@ -22,10 +22,18 @@ The controller first extends the layout, so that shards and instances start, the
 reduces the layout when every partition has it. It reorders each report's segments into the layout's order once,
 on arrival, so placement still works with indexes. The packet path has no new work per packet.
 
+## Measurements
+
+One run on a busy 32-core machine, with one partition and one packet in flight: `reload` took 0.4 and 0.7 s to add a
+function, and 1.35 s to remove one and stop its instances. The longest delay of a packet was 3.5 to 6.5 ms. It was not
+measured at a high packet rate.
+
 ## What failed
 
 - An abandoned segment stayed in the partitions' assignments. A later reload could have taken its dead instances for
   ready ones. Readiness now needs a live instance that has loaded the version.
+- In simulator seed 100007792 a new shard started while a store node was missing, so it had two voters. The next
+  failure stopped every partition. A chain is now activated only once its new shards have all replicas.
 - A replica that missed a removal can survive a disaster, and would wait for shards that no longer exist. `recover` now
   gives it the cluster's chain. This was found on paper, and has a scenario.
 

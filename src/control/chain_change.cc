@@ -105,15 +105,20 @@ bool is_pending_chain_ready(const ClusterView& view) {
     return instance != nullptr &&
            std::ranges::count(instance->report.loaded_versions, spec.pending_config->version) > 0;
   };
-  const auto has_instances = [&](const GroupView& group) {
+  const auto is_ready = [&](const GroupView& group) {
+    if (!group.group.is_partition()) {
+      // With fewer voters than the others, a new shard would let one failure stop every partition.
+      return find_function_index(spec.config.chain.functions, group.group.function_id) ||
+             get_group_health(view, group) == GroupHealth::kRedundant;
+    }
     const PartitionReport* report = group.find_partition_report();
-    if (report == nullptr) return !group.group.is_partition();
+    if (report == nullptr) return false;
     return std::ranges::all_of(spec.pending_config->chain.segments, [&](const auto& segment) {
       const std::size_t index = *find_segment(spec.layout.segments, segment.name);
       return std::ranges::any_of(report->assignment[index], is_loaded);
     });
   };
-  return spec.origins.empty() && std::ranges::all_of(view.groups, has_instances);
+  return spec.origins.empty() && std::ranges::all_of(view.groups, is_ready);
 }
 
 std::optional<GroupId> find_lost_pending_shard(const ClusterView& view) {

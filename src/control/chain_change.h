@@ -16,7 +16,8 @@ bool has_pending_chain_change(const ClusterSpec& spec);
 void extend_layout(const ClusterView& view, const Placement& placement, TableLayouts table_layouts,
                    ClusterSpec& next);
 
-// Returns whether every new shard runs, and every partition has instances for each new segment.
+// Returns whether every new shard has all its replicas, and every partition has instances for each
+// new segment.
 bool is_pending_chain_ready(const ClusterView& view);
 
 // Returns a new shard that can no longer start, if there is one.

@@ -138,5 +138,18 @@ TEST_F(ChainChangeTest, ReusesAnIdAfterAllOthers) {
   cluster.require_progress();
 }
 
+TEST_F(ChainChangeTest, KeepsTheOldChainUntilANewShardHasAllReplicas) {
+  settings.absent_functions = {{2}, {}};
+  Cluster& cluster = start_cluster();
+  cluster.get_network().kill(*cluster.get_stores()[2]);
+  cluster.run_for(1s);
+  const ConfigVersion version = start_reload();
+  cluster.run_for(3s);
+  EXPECT_NE(get_partition_report(0).stamped_config_version, version);
+
+  cluster.finish();
+  EXPECT_EQ(get_partition_report(0).config_version, version);
+}
+
 }  // namespace
 }  // namespace chainkeeper::simulation
