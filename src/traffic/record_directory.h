@@ -11,7 +11,7 @@
 
 namespace chainkeeper {
 
-inline constexpr std::uint32_t kRecordFormatVersion = 4;
+inline constexpr std::uint32_t kRecordFormatVersion = 5;
 
 struct RecordedStore {
   std::uint64_t random_seed = 0;
