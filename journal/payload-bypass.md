@@ -75,3 +75,16 @@ doubled or is full, and not every second.
 ## Not built
 
 A chain without any payload function could send only headers from the first packet, with no table.
+
+## Measured again on an idle machine
+
+At e1b2112, `bench --workload mobile --flows 200000 --rate 800000` ran with and without the bypass at the same time, on 16 CPUs
+each. 54% of the packets lost their payload. Busy µs per packet for two seeds, all verified:
+
+| | Store nodes | Instances | Generator | Sum |
+| --- | --- | --- | --- | --- |
+| Off | 2.36, 2.05 | 2.55, 2.20 | 0.77, 0.67 | 5.68, 4.92 |
+| On | 1.97, 1.57 | 2.50, 2.26 | 0.70, 0.74 | 5.17, 4.57 |
+
+A new capture of a million packets gave the same alerts off, on, and on through 11 failovers, with no drop as `payload_omitted`.
+Through a gateway at 100,000 packets/s, a reload that removed `stream_depth` dropped 130 packets, and a reload of another key none.
