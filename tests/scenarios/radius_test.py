@@ -171,7 +171,8 @@ class HandoverTest(RadiusTest):
         sample = set(self.random.sample(range(len(self.sessions)), 10))
         for number, (_, address, port) in self.results.items():
             event = allocations[address, port - port % 128, number]
-            for flags in [[f"--port={port}"], []] if number in sample else []:
+            queries: list[list[str]] = [[f"--port={port}"], []] if number in sample else []
+            for flags in queries:
                 leases = parse_json_lines(self.run_command(
                     "events", "--json", "--public-ip", address, "--at", event["timestamp"], *flags))
                 self.assertEqual([lease["identity"] for lease in leases
