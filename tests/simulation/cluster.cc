@@ -120,7 +120,9 @@ VerificationResult Cluster::finish() {
                 store->get_node<StoreNode>().make_report().counters.divergence_count == 0,
             "P2: {} found that the replicas of a group differ", store->get_name());
   }
-  collector_->set_layout(layout_);
+  // A delayed copy of a reload request can still extend layout_.
+  const ClusterLayout layout = layout_;
+  collector_->set_layout(layout);
   collector_->read_final_state(oracle_->get_positions());
   reader_->wake();
   wait_until("the history", [&] { return collector_->poll(); });
@@ -133,7 +135,7 @@ VerificationResult Cluster::finish() {
     for (const auto& [id, function] : functions_) {
       if (function.name != get_function_name(settings_, index)) continue;
       functions.push_back(function);
-      if (layout_.find_function(id) == nullptr) options.removed_functions.insert(id);
+      if (layout.find_function(id) == nullptr) options.removed_functions.insert(id);
     }
   }
   return oracle_->verify(chains, functions, get_history(), options);
