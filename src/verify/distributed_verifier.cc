@@ -5,6 +5,8 @@
 namespace chainkeeper {
 namespace {
 
+constexpr Duration kLookahead = 1s;
+
 class RoundCoordinator {
  public:
   RoundCoordinator(ReexecutionContext& context, std::size_t worker_count)
@@ -75,10 +77,20 @@ class RoundCoordinator {
   bool extend_pipelines() {
     const std::vector<std::uint32_t> partitions = shards_.resolve_stall(
         [this](std::uint32_t partition) { return partitions_.at(partition).state; });
+    if (partitions.empty()) return false;
+    // After an outage of one partition, all others must read past it. Extending them one per round
+    // would leave all workers but one idle.
+    Time read_time = Time::min();
     for (const std::uint32_t partition : partitions) {
-      inputs_[partitions_.at(partition).worker].extended_partitions.push_back(partition);
+      read_time = std::max(read_time, partitions_.at(partition).state.read_time);
     }
-    return !partitions.empty();
+    for (const auto& [index, partition] : partitions_) {
+      if (partition.state.has_unread_batches &&
+          partition.state.read_time - kLookahead <= read_time) {
+        inputs_[partition.worker].extended_partitions.push_back(index);
+      }
+    }
+    return true;
   }
 
   ReexecutionContext& context_;

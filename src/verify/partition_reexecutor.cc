@@ -75,6 +75,7 @@ PipelineState PartitionReexecutor::get_state() const {
   for (std::size_t function = 0; function < processed_batches_.size(); ++function) {
     if (!processed_batches_[function].empty()) state.waiting_functions.insert(function);
   }
+  state.read_time = position_.time;
   return state;
 }
 

@@ -36,6 +36,7 @@ struct PipelineState {
   bool has_unread_batches = false;
   bool has_checked_all = false;
   std::set<std::uint8_t> waiting_functions;  // Those with a batch between their two phases.
+  Time read_time;                            // The stamp time up to which it has read.
 };
 
 // What the partitions and shards of one verification share.
