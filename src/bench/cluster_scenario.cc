@@ -28,6 +28,12 @@ std::uint64_t count_pending_packets(const ClusterStatus& status, std::size_t seg
   return count;
 }
 
+std::uint64_t count_replayed_packets(const ClusterStatus& status) {
+  std::uint64_t count = 0;
+  for (const NodeStatus& node : status.nodes) count += node.counters.replayed_record_count;
+  return count;
+}
+
 class ScenarioRunner {
  public:
   ScenarioRunner(const EtcdEndpoints& etcd, Duration timeout)
@@ -76,9 +82,10 @@ class ScenarioRunner {
     deliver_messages();
     client_.wait_for_status(
         [&](const ClusterStatus& status) {
-          return count_pending_packets(status, segment, instances) == 0;
+          return count_pending_packets(status, segment, instances) == 0 &&
+                 count_replayed_packets(status) >= count_replayed_packets(status_) + packet_count;
         },
-        "the standbys had taken over");
+        "the standbys had replayed the packets");
   }
 
   void withhold_commits(Duration duration) {
