@@ -51,7 +51,7 @@ MonotonicTime Raft::select_deferred_followers(MonotonicTime now) {
   std::size_t needed_count = get_membership().voters.size() / 2;
   MonotonicTime deadline = MonotonicTime::max();
   bool has_backlog = false;
-  for (Follower& follower : leadership_->followers) {
+  const auto select_role = [&](Follower& follower) {
     follower.is_deferred = may_defer && needed_count == 0;
     has_backlog |= follower.is_deferred && follower.sent_index < get_last_index();
     const MonotonicTime late_time =
@@ -61,6 +61,11 @@ MonotonicTime Raft::select_deferred_followers(MonotonicTime now) {
         !follower.is_late) {
       --needed_count;
       deadline = std::min(deadline, follower.sample ? late_time : now + hedge_delay);
+    }
+  };
+  for (const bool is_slow : {false, true}) {
+    for (Follower& follower : leadership_->followers) {
+      if (follower.is_slow == is_slow) select_role(follower);
     }
   }
   if (!has_backlog) return MonotonicTime::max();

@@ -76,6 +76,9 @@ class RaftHost {
   // The node-pair failure detector. A wrong answer costs only time. `peer` is never this node.
   virtual bool is_peer_alive(const NodeId& peer) const = 0;
 
+  // A slow follower is the first to be deferred.
+  virtual bool is_peer_slow(const NodeId& /*peer*/) const { return false; }
+
   // A host may postpone offers for a short time, while a snapshot would be expensive.
   virtual bool is_ready_for_snapshot() const { return true; }
 
@@ -126,8 +129,9 @@ class Raft {
   // The target replaces any earlier one, and is forgotten when leadership ends.
   void set_target_voters(const std::vector<NodeId>& voters);
 
-  // Does nothing unless `target` is another caught-up voter. Aborts after transfer_timeout.
-  void transfer_leadership(const NodeId& target, MonotonicTime now);
+  // Does nothing unless `target` is another caught-up voter. Aborts after transfer_timeout
+  // plus `extra_timeout`.
+  void transfer_leadership(const NodeId& target, MonotonicTime now, Duration extra_timeout = {});
 
   // Returns whether the host should fetch the snapshot.
   bool accept_snapshot_offer(const NodeId& from, Term leader_term, const SnapshotMetadata& metadata,
@@ -188,6 +192,7 @@ class Raft {
     std::optional<Duration> round_trip_time;  // Smoothed.
     int silent_interval_count = 0;            // Heartbeat intervals since the last response.
     bool is_alive = true;
+    bool is_slow = false;
     bool is_probe_due = true;
     bool needs_snapshot = false;
     bool is_offer_due = false;

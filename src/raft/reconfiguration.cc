@@ -14,10 +14,11 @@ void Raft::set_target_voters(const std::vector<NodeId>& voters) {
   }
 }
 
-void Raft::transfer_leadership(const NodeId& target, MonotonicTime now) {
+void Raft::transfer_leadership(const NodeId& target, MonotonicTime now, Duration extra_timeout) {
   if (!can_propose() || target == self_) return;
   if (!contains_node(get_membership().voters, target) || !is_caught_up(target)) return;
-  leadership_->transfer = Transfer{.target = target, .deadline = now + options_.transfer_timeout};
+  leadership_->transfer =
+      Transfer{.target = target, .deadline = now + options_.transfer_timeout + extra_timeout};
 }
 
 bool Raft::is_membership_stable() const {

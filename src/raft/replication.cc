@@ -122,6 +122,7 @@ void Raft::check_quorum(MonotonicTime now) {
   for (Follower& follower : leadership_->followers) {
     const bool was_alive = std::exchange(follower.is_alive, host_.is_peer_alive(follower.id));
     if (follower.is_alive && !was_alive) follower.is_probe_due = true;
+    if (has_interval_ended) follower.is_slow = host_.is_peer_slow(follower.id);
     if (has_interval_ended && follower.silent_interval_count <= max_interval_count) {
       ++follower.silent_interval_count;
     }

@@ -21,6 +21,8 @@ constexpr Duration kMinClientRetention = 4s;
 // A peer that resumes after a pause answers all replicas within this time, which is no reason to
 // hand over.
 constexpr Duration kHandoverDelay = 100ms;
+// Added to the usual timeout, since a slow leader may pause between any two steps of a transfer.
+constexpr Duration kSlowTransferTimeout = 400ms;
 
 const InstanceAssignment& get_assigned_instances(const PartitionState* partition) {
   static const InstanceAssignment empty_assignment;
@@ -75,7 +77,8 @@ void LeaderSelector::poll(const PartitionState* partition) {
                    store_.layout.format_group(group_), to_string(*faster_voter),
                    store_.transport.get_slowdown().descheduled_percent);
     }
-    raft_.transfer_leadership(std::exchange(transfer_request_, std::nullopt)->target, now);
+    raft_.transfer_leadership(std::exchange(transfer_request_, std::nullopt)->target, now,
+                              faster_voter ? kSlowTransferTimeout : 0s);
   } else if (now - best_time_ >= kHandoverDelay) {
     spdlog::warn("handing {} over to {}, because the link to {} has failed",
                  store_.layout.format_group(group_), to_string(*successor),

@@ -95,6 +95,9 @@ class Replica final : private RaftHost {
     return state_->get_first_replaceable_index();
   }
   bool is_peer_alive(const NodeId& peer) const override { return store_.peers.is_alive(peer); }
+  bool is_peer_slow(const NodeId& peer) const override {
+    return store_.peers.get_slowdown(peer).has_penalty;
+  }
   bool is_ready_for_snapshot() const override;
   void offer_snapshot(const NodeId& to, Term leader_term,
                       const SnapshotMetadata& metadata) override;

@@ -60,6 +60,27 @@ TEST_P(SlowNodeTest, ShardLeaderLosesItsWork) {
   cluster.finish();
 }
 
+TEST_P(SlowNodeTest, FollowerGetsOnlyCommittedEntries) {
+  Cluster& cluster = start_cluster();
+  Process& follower =
+      *cluster.get_network().find_process(wait_for_leader(kFirstPartition).report.voters[1]);
+  int uncommitted_count = 0;
+  observe<RaftEnvelope>([&](const Envelope& envelope, const RaftEnvelope& raft) {
+    const auto* request = std::get_if<AppendRequest>(&raft.message);
+    if (request != nullptr && envelope.to == &follower && raft.group == kFirstPartition &&
+        request->previous_index + request->entries.size() > request->commit_index) {
+      ++uncommitted_count;
+    }
+  });
+  cluster.run_for(1s);
+  ASSERT_GT(uncommitted_count, 100);
+  check_throttling(cluster, follower);
+  uncommitted_count = 0;
+  cluster.run_for(1s);
+  EXPECT_EQ(uncommitted_count, 0);
+  cluster.finish();
+}
+
 TEST_P(SlowNodeTest, InstanceLosesItsWorkUntilItIsFastAgain) {
   Cluster& cluster = start_cluster();
   Process& instance = get_active_instance(0);
