@@ -42,6 +42,8 @@ constexpr std::uint64_t kDistantProbeDivisor = 5;  // Heartbeats per probe of a 
 constexpr double kLossyShare = 0.03;
 constexpr double kLosslessShare = 0.005;
 constexpr int kLossWeight = 128;
+// Only a loss within this many heartbeats can explain why a connection delivers nothing.
+constexpr std::uint64_t kRecentLossCount = 50;
 
 }  // namespace
 
@@ -65,6 +67,7 @@ void PeerMonitor::Peer::count_answer() {
 // `count` heartbeats were lost before one that was answered. A long series is a cut.
 void PeerMonitor::Peer::record_lost_heartbeats(std::uint64_t count) {
   if (count >= kMaxLostHeartbeatCount) return;
+  if (count > 0) last_lost_heartbeat = datagram_heartbeat + count;
   lost_share += ((count > 0 ? 1 : 0) - lost_share) / kLossWeight;
   const bool was_lossy = is_lossy;
   is_lossy = lost_share > (was_lossy ? kLosslessShare : kLossyShare);
@@ -128,7 +131,9 @@ bool PeerMonitor::handle_datagram(const SocketAddress& from, ByteView datagram, 
              [&](const StreamReport& report) {
                Peer* peer = find_peer(report.sender_incarnation);
                if (peer != nullptr && peer->stream)
-                 peer->stream->handle_report(report, peer->is_lossy);
+                 peer->stream->handle_report(
+                     report, peer->is_lossy &&
+                                 heartbeat_count_ < peer->last_lost_heartbeat + kRecentLossCount);
              });
 }
 

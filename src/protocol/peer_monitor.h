@@ -67,6 +67,7 @@ class PeerMonitor {
     bool are_datagrams_blocked = false;
     bool awaits_extra_answer = false;
     bool is_lossy = false;
+    std::uint64_t last_lost_heartbeat = 0;
     double lost_share = 0;  // Of heartbeats; smoothed.
     Slowdown slowdown;
     Duration timeout{};
