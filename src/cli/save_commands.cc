@@ -18,7 +18,7 @@ struct SaveOptions : OperatorOptions {
 };
 
 SavedSetId get_set_id(const ClusterStatus& status) {
-  return {status.layout->cluster_id, status.pause_epoch};
+  return {status.layout->cluster_id, status.pause_revision};
 }
 
 bool has_one_config(const ClusterStatus& status) {
@@ -39,11 +39,11 @@ void check_can_save(const ClusterStatus& status, const StateDirectory& directory
                                directory.get_path().string(), to_string(id)));
 }
 
-Snapshot fetch_snapshot(ClusterSession& session, const GroupId& group, PauseEpoch epoch,
+Snapshot fetch_snapshot(ClusterSession& session, const GroupId& group, PauseRevision revision,
                         MonotonicTime deadline) {
   std::optional<Snapshot> snapshot;
   session.client.get_snapshot_reader().read_snapshot(
-      group, [&](Snapshot&& received) { snapshot = std::move(received); }, epoch);
+      group, [&](Snapshot&& received) { snapshot = std::move(received); }, revision);
   session.run_until([&] { return snapshot.has_value(); }, deadline - get_monotonic_time(),
                     session.cluster.access.layout.format_group(group) + " was read");
   return std::move(*snapshot);
@@ -70,7 +70,7 @@ SavedSetId write_set(const EtcdEndpoints& etcd, ControllerClient& client,
         return std::ranges::all_of(current.groups, &GroupStatus::is_flushed);
       },
       "every packet was committed and every event was collected; see `status`");
-  if (!is_paused(status.pause_epoch) || !has_one_config(status)) {
+  if (!is_paused(status.pause_revision) || !has_one_config(status)) {
     throw std::runtime_error("a `resume` or a `reload` ran at the same time");
   }
   Manifest manifest{get_set_id(status), *status.layout,
@@ -80,10 +80,10 @@ SavedSetId write_set(const EtcdEndpoints& etcd, ControllerClient& client,
   for (const GroupStatus& group : status.groups) {
     if (group.generation > 0) manifest.generations[group.group] = group.generation;
     directory.write_snapshot(manifest, group.group,
-                             fetch_snapshot(session, group.group, status.pause_epoch, deadline));
+                             fetch_snapshot(session, group.group, status.pause_revision, deadline));
   }
   const ClusterStatus after = client.fetch_status();
-  if (after.pause_epoch != status.pause_epoch ||
+  if (after.pause_revision != status.pause_revision ||
       !std::ranges::equal(after.groups, status.groups, {}, &GroupStatus::generation,
                           &GroupStatus::generation)) {
     throw std::runtime_error("a `resume` or a `recover` ran at the same time");
@@ -100,7 +100,7 @@ void undo_pause(const EtcdEndpoints& etcd, const StateDirectory& directory) {
   }
   const SavedSetId id = get_set_id(status);
   if (directory.find_set_id() == id) directory.mark_consumed(id);
-  client.send_request(ResumeRequest{id.pause_epoch});
+  client.send_request(ResumeRequest{id.pause_revision});
   directory.remove_unlisted_snapshots();
 }
 
@@ -125,7 +125,7 @@ int run_save(const SaveOptions& options) {
 
 int run_resume(const SaveOptions& options) {
   OperatorSession session(options);
-  const bool was_paused = is_paused(session.status.pause_epoch);
+  const bool was_paused = is_paused(session.status.pause_revision);
   auto paths = session.status.state_directories;
   if (was_paused && !options.state_directory.empty()) paths.insert(options.state_directory);
   if (was_paused && paths.empty()) {
@@ -141,7 +141,7 @@ int run_resume(const SaveOptions& options) {
     }
     StateDirectory(path).mark_consumed(get_set_id(session.status));
   }
-  session.client.send_request(ResumeRequest{session.status.pause_epoch});
+  session.client.send_request(ResumeRequest{session.status.pause_revision});
   return print_result(
       options, {{"resumed", was_paused}},
       was_paused ? "The cluster takes packets again." : "The cluster was not paused.");
@@ -165,7 +165,7 @@ SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory
     if (expects_collector) wait_for_collector(client);
     return write_set(etcd, client, directory, deadline);
   } catch (const std::exception& error) {
-    if (is_paused(before.pause_epoch)) throw;
+    if (is_paused(before.pause_revision)) throw;
     try {
       undo_pause(etcd, directory);
     } catch (const std::exception& resume_error) {

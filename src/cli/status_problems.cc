@@ -36,7 +36,7 @@ class ProblemList {
   explicit ProblemList(const ClusterStatus& status) : status_(status) {}
 
   std::vector<std::string> list_problems() {
-    if (is_paused(status_.pause_epoch)) {
+    if (is_paused(status_.pause_revision)) {
       problems_.emplace_back(
           "paused by `save` or `down`; `chainkeeper resume` lets it take packets again");
     }
@@ -44,7 +44,7 @@ class ProblemList {
                       "stopped, because a majority of the replicas is dead or cut off. If those "
                       "nodes will not return, `chainkeeper recover` says what a restart loses");
     add_alarms();
-    if (!is_paused(status_.pause_epoch)) add_stalls();
+    if (!is_paused(status_.pause_revision)) add_stalls();
     for (std::size_t segment = 0; segment < status_.segments.size(); ++segment) {
       add_segment_problems(segment);
     }
@@ -225,7 +225,7 @@ std::vector<std::uint32_t> list_stopped_partitions(const ClusterStatus& status) 
   std::vector<std::uint32_t> partitions;
   for (const GroupStatus& group : status.groups) {
     if (!group.group.is_partition()) continue;
-    bool is_stopped = has_lost_shard || is_paused(status.pause_epoch) || is_stalled(group) ||
+    bool is_stopped = has_lost_shard || is_paused(status.pause_revision) || is_stalled(group) ||
                       (group.leader.is_empty() && group.health != GroupHealth::kUnreported) ||
                       (group.partition && !group.partition->alarm.empty());
     for (std::size_t segment = 0; segment < status.segments.size(); ++segment) {

@@ -65,7 +65,7 @@ std::map<std::uint8_t, std::uint32_t> Autoscaler::choose_instance_counts(
     count = std::clamp(count, policy.min_instance_count, policy.max_instance_count);
     // The next decision needs a whole new delay. A pause hides the load, so it counts for none.
     const bool is_finished = excursion && (!excursion->is_high || count != old_count);
-    if (is_finished || is_paused(view.spec.pause_epoch)) excursions_.erase(segment);
+    if (is_finished || is_paused(view.spec.pause_revision)) excursions_.erase(segment);
     if (count == old_count) continue;
     spdlog::info("scaling {} from {} to {} instances at a total load of {:.2f}",
                  view.spec.layout.segments[segment].name, old_count, count, total_load);

@@ -57,7 +57,7 @@ struct ClusterSpec {
   // The versions above, and each older one that a partition may still use.
   std::map<ConfigVersion, PackedBundle> bundles;
 
-  PauseEpoch pause_epoch = 0;
+  PauseRevision pause_revision = 0;
   std::set<std::string> state_directories;  // Those that may hold a set of the current pause.
   TableLayouts table_layouts;  // As the program that added each function declares them.
 

@@ -64,8 +64,9 @@ struct GroupStatus {
   std::uint64_t shared_operation_count = 0;
   std::uint64_t suppressed_operation_count = 0;
   std::optional<PartitionReport> partition;
-  bool is_flushed = false;    // Its leader is at the cluster's pause epoch, with nothing in flight.
-  Duration stall_duration{};  // For which traffic has waited without any progress.
+  bool is_flushed =
+      false;  // Its leader is at the cluster's pause revision, with nothing in flight.
+  Duration stall_duration{};       // For which traffic has waited without any progress.
   std::set<NodeId> missing_peers;  // Traffic waits for them, and the leader cannot reach them.
 };
 
@@ -89,7 +90,7 @@ struct ClusterStatus {
   std::vector<GroupStatus> groups;  // In the order of ClusterLayout::list_groups.
   std::vector<SegmentStatus> segments;
   bool is_converged = false;  // The controller has nothing left to do with the nodes that it has.
-  PauseEpoch pause_epoch = 0;
+  PauseRevision pause_revision = 0;
   std::set<std::string> state_directories;  // Those that may hold a set of the current pause.
   TableLayouts table_layouts;
   ProgramVersion controller_version;

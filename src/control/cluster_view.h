@@ -41,8 +41,8 @@ struct GroupView {
 
   bool has_replica_on(const NodeId& node) const;
 
-  bool is_flushed_at(PauseEpoch epoch) const {
-    return leader.report != nullptr && leader.report->pause_epoch == epoch &&
+  bool is_flushed_at(PauseRevision revision) const {
+    return leader.report != nullptr && leader.report->pause_revision == revision &&
            leader.report->is_flushed;
   }
 

@@ -62,12 +62,13 @@ bool publish_functions(const ClusterView& view, CommandSender& sender) {
   return is_published;
 }
 
-PauseEpoch get_latest_pause_epoch(const ClusterView& view) {
-  PauseEpoch epoch = 0;
+PauseRevision get_latest_pause_revision(const ClusterView& view) {
+  PauseRevision revision = 0;
   for (const GroupView& group : view.groups) {
-    if (group.leader.report != nullptr) epoch = std::max(epoch, group.leader.report->pause_epoch);
+    if (group.leader.report != nullptr)
+      revision = std::max(revision, group.leader.report->pause_revision);
   }
-  return epoch;
+  return revision;
 }
 
 }  // namespace
@@ -315,11 +316,12 @@ void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
     if (!next) next = view.spec;
     next->segments[segment] = {.instance_count = count};
   }
-  if (const PauseEpoch epoch = get_latest_pause_epoch(view); epoch > view.spec.pause_epoch) {
-    spdlog::warn("etcd lacks pause epoch {}, which a group has logged; adopting it", epoch);
+  if (const PauseRevision revision = get_latest_pause_revision(view);
+      revision > view.spec.pause_revision) {
+    spdlog::warn("etcd lacks pause revision {}, which a group has logged; adopting it", revision);
     if (!next) next = view.spec;
-    next->pause_epoch = epoch;
-    next->state_directories.clear();  // They belong to the earlier epoch.
+    next->pause_revision = revision;
+    next->state_directories.clear();  // They belong to the earlier revision.
   }
   if (!next) return;
   ++next->revision;

@@ -60,7 +60,7 @@ struct PauseRequest {
 };
 
 struct ResumeRequest {
-  PauseEpoch pause_epoch = 0;  // The pause to end.
+  PauseRevision pause_revision = 0;  // The pause to end.
 };
 
 using OperatorRequest =

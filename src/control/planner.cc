@@ -138,7 +138,7 @@ void Planner::balance_load(const ClusterView& view, const Convergence& convergen
   if (!options_.balances_load || now < next_balance_time_) return;
   next_balance_time_ = now + kBalanceInterval;
   const bool is_converged =
-      convergence.is_store_converged && is_current() && !is_paused(view.spec.pause_epoch);
+      convergence.is_store_converged && is_current() && !is_paused(view.spec.pause_revision);
   if (leader_balancer_.balance_leaders(view, placement_.topology, placement_.replicas, is_converged,
                                        now)) {
     return compute_placement(view);

@@ -194,18 +194,18 @@ bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placeme
 }
 
 bool reconcile_pause(const ClusterView& view, CommandSender& sender) {
-  const PauseEpoch epoch = view.spec.pause_epoch;
+  const PauseRevision revision = view.spec.pause_revision;
   bool is_converged = true;
   bool are_partitions_flushed = true;
   for (const GroupView& group : view.groups) {
     if (group.group.is_partition()) {
-      are_partitions_flushed &= group.is_flushed_at(epoch);
-    } else if (!is_paused(epoch) || !are_partitions_flushed) {
+      are_partitions_flushed &= group.is_flushed_at(revision);
+    } else if (!is_paused(revision) || !are_partitions_flushed) {
       break;  // A shard's marker must follow the last operation of every partition.
     }
-    if (group.leader.report == nullptr || group.leader.report->pause_epoch >= epoch) continue;
+    if (group.leader.report == nullptr || group.leader.report->pause_revision >= revision) continue;
     sender.send_command(group.leader.node,
-                        SetPauseEpoch{view.get_cluster_id(), group.group, epoch});
+                        SetPauseRevision{view.get_cluster_id(), group.group, revision});
     is_converged = false;
   }
   return is_converged;

@@ -18,7 +18,7 @@ std::vector<NodeId> get_planned_members(const ClusterView& view, const ReplicaPl
 bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placement,
                         CommandSender& sender);
 
-// Issues the commands that bring the groups to the spec's pause epoch. Returns whether none was
+// Issues the commands that bring the groups to the spec's pause revision. Returns whether none was
 // needed.
 bool reconcile_pause(const ClusterView& view, CommandSender& sender);
 

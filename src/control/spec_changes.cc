@@ -62,7 +62,8 @@ class SpecEditor {
 
   void operator()(const ReloadRequest& request) {
     const ConfigVersion version = request.config.version;
-    if (is_paused(next_.pause_epoch)) throw InputError("the cluster is paused; run `resume` first");
+    if (is_paused(next_.pause_revision))
+      throw InputError("the cluster is paused; run `resume` first");
     if (next_.pending_config && next_.pending_config->version == version) return;
     if (version != next_.config.version && request.replaced_version != next_.config.version) {
       throw InputError("another reload changed the configuration meanwhile; run `reload` again");
@@ -102,13 +103,13 @@ class SpecEditor {
   }
 
   void operator()(const PauseRequest& request) {
-    if (!is_paused(next_.pause_epoch)) ++next_.pause_epoch;
+    if (!is_paused(next_.pause_revision)) ++next_.pause_revision;
     next_.state_directories.insert(request.state_directory);
   }
 
   void operator()(const ResumeRequest& request) {
-    if (!is_paused(next_.pause_epoch) || request.pause_epoch != next_.pause_epoch) return;
-    ++next_.pause_epoch;
+    if (!is_paused(next_.pause_revision) || request.pause_revision != next_.pause_revision) return;
+    ++next_.pause_revision;
     next_.state_directories.clear();
   }
 

@@ -79,7 +79,7 @@ Content read_checked_file(const std::filesystem::path& path) {
 }  // namespace
 
 std::string to_string(const SavedSetId& id) {
-  return fmt::format("{:016x}-{}", id.cluster_id, id.pause_epoch);
+  return fmt::format("{:016x}-{}", id.cluster_id, id.pause_revision);
 }
 
 StateDirectory::StateDirectory(const std::filesystem::path& path)

@@ -18,7 +18,7 @@ inline constexpr std::uint32_t kSavedStateFormatVersion = 2;
 // One pause of one cluster. Its groups do not change, so saving it twice gives an equivalent set.
 struct SavedSetId {
   std::uint64_t cluster_id = 0;
-  PauseEpoch pause_epoch = 0;
+  PauseRevision pause_revision = 0;
 
   friend bool operator==(const SavedSetId&, const SavedSetId&) = default;
 };

@@ -60,7 +60,7 @@ GroupStatus describe_group(const ClusterView& view, const GroupView& group) {
     status.shared_operation_count = report->shared_operation_count;
     status.suppressed_operation_count = report->suppressed_operation_count;
     status.partition = report->partition;
-    status.is_flushed = group.is_flushed_at(view.spec.pause_epoch);
+    status.is_flushed = group.is_flushed_at(view.spec.pause_revision);
   }
   return status;
 }
@@ -235,7 +235,7 @@ ClusterStatus build_status(const ClusterView& view, const Placement& placement) 
   status.config = spec.config;
   if (spec.pending_config) status.pending_version = spec.pending_config->version;
   status.reload_error = spec.reload_error;
-  status.pause_epoch = spec.pause_epoch;
+  status.pause_revision = spec.pause_revision;
   status.state_directories = spec.state_directories;
   status.table_layouts = spec.table_layouts;
   status.failed_links = view.links.list_failed_links();

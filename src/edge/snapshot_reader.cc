@@ -10,9 +10,10 @@ constexpr std::size_t kMaxConcurrentReadCount = 16;
 
 }  // namespace
 
-void SnapshotReader::read_snapshot(const GroupId& group, Handler handler, PauseEpoch pause_epoch) {
+void SnapshotReader::read_snapshot(const GroupId& group, Handler handler,
+                                   PauseRevision pause_revision) {
   reads_[++last_request_id_] = {
-      .group = group, .handler = std::move(handler), .pause_epoch = pause_epoch};
+      .group = group, .handler = std::move(handler), .pause_revision = pause_revision};
 }
 
 void SnapshotReader::handle_offer(const NodeId& from, const SnapshotOffer& offer,
@@ -51,7 +52,7 @@ MonotonicTime SnapshotReader::poll(MonotonicTime now) {
     const NodeId& leader = locator_.get_location(read.group).leader;
     if (!leader.is_empty() && now >= read.next_request_time) {
       read.next_request_time = now + kOfferTimeout;
-      transport_.send_message(leader, RequestSnapshot{read.group, request_id, read.pause_epoch});
+      transport_.send_message(leader, RequestSnapshot{read.group, request_id, read.pause_revision});
     }
   }
   return reads_.empty() ? MonotonicTime::max() : now + kPollInterval;

@@ -22,7 +22,7 @@ class SnapshotReader {
       : transport_(transport), locator_(locator) {}
 
   // Retries until it can call `handler`, once. The handler may start another read.
-  void read_snapshot(const GroupId& group, Handler handler, PauseEpoch pause_epoch = 0);
+  void read_snapshot(const GroupId& group, Handler handler, PauseRevision pause_revision = 0);
   std::size_t get_pending_count() const { return reads_.size(); }
 
   void handle_offer(const NodeId& from, const SnapshotOffer& offer, MonotonicTime now);
@@ -33,7 +33,7 @@ class SnapshotReader {
   struct Read {
     GroupId group;
     Handler handler;
-    PauseEpoch pause_epoch = 0;
+    PauseRevision pause_revision = 0;
     MonotonicTime next_request_time;
     std::optional<SnapshotFetcher> fetcher;
     Snapshot snapshot;

@@ -86,7 +86,7 @@ struct ReplicaReport {
   // Only for a shard. Both counts are replicated.
   std::uint64_t shared_operation_count = 0;
   std::uint64_t suppressed_operation_count = 0;
-  PauseEpoch pause_epoch = 0;
+  PauseRevision pause_revision = 0;
   bool is_flushed = false;  // Every stamped batch is committed, and every event is collected.
   std::vector<PeerLink> missing_links;   // The leader's failed links that traffic waits for.
   std::vector<PeerLink> client_links;    // Its other links to clients, if any link is missing.
@@ -207,13 +207,13 @@ struct BootstrapGroup {
   Chain chain;  // Of `config_version`.
 };
 
-// To the leader, which replicates `epoch` unless the group has a later one. For a shard it is only
-// a marker in the log.
-struct SetPauseEpoch {
-  static constexpr MessageType kType = MessageType::kSetPauseEpoch;
+// To the leader, which replicates `revision` unless the group has a later one. For a shard it is
+// only a marker in the log.
+struct SetPauseRevision {
+  static constexpr MessageType kType = MessageType::kSetPauseRevision;
   std::uint64_t cluster_id = 0;
   GroupId group;
-  PauseEpoch epoch = 0;
+  PauseRevision revision = 0;
 };
 
 // To the leader. It adds the new members as learners and switches by joint consensus.

@@ -78,8 +78,9 @@ struct RequestSnapshot {
   static constexpr MessageType kType = MessageType::kRequestSnapshot;
   GroupId group;
   std::uint64_t request_id = 0;
-  // If not 0, only a flushed state at this epoch will do, which excludes that of a replaced leader.
-  PauseEpoch pause_epoch = 0;
+  // If not 0, only a flushed state at this revision will do, which excludes that of a replaced
+  // leader.
+  PauseRevision pause_revision = 0;
 };
 
 struct SnapshotOffer {

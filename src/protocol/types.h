@@ -28,9 +28,9 @@ using RecoveryEpoch = std::uint32_t;
 
 // Counts the times that an operator paused or resumed a cluster. While it is odd, no partition
 // stamps.
-using PauseEpoch = std::uint64_t;
+using PauseRevision = std::uint64_t;
 
-constexpr bool is_paused(PauseEpoch epoch) { return epoch % 2 == 1; }
+constexpr bool is_paused(PauseRevision revision) { return revision % 2 == 1; }
 
 // Identifies an executable. Two builds of a function may give different results. 0 is none.
 enum class BuildId : std::uint64_t {};
@@ -197,7 +197,7 @@ enum class MessageType : std::uint8_t {
   kWithholdCommits,
   kRequestBundle,
   kStoredBundle,
-  kSetPauseEpoch,
+  kSetPauseRevision,
   kLimitReports,
   kClearLoadError,
   kUnloadSegment,

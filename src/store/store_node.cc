@@ -233,8 +233,8 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
       [&](const RecoverGroup& command) {
         if (Replica* replica = find_target(command)) replica->recover(command);
       },
-      [&](const SetPauseEpoch& command) {
-        if (Replica* replica = find_target(command)) replica->set_pause_epoch(command.epoch);
+      [&](const SetPauseRevision& command) {
+        if (Replica* replica = find_target(command)) replica->set_pause_revision(command.revision);
       },
       [&](const AssignInstances& command) {
         PartitionLeader* leader = find_leader(command.partition);

@@ -37,16 +37,16 @@ ConfigVersion get_config_version(const Snapshot& partition) {
 
 PlannedStop::PlannedStop(Cluster& cluster) : cluster_(cluster) {
   cluster.wait_for_status("the pause", [&](const ClusterStatus& status) {
-    pause_epoch_ = status.pause_epoch;
-    if (!is_paused(pause_epoch_)) cluster.call_controller(PauseRequest{"state"});
-    return is_paused(pause_epoch_);
+    pause_revision_ = status.pause_revision;
+    if (!is_paused(pause_revision_)) cluster.call_controller(PauseRequest{"state"});
+    return is_paused(pause_revision_);
   });
   reader_ = &cluster.get_network().add_process("save");
   auto& client = reader_->start<ClusterClient>(*reader_, cluster.make_access());
   for (const GroupId& group : cluster.get_layout().list_groups()) {
     client.get_snapshot_reader().read_snapshot(
         group, [this, group](Snapshot&& snapshot) { snapshots_[group] = std::move(snapshot); },
-        pause_epoch_);
+        pause_revision_);
   }
 }
 
@@ -55,7 +55,7 @@ bool PlannedStop::finish_save() {
   bool is_still_paused = true;
   cluster_.wait_for_status("the snapshots", [&](const ClusterStatus& status) {
     if (!status.layout) return false;
-    is_still_paused = status.pause_epoch == pause_epoch_;
+    is_still_paused = status.pause_revision == pause_revision_;
     return !is_still_paused || snapshots_.size() == status.groups.size();
   });
   cluster_.get_network().kill(*reader_);
@@ -68,8 +68,9 @@ bool PlannedStop::finish_save() {
 
 void PlannedStop::resume() {
   cluster_.wait_for_status("the end of the pause", [&](const ClusterStatus& status) {
-    if (is_paused(status.pause_epoch)) cluster_.call_controller(ResumeRequest{status.pause_epoch});
-    return status.layout && !is_paused(status.pause_epoch);
+    if (is_paused(status.pause_revision))
+      cluster_.call_controller(ResumeRequest{status.pause_revision});
+    return status.layout && !is_paused(status.pause_revision);
   });
 }
 

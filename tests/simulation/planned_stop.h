@@ -23,7 +23,7 @@ class PlannedStop {
 
  private:
   Cluster& cluster_;
-  PauseEpoch pause_epoch_ = 0;
+  PauseRevision pause_revision_ = 0;
   Process* reader_ = nullptr;
   SnapshotMap snapshots_;
 };

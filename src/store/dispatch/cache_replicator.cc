@@ -22,7 +22,7 @@ CacheReplicator::CacheReplicator(LeaderContext& context, std::size_t segment_ind
     : context_(context),
       segment_(context.state.get_chain().segments[segment_index]),
       instance_(instance),
-      attempt_(context.allocate_epoch()),
+      attempt_(context.allocate_attempt()),
       progress_time_(context.store.now) {}
 
 bool CacheReplicator::needs_deltas() const {
@@ -56,7 +56,7 @@ bool CacheReplicator::check_position(const InstancePosition& position, bool is_u
 }
 
 void CacheReplicator::rewind(BatchIndex finished_batch) {
-  attempt_ = context_.allocate_epoch();
+  attempt_ = context_.allocate_attempt();
   finished_ = followed_ = finished_batch;
   set_state(State::kWarm);
 }
@@ -69,7 +69,7 @@ void CacheReplicator::record_finished(BatchIndex batch) {
 }
 
 void CacheReplicator::forget_position() {
-  if (state_ != State::kUnknown) attempt_ = context_.allocate_epoch();
+  if (state_ != State::kUnknown) attempt_ = context_.allocate_attempt();
   set_state(State::kUnknown);
 }
 
@@ -119,7 +119,7 @@ void CacheReplicator::send_snapshot(bool is_urgent) {
   Snapshot snapshot;
   context_.state.share_segment_pages(segment_, snapshot);
   const PartitionSummary& checkpoint = context_.state.get_checkpoint();
-  attempt_ = context_.allocate_epoch();
+  attempt_ = context_.allocate_attempt();
   finished_ = followed_ = checkpoint.batch;
   set_state(State::kLoading);
   snapshot_growth_ = context_.state.get_retained_growth();

@@ -60,7 +60,7 @@ bool EventServer::admit_collector(const ReadEvents& request) {
 void EventServer::handle_acknowledgement(const EventPosition& position) {
   if (position <= proposed_.position ||
       (context_.state.get_event_log().unacknowledged_byte_count == 0 &&
-       !is_paused(context_.state.get_pause_epoch()))) {
+       !is_paused(context_.state.get_pause_revision()))) {
     return;
   }
   proposed_.position = position;

@@ -22,14 +22,14 @@ struct LeaderContext {
   std::vector<SharedBytes> proposals;
   // Of the batches that this leader has proposed and not yet dispatched.
   std::map<BatchIndex, BatchDescription> descriptions;
-  std::uint32_t last_epoch = 0;
+  std::uint32_t last_attempt = 0;
   std::uint32_t build_entry_count = state.get_build_entry_count();  // With the proposed ones.
 
   // While this holds, no batch is dispatched and no commit is proposed.
   bool is_changing_build() const { return build_entry_count != state.get_build_entry_count(); }
 
-  // Epochs increase across all links, so a new link to an instance supersedes an earlier one.
-  std::uint32_t allocate_epoch() { return ++last_epoch; }
+  // Attempts increase across all links, so a new link to an instance supersedes an earlier one.
+  std::uint32_t allocate_attempt() { return ++last_attempt; }
 
   void propose(const PartitionEntry& entry, std::size_t expected_byte_count = 0) {
     proposals.push_back(encode_to_bytes(entry, expected_byte_count));

@@ -66,7 +66,7 @@ struct AssignEntry {
 };
 
 struct PauseEntry {
-  PauseEpoch epoch = 0;
+  PauseRevision revision = 0;
 };
 
 // Precedes the stamp of a reload to `version`. The batches after that one pass `chain`.

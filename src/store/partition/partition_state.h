@@ -61,7 +61,7 @@ class PartitionState final : public StateMachine {
     return core_.pending_batches.empty() ? kMaxLogIndex : core_.pending_batches.front().log_index;
   }
   Time get_time() const override { return get_stamped().time; }
-  PauseEpoch get_pause_epoch() const override { return core_.pause_epoch; }
+  PauseRevision get_pause_revision() const override { return core_.pause_revision; }
   bool is_flushed() const override;
   Snapshot take_snapshot(bool is_for_replica) override;
   void load_piece(SnapshotPiece&& piece) override;
@@ -154,7 +154,7 @@ class PartitionState final : public StateMachine {
     std::map<std::uint16_t, std::uint64_t> drop_counts;  // By stage << 8 | reason.
     std::uint64_t stamped_byte_count = 0;
     std::uint64_t freed_byte_count = 0;
-    PauseEpoch pause_epoch = 0;
+    PauseRevision pause_revision = 0;
     Generation checkpoint_generation = 0;  // That stamped the checkpoint's batch.
     // The later generations, by their first batch.
     std::map<BatchIndex, RecoveryEntry> recoveries;
@@ -175,7 +175,7 @@ class PartitionState final : public StateMachine {
   void apply(AssignEntry& entry);
   void apply(ChainEntry& entry);
   void apply(const BuildEntry& entry);
-  void apply(const PauseEntry& entry) { core_.pause_epoch = entry.epoch; }
+  void apply(const PauseEntry& entry) { core_.pause_revision = entry.revision; }
   void apply(const RecoveryEntry& entry);
   void apply(const ShardRecoveryEntry& entry);
   void apply(const ClockOffsetEntry& entry) {

@@ -59,11 +59,11 @@ Stamper::Stamper(LeaderContext& context)
       next_sequence_(context.state.get_stamped().next_sequence),
       reload_end_sequence_(context.state.get_reload_end_sequence()),
       config_version_(context.state.get_stamped().config_version),
-      pause_epoch_(context.state.get_pause_epoch()) {}
+      pause_revision_(context.state.get_pause_revision()) {}
 
 bool Stamper::has_capacity() const {
   return get_window_byte_count() < context_.store.layout.window_byte_count &&
-         !context_.state.get_event_log().is_full() && !is_paused(pause_epoch_);
+         !context_.state.get_event_log().is_full() && !is_paused(pause_revision_);
 }
 
 bool Stamper::is_window_half_full() const {
@@ -144,11 +144,11 @@ void Stamper::stamp_reload(MutableByteView body, bool is_last_record) {
   reload_end_sequence_ = next_sequence_;
 }
 
-void Stamper::set_pause_epoch(PauseEpoch epoch) {
-  if (epoch <= pause_epoch_) return;
+void Stamper::set_pause_revision(PauseRevision revision) {
+  if (revision <= pause_revision_) return;
   close_batch();
-  pause_epoch_ = epoch;
-  context_.propose(PauseEntry{epoch});
+  pause_revision_ = revision;
+  context_.propose(PauseEntry{revision});
 }
 
 MonotonicTime Stamper::poll() {

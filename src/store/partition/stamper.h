@@ -26,8 +26,8 @@ class Stamper {
   // Returns the smoothed time from the proposal of a batch to its commit.
   Duration get_latency() const { return pacer_.get_latency(); }
 
-  // Proposes `epoch` if it is new. No stamp follows the entry of a pause.
-  void set_pause_epoch(PauseEpoch epoch);
+  // Proposes `revision` if it is new. No stamp follows the entry of a pause.
+  void set_pause_revision(PauseRevision revision);
 
   // Proposes the open batch, or a tick if the partition is idle. Returns the next deadline.
   MonotonicTime poll();
@@ -57,7 +57,7 @@ class Stamper {
   std::uint64_t next_sequence_;
   std::uint64_t reload_end_sequence_;
   ConfigVersion config_version_;
-  PauseEpoch pause_epoch_;  // The latest that is in the log or proposed.
+  PauseRevision pause_revision_;  // The latest that is in the log or proposed.
 };
 
 }  // namespace chainkeeper

@@ -50,11 +50,11 @@ void Replica::remove(const RemoveReplica& command) {
   if (raft_.clear(command.membership_index, command.leader_term)) download_.reset();
 }
 
-void Replica::set_pause_epoch(PauseEpoch epoch) {
+void Replica::set_pause_revision(PauseRevision revision) {
   if (PartitionLeader* leader = get_partition_leader()) {
-    leader->get_edge_server().get_stamper().set_pause_epoch(epoch);
+    leader->get_edge_server().get_stamper().set_pause_revision(revision);
   } else if (!group_.is_partition() && is_leading() && raft_.can_propose()) {
-    propose_shard_entry({}, std::nullopt, epoch);
+    propose_shard_entry({}, std::nullopt, revision);
   }
 }
 
@@ -99,8 +99,8 @@ void Replica::handle_pieces(const NodeId& from, Pieces& pieces) {
 
 void Replica::handle_snapshot_request(const NodeId& from, const RequestSnapshot& request) {
   if (!is_leading()) return;
-  if (request.pause_epoch != 0 &&
-      (request.pause_epoch != state_->get_pause_epoch() || !state_->is_flushed())) {
+  if (request.pause_revision != 0 &&
+      (request.pause_revision != state_->get_pause_revision() || !state_->is_flushed())) {
     return;
   }
   store_.transport.send_message(
@@ -219,7 +219,7 @@ ReplicaReport Replica::make_report() const {
                        .is_membership_stable = raft_.is_membership_stable(),
                        .caught_up_voters = raft_.get_caught_up_voters()};
   if (state_) {
-    report.pause_epoch = state_->get_pause_epoch();
+    report.pause_revision = state_->get_pause_revision();
     report.is_flushed = state_->is_flushed();
     state_->fill_report(report);
   }
@@ -337,8 +337,8 @@ bool Replica::log_recovery() {
 
 void Replica::propose_shard_entry(const NodeId& requester,
                                   const std::optional<ShardRequest>& request,
-                                  PauseEpoch pause_epoch) {
-  ShardEntry entry{std::nullopt, requester, request, pause_epoch,
+                                  PauseRevision pause_revision) {
+  ShardEntry entry{std::nullopt, requester, request, pause_revision,
                    store_.layout.restored_cluster_id != 0};
   if (store_.layout.clock_mode == ClockMode::kLive) entry.time = clock_.get_time(store_.now);
   raft_.propose(encode_to_bytes(entry, 128 + (request ? request->operations.size() : 0)));

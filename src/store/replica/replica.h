@@ -51,7 +51,7 @@ class Replica final : private RaftHost {
   void bootstrap(const BootstrapGroup& command);
   void recover(const RecoverGroup& command);
   void remove(const RemoveReplica& command);
-  void set_pause_epoch(PauseEpoch epoch);
+  void set_pause_revision(PauseRevision revision);
 
   void handle_snapshot_offer(const NodeId& from, const RaftSnapshotOffer& offer);
   void handle_saved_state_offer(const NodeId& from, const SnapshotHandle& snapshot);
@@ -108,7 +108,7 @@ class Replica final : private RaftHost {
   void update_role();
   bool log_recovery();
   void propose_shard_entry(const NodeId& requester, const std::optional<ShardRequest>& request,
-                           PauseEpoch pause_epoch = 0);
+                           PauseRevision pause_revision = 0);
   void expire_shard_clients();
   void announce_shard_leader();
   void report_log_growth();

@@ -22,7 +22,7 @@ class StateMachine {
   // Returns the latest time in the log, or zero.
   virtual Time get_time() const = 0;
 
-  virtual PauseEpoch get_pause_epoch() const = 0;
+  virtual PauseRevision get_pause_revision() const = 0;
 
   // Returns whether the summary and the tables are all the state that a restart must keep.
   virtual bool is_flushed() const = 0;

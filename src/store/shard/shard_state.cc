@@ -11,7 +11,7 @@ std::optional<EntryReplacement> ShardState::apply_entry(LogIndex /*index*/,
                                                         const SharedBytes& bytes) {
   const auto entry = decode_from_bytes<ShardEntry>(bytes);
   if (entry.time) executor_.advance_time(*entry.time);
-  pause_epoch_ = std::max(pause_epoch_, entry.pause_epoch);
+  pause_revision_ = std::max(pause_revision_, entry.pause_revision);
   if (entry.request) send_reply_(entry.requester, answer_request(entry));
   return std::nullopt;
 }
@@ -93,7 +93,7 @@ Snapshot ShardState::take_snapshot(bool is_for_replica) {
   Snapshot snapshot{{.kind = PieceKind::kSummary, .bytes = encode_to_bytes(summary_)}};
   if (is_for_replica)
     snapshot.push_back({.kind = PieceKind::kInternal,
-                        .bytes = encode_to_bytes(std::pair(pause_epoch_, origins_))});
+                        .bytes = encode_to_bytes(std::pair(pause_revision_, origins_))});
   const std::vector<TableSet::Entry>& tables = executor_.get_tables().get_entries();
   for (std::size_t table = 0; table < tables.size(); ++table) {
     append_pages(snapshot, function_id_, table, tables[table].table->share_pages());
@@ -106,8 +106,8 @@ void ShardState::load_piece(SnapshotPiece&& piece) {
     summary_ = decode_from_bytes<ShardSummary>(piece.bytes);
     executor_.advance_time(summary_.time);
   } else if (piece.kind == PieceKind::kInternal) {
-    std::tie(pause_epoch_, origins_) =
-        decode_from_bytes<std::pair<PauseEpoch, decltype(origins_)>>(piece.bytes);
+    std::tie(pause_revision_, origins_) =
+        decode_from_bytes<std::pair<PauseRevision, decltype(origins_)>>(piece.bytes);
   } else {
     executor_.get_tables().append_page(piece.table_index, std::move(piece.bytes));
   }

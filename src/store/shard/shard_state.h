@@ -17,7 +17,7 @@ struct ShardEntry {
   std::optional<Time> time;  // The leader's, with ClockMode::kLive.
   NodeId requester;
   std::optional<ShardRequest> request;  // Absent in an entry that only advances the time.
-  PauseEpoch pause_epoch = 0;
+  PauseRevision pause_revision = 0;
   bool is_cluster_restored = false;
 };
 
@@ -31,7 +31,7 @@ class ShardState final : public StateMachine {
 
   std::optional<EntryReplacement> apply_entry(LogIndex index, const SharedBytes& bytes) override;
   Time get_time() const override { return executor_.get_time(); }
-  PauseEpoch get_pause_epoch() const override { return pause_epoch_; }
+  PauseRevision get_pause_revision() const override { return pause_revision_; }
   bool is_flushed() const override { return true; }
   Snapshot take_snapshot(bool is_for_replica) override;
   void load_piece(SnapshotPiece&& piece) override;
@@ -72,7 +72,7 @@ class ShardState final : public StateMachine {
   ReplySender send_reply_;
   ShardSummary summary_;  // Its time is set only in snapshots.
   std::map<std::pair<std::uint16_t, Phase>, Origin> origins_;
-  PauseEpoch pause_epoch_ = 0;
+  PauseRevision pause_revision_ = 0;
   ByteWriter results_;
 };
 

@@ -47,7 +47,7 @@ TEST_F(PlannedStopTest, PauseWaitsUntilTheStoreNodesHaveTheSpec) {
   cluster.call_controller(PauseRequest{"state"});
   cluster.run_for(300ms);
   ASSERT_GT(control_plane.get_etcd_write_count(), write_count);
-  EXPECT_EQ(wait_for_leader(kFirstPartition).report.pause_epoch, 0);
+  EXPECT_EQ(wait_for_leader(kFirstPartition).report.pause_revision, 0);
 
   control_plane.roll_back_etcd(write_count);
   control_plane.start_controller(0);
@@ -57,11 +57,11 @@ TEST_F(PlannedStopTest, PauseWaitsUntilTheStoreNodesHaveTheSpec) {
 TEST_F(PlannedStopTest, PauseOfALostSpecIsShownAndCanBeResumed) {
   Cluster& cluster = start_cluster();
   // As from a deposed controller, whose revisions the successor has overtaken.
-  const SetPauseEpoch command{cluster.get_layout().cluster_id, kFirstPartition, 1};
+  const SetPauseRevision command{cluster.get_layout().cluster_id, kFirstPartition, 1};
   cluster.get_control_plane().find_elected_controller()->send_message(
       wait_for_leader(kFirstPartition).process->get_id(), command);
   cluster.wait_for_status("the pause",
-                          [](const ClusterStatus& status) { return status.pause_epoch == 1; });
+                          [](const ClusterStatus& status) { return status.pause_revision == 1; });
   cluster.call_controller(ResumeRequest{1});
   wait_for_commits(0);
   cluster.finish();

@@ -93,7 +93,7 @@ TEST_F(OperationsTest, FailedSaveDoesNotResumePastTheSetOfAConcurrentSave) {
   const ProgramResult failure = failing_save.wait_for_exit();
   EXPECT_EQ(failure.exit_status, 1);
   EXPECT_THAT(failure.standard_error, testing::HasSubstr("the cluster stays paused"));
-  EXPECT_TRUE(is_paused(client.fetch_status().pause_epoch));
+  EXPECT_TRUE(is_paused(client.fetch_status().pause_revision));
   ASSERT_EQ(valid_save.wait_for_exit().exit_status, 0);
   const SavedSetId id = valid_directory.read_manifest().id;
   EXPECT_FALSE(valid_directory.is_consumed(id));
