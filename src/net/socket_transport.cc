@@ -24,6 +24,7 @@ constexpr Duration kLinkCheckInterval = 250ms;
 constexpr Duration kMaxBackoffDuration = 750ms;
 constexpr Duration kRouteCheckInterval = 10s;
 constexpr Duration kMaxOutputDelay = 1ms;
+constexpr Duration kMaxYieldDuration = 1ms;  // After that, a loop that yielded is descheduled.
 constexpr Duration kAcceptRetryDelay = 500ms;
 constexpr unsigned long kTimerSlackNanoseconds = 1000;
 
@@ -119,8 +120,9 @@ void SocketTransport::run_once(Node& node, Duration max_wait) {
   const int event_count = wait_for_events(events, deadline);
   now = get_monotonic_time();
   wait_time_ += now - wait_start;
-  descheduling_meter_.record_iteration(std::clamp(deadline, wait_start, now) - wait_start, now,
-                                       get_slowdown_tracker());
+  const MonotonicTime yield_end = wait_start + (busy_poll_duration_ > 0s ? kMaxYieldDuration : 0s);
+  descheduling_meter_.record_iteration(std::min(std::max(deadline, yield_end), now) - wait_start,
+                                       now, get_slowdown_tracker());
   has_unaccounted_input_ = event_count > 0;
   if (event_count > 0) last_input_time_ = now;
   interruption_time_ = now;
@@ -319,6 +321,8 @@ void SocketTransport::close_links_after_pause(MonotonicTime now) {
 
 int SocketTransport::wait_for_events(std::span<epoll_event> events, MonotonicTime deadline) {
   while (true) {
+    // Several polling loops may share a CPU, and one with a backlog must not keep it.
+    if (busy_poll_duration_ > 0s) sched_yield();
     const MonotonicTime now = get_monotonic_time();
     const bool is_polling = now < std::min(deadline, last_input_time_ + busy_poll_duration_);
     const Duration wait =
@@ -327,7 +331,6 @@ int SocketTransport::wait_for_events(std::span<epoll_event> events, MonotonicTim
     const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
     if (count < 0 && errno == EINTR) return 0;
     if (check_system_call(count, "epoll_pwait2") > 0 || !is_polling) return count;
-    sched_yield();  // Several polling processes may share a CPU.
   }
 }
 
