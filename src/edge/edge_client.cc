@@ -29,7 +29,6 @@ EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const Cluste
     : transport_(transport),
       locator_(locator),
       cluster_id_(layout.cluster_id),
-      window_byte_count_(layout.window_byte_count),
       clock_mode_(layout.clock_mode),
       options_(options),
       streams_(layout.partition_count),
@@ -201,19 +200,16 @@ void EdgeClient::close_frame(Stream& stream) {
 }
 
 void EdgeClient::send_frames(Stream& stream) {
-  stream.flight.retire_frames(stream.received, now_);
   if (!stream.leader || stream.is_window_full) return;
   if (stream.link.has_lost_segments()) {
     counters_.resent_record_count += stream.link.resend_lost_segments(prepare_output(stream));
   }
   const EdgeSequence next = std::max(stream.sent, stream.stamped);
-  const auto can_send = [&] {
-    return stream.link.can_send_frame() && stream.flight.can_send_frame();
-  };
-  if (next >= stream.closed || !can_send()) return;
+  if (next >= stream.closed || !stream.link.can_send_frame()) return;
   auto frame = std::prev(stream.frames.end());
   if (frame->first > next) frame = std::ranges::upper_bound(stream.frames, next, {}, &Frame::end);
-  for (; frame != stream.frames.end() && can_send(); ++frame) send_frame(stream, *frame);
+  for (; frame != stream.frames.end() && stream.link.can_send_frame(); ++frame)
+    send_frame(stream, *frame);
 }
 
 void EdgeClient::send_frame(Stream& stream, Frame& frame) {
@@ -225,11 +221,9 @@ void EdgeClient::send_frame(Stream& stream, Frame& frame) {
   if (frame.end <= stream.transmitted) counters_.resent_record_count += frame.end - frame.first;
   stream.transmitted = std::max(stream.transmitted, frame.end);
   stream.sent = frame.end;
-  stream.flight.record_frame(frame.end, frame.sent_bytes.size(), now_);
   frame_header_.clear();
   frame_header_.write(FrameSize{});
-  encode(frame_header_, IngressFrameHeader{frame.first, /*has_more=*/frame.end < stream.appended &&
-                                                            stream.flight.can_send_frame()});
+  encode(frame_header_, IngressFrameHeader{frame.first, /*has_more=*/frame.end < stream.appended});
   CHECK_INVARIANT(frame_header_.size() == kIngressFrameHeaderBytes, "header has {} bytes",
                   frame_header_.size());
   std::ranges::copy(frame_header_.get_view(), frame.sent_bytes.get_mutable_data());
@@ -262,7 +256,6 @@ bool EdgeClient::adopt_leader(Stream& stream, Generation generation, std::uint64
   stream.term = term;
   stream.leader = leader;
   stream.link.reset_peer();
-  stream.flight = {};
   stream.is_window_full = false;
   // After a recovery nobody knows which records were stamped, so none may be sent again.
   if (was_recovered) record_stamped_frames(stream, stream.transmitted);

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "edge/delay_summary.h"
-#include "edge/flight_limiter.h"
 #include "edge/load_shedder.h"
 #include "protocol/datagram_stream.h"
 #include "protocol/edge_frames.h"
@@ -54,10 +53,7 @@ class EdgeClient {
   void set_outcome_handler(OutcomeHandler handler) { handle_outcome_ = std::move(handler); }
 
   bool has_capacity(std::uint32_t partition) const {
-    const Stream& stream = streams_[partition];
-    // The records that the limiter holds back would otherwise wait in the partition's window.
-    return stream.queued_byte_count < options_.max_queued_byte_count +
-                                          (stream.flight.can_send_frame() ? 0 : window_byte_count_);
+    return streams_[partition].queued_byte_count < options_.max_queued_byte_count;
   }
 
   // While this is false, admit_record returns true for every record.
@@ -132,7 +128,6 @@ class EdgeClient {
     EdgeSequence stamped = 0;
     EdgeSequence sent = 0;  // To the current leader.
     DatagramStream link;
-    FlightLimiter flight;
     bool is_window_full = false;  // The leader's.
 
     EdgeSequence received = 0;
@@ -163,7 +158,6 @@ class EdgeClient {
   Transport& transport_;
   GroupLocator& locator_;
   std::uint64_t cluster_id_;
-  std::uint64_t window_byte_count_;
   ClockMode clock_mode_;
   EdgeOptions options_;
   OutcomeHandler handle_outcome_ = [](std::uint32_t, const Outcome&) {};
