@@ -49,30 +49,47 @@ void add_fallback_instances(const ClusterView& view, std::size_t partition,
   }
 }
 
-}  // namespace
+BuildId get_build(const ClusterView& view, const NodeId& id) {
+  const KnownNode* node = view.registry.find_live_node(id);
+  return node == nullptr ? BuildId{} : node->report.version.build;
+}
+
+// A partition needs the instances of `logged_build` until it has logged another build. A new leader
+// reports them as warm only after they have answered it.
+void keep_instances_of_build(const ClusterView& view, BuildId logged_build,
+                             const std::vector<NodeId>& current, std::vector<NodeId>& assignment) {
+  if (logged_build == BuildId{} || assignment.empty() ||
+      get_build(view, assignment.front()) == logged_build) {
+    return;
+  }
+  for (const NodeId& id : current) {
+    if (get_build(view, id) == logged_build && !contains_node(assignment, id)) {
+      assignment.push_back(id);
+    }
+  }
+}
 
 // Only an instance of the same build can replay the batches of the preferred one.
 void add_standby_of_same_build(const ClusterView& view, const std::vector<Candidate>& instances,
                                std::size_t partition,
                                const std::function<bool(const NodeId&)>& is_usable,
                                std::vector<NodeId>& assignment) {
-  const auto get_build = [&](const NodeId& id) {
-    const KnownNode* node = view.registry.find_live_node(id);
-    return node == nullptr ? BuildId{} : node->report.version.build;
-  };
   const auto count_instances = [&](BuildId build) {
-    return std::ranges::count(assignment, build, get_build);
+    return std::ranges::count(assignment, build,
+                              [&](const NodeId& id) { return get_build(view, id); });
   };
   if (assignment.size() < 2 || count_instances(BuildId{}) > 0) return;
-  const BuildId build = get_build(assignment.front());
+  const BuildId build = get_build(view, assignment.front());
   if (count_instances(build) > 1) return;
   for (std::size_t step = 0; step < instances.size(); ++step) {
     const NodeId& id = instances[(partition + step) % instances.size()].id;
-    if (id != assignment.front() && get_build(id) == build && is_usable(id)) {
+    if (id != assignment.front() && get_build(view, id) == build && is_usable(id)) {
       return assignment.push_back(id);
     }
   }
 }
+
+}  // namespace
 
 std::vector<NodeId> get_next_assignment(const InstancePair& plan,
                                         const SegmentReport& segment_report,
@@ -116,6 +133,7 @@ std::vector<bool> reconcile_assignments(const ClusterView& view, const Placement
       };
       const InstancePair plan = adapt_to_leader(view, placement, segment, partition);
       next.push_back(get_next_assignment(plan, segment_report, is_usable));
+      keep_instances_of_build(view, segment_report.build, current[segment], next.back());
       add_standby_of_same_build(view, segments[segment].instances, partition, is_usable,
                                 next.back());
       const auto is_cut_off = [&](const NodeId& node) {

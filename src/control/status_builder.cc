@@ -78,6 +78,7 @@ class NodeUsage {
       nodes_.at(replica.node)->state_byte_count += replica.report->state_byte_count;
     }
     const PartitionReport* partition = group.find_partition_report();
+    lacks_partition_report_ |= group.group.is_partition() && partition == nullptr;
     if (partition == nullptr) return;
     for (const SegmentReport& segment_report : partition->segments) {
       for (const NodeId& warm : segment_report.warm_instances)
@@ -101,7 +102,11 @@ class NodeUsage {
     const bool is_used = used_nodes_.contains(node.id);
     const bool is_store = node.report.role == NodeRole::kStore;
     if (view.is_drained(node.id)) {
-      return is_used || (is_store && !is_redundant) ? NodeState::kDraining : NodeState::kDrained;
+      // Only a partition's leader reports which instances it uses.
+      const bool may_be_needed =
+          is_store ? !is_redundant
+                   : lacks_partition_report_ && node.report.cached_partition_count > 0;
+      return is_used || may_be_needed ? NodeState::kDraining : NodeState::kDrained;
     }
     if (!is_used) return NodeState::kSpare;
     return !is_store && node.report.loaded_versions.empty() ? NodeState::kLoading
@@ -118,6 +123,7 @@ class NodeUsage {
 
   std::map<NodeId, NodeStatus*> nodes_;
   std::set<NodeId> used_nodes_;
+  bool lacks_partition_report_ = false;
 };
 
 // A report has an obsolete error until the instance has received ClearLoadError.

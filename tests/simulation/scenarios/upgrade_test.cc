@@ -26,6 +26,15 @@ class UpgradeTest : public Scenario {
     ASSERT_EQ(cluster.call_controller(request).code, ReplyCode::kAccepted);
   }
 
+  void kill_leader_before_switch(Cluster& cluster) {
+    withhold_commits(3s);
+    start_upgrade(cluster);
+    cluster.wait_until("four warm instances", [&] {
+      return get_partition_report(0).segments[0].warm_instances.size() == 4;
+    });
+    cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+  }
+
   // Replaces both instances of the first segment while their batches are uncommitted.
   void lose_old_build(Cluster& cluster) {
     withhold_commits(200ms);
@@ -53,16 +62,37 @@ TEST_F(UpgradeTest, SwitchesBuildsAtOneStamp) {
 
 TEST_F(UpgradeTest, ReplaysOnTheOldBuildAlthoughTheNewOneIsPreferred) {
   Cluster& cluster = start_cluster();
-  withhold_commits(3s);
-  start_upgrade(cluster);
-  cluster.wait_until("four warm instances", [&] {
-    return get_partition_report(0).segments[0].warm_instances.size() == 4;
-  });
-  cluster.get_network().kill(get_active_instance(0));
-  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+  Process& active = get_active_instance(0);
+  kill_leader_before_switch(cluster);
+  cluster.get_network().kill(active);
 
   wait_for_new_build(cluster);
   EXPECT_GT(cluster.get_wire_monitor().get_reproduced_count(), 0);
+  cluster.finish();
+}
+
+TEST_F(UpgradeTest, KeepsTheOldBuildAssignedUntilItHasAnsweredANewLeader) {
+  Cluster& cluster = start_cluster();
+  kill_leader_before_switch(cluster);
+  drop_if<InstancePosition>([](const Envelope&, const InstancePosition& position) {
+    return position.build != kNewBuild;
+  });
+  cluster.run_for(500ms);
+  cluster.get_network().set_filter({});
+  wait_for_new_build(cluster);
+  cluster.finish();
+  EXPECT_EQ(count_events(R"("previous_lost":true)"), 0);
+}
+
+TEST_F(UpgradeTest, DrainDoesNotEndWhileAPartitionHasNoLeader) {
+  Cluster& cluster = start_cluster();
+  kill_leader_before_switch(cluster);
+  for (Process* store : cluster.get_stores()) store->pause(300ms);
+  const std::vector<Process*>& instances = cluster.get_instances();
+  cluster.wait_for_status("the drain", [&](const ClusterStatus& status) {
+    return status.are_drained({instances[0]->get_id(), instances[1]->get_id()});
+  });
+  EXPECT_EQ(get_partition_report(0).segments[0].build, kNewBuild);
   cluster.finish();
 }
 
