@@ -346,7 +346,9 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
     });
   }
   if (!stream.feedback_deadline) {
-    stream.feedback_deadline = now_ + std::max(kFeedbackDelay, stream.latency);
+    // With a full window, no frame can follow until the leader has this feedback.
+    stream.feedback_deadline =
+        now_ + std::max(kFeedbackDelay, stream.is_window_full ? 0s : stream.latency);
   }
 }
 

@@ -157,7 +157,9 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
 
   if (edge.proposed_acknowledged < edge.acknowledged) {
     if (!edge.acknowledge_deadline) {
-      edge.acknowledge_deadline = now + std::max(kAcknowledgeDelay, 2 * stamper_.get_latency());
+      // With a full window, no stamp entry can come before this one has freed a part of it.
+      const Duration batch_delay = stamper_.has_capacity() ? 2 * stamper_.get_latency() : 0s;
+      edge.acknowledge_deadline = now + std::max(kAcknowledgeDelay, batch_delay);
     }
     if (now < *edge.acknowledge_deadline) return std::min(deadline, *edge.acknowledge_deadline);
     context_.propose(AcknowledgeEntry{edge.id, edge.acknowledged});

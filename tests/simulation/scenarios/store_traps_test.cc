@@ -201,6 +201,22 @@ TEST_F(StoreTrapTest, SilentEdgeKeepsItsOutcomesIfUncommittedBatchesFillTheWindo
   cluster.finish();  // It fails if an outcome is lost.
 }
 
+TEST_F(StoreTrapTest, FullWindowDoesNotWaitForDelayedAcknowledgements) {
+  settings.partition_count = 1;
+  settings.network.latency = 3ms;
+  settings.mean_burst_interval = 1ms;
+  settings.max_burst_packet_count = 60;
+  settings.max_payload_byte_count = 1400;
+  Cluster& cluster = start_cluster();
+  withhold_commits(500ms);
+  cluster.run_for(1500ms);
+
+  ASSERT_GT(sum_counter(&NodeCounters::refused_record_count), 0);
+  // Acknowledgements that wait for the next batch allow about 29,000, and others 37,000.
+  EXPECT_GT(get_partition_report(0).committed_record_count, 33'000);
+  cluster.finish();
+}
+
 TEST_F(StoreTrapTest, RunAheadThatFillsTheWindowDrains) {
   settings.mean_burst_interval = 500us;
   Cluster& cluster = start_cluster();
