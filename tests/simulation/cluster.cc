@@ -292,7 +292,13 @@ bool Cluster::is_fully_redundant() const {
 
 bool Cluster::can_lose_store(const Process& store) const {
   return std::ranges::all_of(layout_.list_groups(), [&](const GroupId& group) {
-    const std::vector<HostedReplica> replicas = list_replicas(group);
+    std::vector<HostedReplica> replicas = list_replicas(group);
+    Generation generation = 0;
+    for (const auto& [process, report] : replicas)
+      generation = std::max(generation, report.generation);
+    std::erase_if(replicas, [&](const HostedReplica& replica) {
+      return replica.report.generation < generation;
+    });
     std::uint64_t stable_index = 0;
     std::set<NodeId> survivors;
     for (const auto& [process, report] : replicas) {

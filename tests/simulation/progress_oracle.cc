@@ -145,6 +145,11 @@ ProgressResult check_progress(Cluster& cluster, const PartialFault& fault, bool 
   cluster.withhold_commits({});  // That fault could otherwise still await a follower's election.
   cluster.set_sending(true);
   cluster.run_for(100ms);
+  cluster.wait_until("a leader of each group", [&] {
+    return std::ranges::all_of(cluster.get_layout().list_groups(), [&](const GroupId& group) {
+      return cluster.find_leader(group).has_value();
+    });
+  });
   const Remedy remedy = find_remedy(cluster, fault);
   if (kills_controllers) {
     for (Process* controller : cluster.get_control_plane().get_controllers()) {
