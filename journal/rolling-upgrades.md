@@ -34,6 +34,12 @@ controller assigns a standby of the same build, and `restart --upgrade` starts t
 Shared operations run on every replica, so no stamp can separate two builds of them. A change of their effect needs a
 new `state_version`. If its author forgets that, only the comparison of replicas notices.
 
+## Measurements
+
+`scripts/upgrade-demo` passed 3 of 3 runs with separate instances and 3 of 3 with one segment, on a busy 32-core machine:
+231 to 250 MiB at 10 MiB/s, with the active old instance killed as its upgrade began. Of 20,000 simulator seeds with chain
+changes and up to three builds, one failed: a delayed reload request changed the layout while the simulator read the history.
+
 ## What failed
 
 Simulator seed 100005827 stalled. `scale` had removed the only instance of the logged build from the placement, so it got

@@ -1,0 +1,114 @@
+// The protocol changes only together with kProtocolVersion, so builds with one version
+// interoperate.
+#include <filesystem>
+#include <fstream>
+
+#include <gmock/gmock.h>
+
+#include "base/protocol_version.h"
+#include "control/controller_messages.h"
+#include "control/etcd_schema.h"
+#include "launcher/supervisor_messages.h"
+#include "net/socket_transport.h"
+#include "protocol/control_messages.h"
+#include "protocol/data_messages.h"
+#include "protocol/edge_frames.h"
+#include "protocol/event_messages.h"
+#include "protocol/group_locator.h"
+#include "protocol/link_probes.h"
+#include "protocol/message_tunnels.h"
+#include "protocol/remote_links.h"
+#include "protocol/snapshot.h"
+#include "protocol/stream_headers.h"
+#include "store/host_clocks.h"
+#include "store/partition/partition_state.h"
+#include "store/replica/divergence_detector.h"
+#include "store/replica/replica.h"
+#include "store/shard/shard_state.h"
+#include "unit/format/golden.h"
+#include "unit/format/sample_batch.h"
+
+namespace chainkeeper {
+namespace {
+
+template <typename... Messages>
+struct MessageList {
+  static constexpr std::size_t kCount = sizeof...(Messages);
+
+  static void describe_messages(FormatDescription& format) {
+    (format.add_encoding<Messages>(fmt::format(
+         "{} {}",
+         std::is_same_v<decltype(Messages::kType), const DatagramType> ? "datagram" : "message",
+         static_cast<int>(Messages::kType))),
+     ...);
+  }
+};
+
+using AllMessages =
+    MessageList<ControlRequest, ControlReply, StartInstances, SupervisorReply, RestartProcess,
+                StopProcesses, SetExecutable, InjectIsolation, NodeReport, RequestReport,
+                LimitReports, JoinCluster, UpdateRoutes, BootstrapGroup, SetPauseRevision,
+                SetVoters, TransferLeadership, RemoveReplica, RecoverGroup, AssignInstances,
+                LoadSegment, UnloadSegment, ClearLoadError, ClusterDocument, RequestDocument,
+                StoredBundle, RequestBundle, WithholdCommits, ProbeInstance, InstancePosition,
+                LoadState, FollowBatch, ProcessBatch, BatchResult, DetachInstance, HaltPartition,
+                ShardRecovered, ShardRequest, ShardReply, IngressHeader, IngressContinuation,
+                EgressHeader, ReadEvents, EventChunk, LocateGroup, GroupLocation, StreamLocateGroup,
+                StreamGroupLocation, ClientWaiting, RelayedClientWaiting, Ping, Pong, StreamPing,
+                StreamPong, StreamQuery, StreamReport, TunnelHeader, LinkQuery, LinkAnswer,
+                FetchPieces, Pieces, RequestSnapshot, SnapshotOffer, ClockQuery, ClockReply,
+                StateDigest, DivergenceVerdict, RaftEnvelope, RaftSnapshotOffer>;
+
+TEST(ProtocolFormatTest, MatchesItsVersion) {
+  FormatDescription format;
+  AllMessages::describe_messages(format);
+  format.add_encoding<StreamHeader>("stream header");
+  format.add_encoding<IngressFrameHeader>("ingress frame");
+  format.add_encoding<EgressFrameHeader>("egress frame");
+  format.add_encoding<ConditionalReload>("reload");
+  format.add_encoding<FunctionResult>("result");
+  format.add_encoding<LoggedEvent>("event");
+  format.add_encoding<Membership>("membership entry");
+  format.add_encoding<PartitionEntry>("partition entry");
+  format.add_encoding<ShardEntry>("shard entry");
+  format.add_encoding<PartitionState::Core>("partition snapshot");
+  format.add_encoding<std::pair<ShardSummary, ShardState::Origin>>("shard snapshot");
+  format.add_encoding<ConfigBundle>("bundle");
+  format.add_encoding<ClusterSpec>("spec");
+  format.add_encoding<ClusterSummary>("summary");
+
+  const SampleBatch sample;
+  ByteWriter descriptors;
+  sample.parsed.write_descriptors(descriptors);
+  format.add_bytes("records", sample.records.get_view());
+  format.add_bytes("descriptors", descriptors.get_view());
+  format.add_bytes("actions", sample.output.get_action_list().actions);
+  format.add_bytes("delta", sample.output.deltas[0].get_view());
+  format.add_bytes("operations", sample.output.operations[0][0].bytes.get_view());
+  format.expect_golden("protocol", kProtocolVersion);
+}
+
+// The benchmark's generators always run one build, so their messages have no version.
+TEST(ProtocolFormatTest, ListsEveryMessage) {
+  std::size_t message_count = 0;
+  for (const std::filesystem::path& path :
+       std::filesystem::recursive_directory_iterator(SOURCE_DIRECTORY "/src")) {
+    if (!path.has_extension() || path.parent_path().filename() == "bench") continue;
+    std::ifstream file(path);
+    for (std::string line; std::getline(file, line);) {
+      if (line.find(" kType =") != std::string::npos) ++message_count;
+    }
+  }
+  EXPECT_EQ(AllMessages::kCount, message_count);
+}
+
+TEST(ProtocolFormatTest, RefusesAnotherVersionInEtcd) {
+  EtcdEntry entry{.value = encode_etcd_value(NodeId{1})};
+  EXPECT_EQ(decode_etcd_value<NodeId>(entry), NodeId{1});
+  entry.value->replace(0, 7, "CHKEEP\x01");
+  EXPECT_THAT([&] { decode_etcd_value<NodeId>(entry); },
+              testing::ThrowsMessage<DecodeError>(testing::HasSubstr("uses version 1 of")));
+}
+
+}  // namespace
+}  // namespace chainkeeper
