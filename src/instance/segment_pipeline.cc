@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/experiments.h"
+
 namespace chainkeeper {
 
 SegmentPipeline::SegmentPipeline(InstanceContext& context, const LoadState& load,
@@ -51,7 +53,16 @@ void SegmentPipeline::process_batch(ProcessBatch& message) {
   std::unique_ptr<OpenBatch> new_batch = context_.free_batches.take_batch();
   OpenBatch& batch = *new_batch;
   const auto parse = needs_payload_ ? &ParsedBatch::parse_records : &ParsedBatch::parse_descriptors;
-  (batch.parsed.*parse)(message.input.get_view(), message.first_sequence, message.end_time);
+  ByteView input = message.input.get_view();
+  if (kUsesSharedRing) {
+    const auto reference = load_unaligned<RingReference>(input.data());
+    input = {get_ring(context_.layout.cluster_id, header_.partition) + reference.offset,
+             reference.byte_count};
+    for (std::size_t offset = 0; offset < input.size(); offset += 64) {
+      static_cast<void>(*static_cast<const volatile std::uint8_t*>(&input[offset]));
+    }
+  }
+  (batch.parsed.*parse)(input, message.first_sequence, message.end_time);
   for (const ByteView actions : message.earlier_actions) batch.parsed.apply_actions({actions, {}});
   batch.config_version = message.config_version;
   if (!has_configs(batch)) return;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <memory>
 
 #include "aggregate_policer.h"
@@ -274,7 +275,16 @@ class RateLimiter final : public Function {
   [[gnu::always_inline]] static void police_packet(const Packet& packet, Subscriber& subscriber,
                                                    const Plan& plan, PlanTable::Value& plan_row,
                                                    Context& context) {
-    if (plan.aggregate_limit) return police_in_shard(packet, subscriber, plan, context);
+    // With grants, one packet per 10 ms asks the shard, and the others use local tokens.
+    static const bool uses_grants = std::getenv("CHAINKEEPER_TOKEN_GRANTS") != nullptr;
+    if (plan.aggregate_limit) {
+      const std::uint64_t grant_index =
+          context.get_time().time_since_epoch() / std::chrono::milliseconds{10};
+      if (!uses_grants ||
+          std::exchange(plan_row.untracked_packet_count, grant_index) != grant_index) {
+        return police_in_shard(packet, subscriber, plan, context);
+      }
+    }
     const bool has_passed = subscriber.bucket.try_take(packet.ip_byte_count, context.get_time());
     subscriber.shared_plan = {};
     subscriber.counters.add_packet(packet, has_passed);

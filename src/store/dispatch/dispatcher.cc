@@ -146,6 +146,21 @@ bool Dispatcher::dispatch_batches(std::size_t segment_index) {
     message_.config_version = stamped.start.config_version;
     message_.input = context_.state.get_chain().needs_payload(segment) ? stamped.stamp.records
                                                                        : in_flight.descriptors;
+    if (kLogsHeadersOnly) {
+      auto& records = context_.unlogged_records;
+      records.erase(records.begin(), records.upper_bound(context_.state.get_checkpoint().batch));
+      message_.input = records.at(*batch);
+    }
+    if (kUsesSharedRing) {
+      const auto byte_count = static_cast<std::uint32_t>(message_.input.size());
+      if (context_.ring_offset + byte_count > kRingBytes) context_.ring_offset = 0;
+      std::copy_n(
+          message_.input.data(), byte_count,
+          get_ring(context_.store.layout.cluster_id, context_.partition) + context_.ring_offset);
+      message_.input =
+          SharedBytes::copy_from(get_bytes(RingReference{context_.ring_offset, byte_count}));
+      context_.ring_offset += byte_count;
+    }
     message_.earlier_actions.clear();
     for (const SharedBytes& result :
          std::span(in_flight.commit.results).first(segment.first_function)) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "base/experiments.h"
 #include "store/partition/batch_description.h"
 #include "store/partition/partition_state.h"
 #include "store/replica/group_clock.h"
@@ -22,6 +23,8 @@ struct LeaderContext {
   std::vector<SharedBytes> proposals;
   // Of the batches that this leader has proposed and not yet dispatched.
   std::map<BatchIndex, BatchDescription> descriptions;
+  std::map<BatchIndex, SharedBytes> unlogged_records;
+  std::uint32_t ring_offset = 0;
   std::uint32_t last_epoch = 0;
   std::uint32_t build_entry_count = state.get_build_entry_count();  // With the proposed ones.
 

@@ -213,6 +213,15 @@ void Stamper::report_clock_offset() {
 // The other fields are written around the records, so that those are copied only once.
 void Stamper::close_batch() {
   if (open_entry_.empty()) return;
+  const std::size_t entry_byte_count = open_entry_.size();
+  if (kLogsHeadersOnly) {
+    // The log gets as many bytes as the headers would have.
+    const SharedBytes whole = open_entry_.release();
+    context_.unlogged_records[last_batch_ + 1] =
+        whole.slice(whole.get_view().subspan(get_header_byte_count()));
+    open_entry_.write_bytes(whole.get_view().first(
+        std::min(whole.size(), get_header_byte_count() + 64 * open_header_.record_count)));
+  }
   open_header_.record_byte_count = open_entry_.size() - get_header_byte_count();
   open_header_.end_time = time_;
   ByteWriter& header = context_.store.scratch_bytes;
@@ -237,7 +246,7 @@ void Stamper::close_batch() {
   open_header_ = {};
   // An entry must not hold much more memory than it counts for in the window.
   const bool is_sparse = open_entry_.size() * 4 < open_entry_.capacity();
-  previous_entry_byte_count_ = open_entry_.size();
+  previous_entry_byte_count_ = entry_byte_count;
   SharedBytes entry = open_entry_.release();
   context_.proposals.push_back(is_sparse ? SharedBytes::copy_from(entry.get_view())
                                          : std::move(entry));
