@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <ctime>
+#include <set>
 #include <numeric>
 #include <stdexcept>
 
@@ -51,6 +52,31 @@ std::map<std::string, std::vector<Duration>> subtract_busy_times(
   return busy_times;
 }
 
+GeneratorOptions colocate(LocalCluster& cluster, const ClusterAccess& access, GeneratorOptions g) {
+  const char* mode = getenv("CK_COLO");
+  if (!mode) return g;
+  std::map<NodeId, pid_t> pids;
+  auto pin = [&](NodeId id, int cpu) { cpu_set_t m{}; CPU_SET(cpu, &m); sched_setaffinity(pids.at(id), sizeof m, &m); };
+  for (auto& p : cluster.list_processes()) if (p.host) { pids[p.id] = p.pid; pin(p.id, 1); }
+  auto order = order_by_leader(access);
+  int first = 32 - order.size();
+  g.cpus.clear();
+  for (size_t i = 0; i < order.size(); ++i) g.cpus.push_back(first + i);
+  if (mode[0] == 'b') g.cpus = {2, 3, 4, 5, 6, 7};
+  std::set<NodeId> seen;
+  for (auto& n : cluster.collect_reports()) for (auto& r : n.replicas) if (r.partition) {
+    int cpu = first + (std::ranges::find(order, r.group.index) - order.begin());
+    NodeId inst = r.partition->segments[0].active_instance;
+    pin(r.leader, cpu); pin(inst, mode[0] == 'e' || mode[0] == 'f' || mode[0] == 'b' ? cpu - order.size() : cpu); seen.insert(r.leader); seen.insert(inst);
+    sched_param sp{};
+    if (mode[0] == 'p') sched_setscheduler(pids[inst], SCHED_IDLE, &sp);
+    sp.sched_priority = 1;
+    if (mode[1] == 'f') sched_setscheduler(pids[r.leader], SCHED_FIFO, &sp);
+  }
+  fmt::print(stderr, "distinct {}\n", seen.size());
+  return g;
+}
+
 // A cluster and its load.
 class Session {
  public:
@@ -59,7 +85,7 @@ class Session {
         options_(options),
         cluster_(std::in_place, chain, options.cluster),
         access_(cluster_->get_access()),
-        generator_(model, access_, options.generator, [this] { check_processes(); }) {}
+        generator_(model, access_, colocate(*cluster_, access_, options.generator), [this] { check_processes(); }) {}
 
   void measure(Report& report) {
     generator_.open_flows();

@@ -183,6 +183,13 @@ int run_bench(const BenchFlags& flags, const FunctionRegistry& registry) {
   bench::BenchmarkOptions options = make_benchmark_options(flags, chain.config, core_count);
   assign_cpus(flags, chain, options);
   if (!options.service_cpus.empty()) plan_heaps(chain.config.cluster, traffic.flow_count, options);
+  if (const char* mode = getenv("CK_COLO")) {
+    options.cluster.cpus = list_usable_cpus(); options.cluster.has_dedicated_cpus = false; options.service_cpus = {0};
+    options.cluster.cpus.erase(options.cluster.cpus.begin());
+    options.cluster.busy_poll_duration = 2ms;
+    options.generator.sender.busy_poll_duration = mode[0] == 'p' || mode[0] == 'e' ? 0ms : 2ms;
+    options.cluster.store_prefault_mebibytes = 300; options.cluster.instance_prefault_mebibytes = 200; options.generator.prefault_byte_count = 600 << 20;
+  }
   if (!flags.faults_path.empty()) {
     if (flags.runs_in_process) throw InputError("--faults needs a cluster; omit --in-process");
     options.faults = load_fault_schedule(flags.faults_path, chain.config);

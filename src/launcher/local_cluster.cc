@@ -186,7 +186,7 @@ LocalProcess LocalCluster::make_node(ProcessKind kind, const std::string& role,
        fmt::format("--prefault={}", kind == ProcessKind::kStore
                                         ? options_.store_prefault_mebibytes
                                         : options_.instance_prefault_mebibytes),
-       format_duration_flag("busy-poll", options_.busy_poll_duration),
+       format_duration_flag("busy-poll", getenv("CK_COLO") && getenv("CK_COLO")[0]=='p' && kind == ProcessKind::kStore && index < config_.cluster.partition_count ? 0ms : options_.busy_poll_duration),
        format_duration_flag("heartbeat-interval", timeouts.heartbeat_interval),
        format_duration_flag("failure-timeout", timeouts.failure_timeout),
        format_duration_flag("stall-timeout", timeouts.stall_timeout),
