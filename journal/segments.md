@@ -63,7 +63,7 @@ Shares of each role's samples with 6.25 Mpps offered, of which polling is 10 to 
 The sum at the highest rate is 3.7 to 4.0 µs, against 5.0 to 5.2 for 8ec9552 on the same machine and the floor of
 2.4 µs in `roofline.md`. At 80% of 30 CPUs, 6.25 Mpps allows 3.8 µs and 9 Mpps 2.7 µs. So the first target needs an even
 load more than less work: one store node is 93 to 98% busy even at 3.3 Mpps, probably the one that leads both a
-partition and the rate limiter's shard. That is the next thing to change. The second target needs fewer copies.
+partition and the rate limiter's shard. `two-cpus-per-partition.md` continues from there. The second target needs fewer copies.
 
 ## Reusing buffers: no gain
 
