@@ -113,10 +113,16 @@ class Router:
         public = self.translations.get((flow.protocol, flow.local), flow.local)
         data = (INSIDE_HEADER + frame.data if is_outbound
                 else OUTSIDE_HEADER + encode_packet(packet._replace(destination=public)))
-        self.sockets[flow.local[1] % len(self.sockets)].sendto(data, self.gateway_address)
+        self.send_frame(data, flow.local[1])
+
+    def send_frame(self, frame: bytes, flow_hash: int) -> None:
+        self.sockets[flow_hash % len(self.sockets)].sendto(frame, self.gateway_address)
+
+    def receive_frame(self) -> bytes:
+        return self.sockets[0].recv(65536)
 
     def receive_packet(self) -> None:
-        frame = self.sockets[0].recv(65536)
+        frame = self.receive_frame()
         data = frame[len(INSIDE_HEADER):]
         packet, is_outbound = decode_packet(data), frame[VNI_OFFSET] == OUTSIDE_HEADER[VNI_OFFSET]
         if not (entry := self.in_flight.pop(remove_translation(packet, is_outbound), None)):

@@ -1,4 +1,4 @@
-"""A deployment on three racks, with all four functions and a VXLAN gateway."""
+"""A deployment on three racks, with all four functions and VXLAN gateways."""
 
 import json
 import os
@@ -22,21 +22,35 @@ FAULTED_FUNCTIONS = ("rate_limiter", "ids")
 
 class Cluster:
     def __init__(self, program: Path, directory: Path, store_count: int, chain: Chain = Chain(),
-                 has_standby_collector: bool = False) -> None:
+                 has_standby_collector: bool = False, gateway_count: int = 1,
+                 spare_host_count: int = 0) -> None:
         self.program = program
         self.directory = directory
         self.stores = [f"store-{index}" for index in range(store_count)]
         self.chain = replace(chain, partition_count=2 * store_count, has_live_clock=True)
-        segments = dict.fromkeys(chain.segments.get(name, name) for name in chain.functions)
-        self.instances = [f"{segment}-{index}" for segment in segments for index in (0, 1)]
+        self.programs = {chain.segments.get(name, name): program for name in chain.functions}
+        self.segments = {f"{segment}-{index}": segment  # By the host of each instance.
+                         for segment in self.programs for index in (0, 1)}
+        self.spare_hosts = [f"spare-{index}" for index in range(spare_host_count)]
+        self.gateways = {"gateway": GATEWAY_ENDPOINT} | {
+            f"gateway-{index}": (f"127.0.1.{index}", GATEWAY_ENDPOINT[1])
+            for index in range(1, gateway_count)}
         self.collectors = ["collector", "standby"][:1 + has_standby_collector]
-        hosts = [*self.stores, *self.instances, "etcd", "controller", *self.collectors, "gateway"]
+        hosts = [*self.stores, *self.instances, *self.spare_hosts, "etcd", "controller",
+                 *self.collectors, "gateway"]
         self.racks = {host: RACKS[index % len(RACKS)] for index, host in enumerate(hosts)}
         self.network = Network("gateway", [*hosts[:-1], "operator"])
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.environment = {name: value for name, value in os.environ.items()
                             if not name.startswith("CHAINKEEPER_")}
         self.environment.update(CHAINKEEPER_ETCD=f"http://{self.network.addresses['etcd']}:2379")
+
+    @property
+    def instances(self) -> list[str]:
+        return list(self.segments)
+
+    def list_instances(self, segment: str) -> list[str]:
+        return [host for host in self.segments if self.segments[host] == segment]
 
     def start_processes(self, *gateway_flags: str) -> None:
         self.run_command("keygen", self.directory / "key").check_returncode()
@@ -47,32 +61,42 @@ class Cluster:
         self.start_node("controller", "controller")
         for host in self.stores:
             self.start_node(host, "store", "--failure-domain", self.racks[host])
-        for host in self.instances:
-            self.start_node(host, "instance", "--failure-domain", self.racks[host], "--function",
-                            host.split("-")[0])
+        for host, segment in self.segments.items():
+            self.start_instance(host, segment)
         wait_until(lambda: len(self.get_status().get("nodes", []))
                    == len(self.stores) + len(self.instances), "all nodes registered")
         config_path = self.chain.write_config(self.directory)
         self.run_command("init", "--config", config_path).check_returncode()
         for host in self.collectors:
             self.start_process(host, self.program, "collector", f"--events-dir=/run/{host}")
-        self.start_process(
-            "gateway", self.program, "gateway", "--mode=vxlan", *gateway_flags, "--listen",
-            GATEWAY_ENDPOINT[0], *(f"--{side}-{flag}" for side in ("inside", "outside") for flag in
-                                   (f"peer={ROUTER_ENDPOINT[0]}", f"peer-mac={ROUTER_MAC}",
-                                    f"mtu={MTU}")))
-        wait_until(lambda: "is forwarding" in (self.directory / "gateway.log").read_text(),
-                   "the gateway started")
+        for name in self.gateways:
+            self.start_gateway(name, *gateway_flags)
         wait_until(lambda: self.get_status().get("converged"), "the cluster converged")
 
+    def start_gateway(self, name: str, *flags: str) -> None:
+        self.start_process(
+            name, self.program, "gateway", "--mode=vxlan", *flags, "--listen",
+            self.gateways[name][0],
+            *(f"--{side}-{flag}" for side in ("inside", "outside")
+              for flag in (f"peer={ROUTER_ENDPOINT[0]}", f"peer-mac={ROUTER_MAC}", f"mtu={MTU}")))
+        wait_until(lambda: "is forwarding" in (self.directory / f"{name}.log").read_text(),
+                   f"{name} started")
+
+    def start_instance(self, host: str, segment: str) -> None:
+        self.segments[host] = segment
+        self.start_node(host, "instance", "--failure-domain", self.racks[host], "--function",
+                        segment)
+
     def start_node(self, host: str, role: str, *options: str) -> None:
-        self.start_process(host, self.program, role, "--name", host, "--listen",
+        program = self.programs[self.segments[host]] if role == "instance" else self.program
+        self.start_process(host, program, role, "--name", host, "--listen",
                            f"{self.network.addresses[host]}:7000", *options)
 
-    def start_process(self, host: str, *arguments: Argument) -> None:
+    def start_process(self, name: str, *arguments: Argument) -> None:
+        host = "gateway" if name in self.gateways else name
         # Linux divides the CPUs among sessions, so in one all hosts would share one process's part.
-        with (self.directory / f"{host}.log").open("wb") as log:
-            self.processes[host] = subprocess.Popen(
+        with (self.directory / f"{name}.log").open("wb") as log:
+            self.processes[name] = subprocess.Popen(
                 ["ip", "netns", "exec", host, *map(str, arguments)], env=self.environment,
                 stdout=log, stderr=log, start_new_session=True)
 

@@ -1,4 +1,4 @@
-"""Checks packets, state and events against the models, through a gateway under random faults.
+"""Checks packets, state and events against the models, through gateways under random faults.
 
 Every link loses packets throughout. Exit status: 0, 1 for a violation, or 77 without the
 permission to create namespaces. CHAINKEEPER_SEED selects the traffic and the faults.
@@ -14,19 +14,19 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice, takewhile
 from pathlib import Path
-from random import Random
 
 from ..blackbox.chain import ONE_SEGMENT, Chain
 from ..blackbox.fixture import PROGRAM, SEED, wait_until
-from ..blackbox.packets import ACK
+from ..blackbox.packets import ACK, Endpoint, insert_checksum
 from ..blackbox.record import Json, parse_json_lines
-from ..blackbox.router import Router, Source
+from ..blackbox.router import INSIDE_HEADER, VNI_OFFSET, Router, Source
 from ..blackbox.traffic import Packets, Traffic
-from .cases import CUTS, match_randomly
-from .cluster import GATEWAY_ENDPOINT, ROUTER_ENDPOINT, Cluster
+from .cluster import ROUTER_ENDPOINT, Cluster
+from .faults import ROUNDS, FaultInjector
 from .topology import EXIT_SKIPPED, MTU, SANDBOX_COMMAND, can_create_sandbox
 
 STORE_COUNT = 4
@@ -49,50 +49,38 @@ class BypassTraffic(Traffic):
                                           self.random.randbytes(PAYLOAD_BYTE_COUNT))
 
 
-class FaultInjector:
-    def __init__(self, cluster: Cluster, loss_percent: int) -> None:
-        self.cluster = cluster
-        self.random = Random(SEED)
-        self.loss_rule = (f"{cluster.network.match_traffic(cluster.racks, cluster.racks)} "
-                          f"{match_randomly(loss_percent)}")
+class MultipathRouter(Router):
+    """Spreads the flows, and the two directions of each, over the gateways."""
 
-    def inject_faults(self, round_count: int) -> None:
-        cluster, random = self.cluster, self.random
-        cluster.network.set_drop_rules([self.loss_rule])
-        for index in range(round_count):
-            for peers in (cluster.stores, cluster.instances, ["gateway"]):
-                self.cut_links([random.choice(cluster.stores)],
-                               random.sample(peers, random.randint(1, len(peers))),
-                               random.choice(list(CUTS)), random.uniform(0.3, 2))
-            self.pause_process(random.choice([*cluster.stores, *cluster.instances, "gateway"]))
-            # Longer than the 2 s after which a partition changes to the other collector.
-            self.cut_links([cluster.collectors[index % 2]], cluster.stores, "forward", 3)
-            cluster.network.set_path_mtu(random.choice((1200, MTU)))
-            if index == round_count // 2:
-                for hosts in (cluster.stores, cluster.instances):
-                    self.signal_process(random.choice(hosts), signal.SIGKILL)
-        cluster.network.set_drop_rules([])
+    def __init__(self, sockets: list[socket.socket], gateways: list[Endpoint]) -> None:
+        super().__init__(sockets, gateways[0])
+        self.gateways = gateways
+        self.expected_marks: tuple[int, ...] = ()
 
-    def cut_links(self, first: list[str], second: list[str], kind: str, seconds: float) -> None:
-        print(f"{time.strftime('%T')} {kind} cut between {first} and {second}", flush=True)
-        network = self.cluster.network
-        network.set_drop_rules([self.loss_rule, *network.match_cut(first, second, CUTS[kind])])
-        time.sleep(seconds)
-        network.set_drop_rules([self.loss_rule])
+    def send_frame(self, frame: bytes, flow_hash: int) -> None:
+        self.gateway_address = self.gateways[(flow_hash + frame[VNI_OFFSET]) % len(self.gateways)]
+        super().send_frame(frame, flow_hash)
 
-    def pause_process(self, host: str) -> None:
-        self.signal_process(host, signal.SIGSTOP)
-        time.sleep(self.random.uniform(0.1, 1))
-        self.signal_process(host, signal.SIGCONT)
-
-    def signal_process(self, host: str, number: signal.Signals) -> None:
-        print(f"{time.strftime('%T')} {number.name} to {host}", flush=True)
-        self.cluster.processes[host].send_signal(number)
+    def receive_frame(self) -> bytes:
+        """Clears an IPv4 identification that the function `marker` wrote with a valid checksum."""
+        frame, offset = super().receive_frame(), len(INSIDE_HEADER)
+        header = frame[offset:offset + 20]
+        has_valid_checksum = int.from_bytes(header) % 0xFFFF == 0
+        if has_valid_checksum and int.from_bytes(header[4:6]) in self.expected_marks:
+            header = insert_checksum(header[:4] + bytes(2) + header[6:10] + bytes(2) + header[12:],
+                                     10)
+        return frame[:offset] + header + frame[offset + 20:]
 
 
 def read_gateway_counters(cluster: Cluster) -> Json:
-    lines = (cluster.directory / "gateway.log").read_text().split("\n")[:-1]
-    return dict(json.loads(next(line for line in reversed(lines) if "gateway_drops" in line)))
+    totals: Json = {"chain_drops": Counter(), "gateway_drops": Counter(), "bypassed_packets": 0}
+    for name in cluster.gateways:
+        lines = (cluster.directory / f"{name}.log").read_text().split("\n")[:-1]
+        counters = json.loads(next(line for line in reversed(lines) if "gateway_drops" in line))
+        totals["bypassed_packets"] += counters["bypassed_packets"]
+        for key in ("chain_drops", "gateway_drops"):
+            totals[key].update(counters[key])
+    return totals
 
 
 def read_json_lines(cluster: Cluster, *arguments: str) -> list[Json]:
@@ -106,7 +94,7 @@ def is_idle(status: Json) -> bool:
                for entry in status.get("partitions", [{}]))
 
 
-def find_violations(cluster: Cluster, router: Router) -> list[str]:
+def find_violations(cluster: Cluster, router: Router, fault_kind: str) -> list[str]:
     time.sleep(1)  # `status` shows each node's last report, which is up to 200 ms old.
     wait_until(lambda: is_idle(cluster.get_status()), "every event was collected")
     counters = read_gateway_counters(cluster)
@@ -117,8 +105,11 @@ def find_violations(cluster: Cluster, router: Router) -> list[str]:
           f"{len(router.model.ids.alerts)} alerts, of which the collectors have {alert_counts}")
     violations = router.find_violations(read_json_lines(cluster, "state", "--json"), events,
                                         counters)
-    if not counters["bypassed_packets"] or not all(alert_counts):
+    if not counters["bypassed_packets"] or (fault_kind == "cuts" and not all(alert_counts)):
         violations.append("the run did not use the payload bypass and both collectors")
+    losses = [event["previous_lost"] for event in events if event["event_type"] == "build_changed"]
+    if fault_kind == "upgrades" and (not losses or any(losses)):
+        violations.append(f"{sum(losses)} of {len(losses)} changes of a build lost the old one")
     return violations + [f"{host} exited with status {process.returncode}" for host, process
                          in cluster.processes.items()
                          if process.poll() not in (None, -signal.SIGKILL)]
@@ -129,21 +120,25 @@ def run_check(arguments: argparse.Namespace) -> int:
     print(f"After a failure, the logs are in {directory}", flush=True)
     chain = Chain(settings={"ids": IDS_SETTINGS},
                   segments=ONE_SEGMENT if arguments.one_segment else {})
-    cluster = Cluster(Path(PROGRAM), directory, STORE_COUNT, chain, has_standby_collector=True)
+    has_marker = arguments.faults == "upgrades"
+    program = Path(PROGRAM).with_name("chainkeeper_marker_1") if has_marker else Path(PROGRAM)
+    cluster = Cluster(program, directory, STORE_COUNT, chain, has_standby_collector=True,
+                      gateway_count=arguments.gateways, spare_host_count=2 * has_marker)
     cluster.start_processes(f"--threads={arguments.threads}", "--stats-interval=200ms")
     sockets = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(16)]
     for index, router_socket in enumerate(sockets):
         router_socket.bind((ROUTER_ENDPOINT[0], ROUTER_ENDPOINT[1] + index))
-    router = Router(sockets, GATEWAY_ENDPOINT)
+    router = MultipathRouter(sockets, list(cluster.gateways.values()))
+    router.expected_marks = (1, 2) if has_marker else ()
     with ThreadPoolExecutor() as executor:
         faults = executor.submit(FaultInjector(cluster, arguments.loss).inject_faults,
-                                 arguments.rounds)
+                                 arguments.faults, arguments.rounds)
         flows = BypassTraffic(SEED).generate_flows(uses_timers=False)
         source = Source(takewhile(lambda _: not faults.done(), flows), arguments.rate, 500)
         router.exchange_packets(source)
         faults.result()
     print(f"The longest delay was {max(source.delays_seconds):.1f} s")
-    if violations := find_violations(cluster, router):
+    if violations := find_violations(cluster, router, arguments.faults):
         print("\n".join(violations))
         return 1
     shutil.rmtree(directory)
@@ -153,10 +148,12 @@ def run_check(arguments: argparse.Namespace) -> int:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--one-segment", action="store_true", help="for all four functions")
-    parser.add_argument("--rounds", type=int, default=3, help="of about 7 s and five faults each")
+    parser.add_argument("--rounds", type=int, default=3, help="of about 7 s each")
+    parser.add_argument("--faults", choices=ROUNDS, default="cuts")
+    parser.add_argument("--gateways", type=int, default=1)
     parser.add_argument("--loss", type=int, default=10, help="in percent")
     parser.add_argument("--rate", type=int, default=2000, help="in packets/s")
-    parser.add_argument("--threads", type=int, default=3, help="of the gateway")
+    parser.add_argument("--threads", type=int, default=3, help="of each gateway")
     arguments = parser.parse_args()
     if os.getpid() == 1:
         return run_check(arguments)
