@@ -8,7 +8,7 @@ with a CPU. One store node was 95% busy at any rate (`segments.md`).
 A ping-pong of one cache line between vCPUs took 40 to 70 ns for a quarter of the pairs, and about 230 ns for
 the others. So most neighbors on the packet path are on different chiplets, and the guest cannot see which. A copy
 of 812 B between two vCPUs took 105 to 140 ns on Zen 5. The generator's copy into its socket took 113 ns although
-its source was cached, presumably because another chiplet had last read those pages. On one CPU it takes 44.
+its source was cached, presumably because another chiplet had last read those pages. On one CPU it takes 44 to 77.
 
 Unless stated, figures are from 32 Zen 3 vCPUs, `operator`, and trials of 1 to 2 s. **Each table is from another
 host, and only rows of one table compare.** `packet-path-measurements.md` has the final runs.
