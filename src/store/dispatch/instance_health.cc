@@ -10,7 +10,7 @@ constexpr Duration kFirstAnswerTimeout = 10ms;
 
 bool InstanceHealth::is_ready(MonotonicTime now) const {
   const bool is_overdue = unanswered_probe_ && now - unanswered_probe_->time > kProbeInterval / 2;
-  return is_caught_up_ && !is_overdue && !is_cut_from_shard_ && !penalty_.is_active(now);
+  return is_caught_up_ && !is_overdue && !is_cut_from_shard_;
 }
 
 bool InstanceHealth::awaits_first_answer(MonotonicTime now) const {

@@ -18,6 +18,7 @@ class InstanceHealth {
   bool is_caught_up() const { return is_caught_up_; }
   bool is_cut_from_shard() const { return is_cut_from_shard_; }
   bool is_ready(MonotonicTime now) const;
+  bool has_penalty(MonotonicTime now) const { return penalty_.is_active(now); }
   bool was_penalized() const { return penalty_.was_imposed(); }
   bool awaits_answer() const { return unanswered_probe_.has_value(); }
   bool awaits_first_answer(MonotonicTime now) const;

@@ -20,7 +20,7 @@ InstanceLink::InstanceLink(LeaderContext& context, std::size_t segment_index, co
       health_(context.store.now),
       pauses_(context.store.peers, id) {}
 
-bool InstanceLink::is_ready_to_take_over() const {
+bool InstanceLink::is_ready_to_hedge() const {
   return is_warm() && health_.is_ready(context_.store.now);
 }
 

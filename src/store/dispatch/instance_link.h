@@ -21,7 +21,10 @@ class InstanceLink {
   BuildId get_build() const { return build_; }  // 0 until its first position.
   bool is_warm() const { return cache_.is_warm(); }
   // A switch to such an instance delays no packet noticeably.
-  bool is_ready_to_take_over() const;
+  bool is_ready_to_hedge() const;
+  bool is_ready_to_take_over() const {
+    return is_ready_to_hedge() && !health_.has_penalty(context_.store.now);
+  }
   bool awaits_first_position() const;
   // Returns the last batch whose deltas this link will not need, if it needs any.
   std::optional<BatchIndex> get_followed_batch() const;

@@ -176,10 +176,10 @@ void SegmentRouter::update_hedge() {
       accepted_batch_ > context_.state.get_checkpoint().batch + kMaxUncommittedBatchCount) {
     return;
   }
+  // A penalty does not count, since any standby that keeps up is better than a paused instance.
   const auto standby = std::ranges::find_if(links_, [&](const auto& link) {
-    return link.get() != active_ && link->is_ready_to_take_over() &&
-           link->get_build() == active_->get_build() &&
-           !context_.store.peers.get_slowdown(link->get_id()).has_penalty;
+    return link.get() != active_ && link->is_ready_to_hedge() &&
+           link->get_build() == active_->get_build();
   });
   if (standby == links_.end()) return;
   ++context_.store.counters.hedge_count;

@@ -123,6 +123,17 @@ TEST_F(DelayTest, StandbyCoversShortPausesWithoutAFailover) {
   cluster.finish();
 }
 
+TEST_F(DelayTest, StandbyWithAPenaltyStillHedges) {
+  Cluster& cluster = start_cluster();
+  Process& standby = get_active_instance(0);
+  standby.pause(300ms);
+  cluster.run_for(600ms);
+  ASSERT_NE(&get_active_instance(0), &standby);
+  get_active_instance(0).pause(35ms);
+  EXPECT_LE(measure_longest_delay(cluster, 100ms), 2 * kMaxNormalDelay);
+  cluster.finish();
+}
+
 TEST_F(DelayTest, NeitherABacklogNorAWaitForAShardIsHedged) {
   Cluster& cluster = start_cluster();
   Process& leader = *wait_for_leader(kFirstPartition).process;
