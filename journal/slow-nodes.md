@@ -1,0 +1,95 @@
+# Slow nodes, short pauses and hedging
+
+Unless stated, figures are from `bench/fault_delays` on 8 pinned vCPUs of a machine with other load: `mobile`,
+200,000 flows, three store nodes, three instances, six partitions and 0.9 Mpps. That is 70% of the 1.3 Mpps that
+held for 1 s. Every run was verified.
+
+## Problem
+
+A node that ran for 5 of every 50 ms never reached the failure timeout, and kept its work. With `operator` at
+0.5 Mpps, four seconds of that delayed packets by 2.6 s (store node) and 2.1 s (instance). Half of the time gave
+0.36 and 0.33 s.
+
+## Telling slow from busy
+
+Only the last option was built (959f975).
+
+| Evidence | Verdict |
+| --- | --- |
+| Queue length or batch time | Overload looks the same, and moving overload spreads it |
+| The round trip of heartbeats | A busy node answers within 1 ms, and so, on average, does one that shares its CPU |
+| `/proc/thread-self/schedstat` | It has the run queue, but not SIGSTOP or steal |
+| Wall time, minus thread CPU time, minus sleep before the deadline | Chosen: one system call per millisecond |
+
+The node smooths that share over 400 ms and puts it in each `Pong`, so all peers agree, and a new leader needs
+no history. Work moves only to a node that is 25 points better and has no penalty. A node with a CPU quota looks
+healthy once it is idle, so the penalty doubles, up to 16 s.
+
+| Runs for | Longest delay in the first 2 s, per fault | In the next 2 s |
+| --- | --- | --- |
+| Store node, 10% | 881, 730, 641 ms | 13 ms, then twice under 5 |
+| Store node, 50% | 49, 82, 98 ms | Under 5 ms |
+| Instance, 10%; 50% | 5 ms; 7 ms | Under 5 ms |
+
+**The first row shed 58,568 packets,** in the edge's overload control. A single earlier fault lost none.
+
+That leader needs several of its 5 ms turns to verify its successor's links and to transfer. At first the
+transfer timed out twice, and the delay was 1,055 ms; 015a98b gave it 500 ms. Followers could depose it sooner,
+but they cannot tell whether they reach its edges, so a cut would make leadership oscillate.
+
+**A wrong guess.** I wrote that load alone never deschedules a node. On 60 machines with one CPU, each with a
+store node and an instance, busy nodes lost 30 to 69%. Work moved 152 times in 40 s, and p99 rose from about
+110 to 541 ms. Such machines now measure nothing (bafd5d2). Larger machines with more busy processes than CPUs
+can have the same effect.
+
+## Hedging
+
+Sending every late batch twice would double the work of all instances whenever a shard's leader pauses or the
+cluster is overloaded. So a late result only causes an extra heartbeat, which a busy or waiting instance answers.
+Without an answer the standby gets the batches *instead*, and the paused instance later applies their deltas.
+Only the batches in flight at the two switches run twice.
+
+Every node was stopped for 10 ms about once a second. The table has p99 in ms, of alternating runs of 9 s.
+None had a failover.
+
+| Partitions per instance | With hedging | Without |
+| --- | --- | --- |
+| 2 | 8.1, 9.8, 10.4 | 11.3, 11.2, 11.1 |
+| 1 | 11.1, 9.4, 7.8 | 11.7, 10.9, 11.7 |
+
+The median and the longest delay did not change beyond the noise. The gain is small because a packet also passes
+its partition's leader and two shard leaders, which have no substitute. A pause of 500 ms costs 5 to 14 ms. It
+cost 73 to 82 ms once repeated faults had given every instance a penalty, so a penalty no longer prevents a hedge.
+
+Hedging has two costs. One callback that takes several milliseconds looks like a pause, and now stalls the
+standby too. And with one partition per instance at 70%, the standby is overloaded for as long as it has both.
+
+On 32 vCPUs, with `operator` at 2.7 Mpps, the same pauses gave a p99 of 17.6 ms at 8ec9552, and 28.2 ms now.
+Those single trials compare nothing: the trials just before them, without pauses, gave 43.0 and 25.7 ms.
+
+## The pause that took 128 ms
+
+One gap of 25 to 50 ms between any peer's answers raised every timeout of that node, up to 100 ms for 10 s,
+and spaced its heartbeats. Four pauses then took 76 to 111 ms. Jitter now raises a timeout to at most 32 round
+trips, which changes nothing on a fast network. The original run was not repeated with its commit, so this cause
+is from the code and a simulated scenario.
+
+A pause of a store node now took 64 ms on 32 vCPUs (`operator`, 3.3 Mpps, one run). On the small cluster ten
+pauses took 73 to 86 ms, which misses the 75. There each store node also leads a shard, and detection alone takes
+50 to 60 ms. I guessed that one partition then waits in the instance for another's whole backlog, and built a
+deficit round robin over shard replies. It gave 71 to 92 and 63 to 80 ms, against 70 to 85 without, and was not kept.
+
+## Shards in turn
+
+Seeds 81200451 and 81301286 found each failed link to a shard only after the previous shard had handed over. An
+instance now checks all of them once any link to a store node is in doubt (c6e311e). An instance's failover and a
+shard's handover can still follow each other if only large packets are dropped: 1 of 10,000 seeds exceeded 1 s.
+
+Seed 81211191 offered about 80% of what its 1 MiB windows carry, so no protocol could drain 5 s of backlog in 3 s.
+The oracle now allows longer while leaders refuse frames and the backlog shrinks.
+
+## Not adopted: a short scheduler slice
+
+A competitor ran on a random node's CPU for 100 of every 300 ms (`operator`, 0.4 Mpps, two runs each). A slice of
+200 µs from `sched_setattr` lowered p99 from 10.2 and 10.1 to 5.6 and 5.2 ms for sleeping nodes, and hardly changed
+polling ones (5.9 and 6.3 to 5.3 and 5.7). It was not measured for nodes that share a CPU.
