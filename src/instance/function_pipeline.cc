@@ -11,7 +11,7 @@ namespace {
 // After this long without a reply the instance looks for a new leader of the shard, in case that
 // leader's announcement is lost. The delay grows with the number of clients.
 constexpr Duration kMinLocateDelay = 6ms;
-constexpr Duration kMaxLocateDelay = 100ms;
+constexpr Duration kMaxLocateDelay = 400ms;
 // A new leader or a closed connection causes a resend at once; this covers the remaining losses.
 constexpr Duration kResendTimeout = 200ms;
 constexpr Duration kMaxResendInterval = 1600ms;
@@ -136,8 +136,8 @@ MonotonicTime FunctionPipeline::poll() {
     context_.locator->record_wait(shard, Channel::kStream, progress_time_, context_.now);
   }
   // The interval doubles without progress.
-  const Duration interval =
-      std::clamp(resend_time_ - progress_time_, kResendTimeout, kMaxResendInterval);
+  const Duration interval = std::clamp(resend_time_ - progress_time_,
+                                       std::max(kResendTimeout, locate_delay), kMaxResendInterval);
   if (context_.now - std::max(progress_time_, resend_time_) >= interval) send_probes();
   return context_.now + locate_delay / 2;
 }

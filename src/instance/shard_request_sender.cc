@@ -16,7 +16,7 @@ constexpr Duration kMaxHoldTime = 50ms;
 constexpr Duration kSpacingThreshold = 4ms;
 constexpr int kSpacingFactor = 6;
 constexpr Duration kLeaderWriteInterval = 1ms;
-constexpr Duration kMaxSpacing = 60ms;
+constexpr Duration kMaxSpacing = 160ms;
 constexpr Duration kFormerLeaderRetention = 2s;
 
 }  // namespace

@@ -86,7 +86,7 @@ void GroupLocator::refresh(const GroupId& group_id, MonotonicTime now) {
 
 void GroupLocator::record_wait(const GroupId& group_id, Channel channel,
                                MonotonicTime progress_time, MonotonicTime now) {
-  if (now - progress_time < kMinStallDuration) return;
+  if (now - progress_time < std::max(kMinStallDuration, min_interval_)) return;
   Group& group = groups_[group_id];
   group.channel = channel;
   group.stall_start = progress_time;

@@ -78,7 +78,7 @@ TEST_F(ShardRequestSenderTest, SpacesTheWritesOfManyClientsOnlyWhileTheLeaderIsS
     }
     return hold_time;
   };
-  EXPECT_EQ(measure_hold_time(20ms), 40ms);
+  EXPECT_EQ(measure_hold_time(40ms), 120ms);
   EXPECT_EQ(measure_hold_time(500us), 0s);
 }
 
