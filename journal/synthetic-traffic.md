@@ -72,3 +72,16 @@ With `bench --in-process --threads 1 --partitions 2 --flows 200000 --rate 400000
 before any tuning, the IDS took 6,380 and 5,909 ns per packet (`operator`: 457 and 483). The generator
 took 248 and 252 ns (121 and 127), so it is not yet as cheap. The guess is cache misses in its 20 MB of
 content; that was not measured.
+
+## NAT drops in long runs at a low rate
+
+A run of `mobile` with a million flows at 0.27 Mpps had 41,000 `no_mapping` drops in 600 s that were no probes. At that
+rate a flow gets a train about once a minute, so some QUIC flows are idle beyond `udp_timeout`, and the generator keeps
+sending to their old ports. `bench --in-process` with a tenth of the flows and of the rate confirms it, one run each:
+
+| Packet time | 174 s | 405 s | 453 s | 645 s | 757 s |
+| --- | --- | --- | --- | --- | --- |
+| Unintended drops, `udp_timeout = "300s"` | 0 | 557 | 1,286 | | 6,883 |
+| The same with `"7200s"` | | 0 | | 0 | |
+
+That interpolates to 4,000 at 600 s, a tenth of the original count. The NAT is right, and the workload stays as it is.
