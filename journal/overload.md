@@ -3,8 +3,8 @@
 ## Problem
 
 Queues were FIFO and bounded only in bytes. At commit 8ec9552, 24 subscribers who downloaded zero-filled files made all
-others wait 30 s and lose 18%. [Heartbeats during long batches](busy-instances.md) and a cheaper IDS had since removed that
-input's false failovers and most of its cost, but any load above the capacity still filled every queue.
+others wait 30 s and lose 18%. [Heartbeats during long batches](busy-instances.md) had since addressed the false
+failovers, but not the queues.
 
 Three questions decide the design: what a packet costs, whose packets to shed, and when.
 
@@ -50,6 +50,7 @@ A delay alone proves nothing. A failover, a slow node and a slow path all have o
 | It has not fallen below its value at the start of those 3 s | Shed while the backlog of a replaced slow node drained | Compare with the maximum |
 | The load rose by 25%, and the delay set three records | A sender with a fixed window on a machine that gets slower | The backlog must grow by 2.5 ms of CPU time |
 | The same, above 5 ms + 1.5 times the normal delay | 60 one-core hosts have 8 ms when idle and 20 to 110 ms under load. Steps to 0.8, 1.1 and 1.4 Mpps lost 0.2 to 0.8% | From a normal delay of 4 ms on, the target rises 40 times as fast, to 250 ms |
+| The rise is relative to the mean of the last 0.5 s | An edge that was descheduled lowers that mean, and then catches up | Compare with the mean's recent peak, and credit a gap of up to 0.4 s. A surge right after a gap is shed that much later |
 | Each step without a record cancels one record | Packets of 5 ms made the delay so uneven that it reached 228 ms first | Only a fall of 5 ms cancels them |
 
 During shedding, the admitted load is the processed load times 1 + (1 - delay / target) / 3. It never falls below

@@ -21,12 +21,17 @@ constexpr int kJitterFactor = 40;
 constexpr Duration kProcessedLoadPeriod = 30ms;
 constexpr Duration kHistogramPeriod = 100ms;
 constexpr Duration kBaselineLoadPeriod = 500ms;
+constexpr Duration kPeakLoadPeriod = 5s;
 constexpr Duration kRisingDelayPeriod = 3s;
 constexpr Duration kFallingDelayPeriod = 500ms;
 
 constexpr int kSurgeGrowthCount = 3;
 constexpr double kSurgeLoadFactor = 1.25;
 constexpr double kSignificantCost = 2500;
+
+constexpr double kGapLoadFactor = 0.85;
+constexpr double kDeficitMargin = 1.5;
+constexpr Duration kMaxDeficitDuration = 400ms;
 
 constexpr Duration kBacklogDelay = 100ms;
 constexpr Duration kBacklogDuration = 3s;
@@ -70,6 +75,8 @@ void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, M
   double load =
       to_microseconds(total_cost_ - std::exchange(step_total_cost_, total_cost_)) / seconds;
   update_average(processed_load_, load, seconds, kProcessedLoadPeriod);
+  const double new_cost =
+      settle_deficit(episode_ ? episode_->offered_cost : load * seconds, seconds);
   const Duration target_delay = get_target_delay();
   if (episode_) {
     Episode& episode = *episode_;
@@ -84,7 +91,7 @@ void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, M
                              get_decay_factor(seconds, SubscriberLoad::kRecentPeriod);
     if (const std::optional<double> capacity = measure_capacity(episode, is_queue_full, now)) {
       start_shedding(episode, kMinCapacityShare * *capacity, now);
-    } else if (!episode.is_shedding && detect_surge(episode, seconds)) {
+    } else if (!episode.is_shedding && detect_surge(episode, new_cost, seconds)) {
       start_shedding(episode, std::max(kMinBaselineFactor * baseline_load_, processed_load_ / 2),
                      now);
     }
@@ -101,6 +108,7 @@ void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, M
   }
   if (!is_shedding()) {
     update_average(baseline_load_, load, seconds, kBaselineLoadPeriod);
+    peak_load_ = std::max(peak_load_ * get_decay_factor(seconds, kPeakLoadPeriod), baseline_load_);
     if (frame_delay_ && (!episode_ || episode_->queued_cost < kSignificantCost)) {
       const double sample = to_seconds(std::min({*frame_delay_, target_delay, kMaxBaselineDelay}));
       update_average(baseline_delay_seconds_, sample, to_seconds(now - progress_time_),
@@ -110,10 +118,19 @@ void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, M
   if (std::exchange(frame_delay_, std::nullopt)) progress_time_ = now;
 }
 
-bool OverloadController::detect_surge(Episode& episode, double seconds) const {
-  episode.excess_cost = std::max(
-      episode.excess_cost + episode.offered_cost - kSurgeLoadFactor * baseline_load_ * seconds,
-      0.0);
+// Returns `cost` without the part that only makes up for a recent gap, as after a pause of the
+// edge.
+double OverloadController::settle_deficit(double cost, double seconds) {
+  const double surplus = cost - kGapLoadFactor * peak_load_ * seconds;
+  const double settled_cost = std::clamp(surplus, 0.0, deficit_cost_);
+  deficit_cost_ = std::min(deficit_cost_ - settled_cost + kDeficitMargin * std::max(-surplus, 0.0),
+                           peak_load_ * to_seconds(kMaxDeficitDuration));
+  return cost - settled_cost;
+}
+
+bool OverloadController::detect_surge(Episode& episode, double new_cost, double seconds) const {
+  episode.excess_cost =
+      std::max(episode.excess_cost + new_cost - kSurgeLoadFactor * peak_load_ * seconds, 0.0);
   if (!frame_delay_) return false;
   if (*frame_delay_ > episode.max_frame_delay) {
     episode.max_frame_delay = *frame_delay_;

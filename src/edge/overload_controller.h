@@ -76,7 +76,8 @@ class OverloadController {
   };
 
   void run_step(Duration queueing_delay, bool is_queue_full, MonotonicTime now);
-  bool detect_surge(Episode& episode, double seconds) const;
+  double settle_deficit(double cost, double seconds);
+  bool detect_surge(Episode& episode, double new_cost, double seconds) const;
   std::optional<double> measure_capacity(Episode& episode, bool is_queue_full,
                                          MonotonicTime now) const;
   static void start_shedding(Episode& episode, double min_load, MonotonicTime now);
@@ -93,6 +94,8 @@ class OverloadController {
   // Both describe the time before any shedding.
   double baseline_load_ = 0;
   double baseline_delay_seconds_ = to_seconds(kMaxBaselineDelay);
+  double peak_load_ = 0;     // The recent maximum of `baseline_load_`.
+  double deficit_cost_ = 0;  // What the offered cost has recently lacked of the baseline.
   std::uint16_t episode_count_ = 0;
   std::optional<Episode> episode_;
 };

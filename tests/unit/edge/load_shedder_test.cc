@@ -301,6 +301,21 @@ TEST_F(LoadShedderTest, ShedsNothingWhenTheLoadRaisesTheJitterOfASlowPath) {
   expect_no_shedding();
 }
 
+TEST_F(LoadShedderTest, ShedsNothingWhileAPausedEdgeCatchesUp) {
+  const auto run_at_share = [&](double share, Duration duration) {
+    browsers.packets_per_second = share * 0.5 * kCapacity;
+    downloaders.packets_per_second = share * 0.2 * kCapacity;
+    run_for(duration);
+  };
+  for (const Duration pause : {40ms, 100ms, 300ms}) {
+    run_at_share(0, pause);
+    run_at_share(3, pause / 2);
+    run_at_share(1, 1s);
+  }
+
+  expect_no_shedding();
+}
+
 TEST_F(LoadShedderTest, KeepsBystandersThroughAFailoverDuringAnOverload) {
   causers.packets_per_second = 1.3 * kCapacity;
   run_for(1s);
