@@ -15,5 +15,9 @@ With it, 0 of 30 runs had a failover. The stall timeout of 250 ms still replaces
 such mechanism.
 
 Unpacking a configuration also ran on the event loop, to compute its version. The controller now names the version, and
-the loading thread unpacks and checks it. The delay of a reload was not measured afterwards, and an evicted rule set is
-still freed on the event loop.
+the loading thread unpacks and checks it.
+
+That was not enough: the thread inherited the pinned CPU and the priority of the event loop, and so halved the instance's
+capacity. It now runs at a lower priority on the CPUs that the process started with, and so does the freeing of an evicted
+rule set. With five reloads of all public rules at 300,000 packets/s in one partition, the longest delay fell from 160 to
+11.6 ms, and a reload took 2.1 instead of 1.6 s (one run each; the changes were not measured separately).

@@ -21,3 +21,13 @@ At 100,000 packets/s and 4 M flows, the 9 s trial that contains that moment went
 
 The runtime still expires equal deadlines together. A function whose rows are created in a burst needs the
 same remedy.
+
+## A burst of new flows
+
+With a live clock, deadlines are as spread as the packets were. `bench --overload flows` opened 250,000 flows in one
+second in one partition, beside 100,000 packets/s, with UDP timeouts of 6 s. The workload's longest delay was 10.3 ms,
+and under 5 ms during the expiry. Beside 300,000 packets/s the burst was [shed](overload.md) in part: 20.7 ms, and
+1,345 of the workload's packets lost. One run each.
+
+A million flows in 15 partitions, beside 4.2 Mpps, reached 656 ms in one run, which the host disturbed and which was
+not verified. The cause is unknown; its UDP timeouts of 5 s also expired the workload's own flows.

@@ -57,6 +57,18 @@ During shedding, the admitted load is the processed load times 1 + (1 - delay / 
 1.1 times the load before the surge, so a failover during an overload does not reach the bystanders. If the delay still
 grows, that minimum becomes 0.85 of the measured capacity.
 
+## Results
+
+Each row is one verified run at commit 117ecc0, before the later remedies above, on 8 CPUs: `bench --workload mobile --flows 330000
+--partitions 1 --instances 2 --store-nodes 3 --threads 1 --rate 200000 --duration 8s`, with 330 further subscribers for 6 s.
+Before the overload, p99 was 0.6 ms. No run had a failover or a further scan event.
+
+| `--overload`, rate | Shed of it | Others' loss | Their p99; longest delay | p99 in the next second |
+| --- | --- | --- | --- | --- |
+| `packets`, 3 Mpps | 56% | 0.008% | 12.1; 18.5 ms | 1.0 ms |
+| `text`, 0.12 Mpps | 44% | 0.005% | 11.6; 25.0 ms | 1.2 ms |
+| `zeros`, 0.39 Mpps | 43% | 0.056% | 13.1; 28.2 ms | 1.2 ms |
+
 ## Limits
 
 - An overload without a surge, such as a lost instance at peak load, queues for 3 s first. With 15% too little capacity
