@@ -69,6 +69,9 @@ Before the overload, p99 was 0.6 ms. No run had a failover or a further scan eve
 | `text`, 0.12 Mpps | 44% | 0.005% | 11.6; 25.0 ms | 1.2 ms |
 | `zeros`, 0.39 Mpps | 43% | 0.056% | 13.1; 28.2 ms | 1.2 ms |
 
+At commit 768f200, beside 300,000 packets/s and on a machine that ran other work, `packets` (73% shed) cost the others 0.006% with a
+p99 of 21.6 ms, and `text` (76% shed) 0.053% with 48 ms. Whether the noise or the later remedies raised the delay is not known.
+
 ## Limits
 
 - An overload without a surge, such as a lost instance at peak load, queues for 3 s first. With 15% too little capacity
