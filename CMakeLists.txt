@@ -18,6 +18,7 @@ endif()
 if(CHAINKEEPER_SANITIZE)
   add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=address,undefined)
+  add_compile_options(-Wno-pass-failed)  # The checks keep loops from unrolling as a pragma asks.
 endif()
 if(CHAINKEEPER_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)

@@ -19,6 +19,10 @@ inline MonotonicTime get_next_multiple(MonotonicTime time, Duration interval) {
   return time + interval - time.time_since_epoch() % interval;
 }
 
+inline double to_microseconds(Duration duration) {
+  return std::chrono::duration<double, std::micro>(duration).count();
+}
+
 inline double to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }

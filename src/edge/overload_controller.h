@@ -8,10 +8,6 @@
 
 namespace chainkeeper {
 
-inline float to_microseconds(Duration duration) {
-  return std::chrono::duration<float, std::micro>(duration).count();
-}
-
 // Decides from the delays at one edge whether a partition is overloaded, and which packets are then
 // shed. A cost is an estimate of CPU time in microseconds, and a load is a cost per second.
 //

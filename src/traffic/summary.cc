@@ -5,10 +5,6 @@
 namespace chainkeeper {
 namespace {
 
-double to_microseconds(Duration duration) {
-  return std::chrono::duration<double, std::micro>(duration).count();
-}
-
 void add_cluster(const ClusterTotals& cluster, Json& summary) {
   const auto sum_counter = [&](std::uint64_t NodeCounters::*counter) {
     std::uint64_t sum = 0;
