@@ -29,9 +29,12 @@ healthy once it is idle, so the penalty doubles, up to 16 s.
 | --- | --- | --- |
 | Store node, 10% | 881, 730, 641 ms | 13 ms, then twice under 5 |
 | Store node, 50% | 49, 82, 98 ms | Under 5 ms |
-| Instance, 10%; 50% | 5 ms; 7 ms | Under 5 ms |
+| Instance, 10%; three runs | 5; 8, 11, 24; 15, 6, 6 ms | Under 5 ms in four of the seven; otherwise 19 to 41 |
+| Instance, 50%; three runs | 7; 23, 49, 133; 6, 5, 14 ms | At most 5 ms in three of the seven; otherwise 20 to 522 |
 
-**The first row shed 58,568 packets,** in the edge's overload control. A single earlier fault lost none.
+**The first row shed 58,568 packets,** in the edge's overload control. A single earlier fault lost none. The
+second run of each instance row shed 3,750 and 38,254. All these runs precede 768f200, which addresses one cause of
+shedding. Two instances carry the load of three at over 90%, so those rows also reflect the machine's other load.
 
 That leader needs several of its 5 ms turns to verify its successor's links and to transfer. At first the
 transfer timed out twice, and the delay was 1,055 ms; 015a98b gave it 500 ms. Followers could depose it sooner,
@@ -60,6 +63,7 @@ None had a failover.
 The median and the longest delay did not change beyond the noise. The gain is small because a packet also passes
 its partition's leader and two shard leaders, which have no substitute. A pause of 500 ms costs 5 to 14 ms. It
 cost 73 to 82 ms once repeated faults had given every instance a penalty, so a penalty no longer prevents a hedge.
+Those faults then cost 29 to 48 ms.
 
 Hedging has two costs. One callback that takes several milliseconds looks like a pause, and now stalls the
 standby too. And with one partition per instance at 70%, the standby is overloaded for as long as it has both.
@@ -78,6 +82,17 @@ A pause of a store node now took 64 ms on 32 vCPUs (`operator`, 3.3 Mpps, one ru
 pauses took 73 to 86 ms, which misses the 75. There each store node also leads a shard, and detection alone takes
 50 to 60 ms. I guessed that one partition then waits in the instance for another's whole backlog, and built a
 deficit round robin over shard replies. It gave 71 to 92 and 63 to 80 ms, against 70 to 85 without, and was not kept.
+
+## The longest delays
+
+These are the ranges, in ms, of the first second of ten faults each. The noise is the machine's too.
+
+| Fault | Store node | Instance | Target |
+| --- | --- | --- | --- |
+| Killed | 11 to 17 | 13 to 29 in one run; 17 to 91, with shedding, in a disturbed one | 20 |
+| Paused | 73 to 86; 71 to 99 in an earlier run | Under 5 to 48 | 75 |
+| Cut off | 67 to 94 | Under 5 to 66 | 75 |
+| Planned move | | Under 5 to 85; five of ten within the target | 10 |
 
 ## Shards in turn
 
