@@ -34,7 +34,8 @@ healthy once it is idle, so the penalty doubles, up to 16 s.
 
 **The first row shed 58,568 packets,** in the edge's overload control. A single earlier fault lost none. The
 second run of each instance row shed 3,750 and 38,254. All these runs precede 768f200, which addresses one cause of
-shedding. Two instances carry the load of three at over 90%, so those rows also reflect the machine's other load.
+shedding; after it, three more faults of the first row took 641 to 849 ms and lost nothing.
+Two instances carry the load of three at over 90%, so those rows also reflect the machine's other load.
 
 That leader needs several of its 5 ms turns to verify its successor's links and to transfer. At first the
 transfer timed out twice, and the delay was 1,055 ms; 015a98b gave it 500 ms. Followers could depose it sooner,
