@@ -49,6 +49,7 @@ and reused buffers are large and nearly empty, so a stall of milliseconds could 
 | Combined layout, 12 threads, no pinning, 1 million flows | 11 Gbit/s, a median of 18 ms, and loss, with a third of the CPUs idle |
 | 8 threads, everything pinned | 12.3 Gbit/s, a median of 4.2 ms. First touches of memory took 18% of the cluster's time |
 | 9 threads, `up --prefault`, 4 million flows | No loss in trials of 2 s up to 16.0 Gbit/s. The p99 was 3.6 ms at 6.1 Gbit/s, 9 to 19 ms up to 14.2, and 41 ms at 16.0 |
+| The same at 4f5bd74 | No loss up to 15.9 Gbit/s. The p99 was 6.1 ms at 6.1 Gbit/s, 11 at 9.2, 27 at 12.3 and 37 at 15.9. A run that went on to 20 Gbit/s failed |
 | 10 threads, closed loop | 14.5 Gbit/s without loss. Store nodes shared CPUs with instances |
 | 10 threads, 9 router threads, up to 20 Gbit/s offered | Loss in both runs, with at most 17.5 and 15.7 Gbit/s |
 

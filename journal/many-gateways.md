@@ -32,7 +32,8 @@ Six alternating pairs of 1 s, each with its own seed, at c97bd5a and ba13090:
 | 0.3 Mpps | 13.8 to 14.7 | 17.1 to 17.9 | 28, 19, 24, 20, 25, 24% | 1.1 to 1.4 ms; 1.7 to 1.9 ms |
 
 So the price is about 0.7 ms of delay. A profile of the sixteen then showed etcd at 0.27 cores, 5% of the cluster: each gateway
-opened a TLS connection every second. It now keeps one (0a7508b). The pairs were not repeated after that.
+opened a TLS connection every second. It now keeps one (0a7508b). That showed no gain: three more pairs at 4f5bd74 gave
+19, 37 and 20% at 1.2 Mpps, and 18, 44 and 22% at 0.3. The second pair had an unusually cheap single gateway.
 
 ## Where the outcomes of a shared batch wait
 
