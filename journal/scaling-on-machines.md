@@ -117,7 +117,7 @@ controller from their peers, or at least back off with jitter. The kills had bee
 and destroyed eight machines of a cluster that did not exist.
 
 With etcd on 4 cores and the starts spread over 16 s, 943 nodes were ready 2.9 s after the last start,
-and opened 4 M flows in 4 s. docs/scaling.md has the figures. The search climbed further than planned,
+and opened 4 M flows in 4 s. scaling-before-locality.md has the figures. The search climbed further than planned,
 to 1,133 M packets, and one machine verified them at 2 M/s while all the others were paid for. At 85%
 the budget ended. The summary is printed only after verification, so the late packets per failure and
 the shard's operation rate were lost with it; the figures come from logs. `bench-cluster` should write
@@ -160,7 +160,7 @@ controller from peers was not built. The change has not run on 1,000 machines.
 
 Earlier series compared 60 machines with one cluster of 15, whose luck then set the percentage. Now the
 60 also ran as four clusters of 15, which carried 95,000 to 125,000 packets/s. Against their sum, 60
-machines reached 87 to 91% in five runs. docs/scaling.md has the table.
+machines reached 87 to 91% in five runs. scaling-before-locality.md has the table.
 
 The guess was that balancing by utilization would close the gap. It did not show: with and without it
 the runs gave 424,000 and 404,000 packets/s. Store machines are 80 to 98% busy well before saturation,
@@ -191,7 +191,7 @@ mistake, because three spares in three domains formed a ninth set. Its two survi
 
 The guess was that pacing snapshots, copy-on-write and catch-up (edd237f), and heartbeats during long
 iterations (1849ecc), would bring deaths and repairs under 300 ms. Build abb017c does not show that.
-docs/scaling.md has the table. These were all the runs; the last two cost 18.4 core-hours.
+scaling-before-locality.md has the table. These were all the runs; the last two cost 18.4 core-hours.
 
 | Run | Result |
 | --- | --- |
