@@ -38,6 +38,7 @@ void Coordinator::send_request(const NodeId& generator, const auto& request) {
 }
 
 void Coordinator::wait_for_generators(std::size_t generator_count, Duration timeout) {
+  transport_.keep_stalled_links();
   generator_count_ = generator_count;
   const MonotonicTime deadline = get_monotonic_time() + timeout;
   wait_until(

@@ -108,6 +108,7 @@ class AssignedTraffic {
 void run_remote_generator(const SocketAddress& address, const SocketAddress& coordinator,
                           const FunctionRegistry& registry) {
   SocketTransport transport(address);
+  transport.keep_stalled_links();
   NodeId coordinator_id;
   std::optional<AssignedTraffic> traffic;
   MessageReceiver receiver([&](const NodeId& from, ByteView message) {

@@ -75,6 +75,10 @@ class SocketTransport final : public Transport {
   // lenders. All processes on one kernel need the same value.
   void set_max_pause(Duration duration) { max_pause_ = duration; }
 
+  // Leaves a stalled connection to TCP instead of replacing it, for a protocol that repeats
+  // nothing.
+  void keep_stalled_links() { link_check_time_ = MonotonicTime::max(); }
+
   // Calls `on_readable` from run_once whenever `descriptor` is readable.
   void watch_descriptor(int descriptor, std::function<void()> on_readable);
   // Not from within run_once.
