@@ -413,3 +413,121 @@ With the time limits removed, the last three seeds verify.
 | 724734f, the oracle's 300 ms after a failover became 200 ms | Stricter |
 | 3d0b30e, a shard's first use over a failed link has 1 s; a heal discards held disconnects | Looser, and accepted: the promise is 1 s, and a repeated use keeps 200 ms. The planted bugs were not run again by this check |
 | The oracle's check of the status | **Weak:** any stall and any link satisfy it. The matrix checks the health and both names. The simulator's partial cuts omit collectors and etcd |
+
+## Ninth check: several gateways, hedges, shedding and upgrades
+
+A model that wrote none of these features checked 95f53be and later commits, on one machine with a load average of
+about 30. It wrote the fixes and the two changes of the harness below, which nobody else has reviewed.
+`docs/promise-checks.md` has the last pass. The soak and the runs on separate machines were not repeated.
+
+### Findings
+
+| Finding | State |
+| --- | --- |
+| A single fault during a rolling upgrade lost the old build, which the manual excludes. 2 of 7 real runs logged `previous_lost`, with delays of 1.2 and 1.4 s. Their counts stayed exact. A new leader first reports no warm instance, so the controller unassigned the drained ones. With builds whose operations differ, a simulated partition then halted | Fixed in ee6ec03 |
+| `drain` called an instance safe to stop while its partition had no leader | Fixed in ee6ec03 |
+| Since abc368f, acknowledgements waited for a next batch even if the window was full. Seed 81211191 found it. A scenario with full windows commits 37,509 records instead of 28,943 | Fixed in 27d4ec5 |
+| A sudden flood of costly packets misses the target delay by seconds | Open; see below |
+| Seed 91204279 at f8be218: large packets fail between two racks, and an instance's failover and then a shard's handover together exceed 1 s | Open |
+| Seed 91400240 at 13f4e6c: a delay above 200 ms after a shard's handover. Its load is high, so a backlog is the probable cause | Open |
+| Seed 7107529, on a build near 4cc5dd8: the cluster stays paused. The log suggests that etcd lost a pause before the store nodes had it, one controller then showed none, and the other restored it from its memory | Open |
+| Seeds 91001136 and 191002320 at 95f53be: the harness crashed on a group without a leader, and killed the only replica of a recovered shard | Fixed in c2ec319 |
+
+The first scenario for the lost build killed the leader with ten seeds, and passed. It failed only once it delayed the old
+instances' answers. Seeds 81200451 and 81301286 pass at 95f53be, but a new kind of fault changed what every seed does.
+
+| Commit | New seeds, half of them with chain changes | Failures |
+| --- | --- | --- |
+| 95f53be | 18,000 | The two of the harness |
+| f8be218 | 24,000 | 91204279 |
+| 13f4e6c | 6,000 | 91400240 |
+| f7c9955 | 10,000 | None |
+| f9158f1 | 6,000 | 91601972 and 91602212, both open: a delay above 1 s during a partial fault |
+
+Seeds with chain changes have no partial fault and no planned stop. With either forced on, 25 and 41 of 100 failed. The harness
+assumes a fixed chain in both, so those runs show nothing about the product. `model_check --faults upgrades` covers the cuts.
+
+### Real gateways
+
+Each direction of a flow used another of three gateways. A scratch version of `model_check` ran 19 times before and after the
+fixes, and no run had a wrong packet, row or event. It also checked that the marks on the packets add up to the marker's sums
+across changes of the build, and read the store nodes' metrics: the last ten runs had 19 to 351 hedges each. No run proves
+that a kill fell inside a hedge; it came 10 to 35 ms into an instance's pause. `model_check` does not limit delays. At 10% loss
+with cuts of up to 2 s, the longest was 4.6 s.
+
+### Shedding
+
+A scratch client sent 3,000 packets/s of 56 bystanders through two gateways. Four subscribers then added 40,000 packets/s
+that each run 40 `pcre` rules, about four times the capacity. A leader and an instance were killed during the shedding.
+The client required order, stable translations, each subscriber's stored count, and a counted drop for each missing packet.
+
+Nine of the first ten runs passed. In the other, the client compared the counts 6 s after the flood, when the gateways still held
+17,938 packets of a shrinking backlog. It now waits for them. That backlog is the finding: in three runs at f7c9955 without
+a fault, the delay peaked at 2.3, 2.5 and 6.3 s, and stayed above 1 s for at least 10 s. In the worst, bystanders lost 9%.
+Probably shedding starts late, because it needs outcomes of batches that now take very long, and its floor of 85% of the
+capacity then drains the backlog slowly. Neither was measured.
+
+### Planted bugs
+
+Each ran on c2ec319 for 100 seeds. The early release, the early dispatch and the restarted voter of
+[simulator.md](simulator.md#planted-bugs) were not planted again.
+
+| Bug | Failed seeds |
+| --- | --- |
+| A leader commits without followers | 84 |
+| A shard executes a repeated request | 76 |
+| A shard's results are trimmed before the commit | 7 |
+| The build changes while batches are in flight | 29 |
+| All runs of a batch start at one sequence | 36 |
+| A released batch's index is too low by one | 86 |
+| Batches after a chain's end are dispatched to it | 12, all by a crash |
+
+### Changes to existing tests since a6e3344
+
+| Change | Judgement |
+| --- | --- |
+| c6e311e, a backlog may outlast the 3 s after a heal while windows are full and it shrinks | **Looser,** after seed 81211191 failed. Accepted: the manual states it, and it still found the delayed acknowledgements |
+| d8da864, an edge's first use of a partition has 1 s instead of 200 ms; withheld commits end before a partial fault | **Looser,** and accepted: the promise is 1 s, and a repeated use keeps 200 ms |
+| 1d6ddb2, a frame's first sequence may lie inside its batch | Required by batches of several edges. Two planted bugs test it |
+| ba13090, `gateway-load` passes `--no-shedding` | **An easier case,** after the default gateway shed packets. Accepted for a closed loop; `model_check` allows no drop with the default |
+| `PeerMonitorTest`: two tests of near misses have a round trip of 4 ms | Required by the new rule; a new test has the fast network |
+| `load_balance_test.cc`: four tests are gone, and two have other thresholds | Fitted to a new design. **No longer tested:** that a set with an overloaded follower gets no work |
+| The tests of degraded replica sets | Required by substitutes, and stricter: redundancy must return at once |
+| A 21st kind of random fault, and shared hosts for even seeds | Stricter |
+
+The other changes add tests, or only rename and move code. None was restored.
+
+### Each promise and its check
+
+*Record* means the 14 checks of `docs/verification.md`. Names that end in `.py` are black-box tests.
+
+| Promise | Check |
+| --- | --- |
+| P1: a packet leaves only after its state is on a majority | Record; `commit_test.py` stops both followers |
+| P2 to P5: exact counts, order, failure-free results, no stale state | Record; the simulator |
+| The same with several shards, with segments, and with the payload bypass | `shard_test.py`, `segment_test.py`, `model_check.py` |
+| The same for IPv6, ICMP, fragments, hairpinning, timers and limits | `protocol_test.py`, `function_state_test.py` |
+| An instance, a store node, a host, the controller or etcd fails | `schedule_test.py`, `replica_test.py`, `etcd_failure_test.py` |
+| Work avoids failed links, or `status` names them | The fault matrix; the simulator's progress oracle |
+| A repair skips a spare that cannot join | `repair_test.py` |
+| An old etcd or a clock step has no effect | `etcd_rollback_test.py`, `cluster_test.py` |
+| Collectors and their standbys lose and repeat no event | `collector_test.py`, `model_check.py` |
+| Alerts give way, and records are never lost | `public_rule_flood_test.py`, `event_flood_test.py` |
+| Overload: bounded memory, counted drops, and recovery | `overload_test.py`, `gateway_test.py` |
+| A gateway's crash loses only its packets in flight, and blocks no other | `gateway_test.py`, `DeadEdgeDoesNotBlockTheWindow` |
+| A group without a majority stops; `recover` loses only what it names | `cluster_test.py`, `recover_test.py`, `ShardRecoveryTest` |
+| A defective function harms only its packet or partition | `defective_function_test.py`, `ExceptionDropsOnlyItsPacket` |
+| `scale`, `move`, `drain`, `reload` and a planned stop lose nothing | `operator_test.py`, `reload_test.py`, `planned_stop_test.py` |
+| A public port names one subscriber, or nobody | `port_lookup_test.py`, `port_record_test.py` |
+| Connections survive the loss of a gateway host | `scripts/gateway-demo` |
+| The verifier and the record's checks can fail | `verify_test`, `checker_test.py` |
+| Hedges and slow nodes change no result | `model_check.py --faults hedges`, `SlowNodeTest` |
+| A chain change or an upgrade loses nothing, even if one process fails | `model_check.py --faults upgrades`, `upgrade_test.py`, `UpgradeTest` |
+| A RADIUS session's plan applies to its packets | `radius_test.py`, `SessionRecordTest` |
+
+Found on 8ec9552, and not checked again:
+
+- With every store node limited to 50 Mbit/s, a [repair](slow-link-repair.md) delayed packets by up to 4.3 s.
+- A soak on a busy host fell 42 s behind. Three defects that fit it are fixed, but its
+  [cause](soak.md) is not established.
+- The balancer can take a costly partition for a slow machine, and swap it between two leaders.
