@@ -159,14 +159,14 @@ void PacketStream::record_shed_packet() {
 
 void PacketStream::count_signature_after_gap() {
   counters_.signature_after_gap_count +=
-      notes_.last_packet_counter == &counters_.signature_count && train_.is_empty() &&
+      accounting_.last_packet_counter == &counters_.signature_count && train_.is_empty() &&
       remote_hosts_with_gaps_.contains(get_remote_address(train_.get_taken_packet()));
 }
 
 // Skips the send times at which there is nothing to send.
 bool PacketStream::plan_next_train(Time end) {
   train_.clear();
-  notes_ = {};
+  accounting_ = {};
   while (next_time_ < end && plan_train()) {
     if (!train_.is_empty()) return true;
     advance_time();
@@ -279,7 +279,7 @@ void PacketStream::plan_new_flow(std::uint32_t flow_index, bool is_dns) {
   const bool is_stretched = is_opening_ && runs_as_deployed(model_.options.workload);
   const Duration delay = is_stretched ? kLiveOpeningHandshakeDelay : kHandshakeDelay;
   successors_.push_back({flow, next_time_ + delay, flow_index});
-  notes_.last_packet_counter = &counters_.new_flow_count;
+  accounting_.last_packet_counter = &counters_.new_flow_count;
   outbound_probe_credit_ += hosts_.outbound_probe_ratio;
   inbound_probe_credit_ += hosts_.inbound_probe_ratio;
 }
@@ -306,7 +306,8 @@ void PacketStream::plan_handshake() {
   flow = successor;
   flow.is_established = true;
   if (flow_index >= hosts_.flow_count) {
-    notes_.inbound_bucket = &throttled_subscribers_[flow_index - hosts_.flow_count].inbound_bucket;
+    accounting_.inbound_bucket =
+        &throttled_subscribers_[flow_index - hosts_.flow_count].inbound_bucket;
   }
   if (mobile_planner_ && flow.protocol == FlowProtocol::kQuic) {
     return mobile_planner_->plan_handshake(flow);
@@ -391,7 +392,7 @@ bool PacketStream::plan_signature(Flow& flow) {
       PayloadPool::get_signature_middle(random_.generate_below(kPlantedRuleCount));
   train_.add_data(flow, kShape, middle - byte_count);
   train_.add_data(flow, kShape, middle);
-  notes_.last_packet_counter = &counters_.signature_count;
+  accounting_.last_packet_counter = &counters_.signature_count;
   next_signature_packet_count_ += kPacketsPerSignature;
   return true;
 }
@@ -417,7 +418,7 @@ void PacketStream::plan_throttled_train() {
     add_data(flow, kOutbound, kRequestBytes);
   }
   while (train_.get_size() < length) add_data(flow, kInbound, kFullPacketBytes);
-  notes_.inbound_bucket = &subscriber.inbound_bucket;
+  accounting_.inbound_bucket = &subscriber.inbound_bucket;
 }
 
 // Nothing answers a probe.
@@ -428,7 +429,7 @@ void PacketStream::plan_outbound_probe() {
   Flow flow = make_flow({.subscriber_index = scanner.index, .is_ipv6 = scanner.is_ipv6});
   flow.remote_port = kScannedPorts[random_.generate_below(kScannedPorts.size())];
   train_.add_segment(flow, kOutbound, kTcpSyn);
-  notes_.last_packet_counter = &counters_.probe_count;
+  accounting_.last_packet_counter = &counters_.probe_count;
 }
 
 // The scanner depends only on the time, so it sweeps the addresses of all partitions at once.
@@ -441,7 +442,7 @@ void PacketStream::plan_inbound_probe() {
       hosts_.public_addresses[random_.generate_below(hosts_.public_addresses.size())];
   flow.public_port = kScannedPorts[random_.generate_below(kScannedPorts.size())];
   train_.add_segment(flow, kInbound, kTcpSyn);
-  notes_.last_packet_counter = &counters_.probe_count;
+  accounting_.last_packet_counter = &counters_.probe_count;
 }
 
 // The new initial sequence number makes it a new connection on the same ports.
@@ -449,7 +450,7 @@ void PacketStream::plan_inbound_attempt(std::uint32_t flow_index) {
   Flow& flow = flows_[flow_index];
   train_.add_segment(flow, kInbound, kTcpSyn);
   train_.add_segment(flow, kOutbound, kTcpSyn | kTcpAck);
-  notes_.last_packet_counter = &counters_.new_flow_count;
+  accounting_.last_packet_counter = &counters_.new_flow_count;
 }
 
 void PacketStream::add_data(Flow& flow, Direction direction, std::uint16_t ip_byte_count) {

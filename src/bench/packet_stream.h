@@ -121,7 +121,7 @@ class PacketStream {
   };
 
   // What the packets of the train count for, once they are written.
-  struct TrainNotes {
+  struct TrainAccounting {
     std::uint64_t* last_packet_counter = nullptr;
     TokenBucket* inbound_bucket = nullptr;
   };
@@ -134,13 +134,13 @@ class PacketStream {
   void count_packet(const PacketSpec& spec) {
     ++counters_.packet_count;
     counters_.byte_count += spec.ip_byte_count;
-    if (notes_.last_packet_counter && train_.is_empty()) {
-      ++*notes_.last_packet_counter;
+    if (accounting_.last_packet_counter && train_.is_empty()) {
+      ++*accounting_.last_packet_counter;
       if (!remote_hosts_with_gaps_.empty()) count_signature_after_gap();
     }
-    if (notes_.inbound_bucket && spec.direction == Direction::kInbound) [[unlikely]] {
+    if (accounting_.inbound_bucket && spec.direction == Direction::kInbound) [[unlikely]] {
       counters_.over_limit_count +=
-          !notes_.inbound_bucket->try_take(spec.ip_byte_count, next_time_);
+          !accounting_.inbound_bucket->try_take(spec.ip_byte_count, next_time_);
     }
   }
   void count_signature_after_gap();
@@ -169,7 +169,7 @@ class PacketStream {
   Random random_;
   Train train_;
   std::optional<MobilePlanner> mobile_planner_;
-  TrainNotes notes_;
+  TrainAccounting accounting_;
   StreamCounters counters_;
 
   Time rate_start_;

@@ -38,7 +38,8 @@ void GatewayReporter::run_for(Duration duration) {
   });
   MonotonicTime now = get_monotonic_time();
   for (const MonotonicTime end = now + duration; now < end; now = get_monotonic_time()) {
-    if (reports_.take_turn(now)) transport_.send_message(reports_.get_controller(), make_report());
+    if (reports_.try_start_report(now))
+      transport_.send_message(reports_.get_controller(), make_report());
     transport_.run_once(receiver, end - now);
   }
 }

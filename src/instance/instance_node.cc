@@ -111,7 +111,7 @@ MonotonicTime InstanceNode::poll(MonotonicTime now) {
       spdlog::debug("discarding a datagram: {}", error.what());
     }
   }
-  if (context_.loader.poll()) reports_.note_change();
+  if (context_.loader.poll()) reports_.record_change();
   if (context_.shard_links) context_.shard_links->poll_members(shards_, now);
   for (const GroupId& shard : shards_) {
     if (context_.tunnels.is_in_use()) context_.shard_links->monitor_link(shard);
@@ -121,7 +121,7 @@ MonotonicTime InstanceNode::poll(MonotonicTime now) {
       now + (std::exchange(has_leader_input_, false) ? kActivePollInterval : kPollInterval);
   for (auto& [partition, cache] : caches_) deadline = std::min(deadline, cache.poll());
   deadline = std::min(deadline, context_.shard_requests.poll(now));
-  if (reports_.take_turn(now))
+  if (reports_.try_start_report(now))
     context_.transport.send_message(reports_.get_controller(), make_report());
   return std::min(deadline, context_.tunnels.poll(context_.peers, now));
 }
@@ -185,7 +185,7 @@ void InstanceNode::handle_control_message(const NodeId& from, ByteView message) 
       [&](const LoadSegment& command) {
         if (!is_own_cluster(command.cluster_id)) return;
         context_.loader.start_load(command);
-        reports_.note_change();
+        reports_.record_change();
       },
       [&](const UnloadSegment& command) {
         const auto is_in_use = [](const auto& cache) { return cache.second.is_loaded(); };
@@ -195,7 +195,7 @@ void InstanceNode::handle_control_message(const NodeId& from, ByteView message) 
       [&](const ClearLoadError& command) {
         if (!is_own_cluster(command.cluster_id)) return;
         context_.loader.clear_error(command.version);
-        reports_.note_change();
+        reports_.record_change();
       });
 }
 
@@ -210,7 +210,7 @@ void InstanceNode::update_routes(const UpdateRoutes& command) {
     }
   }
   for (const GroupRoute& route : command.routes) shards_.push_back(route.group);
-  reports_.note_change();
+  reports_.record_change();
 }
 
 void InstanceNode::join_cluster(const ClusterLayout& layout) {
@@ -221,10 +221,10 @@ void InstanceNode::join_cluster(const ClusterLayout& layout) {
     context_.locator.emplace(context_.transport, layout.cluster_id);
     context_.shard_links.emplace(context_.peers, *context_.locator);
     join_error_.clear();
-    reports_.note_change();
+    reports_.record_change();
   } catch (const InputError& error) {
     if (std::exchange(join_error_, error.what()) == error.what()) return;
-    reports_.note_change();
+    reports_.record_change();
     spdlog::error("cannot join cluster {:016x}: {}", layout.cluster_id, error.what());
   }
 }

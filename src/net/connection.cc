@@ -27,7 +27,7 @@ void Connection::queue_message(const MessageBuffer& message) {
                 message);
 }
 
-bool Connection::owes_receipt() const {
+bool Connection::is_acknowledgement_due() const {
   return read_byte_count_ - reported_byte_count_ >= kMaxUnreportedBytes;
 }
 

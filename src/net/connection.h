@@ -31,7 +31,7 @@ class Connection {
   void queue_message(const MessageBuffer& message);
 
   // Returns true if the peer needs a frame, even an empty one, to learn what has been read.
-  bool owes_receipt() const;
+  bool is_acknowledgement_due() const;
 
   // Writes as much as the socket accepts. Returns false if the connection failed.
   bool flush() { return writer_.flush(); }

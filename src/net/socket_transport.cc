@@ -354,7 +354,7 @@ void SocketTransport::receive_messages(Link& link, Node& node, MonotonicTime now
   });
   input_owner_ = nullptr;
   if (!is_open) close_link(link, true);
-  if (!link.is_closed && link.connection.owes_receipt()) queue_message(link, {});
+  if (!link.is_closed && link.connection.is_acknowledgement_due()) queue_message(link, {});
 }
 
 void SocketTransport::handle_link_message(Link& link, ByteView message, Node& node,

@@ -14,20 +14,20 @@ class ReportSchedule {
   explicit ReportSchedule(Duration interval) : interval_(interval) {}
 
   void set_controller(const NodeId& controller) {
-    if (std::exchange(controller_, controller) != controller) note_change();
+    if (std::exchange(controller_, controller) != controller) record_change();
   }
   const NodeId& get_controller() const { return controller_; }
 
   void set_min_interval(Duration min_interval) {
     min_interval_ = std::clamp(min_interval, Duration::zero(), kMaxReportInterval);
-    note_change();
+    record_change();
   }
   Duration get_min_interval() const { return min_interval_; }
 
-  void note_change() { has_changed_ = true; }
+  void record_change() { has_changed_ = true; }
 
   // Returns true if the caller must send a report now.
-  bool take_turn(MonotonicTime now) {
+  bool try_start_report(MonotonicTime now) {
     const Duration delay =
         has_changed_ ? std::max(std::min(kChangeDelay, interval_), min_interval_ / kChangeDivisor)
                      : std::max(interval_, min_interval_);

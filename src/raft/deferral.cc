@@ -15,7 +15,7 @@ constexpr int kDeferralFactor = 16;
 
 }  // namespace
 
-void Raft::note_round_trip(Follower& follower, MonotonicTime now) {
+void Raft::record_round_trip(Follower& follower, MonotonicTime now) {
   if (!follower.sample || follower.match_index < follower.sample->index) return;
   const Duration elapsed = now - follower.sample->time;
   follower.round_trip_time =

@@ -278,7 +278,7 @@ class Raft {
   void offer_snapshot(Follower& follower, MonotonicTime now);
 
   // deferral.cc
-  static void note_round_trip(Follower& follower, MonotonicTime now);
+  static void record_round_trip(Follower& follower, MonotonicTime now);
   Duration get_shortest_round_trip() const;
   MonotonicTime select_deferred_followers(MonotonicTime now);
   void advance_deferred_index();

@@ -78,7 +78,7 @@ void Raft::handle(const NodeId& from, const AppendResponse& response, MonotonicT
   if (response.attempt != follower->attempt || response.match_index > get_last_index()) return;
   if (response.status == AppendStatus::kAccepted) {
     handle_acceptance(*follower, response.match_index);
-    note_round_trip(*follower, now);
+    record_round_trip(*follower, now);
   } else {
     handle_rejection(*follower, response);
   }

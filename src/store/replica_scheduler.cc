@@ -48,9 +48,9 @@ MonotonicTime ReplicaScheduler::poll() {
   if (have_links_changed()) activate_all();
   const bool is_heartbeat = std::exchange(heartbeat_count_, store_.peers.get_heartbeat_count()) !=
                             store_.peers.get_heartbeat_count();
-  store_.is_standby_turn = now >= next_standby_turn_;
-  if (store_.is_standby_turn) {
-    next_standby_turn_ = now + store_.deferral_interval;
+  store_.is_standby_update_due = now >= next_standby_update_time_;
+  if (store_.is_standby_update_due) {
+    next_standby_update_time_ = now + store_.deferral_interval;
     store_.snapshots.expire_offers(now);
   }
   MonotonicTime deadline = MonotonicTime::max();
@@ -58,7 +58,8 @@ MonotonicTime ReplicaScheduler::poll() {
     if (now >= entry.deadline || (is_heartbeat && now < entry.active_end)) {
       store_.has_standby_backlog = false;
       entry.deadline = entry.replica->poll();
-      if (store_.has_standby_backlog) entry.deadline = std::min(entry.deadline, next_standby_turn_);
+      if (store_.has_standby_backlog)
+        entry.deadline = std::min(entry.deadline, next_standby_update_time_);
     }
     deadline = std::min(deadline, entry.deadline);
   }

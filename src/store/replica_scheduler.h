@@ -50,7 +50,7 @@ class ReplicaScheduler {
   std::map<GroupId, std::size_t> indexes_;  // Into entries_.
   std::vector<FailedLink> failed_links_;
   std::uint64_t heartbeat_count_ = 0;
-  MonotonicTime next_standby_turn_;
+  MonotonicTime next_standby_update_time_;
 };
 
 }  // namespace chainkeeper

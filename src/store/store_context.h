@@ -57,7 +57,7 @@ struct StoreContext {
   // Standbys are not urgent, so all of them get their deltas together, as often as a deferred
   // follower gets entries.
   Duration deferral_interval = kMinDeferralInterval;
-  bool is_standby_turn = false;
+  bool is_standby_update_due = false;
   bool has_standby_backlog = false;
 
   ParsedBatch scratch_batch;

@@ -92,7 +92,7 @@ MonotonicTime StoreNode::poll(MonotonicTime now) {
   store_.clocks.poll(now);
   deadline = std::min(deadline, replicas_.poll());
   store_.remote_links.poll(now);
-  if (store_.reports.take_turn(now)) {
+  if (store_.reports.try_start_report(now)) {
     store_.transport.send_message(store_.reports.get_controller(), make_report());
   }
   return std::min(deadline, store_.tunnels.poll(store_.peers, now));
@@ -247,7 +247,7 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
           document_ = std::move(document);
         }
       });
-  if (is_command) return store_.reports.note_change();
+  if (is_command) return store_.reports.record_change();
   dispatch(
       message, [&](const RequestReport&) { store_.transport.send_message(from, make_report()); },
       [&](const RequestDocument&) { store_.transport.send_message(from, document_); },

@@ -69,7 +69,7 @@ void Cluster::restore(const SnapshotMap& snapshots, ConfigVersion version, const
   start_traffic();
 }
 
-void Cluster::note_fault(Duration duration) {
+void Cluster::record_fault(Duration duration) {
   fault_end_time_ = std::max(fault_end_time_, scheduler_.get_time() + duration);
 }
 
@@ -325,9 +325,9 @@ bool Cluster::can_lose_etcd() const {
   return std::ranges::count_if(stores_, is_holder) > settings_.replica_count / 2;
 }
 
-void Cluster::note_data_loss() {
+void Cluster::record_data_loss() {
   settings_.allows_lost_outcomes = true;
-  oracle_->note_data_loss();
+  oracle_->record_data_loss();
   poll_caches();
 }
 

@@ -36,7 +36,7 @@ class Cluster {
   // Ends all faults and restarts the dead processes.
   void heal();
   // Progress is required only after the last fault, so no timeout starts within `duration`.
-  void note_fault(Duration duration);
+  void record_fault(Duration duration);
 
   // Heals the cluster, and requires that every outstanding record gets its outcome, that full
   // redundancy returns, that new traffic passes every partition, and that every warm cache equals
@@ -90,7 +90,7 @@ class Cluster {
 
   // Ends the checks that hold only while no group has lost committed state. In their place, caches
   // are compared with the stored state from now on.
-  void note_data_loss();
+  void record_data_loss();
 
   void set_sending(bool is_sending);
   // Steps the wall clock that store nodes read, or the capture clock of the edges.

@@ -62,7 +62,7 @@ void FaultInjector::destroy_majority() {
   spdlog::info("leave {} replicas of {}", survivor_count,
                cluster_.get_layout().format_group(group));
   ++fault_count_;
-  cluster_.note_data_loss();
+  cluster_.record_data_loss();
   for (const NodeId& voter : voters) network_.kill(*network_.find_process(voter));
   cluster_.heal();
 
@@ -316,7 +316,7 @@ std::string FaultInjector::kill_and_restart(Process& process, std::function<void
 Duration FaultInjector::draw_duration() {
   const Duration limit = random_.draw_element({10ms, 100ms, 100ms, 400ms, 1500ms});
   const Duration duration = random_.draw_between(1ms, limit * time_scale_);
-  cluster_.note_fault(duration);
+  cluster_.record_fault(duration);
   return duration;
 }
 

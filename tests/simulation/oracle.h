@@ -25,7 +25,7 @@ class Oracle {
   void add_unanswered_record(std::uint32_t partition) { ++partitions_[partition].unanswered_count; }
 
   // Allows sequences to repeat, as they may after a group has lost committed state.
-  void note_data_loss() { is_history_intact_ = false; }
+  void record_data_loss() { is_history_intact_ = false; }
 
   // Returns the build of the instances that were last sent a record for `function`.
   BuildId get_build(const std::string& function, std::uint32_t partition,

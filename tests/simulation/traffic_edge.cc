@@ -53,7 +53,7 @@ MonotonicTime TrafficEdge::poll(MonotonicTime now) {
     send_burst();
   }
   get_client().flush();
-  if (reports_.take_turn(now)) {
+  if (reports_.try_start_report(now)) {
     transport_.send_message(
         reports_.get_controller(),
         NodeReport{.role = NodeRole::kGateway,

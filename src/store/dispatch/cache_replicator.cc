@@ -8,7 +8,7 @@ namespace {
 
 constexpr BatchIndex kMaxUnconfirmedDeltaCount = 2048;
 // A standby that is behind must keep time for its active partitions. It gets deltas at twice the
-// rate of commits, and this much more in each turn.
+// rate of commits, and this much more in each update.
 constexpr std::size_t kCatchUpBytes = std::size_t{16} << 10U;
 // Each open snapshot makes the store copy the pages that change, so few are open at once.
 constexpr std::size_t kMaxSnapshotCount = 3;
@@ -99,7 +99,7 @@ void CacheReplicator::poll(bool is_active, bool is_urgent) {
         snapshot_, is_urgent ? 1 : context_.state.get_retained_growth() - snapshot_growth_);
   }
   if (is_warm() && followed_ < checkpoint) {
-    if (is_active || context_.store.is_standby_turn) send_deltas(!is_active && !is_urgent);
+    if (is_active || context_.store.is_standby_update_due) send_deltas(!is_active && !is_urgent);
     context_.store.has_standby_backlog |= followed_ < checkpoint;
   }
 }
@@ -107,7 +107,7 @@ void CacheReplicator::poll(bool is_active, bool is_urgent) {
 void CacheReplicator::set_state(State state) {
   if (std::exchange(state_, state) == state) return;
   progress_time_ = context_.store.now;
-  context_.store.reports.note_change();
+  context_.store.reports.record_change();
 }
 
 void CacheReplicator::send_snapshot(bool is_urgent) {

@@ -21,8 +21,8 @@ constexpr Duration kReturnTimeout = 60s;
 
 }  // namespace
 
-void CrashTracker::note_failure(const NodeId& instance, BatchIndex first_batch,
-                                BatchIndex last_batch) {
+void CrashTracker::record_failure(const NodeId& instance, BatchIndex first_batch,
+                                  BatchIndex last_batch) {
   if (first_batch > last_batch) return;
   first_batch_ = first_batch;
   if (crash_count_ == 0) last_batch_ = last_batch;
@@ -32,7 +32,7 @@ void CrashTracker::note_failure(const NodeId& instance, BatchIndex first_batch,
   if (has_alarm()) count_crash(failed);
 }
 
-void CrashTracker::note_result(BatchIndex batch) {
+void CrashTracker::record_result(BatchIndex batch) {
   first_batch_ = batch + 1;
   if (batch != last_batch_) return;
   failed_instances_.clear();
@@ -42,7 +42,7 @@ void CrashTracker::note_result(BatchIndex batch) {
 
 // Suspensions that ended while there was no instance would not separate the partitions. Two crashes
 // can be a coincidence, which must not delay the replacement.
-void CrashTracker::note_replacement() {
+void CrashTracker::record_replacement() {
   if (crash_count_ > kSuspendingCrashCount) suspension_start_ = context_.store.now;
 }
 
@@ -109,7 +109,7 @@ void CrashTracker::suspend() {
   suspension_ =
       base + base * static_cast<int>(mix_hash(context_.partition, crash_count_) % 128) / 128;
   suspension_start_ = context_.store.now;
-  context_.store.reports.note_change();
+  context_.store.reports.record_change();
   spdlog::error("partition {} is suspended for {} ms: {}", context_.partition, suspension_ / 1ms,
                 describe_crashes());
   const auto& save = context_.store.options.save_suspended_batch;
@@ -122,7 +122,7 @@ void CrashTracker::suspend() {
 
 void CrashTracker::end_suspension() {
   suspension_ = {};
-  context_.store.reports.note_change();
+  context_.store.reports.record_change();
 }
 
 }  // namespace chainkeeper

@@ -17,10 +17,10 @@ class CrashTracker {
       : context_(context), segment_index_(segment_index) {}
 
   // The active `instance` failed or stalled without returning `first_batch` to `last_batch`.
-  void note_failure(const NodeId& instance, BatchIndex first_batch, BatchIndex last_batch);
-  void note_result(BatchIndex batch);
+  void record_failure(const NodeId& instance, BatchIndex first_batch, BatchIndex last_batch);
+  void record_result(BatchIndex batch);
   // An instance has become active after a time without one.
-  void note_replacement();
+  void record_replacement();
   void handle_disconnect(const NodeId& peer);
   void poll();
 

@@ -75,7 +75,7 @@ void Dispatcher::handle_halt(const HaltPartition& halt) {
   if (!halt_reason_.empty()) return;
   halt_reason_ = "halted: " + halt.reason;
   spdlog::error("partition {} is {}", context_.partition, halt_reason_);
-  context_.store.reports.note_change();
+  context_.store.reports.record_change();
 }
 
 void Dispatcher::handle_disconnect(const NodeId& peer) {

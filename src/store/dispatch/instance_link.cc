@@ -146,7 +146,7 @@ MonotonicTime InstanceLink::get_next_probe_time(BatchIndex accepted_batch) const
   if (health_.awaits_answer()) return last_time + kStandbyProbeTimeout;
   // A probe shares a write with the deltas, if there are any.
   const Duration turn_delay =
-      is_urgent_ || context_.store.is_standby_turn ? 0s : context_.store.deferral_interval;
+      is_urgent_ || context_.store.is_standby_update_due ? 0s : context_.store.deferral_interval;
   return last_time + turn_delay +
          std::max(InstanceHealth::kProbeInterval,
                   is_urgent_ ? 0s : 2 * context_.store.deferral_interval);

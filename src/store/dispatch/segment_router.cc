@@ -115,7 +115,7 @@ void SegmentRouter::update_links() {
       link->detach();
     }
   }
-  context_.store.reports.note_change();
+  context_.store.reports.record_change();
 }
 
 // Requires a warm active instance.
@@ -194,7 +194,7 @@ void SegmentRouter::end_hedge() {
 void SegmentRouter::penalize_link(InstanceLink& link) {
   link.penalize();
   if (link.has_unfinished_batches()) {
-    crashes_.note_failure(link.get_id(), accepted_batch_ + 1, dispatched_batch_);
+    crashes_.record_failure(link.get_id(), accepted_batch_ + 1, dispatched_batch_);
   }
 }
 
@@ -221,7 +221,7 @@ InstanceLink* SegmentRouter::find_replacement() const {
 
 void SegmentRouter::switch_to(InstanceLink* link) {
   if (link == active_) return;
-  if (active_ == nullptr) crashes_.note_replacement();
+  if (active_ == nullptr) crashes_.record_replacement();
   if (active_ != nullptr) active_->deactivate();
   active_ = link;
   if (active_ != hedge_) {
@@ -229,7 +229,7 @@ void SegmentRouter::switch_to(InstanceLink* link) {
     if (active_ != nullptr) active_->activate(accepted_batch_);
   }
   hedge_ = nullptr;
-  context_.store.reports.note_change();
+  context_.store.reports.record_change();
 }
 
 std::uint64_t SegmentRouter::count_uncommitted_records() const {

@@ -22,7 +22,7 @@ class SegmentRouter {
 
   // The last batch for which the leader has this segment's result.
   BatchIndex get_accepted_batch() const { return accepted_batch_; }
-  void accept_result() { crashes_.note_result(++accepted_batch_); }
+  void accept_result() { crashes_.record_result(++accepted_batch_); }
 
   // Returns the last batch whose deltas no instance needs.
   BatchIndex get_followed_batch() const;

@@ -66,7 +66,7 @@ MonotonicTime PartitionLeader::poll() {
   if (!stall_start_ && checkpoint < context_.state.get_stamped().batch) {
     stall_start_ = context_.store.now;
   }
-  if (context_.store.is_standby_turn) context_.state.apply_deferred_deltas();
+  if (context_.store.is_standby_update_due) context_.state.apply_deferred_deltas();
   context_.store.has_standby_backlog |= context_.state.has_deferred_deltas();
   const MonotonicTime edge_deadline = edges_.poll();
   if (!proposed_shard_generations_.empty()) {

@@ -170,7 +170,7 @@ MonotonicTime Replica::poll() {
   report_log_growth();
   if (download_ && download_->fetcher.has_failed(store_.now)) download_.reset();
   if (download_) deadline = std::min(deadline, download_->fetcher.poll(store_.now));
-  note_changes();
+  record_changes();
   return deadline;
 }
 
@@ -345,10 +345,10 @@ void Replica::propose_shard_entry(const NodeId& requester,
   last_shard_entry_time_ = store_.now;
 }
 
-void Replica::note_changes() {
+void Replica::record_changes() {
   const std::tuple status{leading_term_, raft_.is_empty(), raft_.get_membership().index,
                           raft_.is_membership_stable()};
-  if (std::exchange(reported_status_, status) != status) store_.reports.note_change();
+  if (std::exchange(reported_status_, status) != status) store_.reports.record_change();
 }
 
 }  // namespace chainkeeper

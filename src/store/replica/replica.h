@@ -112,7 +112,7 @@ class Replica final : private RaftHost {
   void expire_shard_clients();
   void announce_shard_leader();
   void report_log_growth();
-  void note_changes();
+  void record_changes();
 
   StoreContext& store_;
   GroupId group_;

@@ -106,7 +106,7 @@ TEST_F(ChainChangeTest, RecoversFromASurvivorThatMissedARemoval) {
   start_reload();
   cluster.wait_until("the removal", [&] { return cluster.get_layout().functions.size() == 2; });
 
-  cluster.note_data_loss();
+  cluster.record_data_loss();
   for (const std::size_t index : {0, 1}) cluster.get_network().kill(*cluster.get_stores()[index]);
   cluster.heal();
   cluster.recover_lost_groups();

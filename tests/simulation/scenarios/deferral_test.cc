@@ -55,7 +55,7 @@ TEST_F(DeferralTest, NextLeaderNeedsNoRecordsThatWereRemoved) {
 TEST_F(DeferralTest, RecoveryFromTheDeferredFollowerDiscardsBatchesWithoutRecords) {
   Cluster& cluster = start_cluster();
   const std::size_t survivor_index = get_store_index(wait_for_incomplete_follower(cluster));
-  cluster.note_data_loss();
+  cluster.record_data_loss();
   for (std::size_t index = 0; std::cmp_less(index, settings.store_count); ++index) {
     if (index != survivor_index) cluster.start_store(index);
   }

@@ -21,7 +21,7 @@ class ShardRecoveryTest : public Scenario {
     ASSERT_GT(get_partition_report(0).segments.back().pending_record_count, 0);
     cluster.set_sending(false);
     cluster.run_for(10ms);
-    cluster.note_data_loss();
+    cluster.record_data_loss();
     std::vector<HostedReplica> majority = cluster.list_replicas(shard);
     majority.resize(majority.size() / 2 + 1);
     for (const HostedReplica& replica : majority) {

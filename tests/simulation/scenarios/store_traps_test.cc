@@ -94,7 +94,7 @@ TEST_F(StoreTrapTest, LateInitDoesNotBootstrapRestartedNodes) {
                                     layout.initial_config_version,
                                     /*snapshot_source=*/{},
                                     layout.get_chain()};
-  cluster.note_data_loss();
+  cluster.record_data_loss();
   const std::array restarted{&cluster.start_store(0), &cluster.start_store(1)};
   for (const Process* store : restarted) {
     cluster.send_command(*store, JoinCluster{layout});

@@ -115,7 +115,7 @@ TEST_F(UpgradeTest, HaltsUntilRecoverAfterTheLossOfABuildWithOtherOperations) {
     return status.groups[0].partition && status.groups[0].partition->is_halted;
   });
 
-  cluster.note_data_loss();
+  cluster.record_data_loss();
   ASSERT_EQ(cluster.call_controller(RecoverRequest{{{kFirstPartition, 0}}}).code,
             ReplyCode::kAccepted);
   cluster.require_progress();
