@@ -52,6 +52,8 @@ At 1 Mpps a machine sent 18 MB/s, of which the log was 17.6 and deltas and egres
 | Handovers from descheduled nodes; unverified | None | 0.8: 541 ms |
 | Those handovers off on one-CPU machines, fewer heartbeats by default; unverified | 1.0: 172 ms | 1.1: 256 ms |
 
+At 369be73 and 0.42 Mpps, two power losses delayed packets by 382 and 169 ms in a verified run.
+
 On one core, load alone makes a node wait for the CPU 30 to 69% of the time. That caused 95 handovers in 40 s.
 
 ## An overloaded shard did not recover
@@ -96,3 +98,37 @@ a cluster with 1,000 partitions ticks each once a second. The three were not mea
 A `mobile` run on 60 machines lost 0.2 to 0.8% to shedding that took jitter for overload, and failed verification in
 the scan detector's state. Shedding now follows the path's normal delay, and the generators' verifiers, which had
 assumed a capture clock, were corrected.
+
+## A thousand machines
+
+831 one-core hosts, three 8-core shard hosts, 164 generators, 816 partitions and 4 M flows. The fault schedule was
+ten power losses, a 20% move and one domain's cut of about 30 s, which the network took up to 25 s to install.
+**No run with that schedule was verified.** These are all the runs. From the second on, the nodes were 45c2f21 with
+the change of f9776f0. From the third on, the shard hosts had `--failure-timeout 250ms`.
+
+| Run | Traffic | Verification |
+| --- | --- | --- |
+| 1. 45c2f21, 6.25 Mpps for 120 s | Carried 3.6 Mpps from the first second, and lost 305 M packets before the stamp | Stopped at 54% of 459 M packets, after 4 minutes |
+| 2. No fault; 4, 6.25 and 7.5 Mpps for 8 s each | No loss. p99 1,493, 621 and 512 ms, with wrong shard failovers in the first two | Verified: 162 M packets in 42 s |
+| 3 and 4 | Ended by a reset of a generator's connection, without a result | None |
+| 5. Faults, 120 s | No loss. Median 109 ms, p99 1,544, longest 3,880 | The same reset, before it began |
+| 6. Faults, 96 s; coordinator and generators with the change of f76cd1c | No loss. Median 105 ms, p99 1,267, longest 6,706 | One partition's snapshot did not arrive in 60 s |
+| 7. The same for 86 s, with the coordinator outside the cut | 43,337 packets lost before the stamp. Median 118 ms, p99 3,355, longest 14,432 | The final state had not arrived after 56 s, when the budget ended |
+
+- **The shard.** An echo test from 80 machines had given 45,000 requests/s on 8 cores. With 816 real peers the leader's
+  machine saturated near 20,000 packets/s each way, while its store node used a third of a core and one sampled host
+  was 17% busy. Spacing of 60 ms also pushed waits over the 100 ms that starts link checks, whose handovers resent
+  every open request. Both limits now grow with the clients. The leader still sends 70 MB/s at 6.25 Mpps, because an
+  operation takes about 100 B in the log. Shorter operations, or tokens granted in advance, were not tried.
+  The rehearsal missed this because it had a quarter of the clients and half of the shard's cores.
+- **The resets.** The transport replaces a connection that is unacknowledged for 750 ms, and the coordinator's protocol
+  repeats nothing. One generator's kernel had counted two such aborts. Runs 6 and 7 kept those connections, and had no reset.
+- **The missing snapshots are unexplained.** Runs 1 and 2 read the final state in about 25 s. The candidates are the
+  coordinator's tunnel, which reported silent peers; its connections to store nodes, which f76cd1c no longer replaces;
+  and a partition that serves no snapshot after the faults. The rehearsal had the same faults and no such stall.
+- **Delays.** Before any fault, each second's longest delay was 0.4 to 0.9 s, mostly in the same few partitions. During
+  the power losses it was 1.4 to 2.3 s, so their own effect cannot be separated.
+
+What to change next time: fetch every node's log before giving the machines back, which was not done; let generators
+read their own partitions' final state, so that no machine talks to all others; and verify a short run with faults
+at full size before a long one.
