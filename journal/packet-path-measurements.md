@@ -134,3 +134,47 @@ separate      7334  4+ 2.08 2.92 3.9 0; 4.5+ 2.33 3.59 8.5 0; 5+ 2.7 4.46 7.8 0
 
 `shared` may have regressed: a search at the first release ended at 9.29 million operations/s, on another host. No
 undisturbed pair was obtained, and the cause was not looked for.
+
+Two runs of the case `move` of `bench/fault_delays` (`mobile`, 3.2 Mpps, seed 7340, nothing withheld) had p99 38.8 and 6.3 ms.
+Their longest delays were 36 and 10 ms in the move's first second, and 65 and 13 ms afterwards. A timeout ended the third.
+
+## Faults: 6a9e807
+
+Each row is one `bench/fault_delays --nodes 10 --count 5 --cases CASE -- --workload mobile --rate 3200000 --seed N`,
+with `--count 2` for throttles. Ten faults each were planned. The rate is 70% of 4.6 Mpps, the best trial of `mobile`,
+and 80% of the 4.0 that always held. A killed node restarts after 1 s. Delays are in ms.
+
+| Case | Seed | p50; p99 | Longest in each fault's first second | From then until the next fault | Lost | Failovers; hedges | Withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `kill-store` | 7400 | 1.6; 19.8 | 40, 17, 11, 18, 17 | 478, 124, 58, 24, 23 | **80,669** | 5; 32 | 0.4% |
+| `kill-instance` | 7401 | 1.6; 28.2 | 45, 46, 58, 36, 33 | 72, 144, 34, 45, 50 | 0 | 5; 18 | 0.1% |
+| `pause-store` | 7402 | 1.4; 2.1 | 65, 67, 68, 70, 73 | <5, <5, 7, 5, <5 | 0 | 6; 2 | 0.0% |
+| `pause-instance` | 7403 | 1.5; 11.3 | 13, 13, 7, 29, 34 | 14, 30, <5, 14, 36 | 0 | 5; 11 | 0.0% |
+| `isolate-store` | 7420 | 1.4; 2.1 | 69, 67, 67, 71, 76 | <5, 7, <5, <5, 6 | 0 | 5; 3 | 0.0% |
+| `isolate-instance` | 7421 | 1.3; 6.6 | 6, 6, 12, 16, 63 | 12, <5, <5, 8, <5 | 0 | 5; 5 | 0.0% |
+
+| Case | Seed | p50; p99; longest | Longest in the first 2 s | In the next 2 s; share above 5 ms | Lost | Failovers; hedges | Withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `random-pauses` | 7410 | 1.6; 10.9; 27.9 | | | 0 | 0; 143 | 0.1% |
+| `throttle-store-10` | 7412 | 1.5; 3.0; 268 | 268, 232 | 16, 6; 0.20% | 0 | 0; 0 | 0.0% |
+| `throttle-instance-10` | 7413 | 1.4; 5.1; 17.3 | 11, 11 | 11, 11; 1.78% | 0 | 0; 9 | 0.0% |
+
+A failover must lose nothing, so the first row is a fault. The packets were lost before the stamp, which is why the run
+was verified. The longest delay came after the first restart, so shedding during the repair is a guess; it was not traced.
+
+`bench --workload mobile --seed 7411 --rate 3200000 --duration 12s --overload text --overload-rate 1523810` had no
+failover and no unintended drop, with 0.2% withheld. It is far worse than the runs with one partition in `overload.md`.
+
+| Traffic | Packets | Lost | p50; p99; longest, ms |
+| --- | --- | --- | --- |
+| Added | 13,627,260 | 76.5% | 9.6; 133; 155 |
+| Others, before | 4,799,999 | 0 | 1.6; 2.2; 6.3 |
+| During | 28,799,606 | **5.48%** | 9.8; 134; 155 |
+| The next second | 3,199,976 | 0.79% | 1.7; 52; 126 |
+| After | 1,600,001 | 0 | 1.6; 2.4; 3.8 |
+
+`operator` through the kill and the move, for 4 s with seed 7422, gave `6.25- 1.66 13.8 31.2 0`, with one failover and no loss.
+Two faults weigh five times as much in the p99 of 4 s as in that of the defined 20 s, which was not run.
+
+Not run on these machines: throttles to 50%, a reload, the overloads `packets` and `flows`, ten minutes without faults,
+and the baselines d259490, `--in-process` and Redis.
