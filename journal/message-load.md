@@ -126,6 +126,7 @@ the change of f9776f0. From the third on, the shard hosts had `--failure-timeout
 - **The missing snapshots are unexplained.** Runs 1 and 2 read the final state in about 25 s. The candidates are the
   coordinator's tunnel, which reported silent peers; its connections to store nodes, which f76cd1c no longer replaces;
   and a partition that serves no snapshot after the faults. The rehearsal had the same faults and no such stall.
+  Test the second first: only the runs with f76cd1c stalled, and TCP stays silent for about as long as a cut lasted.
 - **Delays.** Before any fault, each second's longest delay was 0.4 to 0.9 s, mostly in the same few partitions. During
   the power losses it was 1.4 to 2.3 s, so their own effect cannot be separated.
 

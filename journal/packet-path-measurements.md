@@ -132,8 +132,19 @@ shared        7333  8- 5.37 8.72 11.3 0; 9.5- 12.8 49.8 62 0; 11- 18.9 37.2 48.5
 separate      7334  4+ 2.08 2.92 3.9 0; 4.5+ 2.33 3.59 8.5 0; 5+ 2.7 4.46 7.8 0
 ```
 
-`shared` may have regressed: a search at the first release ended at 9.29 million operations/s, on another host. No
-undisturbed pair was obtained, and the cause was not looked for.
+`shared` has regressed. These are medians in ms, from two alternating rounds of 1 s on an idle Zen 5 machine:
+
+| Operations/s | 8ec9552 | 87149f9 | The same with `--flush-interval 250us` |
+| --- | --- | --- | --- |
+| 10 million | 2.0, 2.0 | 4.1, 4.1 | 3.9, 3.6 |
+| 13 million | 3.4, 3.5 | 47, 41; both disturbed | 27, 17 |
+
+So the longer flush interval is not the cause. `ShardRequestSender` spaces writes once a round trip exceeds 4 ms, and a
+busy leader's queue looks like that. This could explain the second row, but hardly the first. It was not tested.
+
+On that machine, a6e3344 and 87149f9 also ran 6.25 Mpps of `operator` in one layout (12 partitions, 6 threads, 750 µs).
+They took 2,127, 2,272 and 2,068 ns per packet, and 2,036, 2,131 and 2,120. So sessions, chain changes, builds and TLS cost
+no more than the tuning gained, and the higher rate comes from the layout.
 
 Two runs of the case `move` of `bench/fault_delays` (`mobile`, 3.2 Mpps, seed 7340, nothing withheld) had p99 38.8 and 6.3 ms.
 Their longest delays were 36 and 10 ms in the move's first second, and 65 and 13 ms afterwards. A timeout ended the third.
