@@ -56,7 +56,7 @@ chainkeeper_embed_bpf_program(gateway gateway/xdp_filter.bpf.c)
 
 chainkeeper_add_module(control control chainkeeper_edge PkgConfig::httplib absl::strings)
 
-chainkeeper_add_module(monitoring monitoring chainkeeper_protocol PkgConfig::httplib absl::strings)
+chainkeeper_add_module(monitoring monitoring chainkeeper_protocol absl::strings)
 
 chainkeeper_add_module(collector collector chainkeeper_edge absl::time)
 

@@ -3,9 +3,11 @@
 #include <cstdio>
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <CLI/CLI.hpp>
 
 #include "chainkeeper/config.h"
+#include "cli/output.h"
 
 namespace chainkeeper {
 
@@ -61,22 +63,33 @@ const std::string& Command::get_selected_name() const {
   return find_selected_command().app_.get_name();
 }
 
+int Command::run_selected_command(int argc, const char* const* argv) {
+  try {
+    app_.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app_.exit(error) == 0 ? kExitSuccess : kExitBadInput;
+  }
+  const Command& selected = find_selected_command();
+  if (!selected.subcommands_.empty()) {
+    fmt::print(stderr, "{}", app_.help());
+    return kExitBadInput;
+  }
+  const int status = action_ ? action_() : kExitSuccess;
+  return status == kExitSuccess ? selected.action_() : status;
+}
+
 int Command::run(int argc, const char* const* argv) {
   const auto report_error = [&](const std::exception& error, int exit_status) {
-    fmt::print(stderr, "{}: {}\n", app_.get_name(), error.what());
+    spdlog::default_logger()->flush();
+    // Unlike fmt::print, this does not throw if standard error is unwritable too.
+    std::fputs(fmt::format("{}: {}\n", app_.get_name(), error.what()).c_str(), stderr);
     return exit_status;
   };
   try {
-    app_.parse(argc, argv);
-    const Command& selected = find_selected_command();
-    if (!selected.subcommands_.empty()) {
-      fmt::print(stderr, "{}", app_.help());
-      return kExitBadInput;
-    }
-    const int status = action_ ? action_() : kExitSuccess;
-    return status == kExitSuccess ? selected.action_() : status;
-  } catch (const CLI::ParseError& error) {
-    return app_.exit(error) == 0 ? kExitSuccess : kExitBadInput;
+    const int status = run_selected_command(argc, argv);
+    spdlog::default_logger()->flush();
+    if (status == kExitSuccess) flush_standard_output();
+    return status;
   } catch (const InputError& error) {
     return report_error(error, kExitBadInput);
   } catch (const std::system_error& error) {

@@ -105,7 +105,7 @@ class Command {
   const std::string& get_selected_name() const;
 
   // Parses the arguments, runs the selected subcommand, prints any error, and returns the exit
-  // status.
+  // status. Lost output is an error.
   int run(int argc, const char* const* argv);
 
  private:
@@ -123,6 +123,7 @@ class Command {
                   bool is_repeatable, Parser parse);
 
   const Command& find_selected_command() const;
+  int run_selected_command(int argc, const char* const* argv);
 
   std::unique_ptr<CLI::App> root_app_;
   CLI::App& app_;

@@ -4,18 +4,20 @@
 #include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
+#include "base/json_text.h"
 #include "base/parallel.h"
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
 #include "cli/gateway_reporter.h"
 #include "cli/interface_options.h"
 #include "cli/monitoring_options.h"
-#include "cli/output.h"
 #include "cli/workload_options.h"
 #include "control/cluster_watcher.h"
 #include "gateway/gateway.h"
 #include "gateway/readiness.h"
 #include "launcher/packet_thread.h"
+#include "monitoring/background_log.h"
+#include "monitoring/background_writer.h"
 #include "monitoring/process_metrics.h"
 #include "net/sockets.h"
 
@@ -26,6 +28,7 @@ constexpr Duration kDrainTimeout = 1s;
 constexpr Duration kGatewayPollInterval = 50ms;
 // Longer than a failover in the cluster takes, which must not move routes.
 constexpr Duration kPartitionTimeout = 1s;
+constexpr std::size_t kMaxWaitingReportBytes = std::size_t{1} << 20U;
 
 struct GatewayOptions {
   ClusterOptions cluster;
@@ -96,9 +99,9 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
                options.interfaces.mode, gateway.get_mtu(Side::kInside),
                gateway.get_mtu(Side::kOutside), thread_count);
 
+  BackgroundWriter output(kMaxWaitingReportBytes);
   const auto print_report = [&] {
-    print_json(gateway.build_report(registry));
-    std::fflush(stdout);
+    output.post_text(STDOUT_FILENO, format_json_line(gateway.build_report(registry)) + '\n');
   };
   MonotonicTime report_time = get_monotonic_time();
   while (!is_stop_requested) {
@@ -130,6 +133,10 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
   }
   gateway.drain(kDrainTimeout);
   print_report();
+  if (!output.wait_for_writes(kFinalOutputTimeout)) {
+    spdlog::warn("standard output is not being read, so the last counters are lost");
+  }
+  output.throw_if_failed();
   return kExitSuccess;
 }
 

@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/monitoring_options.h"
 #include "launcher/host_nodes.h"
+#include "monitoring/background_log.h"
 #include "monitoring/json_log.h"
 
 namespace chainkeeper {
@@ -43,6 +44,7 @@ int run_host(const HostCommandOptions& options) {
   forward_flag("--failure-domain",
                options.failure_domain.empty() ? host.name : options.failure_domain, arguments);
   forward_flag("--crash-dir", options.crash_directory, host.store_arguments);
+  start_background_log();
   spdlog::set_formatter(make_json_log_formatter(host.name));
   run_host_nodes(plan_host_nodes(host));
 }

@@ -11,6 +11,7 @@
 
 #include "base/json_text.h"
 #include "chainkeeper/config.h"
+#include "monitoring/background_log.h"
 #include "monitoring/json_log.h"
 #include "net/atomic_file.h"
 
@@ -73,6 +74,7 @@ ReservedName reserve_node_name(const MonitoringOptions& options, std::string_vie
 
 std::unique_ptr<MetricsServer> start_monitoring(const MonitoringOptions& options,
                                                 const std::string& node_name) {
+  start_background_log();
   spdlog::set_formatter(make_json_log_formatter(node_name));
   const std::filesystem::path directory = get_target_directory(options);
   if (!options.listen_address && directory.empty()) return nullptr;

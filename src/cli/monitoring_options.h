@@ -35,7 +35,8 @@ struct ReservedName {
 // directory, returns "ROLE:PID".
 ReservedName reserve_node_name(const MonitoringOptions& options, std::string_view role);
 
-// Switches the log to JSON lines that carry `node_name`. Returns null unless metrics are enabled.
+// Switches the log to JSON lines that carry `node_name`, written in the background. Returns null
+// unless metrics are enabled.
 std::unique_ptr<MetricsServer> start_monitoring(const MonitoringOptions& options,
                                                 const std::string& node_name);
 

@@ -19,6 +19,7 @@
 #include "launcher/interrupt.h"
 #include "launcher/local_etcd.h"
 #include "launcher/packet_thread.h"
+#include "monitoring/background_writer.h"
 #include "monitoring/process_metrics.h"
 #include "store/store_node.h"
 #include "traffic/capture_writer.h"
@@ -29,6 +30,7 @@ namespace {
 // Bounds how long a scrape waits for an idle event loop.
 constexpr Duration kMaxNodeWait = 100ms;
 constexpr Duration kStatusTimeout = 1s;
+constexpr std::size_t kMaxWaitingBatchBytes = std::size_t{64} << 20U;
 
 struct ProcessOptions {
   ClusterOptions cluster;
@@ -186,7 +188,14 @@ int run_store(const ProcessOptions& options, const FunctionRegistry& registry) {
                      [] { return Time(std::chrono::system_clock::now()); }};
   store.holds_only_shards = options.holds_only_shards;
   if (!options.crash_directory.empty()) {
-    store.save_suspended_batch = std::bind_front(save_batch, options.crash_directory);
+    store.save_suspended_batch = [&options, writer = std::make_shared<BackgroundWriter>(
+                                                kMaxWaitingBatchBytes)](
+                                     std::uint32_t partition, BatchIndex batch, ByteView records) {
+      const auto save = std::bind_front(save_batch, options.crash_directory, partition, batch,
+                                        std::vector(records.begin(), records.end()));
+      if (writer->post_write(records.size(), save)) return;
+      spdlog::error("cannot save batch {} of partition {}: the disk is stalled", batch, partition);
+    };
   }
   StoreNode node(transport, registry, std::move(store));
   serve_node(transport, node, etcd, options);

@@ -1,6 +1,8 @@
 #include "cli/output.h"
 
+#include <cerrno>
 #include <cstdio>
+#include <system_error>
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
@@ -10,6 +12,12 @@
 namespace chainkeeper {
 
 void print_json(const Json& value) { fmt::print("{}\n", format_json_line(value)); }
+
+void flush_standard_output() {
+  errno = EIO;  // The cause of an earlier failure is no longer known.
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return;
+  throw std::system_error(errno, std::generic_category(), "cannot write the output");
+}
 
 void print_table(const TextTable& rows) {
   std::vector<std::size_t> widths;

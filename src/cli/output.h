@@ -10,6 +10,9 @@ namespace chainkeeper {
 // Prints `value` as one line of standard output. Invalid UTF-8 becomes U+FFFD.
 void print_json(const Json& value);
 
+// Throws std::system_error if any output so far could not be written.
+void flush_standard_output();
+
 using TextTable = std::vector<std::vector<std::string>>;
 
 // Prints rows in aligned columns.

@@ -4,21 +4,6 @@
 #include "net/cluster_key.h"
 
 namespace chainkeeper {
-namespace {
-
-// Tries each endpoint once.
-template <typename Reader>
-auto read_from_any_endpoint(const EtcdEndpoints& endpoints, const Reader& read) {
-  for (std::size_t attempt = 1;; ++attempt) {
-    try {
-      return read();
-    } catch (const EtcdError&) {
-      if (attempt == endpoints.size()) throw;
-    }
-  }
-}
-
-}  // namespace
 
 std::string compute_key_fingerprint() {
   const std::optional<ClusterKey>& key = get_process_key();
@@ -58,7 +43,7 @@ RunningCluster find_cluster(const EtcdEndpoints& etcd) {
 }
 
 RunningCluster find_cluster(const EtcdEndpoints& etcd, EtcdClient& client) {
-  const auto summary = decode_etcd_value<ClusterSummary>(read_from_any_endpoint(etcd, [&] {
+  const auto summary = decode_etcd_value<ClusterSummary>(read_from_any_endpoint(client, [&] {
     check_key_fingerprint(client);
     return client.read_key(kSummaryKey);
   }));
@@ -83,7 +68,8 @@ bool can_find_cluster(const EtcdEndpoints& etcd, std::uint64_t cluster_id) {
 
 ConfigBundle fetch_config_bundle(const EtcdEndpoints& etcd, ConfigVersion version) {
   EtcdClient client(etcd);
-  return unpack_bundle(read_from_any_endpoint(etcd, [&] { return read_bundle(client, version); }));
+  return unpack_bundle(
+      read_from_any_endpoint(client, [&] { return read_bundle(client, version); }));
 }
 
 LoadedChain load_running_chain(const EtcdEndpoints& etcd, const RunningCluster& cluster,

@@ -87,8 +87,12 @@ ControlReply ControllerClient::call_controller(const OperatorRequest& request) {
 ControlReply ControllerClient::attempt_call(const ControlRequest& request) {
   try {
     if (controller_.is_empty()) {
-      check_key_fingerprint(etcd_);
-      controller_ = decode_etcd_value<NodeId>(etcd_.read_key(kControllerKey)).value_or(NodeId{});
+      // One dead endpoint can take the whole timeout, so an attempt includes the others.
+      const EtcdEntry entry = read_from_any_endpoint(etcd_, [&] {
+        check_key_fingerprint(etcd_);
+        return etcd_.read_key(kControllerKey);
+      });
+      controller_ = decode_etcd_value<NodeId>(entry).value_or(NodeId{});
     }
   } catch (const EtcdError& error) {
     return {.code = ReplyCode::kUnavailable, .reason = error.what()};

@@ -160,6 +160,8 @@ EtcdClient::EtcdClient(const EtcdEndpoints& endpoints) : state_(std::make_unique
 
 EtcdClient::~EtcdClient() = default;
 
+std::size_t EtcdClient::get_endpoint_count() const { return state_->endpoints.size(); }
+
 EtcdEntry EtcdClient::read_key(const std::string& key, Duration timeout) {
   const Json reply = state_->post("/v3/kv/range", {{"key", absl::Base64Escape(key)}}, timeout);
   const Json found = reply.value("kvs", Json::array());

@@ -73,6 +73,8 @@ class EtcdClient {
   explicit EtcdClient(const EtcdEndpoints& endpoints);
   ~EtcdClient();
 
+  std::size_t get_endpoint_count() const;
+
   EtcdEntry read_key(const std::string& key, Duration timeout = kRequestTimeout);
   // Returns them in order.
   std::vector<std::string> list_keys(const std::string& prefix);
@@ -97,5 +99,17 @@ class EtcdClient {
   struct State;
   std::unique_ptr<State> state_;
 };
+
+// Returns the result of `read`, which uses `etcd`. Tries each endpoint once.
+template <typename Reader>
+auto read_from_any_endpoint(const EtcdClient& etcd, const Reader& read) {
+  for (std::size_t attempt = 1;; ++attempt) {
+    try {
+      return read();
+    } catch (const EtcdError&) {
+      if (attempt == etcd.get_endpoint_count()) throw;
+    }
+  }
+}
 
 }  // namespace chainkeeper

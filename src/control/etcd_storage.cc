@@ -61,7 +61,8 @@ void EtcdStorage::publish_summary(const ClusterSummary& summary) {
 void EtcdStorage::run_worker() {
   for (int failure_count = 0;;) {
     try {
-      maintain_election();
+      // A controller whose event loop is blocked lets its lease expire, as a paused one does.
+      if (tasks_.probe_event_loop() < kLeaseTimeToLive) maintain_election();
       perform_write(spec_write_, &EtcdStorage::write_spec);
       perform_write(summary_write_, &EtcdStorage::write_summary);
       if (std::exchange(failure_count, 0) >= kFailureCountBeforeWarning) spdlog::info("etcd is up");

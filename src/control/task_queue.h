@@ -21,8 +21,19 @@ class TaskQueue {
 
   void post_task(std::function<void()> task) {
     const std::scoped_lock lock(mutex_);
+    if (tasks_.empty()) first_post_time_ = get_monotonic_time();
     tasks_.push_back(std::move(task));
     eventfd_write(event_.get(), 1);
+  }
+
+  // Returns for how long the event loop has left a task waiting. If none waits, it posts an empty
+  // one, so regular calls notice a blocked loop.
+  Duration probe_event_loop() {
+    if (const std::scoped_lock lock(mutex_); !tasks_.empty()) {
+      return get_monotonic_time() - first_post_time_;
+    }
+    post_task([] {});
+    return {};
   }
 
  private:
@@ -38,6 +49,7 @@ class TaskQueue {
   FileDescriptor event_;
   std::mutex mutex_;
   std::vector<std::function<void()>> tasks_;
+  MonotonicTime first_post_time_;  // Of tasks_.
 };
 
 }  // namespace chainkeeper

@@ -1,56 +1,28 @@
 #include "monitoring/metrics_server.h"
 
-#include <fmt/core.h>
-#include <httplib.h>
-
 #include "base/monotonic_time.h"
-#include "chainkeeper/address.h"
+#include "monitoring/background_log.h"
 
 namespace chainkeeper {
 namespace {
 
 constexpr auto kSnapshotTimeout = 2s;
-constexpr std::size_t kThreadCount = 2;
 
 }  // namespace
 
 MetricsServer::MetricsServer(const SocketAddress& address)
-    : address_(address), server_(std::make_unique<httplib::Server>()) {
-  server_->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-  // An idle connection would occupy a thread.
-  server_->set_keep_alive_max_count(1);
-  server_->set_payload_max_length(0);
-  // The default is SO_REUSEPORT, with which two nodes would share one port without an error.
-  server_->set_socket_options([](int socket) {
-    const int enabled = 1;
-    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
-  });
-  server_->Get("/metrics", [this](const httplib::Request&, httplib::Response& response) {
-    const std::shared_ptr<const Snapshot> snapshot = request_snapshot();
-    if (!snapshot) {
-      response.status = 503;
-      return response.set_content("the event loop does not answer\n", "text/plain");
-    }
-    MetricSet metrics;
-    (*snapshot)(metrics);
-    response.set_content(metrics.format_text(), "text/plain; version=0.0.4; charset=utf-8");
-  });
+    : server_(address, "/metrics", [this] { return make_response(); }) {}
 
-  const std::string host = to_string(IpAddress::from_ipv4(address.ip));
-  const int port = address.port == 0                           ? server_->bind_to_any_port(host)
-                   : server_->bind_to_port(host, address.port) ? address.port
-                                                               : -1;
-  if (port < 0) {
-    throw std::system_error(errno, std::generic_category(),
-                            fmt::format("cannot serve metrics on {}", to_string(address)));
-  }
-  address_.port = port;
-  thread_ = std::jthread([this] { server_->listen_after_bind(); });
-  // Until then stop() has no effect.
-  while (!server_->is_running()) std::this_thread::sleep_for(1ms);
+HttpResponse MetricsServer::make_response() {
+  const std::shared_ptr<const Snapshot> snapshot = request_snapshot();
+  if (!snapshot) return {.status = 503, .body = "the event loop does not answer\n"};
+  MetricSet metrics;
+  metrics.add_sample("log_dropped_lines_total", "Log lines that standard error did not take.",
+                     get_dropped_log_line_count());
+  (*snapshot)(metrics);
+  return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
+          .body = metrics.format_text()};
 }
-
-MetricsServer::~MetricsServer() { server_->stop(); }
 
 void MetricsServer::publish_snapshot(Snapshot snapshot) {
   const std::scoped_lock lock(mutex_);

@@ -5,14 +5,10 @@
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <thread>
 
 #include "base/node_id.h"
+#include "monitoring/http_server.h"
 #include "monitoring/metric_set.h"
-
-namespace httplib {
-class Server;
-}
 
 namespace chainkeeper {
 
@@ -25,9 +21,8 @@ class MetricsServer {
 
   // Port 0 selects a free port. Throws std::runtime_error.
   explicit MetricsServer(const SocketAddress& address);
-  ~MetricsServer();
 
-  const SocketAddress& get_address() const { return address_; }
+  const SocketAddress& get_address() const { return server_.get_address(); }
 
   // The event loop calls this in each iteration, and publish_snapshot if it returns true.
   bool is_snapshot_requested() const { return is_requested_.load(std::memory_order_relaxed); }
@@ -36,14 +31,13 @@ class MetricsServer {
  private:
   // Returns null after the timeout.
   std::shared_ptr<const Snapshot> request_snapshot();
+  HttpResponse make_response();
 
-  SocketAddress address_;
   std::atomic<bool> is_requested_ = false;
   std::mutex mutex_;
   std::condition_variable publication_;
   std::shared_ptr<const Snapshot> snapshot_;
-  std::unique_ptr<httplib::Server> server_;
-  std::jthread thread_;
+  HttpServer server_;
 };
 
 }  // namespace chainkeeper

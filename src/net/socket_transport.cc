@@ -18,6 +18,8 @@ constexpr std::size_t kScratchBytes = std::size_t{64} << 10U;
 constexpr std::size_t kMaxQueuedBytes = 2 * kMaxMessageBytes;
 constexpr std::size_t kMaxHeldMessageCount = 65'536;
 constexpr Duration kHandshakeTimeout = 5s;
+// Applies to the oldest of kMaxUnidentifiedLinkCount links, while another connection waits.
+constexpr Duration kContendedHandshakeTimeout = 250ms;
 // Two peers that connect to each other within this time keep both connections.
 constexpr Duration kSimultaneousOpenInterval = 500ms;
 constexpr Duration kLinkCheckInterval = 250ms;
@@ -213,19 +215,34 @@ SocketTransport::Link* SocketTransport::connect_to(const NodeId& peer) {
   return &link;
 }
 
-void SocketTransport::accept_link(MonotonicTime now) {
+std::vector<SocketTransport::Link*> SocketTransport::list_unidentified_links() const {
+  std::vector<Link*> links;
   for (const auto& [descriptor, link] : links_) {
-    if (link->peer.is_empty() && now - link->creation_time > kHandshakeTimeout)
-      close_link(*link, false);
+    if (link->peer.is_empty() && !link->is_closed) links.push_back(link.get());
+  }
+  return links;
+}
+
+// A connection stays queued, so the listener would otherwise end every wait at once.
+void SocketTransport::pause_listener(MonotonicTime end_time) {
+  set_interest(EPOLL_CTL_MOD, sockets_.listener.get(), 0);
+  accept_retry_time_ = end_time;
+}
+
+void SocketTransport::accept_link(MonotonicTime now) {
+  if (const std::vector<Link*> unidentified = list_unidentified_links();
+      unidentified.size() >= kMaxUnidentifiedLinkCount) {
+    Link& oldest = *std::ranges::min(unidentified, {}, &Link::creation_time);
+    const MonotonicTime deadline = oldest.creation_time + kContendedHandshakeTimeout;
+    if (now < deadline) return pause_listener(deadline);
+    close_link(oldest, false);
   }
   FileDescriptor socket = accept_connection(sockets_.listener);
   if (socket.is_open()) {
     add_link(std::move(socket), {});
   } else if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
-    // The connection stays queued, so the listener would end every wait at once.
     spdlog::warn("cannot accept a connection: {}", std::generic_category().message(errno));
-    set_interest(EPOLL_CTL_MOD, sockets_.listener.get(), 0);
-    accept_retry_time_ = now + kAcceptRetryDelay;
+    pause_listener(now + kAcceptRetryDelay);
   }
 }
 
@@ -270,6 +287,9 @@ void SocketTransport::continue_handshake(Link& link, ByteView message) {
 void SocketTransport::abort_stalled_links(MonotonicTime now) {
   link_check_time_ = now + kLinkCheckInterval;
   for (const auto& [descriptor, link] : links_) {
+    if (link->peer.is_empty() && now - link->creation_time > kHandshakeTimeout) {
+      close_link(*link, false);
+    }
     const Duration backoff = now - link->backoff_time.value_or(now);
     if (get_backoff_silence(descriptor) <= backoff) {
       link->backoff_time.reset();

@@ -31,6 +31,9 @@ struct InjectIsolation {
 // that one iteration queues for a peer share one write.
 class SocketTransport final : public Transport {
  public:
+  // Bounds the descriptors that clients without the key can take.
+  static constexpr std::size_t kMaxUnidentifiedLinkCount = 256;
+
   // Listens on `address`, which peers must be able to reach; port 0 selects a free port. The node
   // gets a new incarnation. With `key` it talks only to peers that have the same key. Throws
   // InputError if `address` is not on loopback and there is no key, and std::system_error.
@@ -108,6 +111,8 @@ class SocketTransport final : public Transport {
   Link& add_link(FileDescriptor socket, const NodeId& peer);
   Link* connect_to(const NodeId& peer);
   void accept_link(MonotonicTime now);
+  void pause_listener(MonotonicTime end_time);
+  std::vector<Link*> list_unidentified_links() const;
   void queue_message(Link& link, const MessageBuffer& message);
   void continue_handshake(Link& link, ByteView message);
   void destroy_closed_links();

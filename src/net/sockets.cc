@@ -68,12 +68,7 @@ void configure_stream(const FileDescriptor& socket) {
 NodeSockets bind_node_sockets(const SocketAddress& address) {
   NodeSockets sockets;
   // The exclusive TCP port keeps a second node from joining the shared UDP port.
-  sockets.listener = create_socket(SOCK_STREAM);
-  check_system_call(set_option(sockets.listener, SOL_SOCKET, SO_REUSEADDR, 1), "SO_REUSEADDR");
-  configure_stream(sockets.listener);  // Accepted sockets inherit the options.
-  bind_socket(sockets.listener, address);
-  check_system_call(listen(sockets.listener.get(), SOMAXCONN),
-                    "cannot listen on " + to_string(address));
+  sockets.listener = open_stream_listener(address);
   const SocketAddress bound_address = get_local_address(sockets.listener);
   sockets.control_datagrams = open_shared_datagram_socket(bound_address);
   sockets.bulk_datagrams = open_shared_datagram_socket(bound_address);
@@ -108,6 +103,15 @@ FileDescriptor open_datagram_socket(const SocketAddress& address) {
   enlarge_socket_buffers(socket);
   bind_socket(socket, address);
   return socket;
+}
+
+FileDescriptor open_stream_listener(const SocketAddress& address) {
+  FileDescriptor listener = create_socket(SOCK_STREAM);
+  check_system_call(set_option(listener, SOL_SOCKET, SO_REUSEADDR, 1), "SO_REUSEADDR");
+  configure_stream(listener);  // Accepted sockets inherit the options.
+  bind_socket(listener, address);
+  check_system_call(listen(listener.get(), SOMAXCONN), "cannot listen on " + to_string(address));
+  return listener;
 }
 
 FileDescriptor open_shared_datagram_socket(const SocketAddress& address) {

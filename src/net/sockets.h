@@ -24,6 +24,9 @@ FileDescriptor open_datagram_socket(const SocketAddress& address);
 // Returns a UDP socket with large buffers, whose address others may bind too (SO_REUSEPORT).
 FileDescriptor open_shared_datagram_socket(const SocketAddress& address);
 
+// Returns a listening TCP socket. Throws std::system_error if `address` is in use.
+FileDescriptor open_stream_listener(const SocketAddress& address);
+
 // The sockets of one node, all on one port.
 struct NodeSockets {
   FileDescriptor listener;

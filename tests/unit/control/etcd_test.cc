@@ -172,6 +172,21 @@ TEST_F(EtcdTest, OneContenderIsElectedAndItsSuccessorReadsABundleAboveTheReplyLi
   EXPECT_EQ(client.list_keys(std::string(kBundlePrefix)).size(), 42);
 }
 
+TEST_F(EtcdTest, ContenderWithABlockedEventLoopLosesTheElection) {
+  Contender blocked(endpoints);
+  ASSERT_TRUE(blocked.wait_for_count(blocked.election_count, 1));
+  Contender standby(endpoints);
+  ASSERT_TRUE(standby.wait_for_count(standby.election_count, 1));
+  EXPECT_TRUE(blocked.wait_for_count(blocked.deposition_count, 1));
+}
+
+TEST_F(EtcdTest, ControllerClientAsksEveryEndpointBeforeItGivesUp) {
+  const LocalEtcd dead;
+  ControllerClient controller({dead.get_address(), etcd.get_address()}, /*timeout=*/0s);
+  EXPECT_THAT([&] { controller.fetch_status(); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("no controller")));
+}
+
 TEST_F(EtcdTest, StoresTheLargestSpecThatTheControllerAccepts) {
   ClusterSpec spec = make_spec(1, {});
   spec.reload_error.resize(1'499'500);

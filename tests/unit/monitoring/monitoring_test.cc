@@ -10,6 +10,7 @@
 #include "base/monotonic_time.h"
 #include "monitoring/json_log.h"
 #include "monitoring/metrics_server.h"
+#include "support/raw_connection.h"
 
 namespace chainkeeper {
 namespace {
@@ -55,6 +56,39 @@ TEST(MetricsServerTest, RefusesAPortThatAnotherServerUses) {
   const MetricsServer first(kAnyLoopbackPort);
   EXPECT_THAT([&] { const MetricsServer second(first.get_address()); },
               testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("already in use")));
+}
+
+TEST(MetricsServerTest, ClosesAConnectionWhoseRequestNeverEnds) {
+  const MetricsServer server(kAnyLoopbackPort);
+  const std::string text(4096, 'a');
+  const std::vector<std::pair<std::string, std::string>> requests{
+      {"GET /", text},
+      {"GET /metrics HTTP/1.1\r\n", "X-Padding: " + text + "\r\n"},
+      {"POST /metrics HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n", "1000\r\n" + text + "\r\n"}};
+  constexpr std::size_t kMaxByteCount = std::size_t{64} << 20U;  // Above the kernel's buffers.
+  for (const auto& [start, repeated] : requests) {
+    const RawConnection connection(server.get_address());
+    ASSERT_TRUE(connection.send_text(start));
+    std::size_t byte_count = 0;
+    while (byte_count < kMaxByteCount && connection.send_text(repeated)) {
+      byte_count += repeated.size();
+    }
+    EXPECT_LT(byte_count, kMaxByteCount) << start;
+  }
+}
+
+TEST(MetricsServerTest, IdleConnectionsNeitherAccumulateNorPreventAScrape) {
+  MetricsServer server(kAnyLoopbackPort);
+  std::list<RawConnection> connections;
+  for (int index = 0; index < 100; ++index) connections.emplace_back(server.get_address());
+  auto scrape = std::async(std::launch::async, scrape_metrics, std::cref(server));
+  while (scrape.wait_for(1ms) != std::future_status::ready) {
+    if (server.is_snapshot_requested()) server.publish_snapshot([](MetricSet&) {});
+  }
+  const httplib::Result result = scrape.get();
+  ASSERT_TRUE(result);
+  EXPECT_EQ(result->status, 200);
+  EXPECT_LE(std::ranges::count_if(connections, &RawConnection::is_open), 32);
 }
 
 TEST(JsonLogTest, WritesAnyMessageAsOneLine) {

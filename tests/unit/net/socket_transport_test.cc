@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <fstream>
+#include <list>
 #include <random>
 #include <thread>
 
@@ -11,6 +12,7 @@
 
 #include "chainkeeper/config.h"
 #include "support/loopback_address.h"
+#include "support/raw_connection.h"
 
 namespace chainkeeper {
 namespace {
@@ -157,6 +159,20 @@ TEST_F(SocketTransportTest, NeitherThrowsNorSpinsWithoutFreeDescriptors) {
   EXPECT_GE(get_monotonic_time() - start_time, 25ms);
   EXPECT_EQ(receiver.disconnected.size(), 1);
   EXPECT_TRUE(run_until([&] { return !receiver.messages.empty(); }));
+}
+
+TEST_F(SocketTransportTest, IdleConnectionsNeitherAccumulateNorLockOutAPeer) {
+  std::list<RawConnection> connections;
+  for (int index = 0; index < 400; ++index) {
+    connections.emplace_back(receiver.transport->get_id().address);
+  }
+  const auto count_open = [&] {
+    return std::ranges::count_if(connections, &RawConnection::is_open);
+  };
+  sender.transport->send_message(receiver.transport->get_id(), make_payload("last in the queue"));
+  ASSERT_TRUE(run_until([&] { return !receiver.messages.empty(); }));
+  EXPECT_LE(count_open(), 256);
+  EXPECT_TRUE(run_until([&] { return count_open() == 0; }));
 }
 
 TEST_F(SocketTransportTest, NeverConnectsToItselfAtThePortOfADeadPeer) {
