@@ -53,6 +53,6 @@ crosses two connections, and TLS encrypts, decrypts and copies it on each. The h
 
 ## Left as it is
 
-By default the links among store nodes and instances can still be altered, and a log entry there can hold
+Up to 2b51db1; it is [now the default between hosts](bugs/unauthenticated-links.md). By default the links among store nodes and instances can still be altered, and a log entry there can hold
 anything. Tagging only the commands in the log would not help, because a forged delta lifts a block just
 as well.

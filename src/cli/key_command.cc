@@ -6,6 +6,7 @@
 
 #include "cli/commands.h"
 #include "net/cluster_key.h"
+#include "net/packet_authentication.h"
 
 namespace chainkeeper {
 namespace {
@@ -26,7 +27,7 @@ void add_key_option(Command& program) {
                   kKeyFileVariable));
   program.set_action([&path, &program] {
     if (std::ranges::count(kKeylessCommands, program.get_selected_name()) != 0) return kExitSuccess;
-    is_packet_authentication_enabled();  // Refuses a bad value before any child process starts.
+    get_packet_authentication();  // Refuses a bad value before any child process starts.
     if (!path.empty()) setenv(kKeyFileVariable, std::filesystem::absolute(path).c_str(), 1);
     const char* selected_path = std::getenv(kKeyFileVariable);
     if (selected_path != nullptr && *selected_path != '\0') {

@@ -149,7 +149,7 @@ template <typename ReportingNode>
 [[noreturn]] void serve_node(SocketTransport& transport, ReportingNode& node,
                              const EtcdEndpoints& etcd, const ProcessOptions& options) {
   transport.set_busy_poll_duration(options.busy_poll_duration);
-  if (!is_packet_authentication_enabled()) transport.allow_plaintext();
+  transport.set_packet_authentication(get_packet_authentication());
   const auto metrics = start_monitoring(options.monitoring, node.make_report().name);
   if constexpr (std::is_same_v<ReportingNode, StoreNode>) warn_about_small_socket_buffers();
   TaskQueue tasks(transport);

@@ -103,6 +103,12 @@ std::unique_ptr<httplib::Client> make_connection(const EtcdEndpoint& endpoint) {
   connection->set_hostname_addr_map({{endpoint.tls_host, ip}});
   connection->set_ca_cert_path(files.ca_path);
   connection->enable_server_certificate_verification(true);
+  // httplib also accepts the common name of a certificate whose alternative names are all others.
+  // OpenSSL uses it only for a DNS name, and only without such names (RFC 6125 section 6.4.4).
+  X509_VERIFY_PARAM* parameters = SSL_CTX_get0_param(connection->ssl_context());
+  if (X509_VERIFY_PARAM_set1_ip_asc(parameters, endpoint.tls_host.c_str()) != 1) {
+    X509_VERIFY_PARAM_set1_host(parameters, endpoint.tls_host.c_str(), 0);
+  }
   return connection;
 }
 

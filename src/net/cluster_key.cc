@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <sodium.h>
 
-#include <cstdlib>
-
 #include <fmt/core.h>
 
 #include "base/invariant.h"
@@ -66,13 +64,5 @@ AuthenticationTag ClusterKey::compute_tag(Purpose purpose,
 void set_process_key(const std::optional<ClusterKey>& key) { process_key = key; }
 
 const std::optional<ClusterKey>& get_process_key() { return process_key; }
-
-bool is_packet_authentication_enabled() {
-  const char* variable = std::getenv(kAuthenticatePacketsVariable);
-  const std::string_view value = variable != nullptr ? variable : "";
-  if (value.empty() || value == "0" || value == "1") return value == "1";
-  throw InputError(
-      fmt::format("${} is \"{}\", expected 0 or 1", kAuthenticatePacketsVariable, value));
-}
 
 }  // namespace chainkeeper

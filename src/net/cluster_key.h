@@ -38,12 +38,4 @@ class ClusterKey {
 void set_process_key(const std::optional<ClusterKey>& key);
 const std::optional<ClusterKey>& get_process_key();
 
-// If this variable is 1, the process authenticates its packets, batches and replication whole, as
-// it does commands. That is off because of its CPU cost (journal/authentication.md). Turn it on if
-// someone untrusted can alter the traffic between gateways, store nodes and instances.
-inline constexpr const char* kAuthenticatePacketsVariable = "CHAINKEEPER_AUTHENTICATE_PACKETS";
-
-// Throws InputError unless the variable is unset, empty, 0 or 1.
-bool is_packet_authentication_enabled();
-
 }  // namespace chainkeeper

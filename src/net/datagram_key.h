@@ -2,6 +2,7 @@
 
 #include "net/cluster_key.h"
 #include "net/node.h"
+#include "net/packet_authentication.h"
 
 namespace chainkeeper {
 
@@ -9,12 +10,14 @@ namespace chainkeeper {
 // headers. The sender chooses; the lowest bit of the tag says which, and each has its own key.
 class DatagramKey {
  public:
-  explicit DatagramKey(const ClusterKey& key);
+  explicit DatagramKey(const ClusterKey& key,
+                       PacketAuthentication setting = get_packet_authentication());
 
   AuthenticationTag compute_tag(const SocketAddress& from, const SocketAddress& to,
                                 const BulkDatagram& datagram) const;
 
-  // Takes the same time wherever the tags differ.
+  // Takes the same time wherever the tags differ. From another host it refuses a tag that covers
+  // less than the setting requires, and logs that.
   bool verify_tag(const AuthenticationTag& tag, const SocketAddress& from, const SocketAddress& to,
                   ByteView datagram) const;
 
@@ -24,7 +27,8 @@ class DatagramKey {
 
   ClusterKey key_;
   AuthenticationTag header_key_;
-  bool authenticates_packets_ = is_packet_authentication_enabled();
+  PacketAuthentication setting_;
+  mutable MonotonicTime next_log_time_;
 };
 
 }  // namespace chainkeeper

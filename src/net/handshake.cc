@@ -6,11 +6,11 @@
 namespace chainkeeper {
 
 Handshake::Handshake(const NodeId& self, const NodeId& peer, const ClusterKey* key,
-                     bool allows_plaintext)
-    : self_(self), peer_(peer), key_(key), allows_plaintext_(allows_plaintext) {}
+                     std::optional<PacketAuthentication> setting)
+    : self_(self), peer_(peer), key_(key), setting_(setting) {}
 
 MessageBuffer Handshake::start() {
-  const Hello hello{kProtocolMagic, self_, peer_.incarnation, key_ != nullptr};
+  const Hello hello{kProtocolMagic, self_, peer_.incarnation, setting_, key_ != nullptr};
   MessageBuffer message;
   encode(message, hello);
   start_tls(hello, /*is_client=*/true);
@@ -38,6 +38,12 @@ void Handshake::handle_hello(const Hello& hello) {
                                     : "the peer has no cluster key");
   }
   peer_ = hello.sender;
+  if (setting_ && hello.setting && are_on_different_hosts(self_.address, peer_.address)) {
+    const bool has_opted_out = setting_ == PacketAuthentication::kNever;
+    if (has_opted_out != (hello.setting == PacketAuthentication::kNever)) {
+      throw DecodeError(describe_authentication_mismatch(has_opted_out ? "this node" : "the peer"));
+    }
+  }
   state_ = State::kMisdirected;
   if (hello.receiver_incarnation == self_.incarnation) start_tls(hello, /*is_client=*/false);
 }
@@ -47,7 +53,7 @@ void Handshake::start_tls(const Hello& hello, bool is_client) {
   if (key_ == nullptr) return;
   tls_ = std::make_unique<TlsSession>(TlsSession::Options{
       key_->compute_tag(ClusterKey::Purpose::kConnection, {encode_to_bytes(hello).get_view()}),
-      is_client, allows_plaintext_});
+      is_client, setting_ && !is_link_authenticated(*setting_, self_.address, peer_.address)});
 }
 
 }  // namespace chainkeeper

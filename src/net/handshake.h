@@ -6,6 +6,7 @@
 #include "base/node_id.h"
 #include "net/cluster_key.h"
 #include "net/message_buffer.h"
+#include "net/packet_authentication.h"
 #include "net/tls_session.h"
 
 namespace chainkeeper {
@@ -14,10 +15,11 @@ namespace chainkeeper {
 // handshake follows, whose pre-shared key is derived from the cluster key and those names.
 class Handshake {
  public:
-  // `peer` is empty for an accepted connection. `key` may be null, and must outlive the object. If
-  // both ends have `allows_plaintext`, TLS ends with its handshake.
+  // `peer` is empty for an accepted connection. `key` may be null, and must outlive the object.
+  // Only nodes have a `setting`. If neither end's authenticates the link, TLS ends with its
+  // handshake.
   Handshake(const NodeId& self, const NodeId& peer, const ClusterKey* key,
-            bool allows_plaintext = false);
+            std::optional<PacketAuthentication> setting = std::nullopt);
 
   // Returns the initiator's first message.
   MessageBuffer start();
@@ -40,6 +42,7 @@ class Handshake {
     std::uint64_t magic = 0;
     NodeId sender;
     std::uint64_t receiver_incarnation = 0;
+    std::optional<PacketAuthentication> setting;
     bool has_key = false;  // If so, the TLS ClientHello follows in the same message.
   };
 
@@ -49,7 +52,7 @@ class Handshake {
   NodeId self_;
   NodeId peer_;
   const ClusterKey* key_;
-  bool allows_plaintext_;
+  std::optional<PacketAuthentication> setting_;
   State state_ = State::kAwaitsHello;
   std::unique_ptr<TlsSession> tls_;
 };

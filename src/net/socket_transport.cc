@@ -200,7 +200,7 @@ SocketTransport::Link& SocketTransport::add_link(FileDescriptor socket, const No
   set_interest(EPOLL_CTL_ADD, descriptor, EPOLLIN);
   Link& link = *(links_[descriptor] = std::make_unique<Link>(
                      Connection(std::move(socket), lends_pages_),
-                     Handshake(id_, peer, key_ ? &*key_ : nullptr, allows_plaintext_), peer,
+                     Handshake(id_, peer, key_ ? &*key_ : nullptr, packet_authentication_), peer,
                      get_monotonic_time()));
   return link;
 }

@@ -70,8 +70,9 @@ class SocketTransport final : public Transport {
   // and must not destroy this object while a peer may still read.
   void enable_zero_copy() { lends_pages_ = true; }
 
-  // Makes new connections to peers that have called this too use TLS only for their handshake.
-  void allow_plaintext() { allows_plaintext_ = true; }
+  // For a node. Its new connections to other nodes use TLS only for their handshake, unless either
+  // setting authenticates that link.
+  void set_packet_authentication(PacketAuthentication setting) { packet_authentication_ = setting; }
 
   // A failed connection does not prove that its peer has stopped reading. So lent pages are kept
   // for twice this time afterwards, and a loop that was paused for longer closes its connections to
@@ -156,7 +157,7 @@ class SocketTransport final : public Transport {
   MonotonicTime route_check_time_;
   MonotonicTime accept_retry_time_ = MonotonicTime::max();  // Until then the listener is ignored.
   bool lends_pages_ = false;
-  bool allows_plaintext_ = false;
+  std::optional<PacketAuthentication> packet_authentication_;
   const SharedBytes* input_owner_ = nullptr;
   Duration busy_poll_duration_{};
   MonotonicTime last_input_time_;

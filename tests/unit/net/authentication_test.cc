@@ -1,5 +1,5 @@
 // Altered messages and datagrams of a peer that has the cluster key.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "net/datagram_key.h"
 #include "net/handshake.h"
@@ -8,6 +8,10 @@ namespace chainkeeper {
 namespace {
 
 using Bytes = std::vector<std::uint8_t>;
+using enum PacketAuthentication;
+
+constexpr SocketAddress kFirstHost{0xc000'0201, 7000};
+constexpr SocketAddress kSecondHost{0xc000'0202, 7000};
 
 ClusterKey create_random_key() {
   const std::string path = testing::TempDir() + "key-" + std::to_string(generate_random_id());
@@ -27,8 +31,14 @@ class AuthenticationTest : public testing::Test {
  protected:
   void complete_handshake(bool client_allows_plaintext = false,
                           bool server_allows_plaintext = false) {
-    Handshake initiator({1}, {2}, &key, client_allows_plaintext);
-    Handshake acceptor({2}, {}, &key, server_allows_plaintext);
+    connect_nodes({}, {}, client_allows_plaintext ? kNever : kAlways,
+                  server_allows_plaintext ? kNever : kAlways);
+  }
+
+  void connect_nodes(const SocketAddress& from, const SocketAddress& to,
+                     PacketAuthentication client_setting, PacketAuthentication server_setting) {
+    Handshake initiator({1, from}, {2, to}, &key, client_setting);
+    Handshake acceptor({2, to}, {}, &key, server_setting);
     Bytes message = flatten_message(initiator.start());
     for (Handshake* receiver : {&acceptor, &initiator, &acceptor}) {
       message = flatten_message(receiver->handle_message(message).value_or(MessageBuffer{}));
@@ -57,6 +67,36 @@ TEST_F(AuthenticationTest, UsesPlaintextOnlyIfBothEndsAllowIt) {
       EXPECT_EQ(server == nullptr, client == nullptr);
     }
   }
+}
+
+TEST_F(AuthenticationTest, NodesUseTlsBetweenHostsUnlessBothOptOut) {
+  connect_nodes(kFirstHost, kSecondHost, kBetweenHosts, kBetweenHosts);
+  EXPECT_TRUE(client && server);
+  connect_nodes(kFirstHost, {kFirstHost.ip, 7001}, kBetweenHosts, kBetweenHosts);
+  EXPECT_FALSE(client || server);
+  connect_nodes(kFirstHost, kSecondHost, kNever, kNever);
+  EXPECT_FALSE(client || server);
+  EXPECT_THAT([&] { connect_nodes(kFirstHost, kSecondHost, kNever, kBetweenHosts); },
+              testing::ThrowsMessage<DecodeError>(
+                  testing::HasSubstr("only the peer has CHAINKEEPER_AUTHENTICATE_PACKETS=0")));
+}
+
+TEST_F(AuthenticationTest, ByDefaultNoByteOfAPacketCanChangeBetweenHosts) {
+  unsetenv("CHAINKEEPER_AUTHENTICATE_PACKETS");
+  const DatagramKey datagram_key(key);
+  Bytes bytes(1400, kFirstBulkDatagramType);
+  const AuthenticationTag tag = datagram_key.compute_tag(kFirstHost, kSecondHost, {bytes});
+  EXPECT_TRUE(datagram_key.verify_tag(tag, kFirstHost, kSecondHost, bytes));
+  ++bytes.back();
+  EXPECT_FALSE(datagram_key.verify_tag(tag, kFirstHost, kSecondHost, bytes));
+}
+
+TEST_F(AuthenticationTest, RefusesThePacketsOfAHostThatHasOptedOutAlone) {
+  const DatagramKey sender(key, kNever);
+  const Bytes bytes(1400, kFirstBulkDatagramType);
+  const AuthenticationTag tag = sender.compute_tag(kFirstHost, kSecondHost, {bytes});
+  EXPECT_TRUE(sender.verify_tag(tag, kFirstHost, kSecondHost, bytes));
+  EXPECT_FALSE(DatagramKey(key, kBetweenHosts).verify_tag(tag, kFirstHost, kSecondHost, bytes));
 }
 
 TEST_F(AuthenticationTest, RefusesAHelloWithAnAlteredSender) {
