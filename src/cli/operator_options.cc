@@ -52,17 +52,23 @@ int print_result(const OperatorOptions& options, const Json& json, const std::st
   return kExitSuccess;
 }
 
-std::vector<NodeId> find_nodes(const ClusterStatus& status, const std::string& name) {
+std::vector<NodeId> list_named_nodes(const ClusterStatus& status, const std::string& name) {
   const std::string node_name = resolve_instance_name(*status.layout, name);
   std::vector<NodeId> nodes;
   for (const NodeStatus& node : status.nodes) {
     const bool is_named = node.name == name || node.name == node_name ||
                           node.failure_domain == name || to_string(node.id.address) == name;
-    if (is_named && node.role != NodeRole::kGateway && node.state != NodeState::kDead &&
-        node.state != NodeState::kForeign) {
+    if (is_named && node.role != NodeRole::kGateway && node.state != NodeState::kForeign) {
       nodes.push_back(node.id);
     }
   }
+  return nodes;
+}
+
+std::vector<NodeId> find_nodes(const ClusterStatus& status, const std::string& name) {
+  std::vector<NodeId> nodes = list_named_nodes(status, name);
+  std::erase_if(nodes,
+                [&](const NodeId& id) { return status.find_node(id)->state == NodeState::kDead; });
   if (!nodes.empty()) return nodes;
   throw InputError(fmt::format(
       "no live node has the name, address or failure domain \"{}\"; `status` lists them", name));

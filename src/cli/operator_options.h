@@ -32,8 +32,10 @@ struct OperatorSession {
 // Prints `json` with --json, and otherwise `text` and a newline. Returns kExitSuccess.
 int print_result(const OperatorOptions& options, const Json& json, const std::string& text);
 
-// Returns the live nodes that have `name` as their name, address or failure domain. Throws
-// InputError if there is none.
+// Returns the nodes that have `name` as their name, address or failure domain, also silent ones.
+std::vector<NodeId> list_named_nodes(const ClusterStatus& status, const std::string& name);
+
+// Returns the live ones of those. Throws InputError if there is none.
 std::vector<NodeId> find_nodes(const ClusterStatus& status, const std::string& name);
 
 // Returns the node's name, its address if it is unknown, or "" for the empty ID.

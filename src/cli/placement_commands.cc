@@ -6,6 +6,7 @@
 #include "cli/operator_options.h"
 #include "control/spec_changes.h"
 #include "launcher/supervisor.h"
+#include "raft/membership.h"
 
 namespace chainkeeper {
 namespace {
@@ -104,26 +105,62 @@ int run_move(const PlacementOptions& options) {
   return print_result(options, {{"function", options.segment}, {"moves", moves}}, text);
 }
 
-int run_drain(const PlacementOptions& options) {
-  OperatorSession session(options);
-  DrainRequest request{.is_cancelled = options.is_cancelled};
-  std::vector<std::string> names;
-  for (const std::string& name : options.node_names) {
-    for (const NodeId& node : find_nodes(session.status, name)) {
-      request.nodes.push_back(node);
-      names.push_back(get_node_name(session.status, node));
+// The nodes that the names of a `drain` have stood for since it started. A silent one counts,
+// because it may return at any time.
+struct DrainTargets {
+  // Returns whether `status` has a further one.
+  bool add_nodes(const ClusterStatus& status, const std::vector<std::string>& node_names) {
+    const std::size_t previous_count = ids.size();
+    for (const std::string& name : node_names) {
+      for (const NodeId& id : list_named_nodes(status, name)) {
+        if (contains_node(ids, id)) continue;
+        ids.push_back(id);
+        const std::string node_name = get_node_name(status, id);
+        if (std::ranges::count(names, node_name) == 0) names.push_back(node_name);
+      }
+    }
+    return ids.size() > previous_count;
+  }
+
+  void check_drain_continues(const ClusterStatus& status) const {
+    for (const NodeId& id : ids) {
+      const NodeStatus* node = status.find_node(id);
+      if (node == nullptr || contains_node(status.drained_nodes, id)) continue;
+      throw std::runtime_error(
+          fmt::format("the drain of {} was cancelled; it is in service", node->name));
     }
   }
-  session.client.send_request(request);
-  if (options.is_cancelled) {
-    return print_result(options, {{"in_service", names}},
-                        fmt::format("Back in service: {}.", fmt::join(names, ", ")));
+
+  std::vector<NodeId> ids;
+  std::vector<std::string> names;
+};
+
+int run_drain(const PlacementOptions& options) {
+  OperatorSession session(options);
+  for (const std::string& name : options.node_names) {
+    if (list_named_nodes(session.status, name).empty())
+      find_nodes(session.status, name);  // Throws.
   }
-  session.client.wait_for_status(
-      [&](const ClusterStatus& status) { return status.are_drained(request.nodes); },
-      "the nodes were unused and every group was redundant; the drain continues");
-  return print_result(options, {{"drained", names}},
-                      fmt::format("Drained, and safe to stop: {}.", fmt::join(names, ", ")));
+  DrainTargets targets;
+  targets.add_nodes(session.status, options.node_names);
+  if (options.is_cancelled) {
+    session.client.send_request(DrainRequest{targets.ids, /*is_cancelled=*/true});
+    return print_result(options, {{"in_service", targets.names}},
+                        fmt::format("Back in service: {}.", fmt::join(targets.names, ", ")));
+  }
+  for (bool has_new_target = true; has_new_target;) {
+    session.client.send_request(DrainRequest{targets.ids});
+    const auto is_done = [&](const ClusterStatus& status) {
+      targets.check_drain_continues(status);
+      has_new_target = targets.add_nodes(status, options.node_names);
+      return has_new_target || status.are_drained(targets.ids);
+    };
+    session.client.wait_for_status(
+        is_done, "the nodes were unused and every group was redundant; the drain continues");
+  }
+  return print_result(
+      options, {{"drained", targets.names}},
+      fmt::format("Drained, and safe to stop: {}.", fmt::join(targets.names, ", ")));
 }
 
 }  // namespace

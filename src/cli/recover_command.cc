@@ -9,28 +9,46 @@ namespace {
 
 struct RecoverOptions : OperatorOptions {
   bool accepts_loss = false;
+  bool accepts_outdated_state = false;
 };
 
 bool is_halted(const GroupStatus& group) { return group.partition && group.partition->is_halted; }
 
-std::string describe_loss(const GroupStatus& group) {
+std::string describe_empty_restart(const GroupStatus& group) {
+  return group.group.is_partition()
+             ? "restarts empty. It loses all its state and its uncollected events: its "
+               "subscribers' connections break, and their public ports are allocated again"
+             : "restarts empty. It loses all its shared state, such as counters and blocks";
+}
+
+std::string describe_survivor(const GroupStatus& group) {
+  if (group.survivor_lag >= 1s) {
+    return fmt::format("a replica that was silent for the group's last {} s",
+                       std::chrono::ceil<std::chrono::seconds>(group.survivor_lag).count());
+  }
+  return group.is_survivor_replaced ? "a replica that it had replaced, which can be of any age"
+                                    : "its most advanced surviving replica";
+}
+
+std::string describe_loss(const GroupStatus& group, bool accepts_outdated_state) {
   if (is_halted(group)) {
     return "is halted, and runs its uncommitted batches again. Their shared operations may count "
            "twice";
   }
-  const bool has_survivor = group.replica_count > 0;
-  if (group.group.is_partition()) {
-    return has_survivor
-               ? "restarts from its most advanced surviving replica. It loses what only the other "
-                 "replicas had: the last packets, their events, and their state changes, such as "
-                 "NAT mappings that remote hosts have already seen"
-               : "restarts empty. It loses all its state and its uncollected events: its "
-                 "subscribers' connections break, and their public ports are allocated again";
+  if (!group.has_survivor) return describe_empty_restart(group);
+  if (group.is_survivor_replaced && !accepts_outdated_state) {
+    return fmt::format("{}. With --accept-outdated-state it restarts instead from {}",
+                       describe_empty_restart(group), describe_survivor(group));
   }
-  return has_survivor
-             ? "restarts from its most advanced surviving replica. It loses the last shared "
-               "operations. Operations that depend on their results may count twice"
-             : "restarts empty. It loses all its shared state, such as counters and blocks";
+  const bool is_outdated = group.is_survivor_replaced || group.survivor_lag >= 1s;
+  return fmt::format(
+      "restarts from {}. {}", describe_survivor(group),
+      is_outdated ? "Every later change is undone, also those of operators' commands"
+      : group.group.is_partition()
+          ? "It loses what only the other replicas had: the last packets, their events, and their "
+            "state changes, such as NAT mappings that remote hosts have already seen"
+          : "It loses the last shared operations. Operations that depend on their results may "
+            "count twice");
 }
 
 bool has_restarted(const ClusterStatus& status, const RecoverRequest& request) {
@@ -43,17 +61,17 @@ bool has_restarted(const ClusterStatus& status, const RecoverRequest& request) {
 
 int run_recover(const RecoverOptions& options) {
   OperatorSession session(options);
-  RecoverRequest request;
+  RecoverRequest request{.accepts_replaced_replicas = options.accepts_outdated_state};
   Json result = {{"recovered", false}, {"groups", Json::array()}};
   std::map<std::string, std::vector<std::string>> names_by_loss;
   for (const GroupStatus& group : session.status.groups) {
     if (group.health != GroupHealth::kLost && !is_halted(group)) continue;
     request.lost_generations[group.group] = group.generation;
     const std::string name = session.status.layout->format_group(group.group);
-    result["groups"].push_back({{"group", name},
-                                {"surviving_replicas", group.replica_count},
-                                {"loss", describe_loss(group)}});
-    names_by_loss[describe_loss(group)].push_back(name);
+    const std::string loss = describe_loss(group, options.accepts_outdated_state);
+    result["groups"].push_back(
+        {{"group", name}, {"surviving_replicas", group.replica_count}, {"loss", loss}});
+    names_by_loss[loss].push_back(name);
   }
   if (names_by_loss.empty())
     return print_result(options, result, "No group has lost its majority.");
@@ -86,6 +104,8 @@ void add_recover_command(Command& program) {
       "recover", "Restart the groups that have lost their majority, or are halted");
   auto& options = command.create_options<RecoverOptions>();
   command.add_flag("--accept-data-loss", options.accepts_loss, "Restart the groups");
+  command.add_flag("--accept-outdated-state", options.accepts_outdated_state,
+                   "Prefer a replica that its group had replaced to an empty restart");
   add_operator_options(command, options, 60s,
                        "Without --accept-data-loss it only says what would be lost, and fails if "
                        "any group needs recovery.");

@@ -226,7 +226,9 @@ std::vector<std::uint32_t> list_stopped_partitions(const ClusterStatus& status) 
   for (const GroupStatus& group : status.groups) {
     if (!group.group.is_partition()) continue;
     bool is_stopped = has_lost_shard || is_paused(status.pause_revision) || is_stalled(group) ||
-                      (group.leader.is_empty() && group.health != GroupHealth::kUnreported) ||
+                      is_lost(group) ||
+                      (group.health == GroupHealth::kLeaderless &&
+                       group.leaderless_duration >= kMinOutageDuration) ||
                       (group.partition && !group.partition->alarm.empty());
     for (std::size_t segment = 0; segment < status.segments.size(); ++segment) {
       is_stopped |= has_no_instance(group, segment);

@@ -18,6 +18,11 @@ bool is_valid_layout(const ClusterLayout& layout) {
 
 }  // namespace
 
+std::string format_revision(std::uint64_t revision) {
+  return fmt::format("{}.{}", get_epoch(revision),
+                     revision - get_first_revision(get_epoch(revision)));
+}
+
 void check_config_revision(const ConfigRevision& config) {
   if (!config.chain.is_valid()) throw DecodeError("the chain has invalid segments, shards or IDs");
   for (const SegmentConfig& segment : config.chain.segments) {

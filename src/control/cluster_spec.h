@@ -41,12 +41,23 @@ struct ConfigRevision {
   Chain chain;
 };
 
+// The high half of a revision is its epoch. Each controller starts one above all that the store
+// nodes know, so its changes supersede those that a predecessor stored and never published.
+constexpr std::uint64_t get_epoch(std::uint64_t revision) { return revision >> 32U; }
+constexpr std::uint64_t get_first_revision(std::uint64_t epoch) { return epoch << 32U; }
+
+// Returns "EPOCH.CHANGE".
+std::string format_revision(std::uint64_t revision);
+
 struct ClusterSpec {
   std::uint64_t revision = 0;
   ClusterLayout layout;
   std::uint32_t replica_count = 0;
   std::vector<SegmentSpec> segments;
   std::vector<NodeId> drained_nodes;
+  // Store nodes that their groups replaced while they were silent. Their replicas can be of any
+  // age.
+  std::vector<NodeId> replaced_stores;
 
   std::map<GroupId, Generation> generations;  // Only those above 0.
   std::map<GroupId, GroupOrigin> origins;     // Until the group has been seen with a leader.

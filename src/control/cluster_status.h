@@ -66,8 +66,14 @@ struct GroupStatus {
   std::optional<PartitionReport> partition;
   bool is_flushed =
       false;  // Its leader is at the cluster's pause revision, with nothing in flight.
-  Duration stall_duration{};       // For which traffic has waited without any progress.
-  std::set<NodeId> missing_peers;  // Traffic waits for them, and the leader cannot reach them.
+  Duration stall_duration{};  // For which traffic has waited without any progress.
+  // For which no leader has reported. A transfer or an election leaves a short gap in the reports.
+  Duration leaderless_duration{};
+  // Only for a lost group: what `recover` would restart it from.
+  bool has_survivor = false;
+  bool is_survivor_replaced = false;  // See ClusterSpec::replaced_stores.
+  Duration survivor_lag{};            // Zero unless the group is known to have run without it.
+  std::set<NodeId> missing_peers;     // Traffic waits for them, and the leader cannot reach them.
 };
 
 struct SegmentStatus {
@@ -83,13 +89,17 @@ struct ClusterStatus {
   std::vector<NodeStatus> nodes;  // Store nodes, instances and gateways, each ordered by name.
   // Absent before `init`, and so are the fields below.
   std::optional<ClusterLayout> layout;
+  std::uint64_t revision = 0;  // Of the spec.
   std::uint32_t replica_count = 0;
+  std::vector<NodeId> drained_nodes;  // As requested, whether or not they are unused yet.
   ConfigRevision config;
   std::optional<ConfigVersion> pending_version;
   std::string reload_error;
   std::vector<GroupStatus> groups;  // In the order of ClusterLayout::list_groups.
   std::vector<SegmentStatus> segments;
   bool is_converged = false;  // The controller has nothing left to do with the nodes that it has.
+  // The accepted changes would outlast etcd's disk, and no leader obeys an earlier command.
+  bool is_spec_published = false;
   PauseRevision pause_revision = 0;
   std::set<std::string> state_directories;  // Those that may hold a set of the current pause.
   TableLayouts table_layouts;

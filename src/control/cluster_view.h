@@ -30,6 +30,8 @@ struct GroupView {
   // Set by the controller. Reports arrive at different times, so during a
   // membership change those of the new voters can still show them as empty.
   bool had_recent_quorum = false;
+  MonotonicTime last_leader_time;  // Set by the controller: the last report of any leader.
+  Duration leaderless_duration{};  // Set by the controller.
   std::vector<WaitingClient> waiting_clients;
   Duration stall_duration{};  // The longest that its leader or a client reports.
 

@@ -186,8 +186,8 @@ bool ConfigReconciler::activate_config(const ClusterView& view, bool is_spec_pub
     if (edge_->get_edge().get_pending_count(partition) > 0) {
       next_submit_times_[partition] = now + kResubmitDelay;
     } else if (now >= next_submit_times_[partition]) {
-      const SharedBytes reload = encode_to_bytes(
-          ConditionalReload{version, report->committed_record_count, view.spec.config.chain});
+      const SharedBytes reload = encode_to_bytes(ConditionalReload{
+          version, report->committed_record_count, view.spec.revision, view.spec.config.chain});
       edge_->get_edge().submit_record(partition, {RecordKind::kReload, {}, reload.get_view()});
       next_submit_times_[partition] = now + kResubmitDelay;
     }

@@ -42,11 +42,63 @@ std::vector<const KnownNode*> list_spec_holders(const ClusterView& view,
   for (const auto& set : std::span(sets).first(std::min(sets.size(), kDocumentSetCount))) {
     add_live_nodes(set);
   }
-  // The plan has no live member while it lags behind store nodes that have just reported, or while
-  // too few undrained ones remain.
-  const ReplicaReport* report = view.groups.front().find_newest_report();
-  if (holders.empty() && report != nullptr) add_live_nodes(report->voters);
+  // Commands and gateways ask the voters of the first partition.
+  if (const ReplicaReport* report = view.groups.front().find_newest_report()) {
+    add_live_nodes(report->voters);
+  }
   return holders;
+}
+
+// Returns whether every later controller will learn of the spec's epoch, and start a higher one.
+bool is_epoch_established(const ClusterView& view) {
+  const auto knows_epoch = [&](const NodeId& id) {
+    const KnownNode* store = view.registry.find_live_node(id);
+    return store != nullptr &&
+           get_epoch(store->report.spec_revision) >= get_epoch(view.spec.revision);
+  };
+  return std::ranges::any_of(view.groups,
+                             [&](const GroupView& group) { return group.has_quorum(knows_epoch); });
+}
+
+// Returns whether every later controller will find the spec, whatever etcd holds.
+bool is_spec_durable(const ClusterView& view) {
+  return view.groups.front().has_quorum([&](const NodeId& id) {
+    const KnownNode* store = view.registry.find_live_node(id);
+    return store != nullptr && store->report.document_revision >= view.spec.revision;
+  });
+}
+
+// Returns whether every leader refuses the commands of earlier revisions.
+bool announce_revision(const ClusterView& view, CommandSender& sender) {
+  const auto is_behind = [&](const KnownNode* store) {
+    return store != nullptr && store->report.cluster_id != 0 &&
+           store->report.spec_revision < view.spec.revision;
+  };
+  for (const KnownNode* store : view.stores) {
+    if (!is_behind(store)) continue;
+    sender.send_command(store->id, AnnounceRevision{view.get_cluster_id(), view.spec.revision});
+  }
+  return std::ranges::none_of(view.groups, [&](const GroupView& group) {
+    return is_behind(view.registry.find_live_node(group.leader.node));
+  });
+}
+
+// Returns whether none is left. A node joins only once, so it waits while the spec could be that of
+// a dead cluster.
+bool join_new_nodes(const ClusterView& view, CommandSender& sender) {
+  const bool is_running =
+      !view.spec.origins.empty() ||
+      std::ranges::any_of(view.groups, [](const GroupView& group) { return group.has_quorum(); });
+  bool is_joined = true;
+  for (const auto& [id, node] : view.registry.get_nodes()) {
+    if (!node.is_alive || node.report.cluster_id != 0) continue;
+    if (is_running) {
+      sender.send_command(
+          id, JoinCluster{.layout = view.spec.layout, .table_layouts = view.spec.table_layouts});
+    }
+    is_joined &= !node.report.join_error.empty();
+  }
+  return is_joined;
 }
 
 // Returns whether every store node has the functions of the layout.
@@ -82,7 +134,7 @@ Controller::Controller(Transport& transport, ControllerStorage& storage,
       sender_(transport) {}
 
 void Controller::handle_election(std::optional<ClusterSpec> stored, MonotonicTime now) {
-  handle_deposition();
+  reset_election_state();
   is_elected_ = true;
   settling_end_ = now + options_.settling_time;
   const bool is_storage_behind =
@@ -95,12 +147,22 @@ void Controller::handle_election(std::optional<ClusterSpec> stored, MonotonicTim
   }
 }
 
+// The successor may lack the last revisions, and then decides otherwise. They must never return.
 void Controller::handle_deposition() {
+  reset_election_state();
+  spec_.reset();
+}
+
+void Controller::reset_election_state() {
   is_elected_ = false;
   is_spec_confirmed_ = false;
+  has_started_epoch_ = false;
+  confirmation_deadline_.reset();
+  spec_recovery_ = SpecRecovery(options_.restart_timeout);
   has_input_ = true;
   summary_hash_ = 0;
-  quorum_times_.clear();
+  group_histories_.clear();
+  replacement_tracker_ = {};
   autoscaler_ = {};
   repair_monitor_ = {};
   unsaved_spec_.reset();
@@ -120,7 +182,7 @@ void Controller::handle_message(const NodeId& from, ByteView message, MonotonicT
   has_input_ = true;
   dispatch(
       message, [&](NodeReport report) { registry_.record_report(from, std::move(report), now); },
-      [&](const ClusterDocument& document) { handle_document(document); },
+      [&](const ClusterDocument& document) { spec_recovery_.handle_document(document); },
       [&](LinkAnswer answer) {
         fallback_replicas_.get_remote_links().handle_answer(from, std::move(answer), now);
       },
@@ -172,10 +234,11 @@ void Controller::run_round(MonotonicTime now) {
   registry_.expire_nodes(now);
   sender_.start_round(now);
   if (is_elected_) limit_reports();
-  const bool is_ready = is_elected_ && !request_newer_documents() && now >= settling_end_;
+  const bool is_ready = is_elected_ && review_spec(now) && now >= settling_end_;
   if (!is_ready || !spec_) return answer_requests(nullptr, is_ready);
   ClusterView view(*spec_, registry_);
-  mark_recent_quorums(view, now);
+  poll_unreported_nodes(view);
+  add_group_histories(view, now);
   confirm_spec(view, now);
   reconcile(view, now);
   repair_monitor_.check_repairs(view, planner_->get_placement().replicas, registry_, now);
@@ -195,63 +258,78 @@ void Controller::limit_reports() {
   }
 }
 
-void Controller::mark_recent_quorums(ClusterView& view, MonotonicTime now) {
+void Controller::add_group_histories(ClusterView& view, MonotonicTime now) {
   for (GroupView& group : view.groups) {
-    MonotonicTime& quorum_time = quorum_times_.try_emplace(group.group, now).first->second;
-    if (group.leader.report != nullptr || group.has_quorum()) quorum_time = now;
-    group.had_recent_quorum = now < quorum_time + options_.node_timeout;
+    GroupHistory& history =
+        group_histories_.try_emplace(group.group, GroupHistory{now, now}).first->second;
+    if (group.leader.report != nullptr || group.has_quorum()) history.quorum_time = now;
+    if (group.leader.report != nullptr) history.led_time = now;
+    // A leader that returns from a pause can report once before it notices that it is alone.
+    if (group.leader.report != nullptr && group.has_quorum()) {
+      history.last_leader_time = registry_.find_live_node(group.leader.node)->report_time;
+    }
+    group.had_recent_quorum = now < history.quorum_time + options_.node_timeout;
+    group.last_leader_time = history.last_leader_time;
+    group.leaderless_duration = now - history.led_time;
   }
+}
+
+// A node that has lost etcd keeps reporting to an earlier controller. Asking it keeps this one from
+// replacing it. In the same way, a controller that has lost etcd learns that it has a successor.
+void Controller::poll_unreported_nodes(const ClusterView& view) {
+  const auto poll_silent_nodes = [&](const std::vector<NodeId>& ids) {
+    for (const NodeId& id : ids) {
+      if (registry_.find_live_node(id) == nullptr) sender_.send_command(id, RequestReport{});
+    }
+  };
+  for (const GroupView& group : view.groups) {
+    if (const ReplicaReport* report = group.find_newest_report()) poll_silent_nodes(report->voters);
+    const PartitionReport* partition = group.find_partition_report();
+    if (partition == nullptr) continue;
+    for (const SegmentReport& segment : partition->segments) {
+      poll_silent_nodes(segment.warm_instances);
+    }
+  }
+  for (const auto& [id, node] : registry_.get_nodes()) {
+    if (node.is_live_server() && node.report.controller != transport_.get_id()) {
+      sender_.send_command(id, RequestReport{});
+    }
+  }
+}
+
+// Returns false while the store nodes show that spec_ is not the one to act on.
+bool Controller::review_spec(MonotonicTime now) {
+  auto [is_current, replacement] =
+      spec_recovery_.review_spec(spec_, registry_, now >= settling_end_, sender_, now);
+  if (replacement && !unsaved_spec_) {
+    spdlog::warn("etcd lacks revision {} of cluster {:016x}; restoring it from the store nodes",
+                 format_revision(replacement->revision), replacement->layout.cluster_id);
+    planner_.reset();
+    is_spec_confirmed_ = false;
+    has_started_epoch_ = false;
+    save_spec(std::move(*replacement));
+  }
+  return is_current;
 }
 
 void Controller::confirm_spec(const ClusterView& view, MonotonicTime now) {
-  const auto has_quorum = [](const GroupView& group) { return group.has_quorum(); };
-  is_spec_confirmed_ = is_spec_confirmed_ || std::ranges::all_of(view.groups, has_quorum) ||
-                       (!view.stores.empty() && now >= settling_end_ + options_.restart_timeout);
-}
-
-// Returns whether a store node holds a spec that this controller must adopt before it acts.
-bool Controller::request_newer_documents() {
-  const KnownNode* newest = nullptr;
-  for (const auto& [id, node] : registry_.get_nodes()) {
-    const std::uint64_t revision = node.report.document_revision;
-    if (node.is_alive && revision > (newest == nullptr ? 0 : newest->report.document_revision) &&
-        supersedes_spec(node.report.cluster_id, revision)) {
-      newest = &node;
-    }
+  if (unsaved_spec_) return;
+  if (!confirmation_deadline_ && !view.stores.empty()) {
+    confirmation_deadline_ = now + options_.restart_timeout;
   }
-  if (newest != nullptr && !unsaved_spec_) sender_.send_command(newest->id, RequestDocument{});
-  return newest != nullptr;
-}
-
-bool Controller::supersedes_spec(std::uint64_t cluster_id, std::uint64_t revision) const {
-  if (!spec_) return true;
-  if (cluster_id == spec_->layout.cluster_id) return revision > spec_->revision;
-  // An old disk of etcd can describe an earlier cluster, of which no node is left.
-  return std::ranges::none_of(registry_.get_nodes(), [&](const auto& entry) {
-    return entry.second.is_live_server() &&
-           entry.second.report.cluster_id == spec_->layout.cluster_id;
-  });
-}
-
-void Controller::handle_document(const ClusterDocument& document) {
-  if (!is_elected_ || unsaved_spec_) return;
-  ClusterSpec spec = decode_spec(document.content.get_view());
-  check_spec(spec);
-  if (!supersedes_spec(spec.layout.cluster_id, spec.revision)) return;
-  spdlog::warn("etcd lacks revision {} of cluster {:016x}; restoring it from a store node",
-               spec.revision, spec.layout.cluster_id);
-  planner_.reset();
-  save_spec(std::move(spec));
+  const auto has_quorum = [](const GroupView& group) { return group.has_quorum(); };
+  if (!has_started_epoch_ && std::ranges::all_of(view.groups, has_quorum)) {
+    has_started_epoch_ = true;
+    ClusterSpec next = view.spec;
+    next.revision = get_first_revision(get_epoch(next.revision) + 1);
+    return save_spec(std::move(next));
+  }
+  is_spec_confirmed_ = is_spec_confirmed_ || (has_started_epoch_ && is_epoch_established(view)) ||
+                       (confirmation_deadline_ && now >= *confirmation_deadline_);
 }
 
 void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
-  bool is_joined = true;
-  for (const auto& [id, node] : registry_.get_nodes()) {
-    if (!node.is_alive || node.report.cluster_id != 0) continue;
-    sender_.send_command(
-        id, JoinCluster{.layout = view.spec.layout, .table_layouts = view.spec.table_layouts});
-    is_joined &= !node.report.join_error.empty();
-  }
+  const bool is_joined = join_new_nodes(view, sender_);
   if (!planner_) {
     planner_.emplace(view, PlannerOptions{options_.restart_timeout, options_.balances_load}, now);
   }
@@ -264,6 +342,7 @@ void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
   bool is_converged = is_joined && planner_->is_current();
   is_converged &= reconcile_replicas(view, placement.replicas, sender_);
   const bool is_published = publish_spec(view);
+  is_spec_published_ = announce_revision(view, sender_) && is_spec_durable(view);
   // A pause that only etcd knows of could be lost with its disk, and would then never end.
   is_converged &= is_published && reconcile_pause(view, sender_);
   // An unconfirmed spec may be older than the configuration that the partitions run.
@@ -283,6 +362,8 @@ bool Controller::publish_spec(const ClusterView& view) {
     storage_.publish_summary(summary);
   }
 
+  // A copy on a minority could otherwise supersede the changes of a later controller.
+  if (!is_epoch_established(view)) return false;
   const std::vector<const KnownNode*> holders =
       list_spec_holders(view, planner_->get_placement().replicas);
   bool is_published = !holders.empty();
@@ -311,10 +392,18 @@ void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
     for (const GroupId& group : started_groups) next->origins.erase(group);
   }
   if (started_groups.empty()) origin_deadline_ = now + kMaxOriginDelay;
-  for (const auto& [segment, count] : autoscaler_.choose_instance_counts(
-           view, planner_->get_placement(), convergence_.is_segment_converged, now)) {
+  // The autoscaler names segments by their index in the view, which a reload's step can change.
+  if (!next) {
+    for (const auto& [segment, count] : autoscaler_.choose_instance_counts(
+             view, planner_->get_placement(), convergence_.is_segment_converged, now)) {
+      if (!next) next = view.spec;
+      next->segments[segment] = {.instance_count = count};
+    }
+  }
+  if (std::vector<NodeId> replaced = replacement_tracker_.list_replaced_stores(view);
+      replaced != view.spec.replaced_stores) {
     if (!next) next = view.spec;
-    next->segments[segment] = {.instance_count = count};
+    next->replaced_stores = std::move(replaced);
   }
   if (const PauseRevision revision = get_latest_pause_revision(view);
       revision > view.spec.pause_revision) {
@@ -334,11 +423,11 @@ void Controller::save_spec(ClusterSpec spec) {
 }
 
 void Controller::set_spec(ClusterSpec spec) {
-  if (!spec_ || spec_->layout.cluster_id != spec.layout.cluster_id) {
-    planner_.reset();
+  if (std::exchange(reconciled_cluster_id_, spec.layout.cluster_id) != spec.layout.cluster_id) {
     config_reconciler_.emplace(transport_);
-    route_publisher_ = {};
-  } else if (spec_->layout.functions != spec.layout.functions) {
+    spec_.reset();
+  }
+  if (!spec_ || spec_->layout.functions != spec.layout.functions) {
     // These keep groups and segments by index.
     planner_.reset();
     config_reconciler_->handle_layout_change();
@@ -351,7 +440,8 @@ void Controller::set_spec(ClusterSpec spec) {
       ClusterDocument{spec.layout.cluster_id, spec.revision, content});
   spec_ = std::move(spec);
   has_input_ = true;
-  spdlog::info("cluster {:016x} is at revision {}", spec_->layout.cluster_id, spec_->revision);
+  spdlog::info("cluster {:016x} is at revision {}", spec_->layout.cluster_id,
+               format_revision(spec_->revision));
 }
 
 // `view` is nullptr unless the controller is ready and has a spec.
@@ -382,7 +472,11 @@ std::optional<ControlReply> Controller::answer_request(const OperatorRequest& re
   const std::size_t server_count = std::ranges::count_if(
       registry_.get_nodes(), [](const auto& entry) { return entry.second.is_live_server(); });
   if (skips_settling ? server_count < init->node_count : !is_ready) {
-    return make_unavailable_reply("the controller is still collecting the nodes' reports");
+    return make_unavailable_reply(
+        spec_recovery_.is_in_doubt()
+            ? "etcd and the store nodes describe different clusters or revisions, and the "
+              "controller is waiting for more nodes to report"
+            : "the controller is still collecting the nodes' reports");
   }
   if (is_status) return ControlReply{.status = describe_cluster(view)};
   if (unsaved_spec_) return make_unavailable_reply("the controller is waiting for etcd");
@@ -404,7 +498,7 @@ std::optional<ControlReply> Controller::answer_request(const OperatorRequest& re
   }
   check_spec_size(next);
   if (skips_settling) settling_end_ = {};
-  if (view == nullptr) is_spec_confirmed_ = true;
+  if (view == nullptr) is_spec_confirmed_ = has_started_epoch_ = true;
   ++next.revision;
   save_spec(std::move(next));
   return std::nullopt;
@@ -414,11 +508,12 @@ ClusterStatus Controller::describe_cluster(const ClusterView* view) const {
   if (view == nullptr) return build_status(registry_);
   ClusterStatus status = build_status(*view, planner_->get_placement());
   status.controller_version = options_.version;
-  status.is_converged = convergence_.is_store_converged && !unsaved_spec_ &&
+  status.is_spec_published = is_spec_published_;
+  status.is_converged = convergence_.is_store_converged && is_spec_published_ && !unsaved_spec_ &&
                         std::ranges::all_of(convergence_.is_segment_converged, std::identity{});
   for (std::size_t index = 0; index < status.segments.size(); ++index) {
     status.segments[index].is_converged =
-        convergence_.is_segment_converged[index] && planner_->is_current();
+        convergence_.is_segment_converged[index] && planner_->is_current() && is_spec_published_;
   }
   return status;
 }

@@ -14,6 +14,8 @@
 #include "control/planner.h"
 #include "control/repair_monitor.h"
 #include "control/route_publisher.h"
+#include "control/spec_recovery.h"
+#include "control/survivors.h"
 #include "net/node.h"
 
 namespace chainkeeper {
@@ -66,14 +68,20 @@ class Controller final : public Node {
     ControlRequest request;
   };
 
+  struct GroupHistory {
+    MonotonicTime quorum_time;       // The last round in which it showed a quorum.
+    MonotonicTime led_time;          // The last round in which it showed a leader.
+    MonotonicTime last_leader_time;  // As in GroupView.
+  };
+
+  void reset_election_state();
   void detect_stall(MonotonicTime now);
   void run_round(MonotonicTime now);
   void limit_reports();
-  void mark_recent_quorums(ClusterView& view, MonotonicTime now);
+  void add_group_histories(ClusterView& view, MonotonicTime now);
+  void poll_unreported_nodes(const ClusterView& view);
+  bool review_spec(MonotonicTime now);
   void confirm_spec(const ClusterView& view, MonotonicTime now);
-  bool request_newer_documents();
-  bool supersedes_spec(std::uint64_t cluster_id, std::uint64_t revision) const;
-  void handle_document(const ClusterDocument& document);
   void reconcile(const ClusterView& view, MonotonicTime now);
   bool publish_spec(const ClusterView& view);
   void advance_spec(const ClusterView& view, MonotonicTime now);
@@ -95,18 +103,24 @@ class Controller final : public Node {
   // Whether enough store nodes have reported since the election to rule out a newer spec. A change
   // before that could give an old spec a revision that hides the newer one.
   bool is_spec_confirmed_ = false;
+  bool has_started_epoch_ = false;
+  bool is_spec_published_ = false;
+  SpecRecovery spec_recovery_{options_.restart_timeout};
   std::optional<ClusterSpec> spec_;  // Durable. Commands follow only from this one.
   std::optional<ClusterSpec> unsaved_spec_;
   SharedBytes document_message_;  // Encodes spec_.
   std::uint64_t summary_hash_ = 0;
 
   std::optional<Planner> planner_;
+  // It outlasts a deposition, because partitions remember the sequence numbers of its edge.
   std::optional<ConfigReconciler> config_reconciler_;
+  std::uint64_t reconciled_cluster_id_ = 0;  // That of config_reconciler_.
   RoutePublisher route_publisher_;
   Autoscaler autoscaler_;
   RepairMonitor repair_monitor_;
   FallbackReplicas fallback_replicas_{transport_};
-  std::map<GroupId, MonotonicTime> quorum_times_;  // When each group last showed a quorum.
+  ReplacementTracker replacement_tracker_;
+  std::map<GroupId, GroupHistory> group_histories_;
   Convergence convergence_;
 
   std::vector<PendingRequest> requests_;
@@ -114,6 +128,7 @@ class Controller final : public Node {
 
   bool has_input_ = false;
   MonotonicTime settling_end_;
+  std::optional<MonotonicTime> confirmation_deadline_;
   MonotonicTime origin_deadline_;
   MonotonicTime last_round_time_;
   std::optional<MonotonicTime> last_poll_time_;

@@ -53,6 +53,7 @@ struct ReloadRequest {
 
 struct RecoverRequest {
   std::map<GroupId, Generation> lost_generations;
+  bool accepts_replaced_replicas = false;  // As survivors of groups that have no other.
 };
 
 struct PauseRequest {

@@ -26,6 +26,7 @@ class PartitionPlacer {
                                                 &Candidate::domain) < std::ssize(instances_)) {
     for (std::uint32_t index = 0; index < instances_.size(); ++index) {
       indexes_[instances_[index].id] = index;
+      has_several_hosts_ |= get_host(index) != get_host(0);
     }
     std::iota(order_.begin(), order_.end(), 0);
     std::ranges::stable_sort(order_, {},
@@ -161,8 +162,9 @@ class PartitionPlacer {
 
   bool can_be_standby(std::uint32_t partition, std::uint32_t instance) const {
     const std::uint32_t active = actives_[partition];
-    return instance != kUnplaced && instance != active &&
-           (!has_several_domains_ || instances_[instance].domain != instances_[active].domain);
+    if (instance == kUnplaced || instance == active) return false;
+    return has_several_domains_ ? instances_[instance].domain != instances_[active].domain
+                                : !has_several_hosts_ || get_host(instance) != get_host(active);
   }
 
   bool is_near_successor(std::uint32_t partition, std::uint32_t instance) const {
@@ -221,6 +223,7 @@ class PartitionPlacer {
   std::vector<std::uint32_t> active_quotas_;
   std::vector<std::uint32_t> standby_counts_;
   bool has_several_domains_;
+  bool has_several_hosts_ = false;
   absl::flat_hash_map<NodeId, std::uint32_t> indexes_;
   std::map<std::uint32_t, std::vector<int>> link_counts_;  // By leader slot.
 };

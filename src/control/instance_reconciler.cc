@@ -146,7 +146,9 @@ std::vector<bool> reconcile_assignments(const ClusterView& view, const Placement
       }
     }
     if (next == current) continue;
-    AssignInstances command{view.get_cluster_id(), partition};
+    AssignInstances command{.cluster_id = view.get_cluster_id(),
+                            .partition = partition,
+                            .spec_revision = view.spec.revision};
     for (std::size_t segment = 0; segment < next.size(); ++segment) {
       command.assignment[view.spec.layout.segments[segment].name] = std::move(next[segment]);
     }

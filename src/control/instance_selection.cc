@@ -54,10 +54,25 @@ class InstanceSelector {
           instances_.size() > 1 && replaced.domain != candidate.node.domain &&
           domain_counts_[candidate.node.domain] + 1 == std::ssize(instances_);
       if (compute_supply(replaced, -1) == 0 || leaves_one_domain) continue;
-      count_instance(replaced, -1);
-      count_instance(candidate.node, 1);
-      std::swap(replaced, candidate.node);
-      candidate.segment_index = segment_index_;
+      exchange_instance(replaced, candidate);
+    }
+  }
+
+  // If one failure could end all instances, exchanges one for an `unused` one in another domain,
+  // or else on another host.
+  void separate_instances(std::vector<InstanceCandidate>& unused) {
+    if (instances_.size() < 2 || unused.empty()) return;
+    const auto get_overlap = [&](const Candidate& node) {
+      return std::pair(domain_counts_[node.domain] == std::ssize(instances_),
+                       hosts_[node.id.get_host()].instance_count == std::ssize(instances_));
+    };
+    InstanceCandidate& best = unused[find_cheapest(unused.size(), [&](std::uint32_t index) {
+      const auto& [node, segment_index] = unused[index];
+      return std::tuple(!can_run_segment(unused[index]), get_overlap(node), !segment_index,
+                        compute_supply(node, 0));
+    })];
+    if (can_run_segment(best) && get_overlap(best.node) < get_overlap(instances_.front())) {
+      exchange_instance(*find_least_useful(), best);
     }
   }
 
@@ -74,6 +89,13 @@ class InstanceSelector {
   void count_instance(const Candidate& instance, int increment) {
     domain_counts_[instance.domain] += increment;
     hosts_[instance.id.get_host()].instance_count += increment;
+  }
+
+  void exchange_instance(Candidate& replaced, InstanceCandidate& unused) {
+    count_instance(replaced, -1);
+    count_instance(unused.node, 1);
+    std::swap(replaced, unused.node);
+    unused.segment_index = segment_index_;
   }
 
   // Returns the instances per led partition of the host of `node`, after adding `increment`.
@@ -124,12 +146,18 @@ void select_instances(std::vector<SegmentPlacement>& segments,
   }
   std::vector<InstanceCandidate> unused = candidates;
   std::erase_if(unused, [&](const auto& entry) { return !unselected.contains(entry.node.id); });
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    if (segments[index].instances.empty() && instance_counts[index] > 0) {
+      selectors[index].add_instance(unused);
+    }
+  }
   for (bool has_added = true; std::exchange(has_added, false);) {
     for (std::size_t index = 0; index < segments.size(); ++index) {
       if (segments[index].instances.size() >= instance_counts[index]) continue;
       has_added |= selectors[index].add_instance(unused);
     }
   }
+  for (InstanceSelector& selector : selectors) selector.separate_instances(unused);
   for (InstanceSelector& selector : selectors) selector.follow_leaders(unused);
 }
 

@@ -76,6 +76,10 @@ void NodeRegistry::record_report(const NodeId& from, NodeReport report, Monotoni
     node.sample_time = now;
   }
   if (is_new || !node.is_alive) spdlog::info("{} at {} is up", report.name, to_string(from));
+  if (!node.is_alive) {
+    node.silence_start_time = node.report_time;
+    node.silence_end_time = now;
+  }
   node.report = std::move(report);
   node.report_time = now;
   restart_timeout(node, now);
@@ -135,6 +139,19 @@ void NodeRegistry::expire_nodes(MonotonicTime now) {
 const KnownNode* NodeRegistry::find_live_node(const NodeId& id) const {
   const auto found = nodes_.find(id);
   return found != nodes_.end() && found->second.is_alive ? &found->second : nullptr;
+}
+
+void NodeRegistry::erase_ended_nodes(std::vector<NodeId>& ids) const {
+  constexpr std::ptrdiff_t kMaxSilentNodeCount = 4096;
+  std::set<SocketAddress> live_addresses;
+  for (const auto& [id, node] : nodes_) {
+    if (node.is_alive) live_addresses.insert(id.address);
+  }
+  const auto is_silent = [&](const NodeId& id) { return find_live_node(id) == nullptr; };
+  std::erase_if(
+      ids, [&](const NodeId& id) { return is_silent(id) && live_addresses.contains(id.address); });
+  std::ptrdiff_t surplus = std::ranges::count_if(ids, is_silent) - kMaxSilentNodeCount;
+  std::erase_if(ids, [&](const NodeId& id) { return is_silent(id) && surplus-- > 0; });
 }
 
 std::vector<const KnownNode*> NodeRegistry::list_members(std::uint64_t cluster_id,

@@ -16,6 +16,9 @@ struct KnownNode {
   MonotonicTime report_time;
   MonotonicTime expiry_time;
   MonotonicTime confirmed_expiry_time;  // Applies if a peer reports that the node is silent.
+  // The reports before and after the last time that it counted as dead.
+  MonotonicTime silence_start_time;
+  MonotonicTime silence_end_time;
   bool is_alive = true;
   bool is_disconnected = false;  // Since the latest report.
   // Why a repair onto this node stalled. It gets no replicas while this is not empty.
@@ -71,6 +74,10 @@ class NodeRegistry {
 
   // Returns nullptr for a node that is dead or unknown.
   const KnownNode* find_live_node(const NodeId& id) const;
+
+  // Erases the nodes whose address has a later process. One that is only silent or unknown can
+  // return, so those go only to bound the list, from its start.
+  void erase_ended_nodes(std::vector<NodeId>& ids) const;
 
   // Returns the live members of a cluster that have `role`, ordered by name. A node that has
   // refused to join is no member.

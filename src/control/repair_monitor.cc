@@ -15,6 +15,7 @@ constexpr Duration kSnapshotProgressTimeout = 3s;
 // A configuration arrives in one message, which can be large.
 constexpr Duration kBundleTimeout = 20s;
 constexpr Duration kExclusionDuration = 60s;
+constexpr int kMaxAttemptCount = 3;
 
 struct PendingRepair {
   const GroupView* group = nullptr;
@@ -55,10 +56,18 @@ std::uint64_t compute_progress_marker(const KnownNode& store) {
   return marker;
 }
 
-bool has_spare_store(const ClusterView& view, const ReplicaPlacement& placement) {
+// Returns whether another store node could take the position of `node`. Excluding a node moves all
+// its replicas, so a substitute counts only if it has none.
+bool has_alternative(const ClusterView& view, const ReplicaPlacement& placement, const NodeId& node,
+                     const GroupView& group) {
   const std::vector<NodeId> members = placement.list_slot_nodes();
+  const bool is_voter = std::ranges::any_of(view.groups, [&](const GroupView& other) {
+    return other.leader.report != nullptr && contains_node(other.leader.report->voters, node);
+  });
   return std::ranges::any_of(view.stores, [&](const KnownNode* store) {
-    return view.is_candidate(store->id) && !contains_node(members, store->id);
+    return store->id != node && view.is_candidate(store->id) &&
+           (!contains_node(members, store->id) ||
+            (!is_voter && !contains_node(group.leader.report->voters, store->id)));
   });
 }
 
@@ -87,7 +96,38 @@ void RepairMonitor::check_repairs(const ClusterView& view, const ReplicaPlacemen
     }
     registry.record_stalled_repair(
         node, describe_stalled_repair(view, node, repair),
-        has_spare_store(view, placement) ? now + kExclusionDuration : now);
+        has_alternative(view, placement, node, *repair.group) ? now + kExclusionDuration : now);
+  }
+  check_restarts(view, placement, registry, now);
+}
+
+void RepairMonitor::check_restarts(const ClusterView& view, const ReplicaPlacement& placement,
+                                   NodeRegistry& registry, MonotonicTime now) {
+  std::map<NodeId, const GroupView*> joining_nodes;
+  for (std::size_t position = 0; position < view.groups.size(); ++position) {
+    const GroupView& group = view.groups[position];
+    if (group.leader.report == nullptr) continue;
+    for (const NodeId& member : get_planned_members(view, placement, position)) {
+      if (!contains_node(group.leader.report->voters, member)) joining_nodes[member] = &group;
+    }
+  }
+  std::erase_if(attempts_, [&](const auto& entry) {
+    const Attempts& attempts = entry.second;
+    const bool has_joined = !joining_nodes.contains(attempts.node) &&
+                            std::ranges::any_of(view.groups, [&](const GroupView& group) {
+                              return group.has_replica_on(attempts.node);
+                            });
+    return has_joined || now >= attempts.time + kExclusionDuration;
+  });
+  for (const auto& [node, group] : joining_nodes) {
+    Attempts& attempts = attempts_[node.address];
+    attempts.time = now;
+    if (std::exchange(attempts.node, node) == node || ++attempts.count <= kMaxAttemptCount ||
+        !has_alternative(view, placement, node, *group)) {
+      continue;
+    }
+    registry.record_stalled_repair(node, "a repair stalled, because it keeps restarting",
+                                   now + kExclusionDuration);
   }
 }
 

@@ -9,7 +9,7 @@
 namespace chainkeeper {
 
 // Finds the store nodes that should receive replicas and make no progress, whatever the cause. The
-// registry then excludes them for a time if a spare can take over.
+// registry then excludes them for a time if another node can take over.
 class RepairMonitor {
  public:
   void check_repairs(const ClusterView& view, const ReplicaPlacement& placement,
@@ -21,7 +21,18 @@ class RepairMonitor {
     MonotonicTime time;
   };
 
+  // The processes at one address that were to receive replicas, and have not got them all.
+  struct Attempts {
+    NodeId node;  // The latest.
+    int count = 0;
+    MonotonicTime time;
+  };
+
+  void check_restarts(const ClusterView& view, const ReplicaPlacement& placement,
+                      NodeRegistry& registry, MonotonicTime now);
+
   std::map<NodeId, Progress> progress_;
+  std::map<SocketAddress, Attempts> attempts_;
 };
 
 }  // namespace chainkeeper

@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "control/failure_risk.h"
 #include "control/leader_placement.h"
 #include "raft/membership.h"
 
@@ -17,10 +18,16 @@ namespace {
 
 using ReplicaSet = std::vector<NodeId>;
 
+// Keeps every set part of a placement with the least FailureRisk that the store nodes allow. A
+// position that no spare can fill in that way stays open for a substitute.
 class SetBuilder {
  public:
   SetBuilder(ReplicaPlacement& placement, const ReplicaConstraints& constraints)
-      : placement_(placement), sets_(placement.replica_sets), constraints_(constraints) {
+      : placement_(placement),
+        sets_(placement.replica_sets),
+        constraints_(constraints),
+        set_size_(constraints.replica_count),
+        best_replicas_(complete_replicas({}, constraints.stores, set_size_)) {
     absl::flat_hash_set<NodeId> members;
     for (const ReplicaSet& set : sets_) members.insert(set.begin(), set.end());
     absl::flat_hash_set<std::uint64_t> domains;
@@ -30,74 +37,42 @@ class SetBuilder {
       if (!members.contains(store.id)) spares_.push_back(store);
     }
     domain_count_ = domains.size();
-    required_domain_count_ = std::min<std::size_t>(constraints.replica_count, domain_count_);
   }
 
-  // Earlier steps take precedence: redundancy, then separate domains, then capacity.
+  // Earlier steps take precedence: separate hosts and domains, then redundancy, then capacity.
   void build() {
-    while (replace_absent_members(/*requires_new_domain=*/true) ||
-           replace_absent_members(/*requires_new_domain=*/false) || separate_domains() ||
-           dissolve_set() || add_set(/*is_for_shards=*/false) || add_set(/*is_for_shards=*/true)) {
+    for (ReplicaSet& set : sets_) release_misplaced_members(set);
+    while (replace_absent_members() || separate_kinds() || dissolve_set() ||
+           add_set(/*is_for_shards=*/false) || add_set(/*is_for_shards=*/true) ||
+           (sets_.empty() && add_set(/*is_for_shards=*/std::nullopt))) {
     }
     choose_substitutes();
   }
 
  private:
-  std::size_t count_in_domain(const ReplicaSet& set, std::uint64_t domain) const {
-    return std::ranges::count_if(set, [&](const NodeId& member) {
-      const auto found = stores_.find(member);
-      return found != stores_.end() && found->second.domain == domain;
-    });
+  std::vector<Candidate> list_live_members(const ReplicaSet& set) const {
+    std::vector<Candidate> members;
+    for (const NodeId& id : set) {
+      const auto found = stores_.find(id);
+      if (found != stores_.end()) members.push_back(found->second);
+    }
+    return members;
   }
 
   bool is_complete(const ReplicaSet& set) const {
     return std::ranges::all_of(set, [&](const NodeId& id) { return stores_.contains(id); });
   }
 
-  bool holds_only_shards(const ReplicaSet& set) const {
-    return std::ranges::any_of(set, [&](const NodeId& member) {
-      const auto found = stores_.find(member);
-      return found != stores_.end() && found->second.holds_only_shards;
-    });
+  static bool holds_only_shards(const std::vector<Candidate>& members) {
+    return std::ranges::any_of(members, &Candidate::holds_only_shards);
   }
 
-  // Returns whether each absent member can have a substitute in a domain of its own. That is safer
-  // than a spare in a member's domain, and copies less than dissolving the set.
-  bool can_use_substitutes(const ReplicaSet& set) const {
-    std::set<std::uint64_t> domains;
-    std::size_t absent_count = 0;
-    for (const NodeId& member : set) {
-      if (const auto found = stores_.find(member); found != stores_.end()) {
-        domains.insert(found->second.domain);
-      } else {
-        ++absent_count;
-      }
-    }
-    return 2 * absent_count < set.size() && domains.size() + absent_count <= domain_count_;
-  }
-
-  NodeId take_spare(std::size_t index) {
-    const NodeId id = spares_[index].id;
-    spares_.erase(spares_.begin() + index);
-    return id;
-  }
-
-  std::optional<NodeId> take_spare_for(const ReplicaSet& set, bool requires_new_domain) {
-    if (spares_.empty()) return std::nullopt;
-    const bool is_for_shards = holds_only_shards(set);
-    const auto count_neighbors = [&](std::uint32_t spare) {
-      return count_in_domain(set, spares_[spare].domain);
-    };
-    const auto is_unsuitable = [&](std::uint32_t spare) {
-      return (spares_[spare].holds_only_shards && !is_for_shards) ||
-             (requires_new_domain && count_neighbors(spare) > 0);
-    };
-    const std::uint32_t index = find_cheapest(spares_.size(), [&](std::uint32_t spare) {
-      return std::tuple(is_unsuitable(spare), count_neighbors(spare),
-                        !spares_[spare].holds_only_shards);
-    });
-    if (is_unsuitable(index)) return std::nullopt;
-    return take_spare(index);
+  // Returns whether `members` are part of a placement with the least risk.
+  bool is_optimal(const std::vector<Candidate>& members) const {
+    const auto best_subset = std::span(best_replicas_).first(members.size());
+    return compute_risk(members, set_size_) <= compute_risk(best_subset, set_size_) ||
+           compute_risk(complete_replicas(members, constraints_.stores, set_size_), set_size_) <=
+               compute_risk(best_replicas_, set_size_);
   }
 
   void release_member(const NodeId& member) {
@@ -105,39 +80,100 @@ class SetBuilder {
     if (found != stores_.end()) spares_.push_back(found->second);
   }
 
+  void vacate_position(ReplicaSet& set, const NodeId& member) {
+    release_member(std::exchange(*std::ranges::find(set, member), NodeId{}));
+  }
+
+  // The groups keep such a member until its replacement has caught up.
+  void release_misplaced_members(ReplicaSet& set) {
+    for (auto members = list_live_members(set); !is_optimal(members);
+         members = list_live_members(set)) {
+      const std::uint32_t worst = find_cheapest(members.size(), [&](std::uint32_t index) {
+        return compute_risk(remove_replica(members, index), set_size_);
+      });
+      vacate_position(set, members[worst].id);
+    }
+  }
+
+  // Takes the spare that suits `members` best among those for which `is_allowed` holds, unless a
+  // member of another set would give a lower risk.
+  std::optional<NodeId> take_spare_for(std::vector<Candidate> members, const auto& is_allowed) {
+    if (spares_.empty()) return std::nullopt;
+    const auto spare = spares_.begin() + find_cheapest(spares_.size(), [&](std::uint32_t index) {
+                         return std::tuple(!is_allowed(spares_[index]),
+                                           compute_risk(members, spares_[index], set_size_),
+                                           !spares_[index].holds_only_shards);
+                       });
+    members.push_back(*spare);
+    if (!is_allowed(*spare) || !is_optimal(members)) return std::nullopt;
+    spares_.erase(spare);
+    return members.back().id;
+  }
+
   // Three replicas in two domains survive more failures than two replicas do, so a spare in a
   // domain that the set already uses is better than none.
-  bool replace_absent_members(bool requires_new_domain) {
+  bool replace_absent_members() {
     bool has_changed = false;
     for (ReplicaSet& set : sets_) {
-      if (!requires_new_domain && can_use_substitutes(set)) continue;
       for (NodeId& member : set) {
         if (stores_.contains(member)) continue;
-        if (const auto spare = take_spare_for(set, requires_new_domain)) {
-          member = *spare;
-          has_changed = true;
-        }
+        const std::vector<Candidate> members = list_live_members(set);
+        const auto spare = take_spare_for(members, [&](const Candidate& store) {
+          return !store.holds_only_shards || is_mostly_for_shards(members);
+        });
+        if (!spare) continue;
+        member = *spare;
+        has_changed = true;
       }
     }
     return has_changed;
   }
 
-  bool separate_domains() {
+  // Exchanges a member whose kind, ordinary or only for shards, is the rarer one in its set. A set
+  // without that spare gives the member up if a set of the other kind has a position for it.
+  bool separate_kinds() {
     for (ReplicaSet& set : sets_) {
-      for (NodeId& member : set) {
-        const auto found = stores_.find(member);
-        if (found == stores_.end() || count_in_domain(set, found->second.domain) == 1) continue;
-        if (const auto spare = take_spare_for(set, /*requires_new_domain=*/true)) {
-          release_member(std::exchange(member, *spare));
-          return true;
-        }
+      const std::vector<Candidate> members = list_live_members(set);
+      const bool is_for_shards = is_mostly_for_shards(members);
+      for (std::size_t index = 0; index < members.size(); ++index) {
+        if (members[index].holds_only_shards == is_for_shards) continue;
+        const auto spare = take_spare_for(remove_replica(members, index), [&](const auto& store) {
+          return store.holds_only_shards == is_for_shards;
+        });
+        if (!spare && (is_for_shards || !is_needed_for_shards(members[index]))) continue;
+        release_member(
+            std::exchange(*std::ranges::find(set, members[index].id), spare.value_or(NodeId{})));
+        return true;
       }
     }
     return false;
   }
 
+  static bool is_mostly_for_shards(const std::vector<Candidate>& members) {
+    return !members.empty() &&
+           2 * std::ranges::count_if(members, &Candidate::holds_only_shards) >= std::ssize(members);
+  }
+
+  bool is_needed_for_shards(const Candidate& store) const {
+    return std::ranges::any_of(sets_, [&](const ReplicaSet& set) {
+      std::vector<Candidate> members = list_live_members(set);
+      if (!is_mostly_for_shards(members)) return false;
+      std::erase_if(members, [](const Candidate& member) { return !member.holds_only_shards; });
+      members.push_back(store);
+      return members.size() <= set_size_ && is_optimal(members);
+    });
+  }
+
+  // Returns whether substitutes can complete the set so that it survives any domain's failure. That
+  // copies less than dissolving the set.
+  bool can_use_substitutes(const ReplicaSet& set) const {
+    return has_majority(set, [&](const NodeId& id) { return stores_.contains(id); }) &&
+           best_replicas_.size() == set_size_ &&
+           compute_risk(best_replicas_, set_size_).domain_excess_count == 0;
+  }
+
   bool should_dissolve(const ReplicaSet& set, std::size_t complete_set_count) const {
-    if (can_use_substitutes(set)) return false;
+    if (is_complete(set) || can_use_substitutes(set)) return false;
     const auto is_drained = [&](const NodeId& id) {
       return contains_node(constraints_.drained_nodes, id);
     };
@@ -147,8 +183,8 @@ class SetBuilder {
     }
     // The loss of a whole domain degrades most sets. Unless enough domains remain, regrouping would
     // copy most of the state onto fewer nodes, and gain no tolerance of the next domain failure.
-    const bool has_enough_domains = required_domain_count_ == constraints_.replica_count;
-    return constraints_.dissolves_degraded_sets && !is_complete(set) &&
+    const bool has_enough_domains = domain_count_ >= set_size_;
+    return constraints_.dissolves_degraded_sets &&
            (has_enough_domains || 2 * complete_set_count >= sets_.size());
   }
 
@@ -171,33 +207,35 @@ class SetBuilder {
     return true;
   }
 
-  // Taking from the domains with the most spares leaves the most sets possible.
-  bool add_set(bool is_for_shards) {
-    const auto is_unsuitable = [&](const Candidate& spare) {
-      return spare.holds_only_shards != is_for_shards;
-    };
-    absl::flat_hash_map<std::uint64_t, int> spare_counts;
-    for (const Candidate& spare : spares_) {
-      if (!is_unsuitable(spare)) ++spare_counts[spare.domain];
-    }
-    const std::size_t set_count = std::ranges::count_if(
-        sets_, [&](const ReplicaSet& set) { return holds_only_shards(set) == is_for_shards; });
+  // Taking from the domains with the most spares leaves the most sets possible, or from such hosts
+  // if there are too few domains. Without `is_for_shards`, it mixes both kinds of node.
+  bool add_set(std::optional<bool> is_for_shards) {
+    std::vector<Candidate> spares = spares_;
+    std::erase_if(spares, [&](const Candidate& spare) {
+      return is_for_shards && spare.holds_only_shards != *is_for_shards;
+    });
+    const std::size_t set_count = std::ranges::count_if(sets_, [&](const ReplicaSet& set) {
+      return holds_only_shards(list_live_members(set)) == is_for_shards;
+    });
     const std::size_t group_count =
-        is_for_shards ? constraints_.shard_count : placement_.leader_slots.size();
-    if (spares_.size() - std::ranges::count_if(spares_, is_unsuitable) <
-            constraints_.replica_count ||
-        spare_counts.size() < required_domain_count_ ||
-        set_count * constraints_.replica_count >= group_count) {
-      return false;
+        is_for_shards.value_or(false) ? constraints_.shard_count : placement_.leader_slots.size();
+    if (spares.size() < set_size_ || set_count * set_size_ >= group_count) return false;
+    absl::flat_hash_map<std::uint64_t, int> domain_counts;
+    absl::flat_hash_map<HostIp, int> host_counts;
+    for (const Candidate& spare : spares) {
+      ++domain_counts[spare.domain];
+      if (domain_count_ < set_size_) ++host_counts[spare.id.get_host()];
     }
+    std::ranges::stable_sort(spares, std::greater{}, [&](const Candidate& spare) {
+      return std::pair(domain_counts[spare.domain], host_counts[spare.id.get_host()]);
+    });
+    const std::vector<Candidate> members = complete_replicas({}, spares, set_size_);
+    if (!is_optimal(members)) return false;
     ReplicaSet& set = sets_.emplace_back();
     placement_.substitutes.emplace_back();
-    while (set.size() < constraints_.replica_count) {
-      set.push_back(take_spare(find_cheapest(spares_.size(), [&](std::uint32_t index) {
-        const Candidate& spare = spares_[index];
-        return std::tuple(is_unsuitable(spare), count_in_domain(set, spare.domain),
-                          -spare_counts[spare.domain]);
-      })));
+    for (const Candidate& member : members) {
+      set.push_back(member.id);
+      std::erase(spares_, member);
     }
     return true;
   }
@@ -211,11 +249,14 @@ class SetBuilder {
     }
     for (std::size_t index = 0; index < sets_.size(); ++index) {
       const ReplicaSet previous = std::exchange(placement_.substitutes[index], {});
-      ReplicaSet voters = sets_[index];
-      std::erase_if(voters, [&](const NodeId& member) { return !stores_.contains(member); });
-      while (!voters.empty() && voters.size() < constraints_.replica_count) {
+      std::vector<Candidate> voters = list_live_members(sets_[index]);
+      // After the loss of a domain, substitutes for every set would fill the memory of the others.
+      // A set still gets one in place of a spare or of a member that would give a higher risk.
+      const bool may_share_domain = !spares_.empty() || contains_node(sets_[index], NodeId{});
+      while (!voters.empty() && voters.size() < best_replicas_.size()) {
         const auto get_cost = [&](const Candidate& store) {
-          return std::tuple(count_in_domain(voters, store.domain), store.holds_only_shards,
+          return std::tuple(std::ranges::count(voters, store),
+                            compute_risk(voters, store, set_size_), store.holds_only_shards,
                             std::ranges::find(previous, store.id), set_counts[store.id]);
         };
         const Candidate& store =
@@ -223,8 +264,12 @@ class SetBuilder {
                 .stores[find_cheapest(constraints_.stores.size(), [&](std::uint32_t store_index) {
                   return get_cost(constraints_.stores[store_index]);
                 })];
-        if (count_in_domain(voters, store.domain) > 0) break;
-        voters.push_back(placement_.substitutes[index].emplace_back(store.id));
+        if (!may_share_domain && compute_risk(voters, store, set_size_).domain_excess_count >
+                                     compute_risk(voters, set_size_).domain_excess_count) {
+          break;
+        }
+        voters.push_back(store);
+        placement_.substitutes[index].push_back(store.id);
         ++set_counts[store.id];
       }
     }
@@ -233,10 +278,11 @@ class SetBuilder {
   ReplicaPlacement& placement_;
   std::vector<ReplicaSet>& sets_;
   const ReplicaConstraints& constraints_;
+  std::uint32_t set_size_;
+  std::vector<Candidate> best_replicas_;  // Each prefix has the least risk of its size.
   absl::flat_hash_map<NodeId, Candidate> stores_;
   std::vector<Candidate> spares_;
   std::size_t domain_count_ = 0;
-  std::size_t required_domain_count_ = 0;
 };
 
 // Returns the distinct voter lists. During a repair the new list has more live members than the

@@ -14,7 +14,7 @@
 namespace chainkeeper {
 
 struct ReplicaPlacement {
-  // Each has `replica_count` members. A member that is no candidate awaits a replacement.
+  // Each has `replica_count` members. A member that is empty or no candidate awaits a replacement.
   std::vector<std::vector<NodeId>> replica_sets;
   // For each group, its leader's slot: set index * replica_count + member index. A replacement
   // takes over the slot, so the groups that shared a leader share one again. kUnplaced if there is

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "control/bundle_replicator.h"
+#include "control/failure_risk.h"
 #include "raft/membership.h"
 
 namespace chainkeeper {
@@ -34,28 +35,74 @@ void start_group(const ClusterView& view, const GroupView& group, const GroupOri
     if (group.has_replica_on(voter) || view.registry.find_live_node(voter) == nullptr) continue;
     if (origin.has_survivor) {
       sender.send_command(voter, RecoverGroup{view.get_cluster_id(), group.group, generation,
-                                              view.spec.config.version, view.spec.config.chain});
+                                              view.spec.config.version, view.spec.config.chain,
+                                              view.spec.revision});
     } else {
-      sender.send_command(voter, BootstrapGroup{view.get_cluster_id(), group.group, generation,
-                                                origin.voters, origin.config_version,
-                                                origin.snapshot_source, view.spec.config.chain});
+      sender.send_command(
+          voter, BootstrapGroup{view.get_cluster_id(), group.group, generation, origin.voters,
+                                origin.config_version, origin.snapshot_source,
+                                view.spec.config.chain, view.spec.revision});
     }
   }
 }
 
+// A node that has never reported to this controller counts as being in a domain of its own.
+std::vector<Candidate> list_candidates(const ClusterView& view, const std::vector<NodeId>& ids) {
+  std::vector<Candidate> candidates;
+  for (const NodeId& id : ids) {
+    const auto known = view.registry.get_nodes().find(id);
+    candidates.push_back(known != view.registry.get_nodes().end()
+                             ? known->second.make_candidate()
+                             : Candidate{id, hash_value(id.address.ip)});
+  }
+  return candidates;
+}
+
+// Returns the index of the one of `members` whose exchange for `node` gives the least risk, and
+// that risk. It prefers the last, and skips those for which `is_fixed` holds.
+std::pair<std::size_t, FailureRisk> find_best_exchange(
+    const ClusterView& view, const std::vector<NodeId>& members, const NodeId& node,
+    const std::function<bool(const NodeId&)>& is_fixed) {
+  const std::vector<Candidate> replicas = list_candidates(view, members);
+  const Candidate added = list_candidates(view, {node}).front();
+  const auto get_risk = [&](std::size_t index) {
+    return compute_risk(remove_replica(replicas, index), added, view.spec.replica_count);
+  };
+  const std::uint32_t best = find_cheapest(members.size(), [&](std::uint32_t index) {
+    return std::tuple(is_fixed(members[index]), get_risk(index), -std::int64_t{index});
+  });
+  return {best, get_risk(best)};
+}
+
 // A group never shrinks: current voters, even dead ones, fill the positions that the plan cannot.
+// Nor does it trade a caught-up voter for a higher risk. The plan lacks such a voter if only the
+// controller is cut off from it.
 std::vector<NodeId> get_target_voters(const ClusterView& view, const GroupView& group,
-                                      std::vector<NodeId> planned) {
-  std::vector<NodeId> current = group.leader.report->voters;
+                                      std::vector<NodeId> target) {
+  const ReplicaReport& leader = *group.leader.report;
+  std::vector<NodeId> current = leader.voters;
   std::ranges::stable_sort(current, {}, [&](const NodeId& voter) {
-    return std::tuple(!view.is_candidate(voter), view.registry.find_live_node(voter) == nullptr);
+    return std::tuple(!view.is_candidate(voter), !contains_node(leader.caught_up_voters, voter),
+                      view.is_drained(voter), view.registry.find_live_node(voter) == nullptr);
   });
   for (const NodeId& voter : current) {
-    if (planned.size() < view.spec.replica_count && !contains_node(planned, voter)) {
-      planned.push_back(voter);
+    if (target.size() < view.spec.replica_count && !contains_node(target, voter)) {
+      target.push_back(voter);
     }
   }
-  return planned;
+  const auto is_working = [&](const NodeId& id) {
+    return contains_node(leader.caught_up_voters, id) && !view.is_drained(id);
+  };
+  for (const NodeId& voter : current) {
+    if (contains_node(target, voter) || !is_working(voter)) continue;
+    const auto [index, risk] = find_best_exchange(view, target, voter, is_working);
+    if (!is_working(target[index]) &&
+        risk < compute_risk(list_candidates(view, target), view.spec.replica_count)) {
+      target.erase(target.begin() + index);
+      target.push_back(voter);
+    }
+  }
+  return target;
 }
 
 // Requires that the group has the `planned` members, and that the first of those leads it.
@@ -88,7 +135,8 @@ void change_memberships(const ClusterView& view, std::vector<MembershipChange> c
         !involved.empty() && group->leader.report->state_byte_count >= kLargeStateBytes;
     if (is_large && !large_senders.insert(group->leader.node).second) continue;
     for (const NodeId& node : involved) ++transfer_counts[node];
-    sender.send_command(group->leader.node, SetVoters{view.get_cluster_id(), group->group, voters});
+    sender.send_command(group->leader.node,
+                        SetVoters{view.get_cluster_id(), group->group, voters, view.spec.revision});
   }
 }
 
@@ -117,15 +165,15 @@ void transfer_leaderships(const ClusterView& view, const std::vector<LeadershipC
   }
 }
 
-// The planned leader stays a member, so that the leadership can return to it. A group with one
-// replica therefore has two meanwhile.
+// The planned leader stays a member if the risk allows, so that the leadership can return to it. A
+// group with one replica therefore has two meanwhile.
 void add_fallback_node(const ClusterView& view, const NodeId& node, std::vector<NodeId>& members) {
   if (contains_node(members, node) || !view.is_candidate(node)) return;
-  if (members.size() < std::max(view.spec.replica_count, 2U)) return members.push_back(node);
-  const auto get_domain = [&](const NodeId& id) {
-    return view.registry.find_live_node(id)->report.failure_domain;
-  };
-  *std::ranges::find(members.begin() + 1, members.end() - 1, get_domain(node), get_domain) = node;
+  if (members.size() >= std::max(view.spec.replica_count, 2U)) {
+    const auto is_fixed = [](const NodeId&) { return false; };
+    members.erase(members.begin() + find_best_exchange(view, members, node, is_fixed).first);
+  }
+  members.push_back(node);
 }
 
 }  // namespace
@@ -144,6 +192,8 @@ std::vector<NodeId> get_planned_members(const ClusterView& view, const ReplicaPl
   std::ranges::copy(placement.substitutes[slot / set_size], std::back_inserter(members));
   std::erase_if(members, [&](const NodeId& member) { return !view.is_candidate(member); });
   if (members.empty()) return {};
+  // A member can return before the plan drops its substitute.
+  if (members.size() > set_size) members.resize(set_size);
   const auto fallback = placement.fallback_nodes.find(position);
   if (fallback != placement.fallback_nodes.end())
     add_fallback_node(view, fallback->second, members);
@@ -162,22 +212,24 @@ bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placeme
     // could start it again, empty, on nodes that it has left.
     const auto origin = view.spec.origins.find(group.group);
     if (origin != view.spec.origins.end()) start_group(view, group, origin->second, sender);
-    const std::vector<NodeId> planned = get_planned_members(view, placement, position);
+    std::vector<NodeId> planned = get_planned_members(view, placement, position);
     if (origin != view.spec.origins.end() || group.leader.report == nullptr || planned.empty()) {
       is_converged = false;
       continue;
     }
+    std::vector<NodeId> voters = get_target_voters(view, group, planned);
+    std::erase_if(planned, [&](const NodeId& member) { return !contains_node(voters, member); });
     for (const NodeId& member : planned) {
       if (!contains_node(group.leader.report->caught_up_voters, member))
         lagging_nodes.insert(member);
     }
-    std::vector<NodeId> voters = get_target_voters(view, group, planned);
     if (!group.leader.report->is_membership_stable ||
         !std::ranges::is_permutation(voters, group.leader.report->voters)) {
       changes.push_back({&group, std::move(voters)});
       continue;
     }
     is_converged &= remove_excluded_replicas(view, group, sender);
+    if (planned.empty()) continue;
     if (group.leader.node != planned.front()) {
       if (!view.is_slow(planned.front()) || view.is_slow(group.leader.node) ||
           !contains_node(planned, group.leader.node)) {
@@ -204,8 +256,8 @@ bool reconcile_pause(const ClusterView& view, CommandSender& sender) {
       break;  // A shard's marker must follow the last operation of every partition.
     }
     if (group.leader.report == nullptr || group.leader.report->pause_revision >= revision) continue;
-    sender.send_command(group.leader.node,
-                        SetPauseRevision{view.get_cluster_id(), group.group, revision});
+    sender.send_command(group.leader.node, SetPauseRevision{view.get_cluster_id(), group.group,
+                                                            revision, view.spec.revision});
     is_converged = false;
   }
   return is_converged;

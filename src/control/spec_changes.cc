@@ -5,6 +5,7 @@
 #include "control/chain_change.h"
 #include "control/replica_reconciler.h"
 #include "control/status_builder.h"
+#include "control/survivors.h"
 #include "raft/membership.h"
 
 namespace chainkeeper {
@@ -48,9 +49,9 @@ class SpecEditor {
 
   void operator()(const DrainRequest& request) {
     std::vector<NodeId>& drained = next_.drained_nodes;
+    view_.registry.erase_ended_nodes(drained);
     std::erase_if(drained, [&](const NodeId& node) {
-      return !view_.registry.get_nodes().contains(node) ||
-             (request.is_cancelled && contains_node(request.nodes, node));
+      return request.is_cancelled && contains_node(request.nodes, node);
     });
     if (request.is_cancelled) return;
     for (const NodeId& node : request.nodes) {
@@ -98,7 +99,8 @@ class SpecEditor {
                                      next_.layout.format_group(group.group)));
       }
       next_.generations[group.group] = group.generation + 1;
-      next_.origins[group.group] = make_recovery_origin(position);
+      next_.origins[group.group] =
+          make_recovery_origin(position, request.accepts_replaced_replicas);
     }
   }
 
@@ -136,31 +138,37 @@ class SpecEditor {
         next_.replica_count));
   }
 
+  // A spare can serve only one segment, and those that have no instance already take theirs too.
   void check_remaining_instances(const std::vector<NodeId>& nodes) const {
-    for (std::size_t segment = 0; segment < placement_.segments.size(); ++segment) {
-      const auto is_named = [&](const Candidate& node) { return contains_node(nodes, node.id); };
-      const auto can_take_over = [&](const KnownNode* node) {
-        return remains(node) && view_.get_segment_index(node->report).value_or(segment) == segment;
-      };
-      if (std::ranges::any_of(placement_.segments[segment].instances, is_named) &&
-          std::ranges::none_of(view_.instances, can_take_over)) {
+    std::vector<std::size_t> instance_counts(placement_.segments.size());
+    std::ptrdiff_t spare_count = 0;
+    for (const KnownNode* node : view_.instances) {
+      if (!remains(node)) continue;
+      std::optional<std::size_t> index = view_.get_segment_index(node->report);
+      for (std::size_t segment = 0; !index && segment < instance_counts.size(); ++segment) {
+        if (contains_node(placement_.segments[segment].list_instance_nodes(), node->id)) {
+          index = segment;
+        }
+      }
+      if (!index) ++spare_count;
+      if (index && *index < instance_counts.size()) ++instance_counts[*index];
+    }
+    if (std::ranges::count(instance_counts, 0) <= spare_count) return;
+    const auto is_named = [&](const Candidate& node) { return contains_node(nodes, node.id); };
+    for (std::size_t segment = instance_counts.size(); segment-- > 0;) {
+      if (instance_counts[segment] == 0 &&
+          std::ranges::any_of(placement_.segments[segment].instances, is_named)) {
         throw InputError(fmt::format("no instance of {} would remain; start another first",
                                      next_.layout.segments[segment].name));
       }
     }
   }
 
-  GroupOrigin make_recovery_origin(std::size_t position) const {
+  GroupOrigin make_recovery_origin(std::size_t position, bool accepts_replaced) const {
     const GroupView& group = view_.groups[position];
     if (group.leader.report != nullptr) return {{group.leader.node}, /*has_survivor=*/true};
-    // A recovery whose survivor died before it took effect leaves only obsolete replicas.
-    const auto& survivors = group.replicas.empty() ? group.obsolete_replicas : group.replicas;
-    if (!survivors.empty()) {
-      const auto get_progress = [](const ReplicaView& replica) {
-        const ReplicaReport& report = *replica.report;
-        return std::tuple(report.generation, report.applied_index, report.term, report.last_index);
-      };
-      return {{std::ranges::max(survivors, {}, get_progress).node}, /*has_survivor=*/true};
+    if (const auto survivor = find_survivor(view_, group, accepts_replaced)) {
+      return {{survivor->node}, /*has_survivor=*/true};
     }
     // If its own set has no member left, the group starts on another, and is placed afterwards.
     std::vector<NodeId> voters;

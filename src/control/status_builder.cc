@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "control/survivors.h"
 #include "raft/membership.h"
 
 namespace chainkeeper {
@@ -43,6 +44,22 @@ bool runs_unreported(const ClusterView& view, const GroupView& group) {
   });
 }
 
+// Returns whether a quorum follows a leader that they hear, and that the controller does not.
+bool follows_unreported_leader(const ClusterView& view, const GroupView& group) {
+  constexpr Duration kMaxLeaderSilence = 500ms;
+  return std::ranges::any_of(group.replicas, [&](const ReplicaView& witness) {
+    const NodeId& leader = witness.report->leader;
+    if (view.registry.get_nodes().contains(leader)) return false;
+    return group.has_quorum([&](const NodeId& voter) {
+      const auto follower = std::ranges::find(group.replicas, voter, &ReplicaView::node);
+      if (follower == group.replicas.end()) return voter == leader;
+      const auto& silences = view.registry.find_live_node(voter)->report.peer_silences;
+      return follower->report->leader == leader && silences.contains(leader) &&
+             silences.at(leader) < kMaxLeaderSilence;
+    });
+  });
+}
+
 GroupStatus describe_group(const ClusterView& view, const GroupView& group) {
   GroupStatus status{.group = group.group,
                      .generation = group.generation,
@@ -50,6 +67,18 @@ GroupStatus describe_group(const ClusterView& view, const GroupView& group) {
                      .leader = group.leader.node,
                      .replica_count = count_replicas(view, group)};
   status.stall_duration = group.stall_duration;
+  // A group that is starting has carried no traffic yet.
+  const bool is_starting =
+      group.leader.report == nullptr && view.spec.origins.contains(group.group);
+  status.leaderless_duration = is_starting ? Duration::max() : group.leaderless_duration;
+  const auto survivor = status.health == GroupHealth::kLost
+                            ? find_survivor(view, group, /*accepts_replaced=*/true)
+                            : std::nullopt;
+  if (survivor) {
+    status.has_survivor = true;
+    status.is_survivor_replaced = contains_node(view.spec.replaced_stores, survivor->node);
+    status.survivor_lag = estimate_lag(view, group, *survivor);
+  }
   if (const ReplicaReport* report = group.find_newest_report()) {
     for (const PeerLink& link : report->missing_links) {
       status.missing_peers.insert(find_reporting_node(group, link));
@@ -76,6 +105,11 @@ class NodeUsage {
     for (const ReplicaView& replica : group.replicas) {
       add_use(replica.node, replica.node == group.leader.node);
       nodes_.at(replica.node)->state_byte_count += replica.report->state_byte_count;
+    }
+    if (const ReplicaReport* leader = group.leader.report) {
+      for (const auto* members : {&leader->voters, &leader->outgoing_voters, &leader->learners}) {
+        used_nodes_.insert(members->begin(), members->end());
+      }
     }
     const PartitionReport* partition = group.find_partition_report();
     lacks_partition_report_ |= group.group.is_partition() && partition == nullptr;
@@ -170,14 +204,22 @@ bool ClusterStatus::is_active_in_all_partitions(ConfigVersion version) const {
 }
 
 bool ClusterStatus::are_drained(const std::vector<NodeId>& ids) const {
-  return std::ranges::none_of(ids, [&](const NodeId& id) {
-    const NodeStatus* node = find_node(id);
-    // A store node that only stopped reporting may still have the last copy of a group.
-    if (node == nullptr || (node->state == NodeState::kDead && node->role == NodeRole::kStore)) {
-      return !is_redundant();
-    }
-    return node->state == NodeState::kDraining;
-  });
+  const auto is_warm = [&](const NodeId& id) {
+    return std::ranges::any_of(groups, [&](const GroupStatus& group) {
+      return group.partition && std::ranges::any_of(group.partition->segments, [&](auto& segment) {
+               return contains_node(segment.warm_instances, id);
+             });
+    });
+  };
+  return is_spec_published && std::ranges::all_of(ids, [&](const NodeId& id) {
+           const NodeStatus* node = find_node(id);
+           if (node != nullptr && node->state != NodeState::kDead) {
+             return node->state == NodeState::kDrained;
+           }
+           // A node that only stopped reporting may still run, or have the last copy of a group.
+           const bool is_instance = node != nullptr && node->role == NodeRole::kInstance;
+           return (is_instance || is_redundant()) && !is_warm(id);
+         });
 }
 
 const NodeStatus* ClusterStatus::find_node(const NodeId& id) const {
@@ -191,7 +233,8 @@ GroupHealth get_group_health(const ClusterView& view, const GroupView& group) {
                               count_replicas(view, group) >= view.spec.replica_count;
     return is_redundant ? GroupHealth::kRedundant : GroupHealth::kDegraded;
   }
-  if (runs_unreported(view, group)) return GroupHealth::kUnreported;
+  if (runs_unreported(view, group) || follows_unreported_leader(view, group))
+    return GroupHealth::kUnreported;
   const auto is_alive = [&](const NodeId& id) {
     return view.registry.find_live_node(id) != nullptr;
   };
@@ -237,7 +280,9 @@ ClusterStatus build_status(const ClusterView& view, const Placement& placement) 
   const ClusterSpec& spec = view.spec;
   ClusterStatus status = build_status(view.registry);
   status.layout = spec.layout;
+  status.revision = spec.revision;
   status.replica_count = spec.replica_count;
+  status.drained_nodes = spec.drained_nodes;
   status.config = spec.config;
   if (spec.pending_config) status.pending_version = spec.pending_config->version;
   status.reload_error = spec.reload_error;

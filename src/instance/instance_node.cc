@@ -56,6 +56,7 @@ NodeReport InstanceNode::make_report() const {
     shortest = std::min(shortest, silence);
   }
   report.join_error = join_error_;
+  report.controller = reports_.get_controller();
   report.version = options_.node.version;
   report.function_types = list_type_names(registry_);
   context_.loader.fill_report(report);

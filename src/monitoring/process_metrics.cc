@@ -42,7 +42,8 @@ void add_store_metrics(const NodeReport& report, MetricSet& metrics) {
     unapplied_entry_count +=
         replica.last_index - std::min(replica.applied_index, replica.last_index);
   }
-  metrics.add_sample("store_replicas", "Replicas on this node.", report.replicas.size());
+  metrics.add_sample("store_replicas", "Replicas on this node.",
+                     std::ranges::count(report.replicas, false, &ReplicaReport::is_empty));
   metrics.add_sample("store_leaders", "Replicas on this node that lead.", leader_count);
   metrics.add_sample("store_state_bytes", "Size of the replicas' tables.", state_byte_count);
   metrics.add_sample("store_unapplied_entries", "Log entries not yet applied.",

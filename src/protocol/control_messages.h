@@ -1,8 +1,8 @@
 // Messages between the controller and the store nodes and instances.
 //
-// Every command is idempotent, has no reply, and is safe whenever it arrives and whoever sent it:
-// an outdated controller can cost time, but not state. The sender repeats a command until a
-// NodeReport shows its effect. A command for another cluster is ignored.
+// Every command is idempotent and has no reply. The sender repeats it until a NodeReport shows its
+// effect. A command for another cluster is ignored. One that could undo a later decision names the
+// `spec_revision` that it follows from, and a store node that knows a later revision refuses it.
 #pragma once
 
 #include <cstdint>
@@ -134,10 +134,12 @@ struct NodeReport {
   std::vector<StalledGroup> stalled_groups;  // Those that this node waits for as a client.
   std::string join_error;                    // Why it has refused JoinCluster.
   std::vector<std::string> function_types;   // Those that its program has.
+  NodeId controller;                         // The one that it reports to unasked.
 
   // Only from a store node.
   bool holds_only_shards = false;
   std::uint64_t document_revision = 0;
+  std::uint64_t spec_revision = 0;             // The highest that it knows of.
   std::uint64_t functions_hash = 0;            // Of its layout.
   std::vector<ConfigVersion> stored_versions;  // Of each StoredBundle that it keeps.
   std::vector<ReplicaReport> replicas;
@@ -172,10 +174,17 @@ struct LimitReports {
 struct JoinCluster {
   static constexpr MessageType kType = MessageType::kJoinCluster;
   ClusterLayout layout;
-  // If not 0, a store node that is a member already takes the functions of `layout`, unless it has
-  // those of a later revision of the spec. It frees the shards of all others.
+  // If not 0, a store node that is a member already takes the functions of `layout`. It frees the
+  // shards of all others.
   std::uint64_t spec_revision = 0;
   TableLayouts table_layouts;  // A store node refuses to join if those of its shards differ.
+};
+
+// Makes a store node refuse the commands of earlier revisions.
+struct AnnounceRevision {
+  static constexpr MessageType kType = MessageType::kAnnounceRevision;
+  std::uint64_t cluster_id = 0;
+  std::uint64_t spec_revision = 0;
 };
 
 inline std::uint64_t hash_functions(const ClusterLayout& layout) {
@@ -205,6 +214,7 @@ struct BootstrapGroup {
   NodeId snapshot_source;  // Answers RequestSnapshot with the first state. Empty: the group starts
   // empty.
   Chain chain;  // Of `config_version`.
+  std::uint64_t spec_revision = 0;
 };
 
 // To the leader, which replicates `revision` unless the group has a later one. For a shard it is
@@ -214,6 +224,7 @@ struct SetPauseRevision {
   std::uint64_t cluster_id = 0;
   GroupId group;
   PauseRevision revision = 0;
+  std::uint64_t spec_revision = 0;
 };
 
 // To the leader. It adds the new members as learners and switches by joint consensus.
@@ -222,6 +233,7 @@ struct SetVoters {
   std::uint64_t cluster_id = 0;
   GroupId group;
   std::vector<NodeId> voters;
+  std::uint64_t spec_revision = 0;
 };
 
 struct TransferLeadership {
@@ -252,6 +264,7 @@ struct RecoverGroup {
   // A partition whose survivor has another chain takes these, and loses its uncommitted batches.
   ConfigVersion config_version{};
   Chain chain;
+  std::uint64_t spec_revision = 0;
 };
 
 // To the leader of a partition, which replicates the assignment.
@@ -260,6 +273,7 @@ struct AssignInstances {
   std::uint64_t cluster_id = 0;
   std::uint16_t partition = 0;
   NamedAssignment assignment;
+  std::uint64_t spec_revision = 0;
 };
 
 // An instance keeps this many configurations, so no more may be in use at once.
@@ -302,6 +316,7 @@ struct ClusterDocument {
 
 struct RequestDocument {
   static constexpr MessageType kType = MessageType::kRequestDocument;
+  std::uint64_t known_revision = 0;  // The reply has `content` only if its revision is higher.
 };
 
 // A configuration, opaque to store nodes. They keep it at least while one of their replicas uses

@@ -201,6 +201,7 @@ enum class MessageType : std::uint8_t {
   kLimitReports,
   kClearLoadError,
   kUnloadSegment,
+  kAnnounceRevision,
 
   kStreamPing = 56,
   kStreamPong,

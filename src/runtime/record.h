@@ -120,6 +120,7 @@ SessionReport decode_session_report(ByteView body);
 struct ConditionalReload {
   ConfigVersion version{};
   std::uint64_t observed_sequence = 0;  // The sender knows the records before this one.
+  std::uint64_t spec_revision = 0;      // A leader that knows a later one refuses the reload.
   // Of `version`. The leader stamps it only if it differs from the partition's chain. The reload is
   // then the last record of the old chain, and of its batch.
   std::optional<Chain> chain;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <vector>
 
@@ -38,6 +39,12 @@ struct StoreContext {
         snapshots(transport),
         reports(options.node.report_interval) {}
 
+  // Records `revision`. Returns false if a command of that revision is outdated.
+  bool admit_revision(std::uint64_t revision) {
+    spec_revision = std::max(spec_revision, revision);
+    return revision == spec_revision;
+  }
+
   Transport& transport;
   StoreOptions options;
   PeerMonitor peers;
@@ -49,6 +56,9 @@ struct StoreContext {
   BundleStore bundles;
   ClusterLayout layout;
   std::vector<const FunctionType*> function_types;  // Parallel to layout.functions.
+  // The highest revision of the controller's spec that a command or a peer has named. Raft messages
+  // carry it, so every leader knows the revisions of the commands that its log came from.
+  std::uint64_t spec_revision = 0;
 
   NodeCounters counters;
 

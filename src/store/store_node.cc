@@ -21,8 +21,10 @@ NodeReport StoreNode::make_report() const {
                     .peer_silences = store_.peers.list_silences(),
                     .join_error = join_error_,
                     .function_types = list_type_names(registry_),
+                    .controller = store_.reports.get_controller(),
                     .holds_only_shards = store_.options.holds_only_shards,
                     .document_revision = document_.revision,
+                    .spec_revision = store_.spec_revision,
                     .functions_hash = hash_functions(store_.layout),
                     .stored_versions = store_.bundles.list_versions(),
                     .version = store_.options.node.version};
@@ -106,8 +108,9 @@ bool StoreNode::handle_data_message(const NodeId& from, ByteView message) {
         Replica* replica = std::holds_alternative<AppendRequest>(envelope.message)
                                ? find_or_add_replica(envelope.group, envelope.generation)
                                : find_replica(envelope.group, envelope.generation);
-        if (replica != nullptr)
-          replica->get_raft().handle_message(from, std::move(envelope.message), store_.now);
+        if (replica == nullptr) return;
+        store_.admit_revision(envelope.spec_revision);
+        replica->get_raft().handle_message(from, std::move(envelope.message), store_.now);
       },
       [&](BatchResult result) {
         if (Dispatcher* dispatcher = find_dispatcher(result.partition, result.generation)) {
@@ -195,16 +198,24 @@ bool StoreNode::handle_link_message(const NodeId& from, ByteView message) {
 }
 
 void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
+  const auto is_current = [&](const auto& command) {
+    if (!is_own_cluster(command.cluster_id)) return false;
+    if constexpr (requires { command.spec_revision; }) {
+      return store_.admit_revision(command.spec_revision);
+    }
+    return true;
+  };
   const auto find_target = [&](const auto& command) {
-    return is_own_cluster(command.cluster_id) ? find_replica(command.group) : nullptr;
+    return is_current(command) ? find_replica(command.group) : nullptr;
   };
   const auto find_or_add_target = [&](const auto& command) {
-    return is_own_cluster(command.cluster_id)
-               ? find_or_add_replica(command.group, command.generation)
-               : nullptr;
+    return is_current(command) ? find_or_add_replica(command.group, command.generation) : nullptr;
   };
   const bool is_command = dispatch(
       message, [&](const JoinCluster& command) { join_cluster(command); },
+      [&](const AnnounceRevision& command) {
+        if (is_own_cluster(command.cluster_id)) store_.admit_revision(command.spec_revision);
+      },
       [&](const LimitReports& command) { store_.reports.set_min_interval(command.min_interval); },
       [&](const UpdateRoutes& command) {
         if (!is_own_cluster(command.cluster_id)) return;
@@ -238,8 +249,7 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
       },
       [&](const AssignInstances& command) {
         PartitionLeader* leader = find_leader(command.partition);
-        if (leader != nullptr && is_own_cluster(command.cluster_id))
-          leader->handle_assignment(command.assignment);
+        if (leader != nullptr && is_current(command)) leader->handle_assignment(command.assignment);
       },
       [&](StoredBundle bundle) { store_bundle(std::move(bundle)); },
       [&](ClusterDocument document) {
@@ -250,7 +260,11 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
   if (is_command) return store_.reports.record_change();
   dispatch(
       message, [&](const RequestReport&) { store_.transport.send_message(from, make_report()); },
-      [&](const RequestDocument&) { store_.transport.send_message(from, document_); },
+      [&](const RequestDocument& request) {
+        ClusterDocument reply = document_;
+        if (reply.revision <= request.known_revision) reply.content = {};
+        store_.transport.send_message(from, reply);
+      },
       [&](const RequestBundle& request) {
         if (const StoredBundle* bundle = store_.bundles.find_bundle(request.version)) {
           store_.transport.send_message(from, *bundle);
@@ -266,7 +280,7 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
 void StoreNode::join_cluster(const JoinCluster& command) {
   const ClusterLayout& layout = command.layout;
   const bool is_update = is_own_cluster(layout.cluster_id) && command.spec_revision != 0 &&
-                         command.spec_revision >= layout_revision_;
+                         store_.admit_revision(command.spec_revision);
   if (store_.layout.cluster_id != 0 && !is_update) return;
   try {
     auto types = find_function_types(layout, registry_);
@@ -278,7 +292,6 @@ void StoreNode::join_cluster(const JoinCluster& command) {
       return function != nullptr && std::ranges::count(layout.functions, *function) == 0;
     });
     store_.layout = layout;
-    layout_revision_ = command.spec_revision;
     join_error_.clear();
   } catch (const InputError& error) {
     if (std::exchange(join_error_, error.what()) == error.what()) return;

@@ -49,7 +49,6 @@ class StoreNode final : public Node {
   ReplicaScheduler replicas_{store_};
   std::map<GroupId, std::vector<NodeId>> routes_;
   std::uint64_t routes_revision_ = 0;
-  std::uint64_t layout_revision_ = 0;  // JoinCluster::spec_revision
   ClusterDocument document_;
   std::string join_error_;
 };

@@ -10,4 +10,8 @@ if(CHAINKEEPER_SANITIZE)
   set(seed_count 20)
 endif()
 add_test(NAME simulation_seeds COMMAND chainkeeper_simulate --seed-count ${seed_count} --jobs 2)
-set_tests_properties(simulation_seeds PROPERTIES TIMEOUT 1800 PROCESSORS 2 LABELS simulation)
+math(EXPR topology_seed_count "${seed_count} / 10")
+add_test(NAME simulation_topology_seeds
+  COMMAND chainkeeper_simulate --first-seed 200000000 --seed-count ${topology_seed_count} --jobs 2)
+set_tests_properties(simulation_seeds simulation_topology_seeds
+  PROPERTIES TIMEOUT 1800 PROCESSORS 2 LABELS simulation)

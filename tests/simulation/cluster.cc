@@ -237,6 +237,30 @@ Process& Cluster::start_store(std::size_t index) {
   return process;
 }
 
+Process& Cluster::start_foreign_store() {
+  Process& process = network_.add_process("foreign");
+  process.start<StoreNode>(process, settings_.registry,
+                           StoreOptions{.node = make_node_options(process, 0),
+                                        .read_wall_clock = [this] { return get_wall_time(); }});
+  const InitRequest init = make_init_request(chains_.front(), settings_.clock_mode,
+                                             layout_.cluster_id - 2, settings_.seed);
+  const ClusterSpec spec{.revision = get_first_revision(1000),
+                         .layout = init.layout,
+                         .replica_count = init.replica_count,
+                         .segments = std::vector<SegmentSpec>(init.layout.segments.size(), {1}),
+                         .config = init.config,
+                         .bundles = {{init.config.version, init.bundle}}};
+  const auto deliver = [&](const auto& message) {
+    process.get_node<StoreNode>().handle_message(
+        reader_->get_id(), CommandSender::encode_message(message).get_view(), process.get_time());
+  };
+  deliver(JoinCluster{spec.layout});
+  deliver(ClusterDocument{spec.layout.cluster_id, spec.revision,
+                          SharedBytes::copy_from(get_text_bytes(encode_spec(spec)))});
+  control_plane_.register_node<StoreNode>(process);
+  return process;
+}
+
 Process& Cluster::start_instance_of_build(std::size_t index, BuildId build) {
   Process& process =
       network_.replace_process(instances_, "instance", index, settings_.find_host_index(index));
@@ -328,6 +352,7 @@ bool Cluster::can_lose_etcd() const {
 void Cluster::record_data_loss() {
   settings_.allows_lost_outcomes = true;
   oracle_->record_data_loss();
+  control_oracle_.record_data_loss();
   poll_caches();
 }
 
@@ -341,7 +366,7 @@ void Cluster::set_sending(bool is_sending) {
 
 NodeOptions Cluster::make_node_options(const Process& process, std::size_t index) const {
   return {.name = process.get_name(),
-          .failure_domain = fmt::format("host:{}", index % settings_.store_count),
+          .failure_domain = fmt::format("host:{}", settings_.get_domain_index(index)),
           .timeouts = settings_.timeouts,
           .report_interval = kReportInterval};
 }

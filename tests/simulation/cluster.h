@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "protocol/node_options.h"
+#include "simulation/control_oracle.h"
 #include "simulation/operator_client.h"
 #include "simulation/oracle.h"
 #include "simulation/traffic_edge.h"
@@ -69,6 +70,8 @@ class Cluster {
   Process& start_instance(std::size_t index) { return start_instance_of_build(index, BuildId{1}); }
   Process& start_instance_of_build(std::size_t index, BuildId build);
   Process& start_edge(std::size_t index);
+  // Starts a store node that is left over from another cluster, and has a copy of its spec.
+  Process& start_foreign_store();
 
   const std::vector<Process*>& get_stores() const { return stores_; }
   const std::vector<Process*>& get_instances() const { return instances_; }
@@ -137,6 +140,7 @@ class Cluster {
   Scheduler scheduler_;
   Network network_;
   ControlPlane control_plane_;
+  ControlOracle control_oracle_{network_, control_plane_, settings_};
   ClusterLayout layout_;  // The newest that a controller has sent.
   std::uint64_t layout_revision_ = 0;
   std::map<FunctionId, FunctionConfig> functions_;  // Of every layout so far.

@@ -44,7 +44,23 @@ void ControlPlane::cut_from_etcd(std::size_t controller_index, Duration duration
       scheduler_.get_time() + duration;
 }
 
+void ControlPlane::cut_node_from_etcd(const Process& node, Duration duration) {
+  const auto watcher = std::ranges::find(watchers_, &node, &Watcher::process);
+  if (watcher != watchers_.end()) watcher->cut_end = scheduler_.get_time() + duration;
+  const auto client = std::ranges::find(clients_, &node, &Client::process);
+  if (client != clients_.end()) client->cut_end = scheduler_.get_time() + duration;
+}
+
+const SpecWrite* ControlPlane::find_write(const Process& controller, std::uint64_t revision) const {
+  const auto& writes = std::ranges::find(clients_, &controller, &Client::process)->known_writes;
+  const auto found = std::find_if(writes.rbegin(), writes.rend(), [&](const SpecWrite* write) {
+    return write->spec.revision == revision;
+  });
+  return found == writes.rend() ? nullptr : *found;
+}
+
 void ControlPlane::heal() {
+  for (Watcher& watcher : watchers_) watcher.cut_end = {};
   outage_end_ = {};
   for (Client& client : clients_) client.cut_end = {};
 }
@@ -86,7 +102,8 @@ void ControlPlane::poll_client(Client& client) {
   }
   if (std::exchange(client.election, election_count_) != election_count_) {
     std::optional<ClusterSpec> stored;
-    if (!stored_specs_.empty()) stored = decode_spec(get_text_bytes(stored_specs_.back()));
+    if (!stored_specs_.empty())
+      stored = client.known_writes.emplace_back(stored_specs_.back())->spec;
     process.post_task([&client, &controller, stored, election = election_count_] {
       client.announced_election = election;
       controller.handle_election(stored, client.process->get_time());
@@ -94,7 +111,13 @@ void ControlPlane::poll_client(Client& client) {
   }
   const auto write = std::exchange(client.unsaved_spec, std::nullopt);
   if (!write || write->first != election_count_) return;
-  stored_specs_.push_back(encode_spec(write->second));
+  const std::string bytes = encode_spec(write->second);
+  const auto known = std::ranges::find(writes_, bytes, &SpecWrite::bytes);
+  const SpecWrite* parent = client.known_writes.empty() ? nullptr : client.known_writes.back();
+  stored_specs_.push_back(known != writes_.end()
+                              ? &*known
+                              : &writes_.emplace_back(SpecWrite{write->second, bytes, parent}));
+  client.known_writes.push_back(stored_specs_.back());
   process.post_task([&controller] { controller.handle_saved_spec(); });
 }
 
@@ -103,7 +126,7 @@ void ControlPlane::notify_watchers() {
   const Process* controller = find_elected_controller();
   for (Watcher& watcher : watchers_) {
     if (controller == nullptr || watcher.controller == controller) continue;
-    if (!random_.draw_chance(0.7)) continue;
+    if (scheduler_.get_time() < watcher.cut_end || !random_.draw_chance(0.7)) continue;
     watcher.controller = controller;
     watcher.process->post_task(std::bind_front(watcher.set_controller, controller->get_id()));
   }

@@ -14,6 +14,13 @@ namespace chainkeeper::simulation {
 // What etcd holds when it returns from an outage.
 enum class EtcdDisk : std::uint8_t { kIntact, kOld, kEmpty };
 
+// A spec that etcd has stored at some time.
+struct SpecWrite {
+  ClusterSpec spec;
+  std::string bytes;
+  const SpecWrite* parent = nullptr;  // The one that its controller changed.
+};
+
 // A controller that loses its lease learns of that only when it reaches etcd again, and each node
 // learns of a new controller at its own time, so two controllers can be active at once.
 class ControlPlane {
@@ -39,6 +46,10 @@ class ControlPlane {
   // Makes etcd forget the election, and all but its first `write_count` writes.
   void roll_back_etcd(std::size_t write_count);
   void cut_from_etcd(std::size_t controller_index, Duration duration);
+  // Keeps a node or a controller from learning of elections.
+  void cut_node_from_etcd(const Process& node, Duration duration);
+  // Returns the last spec of `revision` that `controller` has read or written, or null.
+  const SpecWrite* find_write(const Process& controller, std::uint64_t revision) const;
   // Ends the outage and the cuts.
   void heal();
 
@@ -52,12 +63,14 @@ class ControlPlane {
     std::uint64_t election = 0;            // 0 unless it has seen itself elected.
     std::uint64_t announced_election = 0;  // The last that its Controller has handled.
     std::optional<std::pair<std::uint64_t, ClusterSpec>> unsaved_spec;
+    std::vector<const SpecWrite*> known_writes;  // The last is its current spec.
   };
 
   struct Watcher {
     Process* process = nullptr;
     std::function<void(const NodeId&)> set_controller;
     const Process* controller = nullptr;
+    Duration cut_end{};
   };
 
   void poll_etcd();
@@ -77,7 +90,8 @@ class ControlPlane {
   Client* lease_holder_ = nullptr;
   Duration lease_end_{};
   std::uint64_t election_count_ = 0;
-  std::vector<std::string> stored_specs_;  // Encoded; the last is the current one.
+  std::deque<SpecWrite> writes_;                // Each distinct one.
+  std::vector<const SpecWrite*> stored_specs_;  // The last is the current one.
 };
 
 }  // namespace chainkeeper::simulation

@@ -29,6 +29,12 @@ void FaultInjector::inject_faults(Duration duration) {
   if (cluster_.get_settings().build_count > 1) {
     faults.insert(faults.end(), faults.size() / 4 + 1, &FaultInjector::kill_instance);
   }
+  if (cluster_.get_settings().host_count > 0) {
+    for (const Fault fault : {&FaultInjector::depose_controller, &FaultInjector::fork_spec,
+                              &FaultInjector::start_foreign_store, &FaultInjector::drain_domain}) {
+      faults.insert(faults.end(), random_.draw_element({0, 2, 6}), fault);
+    }
+  }
   const Duration max_interval = random_.draw_element({20ms, 60ms, 200ms}) * time_scale_;
   Scheduler& scheduler = cluster_.get_scheduler();
   for (const Duration end = scheduler.get_time() + duration * time_scale_;
@@ -264,14 +270,78 @@ std::string FaultInjector::move_partitions() {
 std::string FaultInjector::drain_node() {
   const Process& process = *random_.draw_element(
       random_.draw_chance(0.7) ? cluster_.get_stores() : cluster_.get_instances());
-  const DrainRequest request{{process.get_id()}};
-  OperatorClient& client = cluster_.get_operator();
   const Duration duration = draw_duration();
-  client.send_request(request);
-  cluster_.get_scheduler().schedule_after(duration, [&client, nodes = request.nodes] {
+  drain_nodes({process.get_id()}, duration);
+  return fmt::format("drain {} for {} ms", process.get_name(), duration / 1ms);
+}
+
+void FaultInjector::drain_nodes(const std::vector<NodeId>& nodes, Duration duration) {
+  OperatorClient& client = cluster_.get_operator();
+  client.send_request(DrainRequest{nodes});
+  cluster_.get_scheduler().schedule_after(duration, [&client, nodes] {
     client.send_request(DrainRequest{nodes, /*is_cancelled=*/true});
   });
-  return fmt::format("drain {} for {} ms", process.get_name(), duration / 1ms);
+}
+
+// The statuses let the oracle see the placement during the drain.
+std::string FaultInjector::drain_domain() {
+  const Settings& settings = cluster_.get_settings();
+  const std::size_t domain = random_.draw_below(settings.domain_count);
+  std::vector<NodeId> nodes;
+  for (int index = 0; index < settings.store_count; ++index) {
+    if (settings.get_domain_index(index) == domain)
+      nodes.push_back(cluster_.get_stores()[index]->get_id());
+  }
+  constexpr Duration kDuration = 1500ms;
+  drain_nodes(nodes, kDuration);
+  for (Duration elapsed{}; elapsed < kDuration; elapsed += 100ms) {
+    cluster_.get_operator().send_request(StatusRequest{});
+    cluster_.run_for(100ms);
+  }
+  return fmt::format("drained domain {} for {} ms", domain, kDuration / 1ms);
+}
+
+// The nodes of one host lose etcd too, and keep reporting to the deposed controller.
+std::string FaultInjector::depose_controller() {
+  ControlPlane& control_plane = cluster_.get_control_plane();
+  const Process* controller = control_plane.find_elected_controller();
+  if (controller == nullptr || !controller->is_alive()) return "";
+  const Duration duration = 1s + draw_duration();
+  cluster_.record_fault(duration);
+  control_plane.cut_node_from_etcd(*controller, duration);
+  const HostIp host = random_.draw_element(cluster_.get_stores())->get_id().get_host();
+  for (const Process* process : network_.get_processes()) {
+    if (process->get_id().get_host() == host) control_plane.cut_node_from_etcd(*process, duration);
+  }
+  return fmt::format("cut {} and a host from etcd for {} ms", controller->get_name(),
+                     duration / 1ms);
+}
+
+// The elected controller stores changes that no node learns of, and etcd loses them. Its successor
+// is restarted later, so that it may be elected again.
+std::string FaultInjector::fork_spec() {
+  ControlPlane& control_plane = cluster_.get_control_plane();
+  const Process* controller = control_plane.find_elected_controller();
+  if (controller == nullptr || !controller->is_alive() || !cluster_.can_lose_etcd()) return "";
+  constexpr Duration kDuration = 1s;
+  for (const Process* store : cluster_.get_stores()) network_.cut(*controller, *store, kDuration);
+  for (std::uint32_t count = 0; count < 8; ++count) {
+    cluster_.get_operator().send_request(
+        ScaleRequest{cluster_.get_layout().segments[0].name, 2 + count % 2});
+    cluster_.run_for(25ms);
+  }
+  control_plane.cut_node_from_etcd(*controller, kDuration);
+  control_plane.stop_etcd(1ms, EtcdDisk::kEmpty);
+  cluster_.run_for(kDuration / 2);
+  reload_config();
+  cluster_.run_for(kDuration);
+  cluster_.get_operator().send_request(StatusRequest{});
+  cluster_.run_for(20ms);
+  return fmt::format("forked the spec of {}; {}", controller->get_name(), kill_controller());
+}
+
+std::string FaultInjector::start_foreign_store() {
+  return "start " + cluster_.start_foreign_store().get_name();
 }
 
 std::string FaultInjector::reload_config() {

@@ -58,10 +58,16 @@ class FaultInjector {
   std::string move_partitions();
   std::string drain_node();
   std::string reload_config();
+  // Only for runs with Settings::host_count.
+  std::string depose_controller();
+  std::string fork_spec();
+  std::string start_foreign_store();
+  std::string drain_domain();
 
   // Sends the request that `make_request` derives from the controller's status, as the CLI does.
   void send_request(std::function<OperatorRequest(const ClusterStatus&)> make_request);
   std::string kill_and_restart(Process& process, std::function<void()> restart);
+  void drain_nodes(const std::vector<NodeId>& nodes, Duration duration);
   std::uint8_t draw_segment();
   Duration draw_duration();
   // Prefers leaders and active instances, whose failures matter most.

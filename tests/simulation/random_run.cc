@@ -32,6 +32,16 @@ void draw_chain_changes(Settings& settings, Random& random) {
   settings.build_count = random.draw_between(1, 3);
 }
 
+void draw_topology(Settings& settings, Random& random) {
+  settings.replica_count = random.draw_element({3, 3, 5});
+  settings.domain_count = random.draw_element({1, 3, 3, 4});
+  settings.host_count = std::max(3, settings.domain_count * random.draw_between(1, 2));
+  settings.store_count =
+      std::max(settings.replica_count, settings.host_count * random.draw_between(1, 3));
+  settings.partition_count = random.draw_element({2, 4, 12});
+  settings.controller_count = 2;
+}
+
 Settings draw_settings(std::uint64_t seed, int time_scale, Random& random) {
   Settings settings{.seed = seed, .function_types = draw_function_types(random)};
   settings.partition_count = random.draw_between(1, 3);
@@ -65,6 +75,7 @@ Settings draw_settings(std::uint64_t seed, int time_scale, Random& random) {
     if (segment_random.draw_chance(0.6)) settings.joined_functions.insert(index);
   }
   settings.shares_hosts = seed % 2 == 0;
+  if (seed >= kFirstTopologySeed) draw_topology(settings, segment_random);
   return settings;
 }
 

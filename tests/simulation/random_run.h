@@ -10,6 +10,8 @@ namespace chainkeeper::simulation {
 
 // From this seed on, reloads also add and remove functions, and instances can have several builds.
 inline constexpr std::uint64_t kFirstChainChangeSeed = 100'000'000;
+// From this seed on, hosts have several store nodes, and further faults hit the control plane.
+inline constexpr std::uint64_t kFirstTopologySeed = 200'000'000;
 
 struct RunResult {
   std::optional<std::string> violation;

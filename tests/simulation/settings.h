@@ -25,6 +25,10 @@ struct Settings {
   int partition_count = 2;
   int replica_count = 3;
   int store_count = 3;
+  // If not 0, the store nodes run on this many hosts in turn, and those are in `domain_count`
+  // failure domains in turn. Otherwise each has its own.
+  int host_count = 0;
+  int domain_count = 0;
   int instance_count = 2;  // Of each segment.
   int spare_count = 0;
   bool shares_hosts = false;  // Whether the instances run on the store nodes' hosts, in turn.
@@ -44,6 +48,7 @@ struct Settings {
   bool waits_for_convergence = true;      // Before the traffic starts.
   bool allows_lost_outcomes = false;      // For runs in which edges expire.
   bool allows_divergence = false;         // For runs that corrupt a replica.
+  bool allows_undone_changes = false;     // For runs that forge a spec.
 
   std::size_t max_datagram_byte_count = 1472;
   bool sends_commands = true;
@@ -55,7 +60,11 @@ struct Settings {
 
   std::size_t count_segments() const { return function_types.size() - joined_functions.size(); }
   std::optional<std::uint32_t> find_host_index(std::size_t node_index) const {
+    if (host_count > 0) return node_index % host_count;
     return shares_hosts ? std::optional<std::uint32_t>(node_index % store_count) : std::nullopt;
+  }
+  std::size_t get_domain_index(std::size_t node_index) const {
+    return host_count > 0 ? node_index % host_count % domain_count : node_index % store_count;
   }
 };
 

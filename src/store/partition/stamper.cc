@@ -128,6 +128,7 @@ void Stamper::stamp_reload(MutableByteView body, bool is_last_record) {
     const std::uint64_t observed_sequence =
         std::min(reload.observed_sequence, context_.state.get_checkpoint().next_sequence);
     if (observed_sequence < reload_end_sequence_ || !is_last_record ||
+        !context_.store.admit_revision(reload.spec_revision) ||
         context_.store.bundles.find_bundle(reload.version) == nullptr) {
       reload.version = config_version_;
     }

@@ -233,7 +233,8 @@ ReplicaReport Replica::make_report() const {
 }
 
 void Replica::send_raft_message(const NodeId& to, RaftMessage&& message) {
-  store_.transport.send_message(to, RaftEnvelope{group_, generation_, std::move(message)});
+  store_.transport.send_message(
+      to, RaftEnvelope{group_, generation_, std::move(message), store_.spec_revision});
 }
 
 std::optional<EntryReplacement> Replica::apply_entry(LogIndex index, const SharedBytes& data) {

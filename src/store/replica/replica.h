@@ -19,6 +19,7 @@ struct RaftEnvelope {
   GroupId group;
   Generation generation = 0;
   RaftMessage message;
+  std::uint64_t spec_revision = 0;  // StoreContext::spec_revision of the sender.
 };
 
 struct RaftSnapshotOffer {

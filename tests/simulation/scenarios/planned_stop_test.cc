@@ -1,6 +1,7 @@
 #include "simulation/planned_stop.h"
 
 #include "simulation/scenarios/scenario.h"
+#include "store/store_node.h"
 
 namespace chainkeeper::simulation {
 namespace {
@@ -57,7 +58,9 @@ TEST_F(PlannedStopTest, PauseWaitsUntilTheStoreNodesHaveTheSpec) {
 TEST_F(PlannedStopTest, PauseOfALostSpecIsShownAndCanBeResumed) {
   Cluster& cluster = start_cluster();
   // As from a deposed controller, whose revisions the successor has overtaken.
-  const SetPauseRevision command{cluster.get_layout().cluster_id, kFirstPartition, 1};
+  const SetPauseRevision command{
+      cluster.get_layout().cluster_id, kFirstPartition, 1,
+      wait_for_leader(kFirstPartition).process->get_node<StoreNode>().make_report().spec_revision};
   cluster.get_control_plane().find_elected_controller()->send_message(
       wait_for_leader(kFirstPartition).process->get_id(), command);
   cluster.wait_for_status("the pause",

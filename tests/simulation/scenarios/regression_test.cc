@@ -113,6 +113,7 @@ TEST_F(RegressionTest, OldSpecIsNotChangedBeforeTheStoreNodesReport) {
 }
 
 TEST_F(RegressionTest, VersionInUseIsLoadableUnderASpecThatLacksIt) {
+  settings.allows_undone_changes = true;
   Cluster& cluster = start_cluster();
   ClusterSpec spec;
   observe<ClusterDocument>([&](const Envelope&, const ClusterDocument& document) {

@@ -171,6 +171,89 @@ TEST_F(ControllerTest, SpreadsGroupsOntoAddedStoresAndOffADrainedOne) {
   EXPECT_EQ(cluster.wait_until_converged().find_node(stores[0])->state, NodeState::kInUse);
 }
 
+TEST_F(ControllerTest, NodeWhoseDrainWasCancelledIsNotSafeToStop) {
+  start_cluster(4, 5);
+  ASSERT_THAT(cluster.send_request(DrainRequest{{stores[0], instances[0]}}), IsAccepted());
+  ASSERT_THAT(cluster.send_request(DrainRequest{{stores[0], instances[0]}, true}), IsAccepted());
+  const ClusterStatus status = cluster.wait_until_converged();
+  EXPECT_FALSE(status.are_drained({stores[0]}));
+  EXPECT_FALSE(status.are_drained({instances[0]}));
+}
+
+TEST_F(ControllerTest, DrainIsCompleteOnlyOnceTheStoreNodesKeepIt) {
+  start_cluster(4);
+  cluster.dropped_command = MessageType::kClusterDocument;
+  ASSERT_THAT(cluster.send_request(DrainRequest{{stores[3]}}), IsAccepted());
+  cluster.run_for(3s);
+  EXPECT_FALSE(cluster.fetch_status().are_drained({stores[3]}));
+  cluster.dropped_command.reset();
+  EXPECT_TRUE(cluster.wait_until_converged().are_drained({stores[3]}));
+}
+
+TEST_F(ControllerTest, SecondDrainKeepsANodeThatTheControllerHasNotHeard) {
+  start_cluster(5);
+  ASSERT_THAT(cluster.send_request(DrainRequest{{stores[0]}}), IsAccepted());
+  cluster.wait_until_converged();
+  cluster.set_paused(stores[0], true);
+  cluster.replace_controller();
+  ASSERT_THAT(cluster.send_request(DrainRequest{{stores[1]}}), IsAccepted());
+  cluster.set_paused(stores[0], false);
+  EXPECT_EQ(cluster.wait_until_converged().find_node(stores[0])->state, NodeState::kDrained);
+}
+
+TEST_F(ControllerTest, DrainNeedsOneSpareForEachSegmentThatItEmpties) {
+  start_cluster(3);
+  cluster.add_instances(1);
+  cluster.wait_until_converged();
+  EXPECT_THAT(cluster.send_request(DrainRequest{instances}), IsRejectedWith("no instance of"));
+  cluster.add_instances(1);
+  cluster.wait_until_converged();
+  ASSERT_THAT(cluster.send_request(DrainRequest{instances}), IsAccepted());
+  EXPECT_TRUE(cluster.wait_until_converged().are_drained(instances));
+}
+
+TEST_F(ControllerTest, RecoveryUsesAReplacedReplicaOnlyOnRequest) {
+  for (const bool accepts_replaced : {false, true}) {
+    MemoryCluster other;
+    const std::vector<NodeId> nodes = other.add_stores(4);
+    other.add_instances(4);
+    other.send_request(make_init(kClusterId));
+    other.wait_until_converged();
+    other.set_paused(nodes[1], true);
+    ASSERT_TRUE(other.wait_until_converged().is_redundant());
+    for (const NodeId& store : {nodes[0], nodes[2], nodes[3]}) other.kill_node(store);
+    other.replace_controller();
+    other.add_stores(3);
+    other.discard_input(nodes[1]);
+    other.set_paused(nodes[1], false);
+    other.run_for(5s);
+    RecoverRequest request{.accepts_replaced_replicas = accepts_replaced};
+    for (const GroupStatus& group : other.fetch_status().groups) {
+      EXPECT_TRUE(group.is_survivor_replaced);
+      request.lost_generations[group.group] = 0;
+    }
+    ASSERT_THAT(other.send_request(request), IsAccepted());
+    EXPECT_TRUE(other.wait_until_converged().is_redundant());
+    EXPECT_EQ(other.command_counts[MessageType::kRecoverGroup] > 0, accepts_replaced);
+    EXPECT_THAT(other.stored_spec->replaced_stores, testing::IsEmpty());
+  }
+}
+
+TEST_F(ControllerTest, StatusShowsForHowLongAGroupRanWithoutItsSurvivor) {
+  start_cluster(3);
+  cluster.set_paused(stores[0], true);
+  cluster.run_for(10s);
+  for (const NodeId& store : {stores[1], stores[2]}) cluster.kill_node(store);
+  cluster.run_for(5s);
+  cluster.discard_input(stores[0]);
+  cluster.set_paused(stores[0], false);
+  cluster.run_for(3s);
+  for (const GroupStatus& group : cluster.fetch_status().groups) {
+    EXPECT_FALSE(group.is_survivor_replaced);
+    EXPECT_NEAR(group.survivor_lag / 1.0s, 10, 1);
+  }
+}
+
 TEST_F(ControllerTest, DissolvesASetWhoseDeadMembersDoNotReturn) {
   start_cluster(6);
   for (const NodeId& store : {stores[0], stores[1]}) {
@@ -235,14 +318,15 @@ TEST_F(ControllerTest, AdoptsTheNewestSpecFromStoresWhenEtcdIsOldEmptyOrOfAnothe
   foreign_spec.revision = 1000;
   ASSERT_THAT(cluster.send_request(ScaleRequest{"nat", 3}), IsAccepted());
   cluster.wait_until_converged();
-  const std::string expected = encode_spec(cluster.stored_spec.value());
+  ClusterSpec expected = cluster.stored_spec.value();
   cluster.command_counts.clear();
 
   for (const auto& stored : std::vector<std::optional<ClusterSpec>>{old_spec, {}, foreign_spec}) {
     cluster.stored_spec = stored;
     cluster.replace_controller();
     EXPECT_EQ(cluster.wait_until_converged().segments[0].placement.instances.size(), 3);
-    EXPECT_EQ(encode_spec(cluster.stored_spec.value()), expected);
+    expected.revision = get_first_revision(get_epoch(expected.revision) + 1);
+    EXPECT_EQ(encode_spec(cluster.stored_spec.value()), encode_spec(expected));
   }
   EXPECT_EQ(cluster.count_placement_commands(), 0);
 }

@@ -119,6 +119,8 @@ void MemoryCluster::set_paused(const NodeId& id, bool is_paused) {
   endpoints_[id.address.port]->is_paused = is_paused;
 }
 
+void MemoryCluster::discard_input(const NodeId& id) { endpoints_[id.address.port]->inbox.clear(); }
+
 void MemoryCluster::set_load(const NodeId& id, double load) {
   endpoints_[id.address.port]->load = load;
 }

@@ -28,6 +28,8 @@ class MemoryCluster final : private ControllerStorage {
 
   void kill_node(const NodeId& id);
   void set_paused(const NodeId& id, bool is_paused);
+  // Loses what has arrived for a paused node, as if it had been cut off instead.
+  void discard_input(const NodeId& id);
   // Sets the busy share that the node's transport measures.
   void set_load(const NodeId& id, double load);
   // Adds `cost` to the node's busy time for each packet that it stamps or processes from now on.

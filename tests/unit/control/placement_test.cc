@@ -55,15 +55,17 @@ void check_replica_properties(const ReplicaPlacement& placement,
   std::set<NodeId> members;
   for (const auto& set : placement.replica_sets) {
     EXPECT_EQ(set.size(), kReplicaCount);
-    for (const NodeId& member : set) EXPECT_TRUE(members.insert(member).second);
+    for (const NodeId& member : set)
+      EXPECT_TRUE(member.is_empty() || members.insert(member).second);
   }
+  const std::size_t slot_count = placement.replica_sets.size() * kReplicaCount;
   const auto is_member = [&](const Candidate& store) { return members.contains(store.id); };
   const std::size_t live_member_count = std::ranges::count_if(constraints.stores, is_member);
   // No spare is idle while a set lacks a member and a substitute.
   std::size_t replica_count = live_member_count;
   for (const auto& substitutes : placement.substitutes) replica_count += substitutes.size();
-  EXPECT_TRUE(replica_count == members.size() || live_member_count == constraints.stores.size());
-  std::vector<int> leader_counts(members.size());
+  EXPECT_TRUE(replica_count == slot_count || live_member_count == constraints.stores.size());
+  std::vector<int> leader_counts(slot_count);
   for (const std::uint32_t slot : placement.leader_slots) ++leader_counts.at(slot);
   EXPECT_LE(get_spread(leader_counts), 1);
 }

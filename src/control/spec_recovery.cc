@@ -1,0 +1,119 @@
+#include "control/spec_recovery.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace chainkeeper {
+namespace {
+
+// Which partitions of a cluster have a quorum.
+enum class QuorumCoverage : std::uint8_t { kNone, kSome, kAll };
+
+QuorumCoverage get_quorum_coverage(const ClusterView& view) {
+  const std::size_t count =
+      std::ranges::count_if(std::span(view.groups).first(view.spec.layout.partition_count),
+                            [](const GroupView& group) { return group.has_quorum(); });
+  if (count == 0) return QuorumCoverage::kNone;
+  return count == view.spec.layout.partition_count ? QuorumCoverage::kAll : QuorumCoverage::kSome;
+}
+
+bool is_restored_from(const ClusterSpec& spec, const ClusterSpec& predecessor) {
+  return spec.layout.restored_cluster_id == predecessor.layout.cluster_id;
+}
+
+// A cluster that was stopped as planned stays paused on the nodes that took part in its save.
+bool can_replace(const ClusterView& rival, const ClusterView& current) {
+  if (is_restored_from(current.spec, rival.spec)) return false;
+  const QuorumCoverage coverage = get_quorum_coverage(rival);
+  if (is_restored_from(rival.spec, current.spec)) {
+    return coverage > (is_paused(current.spec.pause_revision) ? QuorumCoverage::kNone
+                                                              : get_quorum_coverage(current));
+  }
+  return !is_paused(rival.spec.pause_revision) && coverage > get_quorum_coverage(current);
+}
+
+}  // namespace
+
+void SpecRecovery::handle_document(const ClusterDocument& document) {
+  const auto known = copies_.find(document.cluster_id);
+  if (document.content.empty() ||
+      (known != copies_.end() && known->second.revision >= document.revision)) {
+    return;
+  }
+  ClusterSpec spec = decode_spec(document.content.get_view());
+  check_spec(spec);
+  copies_[document.cluster_id] = std::move(spec);
+}
+
+SpecRecovery::Decision SpecRecovery::review_spec(const std::optional<ClusterSpec>& spec,
+                                                 const NodeRegistry& registry, bool is_settled,
+                                                 CommandSender& sender, MonotonicTime now) {
+  const bool awaits_document = request_documents(spec, registry, sender);
+  std::uint64_t highest_revision = 0;
+  if (spec) {
+    const auto copy = copies_.find(spec->layout.cluster_id);
+    if (copy != copies_.end() && copy->second.revision > spec->revision)
+      return {false, copy->second};
+    if (copy != copies_.end()) copies_.erase(copy);
+    highest_revision = highest_revisions_[spec->layout.cluster_id];
+  }
+  if (awaits_document) return {false};
+  const Rival rival = find_rival(spec, registry);
+  if (rival.spec == nullptr && (!spec || highest_revision <= spec->revision)) {
+    doubt_time_.reset();
+    return {};
+  }
+  doubt_time_ = doubt_time_.value_or(now);
+  if (!is_settled || (!rival.is_proven && now < *doubt_time_ + timeout_)) return {false};
+  if (rival.spec != nullptr) return {false, *rival.spec};
+  // The revision that a node knows of was lost with etcd's disk before any node stored it.
+  ClusterSpec next = *spec;
+  next.revision = get_first_revision(get_epoch(highest_revision) + 1);
+  return {false, std::move(next)};
+}
+
+// Returns whether a store node has a newer copy of `spec`, or any new copy if there is no `spec`.
+bool SpecRecovery::request_documents(const std::optional<ClusterSpec>& spec,
+                                     const NodeRegistry& registry, CommandSender& sender) {
+  std::map<std::uint64_t, const KnownNode*> newest_holders;  // By cluster ID.
+  for (const auto& [id, node] : registry.get_nodes()) {
+    if (!node.is_alive || node.report.role != NodeRole::kStore) continue;
+    std::uint64_t& highest_revision = highest_revisions_[node.report.cluster_id];
+    highest_revision = std::max(highest_revision, node.report.spec_revision);
+    const KnownNode*& holder = newest_holders[node.report.cluster_id];
+    if (holder == nullptr || node.report.document_revision > holder->report.document_revision) {
+      holder = &node;
+    }
+  }
+  std::erase_if(copies_, [&](const auto& copy) { return !newest_holders.contains(copy.first); });
+  bool awaits_document = false;
+  for (const auto& [cluster_id, holder] : newest_holders) {
+    const bool is_own = spec && spec->layout.cluster_id == cluster_id;
+    const auto copy = copies_.find(cluster_id);
+    const std::uint64_t known_revision =
+        std::max(is_own ? spec->revision : 0, copy == copies_.end() ? 0 : copy->second.revision);
+    if (holder->report.document_revision <= known_revision) continue;
+    sender.send_command(holder->id, RequestDocument{known_revision});
+    awaits_document |= is_own || !spec;
+  }
+  return awaits_document;
+}
+
+// Returns the best other cluster that should replace that of `spec`.
+SpecRecovery::Rival SpecRecovery::find_rival(const std::optional<ClusterSpec>& spec,
+                                             const NodeRegistry& registry) const {
+  Rival best;
+  std::tuple<QuorumCoverage, bool, std::size_t> best_rank;
+  for (const auto& [cluster_id, copy] : copies_) {
+    const ClusterView view(copy, registry);
+    if (spec && !can_replace(view, ClusterView(*spec, registry))) continue;
+    const QuorumCoverage coverage = get_quorum_coverage(view);
+    const std::tuple rank(coverage, !is_paused(copy.pause_revision), view.stores.size());
+    if (best.spec != nullptr && rank <= best_rank) continue;
+    best_rank = rank;
+    best = {&copy, coverage == QuorumCoverage::kAll && (!spec || is_restored_from(copy, *spec))};
+  }
+  return best;
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,218 @@
+// Deposed controllers, an etcd that loses its disk, and nodes of other clusters. ControlOracle
+// checks every run; these force the orders that random faults reach rarely.
+#include "raft/membership.h"
+#include "simulation/scenarios/scenario.h"
+#include "store/store_node.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+class ControlPlaneTest : public Scenario {
+ protected:
+  ControlPlaneTest() { settings.controller_count = 2; }
+
+  void use_hosts(int host_count, int domain_count, int store_count) {
+    settings.host_count = host_count;
+    settings.domain_count = domain_count;
+    settings.store_count = store_count;
+  }
+
+  static ClusterStatus fetch_status(Cluster& cluster) {
+    return *cluster.call_controller(StatusRequest{}).status;
+  }
+
+  static void restart_elected_controller(Cluster& cluster) {
+    ControlPlane& control_plane = cluster.get_control_plane();
+    const bool is_first =
+        control_plane.get_controllers()[0] == control_plane.find_elected_controller();
+    control_plane.cut_node_from_etcd(control_plane.start_controller(is_first ? 0 : 1), 1s);
+    cluster.run_for(1s);
+  }
+
+  // The elected controller stores `requests`, which reach no node, and is replaced as etcd loses
+  // its disk. It learns of that after `cut_duration`.
+  static void fork_spec(Cluster& cluster, const std::vector<OperatorRequest>& requests,
+                        Duration cut_duration) {
+    ControlPlane& control_plane = cluster.get_control_plane();
+    const Process& former = *control_plane.find_elected_controller();
+    for (const Process* store : cluster.get_stores()) {
+      cluster.get_network().cut(former, *store, cut_duration + 1s);
+      cluster.get_network().cut(*store, former, cut_duration + 1s);
+    }
+    for (const OperatorRequest& request : requests) {
+      ASSERT_EQ(cluster.call_controller(request).code, ReplyCode::kAccepted);
+    }
+    control_plane.cut_node_from_etcd(former, cut_duration);
+    control_plane.stop_etcd(1ms, EtcdDisk::kEmpty);
+    cluster.run_for(1s);
+    ASSERT_NE(control_plane.find_elected_controller(), &former);
+  }
+
+  static std::vector<OperatorRequest> make_scale_requests() {
+    std::vector<OperatorRequest> requests;
+    for (std::uint32_t count = 0; count < 10; ++count) {
+      requests.emplace_back(ScaleRequest{"digest_0", 1 + count % 2});
+    }
+    return requests;
+  }
+
+  static std::vector<NodeId> list_stores_of_domain(const Cluster& cluster, std::size_t domain) {
+    std::vector<NodeId> nodes;
+    for (std::size_t index = 0; index < cluster.get_stores().size(); ++index) {
+      if (cluster.get_settings().get_domain_index(index) != domain) continue;
+      nodes.push_back(cluster.get_stores()[index]->get_id());
+    }
+    return nodes;
+  }
+};
+
+TEST_F(ControlPlaneTest, ControllerThatHearsOneHostMovesNoMajorityOntoIt) {
+  use_hosts(3, 3, 7);
+  settings.partition_count = 6;
+  Cluster& cluster = start_cluster();
+  const HostIp host = cluster.get_stores()[0]->get_id().get_host();
+  drop_if<NodeReport>([&](const Envelope& envelope, const NodeReport&) {
+    return envelope.from->get_id().get_host() != host;
+  });
+  cluster.run_for(4s);
+  for (const GroupId& group : cluster.get_layout().list_groups()) {
+    EXPECT_EQ(std::ranges::count(wait_for_leader(group).report.voters, host, &NodeId::get_host), 1);
+  }
+  cluster.finish();
+}
+
+TEST_F(ControlPlaneTest, SuccessorHearsAndKeepsTheNodesThatHaveLostEtcd) {
+  Cluster& cluster = start_cluster();
+  ControlPlane& control_plane = cluster.get_control_plane();
+  const Process& leader = *wait_for_leader(kFirstPartition).process;
+  control_plane.cut_node_from_etcd(*control_plane.find_elected_controller(), 10s);
+  control_plane.cut_node_from_etcd(leader, 10s);
+  cluster.run_for(2s);
+  const ClusterStatus status = fetch_status(cluster);
+  EXPECT_TRUE(status.is_redundant());
+  EXPECT_NE(status.find_node(leader.get_id()), nullptr);
+  cluster.finish();
+}
+
+TEST_F(ControlPlaneTest, DrainOfARackLeavesNoHostWithTwoReplicas) {
+  use_hosts(6, 3, 18);
+  settings.partition_count = 18;
+  Cluster& cluster = start_cluster();
+  for (std::size_t domain = 0; domain < 3; ++domain) {
+    const std::vector<NodeId> nodes = list_stores_of_domain(cluster, domain);
+    ASSERT_EQ(cluster.call_controller(DrainRequest{nodes}).code, ReplyCode::kAccepted);
+    cluster.wait_for_status("the drain", [&](const ClusterStatus& status) {
+      return status.is_converged && status.are_drained(nodes);
+    });
+    cluster.wait_for_convergence();
+  }
+  cluster.finish();
+}
+
+TEST_F(ControlPlaneTest, ForkOfAFormerControllerNeverUndoesAReload) {
+  Cluster& cluster = start_cluster();
+  fork_spec(cluster, make_scale_requests(), 2s);
+  const ConfigVersion version = start_reload();
+  cluster.wait_for_convergence();
+  cluster.run_for(2s);
+  restart_elected_controller(cluster);
+  cluster.finish();
+  EXPECT_EQ(get_partition_report(0).config_version, version);
+}
+
+TEST_F(ControlPlaneTest, ForkOfAControllerThatNeverSawItsSuccessorLoses) {
+  Cluster& cluster = start_cluster();
+  fork_spec(cluster, make_scale_requests(), 4s);
+  const ConfigVersion version = start_reload();
+  cluster.wait_for_convergence();
+  cluster.get_network().kill(*cluster.get_control_plane().find_elected_controller());
+  cluster.run_for(5s);
+  cluster.finish();
+  EXPECT_EQ(get_partition_report(0).config_version, version);
+}
+
+TEST_F(ControlPlaneTest, PauseOfAFormerControllerNeverReturns) {
+  Cluster& cluster = start_cluster();
+  fork_spec(cluster, {PauseRequest{"state"}}, 2s);
+  cluster.run_for(2s);
+  restart_elected_controller(cluster);
+  ASSERT_EQ(fetch_status(cluster).pause_revision, 0);
+  cluster.finish();
+}
+
+// Only the first three replica sets keep the spec, so the fourth does not show the deposed
+// controller a newer one.
+TEST_F(ControlPlaneTest, DeposedControllerThatHearsTheFourthSetReloadsNothing) {
+  settings.store_count = 12;
+  settings.partition_count = 12;
+  Cluster& cluster = start_cluster();
+  ControlPlane& control_plane = cluster.get_control_plane();
+  Process& former = *control_plane.find_elected_controller();
+  control_plane.cut_node_from_etcd(former, 20s);
+  former.pause(3s);
+  cluster.run_for(1s);
+  const ConfigVersion version = start_reload();
+  cluster.wait_for_convergence();
+  const auto lacks_spec = [&](const Process* store) {
+    const NodeReport report = store->get_node<StoreNode>().make_report();
+    return report.document_revision < report.spec_revision;
+  };
+  ASSERT_GT(std::ranges::count_if(cluster.get_stores(), lacks_spec), 0);
+  for (Process* store : cluster.get_stores()) {
+    if (!lacks_spec(store)) cluster.get_network().cut(*store, former, 20s);
+    if (lacks_spec(store)) cluster.get_network().reset_connection(*store, former);
+  }
+  cluster.run_for(5s);
+  for (int partition = 0; partition < settings.partition_count; ++partition) {
+    EXPECT_EQ(get_partition_report(partition).config_version, version);
+  }
+  cluster.finish();
+}
+
+TEST_F(ControlPlaneTest, NewLeaderRefusesTheCommandsOfARevisionThatOnlyItsPeersSawSuperseded) {
+  settings.store_count = 4;
+  Cluster& cluster = start_cluster();
+  const HostedReplica leader = wait_for_leader(kFirstPartition);
+  const std::uint64_t old_revision = fetch_status(cluster).revision;
+  const std::vector<NodeId> voters = leader.report.voters;
+  Process& follower =
+      *cluster.get_network().find_process(voters[voters[0] == leader.process->get_id() ? 1 : 0]);
+  for (const Process* controller : cluster.get_control_plane().get_controllers()) {
+    cluster.get_network().cut(*controller, follower, 10s);
+  }
+  cluster.call_controller(ScaleRequest{"digest_0", 1});
+  cluster.run_for(300ms);
+  const std::uint64_t cluster_id = cluster.get_layout().cluster_id;
+  cluster.send_command(*leader.process,
+                       TransferLeadership{cluster_id, kFirstPartition, follower.get_id()});
+  cluster.wait_until("the transfer",
+                     [&] { return wait_for_leader(kFirstPartition).process == &follower; });
+
+  cluster.send_command(follower,
+                       SetVoters{cluster_id, kFirstPartition, {follower.get_id()}, old_revision});
+  cluster.send_command(follower, SetPauseRevision{cluster_id, kFirstPartition, 1, old_revision});
+  cluster.run_for(300ms);
+  EXPECT_EQ(wait_for_leader(kFirstPartition).report.voters.size(), voters.size());
+  EXPECT_EQ(wait_for_leader(kFirstPartition).report.pause_revision, 0);
+  cluster.finish();
+}
+
+TEST_F(ControlPlaneTest, ForeignStoreThatReportsFirstDoesNotReplaceTheCluster) {
+  Cluster& cluster = start_cluster();
+  const Process& foreign = cluster.start_foreign_store();
+  ControlPlane& control_plane = cluster.get_control_plane();
+  for (const EtcdDisk disk : {EtcdDisk::kIntact, EtcdDisk::kEmpty}) {
+    drop_if<NodeReport>(
+        [&](const Envelope& envelope, const NodeReport&) { return envelope.from != &foreign; });
+    control_plane.stop_etcd(1ms, disk);
+    for (const std::size_t index : {0, 1}) control_plane.start_controller(index);
+    cluster.run_for(disk == EtcdDisk::kIntact ? 3s : 700ms);
+    cluster.heal();
+    cluster.run_for(500ms);
+    ASSERT_EQ(fetch_status(cluster).layout->cluster_id, cluster.get_layout().cluster_id);
+  }
+  cluster.finish();
+}
+
+}  // namespace
+}  // namespace chainkeeper::simulation
