@@ -231,6 +231,7 @@ int run_controller(const ProcessOptions& options, const FunctionRegistry& regist
       options.monitoring, choose_node_name(options.node, "controller", transport.get_id()));
   ControllerOptions controller_options = options.controller;
   controller_options.balances_load = !options.keeps_even_counts;
+  controller_options.read_wall_clock = [] { return Time(std::chrono::system_clock::now()); };
   EtcdController controller(transport, etcd, controller_options);
   const InterruptCleanup cleanup([&] { controller.resign(); });
   serve_forever(transport, controller.get_node(), metrics.get(), [&] {

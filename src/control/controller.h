@@ -3,6 +3,7 @@
 // depend on it.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -44,6 +45,8 @@ struct ControllerOptions {
   // Without it, every node of a role keeps an equal number of partitions, however busy it is.
   bool balances_load = true;
   ProgramVersion version;
+  // If set, it decides between store nodes whose clocks disagree as a group starts.
+  std::function<Time()> read_wall_clock;
 };
 
 class Controller final : public Node {

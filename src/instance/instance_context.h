@@ -86,7 +86,7 @@ struct InstanceContext {
   MessageTunnels tunnels{transport};
   BusyResponder busy_responder{transport};
   NodeCounters counters;
-  MonotonicTime now;
+  MonotonicTime now;  // Without this node's long pauses and long batches.
   BatchPool free_batches;
 };
 

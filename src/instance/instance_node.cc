@@ -66,22 +66,23 @@ NodeReport InstanceNode::make_report() const {
 }
 
 void InstanceNode::handle_message(const NodeId& from, ByteView message, MonotonicTime now) {
-  context_.now = now;
-  if (!handle_data_message(from, message) && !context_.peers.handle_message(from, message, now)) {
+  context_.now = pauses_.filter_time(now);
+  if (!handle_data_message(from, message) &&
+      !context_.peers.handle_message(from, message, context_.now)) {
     handle_control_message(from, message);
   }
 }
 
 void InstanceNode::handle_datagram(const SocketAddress& from, ByteView datagram,
                                    MonotonicTime now) {
-  context_.now = now;
+  context_.now = pauses_.filter_time(now);
   // A store node asks this when its connection to the instance is late.
   dispatch(datagram, [&](const StreamQuery&) {
-    if (context_.shard_links) context_.shard_links->check_all_links(now);
+    if (context_.shard_links) context_.shard_links->check_all_links(context_.now);
   });
-  if (context_.peers.handle_datagram(from, datagram, now) ||
+  if (context_.peers.handle_datagram(from, datagram, context_.now) ||
       context_.tunnels.handle_datagram(
-          from, datagram, now,
+          from, datagram, context_.now,
           [&](const NodeId& peer, ByteView message) { handle_message(peer, message, now); })) {
     return;
   }
@@ -93,8 +94,9 @@ void InstanceNode::handle_location(const GroupLocation& location) {
 }
 
 void InstanceNode::handle_disconnect(const NodeId& peer, MonotonicTime now) {
+  context_.now = pauses_.filter_time(now);
   for (const GroupId& shard : shards_) {
-    context_.shard_links->handle_disconnect(shard, peer, now);
+    context_.shard_links->handle_disconnect(shard, peer, context_.now);
   }
   context_.peers.handle_disconnect(peer);
 }
@@ -104,7 +106,7 @@ void InstanceNode::resend_shard_requests() {
 }
 
 MonotonicTime InstanceNode::poll(MonotonicTime now) {
-  context_.now = now;
+  context_.now = pauses_.filter_time(now);
   for (const auto& [from, datagram] : context_.busy_responder.take_deferred_datagrams()) {
     try {
       handle_datagram(from, datagram.get_view(), now);
@@ -113,18 +115,20 @@ MonotonicTime InstanceNode::poll(MonotonicTime now) {
     }
   }
   if (context_.loader.poll()) reports_.record_change();
-  if (context_.shard_links) context_.shard_links->poll_members(shards_, now);
+  if (context_.shard_links) context_.shard_links->poll_members(shards_, context_.now);
   for (const GroupId& shard : shards_) {
     if (context_.tunnels.is_in_use()) context_.shard_links->monitor_link(shard);
-    if (context_.shard_links->poll(shard, now)) resend_shard_requests();
+    if (context_.shard_links->poll(shard, context_.now)) resend_shard_requests();
   }
   MonotonicTime deadline =
-      now + (std::exchange(has_leader_input_, false) ? kActivePollInterval : kPollInterval);
+      context_.now +
+      (std::exchange(has_leader_input_, false) ? kActivePollInterval : kPollInterval);
   for (auto& [partition, cache] : caches_) deadline = std::min(deadline, cache.poll());
-  deadline = std::min(deadline, context_.shard_requests.poll(now));
-  if (reports_.try_start_report(now))
+  deadline = std::min(deadline, context_.shard_requests.poll(context_.now));
+  if (reports_.try_start_report(context_.now))
     context_.transport.send_message(reports_.get_controller(), make_report());
-  return std::min(deadline, context_.tunnels.poll(context_.peers, now));
+  return pauses_.restore_deadline(
+      std::min(deadline, context_.tunnels.poll(context_.peers, context_.now)));
 }
 
 template <typename Handler>

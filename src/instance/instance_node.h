@@ -4,6 +4,7 @@
 #include <string>
 
 #include "instance/partition_cache.h"
+#include "protocol/pause_filter.h"
 #include "protocol/report_schedule.h"
 
 namespace chainkeeper {
@@ -49,6 +50,7 @@ class InstanceNode final : public Node {
 
   const FunctionRegistry& registry_;
   InstanceOptions options_;
+  PauseFilter pauses_;
   InstanceContext context_;
   ReportSchedule reports_;
   std::map<std::uint16_t, PartitionCache> caches_;  // By partition.

@@ -25,6 +25,9 @@ class PeerMonitor {
   // A link that was not monitored counts as usable.
   bool is_usable(const PeerLink& link);
   bool is_alive(const NodeId& peer) { return is_usable({peer, Channel::kStream}); }
+  // Returns whether the connection to `peer` works, but is busy with earlier messages.
+  bool is_backlogged(const NodeId& peer) { return use_peer({peer}).stream->is_backlogged(now_); }
+
   // Returns whether `link` is usable, and has just proved it. Ask again until it has.
   bool verify(const PeerLink& link);
 

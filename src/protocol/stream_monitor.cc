@@ -27,6 +27,10 @@ void StreamMonitor::Direction::record_status(const StreamStatus& receiver) {
   idle_count = has_progress ? 0 : idle_count + 1;
 }
 
+bool StreamMonitor::is_backlogged(MonotonicTime now) const {
+  return !is_blocked_ && awaits_pong_ && now - wait_start_ >= 2 * kStreamProbeInterval;
+}
+
 bool StreamMonitor::verify(MonotonicTime now) {
   if (now >= next_verification_time_ && !is_blocked_) {
     needs_padding_ = true;
@@ -76,6 +80,7 @@ void StreamMonitor::poll(std::uint64_t heartbeat, bool is_peer_silent, Monotonic
   if (is_peer_silent ? next_probe_time_ != MonotonicTime{} : now < next_probe_time_) return;
   next_probe_time_ = now + kStreamProbeInterval;
   if (!std::exchange(awaits_pong_, true)) {
+    wait_start_ = now;
     next_query_time_ = next_probe_time_;
   } else if (now >= next_query_time_) {
     next_query_time_ = next_probe_time_;

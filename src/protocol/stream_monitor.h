@@ -15,6 +15,9 @@ class StreamMonitor {
 
   // A blocked stream stays so until full-size segments have passed in both directions.
   bool is_blocked() const { return is_blocked_; }
+  // Returns whether the probes wait behind data, as every later message then does.
+  bool is_backlogged(MonotonicTime now) const;
+
   // Returns whether full-size segments have passed recently, and makes the next probes test that.
   bool verify(MonotonicTime now);
 
@@ -50,6 +53,7 @@ class StreamMonitor {
   Direction outbound_;
   Direction inbound_;
   MonotonicTime next_probe_time_;  // Zero if a probe is requested.
+  MonotonicTime wait_start_;       // While `awaits_pong_`.
   MonotonicTime next_query_time_;
   MonotonicTime next_verification_time_;
   MonotonicTime verification_end_;

@@ -22,6 +22,9 @@ MonotonicTime Raft::poll_election(MonotonicTime now) {
   if (!leader_.is_empty() && !host_.is_peer_alive(leader_)) {
     become_follower(std::max(now, last_pre_vote_time_ + options_.pre_vote_retry_interval));
   }
+  if (now >= election_deadline_ && !leader_.is_empty() && host_.is_peer_backlogged(leader_)) {
+    election_deadline_ = now + options_.election_timeout / 2;
+  }
   if (now >= election_deadline_) start_pre_vote(now);
   return election_deadline_;
 }
@@ -81,7 +84,8 @@ bool Raft::decide_pre_vote(const NodeId& from, const VoteRequest& request, Monot
   if (!host_.is_peer_alive(from)) return false;
   // A pre-vote from the leader itself shows that it has stepped down.
   const bool has_live_leader = !leader_.is_empty() && leader_ != from &&
-                               now - leader_contact_time_ < options_.election_timeout / 2 &&
+                               (now - leader_contact_time_ < options_.election_timeout / 2 ||
+                                host_.is_peer_backlogged(leader_)) &&
                                host_.is_peer_alive(leader_);
   if (has_live_leader) return false;
 

@@ -198,6 +198,12 @@ void Raft::apply_entries(LogIndex last_index) {
   }
 }
 
+void Raft::limit_retained_entries(std::uint64_t byte_count) {
+  // A deferred follower lags by the entries that wait for it, and by those in flight.
+  byte_count = std::max(byte_count, 2 * options_.max_in_flight_byte_count);
+  while (get_retained_byte_count() > byte_count) log_.compact(log_.get_compacted_index() + 1);
+}
+
 void Raft::trim_log() {
   log_.compact(std::min(trim_index_, applied_index_));
   while (log_.get_compacted_index() < applied_index_ &&

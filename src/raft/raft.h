@@ -17,9 +17,11 @@
 namespace chainkeeper {
 
 struct RaftOptions {
-  // Applied entries beyond this size are discarded even if a slow, dead or snapshot-fetching
-  // follower needs them. That follower then needs a new snapshot.
+  // Applied entries beyond this size are discarded even if a slow or snapshot-fetching follower
+  // needs them. That follower then needs a new snapshot.
   std::uint64_t max_log_byte_count = 128 << 20;
+  // No entries are kept for a follower that has been silent for this long.
+  Duration retention_timeout = 10s;
   // One entry may exceed each of these two limits.
   std::uint64_t max_in_flight_byte_count = 4 << 20;  // Per follower.
   std::uint64_t max_message_byte_count = 1 << 20;
@@ -75,6 +77,10 @@ class RaftHost {
 
   // The node-pair failure detector. A wrong answer costs only time. `peer` is never this node.
   virtual bool is_peer_alive(const NodeId& peer) const = 0;
+
+  // Returns whether messages to or from `peer` wait behind others that are still being transferred,
+  // such as a large entry. That time is no silence.
+  virtual bool is_peer_backlogged(const NodeId& /*peer*/) const { return false; }
 
   // A slow follower is the first to be deferred.
   virtual bool is_peer_slow(const NodeId& /*peer*/) const { return false; }
@@ -152,6 +158,13 @@ class Raft {
   LogIndex get_applied_index() const { return applied_index_; }
   LogIndex get_last_index() const { return log_.get_last_index(); }
   std::uint64_t get_log_byte_count() const { return log_.get_byte_count(); }
+  // Returns the size of the applied entries, which the log keeps only for other replicas.
+  std::uint64_t get_retained_byte_count() const {
+    return log_.get_byte_count() - log_.get_byte_count_after(applied_index_);
+  }
+  // Discards the oldest of those beyond `byte_count`, but none that a follower which keeps up may
+  // still need.
+  void limit_retained_entries(std::uint64_t byte_count);
   // Returns the size of the leader's entries so far, in multiples of max_log_byte_count.
   double get_log_growth() const {
     return static_cast<double>(log_.get_total_byte_count()) / options_.max_log_byte_count;
@@ -190,7 +203,7 @@ class Raft {
     std::optional<MonotonicTime> last_offer_time;
     std::optional<SentEntry> sample;          // Unacknowledged.
     std::optional<Duration> round_trip_time;  // Smoothed.
-    int silent_interval_count = 0;            // Heartbeat intervals since the last response.
+    Duration silence{};  // The heartbeat intervals since the last response, without a backlog.
     bool is_alive = true;
     bool is_slow = false;
     bool is_probe_due = true;

@@ -74,7 +74,7 @@ void Raft::handle(const NodeId& from, const AppendResponse& response, MonotonicT
   adopt_term(response.term, now);
   Follower* follower = find_follower(from);
   if (follower == nullptr || response.term != term_) return;
-  follower->silent_interval_count = 0;
+  follower->silence = {};
   if (response.attempt != follower->attempt || response.match_index > get_last_index()) return;
   if (response.status == AppendStatus::kAccepted) {
     handle_acceptance(*follower, response.match_index);
@@ -118,19 +118,18 @@ void Raft::check_quorum(MonotonicTime now) {
     leadership_->next_interval_time = get_next_heartbeat_time(now);
     leadership_->expired_index = std::exchange(leadership_->interval_index, get_last_index());
   }
-  const auto max_interval_count = options_.election_timeout / options_.heartbeat_interval;
   for (Follower& follower : leadership_->followers) {
     const bool was_alive = std::exchange(follower.is_alive, host_.is_peer_alive(follower.id));
     if (follower.is_alive && !was_alive) follower.is_probe_due = true;
     if (has_interval_ended) follower.is_slow = host_.is_peer_slow(follower.id);
-    if (has_interval_ended && follower.silent_interval_count <= max_interval_count) {
-      ++follower.silent_interval_count;
+    if (has_interval_ended && !(follower.is_alive && host_.is_peer_backlogged(follower.id))) {
+      follower.silence += options_.heartbeat_interval;
     }
   }
   const bool has_quorum = get_membership().has_quorum([&](const NodeId& id) {
     if (id == self_) return true;
     const Follower& follower = *find_follower(id);
-    return follower.is_alive && follower.silent_interval_count <= max_interval_count;
+    return follower.is_alive && follower.silence <= options_.election_timeout;
   });
   if (has_quorum) {
     leadership_->quorum_loss_time.reset();
@@ -159,7 +158,10 @@ MonotonicTime Raft::poll_leader(MonotonicTime now) {
 
   trim_index_ = applied_index_;
   for (const Follower& follower : leadership_->followers) {
-    if (follower.retained_index < log_.get_compacted_index()) continue;
+    if (follower.retained_index < log_.get_compacted_index() ||
+        follower.silence > options_.retention_timeout) {
+      continue;
+    }
     trim_index_ = std::min(trim_index_, follower.retained_index);
   }
 

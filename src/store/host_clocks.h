@@ -6,23 +6,9 @@
 #include <optional>
 
 #include "net/node.h"
-#include "protocol/types.h"
+#include "protocol/clock_messages.h"
 
 namespace chainkeeper {
-
-struct ClockQuery {
-  static constexpr DatagramType kType = DatagramType::kClockQuery;
-  std::uint64_t sender_incarnation = 0;
-  std::uint64_t receiver_incarnation = 0;
-  MonotonicTime send_time;
-};
-
-struct ClockReply {
-  static constexpr DatagramType kType = DatagramType::kClockReply;
-  ClockQuery query;
-  Time filtered_time;
-  Time wall_time;
-};
 
 // The clock of one host. Each offset is a time since 1970 minus this process's monotonic time.
 struct HostClock {
@@ -30,7 +16,7 @@ struct HostClock {
   Duration wall_offset{};
 };
 
-// Measures the wall clocks of this store node and of the peers that share a group with it.
+// Measures the wall clocks of this store node and of the peers that its groups ask about.
 class HostClocks {
  public:
   // A node ignores a step of its wall clock until the step has lasted this long.

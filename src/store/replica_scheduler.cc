@@ -7,6 +7,7 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kActiveDuration = 1s;
+constexpr Duration kLogCheckInterval = 50ms;
 
 }  // namespace
 
@@ -53,6 +54,10 @@ MonotonicTime ReplicaScheduler::poll() {
     next_standby_update_time_ = now + store_.deferral_interval;
     store_.snapshots.expire_offers(now);
   }
+  if (now >= next_log_check_time_) {
+    next_log_check_time_ = now + kLogCheckInterval;
+    limit_retained_logs();
+  }
   MonotonicTime deadline = MonotonicTime::max();
   for (Entry& entry : entries_) {
     if (now >= entry.deadline || (is_heartbeat && now < entry.active_end)) {
@@ -71,6 +76,26 @@ ReplicaScheduler::Entry* ReplicaScheduler::wake_entry(const GroupId& group) {
   if (found == indexes_.end()) return nullptr;
   entries_[found->second].deadline = MonotonicTime::min();
   return &entries_[found->second];
+}
+
+// Each log may take an equal part of what the shorter ones leave of the budget.
+void ReplicaScheduler::limit_retained_logs() {
+  std::uint64_t budget = store_.options.max_retained_log_byte_count;
+  std::uint64_t total_byte_count = 0;
+  for (const Entry& entry : entries_) {
+    total_byte_count += entry.replica->get_raft().get_retained_byte_count();
+  }
+  store_.retained_log_share = static_cast<double>(total_byte_count) / budget;
+  if (total_byte_count <= budget) return;
+
+  std::vector<Raft*> logs;
+  logs.reserve(entries_.size());
+  for (const Entry& entry : entries_) logs.push_back(&entry.replica->get_raft());
+  std::ranges::stable_sort(logs, {}, &Raft::get_retained_byte_count);
+  for (std::size_t index = 0; index < logs.size(); ++index) {
+    logs[index]->limit_retained_entries(budget / (logs.size() - index));
+    budget -= std::min(budget, logs[index]->get_retained_byte_count());
+  }
 }
 
 bool ReplicaScheduler::have_links_changed() {

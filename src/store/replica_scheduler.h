@@ -44,6 +44,7 @@ class ReplicaScheduler {
 
   Entry* wake_entry(const GroupId& group);
   bool have_links_changed();
+  void limit_retained_logs();
 
   StoreContext& store_;
   std::vector<Entry> entries_;
@@ -51,6 +52,7 @@ class ReplicaScheduler {
   std::vector<FailedLink> failed_links_;
   std::uint64_t heartbeat_count_ = 0;
   MonotonicTime next_standby_update_time_;
+  MonotonicTime next_log_check_time_;
 };
 
 }  // namespace chainkeeper

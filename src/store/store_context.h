@@ -27,6 +27,8 @@ struct StoreOptions {
   std::function<void(std::uint32_t partition, BatchIndex batch, ByteView records)>
       save_suspended_batch;
   bool holds_only_shards = false;  // A request to the controller.
+  // Of the applied entries that all replicas together keep for lagging ones on other nodes.
+  std::uint64_t max_retained_log_byte_count = 256 << 20;
 };
 
 // What the replicas of one store node share.
@@ -62,13 +64,15 @@ struct StoreContext {
 
   NodeCounters counters;
 
-  MonotonicTime now;
+  MonotonicTime now;       // Without this node's long pauses; for all timeouts.
+  MonotonicTime host_now;  // With them; for `clocks`, and the time of groups.
   MonotonicTime withhold_commits_until;
   // Standbys are not urgent, so all of them get their deltas together, as often as a deferred
   // follower gets entries.
   Duration deferral_interval = kMinDeferralInterval;
   bool is_standby_update_due = false;
   bool has_standby_backlog = false;
+  double retained_log_share = 0;  // Of StoreOptions::max_retained_log_byte_count.
 
   ParsedBatch scratch_batch;
   ByteWriter scratch_bytes;

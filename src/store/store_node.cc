@@ -37,7 +37,7 @@ NodeReport StoreNode::make_report() const {
 }
 
 void StoreNode::handle_message(const NodeId& from, ByteView message, MonotonicTime now) {
-  store_.now = now;
+  set_time(now);
   if (!handle_data_message(from, message) && !handle_snapshot_message(from, message) &&
       !handle_link_message(from, message)) {
     handle_control_message(from, message);
@@ -45,7 +45,7 @@ void StoreNode::handle_message(const NodeId& from, ByteView message, MonotonicTi
 }
 
 void StoreNode::handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) {
-  store_.now = now;
+  set_time(now);
   ByteReader reader(datagram);
   const auto type = reader.read<DatagramType>();
   if (type == IngressContinuation::kType) {
@@ -63,9 +63,9 @@ void StoreNode::handle_datagram(const SocketAddress& from, ByteView datagram, Mo
     }
     return;
   }
-  if (store_.peers.handle_datagram(from, datagram, now) ||
+  if (store_.peers.handle_datagram(from, datagram, store_.now) ||
       store_.tunnels.handle_datagram(
-          from, datagram, now,
+          from, datagram, store_.now,
           [&](const NodeId& peer, ByteView message) { handle_message(peer, message, now); })) {
     return;
   }
@@ -82,22 +82,28 @@ void StoreNode::handle_datagram(const SocketAddress& from, ByteView datagram, Mo
 }
 
 void StoreNode::handle_disconnect(const NodeId& peer, MonotonicTime now) {
-  store_.now = now;
+  set_time(now);
   store_.peers.handle_disconnect(peer);
   replicas_.visit_replicas([&](Replica& replica) { replica.handle_disconnect(peer); });
   replicas_.activate_all();
 }
 
 MonotonicTime StoreNode::poll(MonotonicTime now) {
-  store_.now = now;
-  MonotonicTime deadline = store_.peers.poll(now);
-  store_.clocks.poll(now);
+  set_time(now);
+  MonotonicTime deadline = store_.peers.poll(store_.now);
+  store_.clocks.poll(store_.host_now);
   deadline = std::min(deadline, replicas_.poll());
-  store_.remote_links.poll(now);
-  if (store_.reports.try_start_report(now)) {
+  store_.remote_links.poll(store_.now);
+  if (store_.reports.try_start_report(store_.now)) {
     store_.transport.send_message(store_.reports.get_controller(), make_report());
   }
-  return std::min(deadline, store_.tunnels.poll(store_.peers, now));
+  return pauses_.restore_deadline(
+      std::min(deadline, store_.tunnels.poll(store_.peers, store_.now)));
+}
+
+void StoreNode::set_time(MonotonicTime host_time) {
+  store_.host_now = host_time;
+  store_.now = pauses_.filter_time(host_time);
 }
 
 bool StoreNode::handle_data_message(const NodeId& from, ByteView message) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "protocol/pause_filter.h"
 #include "store/replica_scheduler.h"
 
 namespace chainkeeper {
@@ -27,6 +28,7 @@ class StoreNode final : public Node {
   MonotonicTime poll(MonotonicTime now) override;
 
  private:
+  void set_time(MonotonicTime host_time);
   bool handle_data_message(const NodeId& from, ByteView message);
   bool handle_snapshot_message(const NodeId& from, ByteView message);
   bool handle_link_message(const NodeId& from, ByteView message);
@@ -45,6 +47,7 @@ class StoreNode final : public Node {
   Dispatcher* find_dispatcher(std::uint16_t partition, Generation generation);
 
   const FunctionRegistry& registry_;
+  PauseFilter pauses_;
   StoreContext store_;
   ReplicaScheduler replicas_{store_};
   std::map<GroupId, std::vector<NodeId>> routes_;

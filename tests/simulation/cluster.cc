@@ -22,7 +22,7 @@ Cluster::Cluster(Settings settings)
     : settings_(std::move(settings)),
       chains_{load_chain(make_config_bundle(settings_, 0), get_registry({}))},
       network_(scheduler_, settings_.seed),
-      control_plane_(scheduler_, network_, settings_) {
+      control_plane_(scheduler_, network_, settings_, [this] { return get_wall_time(); }) {
   network_.get_conditions() = settings_.network;
   for (int index = 0; index < settings_.store_count; ++index) start_store(index);
   const std::size_t instance_count =
@@ -232,7 +232,8 @@ Process& Cluster::start_store(std::size_t index) {
                 if (settings_.save_suspended_batch) {
                   settings_.save_suspended_batch(partition, batch, records);
                 }
-              }});
+              },
+          .max_retained_log_byte_count = settings_.max_retained_log_byte_count});
   control_plane_.register_node<StoreNode>(process);
   return process;
 }

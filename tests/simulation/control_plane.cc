@@ -11,8 +11,12 @@ constexpr Duration kMaxPollInterval = 20ms;
 
 }  // namespace
 
-ControlPlane::ControlPlane(Scheduler& scheduler, Network& network, const Settings& settings)
-    : scheduler_(scheduler), network_(network), random_(mix_hash(settings.seed, 1)) {
+ControlPlane::ControlPlane(Scheduler& scheduler, Network& network, const Settings& settings,
+                           std::function<Time()> read_wall_clock)
+    : scheduler_(scheduler),
+      network_(network),
+      random_(mix_hash(settings.seed, 1)),
+      read_wall_clock_(std::move(read_wall_clock)) {
   for (int index = 0; index < settings.controller_count; ++index) start_controller(index);
   scheduler_.schedule_after(0ms, [this] { poll_etcd(); });
 }
@@ -20,7 +24,9 @@ ControlPlane::ControlPlane(Scheduler& scheduler, Network& network, const Setting
 Process& ControlPlane::start_controller(std::size_t index) {
   Client& client = clients_.emplace_back();
   client.process = &network_.replace_process(processes_, "controller", index);
-  client.process->start<Controller>(*client.process, client, kControllerOptions);
+  ControllerOptions options = kControllerOptions;
+  options.read_wall_clock = read_wall_clock_;
+  client.process->start<Controller>(*client.process, client, options);
   return *client.process;
 }
 

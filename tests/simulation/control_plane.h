@@ -25,7 +25,8 @@ struct SpecWrite {
 // learns of a new controller at its own time, so two controllers can be active at once.
 class ControlPlane {
  public:
-  ControlPlane(Scheduler& scheduler, Network& network, const Settings& settings);
+  ControlPlane(Scheduler& scheduler, Network& network, const Settings& settings,
+               std::function<Time()> read_wall_clock);
 
   // Kills the controller at `index`, if there is one, and starts a new incarnation.
   Process& start_controller(std::size_t index);
@@ -82,6 +83,7 @@ class ControlPlane {
   Scheduler& scheduler_;
   Network& network_;
   Random random_;
+  std::function<Time()> read_wall_clock_;
   std::deque<Client> clients_;  // Of every incarnation.
   std::vector<Process*> processes_;
   std::vector<Watcher> watchers_;

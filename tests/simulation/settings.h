@@ -37,6 +37,7 @@ struct Settings {
   int controller_count = 1;
   ClockMode clock_mode = ClockMode::kLive;
   std::uint64_t window_byte_count = 1 << 20;
+  std::uint64_t max_retained_log_byte_count = 256 << 20;  // Of each store node.
   Timeouts timeouts;
   NetworkConditions network;
   Duration wall_clock_skew{};  // Between each store node and the next.

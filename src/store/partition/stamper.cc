@@ -187,7 +187,7 @@ std::uint64_t Stamper::get_window_byte_count() const {
 // records of a run have one time, as BatchStamps requires.
 void Stamper::open_run(const RecordRun& run, std::size_t expected_byte_count) {
   if (context_.store.layout.clock_mode == ClockMode::kLive) {
-    time_ = std::max(time_, context_.clock.get_time(context_.store.now));
+    time_ = std::max(time_, context_.clock.get_time(context_.store.host_now));
     if (open_entry_.empty()) report_clock_offset();
     time_ = detail::encode_stamp_delay(time_, get_queueing_delay(context_.state, run.edge, time_));
   }

@@ -3,23 +3,31 @@
 #include <algorithm>
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
 namespace chainkeeper {
 namespace {
 
 constexpr int kSlewDivisor = 100;
 constexpr Duration kMaxSlewInterval = 1s;
-// A leader waits this long for the clocks of a majority, and then assigns times without them.
+// A leader waits this long for the clocks of a majority, and then takes the log's time for them.
 constexpr Duration kMeasurementTimeout = 500ms;
+// Of two clocks that differ by more than this, one is wrong.
+constexpr Duration kMaxAgreedDifference = 1s;
 
-Duration find_lower_median(std::vector<HostClock>& clocks, Duration HostClock::*offset) {
-  std::ranges::sort(clocks, {}, offset);
-  return clocks[(clocks.size() - 1) / 2].*offset;
+HostClock find_lower_median(std::vector<HostClock> clocks) {
+  const auto find_offset = [&](Duration HostClock::*offset) {
+    std::ranges::sort(clocks, {}, offset);
+    return clocks[(clocks.size() - 1) / 2].*offset;
+  };
+  return {find_offset(&HostClock::filtered_offset), find_offset(&HostClock::wall_offset)};
 }
 
 }  // namespace
 
-void GroupClock::update(HostClocks& clocks, const std::vector<NodeId>& voters, Time logged_time,
-                        bool is_leader, MonotonicTime now) {
+void GroupClock::update(HostClocks& clocks, const std::vector<NodeId>& voters,
+                        const NodeId& controller, Time logged_time, bool is_leader,
+                        MonotonicTime now) {
   if (is_leader) {
     // Its own entries return with a delay, and would undo the slew.
     logged_offset_ = get_offset();
@@ -35,7 +43,25 @@ void GroupClock::update(HostClocks& clocks, const std::vector<NodeId>& voters, T
     return;
   }
   revision_ = clocks.get_revision();
-  count_votes(clocks, now);
+
+  Votes votes;
+  std::size_t measured_count = 0;
+  for (const NodeId& voter : voters_) {
+    HostVotes& host = votes[voter.get_host()];
+    ++host.voter_count;
+    if (const std::optional<HostClock> clock = clocks.find_clock(voter)) {
+      host.clocks.push_back(*clock);
+      ++measured_count;
+    }
+  }
+  if (measured_count == 0) return;
+  const bool has_timed_out = now - voters_change_time_ >= kMeasurementTimeout;
+  if (is_leader || logged_time > saved_time_) {
+    is_ready_ |= 2 * measured_count > voters_.size() || has_timed_out;
+    count_votes(votes);
+  } else {
+    count_first_votes(votes, clocks, controller, has_timed_out);
+  }
 
   const Duration elapsed = std::min(now - std::exchange(update_time_, now), kMaxSlewInterval);
   if (median_ && logged_offset_ > median_->filtered_offset) {
@@ -43,18 +69,58 @@ void GroupClock::update(HostClocks& clocks, const std::vector<NodeId>& voters, T
   }
 }
 
-void GroupClock::count_votes(HostClocks& clocks, MonotonicTime now) {
-  std::vector<HostClock> votes;
-  for (const NodeId& voter : voters_) {
-    if (const std::optional<HostClock> clock = clocks.find_clock(voter)) votes.push_back(*clock);
+// The voters of one host share a clock, and therefore one vote. The log votes for each clock that
+// is not measured, and breaks a tie.
+void GroupClock::count_votes(const Votes& votes) {
+  const auto find_median = [&](std::vector<HostClock> clocks, std::size_t vote_count) {
+    clocks.resize(vote_count | 1U, {*logged_offset_, *logged_offset_});
+    return find_lower_median(std::move(clocks));
+  };
+  std::vector<HostClock> host_clocks;
+  for (const auto& [ip, host] : votes) {
+    host_clocks.push_back(find_median(host.clocks, host.voter_count));
   }
-  if (votes.empty()) return;
-  is_ready_ |=
-      2 * votes.size() > voters_.size() || now - voters_change_time_ >= kMeasurementTimeout;
-  // The log votes for each clock that is not measured, and breaks a tie.
-  if (logged_offset_) votes.resize(voters_.size() | 1U, {*logged_offset_, *logged_offset_});
-  median_ = {find_lower_median(votes, &HostClock::filtered_offset),
-             find_lower_median(votes, &HostClock::wall_offset)};
+  median_ = find_median(host_clocks, votes.size());
+}
+
+// The log has no present time yet, and the first one cannot be taken back. It needs three
+// independent clocks, or two that agree. In a group on one host, each process counts as one.
+void GroupClock::count_first_votes(const Votes& votes, HostClocks& clocks, const NodeId& controller,
+                                   bool has_timed_out) {
+  std::vector<HostClock> independent_clocks;
+  std::vector<HostClock> all_clocks;
+  bool is_controller_independent = true;
+  for (const auto& [ip, host] : votes) {
+    if (host.clocks.empty()) continue;
+    all_clocks.insert(all_clocks.end(), host.clocks.begin(), host.clocks.end());
+    independent_clocks.push_back(find_lower_median(host.clocks));
+    is_controller_independent &= votes.size() == 1 || ip != controller.get_host();
+  }
+  if (votes.size() == 1) independent_clocks = all_clocks;
+  const bool is_every_voter_measured = all_clocks.size() == voters_.size();
+  const auto have_agreement = [&] {
+    const auto [min, max] = std::ranges::minmax(all_clocks, {}, &HostClock::filtered_offset);
+    return all_clocks.size() >= 2 &&
+           max.filtered_offset - min.filtered_offset <= kMaxAgreedDifference;
+  };
+  const auto is_decided = [&] {
+    return voters_.size() == 1 || independent_clocks.size() >= 3 ||
+           ((independent_clocks.size() == 2 || has_timed_out) && have_agreement());
+  };
+  if (!is_decided() && !controller.is_empty() && (all_clocks.size() >= 2 || has_timed_out)) {
+    if (const std::optional<HostClock> clock = clocks.find_clock(controller)) {
+      all_clocks.push_back(*clock);
+      if (is_controller_independent) independent_clocks.push_back(*clock);
+    }
+  }
+  if (is_decided() || (is_every_voter_measured && has_timed_out)) {
+    is_ready_ = true;
+    median_ = find_lower_median(independent_clocks);
+  } else if (!is_ready_ && has_timed_out && all_clocks.size() >= 2 &&
+             !std::exchange(has_reported_dispute_, true)) {
+    spdlog::warn("a new group waits for a third clock, because two differ by more than {} s",
+                 kMaxAgreedDifference / 1s);
+  }
 }
 
 Duration GroupClock::get_offset() const {

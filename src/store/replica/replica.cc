@@ -181,8 +181,10 @@ void Replica::report_log_growth() {
   const bool can_commit = raft_.get_membership().has_quorum(
       [&](const NodeId& id) { return contains_node(voters, id); });
   for (const auto& [receiver, offer] : offers_) {
-    store_.snapshots.report_changes(offer.message.snapshot,
-                                    can_commit ? raft_.get_log_growth() - offer.log_growth : 1);
+    store_.snapshots.report_changes(
+        offer.message.snapshot,
+        can_commit ? std::max(raft_.get_log_growth() - offer.log_growth, store_.retained_log_share)
+                   : 1);
   }
 }
 
@@ -275,6 +277,7 @@ std::unique_ptr<StateMachine> Replica::make_state(const BootstrapGroup& command)
 void Replica::install_saved_state(std::unique_ptr<StateMachine> state) {
   if (!raft_.bootstrap({.voters = bootstrap_.voters}, store_.now)) return;
   state_ = std::move(state);
+  clock_.set_saved_time(state_->get_time());
 }
 
 void Replica::update_role() {
@@ -285,8 +288,8 @@ void Replica::update_role() {
   if (raft_.is_empty()) state_.reset();
   if (!raft_.is_leader() && !raft_.get_leader().is_empty()) previous_leader_ = raft_.get_leader();
   if (store_.layout.clock_mode == ClockMode::kLive && state_) {
-    clock_.update(store_.clocks, raft_.get_membership().voters, state_->get_time(), is_leading(),
-                  store_.now);
+    clock_.update(store_.clocks, raft_.get_membership().voters, store_.reports.get_controller(),
+                  state_->get_time(), is_leading(), store_.host_now);
     if (!clock_.is_ready()) return;
   }
   if (is_leading() || !raft_.is_ready_leader() || !log_recovery()) return;
@@ -341,7 +344,7 @@ void Replica::propose_shard_entry(const NodeId& requester,
                                   PauseRevision pause_revision) {
   ShardEntry entry{std::nullopt, requester, request, pause_revision,
                    store_.layout.restored_cluster_id != 0};
-  if (store_.layout.clock_mode == ClockMode::kLive) entry.time = clock_.get_time(store_.now);
+  if (store_.layout.clock_mode == ClockMode::kLive) entry.time = clock_.get_time(store_.host_now);
   raft_.propose(encode_to_bytes(entry, 128 + (request ? request->operations.size() : 0)));
   last_shard_entry_time_ = store_.now;
 }

@@ -96,6 +96,9 @@ class Replica final : private RaftHost {
     return state_->get_first_replaceable_index();
   }
   bool is_peer_alive(const NodeId& peer) const override { return store_.peers.is_alive(peer); }
+  bool is_peer_backlogged(const NodeId& peer) const override {
+    return store_.peers.is_backlogged(peer);
+  }
   bool is_peer_slow(const NodeId& peer) const override {
     return store_.peers.get_slowdown(peer).has_penalty;
   }

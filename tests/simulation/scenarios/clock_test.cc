@@ -106,5 +106,53 @@ TEST_F(ClockTest, SlewsAfterABackwardStepOfAllHosts) {
   cluster.finish();
 }
 
+TEST_F(ClockTest, TwoReplicasOnAHostWithAWrongClockHaveOneVote) {
+  settings.shares_hosts = true;
+  Cluster& cluster = start_cluster();
+  cluster.step_host_clock(0, 3600s);
+  cluster.start_store(0);
+  cluster.run_for(100ms);
+  cluster.wait_for_convergence();
+  // The store node at index 3 is on the host of the one at index 0.
+  cluster.step_host_clock(3, 3600s);
+  const NodeId spare = cluster.start_store(3).get_id();
+  cluster.get_network().kill(*cluster.get_stores()[1]);
+  cluster.wait_until("the repair", [&] {
+    return contains_node(wait_for_leader(kFirstPartition).report.voters, spare);
+  });
+  cluster.run_for(1s);
+  EXPECT_LT(abs(measure_offset(cluster)), 10ms);
+  cluster.finish();
+}
+
+// A new group whose first voters are measured before the others.
+class FirstTimeTest : public testing::TestWithParam<std::tuple<int, int>> {};
+
+TEST_P(FirstTimeTest, OneWrongClockHasNoEffectWhileAnotherIsUnmeasured) {
+  const auto [wrong_index, step_seconds] = GetParam();
+  spdlog::set_level(spdlog::level::off);
+  Cluster cluster({.partition_count = 3, .shard_count = 1});
+  cluster.step_host_clock(wrong_index, step_seconds * 1s);
+  const Process* unmeasured = cluster.get_stores()[2];
+  cluster.get_network().set_filter([&](const Envelope& envelope) {
+    bool is_dropped = false;
+    envelope.visit<ClockReply>([&](const ClockReply&) {
+      is_dropped = envelope.from == unmeasured || envelope.to == unmeasured;
+    });
+    return !is_dropped || envelope.from->get_name().starts_with("controller");
+  });
+  cluster.start();
+  cluster.run_for(1s);
+  for (int partition = 0; partition < 3; ++partition) {
+    const Time time =
+        cluster.find_leader(GroupId::for_partition(partition))->report.partition->time;
+    EXPECT_LT(abs(time - cluster.get_wall_time()), 200ms) << "partition " << partition;
+  }
+  cluster.finish();
+}
+
+INSTANTIATE_TEST_SUITE_P(Clocks, FirstTimeTest,
+                         testing::Combine(testing::Values(0, 1), testing::Values(-3600, 3600)));
+
 }  // namespace
 }  // namespace chainkeeper::simulation
