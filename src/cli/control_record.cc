@@ -12,6 +12,7 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kAcknowledgementTime = 30ms;
+constexpr Duration kRepeatInterval = 100ms;
 
 // Only the events of `partition` matter, and the collector may acknowledge them first.
 void start_reading_events(ClusterSession& session, std::uint32_t partition,
@@ -64,13 +65,26 @@ ControlResult execute_control_record(ClusterSession& session, const IpAddress& a
   std::optional<Outcome> outcome;
   EdgeClient& edge = session.client.get_edge();
   edge.set_outcome_handler([&](std::uint32_t, const Outcome& received) { outcome = received; });
-  edge.submit_record(partition, record);
-  edge.flush();
   const auto is_done = [&] {
     return outcome && (outcome->verdict == Verdict::kLost ||
                        reader.has_read_up_to(partition, outcome->sequence + 1, outcome->time));
   };
-  session.run_until(is_done, timeout, "the command was confirmed; it may still take effect");
+  const MonotonicTime deadline = get_monotonic_time() + timeout;
+  while (true) {
+    edge.submit_record(partition, record);
+    edge.flush();
+    session.run_until(is_done, timeout, "the command was confirmed; it may still take effect");
+    // The cluster's description names a new function before every partition runs it.
+    if (outcome->verdict != Verdict::kDrop || outcome->drop_stage != kParserStage) break;
+    session.run_for(kRepeatInterval);
+    if (get_monotonic_time() >= deadline) {
+      throw std::runtime_error(fmt::format(
+          "partition {} does not run the function, which a reload is adding or has removed; "
+          "nothing was changed",
+          partition));
+    }
+    outcome.reset();
+  }
   // The partition keeps the outcome until the edge has acknowledged it.
   session.run_for(kAcknowledgementTime);
   if (outcome->verdict == Verdict::kLost) {

@@ -122,6 +122,11 @@ bool ConfigReconciler::load_segments(const ClusterView& view, const Placement& p
   for (const auto* source : {&view.spec.bundles, &replicator_.get_restored_bundles()}) {
     for (const auto& [version, bundle] : *source) bundles.try_emplace(version, &bundle);
   }
+  std::vector<ConfigVersion> versions;
+  versions.reserve(bundles.size());
+  for (const auto& [version, bundle] : bundles) versions.push_back(version);
+  if (std::exchange(needed_versions_, versions) != versions) load_messages_.clear();
+
   bool is_loaded = true;
   std::size_t byte_count = 0;
   for (std::size_t segment = 0; segment < placement.segments.size(); ++segment) {
@@ -151,13 +156,9 @@ const SharedBytes& ConfigReconciler::get_load_message(const ClusterSpec& spec,
                                                       std::uint8_t segment_index) {
   SharedBytes& message = load_messages_[{version, segment_index}];
   if (message.empty()) {
-    const ClusterLayout& layout = spec.layout;
-    const SegmentConfig& segment = layout.segments[segment_index];
-    LoadSegment command{layout.cluster_id, segment.name, {}, version, bundle, spec.table_layouts};
-    for (const FunctionConfig& function : segment.select_functions(layout.functions)) {
-      command.function_names.push_back(function.name);
-    }
-    message = CommandSender::encode_message(command);
+    message = CommandSender::encode_message(
+        LoadSegment{spec.layout.cluster_id, spec.layout.segments[segment_index].name, version,
+                    bundle, spec.table_layouts, needed_versions_});
   }
   return message;
 }

@@ -47,6 +47,7 @@ class ConfigReconciler {
   Transport& transport_;
   BundleReplicator replicator_;
   std::map<std::pair<ConfigVersion, std::uint8_t>, SharedBytes> load_messages_;
+  std::vector<ConfigVersion> needed_versions_;  // As in those messages.
   std::optional<std::uint64_t> plan_hash_;
   MonotonicTime activation_time_;
   bool is_loaded_ = false;

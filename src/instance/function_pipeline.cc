@@ -207,6 +207,11 @@ SharedBytes FunctionPipeline::encode_result(OpenBatch& batch) const {
                                    output.operations[to_index(request.phase)][request.shard].count,
                                    request.reply->first_position, request.reply->time,
                                    batch.parsed.get_next_sequence(), batch.parsed.get_end_time()}});
+    if (request.reply->errors.count == 0) continue;
+    encode(output.events,
+           LoggedEvent{StoreEvent{format_shard_errors(
+               request.reply->errors, function_.id, request.shard, batch.parsed.get_end_time(),
+               partition_, batch.parsed.get_next_sequence())}});
   }
   const FunctionResult result{get_action_bytes(output.actions),
                               output.emitted_bytes.get_view(),

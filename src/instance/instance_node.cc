@@ -114,7 +114,11 @@ MonotonicTime InstanceNode::poll(MonotonicTime now) {
       spdlog::debug("discarding a datagram: {}", error.what());
     }
   }
-  if (context_.loader.poll()) reports_.record_change();
+  const auto is_in_use = [&](ConfigVersion version) {
+    return std::ranges::any_of(
+        caches_, [&](const auto& cache) { return cache.second.uses_version(version); });
+  };
+  if (context_.loader.poll(is_in_use)) reports_.record_change();
   if (context_.shard_links) context_.shard_links->poll_members(shards_, context_.now);
   for (const GroupId& shard : shards_) {
     if (context_.tunnels.is_in_use()) context_.shard_links->monitor_link(shard);

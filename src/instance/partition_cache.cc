@@ -34,6 +34,7 @@ bool PartitionCache::accept_header(const NodeId& from, const LeaderHeader& heade
 }
 
 void PartitionCache::handle_probe(const ProbeInstance& probe) {
+  checkpoint_version_ = probe.config_version;
   const bool is_available = context_.loader.has_factories(probe.config_version, probe.functions);
   if (pipeline_ && pipeline_->get_functions() != probe.functions)
     change_functions(probe, is_available);
@@ -59,6 +60,7 @@ void PartitionCache::handle_load(const LoadState& load) {
                          (is_loaded() && pipeline_->get_finished_batch() >= load.header.checkpoint);
   if (is_repeat || !context_.loader.has_factories(load.config_version, load.functions)) return;
   discard();
+  checkpoint_version_ = load.config_version;
   shard_generations_ = load.shard_generations;
   pipeline_.emplace(context_, load, [this](BatchResult result) {
     send_result(results_.emplace_back(std::move(result)));

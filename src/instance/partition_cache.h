@@ -34,6 +34,10 @@ class PartitionCache {
 
   const NodeId& get_leader() const { return leader_; }
   MonotonicTime get_contact_time() const { return contact_time_; }
+  // Returns whether the checkpoint or a later batch has `version`.
+  bool uses_version(ConfigVersion version) const {
+    return pipeline_ && (version == checkpoint_version_ || pipeline_->uses_version(version));
+  }
   bool is_loaded() const { return pipeline_ && !fetcher_; }
   const SegmentPipeline* find_loaded_pipeline() const {
     return is_loaded() ? &*pipeline_ : nullptr;
@@ -53,7 +57,8 @@ class PartitionCache {
   NodeId leader_;
   LeaderHeader header_;  // The newest one.
   MonotonicTime contact_time_;
-  bool has_reported_gap_ = false;  // In this attempt.
+  ConfigVersion checkpoint_version_{};  // From the last probe or load.
+  bool has_reported_gap_ = false;       // In this attempt.
 
   std::optional<SegmentPipeline> pipeline_;
   ShardGenerations shard_generations_;  // Those whose results the pipeline may use.

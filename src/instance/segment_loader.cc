@@ -1,10 +1,12 @@
 #include "instance/segment_loader.h"
 
 #include <algorithm>
+#include <system_error>
 
 #include <spdlog/spdlog.h>
 
 #include "base/byte_reader.h"
+#include "state/guarded_call.h"
 
 namespace chainkeeper {
 namespace {
@@ -22,15 +24,16 @@ ConfigBundle unpack_command_bundle(const LoadSegment& command) {
 
 // The result has only the functions, types and factories. Throws InputError.
 LoadedChain load_functions_of_segment(const ConfigBundle& bundle, const FunctionRegistry& registry,
-                                      const std::vector<std::string>& names) {
-  const std::vector<FunctionConfig> functions = parse_chain_config(bundle, registry).functions;
+                                      const std::string& segment_name) {
+  const ChainConfig config = parse_chain_config(bundle, registry);
   LoadedChain chain;
-  for (const std::string& name : names) {
-    const std::optional<std::size_t> index = find_function_index(functions, name);
-    if (!index) continue;
-    chain.config.functions.push_back(functions[*index]);
-    chain.types.push_back(get_function_type(registry, functions[*index].type));
-    chain.factories.push_back(load_function(bundle, registry, *index));
+  const std::optional<std::uint8_t> segment_index = find_segment(config.segments, segment_name);
+  if (!segment_index) return chain;
+  const SegmentConfig& segment = config.segments[*segment_index];
+  for (std::size_t index = segment.first_function; index < segment.end_function; ++index) {
+    chain.config.functions.push_back(config.functions[index]);
+    chain.types.push_back(get_function_type(registry, config.functions[index].type));
+    chain.factories.push_back(load_function(bundle, registry, index));
   }
   return chain;
 }
@@ -40,12 +43,18 @@ LoadedChain load_functions_of_segment(const ConfigBundle& bundle, const Function
 // No packet competes with the first load, and some may wait for it.
 template <typename Task>
 auto SegmentLoader::start_task(Task task) const {
-  return std::async(
-      loads_in_background_ ? std::launch::async : std::launch::deferred,
-      [task = std::move(task), demote = loaded_.empty() ? nullptr : demote_thread_]() mutable {
-        if (demote) demote();
-        return task();
-      });
+  // A failed std::async would have consumed a task that it received by value.
+  const auto run = [task = std::make_shared<Task>(std::move(task)),
+                    demote = loaded_.empty() ? nullptr : demote_thread_](bool has_own_thread) {
+    if (demote && has_own_thread) demote();
+    return (*task)();
+  };
+  try {
+    if (loads_in_background_) return std::async(std::launch::async, run, true);
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot start a thread, so the event loop does its work: {}", error.what());
+  }
+  return std::async(std::launch::deferred, run, false);
 }
 
 bool SegmentLoader::is_loaded(ConfigVersion version) const {
@@ -78,12 +87,13 @@ void SegmentLoader::unload_segment(const std::string& segment) {
 void SegmentLoader::start_load(const LoadSegment& command) {
   if (!segment_.empty() && segment_ != command.segment) return;
   segment_ = command.segment;
+  needed_versions_ = command.needed_versions;
   const ConfigVersion version = command.version;
   if (is_loaded(version) || std::ranges::find(loads_, version, &Load::version) != loads_.end())
     return;
   auto load = [&registry = registry_, command] {
     const ConfigBundle bundle = unpack_command_bundle(command);
-    const LoadedChain chain = load_functions_of_segment(bundle, registry, command.function_names);
+    const LoadedChain chain = load_functions_of_segment(bundle, registry, command.segment);
     check_running_table_layouts(command.table_layouts, describe_table_layouts(chain));
     Factories factories;
     for (std::size_t index = 0; index < chain.factories.size(); ++index) {
@@ -95,34 +105,42 @@ void SegmentLoader::start_load(const LoadSegment& command) {
   loads_.push_back({version, start_task(std::move(load))});
 }
 
-bool SegmentLoader::poll() {
+bool SegmentLoader::poll(absl::FunctionRef<bool(ConfigVersion)> is_in_use) {
   if (loads_.empty() || loads_.front().factories.wait_for(0s) == std::future_status::timeout)
     return false;
   Load& load = loads_.front();
-  try {
+  const auto finish_load = [&] {
     loaded_.push_back({load.version, load.factories.get()});
-    if (loaded_.size() > kMaxLoadedVersionCount) evict_oldest_version();
     clear_error(load.version);
-  } catch (const InputError& error) {
+  };
+  call_guarded(finish_load, [&](const std::exception& error) {
     // The controller repeats a load that it still needs, which restores an evicted error.
     if (errors_.size() == kMaxLoadedVersionCount && !errors_.contains(load.version)) {
       errors_.erase(errors_.begin());
     }
     errors_[load.version] = error.what();
     spdlog::error("cannot load the function: {}", error.what());
-  }
+  });
+  evict_versions([&](ConfigVersion version) {
+    return version == load.version || std::ranges::count(needed_versions_, version) > 0 ||
+           is_in_use(version);
+  });
   loads_.pop_front();
   return true;
 }
 
 // Freeing a large rule set takes too long for the event loop.
-void SegmentLoader::evict_oldest_version() {
+void SegmentLoader::evict_versions(absl::FunctionRef<bool(ConfigVersion)> is_kept) {
   std::erase_if(evictions_, [](const std::future<void>& eviction) {
     return eviction.wait_for(0s) != std::future_status::timeout;
   });
-  evictions_.push_back(start_task(
-      [factories = std::move(loaded_.front().factories)]() mutable { factories.clear(); }));
-  loaded_.pop_front();
+  while (loaded_.size() > kMaxLoadedVersionCount) {
+    const auto oldest = std::ranges::find_if_not(loaded_, is_kept, &Loaded::version);
+    if (oldest == loaded_.end()) return;
+    evictions_.push_back(
+        start_task([factories = std::move(oldest->factories)]() mutable { factories.clear(); }));
+    loaded_.erase(oldest);
+  }
 }
 
 void SegmentLoader::fill_report(NodeReport& report) const {

@@ -14,7 +14,8 @@
 
 namespace chainkeeper {
 
-// Loads the configurations of an instance's segment, and keeps the last few.
+// Loads the configurations of an instance's segment, and keeps the last few and all that are
+// needed.
 class SegmentLoader {
  public:
   // Without `loads_in_background`, poll() does the loading. See InstanceOptions for the rest.
@@ -37,8 +38,8 @@ class SegmentLoader {
   // Does nothing if it has another segment, or is still loading.
   void unload_segment(const std::string& segment);
 
-  // Returns true if a load has ended.
-  bool poll();
+  // Returns true if a load has ended. That evicts no version for which `is_in_use` holds.
+  bool poll(absl::FunctionRef<bool(ConfigVersion)> is_in_use);
 
   void clear_error(ConfigVersion version) { errors_.erase(version); }
 
@@ -59,13 +60,14 @@ class SegmentLoader {
 
   template <typename Task>
   auto start_task(Task task) const;
-  void evict_oldest_version();
+  void evict_versions(absl::FunctionRef<bool(ConfigVersion)> is_kept);
 
   const FunctionRegistry& registry_;
   bool loads_in_background_;
   std::function<void()> demote_thread_;
   std::list<std::future<void>> evictions_;
-  std::string segment_;  // Empty for a spare.
+  std::string segment_;                         // Empty for a spare.
+  std::vector<ConfigVersion> needed_versions_;  // From the last command.
   std::list<Load> loads_;
   std::deque<Loaded> loaded_;  // Oldest first.
   std::map<ConfigVersion, std::string> errors_;

@@ -35,6 +35,14 @@ void SegmentPipeline::set_functions(const std::vector<FunctionConfig>& configs,
   needs_payload_ = std::ranges::any_of(configs, &FunctionConfig::needs_payload);
 }
 
+bool SegmentPipeline::uses_version(ConfigVersion version) const {
+  return version == processed_version_ ||
+         std::ranges::any_of(open_batches_, [&](const auto& batch) {
+           return batch->config_version == version ||
+                  std::ranges::count(batch->parsed.get_reloaded_versions(), version) > 0;
+         });
+}
+
 void SegmentPipeline::set_checkpoint(BatchIndex checkpoint) {
   for (FunctionPipeline& function : functions_) function.set_checkpoint(checkpoint);
 }
@@ -56,6 +64,8 @@ void SegmentPipeline::process_batch(ProcessBatch& message) {
   batch.config_version = message.config_version;
   if (!has_configs(batch)) return;
 
+  const std::vector<ConfigVersion>& reloaded_versions = batch.parsed.get_reloaded_versions();
+  processed_version_ = reloaded_versions.empty() ? batch.config_version : reloaded_versions.back();
   open_batches_.push_back(std::move(new_batch));
   batch.index = message.batch;
   batch.input = std::move(message.input);

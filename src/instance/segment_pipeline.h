@@ -33,6 +33,9 @@ class SegmentPipeline {
   BatchIndex get_finished_batch() const { return finished_; }
   // Returns the last batch that has entered the first function.
   BatchIndex get_processed_batch() const { return finished_ + open_batches_.size(); }
+  // Returns whether an open batch needs `version`, or the last processed one ended with it.
+  bool uses_version(ConfigVersion version) const;
+
   void set_checkpoint(BatchIndex checkpoint);
 
   // Keeps the tables of those functions that it has; the others start empty. Requires that no batch
@@ -67,6 +70,7 @@ class SegmentPipeline {
   LeaderHeader header_;  // Of the LoadState.
   ResultHandler handle_result_;
   BatchIndex finished_;
+  ConfigVersion processed_version_{};
   std::list<FunctionPipeline> functions_;                // Parallel to configs_.
   std::deque<std::unique_ptr<OpenBatch>> open_batches_;  // From finished_ + 1.
 };

@@ -276,19 +276,19 @@ struct AssignInstances {
   std::uint64_t spec_revision = 0;
 };
 
-// An instance keeps this many configurations, so no more may be in use at once.
+// A spec has at most this many configurations. An instance keeps more only while they are in use.
 inline constexpr std::size_t kMaxLoadedVersionCount = 4;
 
-// Makes an instance load a configuration in the background. The first one fixes its segment. An
-// instance waits for a version that a batch needs, and keeps the last few that it loaded.
+// Makes an instance load the functions that a configuration has in `segment`, in the background.
+// The first one fixes its segment. An instance waits for a version that a batch needs.
 struct LoadSegment {
   static constexpr MessageType kType = MessageType::kLoadSegment;
   std::uint64_t cluster_id = 0;
   std::string segment;
-  std::vector<std::string> function_names;  // It loads those that `bundle` has.
   ConfigVersion version{};  // Of `bundle`, which takes too long to unpack on the event loop.
   PackedBundle bundle;
-  TableLayouts table_layouts;  // The load fails if those of this program differ.
+  TableLayouts table_layouts;                  // The load fails if those of this program differ.
+  std::vector<ConfigVersion> needed_versions;  // The load evicts none of these.
 };
 
 // Makes an instance of a removed segment a spare again, unless it still has a cache.

@@ -11,6 +11,7 @@
 #include "protocol/snapshot.h"
 #include "protocol/types.h"
 #include "runtime/action.h"
+#include "runtime/event.h"
 #include "state/table_set.h"
 
 namespace chainkeeper {
@@ -182,6 +183,7 @@ struct ShardReply {
   std::optional<Time> time;
   SharedBytes results;
   Generation shard_generation = 0;
+  ShardErrors errors;  // Since the previous request that the shard executed.
 };
 
 }  // namespace chainkeeper

@@ -21,6 +21,7 @@ enum class ActionKind : std::uint8_t {
   kSetIpId,         // port: the identification.
   kReportCost,      // address: nanoseconds.
   kLimitSession,    // code: the SessionEffect.
+  kAcceptCommand,   // The function is the receiver of the command.
   kIcmpError,       // code: the ICMP type. port: the ICMP code. address: the source.
   kEmit,            // code: the Direction. address, port: offset and size in the emitted bytes.
   kWaivePayload,    // address: the lifetime in milliseconds.
@@ -57,9 +58,16 @@ inline ByteView get_action_bytes(std::span<const Action> actions) {
 
 inline constexpr std::uint8_t kExceptionReason = 0xff;
 inline constexpr std::uint8_t kPayloadOmittedReason = 0xfe;
+// Of the parser stage: the chain of a command's stamp has no function with its ID.
+inline constexpr std::uint8_t kAbsentFunctionReason = 0xfd;
 
 // The bound on the packets generated for one packet, with their headers in an outcome.
 inline constexpr std::size_t kMaxEmittedBytes = 1500;
+// The bound on the actions of one callback, apart from a drop.
+inline constexpr std::size_t kMaxCallbackActionCount = 128;
+// The bound on the actions and emitted packets of one function for one record, in both phases.
+inline constexpr std::size_t kMaxRecordActionBytes =
+    2 * ((kMaxCallbackActionCount + 4) * sizeof(Action) + kMaxEmittedBytes);
 
 std::string_view get_stage_name(const ChainConfig& config, std::size_t stage);
 

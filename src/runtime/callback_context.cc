@@ -11,6 +11,7 @@
 #include "runtime/event.h"
 #include "runtime/operation.h"
 #include "runtime/payload_waiver.h"
+#include "state/guarded_call.h"
 
 namespace chainkeeper {
 namespace {
@@ -25,8 +26,8 @@ void require_object(const Json& fields) {
 
 void CallbackContext::handle_exception(const std::exception& exception) {
   if (packet_ != nullptr) drop_packet(kExceptionReason, DropState::kRefused);
-  emit_event("function_error",
-             {{"function_index", position_.function_id}, {"message", exception.what()}});
+  emit_event(kFunctionErrorEvent, {{"function_index", position_.function_id},
+                                   {"message", get_error_message(exception)}});
 }
 
 std::uint64_t CallbackContext::generate_random() {
@@ -74,7 +75,7 @@ void CallbackContext::refuse_packet(std::uint64_t end_sequence) {
   const std::string message = fmt::format(
       "the result of one batch has reached {} MiB, so its packets before sequence {} are dropped",
       ResultLimiter::kMaxResultBytes >> 20U, end_sequence);
-  write_event(format_json("function_error",
+  write_event(format_json(kFunctionErrorEvent,
                           {{"function_index", position_.function_id}, {"message", message}}),
               EventKind::kRefusalNotice, end_sequence - sequence_);
 }
@@ -96,18 +97,18 @@ void CallbackContext::defer() {
 
 void CallbackContext::translate(std::uint32_t address, std::uint16_t port) {
   require_ipv4_packet("translate");
-  add_action(ActionKind::kTranslate, 0, address, port);
+  add_limited_action(ActionKind::kTranslate, 0, address, port);
 }
 
 void CallbackContext::set_ip_id(std::uint16_t ip_id) {
   require_ipv4_packet("set_ip_id");
-  add_action(ActionKind::kSetIpId, 0, 0, ip_id);
+  add_limited_action(ActionKind::kSetIpId, 0, 0, ip_id);
 }
 
 void CallbackContext::send_icmp_error(std::uint8_t type, std::uint8_t code,
                                       std::uint32_t source_address) {
   require_ipv4_packet("send_icmp_error");
-  add_action(ActionKind::kIcmpError, type, source_address, code);
+  add_limited_action(ActionKind::kIcmpError, type, source_address, code);
 }
 
 void CallbackContext::emit_packet(Direction direction, ByteView ip_packet) {
@@ -117,8 +118,8 @@ void CallbackContext::emit_packet(Direction direction, ByteView ip_packet) {
     throw std::logic_error(fmt::format("Context::emit_packet received {} bytes, the limit is {}",
                                        emitted_byte_count_, kMaxEmittedBytes));
   }
-  add_action(ActionKind::kEmit, static_cast<std::uint8_t>(direction), output_.emitted_bytes.size(),
-             ip_packet.size());
+  add_limited_action(ActionKind::kEmit, static_cast<std::uint8_t>(direction),
+                     output_.emitted_bytes.size(), ip_packet.size());
   output_.emitted_bytes.write_bytes(ip_packet);
 }
 
@@ -127,15 +128,21 @@ void CallbackContext::waive_payload(Duration lifetime) {
   const auto milliseconds = std::chrono::floor<std::chrono::milliseconds>(
       std::clamp<Duration>(lifetime, Duration::zero(), std::chrono::hours(1)));
   if (milliseconds.count() == 0 || is_omittable(*packet_)) {
-    add_action(ActionKind::kWaivePayload, 0, milliseconds.count(), 0);
+    add_limited_action(ActionKind::kWaivePayload, 0, milliseconds.count(), 0);
   }
 }
 
 void CallbackContext::report_cost(Duration cost) {
   require_packet("report_cost");
   if (!position_.has_live_clock) return;
-  add_action(ActionKind::kReportCost, 0,
-             std::clamp<Duration>(cost, Duration::zero(), std::chrono::seconds(1)).count(), 0);
+  constexpr Duration kMaxCost = std::chrono::seconds(1);
+  cost = std::clamp(cost, Duration::zero(), kMaxCost);
+  for (Action& action : std::span(output_.actions).subspan(first_action_index_)) {
+    if (action.kind != ActionKind::kReportCost) continue;
+    action.address = std::min(Duration{action.address} + cost, kMaxCost).count();
+    return;
+  }
+  add_action(ActionKind::kReportCost, 0, cost.count(), 0);
 }
 
 void CallbackContext::refuse_omission() {
@@ -186,6 +193,15 @@ void CallbackContext::require_ipv4_packet(const char* method) const {
   if (packet_ == nullptr || !packet_->is_ipv4()) [[unlikely]] {
     throw std::logic_error(fmt::format("Context::{} is allowed only for an IPv4 packet", method));
   }
+}
+
+void CallbackContext::add_limited_action(ActionKind kind, std::uint8_t code, std::uint32_t address,
+                                         std::uint16_t port) {
+  if (output_.actions.size() - first_action_index_ >= kMaxCallbackActionCount) [[unlikely]] {
+    throw std::logic_error(
+        fmt::format("a callback has over {} actions for one packet", kMaxCallbackActionCount));
+  }
+  add_action(kind, code, address, port);
 }
 
 void CallbackContext::add_action(ActionKind kind, std::uint8_t code, std::uint32_t address,

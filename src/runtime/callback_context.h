@@ -47,6 +47,7 @@ class CallbackContext final : public Context {
     random_state_ = salt;
     call_count_ = 0;
     emitted_byte_count_ = 0;
+    first_action_index_ = output_.actions.size();
     is_deferred_ = false;
     is_dropped_ = packet != nullptr && packet->drop_state != DropState::kNone;
   }
@@ -81,6 +82,9 @@ class CallbackContext final : public Context {
 
   // Drops the current packet, whose omitted payload the function needs, and withdraws its waiver.
   void refuse_omission();
+
+  // Tells the sender of the current command that its function is in the chain.
+  void accept_command() { add_action(ActionKind::kAcceptCommand, 0, 0, 0); }
 
   // Makes the outcome of the current command or release tell its sender that the callback threw.
   void reject_record() { add_action(ActionKind::kDrop, kExceptionReason, 0, 0); }
@@ -120,6 +124,9 @@ class CallbackContext final : public Context {
   std::string format_json(std::string_view event_type, const Json& fields) const;
   void require_packet(const char* method) const;
   void require_ipv4_packet(const char* method) const;
+  // Throws if the callback has used up its actions.
+  void add_limited_action(ActionKind kind, std::uint8_t code, std::uint32_t address,
+                          std::uint16_t port);
   void add_action(ActionKind kind, std::uint8_t code, std::uint32_t address, std::uint16_t port);
 
   const FunctionPosition& position_;
@@ -136,6 +143,7 @@ class CallbackContext final : public Context {
   const Packet* packet_ = nullptr;
   std::uint64_t random_state_ = 0;
   std::size_t emitted_byte_count_ = 0;
+  std::size_t first_action_index_ = 0;  // Of the current callback.
   std::uint32_t call_count_ = 0;
   bool is_deferred_ = false;
   bool is_dropped_ = false;

@@ -24,6 +24,16 @@ FunctionEvent make_discard_notice(std::uint8_t function_id, Phase phase, std::ui
           EventKind::kDiscardNotice, count};
 }
 
+std::string format_shard_errors(const ShardErrors& errors, std::uint8_t function_id,
+                                std::uint16_t shard, Time time, std::uint32_t partition,
+                                std::uint64_t sequence) {
+  return format_event(time, kFunctionErrorEvent, partition, sequence,
+                      {{"function_index", function_id},
+                       {"message", errors.first_message},
+                       {"shard", shard},
+                       {"count", errors.count}});
+}
+
 const std::string* find_event_json(const LoggedEvent& event) {
   if (const auto* emitted = std::get_if<FunctionEvent>(&event)) return &emitted->json;
   const auto* reported = std::get_if<StoreEvent>(&event);

@@ -14,6 +14,9 @@ namespace chainkeeper {
 // The event_type with which the store reports that the stamps from `sequence` on were lost.
 inline constexpr std::string_view kPartitionRecoveredEvent = "partition_recovered";
 
+// The event_type that reports an exception of a function.
+inline constexpr std::string_view kFunctionErrorEvent = "function_error";
+
 // The event_type with which the store reports that a reload has added or removed functions.
 inline constexpr std::string_view kChainChangedEvent = "chain_changed";
 
@@ -50,6 +53,17 @@ struct FunctionEvent {
 FunctionEvent make_discard_notice(std::uint8_t function_id, Phase phase, std::uint64_t count,
                                   Time time, std::uint32_t partition, std::uint64_t sequence);
 
+// The exceptions of a shard's operation and expiry handlers.
+struct ShardErrors {
+  std::uint64_t count = 0;
+  std::string first_message;
+};
+
+// Returns a kFunctionErrorEvent.
+std::string format_shard_errors(const ShardErrors& errors, std::uint8_t function_id,
+                                std::uint16_t shard, Time time, std::uint32_t partition,
+                                std::uint64_t sequence);
+
 // Says when a shard executed the next `operation_count` operations of this partition, function and
 // phase. Together, these entries of all partitions give each shard's whole order.
 struct SharedOrder {
@@ -65,7 +79,7 @@ struct SharedOrder {
   Time batch_end_time;
 };
 
-// Written by the store itself, so it is no result of the functions.
+// Written by the store or for a shard, so it is no result of a partition's functions.
 struct StoreEvent {
   std::string json;  // As in FunctionEvent.
 };

@@ -4,9 +4,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "runtime/guarded_call.h"
 #include "runtime/operation.h"
 #include "runtime/record_prefetch.h"
+#include "state/guarded_call.h"
 
 namespace chainkeeper {
 namespace {
@@ -188,7 +188,7 @@ void FunctionExecutor::prefetch_rows(std::span<const ParsedRecord> records) {
   for (int round = 0; round < kMaxPrefetchRoundCount && packet_count > 0; ++round) {
     for (const Packet* packet : std::span(packets).first(std::exchange(packet_count, 0))) {
       packets[packet_count] = packet;
-      packet_count += function.prefetch_rows(*packet, round) ? 1 : 0;
+      call_prefetcher([&] { packet_count += function.prefetch_rows(*packet, round) ? 1 : 0; });
     }
     tables_.prefetch_found_rows();
   }
@@ -201,8 +201,9 @@ void FunctionExecutor::prefetch_completion_rows(const ParsedBatch& batch,
   for (const FunctionOutput::Completion& completion : output.completions) {
     if (completion.call_count == 0 || completion.is_timer) continue;
     const ParsedRecord& record = batch.get_records()[completion.record_index];
-    if (is_packet(record.kind))
-      output.functions[0]->function->prefetch_completion_rows(record.packet);
+    if (!is_packet(record.kind)) continue;
+    call_prefetcher(
+        [&] { output.functions[0]->function->prefetch_completion_rows(record.packet); });
   }
   tables_.prefetch_found_rows();
 }
@@ -244,6 +245,7 @@ void FunctionExecutor::process_control_record(const ParsedRecord& record, Callba
   } else if (record.kind == RecordKind::kSession) {
     process_session_record(record, *current_->function, context);
   } else if (record.kind == RecordKind::kCommand && body[0] == position_.function_id) {
+    context.accept_command();
     run_for_sender(context, [&] {
       current_->function->process_command(Json::parse(get_text(body.subspan(1))), context);
     });
@@ -285,7 +287,7 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
         completion->record_index, sequence, completion->time, nullptr,
         control_results.empty() ? 0 : hash_bytes(control_results.front().operation_bytes));
     context.set_in_command(record != nullptr && record->kind == RecordKind::kCommand);
-    run_guarded(context, [&] {
+    const auto complete = [&] {
       if (record != nullptr && record->kind == RecordKind::kRelease) {
         (*bound)->function->complete_release(load_unaligned<IpAddress>(record->packet.bytes.data()),
                                              control_results, context);
@@ -296,7 +298,10 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
       } else {
         (*bound)->function->complete_timer(control_results, context);
       }
-    });
+    };
+    const bool has_sender =
+        record != nullptr && is_command(record->kind) && record->kind != RecordKind::kReload;
+    has_sender ? run_for_sender(context, complete) : run_guarded(context, complete);
     context.set_in_command(false);
     ++completion;
   };

@@ -41,9 +41,13 @@ void write_generated_packet(const Action& action, ByteView emitted_packet, Recor
 
 void validate_actions(ActionList actions, std::size_t record_count) {
   std::size_t previous_index = 0;
+  std::size_t record_byte_count = 0;
   for (std::size_t index = 0; index < actions.size(); ++index) {
     const Action action = actions[index];
+    if (action.record_index != previous_index) record_byte_count = 0;
+    record_byte_count += sizeof(Action) + (action.kind == ActionKind::kEmit ? action.port : 0);
     if (action.record_index < previous_index || action.record_index >= record_count ||
+        record_byte_count > kMaxRecordActionBytes ||
         (action.kind == ActionKind::kEmit &&
          std::size_t{action.address} + action.port > actions.emitted_bytes.size())) [[unlikely]] {
       throw DecodeError(fmt::format("action {} for record {} of {} is invalid", index,
@@ -121,6 +125,7 @@ ByteView MergedActions::visit_actions(Visitor visit) const {
 void MergedActions::apply_next(MutableByteView body, Outcome& outcome, ByteWriter& generated) {
   generated.clear();
   bool has_waiver = false;
+  bool lacks_receiver = outcome.kind == RecordKind::kCommand;
   const ByteView rest = visit_actions([&](const Action& action, ByteView emitted_packet) {
     if (action.kind == ActionKind::kDrop && outcome.verdict == Verdict::kForward) {
       outcome.verdict = Verdict::kDrop;
@@ -134,8 +139,15 @@ void MergedActions::apply_next(MutableByteView body, Outcome& outcome, ByteWrite
       outcome.reported_cost += Duration{action.address};
     } else if (action.kind == ActionKind::kLimitSession) [[unlikely]] {
       outcome.session_effect = static_cast<SessionEffect>(action.code);
+    } else if (action.kind == ActionKind::kAcceptCommand) [[unlikely]] {
+      lacks_receiver = false;
     }
   });
+  if (lacks_receiver && outcome.verdict == Verdict::kForward) [[unlikely]] {
+    outcome.verdict = Verdict::kDrop;
+    outcome.drop_stage = kParserStage;
+    outcome.drop_reason = kAbsentFunctionReason;
+  }
   outcome.generated = generated.get_view();
   if (has_waiver) [[unlikely]] {
     read_waiver(body, outcome);

@@ -13,7 +13,7 @@
 namespace chainkeeper {
 
 enum class Verdict : std::uint8_t {
-  kForward,  // Also the verdict of every record that is not a packet.
+  kForward,  // Also of a record that is not a packet, unless it had no receiver or that threw.
   kDrop,
   kLost,  // Set by the edge: its session expired, or the partition was recovered from a disaster.
 };

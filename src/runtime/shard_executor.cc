@@ -2,7 +2,7 @@
 
 #include <stdexcept>
 
-#include "runtime/guarded_call.h"
+#include "state/guarded_call.h"
 
 namespace chainkeeper {
 namespace {
@@ -38,6 +38,13 @@ class ShardTimerContext final : public Context {
 
 ShardExecutor::ShardExecutor(const FunctionType& type) { state_ = type.create_shared_state(*this); }
 
+template <typename Callback>
+void ShardExecutor::run_handler(Callback callback) {
+  call_guarded(callback, [&](const std::exception& error) {
+    if (errors_.count++ == 0) errors_.first_message = get_error_message(error);
+  });
+}
+
 void ShardExecutor::execute_operations(ByteView operations, std::optional<Time> logged_time,
                                        ByteWriter& results) {
   std::array<EncodedOperation, kOperationGroupSize> group;
@@ -46,7 +53,8 @@ void ShardExecutor::execute_operations(ByteView operations, std::optional<Time> 
     for (; count < group.size() && !reader.is_at_end(); ++count) {
       group[count] = read_operation(reader);
       const Handler* handler = find_handler(group[count]);
-      if (handler != nullptr && handler->prefetch) handler->prefetch(group[count].bytes.data());
+      if (handler == nullptr || !handler->prefetch) continue;
+      call_prefetcher([&] { handler->prefetch(group[count].bytes.data()); });
     }
     tables_.prefetch_found_rows();
     for (const EncodedOperation& operation : std::span(group).first(count)) {
@@ -65,7 +73,7 @@ void ShardExecutor::advance_time(Time time) {
       if (!handler) return;
       ShardTimerContext context(time_);
       // After an exception the row expires as if it had no handler.
-      call_guarded([&] { handler(row, context); }, [](const std::exception&) {});
+      run_handler([&] { handler(row, context); });
     });
   }
   time_ = time;
@@ -81,8 +89,7 @@ void ShardExecutor::execute_operation(const EncodedOperation& operation, ByteWri
   output[0] = 0;
   if (const Handler* handler = find_handler(operation)) {
     // After an exception the caller sees an empty result.
-    call_guarded([&] { output[0] = handler->execute(operation.bytes.data(), time_, output + 1); },
-                 [](const std::exception&) {});
+    run_handler([&] { output[0] = handler->execute(operation.bytes.data(), time_, output + 1); });
   }
   results.truncate(operation.needs_result ? offset + 1 + output[0] : offset);
 }

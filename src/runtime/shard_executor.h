@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "chainkeeper/function.h"
+#include "runtime/event.h"
 #include "runtime/operation.h"
 #include "state/table_set.h"
 
@@ -26,6 +27,9 @@ class ShardExecutor : private SharedSetup {
   void advance_time(Time time);
   Time get_time() const { return time_; }
 
+  // The exceptions since the caller last reset them.
+  ShardErrors& get_errors() { return errors_; }
+
   void describe_rows(const RowVisitor& visit, std::string_view table_name = {}) const;
   TableSet& get_tables() { return tables_; }
   const TableSet& get_tables() const { return tables_; }
@@ -45,6 +49,8 @@ class ShardExecutor : private SharedSetup {
 
   Handler& get_or_add_handler(std::uint8_t code);
   const Handler* find_handler(const EncodedOperation& operation) const;
+  template <typename Callback>
+  void run_handler(Callback callback);
   void execute_operation(const EncodedOperation& operation, ByteWriter& results);
 
   TableSet tables_{/*tracks_changes=*/false};
@@ -52,6 +58,7 @@ class ShardExecutor : private SharedSetup {
   std::vector<Handler> handlers_;  // By code.
   std::unique_ptr<SharedState> state_;
   Time time_;
+  ShardErrors errors_;
 };
 
 }  // namespace chainkeeper

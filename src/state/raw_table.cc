@@ -85,6 +85,7 @@ inline std::uint32_t RawTable::find_slot(const std::uint8_t* row, std::uint32_t 
 }
 
 void RawTable::reschedule_row(const std::uint8_t* row, Time deadline) {
+  if (!is_used(row)) throw std::logic_error("Row::set_deadline was called on an erased row");
   schedule_row(find_slot(row, hash_row(row)), deadline);
 }
 

@@ -6,6 +6,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "state/guarded_call.h"
+
 namespace chainkeeper {
 
 TableSetup::Declaration& TableSet::declare_table(TableDeclarations& declarations,
@@ -34,7 +36,9 @@ inline Time TableSet::find_next_deadline(std::size_t table_index, Time now,
     has_prefetched = true;
     table.prefetch_for_erasure(row);
     if (declarations == nullptr) return;
-    if (const auto& prefetcher = (*declarations)[table_index].expiry_prefetcher) prefetcher(row);
+    if (const auto& prefetcher = (*declarations)[table_index].expiry_prefetcher) {
+      call_prefetcher([&] { prefetcher(row); });
+    }
   });
   if (has_prefetched) prefetch_found_rows();
   return deadline;

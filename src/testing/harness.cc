@@ -106,7 +106,7 @@ class Harness::Implementation {
     std::vector<ActionList> actions{{parser_actions.get_view(), {}}};
     for (std::size_t function = 0; function < partition.functions.size(); ++function) {
       FunctionState& function_state = partition.functions[function];
-      run_function(function, function_state,
+      run_function(partition_index, function, function_state,
                    get_type(function).needs_payload ? full_batch_ : header_batch_);
       actions.push_back(function_state.output.get_action_list());
       full_batch_.apply_actions(actions.back());
@@ -157,7 +157,8 @@ class Harness::Implementation {
   std::size_t delta_byte_count = 0;
 
  private:
-  void run_function(std::size_t function, FunctionState& function_state, const ParsedBatch& batch) {
+  void run_function(std::uint32_t partition, std::size_t function, FunctionState& function_state,
+                    const ParsedBatch& batch) {
     std::vector<ByteWriter> results(shards[function].size());
     std::vector<ByteView> result_views(results.size());
     const auto execute_operations = [&](Phase phase) {
@@ -166,6 +167,10 @@ class Harness::Implementation {
             function_state.output.operations[to_index(phase)][shard].bytes.get_view(), std::nullopt,
             results[shard]);
         result_views[shard] = results[shard].get_view();
+        const ShardErrors errors = std::exchange(shards[function][shard]->get_errors(), {});
+        if (errors.count == 0) continue;
+        events.push_back(Json::parse(format_shard_errors(
+            errors, function, shard, batch.get_end_time(), partition, batch.get_next_sequence())));
       }
     };
     function_state.executor->process_batch(batch, function_state.output);

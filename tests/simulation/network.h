@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <new>
 #include <string>
 #include <vector>
 
@@ -16,9 +17,12 @@
 
 namespace chainkeeper::simulation {
 
-// Function code throws this to end its process, as a segmentation fault would.
-struct ProcessCrash {
-  Duration exit_delay{};  // The process's sockets stay open for this long, as during a core dump.
+// Function code throws this to end its process, as a segmentation fault would. Its base is the one
+// type that the runtime does not catch.
+struct ProcessCrash : std::bad_alloc {
+  explicit ProcessCrash(Duration delay = {}) : exit_delay(delay) {}
+
+  Duration exit_delay;  // The process's sockets stay open for this long, as during a core dump.
 };
 
 class Network;

@@ -20,6 +20,10 @@ constexpr Duration kBlockingCheckInterval = 50ms;  // A check visits each of the
 constexpr Duration kRecentSessionAge = 10s;
 constexpr std::size_t kMaxEdgeCount = 4096;
 
+// One frame must hold the actions of the parser and of all functions for one record.
+static_assert(kEgressFrameHeaderBytes + (kMaxFunctionCount + 1) * kMaxRecordActionBytes <=
+              kMaxFrameBytes);
+
 }  // namespace
 
 EdgeServer::EdgeServer(LeaderContext& context)

@@ -62,7 +62,11 @@ ShardReply ShardState::answer_request(const ShardEntry& entry) {
         origin.requests.insert(executed, execute_request(entry, origin, digest, operation_count));
     *origin.next_index += operation_count;
   }
-  return {id, ShardStatus::kExecuted, executed->first_position, executed->time, executed->results};
+  return {.id = id,
+          .first_position = executed->first_position,
+          .time = executed->time,
+          .results = executed->results,
+          .errors = executed->errors};
 }
 
 ShardState::ExecutedRequest ShardState::execute_request(const ShardEntry& entry, Origin& origin,
@@ -85,7 +89,8 @@ ShardState::ExecutedRequest ShardState::execute_request(const ShardEntry& entry,
           digest,
           first_position,
           time,
-          SharedBytes::copy_from(results_.get_view())};
+          SharedBytes::copy_from(results_.get_view()),
+          std::exchange(executor_.get_errors(), {})};
 }
 
 Snapshot ShardState::take_snapshot(bool is_for_replica) {
@@ -93,7 +98,8 @@ Snapshot ShardState::take_snapshot(bool is_for_replica) {
   Snapshot snapshot{{.kind = PieceKind::kSummary, .bytes = encode_to_bytes(summary_)}};
   if (is_for_replica)
     snapshot.push_back({.kind = PieceKind::kInternal,
-                        .bytes = encode_to_bytes(std::pair(pause_revision_, origins_))});
+                        .bytes = encode_to_bytes(
+                            InternalState{pause_revision_, origins_, executor_.get_errors()})});
   const std::vector<TableSet::Entry>& tables = executor_.get_tables().get_entries();
   for (std::size_t table = 0; table < tables.size(); ++table) {
     append_pages(snapshot, function_id_, table, tables[table].table->share_pages());
@@ -106,8 +112,10 @@ void ShardState::load_piece(SnapshotPiece&& piece) {
     summary_ = decode_from_bytes<ShardSummary>(piece.bytes);
     executor_.advance_time(summary_.time);
   } else if (piece.kind == PieceKind::kInternal) {
-    std::tie(pause_revision_, origins_) =
-        decode_from_bytes<std::pair<PauseRevision, decltype(origins_)>>(piece.bytes);
+    auto state = decode_from_bytes<InternalState>(piece.bytes);
+    pause_revision_ = state.pause_revision;
+    origins_ = std::move(state.origins);
+    executor_.get_errors() = std::move(state.unreported_errors);
   } else {
     executor_.get_tables().append_page(piece.table_index, std::move(piece.bytes));
   }

@@ -45,6 +45,7 @@ class ShardState final : public StateMachine {
     std::uint64_t first_position = 0;
     std::optional<Time> time;
     SharedBytes results;
+    ShardErrors errors;
   };
 
   // The requests of one partition and phase.
@@ -62,6 +63,15 @@ class ShardState final : public StateMachine {
     void trim_requests(BatchIndex committed_batch);
   };
 
+  using Origins = std::map<std::pair<std::uint16_t, Phase>, Origin>;
+
+  // What a replica's snapshot has besides the summary and the tables.
+  struct InternalState {
+    PauseRevision pause_revision = 0;
+    Origins origins;
+    ShardErrors unreported_errors;
+  };
+
  private:
   ShardReply answer_request(const ShardEntry& entry);
   ExecutedRequest execute_request(const ShardEntry& entry, Origin& origin, std::uint64_t digest,
@@ -71,7 +81,7 @@ class ShardState final : public StateMachine {
   std::size_t function_id_;
   ReplySender send_reply_;
   ShardSummary summary_;  // Its time is set only in snapshots.
-  std::map<std::pair<std::uint16_t, Phase>, Origin> origins_;
+  Origins origins_;
   PauseRevision pause_revision_ = 0;
   ByteWriter results_;
 };

@@ -27,11 +27,8 @@ TEST(SegmentLoaderTest, ReloadsAndEvictsInDemotedThreads) {
     for (std::size_t count = 0; count <= kMaxLoadedVersionCount; ++count) {
       bundle.text += '\n';
       const ConfigVersion version = compute_config_version(bundle);
-      loader.start_load({.segment = "filter",
-                         .function_names = {"filter"},
-                         .version = version,
-                         .bundle = pack_bundle(bundle)});
-      while (!loader.poll()) std::this_thread::yield();
+      loader.start_load({.segment = "filter", .version = version, .bundle = pack_bundle(bundle)});
+      while (!loader.poll([](ConfigVersion) { return false; })) std::this_thread::yield();
       ASSERT_TRUE(loader.is_loaded(version));
     }
   }
@@ -39,6 +36,62 @@ TEST(SegmentLoaderTest, ReloadsAndEvictsInDemotedThreads) {
   EXPECT_FALSE(is_demoted);
   EXPECT_EQ(demoted_load_count, kMaxLoadedVersionCount);  // All but the first.
   EXPECT_EQ(demoted_destruction_count, 1);
+}
+
+// Its chain has the functions "first" and "second" in the segment "all".
+class SegmentVersionTest : public testing::Test {
+ protected:
+  ConfigVersion load_next_version(std::vector<ConfigVersion> needed_versions = {}) {
+    bundle_.text += '\n';
+    const ConfigVersion version = compute_config_version(bundle_);
+    loader.start_load({.segment = "all",
+                       .version = version,
+                       .bundle = pack_bundle(bundle_),
+                       .needed_versions = std::move(needed_versions)});
+    EXPECT_TRUE(loader.poll([&](ConfigVersion other) { return other == used_version; }));
+    return version;
+  }
+
+  bool throws_in_load = false;
+  ConfigVersion used_version{};
+  const FunctionRegistry registry{
+      {.name = "filter", .load = [this](ConfigReader&, const AddressPlan&) -> FunctionFactory {
+         if (throws_in_load) throw std::out_of_range("no rule");
+         return [](TableSetup&, std::uint32_t) { return std::unique_ptr<Function>(); };
+       }}};
+  SegmentLoader loader{registry, /*loads_in_background=*/false, nullptr};
+
+ private:
+  ConfigBundle bundle_{.path = "chain.toml", .text = R"(
+      network.subscriber_prefixes = ["100.64.0.0/10"]
+      function = [{type = "filter", name = "first", segment = "all"},
+                  {type = "filter", name = "second", segment = "all"}])"};
+};
+
+TEST_F(SegmentVersionTest, EvictsNeitherAUsedNorANeededVersion) {
+  used_version = load_next_version();
+  const ConfigVersion needed_version = load_next_version();
+  const ConfigVersion unused_version = load_next_version();
+  for (std::size_t count = 0; count < kMaxLoadedVersionCount; ++count) {
+    EXPECT_TRUE(loader.is_loaded(load_next_version({needed_version})));
+  }
+  EXPECT_TRUE(loader.is_loaded(used_version));
+  EXPECT_TRUE(loader.is_loaded(needed_version));
+  EXPECT_FALSE(loader.is_loaded(unused_version));
+}
+
+TEST_F(SegmentVersionTest, LoadsEveryFunctionThatTheBundleHasInTheSegment) {
+  const ConfigVersion version = load_next_version();
+  EXPECT_NE(loader.find_factory(version, "first"), nullptr);
+  EXPECT_NE(loader.find_factory(version, "second"), nullptr);
+}
+
+TEST_F(SegmentVersionTest, ReportsAnyExceptionOfALoadAsItsError) {
+  throws_in_load = true;
+  const ConfigVersion version = load_next_version();
+  NodeReport report;
+  loader.fill_report(report);
+  EXPECT_EQ(report.load_errors[version], "no rule");
 }
 
 }  // namespace
