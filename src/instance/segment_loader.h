@@ -10,6 +10,8 @@
 #include <string>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "protocol/control_messages.h"
 
 namespace chainkeeper {
