@@ -1,5 +1,6 @@
 // Nothing that a function throws or asks for ends a node.
 #include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
 
 #include "simulation/scenarios/scenario.h"
 #include "store/store_node.h"
@@ -74,7 +75,7 @@ class DefectByPort final : public Function {
     const std::uint16_t port = packet.flow.remote_port;
     throw_if(port, kOwnType);
     for (int count = 0; port >= kManyCosts && port <= kManyActions && count < 12'000; ++count) {
-      port == kManyCosts ? context.report_cost(10ns) : context.set_ip_id(count);
+      port == kManyCosts ? context.report_cost(Duration{10}) : context.set_ip_id(count);
     }
     ports_.find_or_insert(port, packet.time + 50ms);
     context.call(CountPort{port});
