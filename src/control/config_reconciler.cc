@@ -156,9 +156,14 @@ const SharedBytes& ConfigReconciler::get_load_message(const ClusterSpec& spec,
                                                       std::uint8_t segment_index) {
   SharedBytes& message = load_messages_[{version, segment_index}];
   if (message.empty()) {
-    message = CommandSender::encode_message(
-        LoadSegment{spec.layout.cluster_id, spec.layout.segments[segment_index].name, version,
-                    bundle, spec.table_layouts, needed_versions_});
+    const ClusterLayout& layout = spec.layout;
+    const SegmentConfig& segment = layout.segments[segment_index];
+    LoadSegment command{layout.cluster_id,  segment.name,    {}, version, bundle,
+                        spec.table_layouts, needed_versions_};
+    for (const FunctionConfig& function : segment.select_functions(layout.functions)) {
+      command.function_names.push_back(function.name);
+    }
+    message = CommandSender::encode_message(command);
   }
   return message;
 }

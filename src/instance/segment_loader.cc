@@ -24,13 +24,16 @@ ConfigBundle unpack_command_bundle(const LoadSegment& command) {
 
 // The result has only the functions, types and factories. Throws InputError.
 LoadedChain load_functions_of_segment(const ConfigBundle& bundle, const FunctionRegistry& registry,
-                                      const std::string& segment_name) {
+                                      const LoadSegment& command) {
   const ChainConfig config = parse_chain_config(bundle, registry);
   LoadedChain chain;
-  const std::optional<std::uint8_t> segment_index = find_segment(config.segments, segment_name);
-  if (!segment_index) return chain;
-  const SegmentConfig& segment = config.segments[*segment_index];
-  for (std::size_t index = segment.first_function; index < segment.end_function; ++index) {
+  const Chain own_chain = config.get_chain();
+  for (std::size_t index = 0; index < config.functions.size(); ++index) {
+    // A version is loaded once, so it must have all that a later reload to it needs.
+    if (own_chain.get_segment_of(index).name != command.segment &&
+        std::ranges::count(command.function_names, config.functions[index].name) == 0) {
+      continue;
+    }
     chain.config.functions.push_back(config.functions[index]);
     chain.types.push_back(get_function_type(registry, config.functions[index].type));
     chain.factories.push_back(load_function(bundle, registry, index));
@@ -93,7 +96,7 @@ void SegmentLoader::start_load(const LoadSegment& command) {
     return;
   auto load = [&registry = registry_, command] {
     const ConfigBundle bundle = unpack_command_bundle(command);
-    const LoadedChain chain = load_functions_of_segment(bundle, registry, command.segment);
+    const LoadedChain chain = load_functions_of_segment(bundle, registry, command);
     check_running_table_layouts(command.table_layouts, describe_table_layouts(chain));
     Factories factories;
     for (std::size_t index = 0; index < chain.factories.size(); ++index) {

@@ -279,12 +279,15 @@ struct AssignInstances {
 // A spec has at most this many configurations. An instance keeps more only while they are in use.
 inline constexpr std::size_t kMaxLoadedVersionCount = 4;
 
-// Makes an instance load the functions that a configuration has in `segment`, in the background.
-// The first one fixes its segment. An instance waits for a version that a batch needs.
+// Makes an instance load a configuration in the background: its functions in `segment`, and those
+// of `function_names`. The first one fixes the instance's segment. An instance waits for a version
+// that a batch needs.
 struct LoadSegment {
   static constexpr MessageType kType = MessageType::kLoadSegment;
   std::uint64_t cluster_id = 0;
   std::string segment;
+  // The segment's functions in the layout. A restore can run a configuration in other segments.
+  std::vector<std::string> function_names;
   ConfigVersion version{};  // Of `bundle`, which takes too long to unpack on the event loop.
   PackedBundle bundle;
   TableLayouts table_layouts;                  // The load fails if those of this program differ.

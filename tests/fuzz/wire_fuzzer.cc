@@ -201,6 +201,7 @@ class CorruptedCluster {
       for (const NodeId& instance : assignment[index]) {
         controller.send_message(instance,
                                 LoadSegment{kClusterId, layout_.segments[index].name,
+                                            layout_.get_chain().list_function_names(),
                                             compute_config_version(bundle), pack_bundle(bundle)});
       }
     }

@@ -27,7 +27,10 @@ TEST(SegmentLoaderTest, ReloadsAndEvictsInDemotedThreads) {
     for (std::size_t count = 0; count <= kMaxLoadedVersionCount; ++count) {
       bundle.text += '\n';
       const ConfigVersion version = compute_config_version(bundle);
-      loader.start_load({.segment = "filter", .version = version, .bundle = pack_bundle(bundle)});
+      loader.start_load({.segment = "filter",
+                         .function_names = {"filter"},
+                         .version = version,
+                         .bundle = pack_bundle(bundle)});
       while (!loader.poll([](ConfigVersion) { return false; })) std::this_thread::yield();
       ASSERT_TRUE(loader.is_loaded(version));
     }
@@ -38,13 +41,14 @@ TEST(SegmentLoaderTest, ReloadsAndEvictsInDemotedThreads) {
   EXPECT_EQ(demoted_destruction_count, 1);
 }
 
-// Its chain has the functions "first" and "second" in the segment "all".
+// The segment "all" has "first" and "second" in the bundle, and "first" and "moved" in the layout.
 class SegmentVersionTest : public testing::Test {
  protected:
   ConfigVersion load_next_version(std::vector<ConfigVersion> needed_versions = {}) {
     bundle_.text += '\n';
     const ConfigVersion version = compute_config_version(bundle_);
     loader.start_load({.segment = "all",
+                       .function_names = {"first", "moved"},
                        .version = version,
                        .bundle = pack_bundle(bundle_),
                        .needed_versions = std::move(needed_versions)});
@@ -65,7 +69,8 @@ class SegmentVersionTest : public testing::Test {
   ConfigBundle bundle_{.path = "chain.toml", .text = R"(
       network.subscriber_prefixes = ["100.64.0.0/10"]
       function = [{type = "filter", name = "first", segment = "all"},
-                  {type = "filter", name = "second", segment = "all"}])"};
+                  {type = "filter", name = "second", segment = "all"},
+                  {type = "filter", name = "moved"}, {type = "filter", name = "other"}])"};
 };
 
 TEST_F(SegmentVersionTest, EvictsNeitherAUsedNorANeededVersion) {
@@ -80,10 +85,12 @@ TEST_F(SegmentVersionTest, EvictsNeitherAUsedNorANeededVersion) {
   EXPECT_FALSE(loader.is_loaded(unused_version));
 }
 
-TEST_F(SegmentVersionTest, LoadsEveryFunctionThatTheBundleHasInTheSegment) {
+TEST_F(SegmentVersionTest, LoadsTheFunctionsOfTheSegmentInTheBundleAndInTheLayout) {
   const ConfigVersion version = load_next_version();
   EXPECT_NE(loader.find_factory(version, "first"), nullptr);
   EXPECT_NE(loader.find_factory(version, "second"), nullptr);
+  EXPECT_NE(loader.find_factory(version, "moved"), nullptr);
+  EXPECT_EQ(loader.find_factory(version, "other"), nullptr);
 }
 
 TEST_F(SegmentVersionTest, ReportsAnyExceptionOfALoadAsItsError) {
