@@ -17,7 +17,7 @@
 namespace chainkeeper::ids {
 namespace {
 
-constexpr std::uint32_t kMaxBacktrackingKibibytes = 8192;
+constexpr std::size_t kMaxBacktrackingBytes = 8 << 20;
 constexpr std::int64_t kMatchSetupStepCount = 8;
 
 // PCRE2's own match limit restarts at each start position, so steps are counted with automatic
@@ -140,7 +140,7 @@ int count_step(pcre2_callout_block* block, void* data) {
 struct MatchScratch {
   MatchScratch() {
     if (!data || !context) throw std::bad_alloc();
-    pcre2_set_heap_limit(context.get(), kMaxBacktrackingKibibytes);
+    pcre2_set_heap_limit(context.get(), 2 * kMaxBacktrackingBytes / 1024);
   }
 
   std::unique_ptr<pcre2_match_data, void (*)(pcre2_match_data*)> data{
@@ -153,7 +153,15 @@ struct MatchScratch {
 std::pair<int, pcre2_match_data*> run_pcre2(const pcre2_code* code, std::string_view bytes,
                                             std::size_t start_offset, std::uint32_t options,
                                             std::int64_t& step_budget) {
-  thread_local const MatchScratch scratch;
+  // PCRE2 tests a heap limit only when it enlarges the frame vector, which the match data keeps. So
+  // a pattern with its own limit gets a new vector, and the others reach a depth limit first.
+  thread_local MatchScratch scratch;
+  if (std::uint32_t limit = 0; pcre2_pattern_info(code, PCRE2_INFO_HEAPLIMIT, &limit) == 0) {
+    scratch = {};
+  }
+  std::size_t frame_size = 1;
+  pcre2_pattern_info(code, PCRE2_INFO_FRAMESIZE, &frame_size);
+  pcre2_set_depth_limit(scratch.context.get(), kMaxBacktrackingBytes / frame_size);
   step_budget -= kMatchSetupStepCount;
   StepCounter counter{step_budget, start_offset};
   pcre2_set_callout(scratch.context.get(), count_step, &counter);

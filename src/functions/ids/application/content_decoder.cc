@@ -4,16 +4,16 @@
 #include <array>
 #include <memory>
 #include <new>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include <brotli/decode.h>
 #include <zlib.h>
-#include <zstd.h>
-#include <zstd_errors.h>
 
 #include "chainkeeper/bytes.h"
 #include "protocol_text.h"
+#include "zstandard_decoder.h"
 
 namespace chainkeeper::ids {
 namespace {
@@ -112,29 +112,21 @@ class BrotliDecompressor : public Decompressor {
 
 class ZstandardDecompressor : public Decompressor {
  public:
-  ZstandardDecompressor() {
-    constexpr int kMaxWindowBits = 23;  // RFC 9659 section 3.
-    if (context_ == nullptr) throw std::bad_alloc();
-    ZSTD_DCtx_setParameter(context_, ZSTD_d_windowLogMax, kMaxWindowBits);
-  }
-  ~ZstandardDecompressor() override { ZSTD_freeDCtx(context_); }
+  explicit ZstandardDecompressor(std::size_t max_size) : decoder_(max_size) {}
 
  private:
-  Step decompress_block(std::string_view& input, DecoderBlock& block) override {
-    ZSTD_inBuffer source{input.data(), input.size(), 0};
-    ZSTD_outBuffer destination{block.data(), block.size(), 0};
-    const std::size_t result = ZSTD_decompressStream(context_, &destination, &source);
-    if (ZSTD_getErrorCode(result) == ZSTD_error_memory_allocation) throw std::bad_alloc();
-    input.remove_prefix(source.pos);
-    return {{block.data(), destination.pos}, ZSTD_isError(result) != 0};
+  Step decompress_block(std::string_view& input, DecoderBlock& /*block*/) override {
+    const std::optional<std::string_view> output = decoder_.decode_bytes(input);
+    return {output.value_or(""), !output};
   }
 
-  ZSTD_DCtx* context_ = ZSTD_createDCtx();
+  ZstandardDecoder decoder_;
 };
 
-std::unique_ptr<Decompressor> make_decompressor(ContentCoding coding, char first_byte) {
+std::unique_ptr<Decompressor> make_decompressor(ContentCoding coding, char first_byte,
+                                                std::size_t max_size) {
   if (coding == ContentCoding::kBrotli) return std::make_unique<BrotliDecompressor>();
-  if (coding == ContentCoding::kZstandard) return std::make_unique<ZstandardDecompressor>();
+  if (coding == ContentCoding::kZstandard) return std::make_unique<ZstandardDecompressor>(max_size);
   if (coding == ContentCoding::kDeflate || first_byte == kGzipFirstByte) {
     return std::make_unique<ZlibDecompressor>(first_byte);
   }
@@ -169,7 +161,7 @@ class CachedDecoder {
 
   void add_input(std::string_view bytes) {
     if (bytes.empty()) return;
-    if (!decompressor_) decompressor_ = make_decompressor(coding_, bytes.front());
+    if (!decompressor_) decompressor_ = make_decompressor(coding_, bytes.front(), max_size_);
     input_ += bytes;
     DecoderBlock block;
     while (!has_ended()) {

@@ -1,6 +1,8 @@
 #include "file_magic.h"
 
 #include <cerrno>
+#include <cstdlib>
+#include <ctime>
 #include <memory>
 #include <new>
 
@@ -15,6 +17,13 @@ constexpr std::size_t kDescribedFileBytes = 1024;
 
 // Without a path, libmagic would also read files of the user, which differ between hosts.
 constexpr const char* kMagicDatabasePath = "/usr/share/misc/magic.mgc";
+
+// libmagic converts some dates through the local time zone, which differs between hosts. The
+// environment can be changed safely only before the first thread starts.
+[[gnu::constructor]] void select_utc_time_zone() {
+  setenv("TZ", "UTC0", /*replace=*/1);  // NOLINT(concurrency-mt-unsafe)
+  tzset();
+}
 
 auto open_magic_database() {
   std::unique_ptr<magic_set, void (*)(magic_t)> database(
