@@ -79,7 +79,7 @@ bool BufferStore::store_bytes(const BufferOwner& owner, RareBlobKind kind, ByteV
   return write_blob(owner, key, blobs_.get_byte_count(key), bytes);
 }
 
-void BufferStore::erase_all(const BufferOwner& owner, bool has_rare_blobs) {
+void BufferStore::erase_all(const BufferOwner& owner, bool has_rare_blobs, BlobKind last_kind) {
   for (int kind = 0; has_rare_blobs && kind <= static_cast<int>(RareBlobKind::kAmbiguousSegments);
        ++kind) {
     erase(owner, static_cast<RareBlobKind>(kind));
@@ -91,7 +91,7 @@ void BufferStore::erase_all(const BufferOwner& owner, bool has_rare_blobs) {
   if (owner.has_blob(BlobKind::kParserState)) {
     for (std::uint32_t index = 0; index < Log::kIndexCount; ++index) erase_log_pages(owner, index);
   }
-  for (int kind = 0; kind <= static_cast<int>(BlobKind::kFlowbits); ++kind) {
+  for (int kind = 0; kind <= static_cast<int>(last_kind); ++kind) {
     erase(owner, static_cast<BlobKind>(kind));
   }
 }
@@ -171,20 +171,21 @@ bool BufferStore::conflicts_with_held(const BufferOwner& owner, const RangeSet& 
 }
 
 void BufferStore::release_held(const BufferOwner& owner, RangeSet& held, Position position) {
+  if (held.is_empty() || held.intervals[0].begin >= position) return;
+  const std::int64_t old_byte_count = count_page_bytes(held);
   const auto kept =
       std::ranges::find_if(held.intervals, [&](Range range) { return range.end > position; });
-  if (kept == held.intervals.begin()) return;
   const Position first_kept_index =
-      kept == held.intervals.end() ? kUnbounded : kept->begin / kPageBytes;
-  for (const Range& range : std::span(held.intervals.begin(), kept)) {
-    visit_pages(get_held_page(owner), range,
+      kept == held.intervals.end() ? kUnbounded : std::max(kept->begin, position) / kPageBytes;
+  for (const Range& range : held.intervals) {
+    if (range.begin >= position) break;
+    visit_pages(get_held_page(owner), range.intersect({0, position}),
                 [&](const PageKey& key, Position /*offset*/, Range /*part*/) {
                   if (key.index >= first_kept_index) return;
                   if (const auto page = pages_.find(key)) page.erase();
                 });
   }
-  const std::int64_t old_byte_count = count_page_bytes(held);
-  held.intervals.erase(held.intervals.begin(), kept);
+  held.remove({0, position});
   charge(owner, count_page_bytes(held) - old_byte_count);
   store(owner, BlobKind::kHeldRanges, held.intervals);
 }

@@ -47,6 +47,8 @@ constexpr std::uint8_t get_blob_slot(BlobKind kind, Direction direction) {
 // The part of an owner's row that describes its buffers.
 struct Allocation {
   static constexpr int kIdBitCount = 47;
+  // The counters never reach this bit, so it gives an owner a second ID.
+  static constexpr std::uint64_t kSecondIdBit = std::uint64_t{1} << (kIdBitCount - 1);
 
   std::uint64_t id : kIdBitCount = 0;  // Unique in the partition. 0 if the owner has no row.
   std::uint64_t is_inbound_pool : 1 = 0;
@@ -114,8 +116,9 @@ class BufferStore {
   void erase(const BufferOwner& owner, BlobKind kind) { store_bytes(owner, kind, {}); }
   void erase(const BufferOwner& owner, RareBlobKind kind) { store_bytes(owner, kind, {}); }
 
-  // Frees everything in the owner's direction.
-  void erase_all(const BufferOwner& owner, bool has_rare_blobs = false);
+  // Frees everything in the owner's direction, up to the blob of `last_kind`.
+  void erase_all(const BufferOwner& owner, bool has_rare_blobs = false,
+                 BlobKind last_kind = BlobKind::kFlowbits);
 
   bool append_log(const BufferOwner& owner, Log& log, std::string_view bytes);
   void erase_log(const BufferOwner& owner, Log& log) {
@@ -144,7 +147,7 @@ class BufferStore {
   bool conflicts_with_held(const BufferOwner& owner, const RangeSet& held, Position begin,
                            std::string_view bytes);
 
-  // Frees the ranges that end at or before `position`.
+  // Frees the bytes before `position`.
   void release_held(const BufferOwner& owner, RangeSet& held, Position position);
 
  private:

@@ -15,9 +15,6 @@ constexpr std::int64_t kDatagramRowBytes = 80;
 // discarded those that it has, and the sender may have used the identification again.
 constexpr std::chrono::seconds kStaleFragmentAge{2};
 
-// The IDs of two versions of a datagram differ in this bit, which the counters never reach.
-constexpr std::uint64_t kVersionIdBit = std::uint64_t{1} << (Allocation::kIdBitCount - 1);
-
 Range get_range(const Packet& fragment) {
   return {fragment.fragment_offset,
           fragment.fragment_offset + static_cast<Position>(fragment.payload.size())};
@@ -36,7 +33,7 @@ Defragmenter::Defragmenter(TableSetup& setup, const Settings& settings, QuotaTab
   datagrams_.set_group_function(
       [](const DatagramKey& key) { return get_group(key.flow.local_address, key.direction); });
   datagrams_.set_expiry_handler([this, &counters](Row row, Context& /*context*/) {
-    if (!row->is_later_version) ++counters.get_counters().fragment_timeouts;
+    if (!row->is_later_version && !row->was_complete) ++counters.get_counters().fragment_timeouts;
     erase_datagram(row);
   });
 }
@@ -64,24 +61,50 @@ void Defragmenter::add_fragment(const Arrival& arrival, const DatagramHandler& i
   }
 
   previous_data_.clear();
-  for (const Row& row : {newer, older}) {
-    if (!row) continue;
-    const bool may_mix_datagrams = is_stale(row, fragment.time);
-    const std::optional<Packet> datagram = join_fragment(row, arrival);
-    if (!datagram ||
-        (may_mix_datagrams && (data_ == previous_data_ || has_bad_checksum(*datagram)))) {
+  std::array rows{newer, older};
+  bool may_be_dropped = false;
+  for (Row& row : rows) {
+    if (!row || !join_fragment(row, arrival)) {
+      row = {};
+      continue;
+    }
+    const std::optional<Packet> datagram = assemble_datagram(row, fragment);
+    if (!datagram || (is_stale(row, fragment.time) &&
+                      (data_ == previous_data_ || has_bad_checksum(*datagram)))) {
       continue;
     }
     const ByteView message = get_text_bytes(data_).subspan(transport_offset_);
-    inspect(*datagram, {find_headers(fragment).network,
-                        message.first(datagram->payload.data() - message.data()),
-                        /*is_reassembled=*/true});
+    may_be_dropped |= inspect(*datagram, {find_headers(fragment).network,
+                                          message.first(datagram->payload.data() - message.data()),
+                                          /*is_reassembled=*/true});
     std::swap(data_, previous_data_);
+  }
+  // If the completing fragment is dropped, the receiver keeps the others, and another copy of it
+  // would complete them. So the row stays too, unless those were dropped as well.
+  for (const Row& row : rows) {
+    if (!row) continue;
+    if ((may_be_dropped || row->was_complete) && !row->is_blocked &&
+        row->allocation.blob_mask != 0) {
+      row->was_complete = true;
+    } else {
+      erase_datagram(row);
+    }
   }
 }
 
-// Returns the datagram if the fragment completes it.
-std::optional<Packet> Defragmenter::join_fragment(const Row& row, const Arrival& arrival) {
+void Defragmenter::record_fragment(Datagram& datagram, const Packet& fragment, bool is_first) {
+  if (is_first) {
+    datagram.local_port = fragment.flow.local_port;
+    datagram.public_port = fragment.public_port;
+    datagram.transport_offset = fragment.fragment_transport_offset;
+    datagram.protocol = fragment.protocol;
+  }
+  if (!fragment.has_more_fragments && datagram.byte_count == 0)
+    datagram.byte_count = get_range(fragment).end;
+}
+
+// Returns true, without storing the fragment, if it completes the datagram.
+bool Defragmenter::join_fragment(const Row& row, const Arrival& arrival) {
   const Packet& fragment = arrival.fragment;
   if (arrival.block_reason) {
     row->is_blocked = true;
@@ -91,32 +114,35 @@ std::optional<Packet> Defragmenter::join_fragment(const Row& row, const Arrival&
   const DatagramKey key = row.get_key();
   const BufferOwner owner = get_owner(key, *row);
   buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
-  if (!check_overlap(arrival, owner, *row)) return std::nullopt;
+  if (!check_overlap(arrival, owner, *row)) return false;
   const bool is_first = fragment.fragment_offset == 0 && !held_.contains(0);
+  Datagram joined = *row;
+  record_fragment(joined, fragment, is_first);
+  missing_.assign({0, joined.byte_count});
+  missing_.remove(held_);
+  missing_.remove(get_range(fragment));
+  if (joined.byte_count != 0 && missing_.is_empty()) return true;
   const auto hold_bytes = [&] {
     return buffers_.hold(owner, held_, fragment.fragment_offset, get_text(fragment.payload));
   };
-  if (!allocate_or_evict(key, arrival, hold_bytes)) return std::nullopt;
-  if (is_first) {
-    row->local_port = fragment.flow.local_port;
-    row->public_port = fragment.public_port;
-    row->transport_offset = fragment.fragment_transport_offset;
-    row->protocol = fragment.protocol;
-  }
-  if (!fragment.has_more_fragments && row->byte_count == 0)
-    row->byte_count = get_range(fragment).end;
-  const Range whole{0, row->byte_count};
-  if (whole.is_empty() || held_.intervals[0].intersect(whole) != whole) return std::nullopt;
+  if (allocate_or_evict(key, arrival, hold_bytes)) record_fragment(*row, fragment, is_first);
+  return false;
+}
 
-  data_.resize(whole.end);
-  buffers_.copy_held(owner, held_, whole, data_.data());
-  transport_offset_ = row->transport_offset;
+// Requires that join_fragment has just returned true.
+std::optional<Packet> Defragmenter::assemble_datagram(const Row& row, const Packet& fragment) {
+  Datagram joined = *row;
+  record_fragment(joined, fragment, fragment.fragment_offset == 0 && !held_.contains(0));
+  data_.assign(fragment.fragment_offset, '\0').append(get_text(fragment.payload));
+  data_.resize(joined.byte_count);
+  const DatagramKey key = row.get_key();
+  buffers_.copy_held(get_owner(key, *row), held_, {0, joined.byte_count}, data_.data());
+  transport_offset_ = joined.transport_offset;
   Packet first_fragment = fragment;
-  first_fragment.flow.local_port = row->local_port;
-  first_fragment.public_port = row->public_port;
-  first_fragment.fragment_transport_offset = row->transport_offset;
-  first_fragment.flow.protocol = first_fragment.protocol = row->protocol;
-  erase_datagram(row);
+  first_fragment.flow.local_port = joined.local_port;
+  first_fragment.public_port = joined.public_port;
+  first_fragment.fragment_transport_offset = joined.transport_offset;
+  first_fragment.flow.protocol = first_fragment.protocol = joined.protocol;
   return parse_reassembled(first_fragment, get_text_bytes(data_));
 }
 
@@ -128,7 +154,7 @@ Defragmenter::Row Defragmenter::create_row(const DatagramKey& key, const Row& ol
   if (!allocate_or_evict(key, arrival, charge_row)) return {};
   const Row row = datagrams_.insert(key, arrival.fragment.time + settings_.fragment_timeout);
   row->is_later_version = static_cast<bool>(older);
-  row->allocation = {.id = older ? older->allocation.id ^ kVersionIdBit
+  row->allocation = {.id = older ? older->allocation.id ^ Allocation::kSecondIdBit
                                  : arrival.counters.flows + ++arrival.counters.datagrams,
                      .is_inbound_pool = arrival.pool == Direction::kInbound};
   row->uses_fragment_quota = true;

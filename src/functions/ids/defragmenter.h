@@ -30,7 +30,8 @@ class Defragmenter {
   };
 
   using ConflictHandler = std::function<void(const Packet& fragment, Context&)>;
-  using DatagramHandler = std::function<void(const Packet& datagram, const PacketHeaders&)>;
+  // Returns whether the completing fragment may be dropped.
+  using DatagramHandler = std::function<bool(const Packet& datagram, const PacketHeaders&)>;
 
   Defragmenter(TableSetup& setup, const Settings& settings, QuotaTable& quotas,
                BufferStore& buffers, CounterTable& counters, ConflictHandler handle_conflict);
@@ -64,8 +65,10 @@ class Defragmenter {
     bool is_void = false;
     bool is_blocked = false;
     DropReason block_reason = DropReason::kDropRule;
-    bool uses_fragment_quota = false;  // False only in a row that an older program saved.
-    bool is_later_version = false;     // It is not counted as a datagram.
+    bool uses_fragment_quota = false;       // False only in a row that an older program saved.
+    std::uint8_t is_later_version : 1 = 0;  // It is not counted as a datagram.
+    std::uint8_t was_complete : 1 = 0;      // With a fragment that may have been dropped.
+    std::uint8_t reserved : 6 = 0;
   };
 
   using Row = Table<DatagramKey, Datagram>::Row;
@@ -74,7 +77,9 @@ class Defragmenter {
   static BufferOwner get_owner(const DatagramKey& key, Datagram& datagram);
   bool is_stale(const Row& row, Time now) const;
   Row create_row(const DatagramKey& key, const Row& older, const Arrival& arrival);
-  std::optional<Packet> join_fragment(const Row& row, const Arrival& arrival);
+  bool join_fragment(const Row& row, const Arrival& arrival);
+  std::optional<Packet> assemble_datagram(const Row& row, const Packet& fragment);
+  static void record_fragment(Datagram& datagram, const Packet& fragment, bool is_first);
   bool check_overlap(const Arrival& arrival, const BufferOwner& owner, Datagram& datagram);
   template <typename Allocate>
   bool allocate_or_evict(const DatagramKey& key, const Arrival& arrival, Allocate allocate);
@@ -87,6 +92,7 @@ class Defragmenter {
   Table<DatagramKey, Datagram> datagrams_;
   std::vector<Row> evictable_rows_;
   RangeSet held_;
+  RangeSet missing_;
   std::string data_;  // Of the latest datagram.
   std::string previous_data_;
   std::size_t transport_offset_ = 0;

@@ -17,6 +17,9 @@ namespace chainkeeper::ids {
 // first byte seen, and earlier bytes that arrive late have lower positions.
 inline constexpr Position kOrigin = 1 << 16;
 
+// A connection's sequence and acknowledgement numbers are at most this far from those last seen.
+inline constexpr Position kMaxUnseenBytes = 16 << 20;
+
 inline constexpr std::uint16_t kDnsPort = 53;
 
 // One direction of a flow. An in-order segment changes only the first two words.
@@ -87,7 +90,13 @@ struct Flow {
   Allocation allocation;
   Direction client_direction = Direction::kOutbound;
   bool is_established = false;
-  bool is_reset = false;
+  std::uint8_t is_reset : 1 = 0;
+  std::uint8_t is_opening : 1 = 0;  // The client has sent its SYN, and acknowledged no answer.
+  std::uint8_t has_server_syn : 1 = 0;
+  std::uint8_t has_lost_buffers : 1 = 0;  // BufferReclaimer has freed them since the last data.
+  // These have a bit for each Direction.
+  std::uint8_t unacknowledged_mask : 2 = 0;      // The stream has UnacknowledgedBytes.
+  std::uint8_t obsolete_timestamp_mask : 2 = 0;  // The recorded one is of an earlier stream.
   Application application = Application::kUnknown;
   bool is_blocked = false;
   bool is_passed = false;
@@ -113,6 +122,10 @@ struct Flow {
            ((allocation.blob_mask >> get_blob_slot(BlobKind::kHeldRanges, direction)) & 1U) != 0;
   }
 
+  bool has_buffers() const {
+    return allocation.blob_mask != 0 || has_rare_blobs || unacknowledged_mask != 0;
+  }
+
   bool may_match_at_expiry() const {
     return is_undecided(Direction::kOutbound) || is_undecided(Direction::kInbound) ||
            has_rare_blobs;
@@ -121,6 +134,10 @@ struct Flow {
 
 inline Direction reverse_direction(Direction direction) {
   return static_cast<Direction>(static_cast<unsigned>(direction) ^ 1U);
+}
+
+inline unsigned get_direction_bit(Direction direction) {
+  return 1U << static_cast<unsigned>(direction);
 }
 
 // A SYN takes the sequence number before its data (RFC 7413 section 3).
@@ -145,7 +162,8 @@ enum class DropReason : std::uint8_t {
   kFragmentOverlap,
   kInspectionLimit,
   kStreamDepth,
-  kAmbiguousTimestamp
+  kAmbiguousTimestamp,
+  kStreamOverlap
 };
 
 // `flow` is blocked.
@@ -161,7 +179,10 @@ struct Inspection {
   Counters& counters;
   Flow& flow;  // A temporary if the packet has no row.
   PacketHeaders headers;
+  // Shared by all inspections of one packet. It is also set if the shared state decides.
+  bool& may_be_dropped;
   bool has_packet = true;  // False when the flow expires: `packet` then only names the stream.
+  bool has_forwarded_bytes = false;  // The matched bytes are in earlier packets only.
   bool is_first_in_direction = false;
   bool ends_handshake = false;  // The packet has no data, and made the flow established.
   bool has_overlap_conflict = false;
@@ -170,7 +191,13 @@ struct Inspection {
 
   // Returns the inspection of `segment`, which stands for earlier bytes of the same flow.
   Inspection derive(const Packet& segment) const {
-    return {segment, context, counters, flow, {}, has_packet};
+    const bool has_same_bytes = segment.direction == packet.direction && !packet.payload.empty();
+    return {segment, context, counters, flow, {}, may_be_dropped, has_packet, !has_same_bytes};
+  }
+
+  void drop_packet(DropReason reason) const {
+    context.drop(reason);
+    may_be_dropped = true;
   }
 
   bool is_established() const { return flow.is_established && !ends_handshake; }

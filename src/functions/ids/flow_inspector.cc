@@ -1,6 +1,7 @@
 #include "flow_inspector.h"
 
 #include <array>
+#include <cstdlib>
 
 #include "message_end.h"
 
@@ -9,17 +10,29 @@ namespace {
 
 // A TCP stream has already consumed the segment, and would not inspect its retransmission.
 void drop_at_limit(const Inspection& inspection) {
-  inspection.context.drop(DropReason::kInspectionLimit);
+  inspection.drop_packet(DropReason::kInspectionLimit);
   if (inspection.packet.protocol != kTcp || inspection.flow.is_blocked) return;
   inspection.flow.is_blocked = true;
   inspection.get_stream().is_blocked_by_limit = true;
 }
 
+// Returns whether the segment lies outside any window that its receiver can have. Forged segments
+// and those of earlier connections do.
+bool is_outside_window(const Packet& packet, const Flow& flow) {
+  const Stream& stream = flow.get_stream(packet.direction);
+  const Stream& peer = flow.get_stream(reverse_direction(packet.direction));
+  const Position begin = stream.get_position(get_payload_sequence(packet));
+  if (!stream.has_origin || stream.is_origin_disputed) return false;
+  return begin < 0 || (begin > stream.get_next_position() + kMaxUnseenBytes && peer.has_origin &&
+                       std::abs(peer.get_position(packet.tcp_acknowledgement) -
+                                peer.get_next_position()) > kMaxUnseenBytes);
+}
+
 }  // namespace
 
 FlowInspector::FlowInspector(TableSetup& setup, const Settings& settings, const RuleSet& rules,
-                             BufferStore& buffers, FlowTable& flows, Matcher& matcher,
-                             Reporter& reporter)
+                             QuotaTable& quotas, BufferStore& buffers, FlowTable& flows,
+                             Matcher& matcher, Reporter& reporter)
     : settings_(settings),
       buffers_(buffers),
       flows_(flows),
@@ -31,23 +44,44 @@ FlowInspector::FlowInspector(TableSetup& setup, const Settings& settings, const 
       ambiguous_(buffers),
       applications_(setup, settings, rules, buffers, matcher),
       reassembler_(settings, buffers, matcher, applications_),
-      actions_(settings, rules, buffers, reporter) {}
+      actions_(settings, rules, buffers, reporter),
+      unacknowledged_(buffers),
+      blocks_(setup, rules, matcher),
+      reclaimer_(setup, quotas, flows) {}
 
 void FlowInspector::inspect_packet(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   Flow& flow = inspection.flow;
+  if (flow.is_blocked || flow.may_be_blocked) [[unlikely]] {
+    review_block(inspection);
+  }
   flows_.update_state(inspection);
+  if (flow.unacknowledged_mask != 0) unacknowledged_.release_acknowledged(inspection);
   if (packet.protocol == kTcp &&
       (flow.has_rare_blobs || flow.is_undecided(reverse_direction(packet.direction)))) {
     inspect_acknowledgement(inspection);
   }
+  inspection.may_be_dropped |= flow.is_blocked;
   if (reporter_.enforce_block(packet, flow, inspection.context)) return;
   if (flow.is_passed) return flows_.skip_payload(flow, packet);
   if (packet.protocol == kTcp && !accept_segment(inspection)) return;
   match_packet(inspection);
 }
 
+void FlowInspector::review_block(Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  Flow& flow = inspection.flow;
+  if (get_block_reason(flow) != DropReason::kDropRule || !blocks_.needs_review(packet.flow) ||
+      blocks_.review_block(inspection)) {
+    return;
+  }
+  // The streams have not followed the dropped segments.
+  if (flow.is_blocked && packet.protocol == kTcp) flows_.restart_flow(flow, packet);
+  flow.is_blocked = flow.may_be_blocked = false;
+}
+
 bool FlowInspector::ignores_payload(const Packet& packet, const Flow& flow) const {
+  if (flow.is_blocked && blocks_.needs_review(packet.flow)) return false;
   const bool is_decided = flow.is_blocked || flow.is_passed;
   if (packet.protocol != kTcp) {
     return is_decided || (flow.application == Application::kQuic && !is_dns_flow(packet.flow) &&
@@ -69,17 +103,20 @@ bool FlowInspector::ignores_payload(const Packet& packet, const Flow& flow) cons
   return is_decided || position - kOrigin >= settings_.stream_depth;
 }
 
-void FlowInspector::inspect_fragment(const Packet& fragment, Context& context, Counters& counters) {
+bool FlowInspector::inspect_fragment(const Packet& fragment, Context& context, Counters& counters) {
   Flow temporary_flow = make_flow(fragment);
-  Inspection inspection{fragment, context, counters, temporary_flow, find_headers(fragment)};
+  bool may_be_dropped = false;
+  Inspection inspection{fragment,      context, counters, temporary_flow, find_headers(fragment),
+                        may_be_dropped};
   matcher_.start_packet(inspection);
   matcher_.match_headers(/*has_new_payload=*/true);
   apply_matches(inspection);
+  return may_be_dropped;
 }
 
-void FlowInspector::inspect_unconfirmed(Inspection& inspection, bool has_bad_checksum) {
-  // The copy has no row, so that a pass rule or a flowbit has no lasting effect.
-  Flow temporary_flow = inspection.flow;
+// `temporary_flow` gets no row, so that no verdict or flowbit has a lasting effect.
+void FlowInspector::inspect_alone(const Inspection& inspection, Flow temporary_flow) {
+  temporary_flow.unacknowledged_mask = 0;
   temporary_flow.allocation = {};
   temporary_flow.has_rare_blobs = false;
   for (Stream& stream : temporary_flow.streams) {
@@ -87,10 +124,14 @@ void FlowInspector::inspect_unconfirmed(Inspection& inspection, bool has_bad_che
     stream.has_partial_message = false;
     stream.is_unparsed = true;
   }
-  Inspection alone{inspection.packet, inspection.context, inspection.counters, temporary_flow,
-                   inspection.headers};
+  Inspection alone{inspection.packet, inspection.context, inspection.counters,
+                   temporary_flow,    inspection.headers, inspection.may_be_dropped};
   flows_.update_state(alone);
   match_packet(alone);
+}
+
+void FlowInspector::inspect_unconfirmed(Inspection& inspection, bool has_bad_checksum) {
+  inspect_alone(inspection, inspection.flow);
   rule_hashes_.clear();
   if (!matcher_.get_matches().empty()) actions_.append_rule_hashes(rule_hashes_);
   unconfirmed_.add_segment(inspection, has_bad_checksum, rule_hashes_);
@@ -101,9 +142,16 @@ void FlowInspector::inspect_unconfirmed(Inspection& inspection, bool has_bad_che
 [[gnu::always_inline]] inline bool FlowInspector::accept_segment(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   if (inspection.get_stream().get_next_position() - kOrigin >= settings_.stream_depth) return true;
+  if (inspection.has_overlap_conflict && settings_.has_payload_drop_rules) [[unlikely]] {
+    drop_conflicting_segment(inspection);
+    return false;
+  }
+  const bool has_data =
+      !packet.payload.empty() && (packet.tcp_flags & kTcpRst) == 0 && inspection.has_row();
+  if (has_data && !accept_payload(inspection)) return false;
   if (inspection.flow.has_rare_blobs && ambiguous_.conflicts_with_segment(inspection))
       [[unlikely]] {
-    inspection.context.drop(DropReason::kAmbiguousTimestamp);
+    inspection.drop_packet(DropReason::kAmbiguousTimestamp);
     return false;
   }
   const TimestampAge age = timestamps_.check_segment(inspection);
@@ -111,17 +159,81 @@ void FlowInspector::inspect_unconfirmed(Inspection& inspection, bool has_bad_che
   const bool lacks_ack = (packet.tcp_flags & (kTcpAck | kTcpSyn | kTcpRst)) == 0;
   if ((age == TimestampAge::kCurrent && !lacks_ack) || packet.payload.empty() ||
       !inspection.has_row()) [[likely]] {
-    return true;
+    return !has_data || copy_payload(inspection);
   }
   if (age == TimestampAge::kAmbiguous) {
     // The retransmission that filled a gap may have overtaken this segment.
     if (inspection.flow.has_had_gap && !lacks_ack && ambiguous_.add_segment(inspection))
-      return true;
-    inspection.context.drop(DropReason::kAmbiguousTimestamp);
+      return !has_data || copy_payload(inspection);
+    inspection.drop_packet(DropReason::kAmbiguousTimestamp);
   } else {
     inspect_unconfirmed(inspection, /*has_bad_checksum=*/false);
   }
   return false;
+}
+
+// Returns false, having handled the segment, if its data must not join the stream.
+bool FlowInspector::accept_payload(Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  Flow& flow = inspection.flow;
+  const Stream& stream = inspection.get_stream();
+  if ((packet.tcp_flags & kTcpSyn) != 0 && stream.is_reopening) [[unlikely]] {
+    if (stream.has_origin && get_payload_sequence(packet) == stream.origin_sequence) return true;
+    inspect_alone(inspection, make_flow(packet));
+    return false;
+  }
+  if (is_outside_window(packet, flow)) [[unlikely]] {
+    if (stream.get_position(packet.tcp_sequence) - kOrigin >= settings_.stream_depth) return true;
+    inspect_alone(inspection, flow);
+    // A receiver with a larger window, which ignores the acknowledgement, could keep the bytes.
+    if (settings_.has_payload_drop_rules && stream.get_position(packet.tcp_sequence) > 0) {
+      inspection.drop_packet(DropReason::kStreamOverlap);
+    }
+    return false;
+  }
+  // If only one direction passes here, a keepalive's garbage byte meets a copy.
+  const bool may_be_keepalive = packet.payload.size() == 1 &&
+                                !flow.get_stream(reverse_direction(packet.direction)).has_sent &&
+                                (packet.tcp_flags & kTcpSyn) == 0;
+  if (flow.unacknowledged_mask != 0 && !may_be_keepalive &&
+      unacknowledged_.conflicts_with_segment(inspection, {0, kOrigin + settings_.stream_depth})) {
+    drop_conflicting_segment(inspection);
+    return false;
+  }
+  if (flow.has_lost_buffers) [[unlikely]] {
+    flow.has_lost_buffers = false;
+    inspection.is_over_limit = true;
+  }
+  reclaimer_.reclaim_buffers(inspection, Resource::kBufferBytes);
+  return true;
+}
+
+// Keeps the new bytes until their acknowledgement. Returns false if the segment was dropped.
+bool FlowInspector::copy_payload(Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  const Stream& stream = inspection.get_stream();
+  if (!settings_.has_payload_drop_rules || !belongs_to_stream(packet, stream)) return true;
+  // The intact retransmission of a corrupted segment must pass.
+  if (settings_.checksum_policy == ChecksumPolicy::kIgnore && !inspection.headers.is_reassembled &&
+      !has_valid_checksum(packet)) {
+    return true;
+  }
+  reclaimer_.reclaim_buffers(inspection, Resource::kUnacknowledgedBytes);
+  if (unacknowledged_.add_segment(inspection,
+                                  {stream.get_next_position(), kOrigin + settings_.stream_depth})) {
+    return true;
+  }
+  ++inspection.counters.buffer_limit_hits;
+  // The stream is unchanged and will inspect the retransmission, so the flow is not blocked.
+  if (settings_.drops_at_limit) inspection.drop_packet(DropReason::kInspectionLimit);
+  return !settings_.drops_at_limit;
+}
+
+void FlowInspector::drop_conflicting_segment(const Inspection& inspection) {
+  reporter_.report_overlap(inspection.packet, inspection.context, inspection.counters,
+                           "stream.overlap_different_data");
+  if (!inspection.packet.payload.empty()) inspect_alone(inspection, inspection.flow);
+  inspection.drop_packet(DropReason::kStreamOverlap);
 }
 
 [[gnu::always_inline]] inline void FlowInspector::match_packet(Inspection& inspection) {
@@ -160,7 +272,10 @@ bool FlowInspector::inspect_payload(Inspection& inspection) {
 }
 
 void FlowInspector::apply_matches(Inspection& inspection) {
-  if (!matcher_.get_matches().empty()) actions_.apply_matches(inspection, matcher_.get_matches());
+  if (matcher_.get_matches().empty()) return;
+  if (const Rule* rule = actions_.apply_matches(inspection, matcher_.get_matches())) {
+    blocks_.record_block(inspection, *rule);
+  }
 }
 
 // A reply ends the peer's message, whose matches therefore precede those of the reply.
@@ -228,7 +343,8 @@ void FlowInspector::finish_matches(const FlowKey& key, Flow& flow, Context& cont
     packet.public_address = public_endpoint_[0].address;
     packet.public_port = public_endpoint_[0].port;
   }
-  Inspection inspection{packet, context, counters, flow, {}, /*has_packet=*/false};
+  bool may_be_dropped = false;
+  Inspection inspection{packet, context, counters, flow, {}, may_be_dropped, /*has_packet=*/false};
   for (const Direction direction :
        {flow.client_direction, reverse_direction(flow.client_direction)}) {
     const Stream& stream = flow.get_stream(direction);
@@ -241,6 +357,7 @@ void FlowInspector::finish_matches(const FlowKey& key, Flow& flow, Context& cont
 
 void FlowInspector::erase_rows(const FlowKey& key, Flow& flow) {
   timestamps_.erase_row(key, flow);
+  if (flow.is_blocked || flow.may_be_blocked) blocks_.erase_row(key);
   if (flow.application == Application::kQuic) quic_depths_.erase_row(key);
 }
 

@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "ambiguous_segments.h"
+#include "block_table.h"
+#include "buffer_reclaimer.h"
 #include "flow_table.h"
 #include "quic_depth_table.h"
 #include "reassembler.h"
@@ -18,7 +20,8 @@ namespace chainkeeper::ids {
 class FlowInspector {
  public:
   FlowInspector(TableSetup& setup, const Settings& settings, const RuleSet& rules,
-                BufferStore& buffers, FlowTable& flows, Matcher& matcher, Reporter& reporter);
+                QuotaTable& quotas, BufferStore& buffers, FlowTable& flows, Matcher& matcher,
+                Reporter& reporter);
 
   void prefetch_rows(const Packet& packet) {
     if (packet.protocol == kTcp) timestamps_.prefetch_row(packet);
@@ -31,8 +34,8 @@ class FlowInspector {
   // checksum, and of later ones in its direction until a SYN, a reload or the end of the row.
   bool ignores_payload(const Packet& packet, const Flow& flow) const;
 
-  // Matches the rules that test the fragmentation fields.
-  void inspect_fragment(const Packet& fragment, Context& context, Counters& counters);
+  // Matches the rules that test the fragmentation fields. Returns whether one may drop it.
+  bool inspect_fragment(const Packet& fragment, Context& context, Counters& counters);
 
   // For a segment that its receiver should discard. It is inspected by itself, and changes the flow
   // only if the receiver acknowledges it.
@@ -51,7 +54,12 @@ class FlowInspector {
     std::uint16_t reserved = 0;
   };
 
+  void review_block(Inspection& inspection);
   bool accept_segment(Inspection& inspection);
+  bool accept_payload(Inspection& inspection);
+  bool copy_payload(Inspection& inspection);
+  void inspect_alone(const Inspection& inspection, Flow temporary_flow);
+  void drop_conflicting_segment(const Inspection& inspection);
   void match_packet(Inspection& inspection);
   bool inspect_payload(Inspection& inspection);
   void apply_matches(Inspection& inspection);
@@ -73,6 +81,9 @@ class FlowInspector {
   ApplicationInspector applications_;
   Reassembler reassembler_;
   RuleActions actions_;
+  UnacknowledgedBytes unacknowledged_;
+  BlockTable blocks_;
+  BufferReclaimer reclaimer_;
   std::vector<PublicEndpoint> public_endpoint_;  // Of the expiring flow. At most one element.
   std::vector<std::uint64_t> rule_hashes_;
 };

@@ -11,6 +11,9 @@ namespace {
 
 constexpr std::uint16_t kFirstUnprivilegedPort = 1024;
 
+// The deadline of a flow with buffers tells its idle time to within this step.
+constexpr Duration kBufferedDeadlineStep = std::chrono::milliseconds(250);
+
 bool has_flags(const Packet& packet, std::uint8_t flags) {
   return (packet.tcp_flags & flags) == flags;
 }
@@ -33,6 +36,12 @@ void set_origin(Stream& stream, std::uint32_t sequence) {
 bool is_near_stream(const Stream& stream, std::uint32_t sequence) {
   const Position position = stream.get_position(sequence);
   return position >= kOrigin && position <= stream.get_next_position() + kOrigin;
+}
+
+// Returns whether `stream` is being delivered from the sequence number after this SYN.
+bool repeats_syn(const Stream& stream, const Packet& packet) {
+  return stream.has_origin && stream.origin_sequence == packet.tcp_sequence + 1 &&
+         stream.get_next_position() >= kOrigin;
 }
 
 // The first segment seen of a stream may have overtaken earlier ones, so it is held like any other
@@ -168,6 +177,44 @@ void FlowTable::visit_undecided_flows(const std::function<void(const FlowKey&, F
                            [&](const TcpRow& row) { visit(row.get_key(), *row); });
 }
 
+void FlowTable::visit_buffered_flows(
+    const IpAddress* subscriber, Time now,
+    const std::function<void(const FlowKey&, Flow&, Duration)>& visit) {
+  const auto visit_row = [&](const TcpRow& row) {
+    if (!row->has_buffers()) return;
+    const Duration timeout = get_timeout(*row, row.get_key());
+    visit(row.get_key(), *row, now + timeout + timeout / 8 - row.get_deadline());
+  };
+  if (subscriber != nullptr) return tcp_flows_.visit_subscriber_rows(*subscriber, visit_row);
+  tcp_flows_.visit_rows_if([](const Flow& flow) { return flow.has_buffers(); }, visit_row);
+}
+
+bool FlowTable::free_buffers(const FlowKey& key, Resource resource) {
+  Flow& flow = *tcp_flows_.find(key);
+  const Flow old_flow = flow;
+  for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
+    if (resource == Resource::kUnacknowledgedBytes) {
+      unacknowledged_.erase_stream(key, flow, direction);
+      continue;
+    }
+    const BufferOwner owner{key, flow.allocation, direction};
+    Stream& stream = flow.get_stream(direction);
+    if (owner.has_blob(BlobKind::kParserState)) {
+      stream.parser = 0;
+      stream.is_unparsed = true;
+    }
+    stream.has_partial_message = stream.needs_polling = stream.awaits_message_end = false;
+    stream.is_last_segment_undecided = stream.has_deferred_rules = false;
+    buffers_.erase_all(owner, old_flow.has_rare_blobs, BlobKind::kParserState);
+    flow.has_rare_blobs = false;
+  }
+  const bool has_freed = flow.allocation.blob_mask != old_flow.allocation.blob_mask ||
+                         flow.has_rare_blobs != old_flow.has_rare_blobs ||
+                         flow.unacknowledged_mask != old_flow.unacknowledged_mask;
+  flow.has_lost_buffers |= has_freed;
+  return has_freed;
+}
+
 FlowTable::TcpRow FlowTable::find_or_create_tcp_row(const Packet& packet, Counters& counters) {
   if (const TcpRow row = tcp_flows_.find(packet.flow)) return row;
   if (!quotas_.charge(packet.flow, packet.direction, Resource::kFlows, 1)) return {};
@@ -212,8 +259,9 @@ void FlowTable::update_state(Inspection& inspection) {
   }
   // Most segments change nothing.
   const Stream& peer = flow.get_stream(reverse_direction(packet.direction));
-  if (!flow.is_established || flow.is_reset || !stream.has_sent || !stream.has_origin ||
-      peer.is_origin_disputed || has_flags(packet, kTcpSyn) || packet.is_hairpin) {
+  if (!flow.is_established || flow.is_reset || flow.is_opening || !stream.has_sent ||
+      !stream.has_origin || peer.is_origin_disputed || has_flags(packet, kTcpSyn) ||
+      packet.is_hairpin) {
     update_connection(inspection);
   }
 }
@@ -238,6 +286,11 @@ void FlowTable::update_state(Inspection& inspection) {
       has_flags(packet, kTcpAck) && !has_flags(packet, kTcpRst)) [[unlikely]] {
     resolve_disputed_origin(flow, packet);
   }
+  const Stream& peer = flow.get_stream(reverse_direction(packet.direction));
+  if (inspection.is_to_server() && (packet.tcp_flags & (kTcpSyn | kTcpRst | kTcpAck)) == kTcpAck &&
+      peer.has_origin && is_near_stream(peer, packet.tcp_acknowledgement)) {
+    flow.is_opening = false;
+  }
   stream.has_sent = true;
   flow.is_hairpin |= packet.is_hairpin;
 }
@@ -261,9 +314,24 @@ void FlowTable::handle_syn(Inspection& inspection) {
   const bool has_ack = has_flags(packet, kTcpAck);
   const std::uint32_t origin_sequence = packet.tcp_sequence + 1;
   const bool accepts_reopening = has_ack && peer.is_reopening;
-  if (stream.has_origin ? stream.origin_sequence != origin_sequence : accepts_reopening) {
+  if (flow.is_opening && !inspection.is_to_server() && !accepts_reopening) {
+    return handle_server_syn(inspection);
+  }
+  const bool is_open = flow.is_established && !flow.is_closed();
+  bool is_new = false;
+  if (has_ack) {
+    is_new = stream.has_origin ? !repeats_syn(stream, packet) : accepts_reopening;
+    // The repeated handshake of this connection proposes no other.
+    if (!is_new && packet.tcp_acknowledgement == peer.origin_sequence) peer.is_reopening = false;
+  } else {
+    // The earlier packets may be stray ones, whose roles and positions mean nothing.
+    is_new = (stream.has_sent || peer.has_sent) &&
+             (!repeats_syn(stream, packet) || !inspection.is_to_server() ||
+              (flow.is_established && !flow.is_opening));
+  }
+  if (is_new) {
     // An open connection is replaced only when the other endpoint accepts the new one.
-    if (flow.is_established && !flow.is_closed() && !accepts_reopening) {
+    if (is_open && !accepts_reopening) {
       stream.is_reopening |= !has_ack;
       return;
     }
@@ -278,6 +346,32 @@ void FlowTable::handle_syn(Inspection& inspection) {
   }
   if (!stream.has_origin) set_origin(stream, origin_sequence);
   if (has_ack && !peer.has_origin) set_origin(peer, packet.tcp_acknowledgement);
+  if (flow.is_established) return;
+  flow.is_opening |= !has_ack || accepts_reopening;
+  flow.has_server_syn |= accepts_reopening;
+}
+
+// A client discards all data before the server's SYN (RFC 9293 section 3.10.7.3).
+void FlowTable::handle_server_syn(Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  Flow& flow = inspection.flow;
+  Stream& stream = inspection.get_stream();
+  const bool is_first = !flow.has_server_syn;
+  flow.has_server_syn = true;
+  if (repeats_syn(stream, packet)) return;
+  if (!stream.has_origin) {
+    set_origin(stream, packet.tcp_sequence + 1);
+    if (flow.has_timestamp_row) flow.obsolete_timestamp_mask |= get_direction_bit(packet.direction);
+    return;
+  }
+  // The client may have the data that followed the earlier SYN, so its inspection must continue.
+  inspection.has_overlap_conflict =
+      !is_first && (stream.get_next_position() > kOrigin ||
+                    inspection.get_owner().has_blob(BlobKind::kHeldRanges));
+  if (!inspection.has_overlap_conflict) {
+    restart_stream(flow, packet.flow, packet.direction, packet.tcp_sequence + 1);
+  }
+  stream.is_origin_disputed = true;
 }
 
 // The receiver's acknowledgement tells which of several SYNs it accepted. One without a SYN may be
@@ -298,6 +392,8 @@ void FlowTable::resolve_disputed_origin(Flow& flow, const Packet& packet) {
 void FlowTable::restart_stream(Flow& flow, const FlowKey& key, Direction direction,
                                std::uint32_t origin_sequence) {
   buffers_.erase_all({key, flow.allocation, direction}, flow.has_rare_blobs);
+  unacknowledged_.erase_stream(key, flow, direction);
+  if (flow.has_timestamp_row) flow.obsolete_timestamp_mask |= get_direction_bit(direction);
   Stream& stream = flow.get_stream(direction);
   stream = {.has_sent = true,
             .has_sent_valid_checksum = stream.has_sent_valid_checksum,
@@ -311,6 +407,7 @@ void FlowTable::restart_flow(Flow& flow, const Packet& packet) {
   new_flow.allocation = flow.allocation;
   new_flow.may_be_blocked = flow.may_be_blocked;
   new_flow.has_timestamp_row = flow.has_timestamp_row;
+  new_flow.obsolete_timestamp_mask = flow.has_timestamp_row ? 3 : 0;
   for (std::size_t index = 0; index < flow.streams.size(); ++index) {
     new_flow.streams[index].has_sent_valid_checksum = flow.streams[index].has_sent_valid_checksum;
   }
@@ -326,17 +423,23 @@ void FlowTable::finish_packet(const RowHandle& row, Flow& flow, const Packet& pa
       stream.has_fin = true;
     }
   }
+  if (flow.is_blocked && packet.protocol == kTcp) erase_buffers(packet.flow, flow);
   // The deadline moves in steps, so that most packets do not change it.
   const Duration timeout = get_timeout(flow, packet.flow);
   const Time latest_deadline = packet.time + timeout + timeout / 8;
-  if (row.get_deadline() < packet.time + timeout || row.get_deadline() > latest_deadline) {
+  const Duration step = packet.protocol == kTcp && flow.has_buffers()
+                            ? std::min(kBufferedDeadlineStep, timeout / 8)
+                            : timeout / 8;
+  if (row.get_deadline() < latest_deadline - step || row.get_deadline() > latest_deadline) {
     row.set_deadline(latest_deadline);
   }
 }
 
 void FlowTable::erase_buffers(const FlowKey& key, Flow& flow) {
-  buffers_.erase_all({key, flow.allocation, Direction::kOutbound}, flow.has_rare_blobs);
-  buffers_.erase_all({key, flow.allocation, Direction::kInbound}, flow.has_rare_blobs);
+  for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
+    buffers_.erase_all({key, flow.allocation, direction}, flow.has_rare_blobs);
+    unacknowledged_.erase_stream(key, flow, direction);
+  }
   flow.has_rare_blobs = false;
 }
 

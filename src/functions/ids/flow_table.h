@@ -8,6 +8,7 @@
 #include "connectionless_flow.h"
 #include "flow.h"
 #include "settings.h"
+#include "unacknowledged_bytes.h"
 
 namespace chainkeeper::ids {
 
@@ -26,6 +27,17 @@ class FlowTable {
 
   // Calls `visit` for each flow that may match at its expiry. Reads the whole table.
   void visit_undecided_flows(const std::function<void(const FlowKey&, Flow&)>& visit);
+
+  // Calls `visit(key, flow, idle_time)` for each TCP flow with buffers: those of `subscriber`, or
+  // all if that is null.
+  void visit_buffered_flows(const IpAddress* subscriber, Time now,
+                            const std::function<void(const FlowKey&, Flow&, Duration)>& visit);
+
+  // Frees what a TCP flow has of `resource`, except its flowbits. Returns whether it had any.
+  bool free_buffers(const FlowKey& key, Resource resource);
+
+  // Forgets all that is known about the connection, as if `packet` were its first.
+  void restart_flow(Flow& flow, const Packet& packet);
 
   // Calls `inspect(Flow&)` for the flow of `packet`, which is created if necessary. Then applies a
   // FIN or a RST, and sets the flow's timeout. Returns false, without a call, if the flow is new
@@ -69,16 +81,17 @@ class FlowTable {
   void release_flow(const FlowKey& key, Flow flow, Context& context);
   void update_connection(Inspection& inspection);
   void handle_syn(Inspection& inspection);
+  void handle_server_syn(Inspection& inspection);
   void resolve_disputed_origin(Flow& flow, const Packet& packet);
   void restart_stream(Flow& flow, const FlowKey& key, Direction direction,
                       std::uint32_t origin_sequence);
-  void restart_flow(Flow& flow, const Packet& packet);
   void erase_buffers(const FlowKey& key, Flow& flow);
   Duration get_timeout(const Flow& flow, const FlowKey& key) const;
 
   const Settings& settings_;
   QuotaTable& quotas_;
   BufferStore& buffers_;
+  UnacknowledgedBytes unacknowledged_{buffers_};
   ExpiryHandler handle_expiry_;
   FlowKeyTable<Flow> tcp_flows_;
   FlowKeyTable<ConnectionlessFlow> connectionless_flows_;

@@ -42,7 +42,7 @@ class IntrusionDetector : public Function {
                       std::bind_front(&IntrusionDetector::report_fragment_overlap, this)),
         matcher_(setup, rules),
         reporter_(setup, settings_, rules),
-        inspector_(setup, settings_, rules, buffers_, flows_, matcher_, reporter_) {}
+        inspector_(setup, settings_, rules, quotas_, buffers_, flows_, matcher_, reporter_) {}
 
   bool prefetch_rows(const Packet& packet, int round) override {
     if (round == 0) inspector_.prefetch_rows(packet);
@@ -111,36 +111,40 @@ class IntrusionDetector : public Function {
     const std::optional<Flow> flow =
         fragment.fragment_offset == 0 ? flows_.read_flow(fragment.flow) : std::nullopt;
     std::optional<DropReason> block_reason;
+    bool may_be_dropped = false;
     if (flow && reporter_.enforce_block(fragment, *flow, context)) {
       block_reason = get_block_reason(*flow);
     } else if (settings_.has_fragment_rules && !(flow && flow->is_passed)) {
-      inspector_.inspect_fragment(fragment, context, counters);
+      may_be_dropped = inspector_.inspect_fragment(fragment, context, counters);
     }
     const Direction pool =
         flow && !fragment.is_outbound() ? flow->allocation.get_pool() : fragment.direction;
     defragmenter_.add_fragment({fragment, context, counters, pool, block_reason},
                                [&](const Packet& datagram, const PacketHeaders& headers) {
-                                 process_datagram(datagram, headers, context, counters);
+                                 return process_datagram(datagram, headers, context, counters) ||
+                                        may_be_dropped;
                                });
   }
 
-  void process_datagram(const Packet& packet, const PacketHeaders& headers, Context& context,
+  // Returns whether the packet may be dropped.
+  bool process_datagram(const Packet& packet, const PacketHeaders& headers, Context& context,
                         Counters& counters) {
+    bool may_be_dropped = false;
     counters.payload_bytes += packet.payload.size();
     const bool is_verified =
         packet.protocol == kTcp && settings_.checksum_policy != ChecksumPolicy::kIgnore;
     const bool is_valid =
         is_verified && (headers.is_reassembled ? !defragmenter_.has_bad_checksum(packet)
                                                : has_valid_checksum(packet));
-    if (is_verified && !is_valid && divert_bad_segment(packet, headers, context, counters))
-        [[unlikely]] {
-      return;
+    if (is_verified && !is_valid &&
+        divert_bad_segment(packet, headers, context, counters, may_be_dropped)) [[unlikely]] {
+      return may_be_dropped;
     }
     const auto inspect_flow = [&](Flow& flow) {
       if (is_valid && !flow.get_stream(packet.direction).has_sent_valid_checksum) {
         flows_.accept_valid_checksum(flow, packet);
       }
-      Inspection inspection{packet, context, counters, flow, headers};
+      Inspection inspection{packet, context, counters, flow, headers, may_be_dropped};
       const std::uint64_t beyond_depth_bytes = counters.beyond_depth_bytes;
       inspector_.inspect_packet(inspection);
       const bool has_skipped_bytes =
@@ -153,18 +157,19 @@ class IntrusionDetector : public Function {
     // The flow of an ICMP error is the quoted one, of which it shares only a pass action.
     if (packet.is_icmp_error ? flows_.read_flow(packet.flow).value_or(Flow{}).is_passed
                              : flows_.update_flow(packet, counters, inspect_flow)) [[likely]] {
-      return;
+      return may_be_dropped;
     }
     Flow temporary_flow = make_flow(packet);
-    Inspection inspection{packet, context, counters, temporary_flow, headers};
+    Inspection inspection{packet, context, counters, temporary_flow, headers, may_be_dropped};
     if (!packet.is_icmp_error) inspection.record_limit(&Counters::flow_limit_hits);
     inspector_.inspect_packet(inspection);
+    return may_be_dropped;
   }
 
   // Handles a segment with a bad checksum, unless it returns false: the segment then joins its
   // flow.
   bool divert_bad_segment(const Packet& packet, const PacketHeaders& headers, Context& context,
-                          Counters& counters) {
+                          Counters& counters, bool& may_be_dropped) {
     ++counters.bad_checksums;
     Flow* flow = flows_.find_tcp_flow(packet.flow);
     const bool is_inspected = settings_.checksum_policy != ChecksumPolicy::kVerify;
@@ -174,7 +179,7 @@ class IntrusionDetector : public Function {
       return false;
     }
     if (!reporter_.enforce_block(packet, *flow, context) && is_inspected && !flow->is_passed) {
-      Inspection inspection{packet, context, counters, *flow, headers};
+      Inspection inspection{packet, context, counters, *flow, headers, may_be_dropped};
       inspector_.inspect_unconfirmed(inspection, /*has_bad_checksum=*/true);
     }
     return true;
@@ -201,12 +206,22 @@ class IntrusionDetector : public Function {
   FlowInspector inspector_;
 };
 
+// Other rules' payload keywords may set the variables that the rule tests.
+bool is_payload_drop_rule(const Rule& rule) {
+  return rule.action == Action::kDrop &&
+         (rule.tests_host_bits() ||
+          ((rule.protocol == RuleProtocol::kTcp || rule.protocol == RuleProtocol::kIp) &&
+           (rule.matches_streams() || !rule.sections.empty() || rule.tests_flow_variables() ||
+            rule.applications != kAllApplications)));
+}
+
 FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
   Settings settings = read_settings(config);
   std::vector<Rule> rule_list = load_rules(config, plan.subscriber_prefixes, settings.match_span);
   settings.subscribers = std::make_shared<NumberSet>(make_address_set(plan.subscriber_prefixes));
   for (const Rule& rule : rule_list) {
     settings.has_fragment_rules |= rule.sees_fragments;
+    settings.has_payload_drop_rules |= is_payload_drop_rule(rule);
     settings.host_state_seconds = std::max(settings.host_state_seconds, rule.get_state_seconds());
   }
   const auto rules =
@@ -222,7 +237,7 @@ FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
 FunctionType make_ids_type() {
   return {.name = "ids",
           .drop_reasons = {"drop_rule", "fragment_overlap", "inspection_limit", "stream_depth",
-                           "ambiguous_timestamp"},
+                           "ambiguous_timestamp", "stream_overlap"},
           .needs_payload = true,
           .load = ids::load_detector,
           .create_shared_state = ids::create_threshold_state};

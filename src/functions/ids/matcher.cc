@@ -152,6 +152,7 @@ Position Matcher::match_stream(const Window& window, std::vector<PartialMatch>& 
   charge_search_steps(std::ssize(window.bytes) / kScannedBytesPerStep +
                       std::ssize(partial_matches));
   select_stream_rules(partial_matches);
+  drops_at_message_end_ = false;
   const Position resume_position = advance_rules(window, partial_matches);
   // Each later segment would search the retained bytes again.
   const Position min_position = window.get_end() - kUnchargedRetainedBytes;
@@ -217,7 +218,7 @@ bool Matcher::match_payload(const Window& payload, Range new_bytes) {
   for (const std::uint32_t rule_index : selection_.packet_rules) {
     const Rule& rule = rules_.get_rule(rule_index);
     if (!matches_conditions(rule, *inspection_)) continue;
-    window.is_open = payload.is_open && rule.matches_streams();
+    window.is_open = payload.is_open && rule.matches_streams() && rule.action != Action::kDrop;
     const auto range = find_in_buffer(rule.payload_plan, window);
     is_undecided |= is_search_undecided_;
     if (!range ||
@@ -369,6 +370,18 @@ void Matcher::skip_flood(const Rule& rule, const Window& window) {
   }
 }
 
+// Continues the search at cursors_, without moving those, as if no more bytes followed `window`.
+bool Matcher::matches_at_message_end(const Rule& rule, Window window) {
+  window.is_open = false;
+  final_cursors_ = cursors_;
+  start_search(window.bytes.size());
+  const bool is_match = PlanSearch(rule.payload_plan, window, search_state_)
+                            .find_in_stream(final_cursors_)
+                            .has_value();
+  charge_search();
+  return is_match && matches_conditions(rule, *inspection_);
+}
+
 Position Matcher::advance_rule(std::uint32_t rule_index, const Window& window,
                                std::vector<PartialMatch>& partial_matches) {
   const Rule& rule = rules_.get_rule(rule_index);
@@ -392,6 +405,9 @@ Position Matcher::advance_rule(std::uint32_t rule_index, const Window& window,
     matches_.resize(first_index);
   }
   finish_search(search);
+  if (rule.action == Action::kDrop && search.awaits_message_end() && !drops_at_message_end_) {
+    drops_at_message_end_ = matches_at_message_end(rule, window);
+  }
 
   auto next = partial_matches.erase(stored.begin(), stored.end());
   for (std::size_t index = cursors_.size(); index-- > 0;) {

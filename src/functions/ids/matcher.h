@@ -92,6 +92,11 @@ class Matcher {
   // Adds the matches that match_payload left undecided, now that `payload` has ended its message.
   void match_final_payload(const Window& payload);
 
+  // Returns whether a drop rule matches if the message ends with the latest window of match_stream.
+  bool drops_at_message_end() const { return drops_at_message_end_; }
+
+  bool matches_endpoints(std::uint32_t rule_index) const;
+
   // Sorts the indexes, and removes repeats and the rules for other endpoints.
   void filter_rules(RuleIndexes& rule_indexes) const {
     if (!rule_indexes.empty()) remove_other_rules(rule_indexes);
@@ -118,7 +123,6 @@ class Matcher {
   const Host& classify_host(const IpAddress& address, Host& host) const;
   void match_header_rules(bool has_new_payload);
   void remove_other_rules(RuleIndexes& rule_indexes) const;
-  bool matches_endpoints(std::uint32_t rule_index) const;
   bool has_stream_match(std::uint32_t rule_index) const;
   void start_search(std::size_t byte_count);
   void charge_search();
@@ -127,6 +131,7 @@ class Matcher {
   std::optional<Range> find_in_buffer(const MatchPlan& plan, const Window& window);
   void select_payload_rules(const Window& window);
   void skip_flood(const Rule& rule, const Window& window);
+  bool matches_at_message_end(const Rule& rule, Window window);
   void select_group();
   void select_stream_rules(const std::vector<PartialMatch>& partial_matches);
   Position advance_rules(const Window& window, std::vector<PartialMatch>& partial_matches);
@@ -147,12 +152,14 @@ class Matcher {
   std::uint16_t source_port_ = 0;
   std::uint16_t destination_port_ = 0;
   bool is_search_undecided_ = false;  // PlanSearch::awaits_message_end of the latest search.
+  bool drops_at_message_end_ = false;
   std::vector<Match> matches_;
   RuleGroup::Selection selection_;
   RuleIndexes stream_rules_;
   RuleIndexes header_rules_;
   std::vector<std::uint32_t> literal_indexes_;
   std::vector<ChainCursor> cursors_;
+  std::vector<ChainCursor> final_cursors_;
   std::vector<PartialMatch> isolated_matches_;
   std::int64_t step_limit_ = 0;         // Of the current search.
   std::int64_t parser_step_count_ = 0;  // For this packet.

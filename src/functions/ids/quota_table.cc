@@ -51,10 +51,17 @@ void QuotaTable::prefetch_accounts(const FlowKey& key, Direction pool, Resource 
 std::array<QuotaTable::AccountKey, 3> QuotaTable::make_keys(const FlowKey& key, Direction pool,
                                                             Resource resource) {
   const auto pool_index = static_cast<std::uint16_t>(pool);
-  const bool is_for_fragments = resource == Resource::kFragmentBytes;
-  return {{{{}, Scope::kPartition, pool_index, is_for_fragments},
-           {get_host_id(key.local_address), Scope::kSubscriber, pool_index, is_for_fragments},
-           {get_host_id(key.remote_address), Scope::kRemote, pool_index, is_for_fragments}}};
+  const auto resource_index =
+      static_cast<std::uint16_t>(std::max(static_cast<int>(resource) - 1, 0));
+  return {{{{}, Scope::kPartition, pool_index, resource_index},
+           {get_host_id(key.local_address), Scope::kSubscriber, pool_index, resource_index},
+           {get_host_id(key.remote_address), Scope::kRemote, pool_index, resource_index}}};
+}
+
+bool QuotaTable::exceeds_eighths(const AccountKey& account, Resource resource,
+                                 std::uint32_t count) const {
+  const Usage* usage = accounts_.peek(account);
+  return usage != nullptr && (*usage)[1] > get_limit(account, resource) / 8 * count;
 }
 
 std::uint32_t QuotaTable::get_limit(const AccountKey& account, Resource resource) const {
@@ -65,7 +72,7 @@ std::uint32_t QuotaTable::get_limit(const AccountKey& account, Resource resource
   // A popular server sends to many subscribers at once.
   if (account.scope == Scope::kRemote && !is_inbound) return quarter;
   if (resource != Resource::kFragmentBytes) return limit.per_host;
-  const AccountKey pool{{}, Scope::kPartition, account.pool, account.is_for_fragments};
+  const AccountKey pool{{}, Scope::kPartition, account.pool, account.resource_index};
   const Usage* usage = accounts_.peek(pool);
   const std::uint32_t pool_limit = get_limit(pool, resource);
   const std::uint32_t free_byte_count =

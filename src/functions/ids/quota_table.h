@@ -11,7 +11,7 @@
 
 namespace chainkeeper::ids {
 
-enum class Resource : std::uint8_t { kFlows, kBufferBytes, kFragmentBytes };
+enum class Resource : std::uint8_t { kFlows, kBufferBytes, kFragmentBytes, kUnacknowledgedBytes };
 
 // State that an inbound packet creates comes from a separate pool, a quarter of the size of the
 // outbound one. Forged packets therefore cannot displace the flows that subscribers take part in.
@@ -25,19 +25,26 @@ class QuotaTable {
 
   void prefetch_accounts(const FlowKey& key, Direction pool, Resource resource = Resource::kFlows);
 
- private:
   enum class Scope : std::uint32_t { kPartition, kSubscriber, kRemote };
 
   struct AccountKey {
     HostId host{};
     Scope scope = Scope::kPartition;
-    std::uint16_t pool = 0;  // A Direction.
-    std::uint16_t is_for_fragments = 0;
+    std::uint16_t pool = 0;            // A Direction.
+    std::uint16_t resource_index = 0;  // Flows and buffer bytes share the index 0.
+
+    friend bool operator==(const AccountKey&, const AccountKey&) = default;
   };
 
+  // Returns the accounts that `charge` uses, in the order of Scope.
+  static std::array<AccountKey, 3> make_keys(const FlowKey& key, Direction pool, Resource resource);
+
+  // Returns whether the bytes of `account` exceed that many eighths of their limit.
+  bool exceeds_eighths(const AccountKey& account, Resource resource, std::uint32_t count) const;
+
+ private:
   using Usage = std::array<std::uint32_t, 2>;  // Flows and bytes. A row with no usage is erased.
 
-  static std::array<AccountKey, 3> make_keys(const FlowKey& key, Direction pool, Resource resource);
   std::uint32_t get_limit(const AccountKey& account, Resource resource) const;
 
   const Settings& settings_;

@@ -15,17 +15,17 @@ constexpr std::size_t kMaxReportedMatchCount = 1024;
 
 Range get_range(const Window& window) { return {window.begin, window.get_end()}; }
 
-bool belongs_to_stream(const Packet& packet, const Stream& stream, const Window& segment) {
-  // A receiver discards the data of a SYN for another connection.
-  if (!stream.has_origin || ((packet.tcp_flags & kTcpSyn) != 0 && segment.begin != kOrigin)) {
-    return false;
-  }
-  if (stream.is_origin_disputed)
-    return segment.begin >= kOrigin && segment.begin <= stream.get_next_position() + kOrigin;
-  return segment.begin >= 0 && !(stream.has_unseen_start && segment.get_end() <= kOrigin);
-}
-
 }  // namespace
+
+bool belongs_to_stream(const Packet& packet, const Stream& stream) {
+  const Position begin = stream.get_position(get_payload_sequence(packet));
+  // A receiver discards the data of a SYN for another connection.
+  if (!stream.has_origin || ((packet.tcp_flags & kTcpSyn) != 0 && begin != kOrigin)) return false;
+  if (stream.is_origin_disputed) {
+    return begin >= kOrigin && begin <= stream.get_next_position() + kOrigin;
+  }
+  return begin >= 0 && !(stream.has_unseen_start && begin + std::ssize(packet.payload) <= kOrigin);
+}
 
 bool Reassembler::inspect_segment(Inspection& inspection) {
   const Packet& packet = inspection.packet;
@@ -39,7 +39,7 @@ bool Reassembler::inspect_segment(Inspection& inspection) {
     match_packet_rules(segment);
     return true;
   }
-  if (!inspection.has_row() || !belongs_to_stream(packet, stream, segment)) [[unlikely]] {
+  if (!inspection.has_row() || !belongs_to_stream(packet, stream)) [[unlikely]] {
     inspect_alone(inspection);
     return true;
   }
@@ -110,7 +110,7 @@ void Reassembler::inspect_retransmission(const Inspection& inspection, const Win
   match_packet_rules(segment);
   // The receiver may lack the inspected bytes, and would then accept other ones.
   if (inspection.flow.has_dropped_packet) {
-    if (inspection.has_overlap_conflict) inspection.context.drop(DropReason::kDropRule);
+    if (inspection.has_overlap_conflict) inspection.drop_packet(DropReason::kDropRule);
     Window window = segment;
     window.match_span = settings_.match_span;
     matcher_.match_isolated(window);
@@ -124,7 +124,7 @@ void Reassembler::pass_depth(Inspection& inspection, const Window& segment) {
   const Stream& stream = inspection.get_stream();
   inspection.counters.beyond_depth_bytes += segment.get_end() - std::max(segment.begin, depth_end);
   if (settings_.drops_beyond_depth && inspection.has_packet) {
-    inspection.context.drop(DropReason::kStreamDepth);
+    inspection.drop_packet(DropReason::kStreamDepth);
   }
   if (inspection.get_owner().has_blob(BlobKind::kHeldRanges)) {
     load_state(inspection);
@@ -213,7 +213,7 @@ bool Reassembler::hold_segment(Inspection& inspection, const Window& segment) {
   ++inspection.counters.out_of_order_limit_hits;
   if (settings_.drops_at_limit) {
     // The stream is unchanged and will inspect the retransmission, so the flow is not blocked.
-    inspection.context.drop(DropReason::kInspectionLimit);
+    inspection.drop_packet(DropReason::kInspectionLimit);
     return false;
   }
   do {

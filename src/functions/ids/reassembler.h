@@ -25,6 +25,9 @@ inline bool has_parsed_protocol(const Inspection& inspection) {
          !(application == kTls && inspection.get_stream().is_unparsed);
 }
 
+// Returns whether the payload of `packet` has a position in `stream`.
+bool belongs_to_stream(const Packet& packet, const Stream& stream);
+
 class Reassembler {
  public:
   Reassembler(const Settings& settings, BufferStore& buffers, Matcher& matcher,

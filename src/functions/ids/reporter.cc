@@ -55,7 +55,7 @@ void Reporter::apply_block(const Packet& packet, const Flow& flow, Context& cont
   }
 }
 
-void Reporter::report_matches(const Inspection& inspection, const RuleMatches& matches) {
+bool Reporter::report_matches(const Inspection& inspection, const RuleMatches& matches) {
   const Rule& rule = matches.rule;
   const Packet& packet = inspection.packet;
   // As in Suricata, a suppressed match is not counted, and its action applies at once.
@@ -64,6 +64,7 @@ void Reporter::report_matches(const Inspection& inspection, const RuleMatches& m
   const bool is_drop_rule = rule.action == Action::kDrop;
   if (is_drop_rule) {
     inspection.flow.has_dropped_packet = true;
+    inspection.may_be_dropped = true;
     if (is_silenced ? !rule.tests_host_bits() : !rule.has_shared_condition()) {
       inspection.flow.is_blocked |= matches.acts_on_flow;
       if (inspection.has_packet) inspection.context.drop(DropReason::kDropRule);
@@ -80,7 +81,8 @@ void Reporter::report_matches(const Inspection& inspection, const RuleMatches& m
                 .rejection = make_rejection(rule, packet),
                 .max_alert_count = is_silent ? 0 : matches.count,
                 .follows_count = threshold.count != 0 || !rule.host_bits.empty(),
-                .is_drop_rule = is_drop_rule};
+                .is_drop_rule = is_drop_rule,
+                .has_forwarded_bytes = inspection.has_forwarded_bytes};
   if (report.follows_count != 0) {
     if (!call_shared_state(inspection, matches, threshold, report)) {
       inspection.counters.suppressed_matches += report.max_alert_count;
@@ -93,6 +95,7 @@ void Reporter::report_matches(const Inspection& inspection, const RuleMatches& m
   }
   if (report.max_alert_count != 0) defer_details(matches.details, inspection.context);
   if (report.max_alert_count != 0 || is_drop_rule) inspection.context.defer_operation(report);
+  return is_drop_rule && matches.acts_on_flow;
 }
 
 void Reporter::defer_details(std::string_view details, Context& context) {
@@ -214,7 +217,7 @@ void Reporter::emit_alerts(const Report& report, std::string_view details,
   const Signature* signature = rules_.find_signature(key);
   for (std::uint32_t index = 0; index < alert_count; ++index) {
     emit_alert(context, report.subject, signature != nullptr ? *signature : removed,
-               report.is_drop_rule != 0, details);
+               report.is_drop_rule != 0 && report.has_forwarded_bytes == 0, details);
   }
 }
 

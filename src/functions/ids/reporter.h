@@ -40,8 +40,9 @@ class Reporter {
     return flow.is_blocked;
   }
 
-  // Applies the action of an alert or drop rule, or leaves that to the shared state.
-  void report_matches(const Inspection& inspection, const RuleMatches& matches);
+  // Applies the action of an alert or drop rule, or leaves that to the shared state. Returns
+  // whether it may have blocked the flow.
+  bool report_matches(const Inspection& inspection, const RuleMatches& matches);
 
   // Counts and reports a segment or fragment that differs from the earlier bytes at its position.
   void report_overlap(const Packet& packet, Context& context, Counters& counters,
@@ -68,7 +69,8 @@ class Reporter {
     Rejection rejection;
     std::uint32_t max_alert_count = 0;
     std::uint16_t follows_count = 0;  // The preceding operation is its CountMatches.
-    std::uint16_t is_drop_rule = 0;
+    std::uint8_t is_drop_rule = 0;
+    std::uint8_t has_forwarded_bytes = 0;  // A drop stops only the rest of the flow.
 
     std::uint64_t get_shard_key() const { return 0; }
   };

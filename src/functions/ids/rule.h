@@ -91,6 +91,8 @@ struct Rule {
            !sees_only_packets && payload_plan.has_positive_chain();
   }
 
+  bool inspects_payload() const { return !payload_plan.chains.empty() || !sections.empty(); }
+
   bool uses_flow_variables() const { return !flowbits.empty() || !flow_integers.empty(); }
   bool tests_flow_variables() const { return has_test(flowbits) || has_test(flow_integers); }
   bool changes_flow_variables() const { return has_change(flowbits) || has_change(flow_integers); }

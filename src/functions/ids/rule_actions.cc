@@ -1,6 +1,7 @@
 #include "rule_actions.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace chainkeeper::ids {
 namespace {
@@ -20,9 +21,13 @@ bool contains_ipv4_part(const NumberSet& set, const NumberSet& subset) {
 
 }  // namespace
 
-void RuleActions::apply_matches(Inspection& inspection, std::vector<Match>& matches) {
+const Rule* RuleActions::apply_matches(Inspection& inspection, std::vector<Match>& matches) {
   collect_runs(inspection, matches);
   const bool is_passed = apply_pass_rules(inspection);
+  const Rule* blocking_rule = nullptr;
+  const auto get_rank = [](const Rule& rule) {
+    return std::pair(!rule.has_shared_condition(), rule.inspects_payload());
+  };
   for (const auto& [match, count] : runs_) {
     const Rule& rule = rules_.get_rule(match->rule_index);
     if ((rule.action == Action::kPass) != is_passed || has_matched_outbound(inspection, rule)) {
@@ -36,8 +41,13 @@ void RuleActions::apply_matches(Inspection& inspection, std::vector<Match>& matc
       continue;
     }
     if (is_new && !is_passed) inspection.counters.matches += count;
-    reporter_.report_matches(inspection, {rule, count, is_flow_action, !is_new, match->details});
+    if (reporter_.report_matches(inspection,
+                                 {rule, count, is_flow_action, !is_new, match->details}) &&
+        (blocking_rule == nullptr || get_rank(rule) > get_rank(*blocking_rule))) {
+      blocking_rule = &rule;
+    }
   }
+  return blocking_rule;
 }
 
 void RuleActions::append_rule_hashes(std::vector<std::uint64_t>& rule_hashes) const {

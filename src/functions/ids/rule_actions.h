@@ -18,8 +18,9 @@ class RuleActions {
               Reporter& reporter)
       : settings_(settings), rules_(rules), buffers_(buffers), reporter_(reporter) {}
 
-  // Reorders `matches`.
-  void apply_matches(Inspection& inspection, std::vector<Match>& matches);
+  // Reorders `matches`. Returns a rule that may have blocked the flow, or null. It prefers one that
+  // has certainly done so, and then one that inspects the payload.
+  const Rule* apply_matches(Inspection& inspection, std::vector<Match>& matches);
 
   // Appends Rule::text_hash for each match that took effect in the latest apply_matches.
   void append_rule_hashes(std::vector<std::uint64_t>& rule_hashes) const;

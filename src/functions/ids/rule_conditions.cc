@@ -136,6 +136,16 @@ bool passes_stream_size_test(const StreamSizeTest& test, const Inspection& inspe
   return false;
 }
 
+// The data of a SYN reaches the application once the connection is established (RFC 7413), and is
+// inspected only now. So it counts as both established and not.
+bool matches_flow_state(const Rule& rule, const Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  return rule.is_established != !inspection.is_established() ||
+         (rule.is_established == true && packet.protocol == kTcp &&
+          (packet.tcp_flags & kTcpRst) == 0 &&
+          (rule.inspects_payload() || !packet.payload.empty()));
+}
+
 bool matches_application(ApplicationSet applications, const Inspection& inspection) {
   if (!inspection.is_dns()) return has_application(applications, inspection.flow.application);
   return has_application(applications, Application::kDns) ||
@@ -151,9 +161,8 @@ bool passes_tests(const std::vector<NumberTest>& tests, std::int64_t value) {
 
 bool matches_conditions(const Rule& rule, const Inspection& inspection) {
   const Packet& packet = inspection.packet;
-  return rule.is_to_server != !inspection.is_to_server() &&
-         rule.is_established != !inspection.is_established() && sees_packet(rule, inspection) &&
-         matches_application(rule.applications, inspection) &&
+  return rule.is_to_server != !inspection.is_to_server() && matches_flow_state(rule, inspection) &&
+         sees_packet(rule, inspection) && matches_application(rule.applications, inspection) &&
          passes_tests(rule.payload_size_tests, packet.payload.size()) &&
          passes_tests(rule.icmp_type_tests, packet.icmp_type) &&
          passes_tests(rule.icmp_code_tests, packet.icmp_code) &&

@@ -1,7 +1,10 @@
 #include "rule_set.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
+
+#include <xxhash.h>
 
 #include "rule_conditions.h"
 
@@ -37,6 +40,7 @@ RuleSet::RuleSet(std::vector<Rule> rules, const std::vector<Prefix>& subscriber_
     if (!rule.sections.empty()) buffer_index_.add_rule(rule, index);
   }
   index_stream_rules();
+  index_verdict_rules();
   for (const RuleProtocol protocol : kProtocols)
     add_payload_groups(protocol, /*has_http_rules=*/false);
   add_payload_groups(RuleProtocol::kTcp, /*has_http_rules=*/true);
@@ -76,6 +80,33 @@ void RuleSet::index_stream_rules() {
   }
   stream_rule_indexes_ = KeyIndex(std::move(stream_rules));
   polled_stages_ = KeyIndex(std::move(polled_stages));
+}
+
+void RuleSet::index_verdict_rules() {
+  std::map<const NumberSet*, std::uint64_t> set_hashes;  // Many rules share a set.
+  std::vector<std::uint64_t> hashes;
+  std::vector<KeyIndex::Entry> drop_rules;
+  for (std::uint32_t index = 0; index < rules_.size(); ++index) {
+    const Rule& rule = rules_[index];
+    if (rule.action == Action::kAlert) continue;
+    if (rule.action == Action::kDrop) drop_rules.push_back({rule.text_hash, index});
+    hashes.push_back(rule.text_hash);
+    for (const NumberSet* set : {rule.source.addresses.get(), rule.source.ports.get(),
+                                 rule.destination.addresses.get(), rule.destination.ports.get()}) {
+      const auto [entry, is_new] = set_hashes.try_emplace(set);
+      if (is_new) {
+        entry->second = XXH3_64bits(set->intervals.data(), std::span(set->intervals).size_bytes());
+      }
+      hashes.push_back(entry->second);
+    }
+  }
+  drop_rule_indexes_ = KeyIndex(std::move(drop_rules));
+  verdict_hash_ = XXH3_64bits(hashes.data(), std::span(hashes).size_bytes());
+}
+
+std::optional<std::uint32_t> RuleSet::find_drop_rule(std::uint64_t text_hash) const {
+  const auto entries = drop_rule_indexes_.find_entries(text_hash);
+  return entries.empty() ? std::nullopt : std::optional(entries[0].value);
 }
 
 void RuleSet::add_payload_groups(RuleProtocol protocol, bool has_http_rules) {

@@ -35,6 +35,11 @@ class RuleSet {
     return entries.empty() ? std::nullopt : std::optional(entries[0].value);
   }
 
+  std::optional<std::uint32_t> find_drop_rule(std::uint64_t text_hash) const;
+
+  // Changes with any `drop` or `pass` rule, and with the values of its variables.
+  std::uint64_t get_verdict_hash() const { return verdict_hash_; }
+
   const Signature* find_signature(std::uint64_t signature_key) const;
 
   // `protocol` is kIp for a packet that is not TCP, UDP or ICMP.
@@ -82,6 +87,7 @@ class RuleSet {
 
   static void compile_groups(NetworkGroups& groups);
   void index_stream_rules();
+  void index_verdict_rules();
   void add_payload_groups(RuleProtocol protocol, bool has_http_rules);
   void add_payload_rule(std::uint32_t index, RuleProtocol protocol, NetworkGroups& groups);
   const AddressSummary& summarize_addresses(const EndpointSet& endpoint);
@@ -97,6 +103,8 @@ class RuleSet {
   BufferIndex buffer_index_;
   KeyIndex stream_rule_indexes_;
   KeyIndex polled_stages_;
+  KeyIndex drop_rule_indexes_;
+  std::uint64_t verdict_hash_ = 0;
   std::unordered_map<std::uint64_t, std::uint32_t> signature_indexes_;
 };
 

@@ -27,6 +27,7 @@ void StreamInspector::deliver(Inspection& inspection, std::string_view bytes, bo
   stream.awaits_message_end = false;
   const bool has_stream_rules = matcher_.select_rules(window) || stream.needs_polling;
   Position resume_position = has_stream_rules ? match_stream(inspection, window) : kUnbounded;
+  const bool must_end_message = has_stream_rules && matcher_.drops_at_message_end();
   const bool is_payload_undecided =
       is_payload && matcher_.match_payload({.bytes = bytes, .begin = position, .is_open = true},
                                            {position, window.get_end()});
@@ -46,6 +47,8 @@ void StreamInspector::deliver(Inspection& inspection, std::string_view bytes, bo
   stream.last_segment_size = std::min<std::size_t>(bytes.size(), UINT16_MAX);
   stream.last_segment_hash = hash_segment(bytes.substr(bytes.size() - stream.last_segment_size));
   stream.set_next_position(window.get_end());
+  // A drop rule cannot wait for the reply: the receiver would have the whole message by then.
+  if (must_end_message) finish_message(inspection);
 }
 
 void StreamInspector::finish_message(Inspection& inspection) {

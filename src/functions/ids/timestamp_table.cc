@@ -39,6 +39,10 @@ TimestampAge TimestampTable::update_row(const Inspection& inspection) {
       flow.has_timestamp_row ? timestamps_.find(packet.flow) : timestamps_.insert(packet.flow);
   flow.has_timestamp_row = true;
   std::uint32_t& recent = (*row)[static_cast<int>(packet.direction)];
+  if ((flow.obsolete_timestamp_mask & get_direction_bit(packet.direction)) != 0) {
+    flow.obsolete_timestamp_mask ^= get_direction_bit(packet.direction);
+    recent = 0;
+  }
   const std::uint32_t timestamp = load_big_endian32(option);
   const auto age = static_cast<std::int32_t>(recent - timestamp);
   if (age > 0 && recent != 0 && flow.is_established &&

@@ -102,18 +102,57 @@ TEST(IdsMessageEndTest, ABoundedNegationAlertsOnceItsBytesHaveArrived) {
   EXPECT_EQ(detector.take_alerts(), kOneAlert);
 }
 
-TEST(IdsMessageEndTest, TheAlertNamesTheSenderAndADropRuleStopsTheReply) {
-  Detector detector(R"(drop tcp any any -> any 80 (content:".exe"; endswith; sid:1;))");
+TEST(IdsMessageEndTest, ADropRuleStopsTheSegmentThatCouldEndItsMessage) {
+  for (const std::string options :
+       {R"(content:"a.exe"; endswith;)", R"(content:"run"; pcre:"/\.exe$/";)",
+        R"(content:"a.exe"; content:!"signed";)", R"(content:"a.exe"; isdataat:!1,relative;)"}) {
+    Detector detector("drop tcp any any -> any 80 (" + options + " sid:1;)");
+    Connection connection = open_connection(detector);
+    EXPECT_TRUE(detector.send(connection.make_next_segment(kOut, "run a.e")).is_forwarded);
+    EXPECT_EQ(detector.send(connection.make_next_segment(kOut, "xe")).drop_reason, "drop_rule")
+        << options;
+    EXPECT_EQ(detector.take_alerts(), kOneAlert);
+    Connection other = open_connection(detector, {kClient.address, 1});
+    EXPECT_TRUE(detector.send(other.make_next_segment(kOut, "run a.exe signed")).is_forwarded);
+  }
+}
+
+TEST(IdsMessageEndTest, APassRuleOnTheSameMessageEndCancelsTheDrop) {
+  Detector detector(R"(drop tcp any any -> any 80 (content:".exe"; endswith; sid:1;)
+                       pass tcp any any -> any 80 (content:"good.exe"; endswith; sid:2;))");
   Connection connection = open_connection(detector);
-  EXPECT_TRUE(detector.send(connection.make_next_segment(kOut, "a.exe")).is_forwarded);
-  EXPECT_EQ(detector.send(connection.make_next_segment(kIn, "MZ")).drop_reason, "drop_rule");
+  EXPECT_TRUE(detector.send(connection.make_next_segment(kOut, "run good.exe")).is_forwarded);
+}
+
+TEST(IdsMessageEndTest, ADropOfBytesThatHaveBeenForwardedIsReportedAsAllowed) {
+  for (const bool is_closed : {true, false}) {
+    Detector detector(
+        R"(drop http any any -> any 80 (http.request_body; content:"x"; endswith; sid:1;))");
+    Connection connection = open_connection(detector);
+    connection.write(detector, kOut, "POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\nx");
+    if (is_closed) {
+      EXPECT_FALSE(
+          detector.send(connection.make_next_segment(kOut, "", kTcpFin | kTcpAck)).is_forwarded);
+    }
+    detector.advance_time(std::chrono::hours(3));
+    const std::vector<Json> alerts = detector.take_events_of("alert");
+    ASSERT_EQ(alerts.size(), 1);
+    EXPECT_EQ(alerts[0]["alert"]["action"], "allowed");
+  }
+}
+
+TEST(IdsMessageEndTest, TheAlertAtAReplyNamesTheSender) {
+  Detector detector(make_rule("tcp", R"(content:".exe"; endswith;)"));
+  Connection connection = open_connection(detector);
+  connection.write(detector, kOut, "a.exe");
+  connection.write(detector, kIn, "MZ");
   const std::vector<Json> alerts = detector.take_events_of("alert");
   ASSERT_EQ(alerts.size(), 1);
   EXPECT_EQ(alerts[0]["src_port"], kClient.port);
 }
 
 TEST(IdsMessageEndTest, AResetOrTheFlowTimeoutEndsAMessage) {
-  Detector detector(R"(drop tcp any any -> any any (content:".exe"; endswith; sid:1;))"
+  Detector detector(R"(alert tcp any any -> any any (content:".exe"; endswith; sid:1;))"
                     "\n" +
                     make_rule("tcp",
                               std::string(kSuffixOptions) +

@@ -1,0 +1,77 @@
+#include "unacknowledged_bytes.h"
+
+#include "stage_search.h"
+
+namespace chainkeeper::ids {
+
+// The copies are the held bytes of a second owner, which has a quota of its own.
+template <typename Use>
+void UnacknowledgedBytes::use_copies(const FlowKey& key, Flow& flow, Direction direction, Use use) {
+  constexpr unsigned kFirstSlot = get_blob_slot(BlobKind::kHeldRanges, Direction::kOutbound);
+  Allocation allocation{.id = flow.allocation.id | Allocation::kSecondIdBit,
+                        .is_inbound_pool = flow.allocation.is_inbound_pool,
+                        .blob_mask = std::uint64_t{flow.unacknowledged_mask} << kFirstSlot};
+  const BufferOwner owner{key, allocation, direction, Resource::kUnacknowledgedBytes};
+  buffers_.load(owner, BlobKind::kHeldRanges, ranges_.intervals);
+  use(owner);
+  flow.unacknowledged_mask = allocation.blob_mask >> kFirstSlot;
+}
+
+template <typename Use>
+bool UnacknowledgedBytes::test_payload(const Inspection& inspection, Range range, Use use) {
+  const Packet& packet = inspection.packet;
+  const std::uint32_t sequence = get_payload_sequence(packet);
+  const Window segment{.bytes = get_text(packet.payload),
+                       .begin = inspection.get_stream().get_position(sequence)};
+  range = range.intersect({segment.begin, segment.get_end()});
+  bool result = false;
+  if (range.is_empty()) return result;
+  use_copies(packet.flow, inspection.flow, packet.direction, [&](const BufferOwner& owner) {
+    result = use(owner, unwrap_sequence(sequence) + range.begin - segment.begin,
+                 segment.get_bytes(range));
+  });
+  return result;
+}
+
+bool UnacknowledgedBytes::conflicts_with_segment(const Inspection& inspection, Range range) {
+  return test_payload(inspection, range, [&](const auto& owner, Position begin, auto bytes) {
+    return buffers_.conflicts_with_held(owner, ranges_, begin, bytes);
+  });
+}
+
+bool UnacknowledgedBytes::add_segment(const Inspection& inspection, Range range) {
+  return !test_payload(inspection, range, [&](const auto& owner, Position begin, auto bytes) {
+    return !buffers_.hold(owner, ranges_, begin, bytes);
+  });
+}
+
+void UnacknowledgedBytes::release_acknowledged(const Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  const Direction direction = reverse_direction(packet.direction);
+  if ((inspection.flow.unacknowledged_mask & get_direction_bit(direction)) == 0 ||
+      (packet.tcp_flags & (kTcpAck | kTcpRst)) != kTcpAck) {
+    return;
+  }
+  use_copies(packet.flow, inspection.flow, direction, [&](const BufferOwner& owner) {
+    // An acknowledgement far beyond the sent bytes is of another connection.
+    const Position position = unwrap_sequence(packet.tcp_acknowledgement);
+    if (position <= ranges_.intervals.back().end + kMaxUnseenBytes) {
+      buffers_.release_held(owner, ranges_, position);
+    }
+  });
+}
+
+void UnacknowledgedBytes::erase_stream(const FlowKey& key, Flow& flow, Direction direction) {
+  if ((flow.unacknowledged_mask & get_direction_bit(direction)) == 0) return;
+  use_copies(key, flow, direction,
+             [&](const BufferOwner& owner) { buffers_.release_held(owner, ranges_, kUnbounded); });
+}
+
+Position UnacknowledgedBytes::unwrap_sequence(std::uint32_t sequence) const {
+  // The first range leaves room for any earlier ones.
+  if (ranges_.is_empty()) return (Position{1} << 48U) + sequence;
+  const Position base = ranges_.intervals[0].begin;
+  return base + static_cast<std::int32_t>(sequence - static_cast<std::uint32_t>(base));
+}
+
+}  // namespace chainkeeper::ids

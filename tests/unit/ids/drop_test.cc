@@ -1,0 +1,173 @@
+// What a drop rule has stopped stays stopped, for as long as the rule exists.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "drop_fixture.h"
+
+namespace chainkeeper::ids_testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(IdsDropTest, OnlyTheFirstBytesForAPositionPass) {
+  Detector detector(kDropRules);
+  const Connection connection = open_connection(detector);
+  const auto make_part = [&](const std::string& request, std::size_t begin, std::size_t end) {
+    return connection.make_segment(kOut, static_cast<std::int64_t>(begin),
+                                   request.substr(begin, end - begin));
+  };
+  // The first two are lost behind the detector. The sender may cut their bytes anew.
+  EXPECT_EQ(
+      trace_packets(detector, {make_part(kGoodRequest, 0, 12), make_part(kGoodRequest, 12, 99),
+                               make_part(kEvilRequest, 0, 5), make_part(kEvilRequest, 5, 6),
+                               make_part(kEvilRequest, 3, 20), make_part(kGoodRequest, 3, 20)}),
+      "...dd.");
+  EXPECT_EQ(detector.sum_counter("overlap_conflicts"), 2);
+}
+
+TEST(IdsDropTest, HonestRetransmissionsPassAndAcknowledgementsFreeTheCopies) {
+  for (unsigned seed = 0; seed < 30; ++seed) {
+    std::mt19937 random(seed);
+    Detector detector(kDropRules);
+    Connection connection{.initial_sequences = {1000, 0xffffff00U - 1000 * seed}};
+    connection.open(detector);
+    std::string bytes(30000, '\0');
+    for (char& byte : bytes) byte = static_cast<char>(random());
+    std::int64_t& acknowledged = connection.sent_byte_counts[static_cast<int>(kIn)];
+    std::vector<bool> has_arrived(bytes.size() + 1);
+    while (acknowledged < std::ssize(bytes)) {
+      const std::int64_t begin = std::clamp<std::int64_t>(
+          acknowledged + static_cast<int>(random() % 3000) - 1500, 0, std::ssize(bytes) - 1);
+      const std::string payload = bytes.substr(begin, 1 + random() % 1400);
+      ASSERT_TRUE(detector.send(connection.make_segment(kIn, begin, payload)).is_forwarded) << seed;
+      if (random() % 4 != 0) std::fill_n(has_arrived.begin() + begin, payload.size(), true);
+      while (has_arrived[acknowledged]) ++acknowledged;
+      detector.send(connection.make_segment(kOut, 0, ""));
+    }
+    // A keepalive with a garbage byte.
+    EXPECT_TRUE(detector.send(connection.make_segment(kIn, acknowledged - 1, "?")).is_forwarded);
+    EXPECT_EQ(detector.count_rows("ids", "pages"), 0) << seed;
+    EXPECT_EQ(detector.sum_counter("overlap_conflicts"), 0) << seed;
+  }
+}
+
+TEST(IdsDropTest, BlockedFlowsKeepNoBuffers) {
+  Detector detector(kDropRules);
+  Connection connection = open_connection(detector);
+  EXPECT_EQ(download_malware(detector, connection, 90000), "drop_rule");
+  EXPECT_EQ(detector.count_buffer_rows(), 0);
+}
+
+TEST(IdsDropTest, TheNextFlowIsInspectedAfterAnyMixOfDeadOnes) {
+  for (const bool has_one_subscriber : {true, false}) {
+    std::mt19937 random(1);
+    Detector detector(kDropRules, {.settings = "max_buffer_bytes_per_host = '1MiB'\n"
+                                               "max_buffer_bytes = '4MiB'",
+                                   .partition_count = 1});
+    for (std::uint16_t index = 1; index <= 60; ++index) {
+      const Endpoint client =
+          make_endpoint(fmt::format("100.64.0.{}", has_one_subscriber ? 1 : index), index);
+      Connection connection = open_connection(detector, client);
+      connection.write(detector, kOut, kGoodRequest);
+      connection.write(detector, kIn, kResponseHead + std::string(90000, 'x'));
+      const unsigned ending = random() % 4;  // 3 abandons the connection.
+      if (ending == 0) connection.write(detector, kIn, "MALWARE");
+      if (ending == 1) detector.send(connection.make_segment(kOut, 5000, "", kTcpRst));
+      if (ending == 2) {
+        detector.send(connection.make_next_segment(kOut, "", kTcpRst));
+        connection.write(detector, kIn, "in flight");
+      }
+      if (index % 20 != 0) continue;
+      detector.advance_time(6s);
+      Connection next =
+          open_connection(detector, {client.address, static_cast<std::uint16_t>(1000 + index)});
+      EXPECT_EQ(download_malware(detector, next, 90000), "drop_rule") << index;
+    }
+    detector.advance_time(3h);
+    EXPECT_EQ(detector.count_expiring_rows(), 0);
+  }
+}
+
+TEST(IdsDropTest, AFlowThatHasLostItsBuffersIsAtALimit) {
+  Detector detector(kDropRules, {"max_buffer_bytes_per_host = '256KiB'\nlimit_action = 'drop'"});
+  std::vector<Connection> connections;
+  for (std::uint16_t port = 1; port <= 3; ++port) {
+    Connection& connection =
+        connections.emplace_back(open_connection(detector, {kClient.address, port}));
+    connection.write(detector, kOut, kGoodRequest);
+    connection.write(detector, kIn, kResponseHead + std::string(90000, 'x') + "MALW");
+    detector.send(connection.make_next_segment(kOut, ""));
+    detector.advance_time(2s);
+  }
+  EXPECT_EQ(trace_packets(detector, {connections[0].make_next_segment(kIn, "ARE"),
+                                     connections[2].make_next_segment(kIn, "ARE")}),
+            "dD");
+}
+
+TEST(IdsDropTest, ACopyOfTheDroppedFragmentIsDroppedToo) {
+  const std::string payload = std::string(1500, 'x') + "ATTACK";
+  for (const std::string options : {"", "detection_filter:track by_rule, count 1, seconds 99;"}) {
+    Detector detector(R"(drop ip any any -> any any (content:"ATTACK"; )" + options + "sid:1;)");
+    detector.send_udp(payload, {kClient.address, 1});
+    std::uint32_t ip_id = 0;
+    for (const HarnessInput& datagram :
+         {make_datagram(payload), make_datagram(payload, kIn, kClientV6, kServerV6),
+          open_connection(detector).make_segment(kOut, 0, payload)}) {
+      for (const std::size_t last : {1, 0}) {
+        const std::vector<PacketBytes> fragments = fragment_packet(datagram.bytes, 1200, ++ip_id);
+        // A blocked flow loses its first fragment, and then needs no further drop.
+        if (!detector.send_packet(datagram.direction, fragments[1 - last]).is_forwarded) continue;
+        for (const Duration delay : {0s, 0s, 10s}) {
+          detector.advance_time(delay);
+          EXPECT_FALSE(detector.send_packet(datagram.direction, fragments[last]).is_forwarded)
+              << options << ip_id;
+        }
+      }
+    }
+    detector.advance_time(3h);
+    EXPECT_EQ(detector.count_expiring_rows(), 0);
+  }
+}
+
+TEST(IdsDropTest, ABlockEndsWithItsRule) {
+  const std::string address_rule = "drop ip any any -> 203.0.113.9 any (sid:1;)\n";
+  const std::string other_rule = "drop ip any any -> 203.0.113.1 any (sid:2;)\n";
+  const std::vector<std::pair<std::string, bool>> cases{
+      {other_rule, true},
+      {address_rule + "pass ip any any -> 203.0.113.9 any (sid:3;)", true},
+      {address_rule + other_rule, false},
+      {"drop ip any any -> 203.0.113.0/24 any (sid:1; rev:2;)", false}};
+  for (const auto& [new_rules, is_forwarded] : cases) {
+    Detector detector(address_rule);
+    const Connection connection;
+    EXPECT_EQ(trace_packets(detector, {make_datagram("x"), make_datagram("x"),
+                                       connection.make_segment(kOut, -1, "", kTcpSyn)}),
+              "DdD");
+    detector.reload_rules(new_rules);
+    EXPECT_EQ(trace_packets(detector, {make_datagram("x", kIn), make_datagram("x"),
+                                       connection.make_segment(kOut, -1, "", kTcpSyn)}),
+              is_forwarded ? "..." : "ddd")
+        << new_rules;
+    detector.advance_time(3h);
+    EXPECT_EQ(detector.count_rows("ids", "blocking_rules"), 0);
+  }
+}
+
+TEST(IdsDropTest, OnlyAConnectionlessFlowOutlivesTheBlockOfItsPayload) {
+  const std::string dns_rule = R"(drop udp any any -> any any (dns.query; content:"evil"; sid:9;))";
+  Detector detector(kDropRules + dns_rule);
+  const Endpoint resolver{kServer.address, 53};
+  const std::string query("\0\1\1\0\0\1\0\0\0\0\0\0\4evil\0\0\1\0\1", 22);
+  const Connection connection = open_connection(detector);
+  const std::vector packets{make_datagram(query, kOut, kClient, resolver),
+                            connection.make_segment(kOut, 0, "ATTACK")};
+  EXPECT_EQ(trace_packets(detector, packets), "DD");
+  detector.reload_rules(dns_rule);
+  EXPECT_EQ(trace_packets(detector, packets), "dd");
+  detector.reload_rules("");
+  EXPECT_EQ(trace_packets(detector, packets), ".d");
+}
+
+}  // namespace
+}  // namespace chainkeeper::ids_testing
