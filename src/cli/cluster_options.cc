@@ -3,9 +3,12 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <map>
+#include <mutex>
 
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "launcher/local_credentials.h"
 
@@ -38,18 +41,37 @@ EtcdTlsFiles get_tls_files(const EtcdTlsFiles& flags) {
   throw InputError("--etcd-cert-file and --etcd-key-file need each other");
 }
 
-EtcdEndpoint parse_etcd_endpoint(std::string_view text, const EtcdTlsFiles& files) {
+bool is_host_and_port(std::string_view authority) {
+  const std::size_t colon = authority.rfind(':');
+  return colon != std::string_view::npos && colon > 0 &&
+         authority.substr(0, colon).find_first_of("/:[ ") == std::string_view::npos &&
+         resolve_socket_address(fmt::format("0.0.0.0{}", authority.substr(colon)));
+}
+
+// A process keeps the last address of a name that stops resolving, and warns once per name.
+std::optional<SocketAddress> resolve_etcd_address(std::string_view authority) {
+  static std::mutex mutex;
+  static std::map<std::string, std::optional<SocketAddress>> last_addresses;
+  const std::optional<SocketAddress> address = resolve_socket_address(authority);
+  const std::scoped_lock lock(mutex);
+  const auto [last, is_new] = last_addresses.try_emplace(std::string(authority));
+  if (!address && is_new) spdlog::warn("--etcd: {} has no IPv4 address, and is skipped", authority);
+  if (address) last->second = address;
+  return last->second;
+}
+
+// Returns nothing if the host's name does not resolve.
+std::optional<EtcdEndpoint> parse_etcd_endpoint(std::string_view text, const EtcdTlsFiles& files) {
   std::string_view authority = text.substr(0, text.size() - (text.ends_with('/') ? 1 : 0));
   const bool uses_tls = authority.starts_with("https://");
   if (uses_tls || authority.starts_with("http://"))
     authority.remove_prefix(authority.find('/') + 2);
-  const auto address = authority.find('/') == std::string_view::npos
-                           ? resolve_socket_address(authority)
-                           : std::nullopt;
-  if (!address) {
+  if (!is_host_and_port(authority)) {
     throw InputError(fmt::format(
         "--etcd: \"{}\" is not [http:// or https://]HOST:PORT with an IPv4 host", text));
   }
+  const std::optional<SocketAddress> address = resolve_etcd_address(authority);
+  if (!address) return std::nullopt;
   if (const auto directory = find_credentials_directory(*address)) {
     return adopt_credentials(*directory, *address);
   }
@@ -110,9 +132,12 @@ EtcdEndpoints get_etcd_endpoints(const ClusterOptions& options) {
   EtcdEndpoints endpoints;
   for (const std::string& list : get_etcd_lists(options)) {
     for (const std::string& text : std::vector<std::string>(absl::StrSplit(list, ','))) {
-      endpoints.push_back(parse_etcd_endpoint(text, get_tls_files(options.etcd_tls)));
+      if (auto endpoint = parse_etcd_endpoint(text, get_tls_files(options.etcd_tls))) {
+        endpoints.push_back(std::move(*endpoint));
+      }
     }
   }
+  if (endpoints.empty()) throw InputError("--etcd: no endpoint has an IPv4 address");
   return endpoints;
 }
 

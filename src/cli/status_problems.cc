@@ -53,6 +53,10 @@ class ProblemList {
     add_affected_subscribers();
     add_failed_links();
     add_unreported_nodes();
+    if (!status_.has_elected_controller) {
+      problems_.emplace_back(
+          "the controller is cut off from etcd, and no other is elected; changes must wait");
+    }
     add_gateway_problems();
     add_group_problem([](auto& group) { return group.health == GroupHealth::kDegraded; },
                       fmt::format("fewer than {} replicas. A spare or restarted store node "
@@ -225,14 +229,10 @@ std::vector<std::uint32_t> list_stopped_partitions(const ClusterStatus& status) 
   std::vector<std::uint32_t> partitions;
   for (const GroupStatus& group : status.groups) {
     if (!group.group.is_partition()) continue;
-    bool is_stopped = has_lost_shard || is_paused(status.pause_revision) || is_stalled(group) ||
-                      is_lost(group) ||
-                      (group.health == GroupHealth::kLeaderless &&
-                       group.leaderless_duration >= kMinOutageDuration) ||
-                      (group.partition && !group.partition->alarm.empty());
-    for (std::size_t segment = 0; segment < status.segments.size(); ++segment) {
-      is_stopped |= has_no_instance(group, segment);
-    }
+    const bool is_stopped =
+        has_lost_shard || is_paused(status.pause_revision) || is_stalled(group) || is_lost(group) ||
+        (group.outage_duration >= kMinOutageDuration && group.health != GroupHealth::kUnreported) ||
+        (group.partition && !group.partition->alarm.empty());
     if (is_stopped) partitions.push_back(group.group.index);
   }
   return partitions;

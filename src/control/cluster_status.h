@@ -67,8 +67,9 @@ struct GroupStatus {
   bool is_flushed =
       false;  // Its leader is at the cluster's pause revision, with nothing in flight.
   Duration stall_duration{};  // For which traffic has waited without any progress.
-  // For which no leader has reported. A transfer or an election leaves a short gap in the reports.
-  Duration leaderless_duration{};
+  // For which reports have shown no leader, or a segment without an active instance. A planned
+  // transfer leaves such a gap too. The maximum if the controller has never seen the group run.
+  Duration outage_duration{};
   // Only for a lost group: what `recover` would restart it from.
   bool has_survivor = false;
   bool is_survivor_replaced = false;  // See ClusterSpec::replaced_stores.
@@ -104,6 +105,7 @@ struct ClusterStatus {
   std::set<std::string> state_directories;  // Those that may hold a set of the current pause.
   TableLayouts table_layouts;
   ProgramVersion controller_version;
+  bool has_elected_controller = true;  // Otherwise the one that answers has lost its lease.
   std::vector<LinkStatus> failed_links;
   std::set<NodeId> unreported_nodes;  // Dead to the controller, but heard by other nodes.
 

@@ -31,7 +31,7 @@ struct GroupView {
   // membership change those of the new voters can still show them as empty.
   bool had_recent_quorum = false;
   MonotonicTime last_leader_time;  // Set by the controller: the last report of any leader.
-  Duration leaderless_duration{};  // Set by the controller.
+  Duration outage_duration{};      // Set by the controller. As in GroupStatus.
   std::vector<WaitingClient> waiting_clients;
   Duration stall_duration{};  // The longest that its leader or a client reports.
 

@@ -115,6 +115,15 @@ bool publish_functions(const ClusterView& view, CommandSender& sender) {
   return is_published;
 }
 
+bool can_serve_packets(const GroupView& group) {
+  if (!group.group.is_partition()) return group.leader.report != nullptr;
+  const PartitionReport* report = group.find_partition_report();
+  return report != nullptr &&
+         std::ranges::none_of(report->segments, [](const SegmentReport& segment) {
+           return segment.is_in_chain && segment.active_instance.is_empty();
+         });
+}
+
 PauseRevision get_latest_pause_revision(const ClusterView& view) {
   PauseRevision revision = 0;
   for (const GroupView& group : view.groups) {
@@ -269,16 +278,16 @@ void Controller::limit_reports() {
 void Controller::add_group_histories(ClusterView& view, MonotonicTime now) {
   for (GroupView& group : view.groups) {
     GroupHistory& history =
-        group_histories_.try_emplace(group.group, GroupHistory{now, now}).first->second;
+        group_histories_.try_emplace(group.group, GroupHistory{now}).first->second;
     if (group.leader.report != nullptr || group.has_quorum()) history.quorum_time = now;
-    if (group.leader.report != nullptr) history.led_time = now;
+    if (can_serve_packets(group)) history.service_time = now;
     // A leader that returns from a pause can report once before it notices that it is alone.
     if (group.leader.report != nullptr && group.has_quorum()) {
       history.last_leader_time = registry_.find_live_node(group.leader.node)->report_time;
     }
     group.had_recent_quorum = now < history.quorum_time + options_.node_timeout;
     group.last_leader_time = history.last_leader_time;
-    group.leaderless_duration = now - history.led_time;
+    group.outage_duration = history.service_time ? now - *history.service_time : Duration::max();
   }
 }
 
@@ -307,15 +316,15 @@ void Controller::poll_unreported_nodes(const ClusterView& view) {
 
 // Returns false while the store nodes show that spec_ is not the one to act on.
 bool Controller::review_spec(MonotonicTime now) {
-  auto [is_current, replacement] =
+  const auto [is_current, replacement] =
       spec_recovery_.review_spec(spec_, registry_, now >= settling_end_, sender_, now);
-  if (replacement && !unsaved_spec_) {
+  if (replacement != nullptr && !unsaved_spec_) {
     spdlog::warn("etcd lacks revision {} of cluster {:016x}; restoring it from the store nodes",
                  format_revision(replacement->revision), replacement->layout.cluster_id);
     planner_.reset();
     is_spec_confirmed_ = false;
     has_started_epoch_ = false;
-    save_spec(std::move(*replacement));
+    save_spec(*replacement);
   }
   return is_current;
 }

@@ -72,9 +72,9 @@ class Controller final : public Node {
   };
 
   struct GroupHistory {
-    MonotonicTime quorum_time;       // The last round in which it showed a quorum.
-    MonotonicTime led_time;          // The last round in which it showed a leader.
-    MonotonicTime last_leader_time;  // As in GroupView.
+    MonotonicTime quorum_time;                  // The last round in which it showed a quorum.
+    std::optional<MonotonicTime> service_time;  // The last round in which it could serve packets.
+    MonotonicTime last_leader_time;             // As in GroupView.
   };
 
   void reset_election_state();

@@ -14,6 +14,8 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kReplyTimeout = 2s;
+// That controller is usually dead, and its successor about to be elected.
+constexpr Duration kLastControllerTimeout = 500ms;
 constexpr Duration kWarningDelay = 8s;
 
 // Short waits finish quickly, and long ones put little load on the controller.
@@ -67,6 +69,13 @@ ClusterStatus ControllerClient::wait_for_status(
   }
 }
 
+ClusterStatus ControllerClient::fetch_status_of_acting_controller() {
+  accepts_last_controller_ = true;
+  ClusterStatus status = fetch_status();
+  accepts_last_controller_ = false;
+  return status;
+}
+
 ControlReply ControllerClient::call_controller(const OperatorRequest& request) {
   const ControlRequest message{++last_request_id_, request};
   const MonotonicTime start_time = get_monotonic_time();
@@ -94,19 +103,38 @@ ControlReply ControllerClient::attempt_call(const ControlRequest& request) {
       });
       controller_ = decode_etcd_value<NodeId>(entry).value_or(NodeId{});
     }
+    if (controller_.is_empty() && accepts_last_controller_) {
+      if (auto reply = call_last_controller(request)) return std::move(*reply);
+    }
   } catch (const EtcdError& error) {
     return {.code = ReplyCode::kUnavailable, .reason = error.what()};
   }
   if (controller_.is_empty()) {
     return {.code = ReplyCode::kUnavailable, .reason = "no controller is running"};
   }
-  std::optional<ControlReply> reply = exchange_messages<ControlReply>(
-      transport_, controller_, request, kReplyTimeout,
-      [&](const ControlReply& received) { return received.request_id == request.request_id; });
+  std::optional<ControlReply> reply = exchange_request(controller_, request, kReplyTimeout);
   if (reply) return std::move(*reply);
   return {.code = ReplyCode::kUnavailable,
           .reason =
               fmt::format("the controller at {} does not answer", to_string(controller_.address))};
+}
+
+std::optional<ControlReply> ControllerClient::call_last_controller(const ControlRequest& request) {
+  const auto controller = decode_etcd_value<NodeId>(etcd_.read_key(kLastControllerKey));
+  if (!controller) return std::nullopt;
+  std::optional<ControlReply> reply =
+      exchange_request(*controller, request, kLastControllerTimeout);
+  if (!reply || !reply->status) return std::nullopt;
+  reply->status->has_elected_controller = false;
+  return reply;
+}
+
+std::optional<ControlReply> ControllerClient::exchange_request(const NodeId& controller,
+                                                               const ControlRequest& request,
+                                                               Duration timeout) {
+  return exchange_messages<ControlReply>(
+      transport_, controller, request, timeout,
+      [&](const ControlReply& received) { return received.request_id == request.request_id; });
 }
 
 }  // namespace chainkeeper

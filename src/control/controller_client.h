@@ -74,6 +74,9 @@ class ControllerClient {
 
   ClusterStatus fetch_status() { return *call_controller(StatusRequest{}).status; }
 
+  // While no controller is elected, also accepts the answer of the one that was elected last.
+  ClusterStatus fetch_status_of_acting_controller();
+
   // Returns the first status for which `is_done` holds. `goal` completes "timed out before".
   ClusterStatus wait_for_status(const std::function<bool(const ClusterStatus&)>& is_done,
                                 std::string_view goal);
@@ -81,12 +84,16 @@ class ControllerClient {
  private:
   ControlReply call_controller(const OperatorRequest& request);
   ControlReply attempt_call(const ControlRequest& request);
+  std::optional<ControlReply> call_last_controller(const ControlRequest& request);
+  std::optional<ControlReply> exchange_request(const NodeId& controller,
+                                               const ControlRequest& request, Duration timeout);
 
   EtcdClient etcd_;
   SocketTransport transport_;
   MonotonicTime deadline_;
   std::function<void()> check_progress_;
   NodeId controller_;
+  bool accepts_last_controller_ = false;
   std::uint64_t last_request_id_ = 0;
 };
 

@@ -12,6 +12,7 @@
 #include "base/invariant.h"
 #include "chainkeeper/address.h"
 #include "chainkeeper/config.h"
+#include "net/socket_transport.h"
 
 namespace chainkeeper {
 namespace {
@@ -72,13 +73,13 @@ std::string describe_failure(httplib::Error error) {
   }
 }
 
-// etcd is silent on an idle watch for minutes. The probes end a connection within 3 s of a cut,
+// etcd is silent on an idle watch for minutes. The probes end a connection within 2 s of a cut,
 // before the backoff of etcd's retransmissions grows long. They cost the etcd process nothing.
 void enable_keepalive_probes(socket_t socket) {
   for (const auto [level, option, value] : {std::array<int, 3>{SOL_SOCKET, SO_KEEPALIVE, 1},
                                             {IPPROTO_TCP, TCP_KEEPIDLE, 1},
                                             {IPPROTO_TCP, TCP_KEEPINTVL, 1},
-                                            {IPPROTO_TCP, TCP_KEEPCNT, 2}}) {
+                                            {IPPROTO_TCP, TCP_KEEPCNT, 1}}) {
     setsockopt(socket, level, option, &value, sizeof(value));
   }
 }
@@ -120,9 +121,12 @@ struct EtcdClient::State {
     return *connections[index];
   }
 
+  void select_next_endpoint() { index = (index + 1) % endpoints.size(); }
+
   template <typename Error = EtcdError>
   [[noreturn]] void fail(std::string_view cause) {
-    const std::size_t failed_index = std::exchange(index, (index + 1) % endpoints.size());
+    const std::size_t failed_index = index;
+    select_next_endpoint();
     throw Error(fmt::format("etcd at {}: {}", to_string(endpoints[failed_index].address), cause));
   }
 
@@ -235,9 +239,11 @@ void EtcdClient::watch_key(const std::string& key, std::int64_t store_revision,
   // Makes a member end the watch if it is cut off from its leader, and so would miss events.
   request.set_header("Grpc-Metadata-hasleader", "true");
   bool is_created = false;
+  MonotonicTime receive_time;
   std::string received;
   // Each line is a reply. An error or a cancellation leaves the connection open.
   request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
+    receive_time = get_monotonic_time();
     received.append(data, size);
     for (std::size_t end = 0; (end = received.find('\n')) != std::string::npos;) {
       const Json line = Json::parse(received.substr(0, end), nullptr, /*allow_exceptions=*/false);
@@ -252,6 +258,8 @@ void EtcdClient::watch_key(const std::string& key, std::int64_t store_revision,
   };
   state_->get_connection(idle_timeout).send(request);
   if (!is_created) state_->fail("it did not start a watch");
+  // The member has ended the watch or is unreachable. A new connection to it could take a timeout.
+  if (get_monotonic_time() - receive_time < idle_timeout - 10ms) state_->select_next_endpoint();
 }
 
 void EtcdClient::cancel_request() {

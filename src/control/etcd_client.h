@@ -89,6 +89,7 @@ class EtcdClient {
 
   // Passes each value that `key` gets after `store_revision` to `handle_entry`; a deletion is no
   // value. Returns after `idle_timeout` without one, or once etcd or the connection ends the watch.
+  // The latter counts as a failure of the endpoint.
   void watch_key(const std::string& key, std::int64_t store_revision, Duration idle_timeout,
                  const std::function<void(const EtcdEntry&)>& handle_entry);
 

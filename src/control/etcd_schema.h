@@ -13,6 +13,8 @@ namespace chainkeeper {
 
 // The NodeId of the elected controller, under its lease.
 inline constexpr const char* kControllerKey = "/chainkeeper/controller";
+// The same without a lease. That controller keeps acting while it is cut off from etcd.
+inline constexpr const char* kLastControllerKey = "/chainkeeper/last_controller";
 // compute_key_fingerprint() of the controller that was elected last.
 inline constexpr const char* kFingerprintKey = "/chainkeeper/key_fingerprint";
 // The ClusterSpec, with empty bundles.

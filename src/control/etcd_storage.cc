@@ -86,6 +86,7 @@ void EtcdStorage::maintain_election() {
     if (election_mod_revision_ != 0) election_mod_revision_ = -1;
     etcd_.commit_transaction({.expected_mod_revisions = {{kControllerKey, 0}},
                               .puts = {{kControllerKey, encode_etcd_value(id_), lease_},
+                                       {kLastControllerKey, encode_etcd_value(id_)},
                                        {kFingerprintKey, compute_key_fingerprint()}}});
     holder = etcd_.read_key(kControllerKey);
   }

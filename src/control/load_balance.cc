@@ -17,8 +17,11 @@ constexpr std::size_t kBinsPerExchange = 4;
 class ExchangeFinder {
  public:
   ExchangeFinder(const LoadModel& model, std::span<const LoadWindow> windows,
-                 const MoveCostFunction& get_move_cost)
-      : slownesses_(model.slownesses), get_move_cost_(get_move_cost), items_(slownesses_.size()) {
+                 const MoveCostFunction& get_move_cost, std::size_t set_size)
+      : slownesses_(model.slownesses),
+        get_move_cost_(get_move_cost),
+        set_size_(set_size),
+        items_(slownesses_.size()) {
     const std::vector<std::uint32_t>& bins = windows.front().bins;
     for (std::uint32_t item = 0; item < bins.size(); ++item) items_[bins[item]].push_back(item);
     for (const LoadWindow& window : windows) {
@@ -84,8 +87,13 @@ class ExchangeFinder {
       const double load = forecast.get_moved_load(exchange);
       const double source = forecast.utilizations[exchange.source_bin];
       const double target = forecast.utilizations[exchange.target_bin];
-      const double peak = std::max(source - load * slownesses_[exchange.source_bin],
-                                   target + load * slownesses_[exchange.target_bin]);
+      double peak = std::max(source - load * slownesses_[exchange.source_bin],
+                             target + load * slownesses_[exchange.target_bin]);
+      if (const std::size_t set = exchange.target_bin / set_size_;
+          set != exchange.source_bin / set_size_) {
+        const auto members = std::span(forecast.utilizations).subspan(set * set_size_, set_size_);
+        peak = std::max(peak, std::ranges::max(members));
+      }
       return 1 - peak / source;
     });
   }
@@ -121,6 +129,7 @@ class ExchangeFinder {
 
   const std::vector<double>& slownesses_;
   const MoveCostFunction& get_move_cost_;
+  std::size_t set_size_;
   std::vector<std::vector<std::uint32_t>> items_;  // By bin: those that have not moved.
   std::vector<Forecast> forecasts_;                // By window.
 };
@@ -128,8 +137,9 @@ class ExchangeFinder {
 }  // namespace
 
 std::vector<Exchange> choose_exchanges(const LoadModel& model, std::span<const LoadWindow> windows,
-                                       const MoveCostFunction& get_move_cost) {
-  return ExchangeFinder(model, windows, get_move_cost).choose_exchanges();
+                                       const MoveCostFunction& get_move_cost,
+                                       std::size_t set_size) {
+  return ExchangeFinder(model, windows, get_move_cost, set_size).choose_exchanges();
 }
 
 }  // namespace chainkeeper

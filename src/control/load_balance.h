@@ -33,8 +33,11 @@ struct Exchange {
 
 // Returns the exchanges of one step. Each relieves an overloaded bin, and `model` predicts that it
 // leaves both bins clearly less busy than that bin was, in each of `windows`, which have the same
-// `bins`. A step is small, and has each item and each target at most once.
+// `bins`. A step is small, and has each item and each target at most once. Each `set_size`
+// consecutive bins replicate each other's items, so an item enters another set only if all of its
+// bins are less busy.
 std::vector<Exchange> choose_exchanges(const LoadModel& model, std::span<const LoadWindow> windows,
-                                       const MoveCostFunction& get_move_cost);
+                                       const MoveCostFunction& get_move_cost,
+                                       std::size_t set_size = 1);
 
 }  // namespace chainkeeper

@@ -62,6 +62,7 @@ bool LoadBalancer::balance_leaders(const ClusterView& view, const StoreTopology&
                               std::ranges::count(slots.first(partition_count), slot) == 0);
     return is_reserved ? std::nullopt : std::optional(placement.get_move_cost(partition, slot));
   };
+  role.set_size = view.spec.replica_count;
   role.move_partition = std::bind_front(&ReplicaPlacement::move_leader, &placement);
   role.count_partitions = [&] { return count_items(nodes, slots.first(partition_count)); };
   return run_step(view, role, placement.weights, is_converged, now);
@@ -110,7 +111,8 @@ bool LoadBalancer::run_step(const ClusterView& view, const Role& role, NodeWeigh
                             view.is_candidate(nodes[role.distribution.bins[partition]]);
     return is_allowed ? role.get_move_cost(partition, bin) : std::nullopt;
   };
-  const std::vector<Exchange> exchanges = choose_exchanges(model, recent_windows, get_move_cost);
+  const std::vector<Exchange> exchanges =
+      choose_exchanges(model, recent_windows, get_move_cost, role.set_size);
   const auto describe_bin = [&](std::uint32_t bin) {
     return fmt::format("{} ({:.0f}% busy, slowness {:.2f})",
                        view.registry.find_live_node(nodes[bin])->report.name,

@@ -30,6 +30,7 @@ class LoadBalancer {
     MoveCostFunction get_move_cost;
     std::function<void(std::uint32_t partition, std::uint32_t bin)> move_partition;
     std::function<NodeWeights()> count_partitions;
+    std::size_t set_size = 1;  // As in choose_exchanges.
   };
 
   bool run_step(const ClusterView& view, const Role& role, NodeWeights& weights, bool is_converged,

@@ -53,7 +53,7 @@ SpecRecovery::Decision SpecRecovery::review_spec(const std::optional<ClusterSpec
   if (spec) {
     const auto copy = copies_.find(spec->layout.cluster_id);
     if (copy != copies_.end() && copy->second.revision > spec->revision)
-      return {false, copy->second};
+      return {false, &copy->second};
     if (copy != copies_.end()) copies_.erase(copy);
     highest_revision = highest_revisions_[spec->layout.cluster_id];
   }
@@ -61,15 +61,17 @@ SpecRecovery::Decision SpecRecovery::review_spec(const std::optional<ClusterSpec
   const Rival rival = find_rival(spec, registry);
   if (rival.spec == nullptr && (!spec || highest_revision <= spec->revision)) {
     doubt_time_.reset();
+    renumbered_spec_.reset();
     return {};
   }
   doubt_time_ = doubt_time_.value_or(now);
   if (!is_settled || (!rival.is_proven && now < *doubt_time_ + timeout_)) return {false};
-  if (rival.spec != nullptr) return {false, *rival.spec};
+  if (rival.spec != nullptr) return {false, rival.spec};
   // The revision that a node knows of was lost with etcd's disk before any node stored it.
-  ClusterSpec next = *spec;
-  next.revision = get_first_revision(get_epoch(highest_revision) + 1);
-  return {false, std::move(next)};
+  const std::uint64_t revision = get_first_revision(get_epoch(highest_revision) + 1);
+  if (!renumbered_spec_ || renumbered_spec_->revision != revision) renumbered_spec_ = spec;
+  renumbered_spec_->revision = revision;
+  return {false, &*renumbered_spec_};
 }
 
 // Returns whether a store node has a newer copy of `spec`, or any new copy if there is no `spec`.

@@ -14,8 +14,8 @@ namespace chainkeeper {
 class SpecRecovery {
  public:
   struct Decision {
-    bool is_spec_current = true;  // Otherwise the controller must not act.
-    std::optional<ClusterSpec> replacement;
+    bool is_spec_current = true;               // Otherwise the controller must not act.
+    const ClusterSpec* replacement = nullptr;  // Valid until the next call.
   };
 
   // `timeout` is how long it waits for evidence that may never come.
@@ -45,6 +45,7 @@ class SpecRecovery {
   // By cluster ID. A deposed controller stays outdated when the nodes that told it fall silent.
   std::map<std::uint64_t, std::uint64_t> highest_revisions_;
   std::optional<MonotonicTime> doubt_time_;
+  std::optional<ClusterSpec> renumbered_spec_;
 };
 
 }  // namespace chainkeeper

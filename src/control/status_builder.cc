@@ -67,10 +67,7 @@ GroupStatus describe_group(const ClusterView& view, const GroupView& group) {
                      .leader = group.leader.node,
                      .replica_count = count_replicas(view, group)};
   status.stall_duration = group.stall_duration;
-  // A group that is starting has carried no traffic yet.
-  const bool is_starting =
-      group.leader.report == nullptr && view.spec.origins.contains(group.group);
-  status.leaderless_duration = is_starting ? Duration::max() : group.leaderless_duration;
+  status.outage_duration = group.outage_duration;
   const auto survivor = status.health == GroupHealth::kLost
                             ? find_survivor(view, group, /*accepts_replaced=*/true)
                             : std::nullopt;

@@ -197,6 +197,106 @@ TEST_F(ControlPlaneTest, NewLeaderRefusesTheCommandsOfARevisionThatOnlyItsPeersS
   cluster.finish();
 }
 
+// One election replaces the isolated leader, and one transfer returns the leadership.
+TEST_F(ControlPlaneTest, IsolationOfALeaderCausesNoNeedlessElection) {
+  Cluster& cluster = start_cluster();
+  const auto list_terms = [&] {
+    std::vector<std::uint64_t> terms;
+    for (const GroupId& group : cluster.get_layout().list_groups()) {
+      terms.push_back(wait_for_leader(group).report.term);
+    }
+    return terms;
+  };
+  std::vector<std::uint64_t> expected = list_terms();
+  cluster.run_for(3s);
+  ASSERT_EQ(list_terms(), expected);
+
+  const Process& isolated = *wait_for_leader(kFirstPartition).process;
+  for (std::size_t index = 0; const GroupId& group : cluster.get_layout().list_groups()) {
+    expected[index++] += wait_for_leader(group).process == &isolated ? 2 : 0;
+  }
+  for (const Process* peer : cluster.get_network().get_processes()) {
+    cluster.get_network().cut(*peer, isolated, 2s);
+  }
+  cluster.run_for(1s);
+  EXPECT_NE(wait_for_leader(kFirstPartition).process, &isolated);
+  cluster.run_for(4s);
+  cluster.wait_for_convergence();
+  EXPECT_EQ(wait_for_leader(kFirstPartition).process, &isolated);
+  EXPECT_EQ(list_terms(), expected);
+  cluster.finish();
+}
+
+TEST_F(ControlPlaneTest, PlannedTransfersShowNoOutage) {
+  settings.store_count = 4;
+  Cluster& cluster = start_cluster();
+  int gap_count = 0;
+  observe<ControlReply>([&](const Envelope&, const ControlReply& reply) {
+    if (!reply.status) return;
+    for (const GroupStatus& group : reply.status->groups) {
+      gap_count += group.leader.is_empty() ? 1 : 0;
+      EXPECT_LT(group.outage_duration, 1s);
+      EXPECT_NE(group.health, GroupHealth::kLost);
+    }
+  });
+  for (const Process* store : cluster.get_stores()) {
+    cluster.call_controller(DrainRequest{{store->get_id()}});
+    cluster.wait_until("the drain",
+                       [&] { return fetch_status(cluster).are_drained({store->get_id()}); });
+    cluster.wait_for_convergence();
+  }
+  EXPECT_GT(gap_count, 0);
+  cluster.finish();
+}
+
+TEST_F(ControlPlaneTest, SubstituteReplacesASpareThatGetsNoState) {
+  settings.store_count = 7;
+  settings.partition_count = 6;
+  Cluster& cluster = start_cluster();
+  Process& spare = *cluster.get_stores()[6];
+  ASSERT_EQ(fetch_status(cluster).find_node(spare.get_id())->state, NodeState::kSpare);
+  for (const Process* store : cluster.get_stores()) cluster.get_network().cut(*store, spare, 20s);
+  cluster.get_network().kill(*cluster.get_stores()[0]);
+  cluster.run_for(8s);
+  EXPECT_TRUE(cluster.is_fully_redundant());
+  cluster.finish();
+}
+
+TEST_F(ControlPlaneTest, SubstituteReplacesASpareThatKeepsRestarting) {
+  settings.store_count = 7;
+  settings.partition_count = 6;
+  Cluster& cluster = start_cluster();
+  drop_if<RaftEnvelope>([&](const Envelope& envelope, const RaftEnvelope&) {
+    return envelope.to == cluster.get_stores()[6];
+  });
+  cluster.get_network().kill(*cluster.get_stores()[0]);
+  for (int count = 0; count < 8; ++count) {
+    cluster.start_store(6);
+    cluster.run_for(1s);
+  }
+  EXPECT_TRUE(cluster.is_fully_redundant());
+  cluster.finish();
+}
+
+// The only node that reaches the edge is on the host of one partition's leader.
+TEST_F(ControlPlaneTest, FallbackReplicaSharesNoDomain) {
+  use_hosts(3, 3, 4);
+  settings.partition_count = 3;
+  Cluster& cluster = start_cluster();
+  const auto& stores = cluster.get_stores();
+  for (const Process* store : std::span(stores).first(3)) {
+    cluster.get_network().cut(*store, *cluster.get_edges()[0], 8s);
+    cluster.get_network().cut(*cluster.get_edges()[0], *store, 8s);
+  }
+  cluster.run_for(6s);
+  for (int partition = 0; partition < settings.partition_count; ++partition) {
+    const HostedReplica leader = wait_for_leader(GroupId::for_partition(partition));
+    EXPECT_EQ(leader.process, stores[3]);
+    EXPECT_FALSE(contains_node(leader.report.voters, stores[0]->get_id()));
+  }
+  cluster.finish();
+}
+
 TEST_F(ControlPlaneTest, ForeignStoreThatReportsFirstDoesNotReplaceTheCluster) {
   Cluster& cluster = start_cluster();
   const Process& foreign = cluster.start_foreign_store();

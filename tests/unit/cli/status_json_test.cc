@@ -31,5 +31,18 @@ TEST(StatusJsonTest, NamesTheDropReasonsOfAnUnknownFunctionTypeByNumber) {
     {"function": "second", "reason": "1", "packets": 7}])"));
 }
 
+TEST(StatusJsonTest, PartitionWithoutAReportedLeaderIsUnavailableOnlyAfterASecond) {
+  const auto get_health = [](Duration outage_duration) {
+    const ClusterStatus status{.layout = ClusterLayout{.partition_count = 1},
+                               .config = {.plan = {.partition_count = 1}},
+                               .groups = {{.group = GroupId::for_partition(0),
+                                           .health = GroupHealth::kLeaderless,
+                                           .outage_duration = outage_duration}}};
+    return make_status_json(status, {})["health"];
+  };
+  EXPECT_EQ(get_health(30ms), "degraded");
+  EXPECT_EQ(get_health(1s), "unavailable");
+}
+
 }  // namespace
 }  // namespace chainkeeper

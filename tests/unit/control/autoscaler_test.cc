@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "chainkeeper/program.h"
 #include "memory_cluster.h"
 
 namespace chainkeeper {
@@ -48,6 +49,42 @@ TEST_F(AutoscalerTest, FollowsARampFromFourToTwelveInstancesAndBack) {
   for (const double total_load : {1.0, 3.3, 6.3, 11.0, 2.9, 0.4}) apply_load(total_load, 14s);
   EXPECT_THAT(counts, ElementsAre(4, 7, 12, 6, 4));
   EXPECT_EQ(cluster.wait_until_converged().segments[0].placement.instances.size(), 4);
+}
+
+// While etcd stores the change of `first`, the reload's last step and the scale-in of `second` both
+// become due.
+TEST_F(AutoscalerTest, ChangesNoOtherSegmentWhileAReloadRemovesOne) {
+  const FunctionRegistry registry = get_builtin_functions();
+  const auto load_limiters = [&](const std::vector<std::pair<std::string, std::string>>& limiters) {
+    std::string text = "cluster.partitions = 4\nnetwork.subscriber_prefixes = ['100.64.0.0/10']\n";
+    for (const auto& [name, keys] : limiters) {
+      text += fmt::format("[[function]]\ntype = 'rate_limiter'\nname = '{}'\n{}\n", name, keys);
+    }
+    return load_chain({"chain.toml", text}, registry);
+  };
+  const LoadedChain before = load_limiters({{"old", "instances = 1"},
+                                            {"first", "instances = 3"},
+                                            {"second", "instances = 2"},
+                                            {"fixed", "instances = 3"}});
+  const LoadedChain after =
+      load_limiters({{"first", "min_instances = 1\nmax_instances = 2"},
+                     {"second", "min_instances = 1\nmax_instances = 2\nscale_in_delay = '2s'"},
+                     {"fixed", "instances = 3"}});
+  cluster.add_stores(3);
+  cluster.add_instances(9);
+  cluster.send_request(make_init_request(before, ClockMode::kLive, 1, 1));
+  cluster.wait_until_converged();
+  ASSERT_EQ(cluster.send_request(make_reload_request(after, before.version)).code,
+            ReplyCode::kAccepted);
+  while (cluster.stored_spec->config.version != after.version) cluster.run_for(1ms);
+  cluster.is_storage_available = false;
+  cluster.run_for(6s);
+  cluster.is_storage_available = true;
+  cluster.run_for(3s);
+
+  const ClusterStatus status = cluster.wait_until_converged();
+  EXPECT_EQ(status.get_segment("second").instance_count, 1);
+  EXPECT_EQ(status.get_segment("fixed").instance_count, 3);
 }
 
 TEST_F(AutoscalerTest, IgnoresBurstsAndDips) {

@@ -264,6 +264,22 @@ TEST_F(EtcdTest, OneWatchDeliversEveryValueAndNoDeletion) {
   EXPECT_THROW(client.watch_key("/key", revision, 2s, [](const auto&) {}), EtcdError);
 }
 
+TEST_F(EtcdTest, RequestAfterABrokenWatchGoesToTheNextEndpoint) {
+  const LocalEtcd other;
+  group.start_process(other.make_process_spec(directory.get_path() / "other"));
+  EtcdClient other_client({other.get_address()});
+  ASSERT_TRUE(wait_until([&] {
+    try {
+      return other_client.commit_transaction({.puts = {{"/probe", "other"}}});
+    } catch (const EtcdError&) {
+      return false;
+    }
+  }));
+  EtcdClient watcher({etcd.get_address(), other.get_address()});
+  watcher.watch_key("/probe", /*store_revision=*/1, 60s, [&](const auto&) { stop_etcd(); });
+  EXPECT_EQ(watcher.read_key("/probe").value, "other");
+}
+
 TEST_F(EtcdTest, WatcherFollowsElectionsAcrossARestartOfEtcd) {
   std::atomic<std::uint64_t> incarnation = 0;
   const ControllerWatcher watcher(endpoints,

@@ -128,6 +128,19 @@ TEST(ChooseExchangesTest, PrefersBinsThatHaveTheStateAndAvoidsThoseThatAcceptNoL
   EXPECT_EQ(get_target(std::nullopt), 1);
 }
 
+TEST(ChooseExchangesTest, AddsNoItemToASetWithAnOverloadedFollower) {
+  const Machines machines{{0, 0, 0, 1, 1, 1}, Values(6, 1), Values(4)};
+  const auto count_exchanges = [&](double follower_utilization) {
+    const std::array windows{
+        LoadWindow{machines.bins, machines.rates, {0.8, 0.8, 0.01, follower_utilization}}};
+    return choose_exchanges(fit_load_model(windows), windows, machines.get_move_cost,
+                            /*set_size=*/2)
+        .size();
+  };
+  EXPECT_GT(count_exchanges(0.01), 0);
+  EXPECT_EQ(count_exchanges(0.8), 0);
+}
+
 // Every other seed has machines whose speeds differ by up to a factor of 2.
 TEST(ChooseExchangesTest, SettlesInSmallStepsThatNeverRaiseThePeak) {
   for (unsigned seed = 0; seed < 200; ++seed) {

@@ -10,6 +10,7 @@
 #include "base/monotonic_time.h"
 #include "monitoring/json_log.h"
 #include "monitoring/metrics_server.h"
+#include "monitoring/process_metrics.h"
 #include "support/raw_connection.h"
 
 namespace chainkeeper {
@@ -36,6 +37,12 @@ chainkeeper_a_total{name="x",role="y"} 3
 # TYPE chainkeeper_b gauge
 chainkeeper_b 2
 )");
+}
+
+TEST(ProcessMetricsTest, CountsNoReplicaThatWasRemoved) {
+  MetricSet metrics;
+  add_node_metrics({.replicas = {{.is_empty = true}, {.is_empty = false}}}, metrics);
+  EXPECT_THAT(metrics.format_text(), testing::HasSubstr("\nchainkeeper_store_replicas 1\n"));
 }
 
 TEST(MetricsServerTest, FormatsOffTheLoopAndNeverServesAnOldSnapshot) {
