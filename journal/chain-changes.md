@@ -42,3 +42,4 @@ measured at a high packet rate.
 An ID returns after about 250 additions. A store node that stays cut off through all of them could still hold a
 replica under it. A deposed controller whose spec was lost with etcd's disk can activate a chain in the same moment
 in which its successor abandons that; the partition would then wait for freed shards. No simulator seed has shown either.
+Both were [closed later](bugs/abandoned-chain-and-reused-id.md).

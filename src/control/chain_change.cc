@@ -9,8 +9,7 @@
 namespace chainkeeper {
 namespace {
 
-// An ID returns only after all others were used, so no message or replica of its last function is
-// left.
+// An ID returns only after all others were used, so no message of its last function is left.
 FunctionId allocate_function_id(ClusterSpec& spec) {
   const auto has_same_bit = [&](const FunctionConfig& function) {
     return get_stage_bit(to_stage(function.id)) == get_stage_bit(to_stage(spec.next_function_id));
@@ -139,8 +138,13 @@ void reduce_layout(ClusterSpec& spec) {
     spec.segments.push_back(
         std::move(old_segments[*find_segment(spec.layout.segments, segment.name)]));
   }
+  const std::vector<GroupId> old_groups = spec.layout.list_groups();
   spec.layout.functions = chain.functions;
   spec.layout.segments = chain.segments;
+  // A store node that is cut off keeps its replicas, which must not count once their ID returns.
+  for (const GroupId& group : old_groups) {
+    if (!spec.layout.has_group(group)) ++spec.generations[group];
+  }
   std::erase_if(spec.origins,
                 [&](const auto& origin) { return !spec.layout.has_group(origin.first); });
   spec.table_layouts = select_table_layouts(std::move(spec.table_layouts), chain.functions);

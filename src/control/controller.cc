@@ -50,15 +50,14 @@ std::vector<const KnownNode*> list_spec_holders(const ClusterView& view,
   return holders;
 }
 
-// Returns whether every later controller will learn of the spec's epoch, and start a higher one.
-bool is_epoch_established(const ClusterView& view) {
-  const auto knows_epoch = [&](const NodeId& id) {
+// Returns whether every later controller will learn of the spec's epoch from `group`, and start a
+// higher one.
+bool has_quorum_in_epoch(const ClusterView& view, const GroupView& group) {
+  return group.has_quorum([&](const NodeId& id) {
     const KnownNode* store = view.registry.find_live_node(id);
     return store != nullptr &&
            get_epoch(store->report.spec_revision) >= get_epoch(view.spec.revision);
-  };
-  return std::ranges::any_of(view.groups,
-                             [&](const GroupView& group) { return group.has_quorum(knows_epoch); });
+  });
 }
 
 // Returns whether every later controller will find the spec, whatever etcd holds.
@@ -167,6 +166,7 @@ void Controller::reset_election_state() {
   is_elected_ = false;
   is_spec_confirmed_ = false;
   has_started_epoch_ = false;
+  base_revision_.reset();
   confirmation_deadline_.reset();
   spec_recovery_ = SpecRecovery(options_.restart_timeout);
   has_input_ = true;
@@ -256,7 +256,7 @@ void Controller::run_round(MonotonicTime now) {
   ClusterView view(*spec_, registry_);
   poll_unreported_nodes(view);
   add_group_histories(view, now);
-  confirm_spec(view, now);
+  if (!confirm_spec(view, now)) return answer_requests(nullptr, /*is_ready=*/false);
   reconcile(view, now);
   repair_monitor_.check_repairs(view, planner_->get_placement().replicas, registry_, now);
   if (is_spec_confirmed_) advance_spec(view, now);
@@ -324,25 +324,44 @@ bool Controller::review_spec(MonotonicTime now) {
     planner_.reset();
     is_spec_confirmed_ = false;
     has_started_epoch_ = false;
+    base_revision_.reset();
     save_spec(*replacement);
   }
   return is_current;
 }
 
-void Controller::confirm_spec(const ClusterView& view, MonotonicTime now) {
-  if (unsaved_spec_) return;
+// Returns false if the spec has turned out to be outdated.
+bool Controller::confirm_spec(const ClusterView& view, MonotonicTime now) {
+  if (unsaved_spec_) return true;
   if (!confirmation_deadline_ && !view.stores.empty()) {
     confirmation_deadline_ = now + options_.restart_timeout;
   }
   const auto has_quorum = [](const GroupView& group) { return group.has_quorum(); };
   if (!has_started_epoch_ && std::ranges::all_of(view.groups, has_quorum)) {
     has_started_epoch_ = true;
+    base_revision_ = view.spec.revision;
+    confirmation_deadline_ = now + options_.restart_timeout;
     ClusterSpec next = view.spec;
     next.revision = get_first_revision(get_epoch(next.revision) + 1);
-    return save_spec(std::move(next));
+    save_spec(std::move(next));
+    return true;
   }
-  is_spec_confirmed_ = is_spec_confirmed_ || (has_started_epoch_ && is_epoch_established(view)) ||
-                       (confirmation_deadline_ && now >= *confirmation_deadline_);
+  if (base_revision_) {
+    // A deposed controller can publish a change until the nodes know the new epoch.
+    const auto has_later_document = [&](const KnownNode* store) {
+      return store->report.document_revision > *base_revision_;
+    };
+    if (std::ranges::any_of(view.stores, has_later_document)) {
+      spec_->revision = *std::exchange(base_revision_, std::nullopt);
+      has_started_epoch_ = false;
+      return false;
+    }
+    if (has_quorum_in_epoch(view, view.groups.front())) base_revision_.reset();
+  }
+  const bool has_timed_out = confirmation_deadline_ && now >= *confirmation_deadline_;
+  if (has_timed_out) base_revision_.reset();
+  is_spec_confirmed_ |= has_timed_out || (has_started_epoch_ && !base_revision_);
+  return true;
 }
 
 void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
@@ -362,10 +381,12 @@ void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
   is_spec_published_ = announce_revision(view, sender_) && is_spec_durable(view);
   // A pause that only etcd knows of could be lost with its disk, and would then never end.
   is_converged &= is_published && reconcile_pause(view, sender_);
-  // An unconfirmed spec may be older than the configuration that the partitions run.
-  if (is_published && is_spec_confirmed_) is_converged &= publish_functions(view, sender_);
-  is_converged &= config_reconciler_->reconcile_config(
-      view, placement, is_published && is_spec_confirmed_, sender_, now);
+  // An unconfirmed spec may be older than the configuration that the partitions run. A successor
+  // that misses this spec could free the shards of a chain that it activates.
+  const bool can_change_chain = is_published && is_spec_confirmed_ && is_spec_durable(view);
+  if (can_change_chain) is_converged &= publish_functions(view, sender_);
+  is_converged &=
+      config_reconciler_->reconcile_config(view, placement, can_change_chain, sender_, now);
   is_converged &= route_publisher_.publish_routes(view, sender_, now);
   convergence_ = {is_converged, reconcile_assignments(view, placement, sender_)};
 }
@@ -380,7 +401,11 @@ bool Controller::publish_spec(const ClusterView& view) {
   }
 
   // A copy on a minority could otherwise supersede the changes of a later controller.
-  if (!is_epoch_established(view)) return false;
+  const bool is_starting_epoch = base_revision_ && view.spec.revision != *base_revision_;
+  if (is_starting_epoch ||
+      std::ranges::none_of(view.groups, std::bind_front(has_quorum_in_epoch, std::cref(view)))) {
+    return false;
+  }
   const std::vector<const KnownNode*> holders =
       list_spec_holders(view, planner_->get_placement().replicas);
   bool is_published = !holders.empty();

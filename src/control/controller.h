@@ -84,7 +84,7 @@ class Controller final : public Node {
   void add_group_histories(ClusterView& view, MonotonicTime now);
   void poll_unreported_nodes(const ClusterView& view);
   bool review_spec(MonotonicTime now);
-  void confirm_spec(const ClusterView& view, MonotonicTime now);
+  bool confirm_spec(const ClusterView& view, MonotonicTime now);
   void reconcile(const ClusterView& view, MonotonicTime now);
   bool publish_spec(const ClusterView& view);
   void advance_spec(const ClusterView& view, MonotonicTime now);
@@ -107,6 +107,8 @@ class Controller final : public Node {
   // before that could give an old spec a revision that hides the newer one.
   bool is_spec_confirmed_ = false;
   bool has_started_epoch_ = false;
+  // The revision that its epoch started from, until a quorum refuses the commands of that one.
+  std::optional<std::uint64_t> base_revision_;
   bool is_spec_published_ = false;
   SpecRecovery spec_recovery_{options_.restart_timeout};
   std::optional<ClusterSpec> spec_;  // Durable. Commands follow only from this one.

@@ -182,7 +182,12 @@ Planner::Inputs Planner::collect_inputs(const ClusterView& view) const {
       view.spec.revision,
       {.replica_count = view.spec.replica_count, .drained_nodes = view.spec.drained_nodes}};
   inputs.replicas.shard_count = view.groups.size() - view.spec.layout.partition_count;
-  inputs.replicas.is_recovering = !view.spec.origins.empty() && !view.spec.generations.empty();
+  inputs.replicas.is_recovering = std::ranges::any_of(view.spec.origins, [&](const auto& origin) {
+    const GroupId& group = origin.first;
+    return view.spec.get_generation(group) > 0 &&
+           (group.is_partition() ||
+            find_function_index(view.spec.config.chain.functions, group.function_id));
+  });
   for (const KnownNode* store : view.stores) {
     if (view.is_candidate(store->id)) inputs.replicas.stores.push_back(store->make_candidate());
   }

@@ -53,6 +53,26 @@ TEST_F(ChainChangeTest, AddsAndRemovesAFunctionWithinASegmentAndKeepsItsCaches) 
   add_and_remove_function();
 }
 
+TEST_F(ChainChangeTest, AddedShardOfALaterGenerationServesEachOperationOnce) {
+  settings.absent_functions = {{1}, {}};
+  settings.allows_undone_changes = true;
+  Cluster& cluster = start_cluster();
+  // The state after the ID's earlier function was removed.
+  Process& controller = *cluster.get_control_plane().find_elected_controller();
+  const std::uint64_t revision = cluster.call_controller(StatusRequest{}).status->revision;
+  ClusterSpec spec = cluster.get_control_plane().find_write(controller, revision)->spec;
+  const GroupId shard = GroupId::for_shard(spec.next_function_id, 0);
+  spec.generations[shard] = 1;
+  cluster.send_command(controller,
+                       ClusterDocument{spec.layout.cluster_id, ++spec.revision,
+                                       SharedBytes::copy_from(get_text_bytes(encode_spec(spec)))});
+  cluster.run_for(500ms);
+  change_chain(cluster);
+  EXPECT_EQ(wait_for_leader(shard).report.generation, 1);
+  EXPECT_GT(wait_for_leader(shard).report.shared_operation_count, 0);
+  cluster.finish();
+}
+
 TEST_F(ChainChangeTest, SwitchesASegmentBetweenDescriptorsAndPayload) {
   settings.function_types = {"nat", "ids"};
   settings.joined_functions = {1};

@@ -131,6 +131,36 @@ TEST_F(ControlPlaneTest, ForkOfAControllerThatNeverSawItsSuccessorLoses) {
   EXPECT_EQ(get_partition_report(0).config_version, version);
 }
 
+TEST_F(ControlPlaneTest, ChangeThatIsPublishedWhileTheSuccessorStartsItsEpochStands) {
+  Cluster& cluster = start_cluster();
+  ControlPlane& control_plane = cluster.get_control_plane();
+  Process& former = *control_plane.find_elected_controller();
+  std::optional<ClusterDocument> document;
+  bool is_delivered = false;
+  observe<ClusterDocument>([&](const Envelope& envelope, const ClusterDocument& sent) {
+    if (envelope.from == &former) document = sent;
+  });
+  for (const Process* store : cluster.get_stores()) cluster.get_network().cut(former, *store, 9s);
+  cluster.call_controller(ScaleRequest{"digest_0", 1});
+  cluster.wait_until("the document", [&] { return document.has_value(); });
+  observe<AnnounceRevision>([&](const Envelope& envelope, const AnnounceRevision&) {
+    if (envelope.from == &former || std::exchange(is_delivered, true)) return;
+    for (Process* store : cluster.get_stores()) {
+      store->post_task([&, store] {
+        store->get_node<StoreNode>().handle_message(
+            former.get_id(), CommandSender::encode_message(*document).get_view(),
+            store->get_time());
+      });
+    }
+  });
+  control_plane.cut_node_from_etcd(former, 9s);
+  control_plane.stop_etcd(1ms, EtcdDisk::kEmpty);
+  cluster.run_for(3s);
+  ASSERT_TRUE(is_delivered);
+  EXPECT_EQ(fetch_status(cluster).segments[0].instance_count, 1);
+  cluster.finish();
+}
+
 TEST_F(ControlPlaneTest, PauseOfAFormerControllerNeverReturns) {
   Cluster& cluster = start_cluster();
   fork_spec(cluster, {PauseRequest{"state"}}, 2s);

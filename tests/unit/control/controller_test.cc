@@ -3,6 +3,7 @@
 #include <bit>
 #include <numeric>
 
+#include "chainkeeper/program.h"
 #include "memory_cluster.h"
 
 namespace chainkeeper {
@@ -379,6 +380,29 @@ TEST_F(ControllerTest, ReloadReachesEveryPartitionAcrossAControllerChange) {
   EXPECT_EQ(cluster.stored_spec->bundles.size(), 1);
   EXPECT_THAT(cluster.send_request(make_reload(load_test_chain(kPartitionCount, 3))),
               IsRejectedWith("another reload"));
+}
+
+TEST_F(ControllerTest, ShardWithAReusedIdIgnoresTheReplicaOfANodeThatMissedItsRemoval) {
+  const GroupId shard = start_cluster(4).groups.back().group;
+  const NodeId stale_node = cluster.fetch_status().groups.back().leader;
+  cluster.set_paused(stale_node, true);
+  cluster.wait_until_converged();
+  ConfigBundle bundle = chain.bundle;
+  bundle.text.erase(bundle.text.rfind("[[function]]"));
+  const FunctionRegistry registry = get_builtin_functions();
+  const LoadedChain shorter = load_chain(bundle, registry);
+  ASSERT_THAT(cluster.send_request(make_reload(shorter)), IsAccepted());
+  ASSERT_FALSE(cluster.wait_until_converged().layout->has_group(shard));
+  cluster.stored_spec->next_function_id = shard.function_id;  // As after 254 further additions.
+  cluster.replace_controller();
+  ASSERT_THAT(cluster.send_request(make_reload_request(chain, shorter.version)), IsAccepted());
+  ASSERT_EQ(cluster.wait_until_converged().groups.back().group, shard);
+
+  cluster.discard_input(stale_node);
+  cluster.set_paused(stale_node, false);
+  const ClusterStatus status = cluster.wait_until_converged();
+  EXPECT_EQ(status.groups.back().generation, 1);
+  EXPECT_TRUE(status.is_redundant());
 }
 
 TEST_F(ControllerTest, ReloadThatAnInstanceCannotLoadChangesNothing) {

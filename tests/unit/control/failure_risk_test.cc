@@ -134,8 +134,8 @@ TEST_F(HostPlacementTest, NodesForShardsFormTheirOwnSetAgainAfterEachRackIsDrain
 TEST_F(HostPlacementTest, InstancesOfOneHostExchangeOneForASpareOfAnotherHostOrDomain) {
   const StoreTopology topology{std::vector<PartitionSite>(6), {{HostIp{}, 1}}};
   for (const std::uint32_t spare_domain : {1, 2}) {
-    std::vector<InstanceCandidate> candidates;
-    for (int count = 0; count < 3; ++count) candidates.push_back({make_node(1, 1)});
+    std::vector<InstanceCandidate> candidates{
+        {make_node(1, 1)}, {make_node(1, 1)}, {make_node(1, 1)}};
     std::vector<SegmentPlacement> segments{{{}, std::vector<InstancePair>(6)}};
     select_instances(segments, {3}, candidates, topology);
     candidates.push_back({make_node(spare_domain, 2)});
