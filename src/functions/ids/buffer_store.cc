@@ -132,7 +132,7 @@ void BufferStore::write_pages(PageKey first_page, Position begin, std::string_vi
 }
 
 bool BufferStore::hold(const BufferOwner& owner, RangeSet& held, Position begin,
-                       std::string_view bytes) {
+                       std::string_view bytes, bool replaces_bytes) {
   const Range range{begin, begin + static_cast<Position>(bytes.size())};
   RangeSet& merged = scratch_ranges_;
   merged = held;
@@ -144,7 +144,7 @@ bool BufferStore::hold(const BufferOwner& owner, RangeSet& held, Position begin,
     return false;
   }
   scratch_bytes_ = bytes;
-  copy_held(owner, held, range, scratch_bytes_.data());
+  if (!replaces_bytes) copy_held(owner, held, range, scratch_bytes_.data());
   write_pages(get_held_page(owner), begin, scratch_bytes_);
   std::swap(held, merged);
   return true;

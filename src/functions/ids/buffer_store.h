@@ -36,7 +36,7 @@ enum class RareBlobKind : std::uint8_t {
   kInlineEnds,  // These three are the matcher's state for a stream with its urgent bytes.
   kInlineBytes,
   kInlinePartialMatches,
-  kAmbiguousSegments,  // A key has room for no further kind.
+  kAmbiguousSegments,  // Only saved state has these. A key has room for no further kind.
 };
 
 // Returns the index of a blob's bit in Allocation::blob_mask.
@@ -136,8 +136,10 @@ class BufferStore {
 
   // The next methods take `held`, the owner's kHeldRanges, and keep it equal to the stored one.
 
-  // Stores the bytes at the positions that are not held yet: the first bytes win.
-  bool hold(const BufferOwner& owner, RangeSet& held, Position begin, std::string_view bytes);
+  // Stores the bytes at the positions that are not held yet: the first bytes win, unless
+  // `replaces_bytes`.
+  bool hold(const BufferOwner& owner, RangeSet& held, Position begin, std::string_view bytes,
+            bool replaces_bytes = false);
 
   // Copies the held bytes within `range` to `destination`, which stands for all of `range`.
   void copy_held(const BufferOwner& owner, const RangeSet& held, Range range,

@@ -15,6 +15,10 @@ constexpr std::int64_t kDatagramRowBytes = 80;
 // discarded those that it has, and the sender may have used the identification again.
 constexpr std::chrono::seconds kStaleFragmentAge{2};
 
+// After a conflict, this version has the last bytes for each position. Many receivers use those,
+// and so does one whose earlier fragments have timed out.
+constexpr std::uint8_t kLastBytesVersion = 2;
+
 Range get_range(const Packet& fragment) {
   return {fragment.fragment_offset,
           fragment.fragment_offset + static_cast<Position>(fragment.payload.size())};
@@ -60,8 +64,16 @@ void Defragmenter::add_fragment(const Arrival& arrival, const DatagramHandler& i
     newer = create_row(key, older, arrival);
   }
 
-  previous_data_.clear();
-  std::array rows{newer, older};
+  key.version = kLastBytesVersion;
+  Row last_bytes = datagrams_.find(key);
+  if (newer && fragment.is_ipv4() && conflicts_with_row(newer, fragment)) {
+    if (!last_bytes) last_bytes = copy_row(newer, key, arrival);
+    // The receiver could combine the fragments in ways that none of the versions does.
+    if (settings_.has_drop_rules) arrival.context.drop(DropReason::kFragmentOverlap);
+  }
+
+  inspected_data_.clear();
+  std::array rows{newer, older, last_bytes};
   bool may_be_dropped = false;
   for (Row& row : rows) {
     if (!row || !join_fragment(row, arrival)) {
@@ -69,15 +81,17 @@ void Defragmenter::add_fragment(const Arrival& arrival, const DatagramHandler& i
       continue;
     }
     const std::optional<Packet> datagram = assemble_datagram(row, fragment);
-    if (!datagram || (is_stale(row, fragment.time) &&
-                      (data_ == previous_data_ || has_bad_checksum(*datagram)))) {
+    const bool may_mix_datagrams =
+        is_stale(row, fragment.time) || row.get_key().version == kLastBytesVersion;
+    if (!datagram || (may_mix_datagrams && (std::ranges::count(inspected_data_, data_) != 0 ||
+                                            has_bad_checksum(*datagram)))) {
       continue;
     }
     const ByteView message = get_text_bytes(data_).subspan(transport_offset_);
     may_be_dropped |= inspect(*datagram, {find_headers(fragment).network,
                                           message.first(datagram->payload.data() - message.data()),
-                                          /*is_reassembled=*/true});
-    std::swap(data_, previous_data_);
+                                          /*is_reassembled=*/true, has_route_});
+    if (older || last_bytes) inspected_data_.push_back(data_);
   }
   // If the completing fragment is dropped, the receiver keeps the others, and another copy of it
   // would complete them. So the row stays too, unless those were dropped as well.
@@ -90,6 +104,35 @@ void Defragmenter::add_fragment(const Arrival& arrival, const DatagramHandler& i
       erase_datagram(row);
     }
   }
+}
+
+bool Defragmenter::conflicts_with_row(const Row& row, const Packet& fragment) {
+  const DatagramKey key = row.get_key();
+  const BufferOwner owner = get_owner(key, *row);
+  buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
+  return buffers_.conflicts_with_held(owner, held_, fragment.fragment_offset,
+                                      get_text(fragment.payload));
+}
+
+// Requires that held_ has the ranges of `original`. Returns no row if the quota has no room.
+Defragmenter::Row Defragmenter::copy_row(const Row& original, const DatagramKey& key,
+                                         const Arrival& arrival) {
+  const Row row = create_row(key, original, arrival);
+  if (!row) return row;
+  const Allocation allocation = row->allocation;
+  *row = *original;
+  row->allocation = allocation;
+  row->is_later_version = row->uses_fragment_quota = true;
+  const DatagramKey original_key = original.get_key();
+  RangeSet copied;
+  for (const Range& range : held_.intervals) {
+    data_.resize(range.get_size());
+    buffers_.copy_held(get_owner(original_key, *original), held_, range, data_.data());
+    allocate_or_evict(key, arrival, [&] {
+      return buffers_.hold(get_owner(key, *row), copied, range.begin, data_);
+    });
+  }
+  return row;
 }
 
 void Defragmenter::record_fragment(Datagram& datagram, const Packet& fragment, bool is_first) {
@@ -114,7 +157,8 @@ bool Defragmenter::join_fragment(const Row& row, const Arrival& arrival) {
   const DatagramKey key = row.get_key();
   const BufferOwner owner = get_owner(key, *row);
   buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
-  if (!check_overlap(arrival, owner, *row)) return false;
+  const bool replaces_bytes = key.version == kLastBytesVersion;
+  if (!replaces_bytes && !check_overlap(arrival, owner, *row)) return false;
   const bool is_first = fragment.fragment_offset == 0 && !held_.contains(0);
   Datagram joined = *row;
   record_fragment(joined, fragment, is_first);
@@ -123,7 +167,8 @@ bool Defragmenter::join_fragment(const Row& row, const Arrival& arrival) {
   missing_.remove(get_range(fragment));
   if (joined.byte_count != 0 && missing_.is_empty()) return true;
   const auto hold_bytes = [&] {
-    return buffers_.hold(owner, held_, fragment.fragment_offset, get_text(fragment.payload));
+    return buffers_.hold(owner, held_, fragment.fragment_offset, get_text(fragment.payload),
+                         replaces_bytes);
   };
   if (allocate_or_evict(key, arrival, hold_bytes)) record_fragment(*row, fragment, is_first);
   return false;
@@ -136,6 +181,8 @@ std::optional<Packet> Defragmenter::assemble_datagram(const Row& row, const Pack
   data_.assign(fragment.fragment_offset, '\0').append(get_text(fragment.payload));
   data_.resize(joined.byte_count);
   const DatagramKey key = row.get_key();
+  if (key.version == kLastBytesVersion) held_.remove(get_range(fragment));
+  has_route_ = joined.transport_offset != 0 || has_source_route(find_headers(fragment).network);
   buffers_.copy_held(get_owner(key, *row), held_, {0, joined.byte_count}, data_.data());
   transport_offset_ = joined.transport_offset;
   Packet first_fragment = fragment;
@@ -230,7 +277,9 @@ std::uint64_t Defragmenter::get_group(const IpAddress& subscriber, Direction dir
 }
 
 BufferOwner Defragmenter::get_owner(const DatagramKey& key, Datagram& datagram) {
-  return {key.flow, datagram.allocation, key.direction,
+  // The last version shares its ID with another.
+  return {key.flow, datagram.allocation,
+          key.version == kLastBytesVersion ? reverse_direction(key.direction) : key.direction,
           datagram.uses_fragment_quota ? Resource::kFragmentBytes : Resource::kBufferBytes};
 }
 
@@ -241,6 +290,7 @@ bool Defragmenter::is_stale(const Row& row, Time now) const {
 // RFC 1071. The checksum covers the addresses that the fragments arrived with.
 bool Defragmenter::has_bad_checksum(const Packet& datagram) const {
   constexpr std::size_t kUdpChecksumOffset = 6;
+  if (has_route_) return false;
   const ByteView message = get_text_bytes(data_).subspan(transport_offset_);
   const std::uint8_t protocol = datagram.protocol;
   if (protocol == kUdp ? load_big_endian16(&message[kUdpChecksumOffset]) == 0

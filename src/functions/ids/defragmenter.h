@@ -39,7 +39,8 @@ class Defragmenter {
   // Calls `inspect` for each datagram that the fragment completes.
   void add_fragment(const Arrival& arrival, const DatagramHandler& inspect);
 
-  // `datagram` is being passed to a DatagramHandler. A checksum that is absent is not bad.
+  // `datagram` is being passed to a DatagramHandler. A checksum that is absent, or that covers the
+  // final destination of a source route, is not bad.
   bool has_bad_checksum(const Packet& datagram) const;
 
   void release_subscriber(const IpAddress& subscriber);
@@ -50,7 +51,8 @@ class Defragmenter {
     FlowKey flow;
     std::uint32_t ip_id = 0;
     Direction direction = Direction::kOutbound;
-    std::uint8_t version = 0;  // Distinguishes two reassemblies that began at different times.
+    // 0 and 1 are reassemblies that began at different times. See also kLastBytesVersion.
+    std::uint8_t version = 0;
     std::array<std::uint8_t, 2> reserved{};
   };
 
@@ -77,6 +79,8 @@ class Defragmenter {
   static BufferOwner get_owner(const DatagramKey& key, Datagram& datagram);
   bool is_stale(const Row& row, Time now) const;
   Row create_row(const DatagramKey& key, const Row& older, const Arrival& arrival);
+  Row copy_row(const Row& original, const DatagramKey& key, const Arrival& arrival);
+  bool conflicts_with_row(const Row& row, const Packet& fragment);
   bool join_fragment(const Row& row, const Arrival& arrival);
   std::optional<Packet> assemble_datagram(const Row& row, const Packet& fragment);
   static void record_fragment(Datagram& datagram, const Packet& fragment, bool is_first);
@@ -93,8 +97,9 @@ class Defragmenter {
   std::vector<Row> evictable_rows_;
   RangeSet held_;
   RangeSet missing_;
-  std::string data_;  // Of the latest datagram.
-  std::string previous_data_;
+  std::string data_;                         // Of the latest datagram.
+  std::vector<std::string> inspected_data_;  // The versions that the current fragment completes.
+  bool has_route_ = false;                   // Of the latest datagram.
   std::size_t transport_offset_ = 0;
 };
 

@@ -106,8 +106,10 @@ struct Flow {
   std::uint8_t is_hairpin : 1 = 0;
   std::uint8_t has_timestamp_row : 1 = 0;
   std::uint8_t has_rare_blobs : 1 = 0;  // It has had a blob of a RareBlobKind.
-  std::uint8_t has_had_gap : 1 = 0;     // Set only in a flow with TCP options.
-  std::uint8_t reserved : 2 = 0;
+  std::uint8_t unused : 1 = 0;          // Saved state has either value.
+  // A payload rule has matched in this or an earlier connection of the row.
+  std::uint8_t has_payload_match : 1 = 0;
+  std::uint8_t reserved : 1 = 0;
 
   Stream& get_stream(Direction direction) { return streams[static_cast<int>(direction)]; }
   const Stream& get_stream(Direction direction) const {
@@ -186,7 +188,8 @@ struct Inspection {
   bool is_first_in_direction = false;
   bool ends_handshake = false;  // The packet has no data, and made the flow established.
   bool has_overlap_conflict = false;
-  bool is_unordered = false;  // Its matches are compared with those of held bytes.
+  bool may_be_repeated = false;  // The payload may be of an earlier connection that matched.
+  bool is_unordered = false;     // Its matches are compared with those of held bytes.
   bool is_over_limit = false;
 
   // Returns the inspection of `segment`, which stands for earlier bytes of the same flow.

@@ -41,7 +41,6 @@ FlowInspector::FlowInspector(TableSetup& setup, const Settings& settings, const 
       timestamps_(setup),
       quic_depths_(setup, settings),
       unconfirmed_(buffers),
-      ambiguous_(buffers),
       applications_(setup, settings, rules, buffers, matcher),
       reassembler_(settings, buffers, matcher, applications_),
       actions_(settings, rules, buffers, reporter),
@@ -126,6 +125,7 @@ void FlowInspector::inspect_alone(const Inspection& inspection, Flow temporary_f
   }
   Inspection alone{inspection.packet, inspection.context, inspection.counters,
                    temporary_flow,    inspection.headers, inspection.may_be_dropped};
+  alone.may_be_repeated = inspection.may_be_repeated;
   flows_.update_state(alone);
   match_packet(alone);
 }
@@ -149,26 +149,20 @@ void FlowInspector::inspect_unconfirmed(Inspection& inspection, bool has_bad_che
   const bool has_data =
       !packet.payload.empty() && (packet.tcp_flags & kTcpRst) == 0 && inspection.has_row();
   if (has_data && !accept_payload(inspection)) return false;
-  if (inspection.flow.has_rare_blobs && ambiguous_.conflicts_with_segment(inspection))
-      [[unlikely]] {
-    inspection.drop_packet(DropReason::kAmbiguousTimestamp);
-    return false;
-  }
   const TimestampAge age = timestamps_.check_segment(inspection);
   // RFC 9293 section 3.10.7.4.
   const bool lacks_ack = (packet.tcp_flags & (kTcpAck | kTcpSyn | kTcpRst)) == 0;
-  if ((age == TimestampAge::kCurrent && !lacks_ack) || packet.payload.empty() ||
-      !inspection.has_row()) [[likely]] {
-    return !has_data || copy_payload(inspection);
+  const bool is_doubtful =
+      age != TimestampAge::kCurrent || lacks_ack || inspection.headers.has_unknown_checksum;
+  if (!has_data || (!is_doubtful && !settings_.has_payload_drop_rules)) [[likely]] {
+    return true;
   }
-  if (age == TimestampAge::kAmbiguous) {
-    // The retransmission that filled a gap may have overtaken this segment.
-    if (inspection.flow.has_had_gap && !lacks_ack && ambiguous_.add_segment(inspection))
-      return !has_data || copy_payload(inspection);
-    inspection.drop_packet(DropReason::kAmbiguousTimestamp);
-  } else {
-    inspect_unconfirmed(inspection, /*has_bad_checksum=*/false);
+  // A drop cannot wait for the acknowledgement, and many receivers accept an ambiguous timestamp.
+  // Such data joins the stream, and its copy keeps other bytes from taking its positions.
+  if (settings_.has_payload_drop_rules || (age != TimestampAge::kStale && !lacks_ack)) {
+    return copy_payload(inspection, is_doubtful);
   }
+  inspect_unconfirmed(inspection, /*has_bad_checksum=*/false);
   return false;
 }
 
@@ -184,6 +178,7 @@ bool FlowInspector::accept_payload(Inspection& inspection) {
   }
   if (is_outside_window(packet, flow)) [[unlikely]] {
     if (stream.get_position(packet.tcp_sequence) - kOrigin >= settings_.stream_depth) return true;
+    inspection.may_be_repeated = flow.has_payload_match;
     inspect_alone(inspection, flow);
     // A receiver with a larger window, which ignores the acknowledgement, could keep the bytes.
     if (settings_.has_payload_drop_rules && stream.get_position(packet.tcp_sequence) > 0) {
@@ -209,10 +204,10 @@ bool FlowInspector::accept_payload(Inspection& inspection) {
 }
 
 // Keeps the new bytes until their acknowledgement. Returns false if the segment was dropped.
-bool FlowInspector::copy_payload(Inspection& inspection) {
+bool FlowInspector::copy_payload(Inspection& inspection, bool is_doubtful) {
   const Packet& packet = inspection.packet;
   const Stream& stream = inspection.get_stream();
-  if (!settings_.has_payload_drop_rules || !belongs_to_stream(packet, stream)) return true;
+  if (!belongs_to_stream(packet, stream)) return true;
   // The intact retransmission of a corrupted segment must pass.
   if (settings_.checksum_policy == ChecksumPolicy::kIgnore && !inspection.headers.is_reassembled &&
       !has_valid_checksum(packet)) {
@@ -225,8 +220,10 @@ bool FlowInspector::copy_payload(Inspection& inspection) {
   }
   ++inspection.counters.buffer_limit_hits;
   // The stream is unchanged and will inspect the retransmission, so the flow is not blocked.
-  if (settings_.drops_at_limit) inspection.drop_packet(DropReason::kInspectionLimit);
-  return !settings_.drops_at_limit;
+  if (!settings_.drops_at_limit && !is_doubtful) return true;
+  inspection.drop_packet(is_doubtful ? DropReason::kAmbiguousTimestamp
+                                     : DropReason::kInspectionLimit);
+  return false;
 }
 
 void FlowInspector::drop_conflicting_segment(const Inspection& inspection) {
@@ -284,10 +281,8 @@ void FlowInspector::inspect_acknowledgement(Inspection& inspection) {
   const Direction direction = reverse_direction(packet.direction);
   const Stream& peer = inspection.flow.get_stream(direction);
   if (inspection.flow.has_rare_blobs && (packet.tcp_flags & kTcpAck) != 0) {
-    ambiguous_.release_acknowledged(inspection);
-    if (peer.get_position(packet.tcp_acknowledgement) > peer.get_next_position() + peer.has_fin) {
-      confirm_bytes(inspection, direction);
-    }
+    const Position end = peer.get_position(packet.tcp_acknowledgement);
+    if (end > peer.get_next_position() + peer.has_fin) confirm_bytes(inspection, direction, end);
   }
   reassembler_.record_acknowledgement(inspection);
   if (!inspection.flow.is_undecided(direction)) return;
@@ -296,20 +291,25 @@ void FlowInspector::inspect_acknowledgement(Inspection& inspection) {
   }
 }
 
-void FlowInspector::confirm_bytes(Inspection& cause, Direction direction) {
-  if (cause.flow.is_blocked || cause.flow.is_passed) return;
-  Packet segment = make_empty_segment(cause.packet, direction,
-                                      cause.flow.get_stream(direction).get_next_sequence());
-  Inspection inspection = cause.derive(segment);
-  segment.payload = get_text_bytes(unconfirmed_.take_bytes(inspection));
-  if (segment.payload.empty()) return;
-  matcher_.start_packet(inspection);
-  reassembler_.inspect_segment(inspection);
-  unconfirmed_.mark_reported_matches(matcher_);
-  // The receiver has these bytes, so a RST for it must follow them.
-  segment = make_empty_segment(segment, direction, get_end_sequence(segment));
-  apply_matches(inspection);
-  cause.is_over_limit |= inspection.is_over_limit;
+// Joins the unconfirmed segments that start before `end` to the stream in `direction`.
+void FlowInspector::confirm_bytes(Inspection& cause, Direction direction, Position end) {
+  const Stream& stream = cause.flow.get_stream(direction);
+  while (!cause.flow.is_blocked && !cause.flow.is_passed) {
+    Packet segment = make_empty_segment(cause.packet, direction, 0);
+    Inspection inspection = cause.derive(segment);
+    const Window bytes = unconfirmed_.take_bytes(inspection, end);
+    if (bytes.bytes.empty()) return;
+    segment.tcp_sequence =
+        stream.origin_sequence + static_cast<std::uint32_t>(bytes.begin - kOrigin);
+    segment.payload = get_text_bytes(bytes.bytes);
+    matcher_.start_packet(inspection);
+    reassembler_.inspect_segment(inspection);
+    unconfirmed_.mark_reported_matches(inspection, matcher_);
+    // The receiver has these bytes, so a RST for it must follow them.
+    segment = make_empty_segment(segment, direction, get_end_sequence(segment));
+    apply_matches(inspection);
+    cause.is_over_limit |= inspection.is_over_limit;
+  }
 }
 
 // Applies the matches that hold if the message in `direction` ends before `sequence`.
@@ -348,7 +348,7 @@ void FlowInspector::finish_matches(const FlowKey& key, Flow& flow, Context& cont
   for (const Direction direction :
        {flow.client_direction, reverse_direction(flow.client_direction)}) {
     const Stream& stream = flow.get_stream(direction);
-    if (flow.has_rare_blobs) confirm_bytes(inspection, direction);
+    if (flow.has_rare_blobs) confirm_bytes(inspection, direction, kUnbounded);
     if (flow.is_undecided(direction)) {
       finish_message(inspection, direction, stream.get_next_sequence(), /*is_closed=*/true);
     }

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <vector>
 
-#include "ambiguous_segments.h"
 #include "block_table.h"
 #include "buffer_reclaimer.h"
 #include "flow_table.h"
@@ -57,14 +56,14 @@ class FlowInspector {
   void review_block(Inspection& inspection);
   bool accept_segment(Inspection& inspection);
   bool accept_payload(Inspection& inspection);
-  bool copy_payload(Inspection& inspection);
+  bool copy_payload(Inspection& inspection, bool is_doubtful);
   void inspect_alone(const Inspection& inspection, Flow temporary_flow);
   void drop_conflicting_segment(const Inspection& inspection);
   void match_packet(Inspection& inspection);
   bool inspect_payload(Inspection& inspection);
   void apply_matches(Inspection& inspection);
   void inspect_acknowledgement(Inspection& inspection);
-  void confirm_bytes(Inspection& cause, Direction direction);
+  void confirm_bytes(Inspection& cause, Direction direction, Position end);
   void finish_message(Inspection& cause, Direction direction, std::uint32_t sequence,
                       bool is_closed);
   void update_public_endpoint(const Inspection& inspection);
@@ -77,7 +76,6 @@ class FlowInspector {
   TimestampTable timestamps_;
   QuicDepthTable quic_depths_;
   UnconfirmedBytes unconfirmed_;
-  AmbiguousSegments ambiguous_;
   ApplicationInspector applications_;
   Reassembler reassembler_;
   RuleActions actions_;

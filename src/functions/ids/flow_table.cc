@@ -26,6 +26,15 @@ bool is_from_server(const Packet& packet) {
          packet.get_destination_port() >= kFirstUnprivilegedPort;
 }
 
+// RFC 1035 section 4.1.1: a standard query with one question and no answer.
+bool is_dns_query(const Packet& packet) {
+  constexpr std::size_t kDnsHeaderBytes = 12;
+  const ByteView header = packet.payload;
+  return packet.protocol == kUdp && packet.get_destination_port() == kDnsPort &&
+         packet.get_source_port() != kDnsPort && header.size() > kDnsHeaderBytes &&
+         header[2] >> 3U == 0 && load_big_endian32(&header[4]) == 1U << 16U;
+}
+
 void set_origin(Stream& stream, std::uint32_t sequence) {
   stream.has_origin = true;
   stream.origin_sequence = sequence;
@@ -253,6 +262,10 @@ void FlowTable::update_state(Inspection& inspection) {
   Stream& stream = inspection.get_stream();
   inspection.is_first_in_direction = !stream.has_sent;
   if (packet.protocol != kTcp) {
+    // The row may have started with a late reply.
+    if (!inspection.is_to_server() && !flow.is_blocked && !flow.is_passed && is_dns_query(packet)) {
+      flow.client_direction = packet.direction;
+    }
     stream.has_sent = true;
     flow.is_established = flow.is_answered();
     return;
@@ -260,8 +273,8 @@ void FlowTable::update_state(Inspection& inspection) {
   // Most segments change nothing.
   const Stream& peer = flow.get_stream(reverse_direction(packet.direction));
   if (!flow.is_established || flow.is_reset || flow.is_opening || !stream.has_sent ||
-      !stream.has_origin || peer.is_origin_disputed || has_flags(packet, kTcpSyn) ||
-      packet.is_hairpin) {
+      stream.get_next_position() == 0 || !stream.has_origin || peer.is_origin_disputed ||
+      has_flags(packet, kTcpSyn) || packet.is_hairpin) {
     update_connection(inspection);
   }
 }
@@ -278,6 +291,10 @@ void FlowTable::update_state(Inspection& inspection) {
     flow.is_established |= has_flags(packet, kTcpAck) || !packet.payload.empty();
     // An endpoint that still sends data has not accepted the RST.
     if (!packet.payload.empty()) flow.is_reset = false;
+    if (follows_keepalive(inspection)) {
+      restart_stream(flow, packet.flow, packet.direction, packet.tcp_sequence);
+      stream.has_origin = false;
+    }
     if (!stream.has_origin && !packet.payload.empty()) {
       join_stream(stream, packet, packet.direction == flow.client_direction);
     }
@@ -293,6 +310,21 @@ void FlowTable::update_state(Inspection& inspection) {
   }
   stream.has_sent = true;
   flow.is_hairpin |= packet.is_hairpin;
+}
+
+// Returns whether the packet starts a message, in a stream that was joined at the byte before it.
+// That was probably the garbage byte of a keepalive (RFC 9293 section 3.8.4).
+bool FlowTable::follows_keepalive(const Inspection& inspection) const {
+  const Packet& packet = inspection.packet;
+  const Stream& stream = inspection.get_stream();
+  if (!stream.has_origin || stream.get_next_position() != 0 || packet.payload.size() <= 1 ||
+      packet.tcp_sequence != stream.origin_sequence + 1) {
+    return false;
+  }
+  std::vector<Range> held;
+  buffers_.load(inspection.get_owner(), BlobKind::kHeldRanges, held);
+  return held.size() == 1 && held[0].get_size() == 1 &&
+         starts_application_message(packet, inspection.is_to_server());
 }
 
 void FlowTable::skip_payload(Flow& flow, const Packet& packet) {
@@ -406,6 +438,7 @@ void FlowTable::restart_flow(Flow& flow, const Packet& packet) {
   Flow new_flow = make_flow(packet);
   new_flow.allocation = flow.allocation;
   new_flow.may_be_blocked = flow.may_be_blocked;
+  new_flow.has_payload_match = flow.has_payload_match;
   new_flow.has_timestamp_row = flow.has_timestamp_row;
   new_flow.obsolete_timestamp_mask = flow.has_timestamp_row ? 3 : 0;
   for (std::size_t index = 0; index < flow.streams.size(); ++index) {
@@ -446,10 +479,12 @@ void FlowTable::erase_buffers(const FlowKey& key, Flow& flow) {
 Duration FlowTable::get_timeout(const Flow& flow, const FlowKey& key) const {
   const bool is_stopped = flow.is_blocked || flow.may_be_blocked;
   if (!is_stopped && (key.protocol == kTcp ? flow.is_closed() : is_dns_flow(key))) {
-    // Without its row, the late retransmission of a FIN would meet the rules that it was spared.
-    const bool is_spared = key.protocol == kTcp && flow.has_passed_packet;
+    // Without its row, the late retransmission of a FIN would meet the rules that it was spared,
+    // and that of data would match again.
+    const bool needs_row =
+        key.protocol == kTcp && (flow.has_passed_packet || flow.has_payload_match);
     return std::max(settings_.closed_timeout,
-                    is_spared ? settings_.unanswered_timeout : Duration{});
+                    needs_row ? settings_.unanswered_timeout : Duration{});
   }
   if (!flow.is_answered() || !flow.is_established) return settings_.unanswered_timeout;
   return key.protocol == kTcp ? settings_.tcp_timeout : settings_.udp_timeout;

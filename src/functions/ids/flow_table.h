@@ -80,6 +80,7 @@ class FlowTable {
   void finish_packet(const RowHandle& row, Flow& flow, const Packet& packet);
   void release_flow(const FlowKey& key, Flow flow, Context& context);
   void update_connection(Inspection& inspection);
+  bool follows_keepalive(const Inspection& inspection) const;
   void handle_syn(Inspection& inspection);
   void handle_server_syn(Inspection& inspection);
   void resolve_disputed_origin(Flow& flow, const Packet& packet);

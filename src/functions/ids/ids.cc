@@ -127,15 +127,17 @@ class IntrusionDetector : public Function {
   }
 
   // Returns whether the packet may be dropped.
-  bool process_datagram(const Packet& packet, const PacketHeaders& headers, Context& context,
+  bool process_datagram(const Packet& packet, PacketHeaders headers, Context& context,
                         Counters& counters) {
     bool may_be_dropped = false;
     counters.payload_bytes += packet.payload.size();
     const bool is_verified =
         packet.protocol == kTcp && settings_.checksum_policy != ChecksumPolicy::kIgnore;
-    const bool is_valid =
-        is_verified && (headers.is_reassembled ? !defragmenter_.has_bad_checksum(packet)
-                                               : has_valid_checksum(packet));
+    bool is_valid = is_verified && (headers.is_reassembled ? !defragmenter_.has_bad_checksum(packet)
+                                                           : has_valid_checksum(packet));
+    if (is_verified && !is_valid && has_source_route(headers.network)) [[unlikely]] {
+      is_valid = headers.has_unknown_checksum = true;
+    }
     if (is_verified && !is_valid &&
         divert_bad_segment(packet, headers, context, counters, may_be_dropped)) [[unlikely]] {
       return may_be_dropped;
@@ -144,6 +146,8 @@ class IntrusionDetector : public Function {
       if (is_valid && !flow.get_stream(packet.direction).has_sent_valid_checksum) {
         flows_.accept_valid_checksum(flow, packet);
       }
+      // A reload may start the verification, which must not take the flow for an unverified one.
+      if (!is_verified) flow.get_stream(packet.direction).has_sent_valid_checksum = true;
       Inspection inspection{packet, context, counters, flow, headers, may_be_dropped};
       const std::uint64_t beyond_depth_bytes = counters.beyond_depth_bytes;
       inspector_.inspect_packet(inspection);
@@ -219,8 +223,10 @@ FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
   Settings settings = read_settings(config);
   std::vector<Rule> rule_list = load_rules(config, plan.subscriber_prefixes, settings.match_span);
   settings.subscribers = std::make_shared<NumberSet>(make_address_set(plan.subscriber_prefixes));
+  settings.public_addresses = std::make_shared<NumberSet>(make_address_set(plan.public_prefixes));
   for (const Rule& rule : rule_list) {
     settings.has_fragment_rules |= rule.sees_fragments;
+    settings.has_drop_rules |= rule.action == Action::kDrop;
     settings.has_payload_drop_rules |= is_payload_drop_rule(rule);
     settings.host_state_seconds = std::max(settings.host_state_seconds, rule.get_state_seconds());
   }

@@ -76,6 +76,11 @@ class Matcher {
   bool prune_partial_matches(std::vector<PartialMatch>& partial_matches,
                              Position next_window_begin) const;
 
+  bool has_negated_chain(const PartialMatch& item) const {
+    const auto index = rules_.find_stream_rule(item.rule_key);
+    return index && rules_.get_rule(*index).payload_plan.has_negated_chain();
+  }
+
   // Removes the partial matches of the rules that a reload has removed.
   void remove_obsolete_matches(std::vector<PartialMatch>& partial_matches) const;
 

@@ -5,7 +5,10 @@
 namespace chainkeeper::ids {
 namespace {
 
-// RFC 8200 section 4, and RFC 4302 section 2.2 for the authentication header.
+constexpr std::uint8_t kIpv6RoutingHeader = 43;
+
+// Returns the offset of the first header of the type `protocol`. RFC 8200 section 4, and RFC 4302
+// section 2.2 for the authentication header.
 std::size_t count_ipv6_header_bytes(ByteView headers, std::uint8_t protocol) {
   constexpr std::uint8_t kFragmentHeader = 44;
   constexpr std::uint8_t kAuthenticationHeader = 51;
@@ -20,6 +23,19 @@ std::size_t count_ipv6_header_bytes(ByteView headers, std::uint8_t protocol) {
 }
 
 }  // namespace
+
+bool has_source_route(ByteView network) {
+  constexpr std::uint8_t kLooseSourceRoute = 131;
+  constexpr std::uint8_t kStrictSourceRoute = 137;
+  if (network[0] >> 4U == 6) {
+    return count_ipv6_header_bytes(network, kIpv6RoutingHeader) < network.size();
+  }
+  bool has_route = false;
+  visit_header_options(network, [&](std::uint8_t type, ByteView /*data*/) {
+    has_route |= type == kLooseSourceRoute || type == kStrictSourceRoute;
+  });
+  return has_route;
+}
 
 PacketHeaders find_headers(const Packet& packet) {
   const ByteView headers = packet.is_payload_omitted

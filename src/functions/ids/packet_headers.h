@@ -16,10 +16,15 @@ struct PacketHeaders {
   ByteView network;    // Of a reassembled datagram: that of the fragment which completed it.
   ByteView transport;  // Empty for a fragment, and for a protocol other than TCP, UDP and ICMP.
   bool is_reassembled = false;
+  bool has_unknown_checksum = false;  // It may be bad or cover a source route's destination.
 };
 
 // Requires `packet.bytes`.
 PacketHeaders find_headers(const Packet& packet);
+
+// Returns whether `network` has an IPv4 source route or an IPv6 Routing header. The transport
+// checksum may then cover another destination (RFC 1122 section 3.2.1.8, RFC 8200 section 8.1).
+bool has_source_route(ByteView network);
 
 // Calls `visit(type, data)` for each option of an IPv4 or TCP `header`, which share one encoding
 // (RFC 791 section 3.1, RFC 9293 section 3.1). Stops at a malformed option.

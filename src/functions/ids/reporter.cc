@@ -36,6 +36,18 @@ bool is_suppressed(const Rule& rule, const Packet& packet) {
   });
 }
 
+// Is equal on both passes of a packet, which see the same public endpoints.
+std::uint64_t hash_hairpin_match(const Rule& rule, const Packet& packet) {
+  const bool has_ports = packet.protocol == kTcp || packet.protocol == kUdp;
+  std::array<std::uint64_t, 3> key{
+      std::uint64_t{packet.public_address} << 16U | (has_ports ? packet.public_port : 0),
+      std::uint64_t{packet.flow.remote_address.to_ipv4()} << 16U |
+          (has_ports ? packet.flow.remote_port : 0),
+      packet.protocol};
+  if (!packet.is_outbound()) std::swap(key[0], key[1]);
+  return hash_value(key, rule.signature.get_key());
+}
+
 }  // namespace
 
 Reporter::Reporter(TableSetup& setup, const Settings& settings, const RuleSet& rules)
@@ -88,6 +100,10 @@ bool Reporter::report_matches(const Inspection& inspection, const RuleMatches& m
       inspection.counters.suppressed_matches += report.max_alert_count;
       report.follows_count = report.max_alert_count = 0;
     }
+  } else if (!is_silent && matches.is_hairpin) {
+    report.follows_count = 1;
+    inspection.context.call(CountHairpinMatches{hash_hairpin_match(rule, packet), matches.count,
+                                                get_flow_seconds(), packet.is_outbound()});
   } else if (!is_silent) {
     report.max_alert_count =
         alert_budget_.take_units(report.budget_key, packet.time, matches.count);
@@ -177,6 +193,9 @@ void Reporter::apply_results(std::span<const OperationResult> results, const Pac
     was_blocked |= result.get_result<TestFlowBlock>().value_or(0) != 0;
     if (result.is<CountMatches>()) {
       count = result.get_result<CountMatches>().value_or(CountMatches::Result{});
+    }
+    if (result.is<CountHairpinMatches>()) {
+      count = {result.get_result<CountHairpinMatches>().value_or(0), /*applies_action=*/1};
     }
     if (result.is<CaptureEnd>()) counted_alert_budget_.report_all_refusals(context);
     if (result.is<ReportDetails>()) {

@@ -22,6 +22,7 @@ struct RuleMatches {
   std::uint32_t count = 0;
   bool acts_on_flow = false;
   bool is_retransmitted = false;  // They have had their alerts.
+  bool is_hairpin = false;        // The other subscriber's partition may have the same matches.
   std::string_view details;       // Match::details.
 };
 

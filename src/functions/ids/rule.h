@@ -99,6 +99,8 @@ struct Rule {
   bool tests_host_bits() const { return has_test(host_bits); }
   bool changes_host_bits() const { return has_change(host_bits); }
 
+  bool uses_shared_state() const { return threshold || !host_bits.empty(); }
+
   // Returns whether the shared state decides if the action applies.
   bool has_shared_condition() const {
     return tests_host_bits() ||

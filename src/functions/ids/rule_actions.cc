@@ -30,19 +30,21 @@ const Rule* RuleActions::apply_matches(Inspection& inspection, std::vector<Match
   };
   for (const auto& [match, count] : runs_) {
     const Rule& rule = rules_.get_rule(match->rule_index);
-    if ((rule.action == Action::kPass) != is_passed || has_matched_outbound(inspection, rule)) {
-      continue;
-    }
+    const bool is_hairpin = is_translated_hairpin(inspection) && !rule.uses_shared_state();
+    const bool has_matched = has_matched_outbound(inspection, rule);
+    if ((rule.action == Action::kPass) != is_passed || (has_matched && !is_hairpin)) continue;
     const bool is_flow_action = acts_on_flow(rule, *match, inspection.packet);
-    const bool is_new = match->repetition == Repetition::kNone;
+    const bool is_new = match->repetition == Repetition::kNone &&
+                        !(inspection.may_be_repeated && rule.inspects_payload());
+    inspection.flow.has_payload_match |= rule.inspects_payload() && !rule.is_silent;
     // A repeated match needs only a verdict, and the shared state remembers that of a flow.
     if (!is_new &&
         (rule.action != Action::kDrop || (is_flow_action && rule.has_shared_condition()))) {
       continue;
     }
-    if (is_new && !is_passed) inspection.counters.matches += count;
-    if (reporter_.report_matches(inspection,
-                                 {rule, count, is_flow_action, !is_new, match->details}) &&
+    if (is_new && !is_passed && !has_matched) inspection.counters.matches += count;
+    if (reporter_.report_matches(
+            inspection, {rule, count, is_flow_action, !is_new, is_hairpin, match->details}) &&
         (blocking_rule == nullptr || get_rank(rule) > get_rank(*blocking_rule))) {
       blocking_rule = &rule;
     }
@@ -121,8 +123,16 @@ bool RuleActions::apply_pass_rules(const Inspection& inspection) const {
 }
 
 // A packet between two subscribers is inspected twice, so that both of their rows follow the whole
-// flow. A rule acts on the inbound pass only if a NAT has kept its endpoints from matching on the
-// outbound one, which had the sender's own address and the receiver's public one.
+// flow. Behind a NAT the two passes see other endpoints, and so may have other matches.
+bool RuleActions::is_translated_hairpin(const Inspection& inspection) const {
+  const Packet& packet = inspection.packet;
+  return packet.is_translated &&
+         settings_.public_addresses->contains(to_number(packet.flow.remote_address));
+}
+
+// Decides for the matches that CountHairpinMatches does not compare. Such a rule acts on the
+// inbound pass only if a NAT has kept its endpoints from matching on the outbound one, which had
+// the sender's own address and the receiver's public one.
 bool RuleActions::has_matched_outbound(const Inspection& inspection, const Rule& rule) const {
   const Packet& packet = inspection.packet;
   if (packet.is_outbound() || !(packet.is_hairpin || inspection.flow.is_hairpin)) return false;

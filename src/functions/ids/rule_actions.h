@@ -37,6 +37,7 @@ class RuleActions {
   OrderKey get_order_key(const Match& match) const;
   void collect_runs(Inspection& inspection, std::vector<Match>& matches);
   bool apply_pass_rules(const Inspection& inspection) const;
+  bool is_translated_hairpin(const Inspection& inspection) const;
   bool has_matched_outbound(const Inspection& inspection, const Rule& rule) const;
 
   const Settings& settings_;

@@ -48,9 +48,11 @@ struct Settings {
 
   // These follow from the rules and the address plan.
   bool has_fragment_rules = false;
+  bool has_drop_rules = false;
   bool has_payload_drop_rules = false;   // A drop may depend on the bytes of a TCP stream.
   std::uint32_t host_state_seconds = 0;  // The greatest Rule::get_state_seconds.
   std::shared_ptr<const NumberSet> subscribers;
+  std::shared_ptr<const NumberSet> public_addresses;
 };
 
 Settings read_settings(ConfigReader& config);

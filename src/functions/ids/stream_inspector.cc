@@ -62,6 +62,13 @@ void StreamInspector::finish_message(Inspection& inspection) {
     matcher_.match_final_payload(
         {.bytes = window.get_bytes(last_segment), .begin = last_segment.begin});
   }
+  // A negated content hides no occurrence in a later message.
+  for (PartialMatch& item : partial_matches_) {
+    if (item.stage_index == 0 && item.position > window.get_end() &&
+        matcher_.has_negated_chain(item)) {
+      item.position = window.get_end();
+    }
+  }
   retain_bytes(inspection, window, resume_position);
   stream.awaits_message_end = false;
   stream.is_last_segment_undecided = false;
@@ -179,6 +186,10 @@ void StreamInspector::retain_bytes(Inspection& inspection, const Window& window,
                                         : "";
   const bool is_polled = matcher_.prune_partial_matches(partial_matches_, retained_begin);
   inspection.get_stream().needs_polling = is_polled || !retained.empty();
+  inspection.get_stream().awaits_message_end |=
+      std::ranges::any_of(partial_matches_, [&](const PartialMatch& item) {
+        return item.stage_index == 0 && item.position > end && matcher_.has_negated_chain(item);
+      });
   const bool has_changed = partial_matches_.size() != stored_partial_matches_.size() ||
                            (!partial_matches_.empty() &&
                             std::memcmp(partial_matches_.data(), stored_partial_matches_.data(),

@@ -95,7 +95,12 @@ class ThresholdState : public SharedState {
       : windows_(setup, "thresholds", {.max_row_count = kMaxRowCount}),
         blocked_flows_(setup, "blocked_flows", {.max_row_count = kMaxRowCount}),
         bit_expiries_(setup, "host_bits", {.max_row_count = kMaxRowCount}),
-        generations_(setup, "released_hosts", {.max_row_count = kMaxReleasedHostCount}) {
+        generations_(setup, "released_hosts", {.max_row_count = kMaxReleasedHostCount}),
+        hairpin_surpluses_(setup, "hairpin_matches", {.max_row_count = kMaxRowCount}) {
+    setup.add_operation<CountHairpinMatches>(
+        [this](const CountHairpinMatches& operation, Time now) {
+          return count_hairpin_matches(operation, now);
+        });
     setup.add_operation<CountMatches>(
         [this](const CountMatches& operation, Time now) { return apply_matches(operation, now); });
     setup.add_operation<TestFlowBlock>(
@@ -163,6 +168,16 @@ class ThresholdState : public SharedState {
     return count_in_window(threshold, operation.match_count, window);
   }
 
+  std::uint32_t count_hairpin_matches(const CountHairpinMatches& operation, Time now) {
+    const auto row = hairpin_surpluses_.find_or_insert(operation.key);
+    if (!row) return operation.match_count;
+    const std::int64_t sign = operation.is_outbound != 0 ? 1 : -1;
+    *row += sign * operation.match_count;
+    const std::int64_t surplus = sign * *row;
+    surplus == 0 ? row.erase() : row.set_deadline(add_seconds(now, operation.flow_seconds));
+    return std::clamp<std::int64_t>(surplus, 0, operation.match_count);
+  }
+
   bool is_set(const CountMatches& operation, const HostBit& bit) const {
     const std::int64_t* expiry = bit_expiries_.peek(add_generation(make_bit_key(operation, bit)));
     return expiry != nullptr && operation.time_nanoseconds <= *expiry;
@@ -204,9 +219,10 @@ class ThresholdState : public SharedState {
   }
 
   Table<TrackedKey, MatchWindow> windows_;
-  Table<std::uint64_t, std::uint8_t> blocked_flows_;  // 1 once a later packet has tested it.
-  Table<TrackedKey, std::int64_t> bit_expiries_;      // In nanoseconds of packet time.
-  Table<HostId, std::uint32_t> generations_;          // The number of releases.
+  Table<std::uint64_t, std::uint8_t> blocked_flows_;      // 1 once a later packet has tested it.
+  Table<TrackedKey, std::int64_t> bit_expiries_;          // In nanoseconds of packet time.
+  Table<HostId, std::uint32_t> generations_;              // The number of releases.
+  Table<std::uint64_t, std::int64_t> hairpin_surpluses_;  // Outbound minus inbound matches.
 };
 
 }  // namespace

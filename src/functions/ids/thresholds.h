@@ -67,6 +67,20 @@ struct ReleaseHost {
   std::uint64_t get_shard_key() const { return shard_index; }
 };
 
+// For the matches of one rule on one of the two passes of a packet between subscribers. The result
+// is the number of those that the other pass has not reported.
+struct CountHairpinMatches {
+  static constexpr std::uint8_t kCode = 4;
+  using Result = std::uint32_t;
+
+  std::uint64_t key = 0;  // A hash of the rule and the direction of a connection.
+  std::uint32_t match_count = 0;
+  std::uint32_t flow_seconds = 0;
+  std::uint64_t is_outbound = 0;
+
+  std::uint64_t get_shard_key() const { return key; }
+};
+
 std::unique_ptr<SharedState> create_threshold_state(SharedSetup& setup);
 
 }  // namespace chainkeeper::ids

@@ -33,7 +33,6 @@ TimestampAge TimestampTable::update_row(const Inspection& inspection) {
       find_header_option(inspection.headers.transport, kTimestampOption, kTimestampDataBytes);
   const bool is_in_order = next < kOrigin || begin <= next;
   if (is_in_order) stream.sends_timestamps = option != nullptr;
-  if (!is_in_order) flow.has_had_gap = true;
   if (option == nullptr) return TimestampAge::kCurrent;
   const auto row =
       flow.has_timestamp_row ? timestamps_.find(packet.flow) : timestamps_.insert(packet.flow);

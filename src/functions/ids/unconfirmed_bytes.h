@@ -15,25 +15,28 @@ class UnconfirmedBytes {
  public:
   explicit UnconfirmedBytes(BufferStore& buffers) : buffers_(buffers) {}
 
-  // Keeps the payload if it continues the stream. `rule_hashes` has the Rule::text_hash of each
+  // Keeps the payload, unless it is known. `rule_hashes` has the Rule::text_hash of each
   // match that the segment has had by itself.
   void add_segment(Inspection& inspection, bool has_bad_checksum,
                    const std::vector<std::uint64_t>& rule_hashes);
 
-  // Removes the kept bytes. Returns them, valid until the next call, unless a valid segment has
-  // taken their positions.
-  std::string_view take_bytes(const Inspection& inspection);
+  // Removes and returns the first run of kept bytes that starts before `end`, without the positions
+  // that valid segments have taken. It is valid until the next call, and empty if there is none.
+  Window take_bytes(const Inspection& inspection, Position end);
 
   // Marks the matches in the latest result of take_bytes that its segments have already had, and
   // removes those that apply to single packets.
-  void mark_reported_matches(Matcher& matcher);
+  void mark_reported_matches(const Inspection& inspection, Matcher& matcher);
 
  private:
   void load(const Inspection& inspection);
+  bool store(const Inspection& inspection);
 
   BufferStore& buffers_;
-  std::vector<Position> begin_;  // At most one element.
-  std::vector<char> bytes_;
+  RangeSet ranges_;
+  std::vector<char> bytes_;       // Those of ranges_, one after the other.
+  std::vector<Position> bounds_;  // The stored form of ranges_, without the last end.
+  std::vector<char> taken_bytes_;
   std::vector<std::uint64_t> rule_hashes_;
 };
 

@@ -177,6 +177,25 @@ TEST(IdsActionTest, TrafficBetweenSubscribersBehindANatMatchesTheRulesOfBothSide
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}, {3, 1}, {4, 1}, {5, 1}}));
 }
 
+TEST(IdsActionTest, RulesThatMatchOnOneOrBothSidesOfANatAlertOnce) {
+  Detector detector(R"(
+alert udp $HOME_NET any -> $EXTERNAL_NET any (content:"get"; flowbits:set,a; noalert; sid:1;)
+alert udp any any -> any any (content:"get"; flowbits:set,b; noalert; sid:2;)
+alert udp any any -> any any (content:"reply"; flowbits:isset,a; sid:3;)
+alert udp any any -> any any (content:"reply"; flowbits:isset,b; sid:4;)
+alert udp any 1024: -> any any (content:"reply"; sid:5;)
+alert udp any 1024: -> any any (content:"get"; sid:6;))",
+                    {.earlier_functions = kNatFunction});
+  const Endpoint server = read_source(detector.send_udp("open", kNeighbor).bytes);
+  const Endpoint client = read_source(detector.send_udp("open").bytes);
+  for (int round = 0; round < 2; ++round) {
+    send_hairpinned(detector, make_datagram("get", kOut, kClient, server).bytes);
+    detector.fail_over();
+    send_hairpinned(detector, make_datagram("reply", kOut, kNeighbor, client).bytes);
+    EXPECT_EQ(detector.take_alerts(), (AlertCounts{{3, 1}, {4, 1}, {5, 1}, {6, 1}}));
+  }
+}
+
 std::vector<std::string> describe_generated_packets(const HarnessResult& result) {
   std::vector<std::string> descriptions;
   for (const auto& [direction, bytes] : result.generated_packets) {

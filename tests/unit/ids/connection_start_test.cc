@@ -100,5 +100,50 @@ TEST(IdsConnectionStartTest, ASegmentOutsideTheWindowBlocksNoFlow) {
   }
 }
 
+TEST(IdsConnectionStartTest, AKeepaliveAsTheFirstPacketHidesNoRequest) {
+  Detector detector(kDropRules);
+  const Connection connection;
+  EXPECT_EQ(trace_packets(detector, {connection.make_segment(kOut, -1, "G"),
+                                     connection.make_segment(kIn, 0, ""),
+                                     connection.make_segment(kOut, 0, kEvilRequest)}),
+            "..D");
+}
+
+TEST(IdsConnectionStartTest, ALateDnsReplyDoesNotMakeTheResolverTheClient) {
+  Detector detector(
+      R"(drop dns any any -> any any (flow:to_server; dns.query; content:"evil"; sid:1;))");
+  const Endpoint resolver{kServer.address, 53};
+  const std::string query("\0\1\1\0\0\1\0\0\0\0\0\0\4evil\0\0\1\0\1", 22);
+  EXPECT_EQ(trace_packets(detector, {make_datagram(std::string(query).replace(2, 1, "\x81"), kIn,
+                                                   kClient, resolver),
+                                     make_datagram(query, kOut, kClient, resolver)}),
+            ".D");
+}
+
+TEST(IdsConnectionStartTest, ARetransmissionOfAClosedConnectionRaisesNoSecondAlert) {
+  for (const bool is_reused : {false, true}) {
+    Detector detector(make_evil_rule());
+    Connection connection = open_connection(detector);
+    const HarnessInput segment = connection.make_next_segment(kOut, "evil signature");
+    EXPECT_EQ(
+        trace_packets(detector, {segment, connection.make_next_segment(kOut, "", kTcpFin | kTcpAck),
+                                 connection.make_next_segment(kIn, "", kTcpFin | kTcpAck)}),
+        "a..");
+    if (is_reused) Connection{.initial_sequences = {900'000, 700'000}}.open(detector);
+    detector.advance_time(std::chrono::seconds(60));
+    EXPECT_EQ(trace_packets(detector, {segment}), ".");
+  }
+}
+
+TEST(IdsConnectionStartTest, StartingToVerifyChecksumsRestartsNoFlow) {
+  const std::string rules = make_rule("tcp", R"(content:"FIRST"; content:"SECOND"; distance:0;)");
+  Detector detector(rules, {"verify_checksums = false"});
+  Connection connection;
+  connection.write(detector, kOut, "GET /FIRST");
+  detector.reload_rules(rules);
+  connection.write(detector, kOut, "SECOND");
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+}
+
 }  // namespace
 }  // namespace chainkeeper::ids_testing

@@ -36,7 +36,7 @@ TEST(IdsDiscardedBytesTest, AStaleTimestampHidesNoSignature) {
                         {make_timestamped_segment({}, kOut, 0, recent - age, "harmless bytes"),
                          make_timestamped_segment({}, kOut, 0, recent, "evil "),
                          make_timestamped_segment({}, kOut, 5, recent, "signature")}),
-          age == 1 ? "d.a" : "..a");
+          age == 1 ? ".dd" : "..a");
       expect_no_rows_after_expiry(detector);
     }
   }
@@ -86,13 +86,13 @@ TEST(IdsDiscardedBytesTest, NoOtherBytesReplaceAnOvertakenSegmentUntilItIsAcknow
 }
 
 TEST(IdsDiscardedBytesTest, CopiesOfOvertakenSegmentsAreBounded) {
-  Detector detector(make_evil_rule());
+  Detector detector(make_evil_rule(), {"max_buffer_bytes_per_host = '19KiB'"});
   open_with_retransmission(detector);
   const std::string payload(1024, '.');
   for (int index = 0; index < 20; ++index) {
     EXPECT_EQ(detector.send(make_timestamped_segment({}, kOut, 10 + index * 1024, 1000, payload))
-                  .is_forwarded,
-              index < 16);
+                  .drop_reason,
+              index < 16 ? "" : "ambiguous_timestamp");
   }
   expect_no_rows_after_expiry(detector);
 }
@@ -106,6 +106,62 @@ TEST(IdsDiscardedBytesTest, AStaleSegmentThatIsAcknowledgedJoinsTheStream) {
                            make_timestamped_segment({.sent_byte_counts = {14, 0}}, kIn, 0, 6, "")}),
             "..a");
   expect_no_rows_after_expiry(detector);
+}
+
+TEST(IdsDiscardedBytesTest, AnOvertakenSegmentIsForwardedWithoutAnEarlierGap) {
+  Detector detector(make_evil_rule());
+  open_with_timestamps(detector, 1000);
+  EXPECT_EQ(trace_packets(detector, {make_timestamped_segment({}, kOut, 0, 1101, "evil "),
+                                     make_timestamped_segment({}, kOut, 5, 1100, "signature")}),
+            ".a");
+}
+
+TEST(IdsDiscardedBytesTest, StaleSegmentsInAnyOrderJoinTheStreamWhenAcknowledged) {
+  const std::string text = "..evil signature..evil signature";
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    std::mt19937 random(seed);
+    Detector detector(make_evil_rule());
+    open_with_timestamps(detector, 1000);
+    std::vector<HarnessInput> segments;
+    for (std::int64_t offset = 0; offset < std::ssize(text); offset += 4) {
+      const std::uint32_t timestamp = random() % 4 == 0 ? 1000 : 500;
+      segments.push_back(make_timestamped_segment({}, kOut, offset, timestamp,
+                                                  text.substr(offset, 4 + random() % 3)));
+    }
+    std::ranges::shuffle(segments, random);
+    for (const HarnessInput& segment : segments) detector.send(segment);
+    for (const std::int64_t end : {16, 32}) {
+      detector.send(make_timestamped_segment({.sent_byte_counts = {end, 0}}, kIn, 0, 6, ""));
+    }
+    ASSERT_EQ(detector.take_alerts(), (AlertCounts{{1, 2}})) << "seed " << seed;
+    expect_no_rows_after_expiry(detector);
+  }
+}
+
+// The acknowledgement with the high timestamp is lost behind the detector.
+TEST(IdsDiscardedBytesTest, ADropRuleStopsSegmentsThatOnlySeemStale) {
+  Detector detector(R"(drop tcp any any -> any any (content:"evil signature"; sid:1;))");
+  open_with_timestamps(detector, 9000);
+  EXPECT_EQ(trace_packets(detector, {make_timestamped_segment({}, kOut, 0, 1000, "evil "),
+                                     make_timestamped_segment({}, kOut, 5, 1000, "signature")}),
+            ".D");
+}
+
+// The checksum covers the route's final destination, so here it differs from the IP header's.
+TEST(IdsDiscardedBytesTest, SourceRoutedSegmentsJoinTheStream) {
+  const auto add_route = [](HarnessInput segment) {
+    segment = corrupt_tcp_checksum(segment);
+    segment.bytes.insert(segment.bytes.begin() + 20, {131, 7, 4, 203, 0, 113, 99, 0});
+    segment.bytes[0] += 2;
+    store_big_endian16(&segment.bytes[2], segment.bytes.size());
+    return segment;
+  };
+  Detector detector(make_evil_rule());
+  const Connection connection = open_connection(detector);
+  EXPECT_EQ(trace_packets(detector, {add_route(connection.make_segment(kOut, 0, "evil ")),
+                                     connection.make_segment(kOut, 0, "good "),
+                                     add_route(connection.make_segment(kOut, 5, "signature"))}),
+            ".da");
 }
 
 TEST(IdsDiscardedBytesTest, DataWithoutTheAckFlagHidesNoSignature) {
@@ -236,6 +292,24 @@ TEST(IdsDiscardedBytesTest, AStaleFragmentWithTheSameIdentificationHidesNoSignat
       EXPECT_EQ(detector.take_alerts(), kOneAlert);
       expect_no_rows_after_expiry(detector);
     }
+  }
+}
+
+// The receiver discards both decoys at 30 s.
+TEST(IdsDiscardedBytesTest, TimedDecoyFragmentsHideNoSignature) {
+  for (const std::string action : {"alert", "drop"}) {
+    Detector detector(action + R"( ip any any -> any any (content:"evil signature"; sid:1;))");
+    const std::vector<PacketBytes> decoys = make_fragments("", 7);
+    detector.send_packet(kOut, decoys[0]);
+    detector.advance_time(seconds(29));
+    detector.send_packet(kOut, decoys[1]);
+    detector.advance_time(std::chrono::milliseconds(1500));
+    std::vector<HarnessInput> fragments;
+    for (const PacketBytes& bytes : make_fragments(std::string(1500, '.') + "evil signature", 7)) {
+      fragments.push_back({kOut, bytes});
+    }
+    EXPECT_EQ(trace_packets(detector, fragments), action == "drop" ? ".dD" : "..a");
+    expect_no_rows_after_expiry(detector);
   }
 }
 

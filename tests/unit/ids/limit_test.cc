@@ -34,7 +34,7 @@ TEST(IdsLimitTest, I10InspectsOneMebibytePerDirection) {
   EXPECT_EQ(detector.sum_counter("inspected_bytes"), (1 << 20) + 14);
 
   detector.send(connection.make_next_segment(kOut, "", kTcpRst));
-  detector.advance_time(std::chrono::seconds(12));
+  detector.advance_time(std::chrono::seconds(135));
   EXPECT_EQ(detector.count_expiring_rows(), 0);
 }
 

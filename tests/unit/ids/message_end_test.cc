@@ -141,6 +141,17 @@ TEST(IdsMessageEndTest, ADropOfBytesThatHaveBeenForwardedIsReportedAsAllowed) {
   }
 }
 
+TEST(IdsMessageEndTest, ANegatedContentHidesNoLaterMessage) {
+  Detector detector(make_rule("tcp", R"(content:"SHUTDOWN"; content:!"token=";)"));
+  Connection connection = open_connection(detector);
+  for (const std::string message : {"STATUS token=1", "SHUTDOWN now", "token=2 SHUTDOWN",
+                                    "SHUTDOWN token=3", "PING", "SHUTDOWN now"}) {
+    connection.write(detector, kOut, message, 5);
+    connection.write(detector, kIn, "ok");
+    EXPECT_EQ(detector.take_alerts().size(), message == "SHUTDOWN now" ? 1 : 0) << message;
+  }
+}
+
 TEST(IdsMessageEndTest, TheAlertAtAReplyNamesTheSender) {
   Detector detector(make_rule("tcp", R"(content:".exe"; endswith;)"));
   Connection connection = open_connection(detector);

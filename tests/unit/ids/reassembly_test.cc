@@ -192,8 +192,9 @@ TEST_F(IdsReassemblyTest, I8ResetOutsideTheWindowEndsNothing) {
   send(8, "nature");
   EXPECT_EQ(detector.take_alerts(), kOneAlert);
 
+  // A flow that has matched stays for unanswered_timeout.
   send(14, "", kTcpRst);
-  detector.advance_time(seconds(12));
+  detector.advance_time(seconds(135));
   EXPECT_EQ(detector.count_expiring_rows(), 0);
 }
 

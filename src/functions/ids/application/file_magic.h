@@ -7,8 +7,12 @@
 
 namespace chainkeeper::ids {
 
-// What one description costs its subscriber. Text takes about a millisecond.
-inline constexpr std::int64_t kStepsPerFileDescription = 100'000;
+// Returns what `description` has cost its subscriber. libmagic stops at the first signature that
+// matches, after about 70 microseconds. All of them take 300, and those for text up to 700 more.
+inline std::int64_t count_description_steps(std::string_view description) {
+  if (description.find(" text") != std::string_view::npos) return 100'000;
+  return description == "data" ? 30'000 : 7'000;
+}
 
 // Appends a description such as "PDF document, version 1.4". Throws InputError if the host lacks
 // the database of libmagic.

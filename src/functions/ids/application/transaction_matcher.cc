@@ -48,14 +48,20 @@ bool TransactionMatcher::matches_section(const BufferSection& section, Transacti
 
 std::span<const std::string_view> TransactionMatcher::load_values(Transaction& transaction,
                                                                   Buffer buffer) {
-  const auto charge_file = [&](std::string_view /*data*/) {
-    return matcher_.charge_steps(kStepsPerFileDescription);
-  };
-  if (buffer == Buffer::kFileMagic && !transaction.has_computed(buffer) &&
-      !std::ranges::all_of(transaction.get_values(Buffer::kFileData), charge_file)) {
-    return {};
+  if (buffer != Buffer::kFileMagic || transaction.has_computed(buffer)) {
+    return transaction.get_values(buffer);
   }
-  return transaction.get_values(buffer);
+  // The least cost is charged first, so that an empty budget stops a message with many files.
+  const std::int64_t min_step_count = count_description_steps("");
+  const auto charge_file = [&](std::string_view /*data*/) {
+    return matcher_.charge_steps(min_step_count);
+  };
+  if (!std::ranges::all_of(transaction.get_values(Buffer::kFileData), charge_file)) return {};
+  const auto descriptions = transaction.get_values(buffer);
+  for (const std::string_view description : descriptions) {
+    matcher_.charge_steps(count_description_steps(description) - min_step_count);
+  }
+  return descriptions;
 }
 
 void TransactionMatcher::add_match(std::uint32_t rule_index, Transaction& transaction,
