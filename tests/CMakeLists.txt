@@ -21,7 +21,7 @@ target_compile_definitions(ids_test PRIVATE
 target_link_libraries(monitoring_test PRIVATE PkgConfig::httplib)
 target_link_libraries(scan_detector_test PRIVATE chainkeeper_traffic)
 target_link_libraries(traffic_test PRIVATE chainkeeper_launcher)
-target_link_libraries(collector_test PRIVATE chainkeeper_launcher)
+target_link_libraries(collector_test PRIVATE chainkeeper_launcher chainkeeper_store)
 # It examines ten million packets.
 set_source_files_properties(unit/bench/traffic_test.cc PROPERTIES COMPILE_OPTIONS -O2)
 # Unoptimized, its 1,000 randomized runs take minutes with sanitizers.

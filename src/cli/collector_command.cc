@@ -38,8 +38,7 @@ void add_collector_metrics(const CollectorCounters& counters, MetricSet& metrics
 
 int run_collector(const CollectorOptions& options) {
   const auto metrics = start_monitoring(options.monitoring, "collector");
-  EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
-  ClusterSession session(wait_for_cluster(etcd));
+  ClusterSession session(wait_for_cluster(get_etcd_endpoints(options.cluster)));
   const ClusterLayout& layout = session.cluster.access.layout;
   EventArchive archive(options.directory.empty()
                            ? get_cluster_directory(options.cluster).get_events_directory()
@@ -62,7 +61,7 @@ int run_collector(const CollectorOptions& options) {
         lines.clear();
       });
 
-  ClusterWatcher watcher(session.cluster, [&] { return etcd; });
+  ClusterWatcher watcher(session.cluster, [&] { return get_etcd_endpoints(options.cluster); });
   std::optional<std::size_t> logged_partition_count;
   for (std::uint64_t round = 1;; ++round) {
     reader.acknowledge_events();

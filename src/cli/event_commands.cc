@@ -1,4 +1,5 @@
 // `events` searches the collectors' files.
+#include <iostream>
 #include <thread>
 
 #include <fmt/core.h>
@@ -9,6 +10,7 @@
 #include "cli/output.h"
 #include "collector/event_query.h"
 #include "collector/port_lookup.h"
+#include "net/socket_transport.h"
 
 namespace chainkeeper {
 namespace {
@@ -44,10 +46,12 @@ PortHistory look_up_port(const EventOptions& options) {
                         options.port,
                         options.time,
                         {filter.since.value_or(Time{}), filter.until.value_or(kNever)}};
+  const MonotonicTime deadline = get_monotonic_time() + kMaxCollectionDelay;
   while (true) {
     const Time start_time = std::chrono::system_clock::now();
     PortHistory history = find_port_history(list_directories(options), query);
     if (history.unknown_intervals.empty() ||
+        get_monotonic_time() + kLookupRetryInterval >= deadline ||
         abs(start_time - query.time.value_or(query.range.end)) > kMaxCollectionDelay) {
       return history;
     }
@@ -79,6 +83,7 @@ int print_port_leases(const EventOptions& options) {
   const PortHistory history = look_up_port(options);
   const std::string address = to_string(*options.public_address);
   for (const PortLease& lease : history.leases) print_lease(lease, address, options.prints_json);
+  flush_standard_output();
   const std::string time_text = options.time ? " at " + format_time(*options.time) : "";
   const std::string ports =
       options.port ? fmt::format("{}:{}", address, *options.port) : "the ports of " + address;
@@ -119,7 +124,15 @@ int run_events(const EventOptions& options) {
   if (options.time && (filter.since || filter.until)) {
     throw InputError("--at cannot be combined with --since or --until");
   }
-  return print_port_leases(options);
+  try {
+    return print_port_leases(options);
+  } catch (const InputError&) {
+    throw;
+  } catch (const std::exception& error) {
+    // It would otherwise give kExitFailure, which here means that nobody had the port.
+    std::cerr << "The look-up failed: " << error.what() << '\n';
+    return kExitUnknownSubscriber;
+  }
 }
 
 }  // namespace
@@ -143,7 +156,8 @@ void add_event_commands(Command& program) {
   add_directory_option(events, options.cluster);
   events.set_footer(
       "Reads files only, so it works while the cluster is down.\nExit status: 0 on "
-      "success, 1 if a look-up finds no subscriber, 2 for bad input, 3 if the files cannot "
+      "success, 1 if a look-up finds no subscriber, 2 for bad input, 3 if "
+      "the files cannot "
       "determine the subscriber.");
   events.set_action([&] { return run_events(options); });
 }

@@ -10,6 +10,7 @@
 
 #include <fmt/format.h>
 
+#include "collector/event_line.h"
 #include "net/durable_file.h"
 
 namespace chainkeeper {
@@ -124,7 +125,15 @@ void EventArchive::add_events(std::uint32_t partition, const EventRange& range,
     commit_events(now);
   }
   added_ranges_.try_emplace(partition, range).first->second.end = range.end;
-  added_lines_ += lines;
+  while (!lines.empty()) {
+    const std::string_view line = lines.substr(0, std::min(lines.find('\n'), lines.size() - 1) + 1);
+    lines.remove_prefix(line.size());
+    if (!repeats_.check_repeat(line)) {
+      added_lines_ += line;
+    } else if (const std::string_view type = peek_prefix(line)->event_type; type == kBlockEvent) {
+      added_lines_ += std::string(line).insert(type.data() - line.data(), kRepeatPrefix);
+    }
+  }
 }
 
 void EventArchive::commit_events(Time now) {
@@ -141,8 +150,7 @@ void EventArchive::commit_events(Time now) {
     follows_gap |= cursor && range.start > *cursor;
   }
   if (needs_file) {
-    start_next_file();
-    checkpoint_.lines = format_file_start(now, follows_gap);
+    start_continuation(now, follows_gap);
   }
   checkpoint_.lines += std::exchange(added_lines_, {});
   for (const auto& [partition, range] : std::exchange(added_ranges_, {})) {
@@ -177,9 +185,9 @@ bool EventArchive::load_checkpoint(Time now) {
   }
   // If an operator has moved the file, the last lines may be repeated, but are never lost.
   if (get_file_size() < checkpoint_.offset) {
-    std::string lines = std::move(checkpoint_.lines);
-    start_next_file();
-    checkpoint_.lines = format_file_start(now, /*follows_gap=*/false) + lines;
+    const std::string lines = std::move(checkpoint_.lines);
+    start_continuation(now, /*follows_gap=*/false);
+    checkpoint_.lines += lines;
     save_checkpoint();
   }
   return true;
@@ -238,16 +246,22 @@ std::string EventArchive::format_header(std::string_view event_type, Time time,
       progress_.collector_id, fields, '\n');
 }
 
-std::string EventArchive::format_file_start(Time now, bool follows_gap) const {
+// Starts the next file of the same cluster.
+void EventArchive::start_continuation(Time now, bool follows_gap) {
+  const std::uint32_t previous_number = checkpoint_.file_number;
+  const std::uint64_t previous_byte_count = checkpoint_.offset;
+  start_next_file();
+  follows_gap |= checkpoint_.file_number != previous_number + 1;
   std::vector<Generation> generations(progress_.cursors.size());
   std::ranges::transform(progress_.cursors, generations.begin(),
                          [](const auto& cursor) { return cursor ? cursor->generation : 0; });
   for (const auto& [partition, range] : added_ranges_) {
     generations[partition] = range.start.generation;
   }
-  return format_header(kFileStartEvent, now,
-                       fmt::format(R"(,"generations":[{}],"follows_gap":{})",
-                                   fmt::join(generations, ","), follows_gap));
+  checkpoint_.lines =
+      format_header(kFileStartEvent, now,
+                    fmt::format(R"(,"generations":[{}],"follows_gap":{},"previous_bytes":{})",
+                                fmt::join(generations, ","), follows_gap, previous_byte_count));
 }
 
 }  // namespace chainkeeper

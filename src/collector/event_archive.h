@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "collector/coverage.h"
+#include "collector/repeat_filter.h"
 #include "edge/event_reader.h"
 #include "net/file_descriptor.h"
 
@@ -43,7 +44,7 @@ class EventArchive {
   // Of the committed events, by partition.
   const std::vector<EventReader::Cursor>& get_cursors() const { return progress_.cursors; }
 
-  // Adds the `lines` of all events of `range`.
+  // Adds the `lines` of all events of `range`, except those that a recovery repeats.
   void add_events(std::uint32_t partition, const EventRange& range, std::string_view lines,
                   Time now);
 
@@ -77,13 +78,14 @@ class EventArchive {
   std::uint64_t get_file_size() const;
   void start_next_file();
   std::string format_header(std::string_view event_type, Time time, std::string_view fields) const;
-  std::string format_file_start(Time now, bool follows_gap) const;
+  void start_continuation(Time now, bool follows_gap);
 
   std::filesystem::path directory_;
   std::uint64_t max_file_byte_count_;
   FileDescriptor directory_descriptor_;
   Checkpoint checkpoint_;
   Progress progress_;
+  RepeatFilter repeats_;
   std::string added_lines_;
   PartitionRanges added_ranges_;
 };

@@ -8,7 +8,10 @@
 #include <nlohmann/json.hpp>
 
 #include "collector/event_archive.h"
+#include "collector/event_line.h"
 #include "collector/event_scanner.h"
+#include "collector/repeat_filter.h"
+#include "runtime/event.h"
 
 namespace chainkeeper {
 namespace {
@@ -67,7 +70,7 @@ void visit_events(const std::vector<std::filesystem::path>& directories, const E
     return time >= filter.since.value_or(time) && time < filter.until.value_or(kNever);
   };
   // The tests on the text save parsing most lines.
-  const auto is_selected = [&](std::string_view line) {
+  const auto is_match = [&](std::string_view line) {
     if (filter.event_type && !contains_text(line, *filter.event_type)) return false;
     if (address && !address->is_mentioned(line)) return false;
     const std::optional<Time> time = peek_timestamp(line);
@@ -78,18 +81,29 @@ void visit_events(const std::vector<std::filesystem::path>& directories, const E
     return (time || is_in_range(parse_time_field(event, "timestamp"))) &&
            (!filter.event_type || event.at("event_type") == *filter.event_type);
   };
+  const auto is_selected = [&](std::string_view line) {
+    const std::optional<EventPrefix> prefix = peek_prefix(line);
+    const bool is_for_lookup =
+        prefix && (prefix->is_repeated_block() || prefix->event_type == kPacketsDelayedEvent);
+    if (is_for_lookup && !filter.event_type) return false;
+    return RepeatFilter::is_boundary(line) || is_match(line);
+  };
   // Equal lines of one batch are in one directory, and a takeover repeats them in another.
   std::unordered_map<std::uint64_t, const std::filesystem::path*> first_directories;  // By hash.
+  // A collector that started after the lost batches could not recognize their repeats.
+  RepeatFilter repeats;
   for (const std::filesystem::path& directory : directories) {
     const auto visit_once = [&](std::string_view line) {
-      if (directories.size() == 1 ||
+      if (directories.size() > 1 &&
           first_directories.try_emplace(hash_bytes(get_text_bytes(line)), &directory)
-                  .first->second == &directory) {
-        visit(line);
+                  .first->second != &directory) {
+        return;
       }
+      if (repeats.check_repeat(line)) return;
+      if (!RepeatFilter::is_boundary(line) || is_match(line)) visit(line);
     };
     for (const std::filesystem::path& path : list_event_files(directory)) {
-      scan_event_lines(path, is_selected, visit_once);
+      read_unless_removed(path, [&] { scan_event_lines(path, is_selected, visit_once); });
     }
   }
 }

@@ -39,7 +39,8 @@ struct EventFilter {
 };
 
 // Calls `visit` once with each matching event, without its newline: directory by directory, in the
-// order of collection. Throws InputError for a missing directory or a damaged line.
+// order of collection. The lines that serve only a port look-up match only by their type. Throws
+// InputError for a missing directory or a damaged line.
 void visit_events(const std::vector<std::filesystem::path>& directories, const EventFilter& filter,
                   const std::function<void(std::string_view line)>& visit);
 

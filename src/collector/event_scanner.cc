@@ -60,9 +60,9 @@ std::vector<char> read_lines(std::istream& file, std::vector<char>& partial_line
 
 }  // namespace
 
-void scan_event_lines(const std::filesystem::path& path,
-                      const std::function<bool(std::string_view)>& is_selected,
-                      const std::function<void(std::string_view)>& visit) {
+std::uint64_t scan_event_lines(const std::filesystem::path& path,
+                               const std::function<bool(std::string_view)>& is_selected,
+                               const std::function<void(std::string_view)>& visit) {
   std::size_t first_number = 1;
   OrderedPipeline<LineBlock> pipeline([&](const LineBlock& block) {
     std::size_t index = 0;
@@ -83,13 +83,24 @@ void scan_event_lines(const std::filesystem::path& path,
   std::ifstream file(path);
   check_system_call(file ? 0 : -1, "cannot read " + path.string());
   std::vector<char> partial_line;
+  std::uint64_t byte_count = 0;
   for (std::vector<char> bytes; !(bytes = read_lines(file, partial_line)).empty();) {
+    byte_count += bytes.size();
     pipeline.submit_task([&is_selected, lines = std::exchange(bytes, {})]() mutable {
       return select_lines(std::move(lines), is_selected);
     });
   }
   check_system_call(file.bad() ? -1 : 0, "cannot read " + path.string());
   pipeline.drain_results();
+  return byte_count;
+}
+
+void read_unless_removed(const std::filesystem::path& path, const std::function<void()>& read) {
+  try {
+    read();
+  } catch (const std::exception&) {
+    if (exists(symlink_status(path))) throw;
+  }
 }
 
 }  // namespace chainkeeper

@@ -1,6 +1,7 @@
 // Reads a file of an EventArchive on every CPU.
 #pragma once
 
+#include <cstdint>
 #include <cstring>
 #include <filesystem>
 #include <functional>
@@ -16,9 +17,13 @@ inline bool contains_text(std::string_view text, std::string_view part) {
 // Calls `visit` in this thread, in the order of collection, with each line that `is_selected`
 // accepts. That runs in several threads at once. A last line without a newline is left out, because
 // the collector may be writing it. Throws InputError, with the file and the line number, for an
-// exception of either function, other than std::system_error.
-void scan_event_lines(const std::filesystem::path& path,
-                      const std::function<bool(std::string_view line)>& is_selected,
-                      const std::function<void(std::string_view line)>& visit);
+// exception of either function, other than std::system_error. Returns the size of the whole lines.
+std::uint64_t scan_event_lines(const std::filesystem::path& path,
+                               const std::function<bool(std::string_view line)>& is_selected,
+                               const std::function<void(std::string_view line)>& visit);
+
+// Calls `read`, and ignores its exception if `path` no longer exists: an operator may remove old
+// files at any time.
+void read_unless_removed(const std::filesystem::path& path, const std::function<void()>& read);
 
 }  // namespace chainkeeper

@@ -1,6 +1,6 @@
 #include "collector/file_summary.h"
 
-#include <charconv>
+#include <algorithm>
 #include <fstream>
 
 #include <fmt/core.h>
@@ -18,19 +18,26 @@ class CoverageIndex {
   explicit CoverageIndex(const std::vector<std::filesystem::path>& directories) {
     for (const std::filesystem::path& directory : directories) {
       for (const std::filesystem::path& path : list_coverage_files(directory)) {
-        Coverage coverage = read_coverage(path);
-        auto& copies = coverages_[{coverage.collector_id, coverage.file_number}];
-        copies[directory] = std::move(coverage);
+        read_unless_removed(path, [&] {
+          Coverage coverage = read_coverage(path);
+          auto& copies = coverages_[{coverage.collector_id, coverage.file_number}];
+          copies[directory] = std::move(coverage);
+        });
       }
     }
   }
 
+  // Of several copies it returns the one that describes most of a file of `byte_count` bytes.
   const Coverage* find_coverage(const FileSummaries::key_type& key,
-                                const std::filesystem::path& directory) const {
+                                const std::filesystem::path& directory,
+                                std::uint64_t byte_count) const {
     const auto copies = coverages_.find(key);
     if (copies == coverages_.end()) return nullptr;
-    const auto found = copies->second.find(directory);
-    return &(found != copies->second.end() ? found : copies->second.begin())->second;
+    return &std::ranges::max_element(copies->second, {}, [&](const auto& copy) {
+              const std::uint64_t described_count = copy.second.byte_count;
+              return std::pair(described_count <= byte_count ? described_count : 0,
+                               copy.first == directory);
+            })->second;
   }
 
  private:
@@ -42,7 +49,8 @@ Json read_header(const std::filesystem::path& path) {
   std::ifstream file(path);
   check_system_call(file ? 0 : -1, "cannot read " + path.string());
   std::string line;
-  if (std::getline(file, line).eof()) return {};
+  check_system_call(std::getline(file, line).bad() ? -1 : 0, "cannot read " + path.string());
+  if (file.eof()) return {};
   Json header = Json::parse(line, nullptr, /*allow_exceptions=*/false);
   if (!header.is_object() || !header["file"].is_number_unsigned() ||
       !header["cluster_id"].is_string()) {
@@ -52,69 +60,135 @@ Json read_header(const std::filesystem::path& path) {
   return header;
 }
 
-// The key precedes every field of a function, and JSON escapes the quotes of an event_type.
-std::optional<std::uint32_t> peek_partition(std::string_view line) {
-  constexpr std::string_view kKey = R"(","partition":)";
-  const std::size_t offset = line.find(kKey);
-  if (offset == line.npos) return std::nullopt;
-  std::uint32_t partition = 0;
-  std::from_chars(line.data() + offset + kKey.size(), line.data() + line.size(), partition);
-  return partition;
+bool is_store_event(std::string_view type) {
+  return type == kPartitionRecoveredEvent || type == kClockOffsetEvent ||
+         type == kChainChangedEvent || type == kPacketsDelayedEvent;
 }
 
-void read_segments(const std::filesystem::path& path, const std::string& address_field,
-                   std::optional<std::uint16_t> port, bool needs_last_events, FileSummary& file) {
-  const auto is_relevant = [&](std::string_view line) {
-    return (contains_text(line, address_field) && contains_text(line, "nat_block")) ||
-           contains_text(line, kPartitionRecoveredEvent) || contains_text(line, kClockOffsetEvent);
-  };
-  const auto is_selected = [&](std::string_view line) {
-    if (!line.starts_with('{')) throw InputError("the line is not a JSON object");
-    return needs_last_events || is_relevant(line);
-  };
-  std::map<std::uint32_t, std::string> last_lines;  // By partition.
-  scan_event_lines(path, is_selected, [&](std::string_view line) {
-    const std::optional<std::uint32_t> partition = peek_partition(line);
-    if (!partition) return;
-    if (needs_last_events) last_lines[*partition] = line;
-    if (!is_relevant(line)) return;
-    const Json event = Json::parse(line);
-    const Json& type = event.at("event_type");
-    LogLine log_line{std::string(line)};
-    if (type == "nat_block") {
-      file.address_partition = partition;
-      log_line.first_port = event.at("first_port");
-      log_line.last_port = event.at("last_port");
-      if (port && (log_line.first_port > port || log_line.last_port < port)) return;
-    } else if (type != kPartitionRecoveredEvent && type != kClockOffsetEvent) {
-      return;
+// What the lines of one partition show about their own start and end.
+class SegmentBounds {
+ public:
+  void add_event(const EventPrefix& event) {
+    const bool is_block = event.event_type == kBlockEvent || event.is_repeated_block();
+    if (!first_sequence_) {
+      first_sequence_ = event.sequence;
+      first_timestamp_ = event.timestamp;
     }
-    file.segments[*partition].lines.push_back(std::move(log_line));
+    // Overdue timers all expire before the first record.
+    if (stamp_timestamp_.empty() &&
+        (event.sequence > first_sequence_ || is_store_event(event.event_type) ||
+         (is_block && contains_text(event.fields, R"("action":"allocate")")))) {
+      stamp_timestamp_ = event.timestamp;
+    }
+    if (event.event_type == kPartitionRecoveredEvent) last_block_ = {};
+    last_event_.assign(event);
+    if (is_block) last_block_.assign(event);
+  }
+
+  void fill_segment(bool is_truncated, LogSegment& segment) const {
+    segment.first_time = parse_time(first_timestamp_);
+    if (!stamp_timestamp_.empty()) segment.stamp_time = parse_time(stamp_timestamp_);
+    // A cut within a batch can remove the NAT's events before another function's.
+    const Stamp& last = is_truncated ? last_block_ : last_event_;
+    if (segment.end || last.timestamp.empty()) return;
+    segment.last_event = {
+        .next_sequence = last.sequence,
+        .time = parse_time(last.timestamp) - (is_truncated ? kTimestampResolution : 0s)};
+  }
+
+ private:
+  struct Stamp {
+    std::uint64_t sequence = 0;
+    std::string timestamp;
+
+    void assign(const EventPrefix& event) {
+      sequence = event.sequence;
+      timestamp = event.timestamp;
+    }
+  };
+
+  std::optional<std::uint64_t> first_sequence_;
+  std::string first_timestamp_;
+  std::string stamp_timestamp_;
+  Stamp last_event_;
+  Stamp last_block_;
+};
+
+void add_port_line(std::string_view line, const EventPrefix& prefix,
+                   std::optional<std::uint16_t> port, FileSummary& file) {
+  LogLine log_line{std::string(line)};
+  if (prefix.is_repeated_block()) {
+    log_line.text.erase(prefix.event_type.data() - line.data(), kRepeatPrefix.size());
+  }
+  const Json event = Json::parse(log_line.text);
+  if (event.at("event_type") == kBlockEvent) {
+    file.address_partition = prefix.partition;
+    log_line.first_port = event.at("first_port");
+    log_line.last_port = event.at("last_port");
+    if (port && (log_line.first_port > port || log_line.last_port < port)) return;
+  } else if (!is_store_event(prefix.event_type)) {
+    return;
+  }
+  file.segments[prefix.partition].lines.push_back(std::move(log_line));
+}
+
+void read_segments(const std::filesystem::path& path, const Coverage* coverage, std::uint64_t size,
+                   const std::string& address_field, std::optional<std::uint16_t> port,
+                   FileSummary& file) {
+  const auto is_relevant = [&](std::string_view line, const EventPrefix& prefix) {
+    return is_store_event(prefix.event_type) ||
+           (prefix.event_type.ends_with(kBlockEvent) && contains_text(line, address_field));
+  };
+  const bool needs_every_line = coverage == nullptr || size < coverage->byte_count;
+  const auto is_selected = [&](std::string_view line) {
+    const std::optional<EventPrefix> prefix = peek_prefix(line);
+    if (prefix) return needs_every_line || is_relevant(line, *prefix);
+    // A damaged line could have been an event of the port.
+    if (!Json::parse(line).contains("cluster_id")) throw InputError("the line is not an event");
+    return false;
+  };
+  std::map<std::uint32_t, SegmentBounds> bounds;  // By partition.
+  file.byte_count = scan_event_lines(path, is_selected, [&](std::string_view line) {
+    const EventPrefix prefix = *peek_prefix(line);
+    bounds[prefix.partition].add_event(prefix);
+    if (is_relevant(line, prefix)) add_port_line(line, prefix, port, file);
   });
-  for (const auto& [partition, line] : last_lines) {
-    const Json event = Json::parse(line);
-    file.segments[partition].last_event = {.next_sequence = event.at("sequence"),
-                                           .time = parse_time_field(event, "timestamp")};
+  const bool is_truncated = file.byte_count < (coverage != nullptr ? coverage->byte_count : size);
+  if (coverage != nullptr) {
+    for (const auto& [partition, range] : coverage->ranges) {
+      file.segments[partition].start = range.start;
+      if (!is_truncated) file.segments[partition].end = range.end;
+    }
+  }
+  for (const auto& [partition, segment_bounds] : bounds) {
+    // A line after the covered part may be in a batch that the collector is still writing.
+    segment_bounds.fill_segment(is_truncated || coverage != nullptr, file.segments[partition]);
   }
 }
 
-// Copies of a file can have different lengths, so only their coverage shows what continues them.
+// A backup of a growing file is shorter than the file that the next one continues.
+bool is_continued_by(const FileSummary& previous, const FileSummary& file) {
+  if (file.header.at("event_type") != kFileStartEvent || file.header.value("follows_gap", false))
+    return false;
+  if (!file.header.contains("previous_bytes")) return previous.is_format_1();
+  return previous.byte_count >= file.header.at("previous_bytes").get<std::uint64_t>();
+}
+
 void link_files(FileSummaries& files) {
   for (auto& [key, file] : files) {
-    const FileSummaries::key_type previous_key{key.first, key.second - 1};
-    if (files.count(previous_key) != 1) continue;
-    FileSummary& previous = files.find(previous_key)->second;
-    file.previous = &previous;
+    file.first_of_series = &file;
+    const auto [first, end] = files.equal_range({key.first, key.second - 1});
+    file.follows_missing_file = file.number > 1 && first == end;
+    if (first == end) continue;
+    FileSummary& previous = std::ranges::max_element(first, end, {}, [](const auto& copy) {
+                              return copy.second.byte_count;
+                            })->second;
     previous.next = &file;
+    if (is_continued_by(previous, file)) file.first_of_series = previous.first_of_series;
   }
 }
 
 }  // namespace
-
-bool FileSummary::continues_previous_file() const {
-  return previous != nullptr && !previous->is_truncated &&
-         header.at("event_type") == kFileStartEvent && !header.value("follows_gap", false);
-}
 
 FileSummaries summarize_files(const std::vector<std::filesystem::path>& directories,
                               const IpAddress& public_address, std::optional<std::uint16_t> port) {
@@ -127,21 +201,17 @@ FileSummaries summarize_files(const std::vector<std::filesystem::path>& director
     std::string collector_id = directory.string();
     const std::vector<std::filesystem::path> paths = list_event_files(directory);
     for (auto path = paths.rbegin(); path != paths.rend(); ++path) {
-      FileSummary file{.header = read_header(*path)};
-      if (file.header.is_null()) continue;
-      file.number = file.header.at("file");
-      collector_id = file.header.value("collector_id", collector_id);
-      const FileSummaries::key_type key{collector_id, file.number};
-      const Coverage* coverage = index.find_coverage(key, directory);
-      if (coverage != nullptr) {
-        file.is_truncated = file_size(*path) < coverage->byte_count;
-        for (const auto& [partition, range] : coverage->ranges) {
-          file.segments[partition].start = range.start;
-          if (!file.is_truncated) file.segments[partition].end = range.end;
-        }
-      }
-      read_segments(*path, address_field, port, coverage == nullptr || file.is_truncated, file);
-      files.emplace(key, std::move(file));
+      read_unless_removed(*path, [&] {
+        FileSummary file{.header = read_header(*path)};
+        if (file.header.is_null()) return;
+        file.number = file.header.at("file");
+        file.collector_id = collector_id = file.header.value("collector_id", collector_id);
+        const FileSummaries::key_type key{collector_id, file.number};
+        const std::uint64_t size = file_size(*path);
+        read_segments(*path, index.find_coverage(key, directory, size), size, address_field, port,
+                      file);
+        files.emplace(key, std::move(file));
+      });
     }
   }
   link_files(files);

@@ -10,6 +10,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "collector/event_line.h"
 #include "protocol/event_messages.h"
 
 namespace chainkeeper {
@@ -25,7 +26,10 @@ struct LogLine {
 struct LogSegment {
   std::optional<EventPosition> start;  // Known only from a Coverage, as is `end`.
   std::optional<EventPosition> end;
-  // Without `end`: the sequence number and the time of the last event of any type.
+  // Without `start`: the time of the first event, and the first time that is no overdue timer's.
+  Time first_time = kNever;
+  Time stamp_time = kNever;
+  // Without `end`: the sequence number and the time up to which the events are complete.
   std::optional<EventPosition> last_event;
   // The nat_block events of the port, and the store's events. They can extend past `end`.
   std::vector<LogLine> lines;
@@ -33,19 +37,19 @@ struct LogSegment {
 
 struct FileSummary {
   Json header;
+  std::string collector_id;
   std::uint32_t number = 0;
+  std::uint64_t byte_count = 0;                  // Of its whole lines.
   std::map<std::uint32_t, LogSegment> segments;  // By partition.
   std::optional<std::uint32_t> address_partition;
-  bool is_truncated = false;
-  // Of the same collector. Null if that file is missing, or is the first or the last.
-  const FileSummary* previous = nullptr;
-  const FileSummary* next = nullptr;
+  bool follows_missing_file = false;
+  // The first of the collector's files from which every partition's events continue into this one.
+  // The coverage of two files can show that too.
+  const FileSummary* first_of_series = nullptr;
+  const FileSummary* next = nullptr;  // Of the same collector, if any.
 
   // A collector of format 1 recorded no coverage and no gaps.
   bool is_format_1() const { return !header.contains("collector_id"); }
-  bool follows_missing_file() const { return number > 1 && previous == nullptr; }
-  // Returns whether every partition's events continue those of the collector's earlier files.
-  bool continues_previous_file() const;
 };
 
 // By collector and file number.

@@ -5,25 +5,78 @@
 #include <nlohmann/json.hpp>
 
 #include "collector/event_query.h"
+#include "runtime/event.h"
 
 namespace chainkeeper {
 namespace {
 
-constexpr Duration kTimestampResolution = 1us;
+// The store reports an offset at most this long after it has begun.
+constexpr Duration kClockOffsetDelay = 1s;
+
+ClockOffsetInterval parse_clock_offset(const Json& event) {
+  const Time time = parse_time_field(event, "timestamp");
+  const double limit = to_seconds(kNever.time_since_epoch()) - 1;
+  const std::chrono::duration<double> offset(
+      std::clamp(event.at("offset_seconds").get<double>(), -limit, limit));
+  return {{time - kClockOffsetDelay, time + kClockOffsetInterval + kClockOffsetDelay},
+          std::chrono::duration_cast<Duration>(offset)};
+}
+
+PortHolder parse_holder(const Json& event) {
+  return {event.at("subscriber_ip"), event.at("first_port"), event.at("last_port"),
+          event.contains("identity") ? event.at("identity").dump() : ""};
+}
 
 }  // namespace
 
-LeaseHistory::LeaseHistory(ClockMode clock_mode, const SavedPartition& start, PortHolder holder)
-    : clock_mode_(clock_mode), position_(start), first_holder_(std::move(holder)) {
-  intervals_.push_back({{start.time}, first_holder_});
+LeaseHistory::LeaseHistory(const GenerationLog& log, const SavedPartition& origin,
+                           PortHolder holder, Time start_time)
+    : origin_(origin), position_(origin), first_holder_(std::move(holder)) {
+  intervals_.push_back({{start_time}, first_holder_});
+  if (!log.has_start) {
+    apply_change(
+        {ChangeKind::kGap,
+         position_,
+         {.unknown_cause = origin.generation == 0 ? "the files begin after the start of the cluster"
+                                                  : "the files begin after a `recover`"}},
+        start_time);
+  }
+  for (const LogRun& run : log.runs) {
+    if (&run != &log.runs.front()) handle_gap(run.gap_cause);
+    handle_run(run);
+  }
+  changes_.push_back({ChangeKind::kGap,
+                      position_,
+                      {.unknown_cause = "the files end before the restored or recovered state"}});
+  intervals_.back().end = std::max(intervals_.back().start, position_.time + kTimestampResolution);
+}
+
+void LeaseHistory::handle_run(const LogRun& run) {
+  for (std::span events(run.events); !events.empty(); events = events.subspan(1)) {
+    const Json& event = events.front();
+    const Json& type = event.at("event_type");
+    if (type == kBlockEvent) {
+      handle_block(event);
+    } else if (type == kChainChangedEvent) {
+      // The rest of its batch precedes it, and the file may end within that.
+      if (parse_time_field(event, "timestamp") <= run.end.time) {
+        handle_chain_change(event, events.subspan(1));
+      }
+    } else if (type == kPacketsDelayedEvent) {
+      handle_delay(event, run.end.time);
+    } else {
+      clock_offsets_.push_back(parse_clock_offset(event));
+    }
+  }
+  position_.next_sequence = std::max(position_.next_sequence, run.end.next_sequence);
+  position_.time = std::max(position_.time, run.end.time);
 }
 
 void LeaseHistory::handle_block(const Json& event) {
   const SavedPartition position{position_.generation, event.at("sequence"),
                                 parse_time_field(event, "timestamp")};
   const bool is_release = event.at("action") == "release";
-  const PortHolder named{event.at("subscriber_ip"), event.at("first_port"), event.at("last_port"),
-                         event.contains("identity") ? event.at("identity").dump() : ""};
+  const PortHolder named = parse_holder(event);
   HolderInterval& previous = intervals_.back();
   if (previous.holder.is_known() &&
       !previous.holder.is_same_holder(is_release ? named : PortHolder{})) {
@@ -31,64 +84,70 @@ void LeaseHistory::handle_block(const Json& event) {
     (changes_.empty() ? first_holder_ : changes_.back().holder) = previous.holder;
   }
   previous.has_release = is_release;
-
-  const PortHolder holder = is_release ? PortHolder{} : named;
-  changes_.push_back(
-      {is_release ? ChangeKind::kRelease : ChangeKind::kAllocation, position, holder});
-  start_interval(position.time, holder);
-  intervals_.back().has_allocation = !is_release;
-  advance_to(position);
+  apply_change({is_release ? ChangeKind::kRelease : ChangeKind::kAllocation, position,
+                is_release ? PortHolder{} : named},
+               position.time);
+  intervals_.back().has_allocation = !is_release && intervals_.back().start == position.time;
 }
 
-// Packets of the lost batches may have left, whether or not their events were collected.
-void LeaseHistory::handle_recovery(const Json& event) {
-  SavedPartition kept{position_.generation, event.at("sequence")};
+// The blocks end with their function's tables.
+void LeaseHistory::handle_chain_change(const Json& event, std::span<const Json> later_events) {
+  const SavedPartition position{position_.generation, event.at("first_sequence"),
+                                parse_time_field(event, "timestamp")};
   PortHolder holder;
-  if (event.contains("kept_until")) {
-    kept.time = parse_time_field(event, "kept_until");
-    advance_to(kept);
-    holder = find_holder(kept);
-  } else if (kept.next_sequence > 0) {
-    // Format 1 has no time of the last batch that was kept.
-    holder = changes_.empty() || changes_.back().position.next_sequence < kept.next_sequence
-                 ? intervals_.back().holder
-                 : PortHolder{.unknown_cause = "`recover` may have undone the block's last event"};
+  if (const auto types = event.find("removed_types"); types != event.end()) {
+    if (std::ranges::find(*types, Json(kLeaseFunctionType)) == types->end()) return;
+    intervals_.back().has_release = true;
+  } else {
+    // Commit 2b51db1 did not name the removed functions. A release shows that the NAT was kept.
+    const auto next = std::ranges::find_if(
+        later_events, [](const Json& later) { return later.at("event_type") == kBlockEvent; });
+    const PortHolder& current = intervals_.back().holder;
+    if (current.subscriber.empty() ||
+        (next != later_events.end() && next->at("action") == "release" &&
+         parse_holder(*next).is_same_holder(current))) {
+      return;
+    }
+    holder.unknown_cause = "a reload may have replaced the NAT";
   }
-  start_interval(position_.time + kTimestampResolution,
-                 {.unknown_cause = "`recover` lost the partition's last batches"});
-  changes_.push_back({ChangeKind::kGap, position_, intervals_.back().holder});
-
-  position_ = {event.at("generation"), kept.next_sequence, parse_time_field(event, "timestamp")};
-  changes_.push_back({ChangeKind::kRecovery, position_, holder});
-  start_interval(position_.time, holder);
-  if (clock_mode_ == ClockMode::kCapture) intervals_.back().start = position_.time;
+  apply_change({ChangeKind::kChainChange, position, holder}, position.time);
 }
 
-void LeaseHistory::advance_to(const SavedPartition& position) {
-  if (position.generation > position_.generation) {
-    position_ = position;
-  } else if (position.generation == position_.generation) {
-    position_.next_sequence = std::max(position_.next_sequence, position.next_sequence);
-    position_.time = std::max(position_.time, position.time);
+void LeaseHistory::handle_delay(const Json& event, Time run_end_time) {
+  // A recovery drops the packets in flight.
+  TimeInterval delay{std::max(parse_time_field(event, "since"), intervals_.front().start),
+                     parse_time_field(event, "until") + kTimestampResolution};
+  // The delay may have continued, and the run then ends before the next report.
+  if (delay.end + 2 * kDelayReportInterval > run_end_time) {
+    delay.end = std::max(delay.end, run_end_time + kTimestampResolution);
   }
+  delays_.push_back(delay);
 }
 
+// Events after the current position are missing.
 void LeaseHistory::handle_gap(const std::string& cause) {
   if (!intervals_.back().holder.is_known()) return;
-  changes_.push_back({ChangeKind::kGap, position_, {.unknown_cause = cause}});
-  start_interval(position_.time + kTimestampResolution, changes_.back().holder);
+  apply_change({ChangeKind::kGap, position_, {.unknown_cause = cause}},
+               position_.time + kTimestampResolution);
 }
 
-PortHolder LeaseHistory::find_holder(SavedPartition position) const {
-  // A generation that has stamped nothing has the state of the one before.
-  if (position.next_sequence == position_.next_sequence && position.time == position_.time) {
-    position.generation = std::min(position.generation, position_.generation);
+// The first batch after a restore or a recovery can have events with earlier timestamps.
+void LeaseHistory::apply_change(Change change, Time time) {
+  time = intervals_.back().end = std::max(time, intervals_.back().start);
+  intervals_.push_back({{time}, change.holder});
+  changes_.push_back(std::move(change));
+}
+
+PortHolder LeaseHistory::find_holder(const SavedPartition& position) const {
+  if (position.time < origin_.time || position.next_sequence < origin_.next_sequence) {
+    return {.unknown_cause = "the files begin after the restored or recovered state"};
   }
   PortHolder holder = first_holder_;
   for (const Change& change : changes_) {
     const std::optional<bool> is_in_state = is_included(change, position);
     if (!is_in_state) {
-      holder = {.unknown_cause = "the restored state may precede or follow the block's release"};
+      holder = {.unknown_cause =
+                    "the restored or recovered state may precede or follow an event of the block"};
     } else if (*is_in_state) {
       holder = change.holder;
     } else {
@@ -98,28 +157,28 @@ PortHolder LeaseHistory::find_holder(SavedPartition position) const {
   return holder;
 }
 
-// Returns nothing if the positions do not determine the order.
-std::optional<bool> LeaseHistory::is_included(const Change& change,
-                                              const SavedPartition& state) const {
-  const SavedPartition& position = change.position;
-  // A recovery can set capture time back.
-  if (clock_mode_ == ClockMode::kCapture &&
-      (position.generation != state.generation || change.kind == ChangeKind::kRecovery)) {
-    return position.generation <= state.generation;
+PortHolder LeaseHistory::find_last_holder(std::uint64_t next_sequence) const {
+  // The last change is the end of the files.
+  if (changes_.size() > 1 &&
+      changes_[changes_.size() - 2].position.next_sequence >= next_sequence) {
+    return {.unknown_cause = "`recover` may have undone the block's last event"};
   }
-  if (position.time != state.time) return position.time < state.time;
-  if (position.next_sequence != state.next_sequence) {
-    return position.next_sequence < state.next_sequence;
-  }
-  // A timer has the sequence number of the next record, on either side of `state`.
-  if (change.kind == ChangeKind::kRelease) return std::nullopt;
-  return change.kind == ChangeKind::kRecovery;
+  return intervals_.back().holder;
 }
 
-// A timer that fell due before a restore or a recovery has its deadline as the timestamp.
-void LeaseHistory::start_interval(Time start, PortHolder holder) {
-  start = intervals_.back().end = std::max(start, intervals_.back().start);
-  intervals_.push_back({{start}, std::move(holder)});
+// Returns nothing if the positions do not determine the order, or contradict each other.
+std::optional<bool> LeaseHistory::is_included(const Change& change, const SavedPartition& state) {
+  const std::strong_ordering time_order = change.position.time <=> state.time;
+  const std::strong_ordering sequence_order = change.position.next_sequence <=> state.next_sequence;
+  if (change.kind == ChangeKind::kGap) return std::is_lt(time_order) || std::is_lt(sequence_order);
+  if (std::is_lt(sequence_order))
+    return std::is_gt(time_order) ? std::nullopt : std::optional(true);
+  if (std::is_gt(sequence_order) || change.kind == ChangeKind::kAllocation) {
+    return std::is_lt(time_order) ? std::nullopt : std::optional(false);
+  }
+  if (change.kind == ChangeKind::kChainChange) return std::is_lteq(time_order);
+  // A timer has the sequence number of the next record, on either side of `state`.
+  return std::is_eq(time_order) ? std::nullopt : std::optional(std::is_lt(time_order));
 }
 
 }  // namespace chainkeeper

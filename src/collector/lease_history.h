@@ -1,13 +1,14 @@
-// Derives the holders of one public port in one cluster from the log of the address's partition.
+// Derives the holders of one public port from one generation of the log of the address's partition.
 #pragma once
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "collector/log_merger.h"
 #include "collector/port_history.h"
-#include "protocol/types.h"
 
 namespace chainkeeper {
 
@@ -31,27 +32,27 @@ struct HolderInterval : TimeInterval {
   bool has_release = false;
 };
 
-// Takes the log in order, and each event once.
 class LeaseHistory {
  public:
-  LeaseHistory(ClockMode clock_mode, const SavedPartition& start, PortHolder holder);
+  // `holder` is that of the state at `origin`, from which the generation started. No interval
+  // begins before `start_time`.
+  LeaseHistory(const GenerationLog& log, const SavedPartition& origin, PortHolder holder,
+               Time start_time);
 
-  void handle_block(const Json& event);
-  void handle_recovery(const Json& event);
-  // The log has no further event of the port up to `position`.
-  void advance_to(const SavedPartition& position);
-  // Events after the current position are missing.
-  void handle_gap(const std::string& cause);
-
+  // Returns the end of the files.
   const SavedPartition& get_position() const { return position_; }
-  // The last one has no end.
+  TimeInterval get_lifetime() const { return {intervals_.front().start, intervals_.back().end}; }
   const std::vector<HolderInterval>& get_intervals() const { return intervals_; }
+  const std::vector<ClockOffsetInterval>& get_clock_offsets() const { return clock_offsets_; }
+  const std::vector<TimeInterval>& get_delays() const { return delays_; }
 
   // Returns the holder in the partition's state at `position`.
-  PortHolder find_holder(SavedPartition position) const;
+  PortHolder find_holder(const SavedPartition& position) const;
+  // Returns the holder after the last event, unless that may be of `next_sequence` or later.
+  PortHolder find_last_holder(std::uint64_t next_sequence) const;
 
  private:
-  enum class ChangeKind : std::uint8_t { kAllocation, kRelease, kRecovery, kGap };
+  enum class ChangeKind : std::uint8_t { kAllocation, kRelease, kChainChange, kGap };
 
   struct Change {
     ChangeKind kind = ChangeKind::kGap;
@@ -59,14 +60,22 @@ class LeaseHistory {
     PortHolder holder;        // After the change.
   };
 
-  std::optional<bool> is_included(const Change& change, const SavedPartition& state) const;
-  void start_interval(Time start, PortHolder holder);
+  static std::optional<bool> is_included(const Change& change, const SavedPartition& state);
 
-  ClockMode clock_mode_;
+  void handle_run(const LogRun& run);
+  void handle_block(const Json& event);
+  void handle_chain_change(const Json& event, std::span<const Json> later_events);
+  void handle_delay(const Json& event, Time run_end_time);
+  void handle_gap(const std::string& cause);
+  void apply_change(Change change, Time time);
+
+  SavedPartition origin_;
   SavedPartition position_;
   PortHolder first_holder_;
   std::vector<Change> changes_;
   std::vector<HolderInterval> intervals_;
+  std::vector<ClockOffsetInterval> clock_offsets_;
+  std::vector<TimeInterval> delays_;  // As in PortHistory.
 };
 
 }  // namespace chainkeeper

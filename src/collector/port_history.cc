@@ -7,6 +7,7 @@
 #include <fmt/core.h>
 
 #include "base/monotonic_time.h"
+#include "runtime/event.h"
 
 namespace chainkeeper {
 namespace {
@@ -30,6 +31,33 @@ void mark_clock_conflict(Time time, PortHistory& history) {
   }
 }
 
+// A packet that left in `range` may belong to a holder whose lease had ended by then.
+void mark_delayed_packets(const TimeInterval& range, PortHistory& history) {
+  TimeInterval delay{range.start, range.start};
+  for (const TimeInterval& interval : history.delays) {
+    if (range.start <= interval.start + kMaxUnreportedDelay || range.start >= interval.end)
+      continue;
+    delay = {std::min(delay.start, interval.start), std::max(delay.end, interval.end)};
+  }
+  if (delay.end == range.start) return;
+  const auto is_omitted = [&](const PortLease& earlier) {
+    return earlier.end >= delay.start && earlier.end <= range.start &&
+           std::ranges::none_of(history.leases, [&](const PortLease& lease) {
+             return lease.overlaps(range) && lease.is_same_holder(earlier);
+           });
+  };
+  const auto is_earlier = [&](const TimeInterval& unknown) {
+    return unknown.end > delay.start && unknown.end <= range.start;
+  };
+  if (std::ranges::any_of(history.leases, is_omitted) ||
+      std::ranges::any_of(history.unknown_intervals, is_earlier)) {
+    history.unknown_intervals.push_back(
+        {{range.start, std::min(range.end, delay.end)},
+         fmt::format("packets had waited in the cluster since {}, and may be an earlier holder's",
+                     format_time(delay.start))});
+  }
+}
+
 void erase_outside(const TimeInterval& range, PortHistory& history) {
   const auto is_outside = [&](const TimeInterval& interval) { return !interval.overlaps(range); };
   std::erase_if(history.leases, is_outside);
@@ -46,15 +74,16 @@ void PortHistory::restrict_to_range(const TimeInterval& range) {
     if (!clock.overlaps(range) && !clock.overlaps(stamps)) continue;
     extended = {std::min(extended.start, stamps.start), std::max(extended.end, stamps.end)};
   }
+  mark_delayed_packets(extended, *this);
   erase_outside(extended, *this);
 }
 
 void PortHistory::restrict_to_time(Time time) {
   mark_clock_conflict(time, *this);
+  mark_delayed_packets(make_instant(time), *this);
   erase_outside(make_instant(time), *this);
   const auto has_other_holder = [&](const PortLease& lease) {
-    return lease.subscriber != leases.front().subscriber ||
-           lease.identity != leases.front().identity;
+    return !lease.is_same_holder(leases.front());
   };
   if (std::ranges::any_of(leases, has_other_holder)) {
     unknown_intervals.push_back(

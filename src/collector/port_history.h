@@ -25,6 +25,10 @@ struct PortLease : TimeInterval {
   std::string identity;      // A JSON object, or empty if the subscriber had no session.
   bool has_release = false;  // Otherwise the events are complete only up to `end`.
   bool is_open = false;      // It has no release, and the files end at `end`.
+
+  bool is_same_holder(const PortLease& other) const {
+    return subscriber == other.subscriber && identity == other.identity;
+  }
 };
 
 // A time for which the events do not determine the holder.
@@ -43,6 +47,8 @@ struct PortHistory {
   std::vector<PortLease> leases;
   std::vector<UnknownInterval> unknown_intervals;
   std::vector<ClockOffsetInterval> clock_offsets;
+  // A packet that left in one of these may have been stamped as early as its start.
+  std::vector<TimeInterval> delays;
 
   // Keeps what overlaps `range`. Leases keep their own start and end.
   void restrict_to_range(const TimeInterval& range);

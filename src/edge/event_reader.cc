@@ -49,8 +49,13 @@ std::optional<Time> EventReader::get_end_time(std::uint32_t partition) const {
 void EventReader::handle_chunk(const EventChunk& chunk, MonotonicTime now) {
   if (!handle_event_ || chunk.partition >= logs_.size()) return;
   Log& log = logs_[chunk.partition];
-  log.awaits_reply = false;
   log.silence = {};
+  const bool is_awaited = log.awaits_reply && chunk.request_id == log.request_id;
+  if (is_awaited) log.awaits_reply = false;
+  if (chunk.is_probe) {
+    if (is_awaited) send_request(chunk.partition, now);
+    return;
+  }
   log.is_active = chunk.range.has_value();
   if (!chunk.range) return;
   EventRange range = *chunk.range;
@@ -70,7 +75,7 @@ void EventReader::handle_chunk(const EventChunk& chunk, MonotonicTime now) {
   }
   log.cursor = range.end;
   if (handle_range_) handle_range_(chunk.partition, range);
-  if (chunk.has_more) send_request(chunk.partition, now);
+  if (chunk.has_more && !log.awaits_reply) send_request(chunk.partition, now);
 }
 
 MonotonicTime EventReader::poll(MonotonicTime now) {
@@ -79,7 +84,8 @@ MonotonicTime EventReader::poll(MonotonicTime now) {
   const Duration interval =
       std::max(kMinReadInterval, static_cast<int>(logs_.size()) * kReadIntervalPerPartition);
   next_poll_time_ = now + interval;
-  disconnect_silent_leaders();
+  const Duration reply_timeout = kReplyTimeoutFactor * interval;
+  disconnect_silent_leaders(reply_timeout);
   for (std::size_t partition = 0; partition < logs_.size(); ++partition) {
     Log& log = logs_[partition];
     if (log.awaits_reply) log.silence += interval;
@@ -88,18 +94,18 @@ MonotonicTime EventReader::poll(MonotonicTime now) {
     const bool has_leader = !locator_.get_location(group).leader.is_empty();
     if (log.awaits_reply || !has_leader) locator_.refresh(group, now);
     if (log.awaits_reply) locator_.record_wait(group, Channel::kStream, now - log.silence, now);
-    if (has_leader &&
-        (!log.awaits_reply || now - log.request_time >= kReplyTimeoutFactor * interval)) {
-      send_request(partition, now);
+    if (has_leader && (!log.awaits_reply || now - log.request_time >= reply_timeout)) {
+      // A repeat of the request would get a whole chunk, and so slow a limited link further.
+      send_request(partition, now, /*is_probe=*/log.awaits_reply);
     }
   }
   return next_poll_time_;
 }
 
-// During a cut, TCP retransmits ever more slowly, and each request that waits in the connection
-// would later get a whole chunk.
-void EventReader::disconnect_silent_leaders() {
-  const auto is_silent = [](const Log& log) { return log.silence >= kLeaderTimeout; };
+// During a cut, TCP retransmits ever more slowly. A chunk that is still arriving is no silence.
+void EventReader::disconnect_silent_leaders(Duration reply_timeout) {
+  const Duration sample_silence = std::min(reply_timeout, kLeaderTimeout / 2);
+  const auto is_silent = [&](const Log& log) { return log.silence >= sample_silence; };
   if (std::ranges::none_of(logs_, is_silent)) return;
   std::map<NodeId, std::vector<Log*>> logs_by_leader;
   for (std::size_t partition = 0; partition < logs_.size(); ++partition) {
@@ -108,18 +114,26 @@ void EventReader::disconnect_silent_leaders() {
   }
   for (const auto& [leader, logs] : logs_by_leader) {
     if (!std::ranges::all_of(logs, [&](const Log* log) { return is_silent(*log); })) continue;
-    transport_.disconnect(leader);
+    const std::uint64_t byte_count = transport_.get_stream_status(leader).received_byte_count;
+    bool has_progress = false;
+    for (Log* log : logs)
+      has_progress |= std::exchange(log->received_byte_count, byte_count) != byte_count;
+    if (!has_progress) {
+      if (std::ranges::min(logs, {}, &Log::silence)->silence < kLeaderTimeout) continue;
+      transport_.disconnect(leader);
+    }
     for (Log* log : logs) log->silence = {};
   }
 }
 
-void EventReader::send_request(std::uint32_t partition, MonotonicTime now) {
+void EventReader::send_request(std::uint32_t partition, MonotonicTime now, bool is_probe) {
   Log& log = logs_[partition];
+  if (!is_probe) ++log.request_id;
   log.awaits_reply = true;
   log.request_time = now;
-  transport_.send_message(
-      locator_.get_location(GroupId::for_partition(partition)).leader,
-      ReadEvents{static_cast<std::uint16_t>(partition), log.cursor, log.acknowledged, collector_});
+  transport_.send_message(locator_.get_location(GroupId::for_partition(partition)).leader,
+                          ReadEvents{static_cast<std::uint16_t>(partition), log.cursor,
+                                     log.acknowledged, collector_, log.request_id, is_probe});
 }
 
 }  // namespace chainkeeper

@@ -60,12 +60,14 @@ class EventReader {
     std::optional<EventPosition> checkpoint;  // The latest that the cursor has reached.
     bool is_active = false;
     bool awaits_reply = false;
-    MonotonicTime request_time;
+    std::uint32_t request_id = 0;
+    MonotonicTime request_time;             // Or that of its last probe.
+    std::uint64_t received_byte_count = 0;  // From the leader, as last sampled during a silence.
     Duration silence{};  // Counted in polls, so a stall of this process adds nothing.
   };
 
-  void disconnect_silent_leaders();
-  void send_request(std::uint32_t partition, MonotonicTime now);
+  void disconnect_silent_leaders(Duration reply_timeout);
+  void send_request(std::uint32_t partition, MonotonicTime now, bool is_probe = false);
 
   Transport& transport_;
   GroupLocator& locator_;

@@ -48,6 +48,9 @@ struct ReadEvents {
   std::optional<EventPosition> start;  // Absent: the last acknowledged position.
   EventPosition acknowledged;          // The events up to here may be discarded.
   CollectorId collector = 0;           // 0 for any other reader.
+  std::uint32_t request_id = 0;
+  // Asks for an empty reply. If that precedes the chunk of `request_id`, the chunk was lost.
+  bool is_probe = false;
 };
 
 struct EventChunk {
@@ -58,6 +61,9 @@ struct EventChunk {
   std::optional<EventRange> range;
   std::vector<EventBatch> batches;  // Those of `range` that have events.
   bool has_more = false;            // Otherwise `range` ends at the checkpoint.
+  // These two are those of the request.
+  std::uint32_t request_id = 0;
+  bool is_probe = false;
 };
 
 }  // namespace chainkeeper

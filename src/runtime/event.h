@@ -30,6 +30,16 @@ inline constexpr std::string_view kClockOffsetEvent = "clock_offset";
 inline constexpr Duration kMaxClockOffset = std::chrono::milliseconds(50);
 inline constexpr Duration kClockOffsetInterval = std::chrono::seconds(10);
 
+// The event_type with which the store reports that packets may have left more than
+// kMaxUnreportedDelay after their stamps. It is repeated every kDelayReportInterval while that
+// lasts.
+inline constexpr std::string_view kPacketsDelayedEvent = "packets_delayed";
+inline constexpr Duration kMaxUnreportedDelay = std::chrono::milliseconds(50);
+inline constexpr Duration kDelayReportInterval = std::chrono::milliseconds(100);
+
+// The type of the function whose records a port look-up reads.
+inline constexpr std::string_view kLeaseFunctionType = "nat";
+
 // Returns one EVE object. `fields` is an object or null.
 std::string format_event(Time time, std::string_view event_type, std::uint32_t partition,
                          std::uint64_t sequence, const Json& fields);

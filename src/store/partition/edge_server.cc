@@ -34,6 +34,7 @@ EdgeServer::EdgeServer(LeaderContext& context)
       send_report(get_or_add_edge(id, session.address), /*is_probe=*/true);
     }
   }
+  report_delay();
 }
 
 void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader& header,
@@ -73,6 +74,7 @@ void EdgeServer::handle_continuation(const IngressContinuation& header, ByteRead
 }
 
 MonotonicTime EdgeServer::poll() {
+  report_delay();
   MonotonicTime deadline = stamper_.poll();
   for (auto entry = edges_.begin(); entry != edges_.end();) {
     Edge& edge = entry->second;
@@ -221,6 +223,26 @@ StreamOutput& EdgeServer::prepare_output(Edge& edge) {
 
 void EdgeServer::send_report(Edge& edge, bool is_probe) {
   edge.stream.send_report(is_probe, prepare_output(edge));
+}
+
+// Only an edge's acknowledgement shows that a packet has left.
+void EdgeServer::report_delay() {
+  if (!delay_reporter_.is_needed()) return;
+  const PartitionState& state = context_.state;
+  Time oldest_time = kNever;
+  for (BatchIndex batch = state.get_checkpoint().batch + 1;
+       batch <= state.get_stamped().batch && oldest_time == kNever; ++batch) {
+    for (const RecordRun& run : state.get_pending_batch(batch).stamp.runs) {
+      if (run.edge != 0) oldest_time = std::min(oldest_time, run.end_time);
+    }
+  }
+  for (const auto& [id, edge] : edges_) {
+    if (edge.sends_commands) continue;
+    const std::deque<OutcomeFrame>& frames = get_session(id).frames;
+    const auto frame = std::ranges::upper_bound(frames, edge.acknowledged, {}, &OutcomeFrame::end);
+    if (frame != frames.end()) oldest_time = std::min(oldest_time, frame->stamps.max_time);
+  }
+  delay_reporter_.record_oldest_stamp(oldest_time);
 }
 
 bool EdgeServer::has_expired(const Edge& edge) {

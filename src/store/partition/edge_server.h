@@ -5,6 +5,7 @@
 
 #include "protocol/datagram_stream.h"
 #include "protocol/edge_frames.h"
+#include "store/partition/delay_reporter.h"
 #include "store/partition/stamper.h"
 
 namespace chainkeeper {
@@ -54,11 +55,13 @@ class EdgeServer {
   void release_frame(Edge& edge, const OutcomeFrame& outcomes);
   StreamOutput& prepare_output(Edge& edge);
   void send_report(Edge& edge, bool is_probe);
+  void report_delay();
   bool has_expired(const Edge& edge);
   std::uint64_t count_silent_edge_bytes() const;
 
   LeaderContext& context_;
   Stamper stamper_;
+  DelayReporter delay_reporter_{context_};
   std::map<EdgeId, Edge> edges_;
   StreamOutput output_;
   // Above every offset of an expired edge's stream, which that edge may still remember.

@@ -82,6 +82,16 @@ void EventLog::append(std::uint32_t partition, const EventPosition& position, By
   unacknowledged_record_byte_count += batches.back().record_byte_count;
 }
 
+void EventLog::withdraw_batches(const EventPosition& position, ByteWriter& events) {
+  const auto first = std::ranges::upper_bound(batches, position, {}, &LoggedBatch::position);
+  for (auto batch = first; batch != batches.end(); ++batch) {
+    events.write_bytes(batch->events.get_view());
+    unacknowledged_byte_count -= batch->count_bytes();
+    unacknowledged_record_byte_count -= batch->record_byte_count;
+  }
+  batches.erase(first, batches.end());
+}
+
 void EventLog::acknowledge(const EventPosition& position) {
   for (auto batch = std::ranges::upper_bound(batches, acknowledged, {}, &LoggedBatch::position);
        batch != batches.end() && batch->position <= position; ++batch) {

@@ -49,6 +49,9 @@ struct EventLog {
   // `function_events` has those of each function.
   void append(std::uint32_t partition, const EventPosition& position, ByteWriter events,
               std::span<const ByteView> function_events);
+  // Removes the batches after `position`, which are unacknowledged, and appends their events to
+  // `events`.
+  void withdraw_batches(const EventPosition& position, ByteWriter& events);
   void acknowledge(const EventPosition& position);
 };
 

@@ -19,7 +19,10 @@ EventServer::EventServer(LeaderContext& context)
 void EventServer::handle_request(const NodeId& from, const ReadEvents& request) {
   const EventLog& log = context_.state.get_event_log();
   EventPosition start = request.start.value_or(log.acknowledged);
-  EventChunk chunk{context_.partition};
+  EventChunk chunk{.partition = context_.partition,
+                   .request_id = request.request_id,
+                   .is_probe = request.is_probe};
+  if (request.is_probe) return context_.store.transport.send_message(from, chunk);
   if (request.collector != 0) {
     if (!admit_collector(request)) return context_.store.transport.send_message(from, chunk);
     start = std::max(start, log.acknowledged);
@@ -29,15 +32,18 @@ void EventServer::handle_request(const NodeId& from, const ReadEvents& request) 
   }
 
   start = std::max(log.start, start);
+  // The start of a live cluster, also of a restored one, has no time before its first batch.
+  const bool has_time =
+      context_.store.layout.clock_mode != ClockMode::kLive || log.start.time != Time{};
+  const EventPosition end = has_time ? context_.state.get_event_position() : log.start;
+  const auto end_batch = std::ranges::upper_bound(log.batches, end, {}, &LoggedBatch::position);
   auto batch = std::ranges::upper_bound(log.batches, start, {}, &LoggedBatch::position);
-  for (std::size_t byte_count = 0; batch != log.batches.end() && byte_count < kMaxChunkBytes;
-       ++batch) {
+  for (std::size_t byte_count = 0; batch < end_batch && byte_count < kMaxChunkBytes; ++batch) {
     chunk.batches.push_back({batch->position, batch->events});
     byte_count += batch->count_bytes();
   }
-  chunk.has_more = batch != log.batches.end();
-  chunk.range = {
-      start, chunk.has_more ? chunk.batches.back().position : context_.state.get_event_position()};
+  chunk.has_more = batch < end_batch;
+  chunk.range = {start, chunk.has_more ? chunk.batches.back().position : end};
   context_.store.transport.send_message(from, chunk);
 }
 

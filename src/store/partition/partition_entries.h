@@ -86,6 +86,9 @@ struct BuildEntry {
 struct RecoveryEntry {
   Generation generation = 0;
   std::optional<ChainEntry> cluster_chain;  // As in RecoverGroup.
+  // The last batch that the survivor knew to be committed. Another leader may have given the later
+  // positions to other batches.
+  EventPosition kept;
 };
 
 // Starts the next recovery epoch. No commit entry after it has a result of an earlier epoch.
@@ -99,8 +102,16 @@ struct ClockOffsetEntry {
   Duration offset{};
 };
 
-using PartitionEntry = std::variant<StampEntry, CommitEntry, AcknowledgeEntry,
-                                    AcknowledgeEventsEntry, AssignEntry, PauseEntry, RecoveryEntry,
-                                    ShardRecoveryEntry, ClockOffsetEntry, ChainEntry, BuildEntry>;
+// A packet that left between these times may have been stamped as early as `since`. Gives the next
+// batch a kPacketsDelayedEvent.
+struct DelayEntry {
+  Time since;
+  Time until;
+};
+
+using PartitionEntry =
+    std::variant<StampEntry, CommitEntry, AcknowledgeEntry, AcknowledgeEventsEntry, AssignEntry,
+                 PauseEntry, RecoveryEntry, ShardRecoveryEntry, ClockOffsetEntry, ChainEntry,
+                 BuildEntry, DelayEntry>;
 
 }  // namespace chainkeeper

@@ -29,6 +29,13 @@ std::uint64_t get_window_byte_count(const RecordRun& run) {
   return run.record_byte_count + kRunOverheadBytes;
 }
 
+void append_removed_types(const Chain& previous, const Chain& next,
+                          std::vector<std::string>& types) {
+  for (const FunctionConfig& function : previous.functions) {
+    if (!find_function_index(next.functions, function.id)) types.push_back(function.type);
+  }
+}
+
 }  // namespace
 
 PartitionSummary StampedBatch::get_end() const {
@@ -50,7 +57,17 @@ PartitionSummary PartitionState::get_stamped() const {
 bool PartitionState::is_flushed() const {
   const EventLog& log = core_.event_log;
   return core_.pending_batches.empty() && log.unacknowledged_byte_count == 0 &&
+         !needs_batch_for_events() &&
          (log.collector == 0 || log.acknowledged == get_event_position());
+}
+
+// A partition that restarted empty has no time for a batch unless its clock is live, and then its
+// first tick precedes any pause.
+bool PartitionState::needs_batch_for_events() const {
+  const EventLog& log = core_.event_log;
+  return (!core_.recoveries.empty() && checkpoint_.batch > 0) ||
+         (is_paused(core_.pause_revision) && !log.unreported_counts.empty() &&
+          log.unacknowledged_byte_count == 0);
 }
 
 std::optional<EntryReplacement> PartitionState::apply_entry(LogIndex index,
@@ -198,12 +215,16 @@ void PartitionState::apply(const RecoveryEntry& entry) {
       (core_.chain_end || entry.cluster_chain->chain.functions != core_.chain.functions);
   discard_batches(/*keeps_complete_batches=*/!has_other_chain);
   if (has_other_chain) {
+    if (!core_.types_removed_by_recovery) core_.types_removed_by_recovery.emplace();
+    append_removed_types(core_.chain, entry.cluster_chain->chain, *core_.types_removed_by_recovery);
     checkpoint_.config_version = entry.cluster_chain->version;
     set_chain(entry.cluster_chain->chain);
   }
+  // Only committed batches are acknowledged.
+  core_.kept_position =
+      std::min(get_event_position(), std::max(entry.kept, core_.event_log.acknowledged));
   const BatchIndex first_batch = get_stamped().batch + 1;
-  core_.recoveries.erase(core_.recoveries.lower_bound(first_batch), core_.recoveries.end());
-  core_.recoveries[first_batch] = entry;
+  core_.recoveries = {{first_batch, entry}};
   core_.clock_offsets.erase(core_.clock_offsets.lower_bound(first_batch),
                             core_.clock_offsets.end());
 }
@@ -229,6 +250,11 @@ void PartitionState::apply(const ShardRecoveryEntry& entry) {
   ++core_.recovery_epoch;
 }
 
+void PartitionState::apply(const DelayEntry& entry) {
+  DelayEntry& delay = core_.delays.try_emplace(get_stamped().batch + 1, entry).first->second;
+  delay = {std::min(delay.since, entry.since), std::max(delay.until, entry.until)};
+}
+
 // A recovery's event waits for the generation's first batch, because a partition that restarts
 // empty has no time before it.
 ByteWriter PartitionState::make_store_events(const StampedBatch& batch) {
@@ -237,11 +263,32 @@ ByteWriter PartitionState::make_store_events(const StampedBatch& batch) {
     encode(events, LoggedEvent{StoreEvent{format_event(batch.stamp.end_time, event_type, partition_,
                                                        batch.start.next_sequence, fields)}});
   };
+  const auto write_chain_event = [&](const Chain& chain, const std::vector<std::string>& types,
+                                     std::uint64_t first_sequence) {
+    write_event(kChainChangedEvent, {{"functions", chain.list_function_names()},
+                                     {"removed_types", types},
+                                     {"first_sequence", first_sequence}});
+  };
   if (const auto recovery = core_.recoveries.extract(batch.get_index())) {
     core_.checkpoint_generation = recovery.mapped().generation;
-    Json fields{{"generation", core_.checkpoint_generation}};
-    if (batch.start.batch > 0) fields["kept_until"] = format_time(batch.start.time);
+    const EventPosition kept = *std::exchange(core_.kept_position, std::nullopt);
+    Json fields{{"generation", core_.checkpoint_generation}, {"kept_sequence", kept.next_sequence}};
+    if (kept.batch > 0) {
+      fields["kept_generation"] = kept.generation;
+      fields["kept_until"] = format_time(kept.time);
+    }
     write_event(kPartitionRecoveredEvent, fields);
+    core_.event_log.withdraw_batches(kept, events);
+  }
+  if (const auto types = std::exchange(core_.types_removed_by_recovery, std::nullopt)) {
+    write_chain_event(core_.chain, *types, batch.start.next_sequence);
+  }
+  // No batch may follow the last one before a save.
+  const bool is_last = core_.pending_batches.empty() && is_paused(core_.pause_revision);
+  while (!core_.delays.empty() && (is_last || core_.delays.begin()->first <= batch.get_index())) {
+    const DelayEntry delay = core_.delays.extract(core_.delays.begin()).mapped();
+    write_event(kPacketsDelayedEvent,
+                {{"since", format_time(delay.since)}, {"until", format_time(delay.until)}});
   }
   if (const auto clock = core_.clock_offsets.extract(batch.get_index())) {
     write_event(kClockOffsetEvent, {{"offset_seconds", to_seconds(clock.mapped().offset)}});
@@ -255,9 +302,9 @@ ByteWriter PartitionState::make_store_events(const StampedBatch& batch) {
     encode(events, LoggedEvent{ReloadStamp{batch.stamp.reloaded_version, batch.stamp.end_time}});
   }
   if (core_.chain_end == batch.get_index()) {
-    const Json fields{{"functions", core_.next_chain.chain.list_function_names()},
-                      {"first_sequence", checkpoint_.next_sequence}};
-    write_event(kChainChangedEvent, fields);
+    std::vector<std::string> types;
+    append_removed_types(core_.chain, core_.next_chain.chain, types);
+    write_chain_event(core_.next_chain.chain, types, checkpoint_.next_sequence);
   }
   return events;
 }
@@ -272,7 +319,9 @@ void PartitionState::apply_results(const StampedBatch& batch, const CommitEntry&
     events[function] = results[function].events;
   }
   ByteWriter store_events = make_store_events(batch);  // It can change the position's generation.
-  core_.event_log.append(partition_, get_event_position(), std::move(store_events),
+  const EventPosition position{core_.checkpoint_generation, checkpoint_.batch,
+                               checkpoint_.next_sequence, checkpoint_.time};
+  core_.event_log.append(partition_, position, std::move(store_events),
                          std::span(events).first(results.size()));
   std::array<ActionList, kMaxFunctionCount + 1> stages;
   stages[kParserStage] = {entry.parser_actions.get_view(), {}};

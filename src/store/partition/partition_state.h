@@ -91,11 +91,15 @@ class PartitionState final : public StateMachine {
 
   const std::map<EdgeId, EdgeSession>& get_sessions() const { return core_.sessions; }
   const EventLog& get_event_log() const { return core_.event_log; }
-  // Returns the position of the checkpoint.
+  // Returns the end of what readers may get: the checkpoint, except between a recovery and the
+  // commit of its generation's first batch.
   EventPosition get_event_position() const {
-    return {core_.checkpoint_generation, checkpoint_.batch, checkpoint_.next_sequence,
-            checkpoint_.time};
+    return core_.kept_position.value_or(EventPosition{core_.checkpoint_generation,
+                                                      checkpoint_.batch, checkpoint_.next_sequence,
+                                                      checkpoint_.time});
   }
+  // Returns whether events wait for another batch, which even a paused partition must then stamp.
+  bool needs_batch_for_events() const;
   Generation get_generation() const {
     return core_.recoveries.empty() ? core_.checkpoint_generation
                                     : core_.recoveries.rbegin()->second.generation;
@@ -158,7 +162,13 @@ class PartitionState final : public StateMachine {
     Generation checkpoint_generation = 0;  // That stamped the checkpoint's batch.
     // The later generations, by their first batch.
     std::map<BatchIndex, RecoveryEntry> recoveries;
+    // While there are any: the last position with one meaning. The events after it move to the
+    // first batch of the next generation.
+    std::optional<EventPosition> kept_position;
     std::map<BatchIndex, ClockOffsetEntry> clock_offsets;  // Of uncommitted batches.
+    std::map<BatchIndex, DelayEntry> delays;               // The same.
+    // The next commit gives this an event.
+    std::optional<std::vector<std::string>> types_removed_by_recovery;
     std::uint64_t reload_end_sequence = 0;
     RecoveryEpoch recovery_epoch = 0;
     ShardGenerations shard_generations;
@@ -178,6 +188,7 @@ class PartitionState final : public StateMachine {
   void apply(const PauseEntry& entry) { core_.pause_revision = entry.revision; }
   void apply(const RecoveryEntry& entry);
   void apply(const ShardRecoveryEntry& entry);
+  void apply(const DelayEntry& entry);
   void apply(const ClockOffsetEntry& entry) {
     core_.clock_offsets[get_stamped().batch + 1] = entry;
   }

@@ -160,12 +160,13 @@ MonotonicTime Stamper::poll() {
                                      (awaits_more_ ? kMaxBurstDuration : 0s);
     if (now < close_time) return close_time;
   }
-  const bool is_idle = open_entry_.empty() && now >= get_tick_time() &&
+  const bool is_idle = open_entry_.empty() &&
                        accepted_byte_count_ == context_.state.get_stamped_byte_count() &&
                        context_.state.get_stamped().batch == context_.state.get_checkpoint().batch;
-  if (is_idle && context_.store.layout.clock_mode == ClockMode::kLive && has_capacity()) {
-    open_run({}, 0);
-  }
+  const bool is_tick_due = now >= get_tick_time() &&
+                           context_.store.layout.clock_mode == ClockMode::kLive && has_capacity();
+  if (is_idle && (is_tick_due || context_.state.needs_batch_for_events()))
+    open_run({.end_time = time_}, 0);
   close_batch();
   return MonotonicTime::max();
 }

@@ -26,7 +26,7 @@ class Stamper {
   // Returns the smoothed time from the proposal of a batch to its commit.
   Duration get_latency() const { return pacer_.get_latency(); }
 
-  // Proposes `revision` if it is new. No stamp follows the entry of a pause.
+  // Proposes `revision` if it is new. No record follows the entry of a pause.
   void set_pause_revision(PauseRevision revision);
 
   // Proposes the open batch, or a tick if the partition is idle. Returns the next deadline.

@@ -38,6 +38,11 @@ void Replica::bootstrap(const BootstrapGroup& command) {
 void Replica::recover(const RecoverGroup& command) {
   if (command.generation <= generation_ || raft_.is_empty() || !command.chain.is_valid()) return;
   spdlog::warn("{} is recovered from this replica alone", store_.layout.format_group(group_));
+  if (group_.is_partition()) {
+    const auto& state = static_cast<PartitionState&>(*state_);
+    // An earlier recovery that is not yet logged has already applied the uncommitted entries.
+    if (state.get_generation() >= generation_) kept_position_ = state.get_event_position();
+  }
   generation_ = command.generation;
   recovery_chain_ = {command.config_version, command.chain};
   leading_term_ = 0;
@@ -334,7 +339,8 @@ bool Replica::log_recovery() {
     return true;
   }
   if (raft_.can_propose() && std::exchange(recovery_term_, raft_.get_term()) != raft_.get_term()) {
-    raft_.propose(encode_to_bytes(PartitionEntry{RecoveryEntry{generation_, recovery_chain_}}));
+    raft_.propose(encode_to_bytes(
+        PartitionEntry{RecoveryEntry{generation_, recovery_chain_, kept_position_}}));
   }
   return false;
 }

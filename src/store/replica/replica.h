@@ -137,6 +137,7 @@ class Replica final : private RaftHost {
   std::map<NodeId, Offer> offers_;  // By receiver.
   std::optional<Download> download_;
   std::optional<ChainEntry> recovery_chain_;  // From the RecoverGroup of this generation.
+  EventPosition kept_position_;               // As in RecoveryEntry.
   BootstrapGroup bootstrap_;                  // The latest one that has a snapshot source.
   std::tuple<Term, bool, LogIndex, bool> reported_status_;
 };

@@ -209,11 +209,11 @@ TEST_F(EventArchiveTest, ContinuesTheLeasesOfRestoredState) {
   commit_lines(open_archive(kClusterId + 1, Time(20s), kClusterId),
                make_block_event(30, "release", "100.64.0.1") +
                    make_block_event(40, "allocate", "100.64.0.2"),
-               45);
+               45, Time(20s));
   EXPECT_THAT(find_subscribers(1024, 25s), ElementsAre("100.64.0.1"));
 
   // The outdated state of the first cluster returns the block to its first subscriber.
-  commit_lines(open_archive(kClusterId + 2, Time(50s), kClusterId), "", 55);
+  commit_lines(open_archive(kClusterId + 2, Time(50s), kClusterId), "", 55, Time(50s));
   EXPECT_THAT(find_subscribers(1024, 35s), ElementsAre());
   EXPECT_THAT(find_subscribers(1024, 45s), ElementsAre("100.64.0.2"));
   EXPECT_THAT(find_subscribers(1024, 55s), ElementsAre("100.64.0.1"));

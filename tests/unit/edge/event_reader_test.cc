@@ -11,13 +11,21 @@ namespace {
 class RequestCounter final : public Transport {
  public:
   const NodeId& get_id() const override { return id_; }
-  void send_encoded_message(const NodeId&, const MessageBuffer&) override { ++queued_count; }
+  void send_encoded_message(const NodeId&, const MessageBuffer& message) override {
+    ++queued_count;
+    ByteWriter bytes;
+    message.visit_parts([&](ByteView part) { bytes.write_bytes(part); });
+    dispatch(bytes.get_view(), [&](const ReadEvents& request) { requests.push_back(request); });
+  }
+  StreamStatus get_stream_status(const NodeId&) const override { return status; }
   void send_encoded_datagram(const SocketAddress&, ByteView) override {}
   void disconnect(const NodeId&) override {
     queued_count = 0;
     ++disconnect_count;
   }
 
+  std::vector<ReadEvents> requests;
+  StreamStatus status;
   int queued_count = 0;
   int disconnect_count = 0;
 
@@ -66,6 +74,33 @@ TEST_F(EventReaderTest, CutRenewsTheConnectionAndQueuesFewRequests) {
     ASSERT_LE(transport.queued_count, 21);
   }
   EXPECT_EQ(transport.disconnect_count, 29);
+}
+
+TEST_F(EventReaderTest, ChunkThatArrivesSlowlyIsRequestedOnce) {
+  while (now < MonotonicTime(10s)) {
+    now = reader.poll(now);
+    transport.status.received_byte_count += 1000;
+  }
+  EXPECT_EQ(transport.disconnect_count, 0);
+  const std::vector<ReadEvents> requests = transport.requests;
+  const auto count_chunk_requests = [&] {
+    return std::ranges::count(transport.requests, false, &ReadEvents::is_probe);
+  };
+  ASSERT_EQ(count_chunk_requests(), 1);
+  for (const ReadEvents& request : requests) {
+    EventChunk chunk{.request_id = request.request_id, .is_probe = request.is_probe};
+    if (!request.is_probe)
+      chunk = {0, EventRange{{}, {0, 1}}, {}, /*has_more=*/true, request.request_id};
+    reader.handle_chunk(chunk, now);
+  }
+  EXPECT_EQ(count_chunk_requests(), 2);
+}
+
+TEST_F(EventReaderTest, AnswerToAProbeRepeatsALostRequest) {
+  while (transport.requests.size() < 2) now = reader.poll(now);
+  ASSERT_TRUE(transport.requests.back().is_probe);
+  reader.handle_chunk({.request_id = transport.requests.back().request_id, .is_probe = true}, now);
+  EXPECT_FALSE(transport.requests.back().is_probe);
 }
 
 TEST_F(EventReaderTest, OwnStallKeepsTheConnection) {

@@ -1,0 +1,34 @@
+// Sorts event files by their clusters, and finds the clusters that can have had a public address.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "collector/file_summary.h"
+
+namespace chainkeeper {
+
+struct ArchivedCluster {
+  std::vector<const FileSummary*> files;
+  const Json* start_event = nullptr;
+  ClockMode clock_mode = ClockMode::kLive;
+  std::uint32_t partition_count = 1;
+  std::optional<std::uint32_t> address_partition;
+
+  std::string get_restored_id() const {
+    return start_event == nullptr ? "" : start_event->value("restored_from", "");
+  }
+};
+
+using ArchivedClusters = std::map<std::string, ArchivedCluster>;  // By ID.
+
+// Returns at least one set of clusters. Each set must cover a time to prove who had the address.
+//
+// Clusters that restores or collectors connect follow each other. Others may run at the same time
+// with another pool, so their files prove nothing about an address of which they have no event.
+std::vector<ArchivedClusters> select_clusters(const FileSummaries& files);
+
+}  // namespace chainkeeper

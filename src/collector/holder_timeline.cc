@@ -1,0 +1,183 @@
+#include "collector/holder_timeline.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "collector/event_archive.h"
+#include "collector/event_query.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr const char* kUncoveredCause = "the files do not cover that time";
+
+}  // namespace
+
+HolderTimeline::HolderTimeline(const ArchivedClusters& clusters, std::uint32_t assumed_partition,
+                               std::uint16_t port)
+    : clusters_(clusters), assumed_partition_(assumed_partition), port_(port) {
+  for (const auto& [id, cluster] : clusters) find_history(id);
+}
+
+std::vector<HolderInterval> HolderTimeline::list_intervals() const {
+  std::vector<HolderInterval> intervals;
+  for (const auto& [id, history] : histories_) {
+    if (history) append_intervals(clusters_.at(id), *history, intervals);
+  }
+  std::ranges::stable_sort(intervals, {}, &TimeInterval::start);
+  intervals.push_back({{kNever}});
+  std::vector<HolderInterval> complete;
+  Time covered_end;
+  for (HolderInterval& interval : intervals) {
+    if (interval.start > covered_end) {
+      complete.push_back({{covered_end, interval.start}, {.unknown_cause = kUncoveredCause}});
+    }
+    covered_end = std::max(covered_end, interval.end);
+    complete.push_back(std::move(interval));
+  }
+  complete.pop_back();
+  return complete;
+}
+
+void HolderTimeline::append_time_errors(PortHistory& history) const {
+  for (const auto& [id, cluster] : histories_) {
+    if (!cluster) continue;
+    for (const auto& [generation, leases] : cluster->generations) {
+      std::ranges::copy(leases.get_clock_offsets(), std::back_inserter(history.clock_offsets));
+      std::ranges::copy(leases.get_delays(), std::back_inserter(history.delays));
+    }
+  }
+}
+
+PortHolder HolderTimeline::ClusterHistory::find_holder(const SavedPartition& position) const {
+  if (position.next_sequence == 0) return {};  // No packet has reached that state.
+  const auto next = generations.upper_bound(position.generation);
+  if (next != generations.begin()) {
+    // A generation that has stamped nothing has a position of the one before. A live time shows
+    // that, but a recovery can set capture time back.
+    const auto& [generation, leases] = *std::prev(next);
+    const SavedPartition& end = leases.get_position();
+    if (generation == position.generation || is_live ||
+        (position.next_sequence == end.next_sequence && position.time == end.time)) {
+      return leases.find_holder(position);
+    }
+  }
+  return {.unknown_cause = "the events before a restore or a `recover` are missing"};
+}
+
+// Requires that `generations` has only the earlier ones.
+PortHolder HolderTimeline::ClusterHistory::find_recovered_holder(const Json& recovery) const {
+  const Generation previous = recovery.at("generation").get<Generation>() - 1;
+  SavedPartition kept{recovery.value("kept_generation", previous), get_kept_sequence(recovery)};
+  if (kept.next_sequence == 0) return {};
+  if (recovery.contains("kept_until")) {
+    kept.time = parse_time_field(recovery, "kept_until");
+    return find_holder(kept);
+  }
+  // Format 1 has no time of the last batch that was kept.
+  const auto found = generations.find(previous);
+  if (found == generations.end()) return find_holder(kept);
+  return found->second.find_last_holder(kept.next_sequence);
+}
+
+// Returns null if the files have nothing of the cluster.
+const HolderTimeline::ClusterHistory* HolderTimeline::find_history(const std::string& id) {
+  const auto [found, is_new] = histories_.try_emplace(id);
+  if (is_new && clusters_.contains(id)) found->second = make_history(clusters_.at(id));
+  return found->second ? &*found->second : nullptr;
+}
+
+HolderTimeline::ClusterHistory HolderTimeline::make_history(const ArchivedCluster& cluster) {
+  const std::uint32_t partition =
+      cluster.address_partition.value_or(assumed_partition_ % cluster.partition_count);
+  std::map<Generation, GenerationLog> logs = merge_logs(cluster.files, partition, port_);
+  ClusterHistory history{.is_live = cluster.clock_mode == ClockMode::kLive};
+  add_first_generation(cluster, partition, logs[0], history);
+  logs.erase(0);
+  for (const auto& [generation, log] : logs) {
+    // The start of the generation may have had any capture time.
+    const Time time = history.is_live || log.has_start ? log.start_time : Time{};
+    if (time == kNever) continue;
+    const PortHolder holder =
+        log.has_start ? history.find_recovered_holder(log.recovery)
+                      : PortHolder{.unknown_cause = "the files begin after a `recover`"};
+    LeaseHistory leases(log, {generation, 0, time - kTimestampResolution}, holder, time);
+    history.generations.emplace(generation, std::move(leases));
+  }
+  return history;
+}
+
+// Only stamps give the start, because the clock of the host that ran `init` may have been wrong.
+void HolderTimeline::add_first_generation(const ArchivedCluster& cluster, std::uint32_t partition,
+                                          GenerationLog& log, ClusterHistory& history) {
+  SavedPartition origin;
+  PortHolder holder;
+  log.has_start &= cluster.start_event != nullptr;
+  const std::string saved_id = cluster.get_restored_id();
+  if (!saved_id.empty()) {
+    origin = get_saved_partition(*cluster.start_event, partition);
+    holder.unknown_cause =
+        fmt::format("the state was restored from cluster {}, whose events are missing", saved_id);
+    if (const ClusterHistory* saved = find_history(saved_id)) holder = saved->find_holder(origin);
+    origin.generation = 0;
+  }
+  if (history.is_live) {
+    history.start_time = std::max(origin.time, log.start_time);
+    if (log.has_start && !saved_id.empty() && cluster.start_event->at("outdated") == false) {
+      history.planned_stop = {origin.time, history.start_time};
+    }
+  } else if (log.has_start) {
+    history.start_time = origin.time;
+  }
+  history.generations.try_emplace(0, log, origin, holder,
+                                  history.planned_stop ? origin.time : history.start_time);
+}
+
+// A copy of a saved set can be restored twice without being marked as outdated.
+bool HolderTimeline::has_cluster_during(const TimeInterval& stop) const {
+  for (const auto& [id, history] : histories_) {
+    if (!history) continue;
+    for (const auto& [generation, leases] : history->generations) {
+      TimeInterval lifetime = leases.get_lifetime();
+      if (generation == 0) lifetime.start = history->start_time;
+      if (lifetime.start < stop.end && lifetime.end > stop.start + kTimestampResolution)
+        return true;
+    }
+  }
+  return false;
+}
+
+void HolderTimeline::append_intervals(const ArchivedCluster& cluster, const ClusterHistory& history,
+                                      std::vector<HolderInterval>& intervals) const {
+  const bool is_stop_in_doubt = history.planned_stop && has_cluster_during(*history.planned_stop);
+  Time previous_end = kNever;
+  for (const auto& [generation, leases] : history.generations) {
+    const TimeInterval lifetime = leases.get_lifetime();
+    // Packets of the lost batches may have left, whether or not their events were collected.
+    if (previous_end < lifetime.start) {
+      intervals.push_back({{previous_end, lifetime.start},
+                           {.unknown_cause = "`recover` lost the partition's last batches"}});
+    }
+    previous_end = lifetime.end;
+    for (HolderInterval interval : leases.get_intervals()) {
+      if (generation == 0 && is_stop_in_doubt) {
+        interval.start = std::max(interval.start, history.start_time);
+      }
+      if (interval.start < interval.end ||
+          (interval.has_allocation && interval.start == interval.end)) {
+        intervals.push_back(std::move(interval));
+      }
+    }
+  }
+  if (history.is_live) return;
+  for (const FileSummary* file : cluster.files) {
+    if (file->follows_missing_file &&
+        (file == cluster.files.front() || file->header.at("event_type") == kClusterStartEvent)) {
+      intervals.push_back(
+          {{}, {.unknown_cause = "a missing event file may have a cluster with any capture time"}});
+    }
+  }
+}
+
+}  // namespace chainkeeper

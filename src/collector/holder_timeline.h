@@ -1,0 +1,52 @@
+// The holders of one public port through the recoveries and restores of successive clusters.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "collector/archived_cluster.h"
+#include "collector/lease_history.h"
+
+namespace chainkeeper {
+
+class HolderTimeline {
+ public:
+  // Where no event names the partition of the address, it takes `assumed_partition`.
+  HolderTimeline(const ArchivedClusters& clusters, std::uint32_t assumed_partition,
+                 std::uint16_t port);
+
+  // Returns intervals that contain every time, sorted by their starts.
+  std::vector<HolderInterval> list_intervals() const;
+  // Appends the clock offsets and the delays.
+  void append_time_errors(PortHistory& history) const;
+
+ private:
+  struct ClusterHistory {
+    bool is_live = true;
+    std::map<Generation, LeaseHistory> generations;
+    // The time from the save to the restore, unless a cluster may have run past the saved state.
+    std::optional<TimeInterval> planned_stop;
+    Time start_time;  // Of generation 0, without the planned stop.
+
+    PortHolder find_holder(const SavedPartition& position) const;
+    PortHolder find_recovered_holder(const Json& recovery) const;
+  };
+
+  const ClusterHistory* find_history(const std::string& id);
+  ClusterHistory make_history(const ArchivedCluster& cluster);
+  void add_first_generation(const ArchivedCluster& cluster, std::uint32_t partition,
+                            GenerationLog& log, ClusterHistory& history);
+  bool has_cluster_during(const TimeInterval& stop) const;
+  void append_intervals(const ArchivedCluster& cluster, const ClusterHistory& history,
+                        std::vector<HolderInterval>& intervals) const;
+
+  const ArchivedClusters& clusters_;
+  std::uint32_t assumed_partition_;
+  std::uint16_t port_;
+  std::map<std::string, std::optional<ClusterHistory>> histories_;  // By cluster ID.
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,31 @@
+#include "store/partition/delay_reporter.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/event.h"
+
+namespace chainkeeper {
+
+bool DelayReporter::is_needed() {
+  has_leases_ = has_leases_ || std::ranges::count(context_.state.get_chain().functions,
+                                                  kLeaseFunctionType, &FunctionConfig::type) > 0;
+  return has_leases_ && context_.store.layout.clock_mode == ClockMode::kLive;
+}
+
+void DelayReporter::record_oldest_stamp(Time oldest_time) {
+  // A packet that was acknowledged since the previous call may have left just now.
+  const Time since = std::min(std::exchange(oldest_time_, oldest_time), oldest_time);
+  const Time now = context_.clock.get_time(context_.store.now);
+  if (now - since > kMaxUnreportedDelay)
+    unreported_ = {unreported_ ? unreported_->since : since, now};
+  // The margin keeps a delay near the limit from ending, and being reported, with every batch.
+  const bool has_ended = now - oldest_time < kMaxUnreportedDelay / 2;
+  if (unreported_ && (has_ended || now >= next_report_time_)) {
+    context_.propose(*std::exchange(unreported_, std::nullopt));
+    next_report_time_ = now + kDelayReportInterval;
+  }
+  if (has_ended) next_report_time_ = {};
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+
+#include "store/partition/leader_context.h"
+
+namespace chainkeeper {
+
+// Logs the times at which packets may leave long after their stamps. Leases have stamp times, so a
+// port look-up must then consider the earlier holders too.
+class DelayReporter {
+ public:
+  explicit DelayReporter(LeaderContext& context) : context_(context) {}
+
+  // Returns whether the clock is live and the chain has had leases during this term.
+  bool is_needed();
+
+  // Takes the time of the oldest stamp whose packet may not have left, or kNever. Call it before
+  // the stamper's poll, so that a report precedes the later stamps.
+  void record_oldest_stamp(Time oldest_time);
+
+ private:
+  LeaderContext& context_;
+  bool has_leases_ = false;
+  Time oldest_time_ = kNever;  // Of the previous call.
+  std::optional<DelayEntry> unreported_;
+  Time next_report_time_;
+};
+
+}  // namespace chainkeeper

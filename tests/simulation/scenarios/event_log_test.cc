@@ -1,0 +1,90 @@
+// What the readers of a partition's events get after a recovery and after a stall.
+#include <nlohmann/json.hpp>
+
+#include "simulation/scenarios/scenario.h"
+#include "store/store_node.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+class EventLogTest : public Scenario {
+ protected:
+  EventLogTest() { settings.partition_count = 1; }
+
+  // Returns the events of the store that the leader has sent so far, with their batches.
+  std::shared_ptr<std::map<EventPosition, Json>> record_events(std::string_view type) {
+    auto events = std::make_shared<std::map<EventPosition, Json>>();
+    observe<EventChunk>([events, type](const Envelope&, const EventChunk& chunk) {
+      for (const EventBatch& batch : chunk.batches) {
+        visit_logged_events(batch.events.get_view(), [&](const LoggedEvent& logged) {
+          if (!std::holds_alternative<StoreEvent>(logged)) return;
+          const Json event = Json::parse(*find_event_json(logged));
+          if (event.at("event_type") == type) (*events)[batch.position] = event;
+        });
+      }
+    });
+    return events;
+  }
+};
+
+TEST_F(EventLogTest, RecoveryOfADeposedLeaderKeepsOnlyItsCommittedPositions) {
+  settings.function_types = {"nat"};
+  Cluster& cluster = start_cluster();
+  const auto recoveries = record_events("partition_recovered");
+  cluster.run_for(500ms);
+  Process& survivor = *wait_for_leader(kFirstPartition).process;
+  for (const Process* store : cluster.get_stores()) {
+    if (store == &survivor) continue;
+    cluster.get_network().cut(survivor, *store, 60s);
+    cluster.get_network().cut(*store, survivor, 60s);
+  }
+  cluster.run_for(1ms);
+  const EventPosition committed =
+      survivor.get_node<StoreNode>().find_leader(0)->get_state().get_event_position();
+  cluster.run_for(1s);
+  ASSERT_NE(wait_for_leader(kFirstPartition).process, &survivor);
+
+  cluster.record_data_loss();
+  for (std::size_t index = 0; index < cluster.get_stores().size(); ++index) {
+    if (cluster.get_stores()[index] != &survivor) cluster.start_store(index);
+  }
+  cluster.heal();
+  cluster.recover_lost_groups();
+  cluster.wait_until("the recovery's event", [&] { return !recoveries->empty(); });
+  const Json& recovery = recoveries->begin()->second;
+  ASSERT_GT(recovery.at("sequence"), committed.next_sequence);
+  EXPECT_EQ(recovery.at("kept_until"), format_time(committed.time));
+  EXPECT_EQ(recovery.value("kept_sequence", 0), committed.next_sequence);
+}
+
+TEST_F(EventLogTest, ReportsPacketsThatWaitForAnInstanceOrAnEdge) {
+  settings.function_types = {"nat"};
+  settings.sends_commands = false;
+  Cluster& cluster = start_cluster();
+  const auto delays = record_events("packets_delayed");
+  cluster.run_for(1s);
+  for (const std::vector<Process*>& processes : {cluster.get_instances(), cluster.get_edges()}) {
+    delays->clear();
+    cluster.run_for(500ms);
+    EXPECT_TRUE(delays->empty());
+    cluster.wait_until(
+        "a pending packet",
+        [&] {
+          const PartitionReport report = get_partition_report(0);
+          return report.stamped_record_count > report.committed_record_count;
+        },
+        20us);
+    const Time start = cluster.get_wall_time();
+    for (Process* process : processes) process->pause(1s);
+    cluster.run_for(2s);
+    ASSERT_FALSE(delays->empty());
+    const Json& last = delays->rbegin()->second;
+    EXPECT_LE(delays->begin()->second.at("since"), format_time(start + 40ms));
+    EXPECT_GE(last.at("until"), format_time(start + 990ms));
+    EXPECT_LE(last.at("until"), format_time(start + 1500ms));
+  }
+  cluster.finish();
+}
+
+}  // namespace
+}  // namespace chainkeeper::simulation

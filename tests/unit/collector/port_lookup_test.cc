@@ -1,0 +1,301 @@
+// Archives in which the absence of an event proves nothing.
+#include "collector/port_lookup.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include <nlohmann/json.hpp>
+
+#include "collector/event_archive.h"
+#include "collector/event_query.h"
+#include "launcher/interrupt.h"
+
+namespace chainkeeper {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string format_second(int second) { return format_time(Time(second * 1s)); }
+
+std::string format_line(int second, std::string_view type, int sequence, const Json& fields) {
+  return format_event(Time(second * 1s), type, 0, sequence, fields) + '\n';
+}
+
+std::string format_block(int second, int sequence, const char* action, const char* subscriber,
+                         int first_port = 1024, const char* address = "198.18.0.1") {
+  return format_line(second, "nat_block", sequence,
+                     {{"action", action},
+                      {"first_port", first_port},
+                      {"last_port", first_port + 511},
+                      {"public_ip", address},
+                      {"subscriber_ip", subscriber}});
+}
+
+// The batch is the second.
+EventPosition make_position(int second, int next_sequence, Generation generation = 0) {
+  return {generation, static_cast<BatchIndex>(second), static_cast<std::uint64_t>(next_sequence),
+          Time(second * 1s)};
+}
+
+EventPosition make_cluster_start(int second) { return {.time = Time(second * 1s)}; }
+
+class PortLookupTest : public testing::Test {
+ protected:
+  fs::path get_path(const std::string& name) const { return root_.get_path() / name; }
+
+  void collect_lines(const std::string& name, const EventRange& range, const std::string& lines,
+                     std::uint64_t max_file_byte_count = EventArchive::kDefaultMaxFileBytes) {
+    EventArchive archive(get_path(name), layout, {}, max_file_byte_count);
+    archive.add_events(0, range, lines, {});
+    archive.commit_events({});
+  }
+
+  void restore_cluster(const SavedPartition& saved, bool is_outdated, int wall_second) {
+    layout.restored_cluster_id = layout.cluster_id++;
+    layout.restore_point = {Time(wall_second * 1s), is_outdated, {saved}};
+  }
+
+  // As commit 8ec9552 did.
+  void write_format_1_file(const std::string& name, int number, Json header,
+                           const std::string& lines) {
+    header.update({{"event_type", "cluster_start"}, {"file", number}, {"clock", "live"}});
+    fs::create_directories(get_path(name));
+    std::ofstream(get_path(name) / fmt::format("events-{:08}.jsonl", number)) << header << '\n'
+                                                                              << lines;
+  }
+
+  std::vector<fs::path> list_directories() const {
+    std::vector<fs::path> paths{fs::directory_iterator(root_.get_path()), {}};
+    std::ranges::sort(paths);
+    return paths;
+  }
+
+  std::string find_holder(int second) const {
+    const PortHistory history = find_port_history(
+        list_directories(), {*parse_address("198.18.0.1"), 1024, Time(second * 1s)});
+    if (!history.unknown_intervals.empty()) return "unknown";
+    return history.leases.empty() ? "nobody" : history.leases.front().subscriber;
+  }
+
+  ClusterLayout layout{.cluster_id = 1, .partition_count = 1};
+
+ private:
+  TemporaryDirectory root_;
+};
+
+TEST_F(PortLookupTest, BackupOfAGrowingFileDoesNotReachTheNextFile) {
+  collect_lines("live", {make_cluster_start(1), make_position(10, 1)},
+                format_block(5, 0, "allocate", "alice"));
+  fs::copy(get_path("live"), get_path("backup"));
+  collect_lines("live", {make_position(10, 1), make_position(20, 2)},
+                format_block(12, 1, "release", "alice") + format_block(14, 1, "allocate", "bob"));
+  collect_lines("live", {make_position(20, 2), make_position(30, 3)},
+                format_block(29, 2, "allocate", "carol", 2048), /*max_file_byte_count=*/0);
+  EXPECT_EQ(find_holder(25), "bob");
+  for (const char* name : {"live/coverage-00000001.json", "live/coverage-00000002.json"}) {
+    fs::copy(get_path(name), get_path(name) += ".kept");
+    fs::remove(get_path(name));
+    EXPECT_EQ(find_holder(25), "bob") << name;
+    fs::rename(get_path(name) += ".kept", get_path(name));
+  }
+  for (const char* name : {"live/events-00000001.jsonl", "live/coverage-00000001.json",
+                           "live/coverage-00000002.json", "backup/coverage-00000001.json"}) {
+    fs::remove(get_path(name));
+    EXPECT_EQ(find_holder(5), "alice") << name;
+    EXPECT_EQ(find_holder(29), "unknown") << name;
+  }
+}
+
+TEST_F(PortLookupTest, FileThatIsCutWithinABatchDoesNotCoverThatBatch) {
+  const std::string last_line = format_block(12, 1, "release", "alice");
+  collect_lines("events", {make_cluster_start(1), make_position(20, 1)},
+                format_block(5, 0, "allocate", "alice") + format_line(20, "build_changed", 1, {}) +
+                    last_line);
+  const fs::path path = get_path("events/events-00000001.jsonl");
+  resize_file(path, file_size(path) - last_line.size());
+  EXPECT_EQ(find_holder(15), "unknown");
+}
+
+TEST_F(PortLookupTest, DamagedLineIsAnError) {
+  std::string line = format_block(12, 1, "release", "alice");
+  line[line.find("partition")] = 'x';
+  collect_lines("events", {make_cluster_start(1), make_position(20, 1)},
+                format_block(5, 0, "allocate", "alice") + line);
+  EXPECT_THROW(find_holder(15), InputError);
+}
+
+TEST_F(PortLookupTest, RemovalOfTheNatEndsItsLeases) {
+  const auto format_change = [](int second, int sequence, const char* type) {
+    return format_line(second, "chain_changed", sequence,
+                       {{"first_sequence", sequence + 2}, {"removed_types", {type}}});
+  };
+  // The store's events precede those of the functions in a batch.
+  collect_lines("events", {make_cluster_start(1), make_position(40, 9)},
+                format_change(10, 0, "ids") + format_block(10, 0, "allocate", "alice") +
+                    format_change(20, 2, "nat") + format_block(19, 2, "release", "alice") +
+                    format_block(20, 2, "allocate", "bob") +
+                    format_block(30, 4, "allocate", "carol"));
+  EXPECT_EQ(find_holder(15), "alice");
+  EXPECT_EQ(find_holder(25), "nobody");
+  EXPECT_EQ(find_holder(35), "carol");
+}
+
+TEST_F(PortLookupTest, ChainChangeWithoutRemovedTypesKeepsOnlyALeaseThatIsReleased) {
+  collect_lines("events", {make_cluster_start(1), make_position(50, 9)},
+                format_block(5, 0, "allocate", "alice") +
+                    format_line(10, "chain_changed", 1, {{"first_sequence", 2}}) +
+                    format_block(20, 2, "release", "alice") +
+                    format_block(30, 2, "allocate", "bob") +
+                    format_line(40, "chain_changed", 3, {{"first_sequence", 4}}));
+  EXPECT_EQ(find_holder(15), "alice");
+  EXPECT_EQ(find_holder(35), "bob");
+  EXPECT_EQ(find_holder(45), "unknown");
+}
+
+TEST_F(PortLookupTest, DelayedPacketMayBeAnEarlierHolders) {
+  collect_lines("events", {make_cluster_start(1), make_position(50, 9)},
+                format_block(5, 0, "allocate", "alice") +
+                    format_line(10, "packets_delayed", 1,
+                                {{"since", format_second(10)}, {"until", format_second(30)}}) +
+                    format_block(15, 2, "release", "alice") +
+                    format_block(20, 2, "allocate", "bob"));
+  EXPECT_EQ(find_holder(12), "alice");
+  EXPECT_EQ(find_holder(17), "unknown");
+  EXPECT_EQ(find_holder(30), "unknown");
+  EXPECT_EQ(find_holder(31), "bob");
+  for (const int first_second : {12, 25}) {
+    const PortHistory history = find_port_history(
+        list_directories(),
+        {*parse_address("198.18.0.1"), 1024, {}, {Time(first_second * 1s), Time(40s)}});
+    EXPECT_EQ(history.leases.size(), first_second == 12 ? 2 : 1);
+    EXPECT_EQ(history.unknown_intervals.empty(), first_second == 12);
+  }
+}
+
+TEST_F(PortLookupTest, RestoredClusterStartsAtItsFirstStamp) {
+  collect_lines("events", {make_cluster_start(1), make_position(10, 1)},
+                format_block(5, 0, "allocate", "alice"));
+  for (const auto& [start_second, wall_second] : {std::pair(30, 11), std::pair(50, 99)}) {
+    layout.cluster_id = 1;
+    restore_cluster({0, 1, Time(10s)}, /*is_outdated=*/true, wall_second);
+    layout.cluster_id = start_second;
+    collect_lines("events", {make_cluster_start(start_second), make_position(start_second + 5, 1)},
+                  "");
+    EXPECT_EQ(find_holder(start_second - 1), "unknown");
+    EXPECT_EQ(find_holder(start_second), "alice");
+  }
+}
+
+TEST_F(PortLookupTest, OverdueReleaseDoesNotCoverTheTimeBeforeARestore) {
+  restore_cluster({0, 1, Time(10s)}, /*is_outdated=*/true, 30);
+  collect_lines(
+      "events", {make_cluster_start(30), make_position(40, 2)},
+      format_block(12, 1, "release", "alice") + format_block(35, 1, "allocate", "carol", 2048));
+  fs::remove(get_path("events/coverage-00000001.json"));
+  EXPECT_EQ(find_holder(20), "unknown");
+  EXPECT_EQ(find_holder(35), "nobody");
+}
+
+TEST_F(PortLookupTest, UnconnectedClusterProvesNothingAboutAnotherPool) {
+  collect_lines("first", {make_cluster_start(1), make_position(10, 0)}, "");
+  layout.cluster_id = 2;
+  collect_lines("second", {make_cluster_start(1), make_position(30, 1)},
+                format_block(5, 0, "allocate", "bob", 1024, "198.19.0.1"));
+  EXPECT_EQ(find_holder(5), "nobody");
+  EXPECT_EQ(find_holder(25), "unknown");
+  layout.cluster_id = 1;
+  collect_lines("first", {make_position(10, 0), make_position(20, 1)},
+                format_block(15, 0, "allocate", "alice"));
+  EXPECT_EQ(find_holder(17), "alice");
+  EXPECT_EQ(find_holder(25), "unknown");
+}
+
+TEST_F(PortLookupTest, EmptyRecoveryKeepsWhatAnotherCollectorHas) {
+  collect_lines("first", {make_cluster_start(1), make_position(10, 0)}, "");
+  collect_lines("second", {make_position(10, 0), make_position(20, 1)},
+                format_block(15, 0, "allocate", "alice"));
+  collect_lines("first", {make_position(10, 0), make_position(40, 0, 1)},
+                format_line(30, "partition_recovered", 0, {{"generation", 1}}));
+  EXPECT_EQ(find_holder(17), "alice");
+  EXPECT_EQ(find_holder(25), "unknown");
+  EXPECT_EQ(find_holder(35), "nobody");
+}
+
+// Commit 2b51db1 wrote this after it had recovered a deposed leader.
+TEST_F(PortLookupTest, KeptTimeThatContradictsTheSequenceProvesNoHolder) {
+  collect_lines("events", {make_cluster_start(1), make_position(20, 4)},
+                format_block(5, 0, "allocate", "alice") + format_block(12, 2, "release", "alice") +
+                    format_block(14, 3, "allocate", "bob"));
+  collect_lines("events", {make_position(20, 4), make_position(40, 1, 1)},
+                format_line(30, "partition_recovered", 1,
+                            {{"generation", 1}, {"kept_until", format_second(25)}}));
+  EXPECT_EQ(find_holder(22), "unknown");
+  EXPECT_EQ(find_holder(35), "unknown");
+}
+
+TEST_F(PortLookupTest, TimerThatExpiresAgainAfterARecoveryIsOneEvent) {
+  const std::string lines =
+      format_block(5, 0, "allocate", "alice") + format_block(15, 3, "release", "alice");
+  const std::string repeat = format_line(30, "partition_recovered", 1,
+                                         {{"generation", 1}, {"kept_until", format_second(10)}}) +
+                             format_block(15, 1, "release", "alice");
+  const EventRange range{make_cluster_start(1), make_position(20, 3)};
+  const EventRange next_range{range.end, make_position(40, 1, 1)};
+  collect_lines("restarted", range, lines);
+  collect_lines("restarted", next_range, repeat);
+  EventArchive archive(get_path("running"), layout, {});
+  archive.add_events(0, range, lines, {});
+  archive.add_events(0, next_range, repeat, {});
+  archive.commit_events({});
+
+  std::ifstream file(get_path("running/events-00000002.jsonl"));
+  EXPECT_THAT(std::string(std::istreambuf_iterator<char>(file), {}),
+              testing::Not(testing::HasSubstr(R"("nat_block")")));
+  for (const fs::path& directory : list_directories()) {
+    int release_count = 0;
+    visit_events({directory}, {}, [&](std::string_view line) {
+      release_count += line.find("release") != line.npos ? 1 : 0;
+    });
+    EXPECT_EQ(release_count, 1) << directory;
+  }
+  EXPECT_EQ(find_holder(35), "nobody");
+  fs::remove_all(get_path("restarted"));
+  EXPECT_EQ(find_holder(35), "nobody");
+}
+
+TEST_F(PortLookupTest, Format1LeaseContinuesThroughAClusterWithoutEvents) {
+  const auto make_header = [](int id, int saved_second) {
+    const std::string previous = fmt::format("{:016x}", id - 1);
+    const Json saved{
+        {"generation", 0}, {"next_sequence", 1}, {"time", format_second(saved_second)}};
+    return Json{{"cluster_id", fmt::format("{:016x}", id)},
+                {"previous_cluster_id", previous},
+                {"restored_from", previous},
+                {"restored_at", format_second(saved_second + 1)},
+                {"outdated", false},
+                {"saved_partitions", {saved}}};
+  };
+  write_format_1_file("events", 1, {{"cluster_id", fmt::format("{:016x}", 1)}},
+                      format_block(5, 0, "allocate", "alice"));
+  write_format_1_file("events", 2, make_header(2, 10), "");
+  write_format_1_file("events", 3, make_header(3, 20),
+                      format_block(30, 1, "allocate", "bob", 2048));
+  for (const int second : {7, 15, 25}) EXPECT_EQ(find_holder(second), "alice") << second;
+}
+
+TEST_F(PortLookupTest, Format1DirectoryFillsTheGapOfAnother) {
+  const Json header{{"cluster_id", "1"}};
+  write_format_1_file(
+      "first", 1, header,
+      format_block(5, 0, "allocate", "alice") + format_block(40, 3, "release", "alice"));
+  write_format_1_file(
+      "second", 1, header,
+      format_block(10, 1, "release", "alice") + format_block(15, 1, "allocate", "bob") +
+          format_block(25, 2, "release", "bob") + format_block(30, 2, "allocate", "alice"));
+  EXPECT_EQ(find_holder(20), "bob");
+  EXPECT_EQ(find_holder(35), "alice");
+}
+
+}  // namespace
+}  // namespace chainkeeper
