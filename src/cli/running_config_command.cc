@@ -5,7 +5,7 @@
 #include "cli/commands.h"
 #include "cli/operator_options.h"
 #include "cli/output.h"
-#include "control/cluster_lookup.h"
+#include "cli/running_config.h"
 
 namespace chainkeeper {
 namespace {
@@ -18,8 +18,7 @@ struct RunningConfigOptions {
 
 int print_running_config(const RunningConfigOptions& options) {
   const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
-  const ConfigVersion version = find_cluster(etcd).config_version;
-  const ConfigBundle bundle = fetch_config_bundle(etcd, version);
+  const auto [cluster, bundle] = fetch_running_config(etcd);
   if (options.file_path && !bundle.files.contains(*options.file_path)) {
     throw InputError(fmt::format("--file: the configuration has no file \"{}\"; --json lists them",
                                  *options.file_path));
@@ -31,7 +30,8 @@ int print_running_config(const RunningConfigOptions& options) {
   }
   Json paths = Json::array();
   for (const auto& [path, content] : bundle.files) paths.push_back(path);
-  print_json({{"version", format_version(version)}, {"text", text}, {"files", paths}});
+  print_json(
+      {{"version", format_version(cluster.config_version)}, {"text", text}, {"files", paths}});
   return kExitSuccess;
 }
 

@@ -1,3 +1,4 @@
+#include <memory>
 #include <set>
 
 #include <fmt/format.h>
@@ -8,6 +9,7 @@
 #include "cli/commands.h"
 #include "cli/operator_options.h"
 #include "cli/output.h"
+#include "cli/running_config.h"
 #include "collector/event_query.h"
 #include "runtime/shard_executor.h"
 #include "verify/chain_executors.h"
@@ -30,8 +32,10 @@ constexpr std::size_t kConcurrentReadCount = 4;
 bool may_have_rows(const StateOptions& options, const RunningCluster& cluster,
                    const GroupId& group) {
   if (!group.is_partition()) {
-    return !options.function ||
-           *options.function == cluster.access.layout.find_function(group.function_id)->name;
+    // During a reload, the layout also has the shards of the other chain.
+    const auto index = find_function_index(cluster.chain.functions, group.function_id);
+    return index &&
+           (!options.function || *options.function == cluster.chain.functions[*index].name);
   }
   const AddressPlan& plan = cluster.plan;
   const bool is_local = options.address && (plan.is_subscriber(*options.address) ||
@@ -87,34 +91,74 @@ TextBlocks format_rows(const StateOptions& options, const LoadedChain& chain, co
   return rows;
 }
 
-// Calls `visit` with the snapshot of each of `groups`, in their order.
-void read_snapshots(ClusterSession& session, std::span<const GroupId> groups, Duration timeout,
+// Tells whether a reload has removed a shard that does not answer.
+class RemovalDetector {
+ public:
+  RemovalDetector(const EtcdEndpoints& etcd, ClusterLayout layout)
+      : etcd_(etcd), layout_(std::move(layout)) {}
+
+  bool is_removed(const GroupId& group) const { return !layout_.has_group(group); }
+  void postpone_lookup() { lookup_time_ = get_monotonic_time() + kLookupInterval; }
+
+  void refresh_layout() {
+    if (get_monotonic_time() < lookup_time_) return;
+    try {
+      const ClusterLayout layout = find_cluster(etcd_).access.layout;
+      if (layout.cluster_id == layout_.cluster_id) layout_ = layout;
+    } catch (const std::runtime_error&) {
+      // The read itself needs no etcd.
+    }
+    postpone_lookup();
+  }
+
+ private:
+  static constexpr Duration kLookupInterval = 1s;
+
+  const EtcdEndpoints& etcd_;
+  ClusterLayout layout_;
+  MonotonicTime lookup_time_;
+};
+
+// Calls `visit` with the snapshot of each of `groups` that still exists, in their order.
+void read_snapshots(ClusterSession& session, const EtcdEndpoints& etcd,
+                    std::span<const GroupId> groups, Duration timeout,
                     const std::function<void(const GroupId&, Snapshot&&)>& visit) {
+  RemovalDetector removals(etcd, session.cluster.access.layout);
   for (; !groups.empty(); groups = groups.subspan(std::min(groups.size(), kConcurrentReadCount))) {
-    std::vector<std::optional<Snapshot>> snapshots(std::min(groups.size(), kConcurrentReadCount));
-    for (std::size_t index = 0; index < snapshots.size(); ++index) {
+    // The read of a removed shard outlives this iteration.
+    const auto snapshots = std::make_shared<std::vector<std::optional<Snapshot>>>(
+        std::min(groups.size(), kConcurrentReadCount));
+    for (std::size_t index = 0; index < snapshots->size(); ++index) {
+      if (removals.is_removed(groups[index])) continue;
       session.client.get_snapshot_reader().read_snapshot(
           groups[index],
-          [&, index](Snapshot&& snapshot) { snapshots[index] = std::move(snapshot); });
+          [snapshots, index](Snapshot&& snapshot) { (*snapshots)[index] = std::move(snapshot); });
     }
-    for (std::size_t index = 0; index < snapshots.size(); ++index) {
+    removals.postpone_lookup();
+    for (std::size_t index = 0; index < snapshots->size(); ++index) {
+      const auto is_done = [&] {
+        if (!groups[index].is_partition()) removals.refresh_layout();
+        return (*snapshots)[index].has_value() || removals.is_removed(groups[index]);
+      };
       session.run_until(
-          [&] { return snapshots[index].has_value(); }, timeout,
+          is_done, timeout,
           session.cluster.access.layout.format_group(groups[index]) + " sent its state");
     }
     // `visit` may block on the output, and a read in progress would time out meanwhile.
-    for (std::size_t index = 0; index < snapshots.size(); ++index) {
-      visit(groups[index], std::move(*snapshots[index]));
+    for (std::size_t index = 0; index < snapshots->size(); ++index) {
+      if ((*snapshots)[index]) visit(groups[index], std::move(*(*snapshots)[index]));
     }
   }
 }
 
 int run_state(const StateOptions& options, const FunctionRegistry& registry) {
   const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
-  ClusterSession session(etcd);
+  const RunningConfig running = fetch_running_config(etcd);
+  ClusterSession session(running.cluster);
   const ClusterLayout& layout = session.cluster.access.layout;
   if (options.function) get_function_index(layout, *options.function);
-  const LoadedChain chain = load_running_chain(etcd, session.cluster, registry);
+  LoadedChain chain = load_chain(running.bundle, registry);
+  copy_function_ids(running.cluster.chain.functions, chain.config.functions);
   if (options.table) check_table_name(options, chain);
 
   std::vector<GroupId> groups = layout.list_groups();
@@ -130,14 +174,15 @@ int run_state(const StateOptions& options, const FunctionRegistry& registry) {
     for (const std::string& block : rows.get_blocks()) fmt::print("{}", block);
   });
   Time latest_time;
-  read_snapshots(session, groups, options.timeout, [&](const GroupId& group, Snapshot&& snapshot) {
-    if (group.is_partition()) {
-      latest_time = std::max(latest_time, read_summary<PartitionSummary>(snapshot).time);
-    }
-    pipeline.submit_task([&, group, latest_time, snapshot = std::move(snapshot)] {
-      return format_rows(options, chain, group, snapshot, latest_time);
-    });
-  });
+  read_snapshots(
+      session, etcd, groups, options.timeout, [&](const GroupId& group, Snapshot&& snapshot) {
+        if (group.is_partition()) {
+          latest_time = std::max(latest_time, read_summary<PartitionSummary>(snapshot).time);
+        }
+        pipeline.submit_task([&, group, latest_time, snapshot = std::move(snapshot)] {
+          return format_rows(options, chain, group, snapshot, latest_time);
+        });
+      });
   pipeline.drain_results();
   if (!has_rows && !options.prints_json) fmt::print("No row matches.\n");
   return kExitSuccess;

@@ -164,6 +164,19 @@ void check_unchanged(std::string_view key, const T& current, const T& next) {
                   current, next));
 }
 
+// Returns the index of the running function that `next[index]` continues: the one of its name, or
+// else one of its type that the reload removes.
+std::optional<std::size_t> find_predecessor(const std::vector<FunctionConfig>& running,
+                                            const std::vector<FunctionConfig>& next,
+                                            std::size_t index) {
+  if (const auto namesake = find_function_index(running, next[index].name)) return namesake;
+  const auto removed = std::ranges::find_if(running, [&](const FunctionConfig& function) {
+    return function.type == next[index].type && !find_function_index(next, function.name);
+  });
+  if (removed == running.end()) return std::nullopt;
+  return removed - running.begin();
+}
+
 }  // namespace
 
 ConfigVersion compute_config_version(const ConfigBundle& bundle) {
@@ -234,17 +247,27 @@ void check_reload(const ChainConfig& current, const ChainConfig& next) {
 void check_item_counts(const ConfigBundle& current, const LoadedChain& next,
                        const FunctionRegistry& registry) {
   if (next.item_counts.empty()) return;
-  ItemCounts current_counts;
+  LoadedChain running;
   try {
-    current_counts = load_chain(current, registry).item_counts;
+    running = load_chain(current, registry);
   } catch (const InputError&) {
     return;  // A configuration that this program refuses must be replaceable.
   }
-  for (const auto& [key, count] : next.item_counts) {
-    if (2 * count >= current_counts[key]) continue;
-    throw InputError(fmt::format(
-        "{}: only {} items load, and the running chain has {}; pass --force if that is intended",
-        key, count, current_counts[key]));
+  const auto format_prefix = [](std::size_t index) { return fmt::format("function[{}].", index); };
+  for (std::size_t index = 0; index < next.config.functions.size(); ++index) {
+    const auto running_index =
+        find_predecessor(running.config.functions, next.config.functions, index);
+    if (!running_index) continue;
+    const std::string prefix = format_prefix(index);
+    for (const auto& [key, count] : next.item_counts) {
+      if (!key.starts_with(prefix)) continue;
+      const std::uint64_t running_count =
+          running.item_counts[format_prefix(*running_index) + key.substr(prefix.size())];
+      if (2 * count >= running_count) continue;
+      throw InputError(fmt::format(
+          "{}: only {} items load, and the running chain has {}; pass --force if that is intended",
+          key, count, running_count));
+    }
   }
 }
 

@@ -63,9 +63,9 @@ void FunctionPipeline::follow_batch(BatchIndex batch, const PhaseDeltas& deltas,
 void FunctionPipeline::handle_reply(ShardReply& reply) {
   const ShardRequestId id = reply.id;
   const ShardStatus status = reply.status;
-  // A stale batch is committed, so the partition's leader sends its deltas.
   if (id.batch > finished_ && id.batch <= get_processed_batch()) {
     if (status == ShardStatus::kExecuted) accept_reply(reply);
+    if (status == ShardStatus::kStale) stale_batch_ = std::max(stale_batch_, id.batch);
     // The requests that follow a mismatch get kGap, and a resend would only repeat that.
     if (status == ShardStatus::kMismatch) ++attempt_;
     if (status == ShardStatus::kGap && id.attempt == attempt_) resend_requests();
@@ -126,6 +126,11 @@ bool FunctionPipeline::has_lost_request(std::uint16_t shard) const {
 
 MonotonicTime FunctionPipeline::poll() {
   if (unanswered_count_ == 0) return MonotonicTime::max();
+  // A stale batch is committed, so it waits for the deltas of the partition's leader, not a shard.
+  if (finished_ < stale_batch_) {
+    progress_time_ = context_.now;
+    return MonotonicTime::max();
+  }
   const Duration locate_delay =
       std::clamp(context_.locator->get_min_interval(), kMinLocateDelay, kMaxLocateDelay);
   if (context_.now < progress_time_ + locate_delay) return progress_time_ + locate_delay;

@@ -72,6 +72,7 @@ class FunctionPipeline {
   BatchIndex checkpoint_ = 0;
   BatchIndex finished_;
   BatchIndex completed_;
+  BatchIndex stale_batch_ = 0;           // The last that a shard has answered with kStale.
   std::deque<OpenBatch*> open_batches_;  // From finished_ + 1.
   std::vector<ByteView> shard_results_;
 

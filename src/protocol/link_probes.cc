@@ -8,7 +8,8 @@ bool answer_probe_datagram(Transport& transport, const SocketAddress& from, Byte
       datagram,
       [&](const Ping& ping) {
         if (ping.receiver_incarnation != incarnation) return;
-        transport.send_datagram(from, Pong{incarnation, ping.nonce, transport.get_slowdown()});
+        transport.send_datagram(
+            from, Pong{incarnation, ping.nonce, transport.get_slowdown(), ping.padding});
       },
       [&](const StreamQuery& query) {
         if (query.receiver_incarnation != incarnation) return;

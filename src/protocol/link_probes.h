@@ -12,6 +12,7 @@ struct Ping {
   static constexpr DatagramType kType = DatagramType::kPing;
   std::uint64_t receiver_incarnation = 0;
   std::uint64_t nonce = 0;  // The sender's incarnation plus its number of heartbeats.
+  ByteView padding;         // The answer has it too.
 };
 
 struct Pong {
@@ -19,6 +20,7 @@ struct Pong {
   std::uint64_t sender_incarnation = 0;
   std::uint64_t nonce = 0;
   Slowdown slowdown;
+  ByteView padding;
 };
 
 // Travels behind the data on the connection, so its answer shows that the data has arrived.

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/smoothed_delay.h"
+#include "protocol/path_mtu.h"
 
 namespace chainkeeper {
 namespace {
@@ -276,10 +277,13 @@ void PeerMonitor::poll_peer(Peer& peer, Duration local_stall) {
   if (peer.stream) poll_stream(peer);
 }
 
+// The datagrams of an edge never shrink below the base size, so a link that drops it has failed.
 void PeerMonitor::send_ping(const Peer& peer) {
+  static const std::vector<std::uint8_t> padding(PathMtu::kBaseBytes - sizeof(DatagramType) -
+                                                 encode_to_bytes(Ping{}).size());
   transport_.send_datagram(
-      peer.id.address,
-      Ping{peer.id.incarnation, transport_.get_id().incarnation + heartbeat_count_});
+      peer.id.address, Ping{peer.id.incarnation, transport_.get_id().incarnation + heartbeat_count_,
+                            peer.stream ? ByteView{} : padding});
 }
 
 void PeerMonitor::poll_stream(Peer& peer) {

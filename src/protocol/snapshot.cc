@@ -11,10 +11,9 @@ constexpr std::size_t kMaxOverdueReplyBytes = std::size_t{4} << 20U;
 // A transfer should end when the changes reach this share of their limit.
 constexpr double kTargetLimitShare = 0.5;
 constexpr Duration kUrgentRequestTimeout = 100ms;
-// A reply is lost only with its connection. On a slow link a late one is still queued, and the copy
-// that a repeated request brings would delay the next reply, and every packet, even more.
 constexpr Duration kBackgroundRequestTimeout = 1s;
 constexpr Duration kAbandonTimeout = 2s;
+constexpr Duration kConnectionCheckInterval = kAbandonTimeout / 4;
 // A reply that takes longer than this shows a slow or a busy link. A background fetch then pauses
 // for a multiple of the excess.
 constexpr Duration kFastTransferTime = 4ms;
@@ -61,6 +60,8 @@ void SnapshotServer::handle_fetch(const NodeId& from, const FetchPieces& fetch, 
       return;
     }
     found->second.last_use = now;
+    reply.probed_attempt = fetch.probed_attempt;
+    if (reply.probed_attempt != 0) return transport_.send_message(from, reply);
     const double due_count = found->second.due_share * snapshot.size();
     reply.is_overdue = fetch.first_piece < due_count;
     std::size_t byte_count = 0;
@@ -97,6 +98,10 @@ void SnapshotFetcher::handle_pieces(const NodeId& from, Pieces& pieces, Monotoni
       is_withdrawn_ || is_complete()) {
     return;
   }
+  if (pieces.probed_attempt != 0) {
+    if (pieces.probed_attempt == attempt_) send_request(now);
+    return;
+  }
   // The flag also stays set if `consume` throws, which leaves the snapshot incomplete.
   is_withdrawn_ = true;
   if (pieces.pieces.empty() || pieces.pieces.size() > handle_.piece_count - next_piece_) return;
@@ -116,8 +121,11 @@ void SnapshotFetcher::handle_pieces(const NodeId& from, Pieces& pieces, Monotoni
 
 MonotonicTime SnapshotFetcher::poll(MonotonicTime now) {
   if (is_complete()) return MonotonicTime::max();
-  if (now >= next_request_time_) send_request(now);
-  return next_request_time_;
+  if (now >= next_request_time_) first_request_time_ ? send_probe(now) : send_request(now);
+  if (now - std::max(progress_time_, check_time_) >= kConnectionCheckInterval)
+    check_connection(now);
+  return std::min(next_request_time_,
+                  std::max(progress_time_, check_time_) + kConnectionCheckInterval);
 }
 
 bool SnapshotFetcher::has_failed(MonotonicTime now) const {
@@ -125,12 +133,33 @@ bool SnapshotFetcher::has_failed(MonotonicTime now) const {
 }
 
 void SnapshotFetcher::send_request(MonotonicTime now) {
-  first_request_time_ = first_request_time_.value_or(now);
+  first_request_time_ = now;
+  ++attempt_;
+  schedule_probe(now);
+  transport_->send_message(source_, FetchPieces{handle_.id, next_piece_});
+}
+
+void SnapshotFetcher::send_probe(MonotonicTime now) {
+  schedule_probe(now);
+  transport_->send_message(source_, FetchPieces{handle_.id, next_piece_, attempt_});
+}
+
+// The timeout doubles with each probe.
+void SnapshotFetcher::schedule_probe(MonotonicTime now) {
   const Duration timeout =
       priority_ == FetchPriority::kUrgent ? kUrgentRequestTimeout : kBackgroundRequestTimeout;
-  // Each repeat brings another copy of the reply, so the timeout doubles.
   next_request_time_ = now + (now - *first_request_time_) + timeout;
-  transport_->send_message(source_, FetchPieces{handle_.id, next_piece_});
+}
+
+// While bytes arrive, the reply is on its way, and neither end may abandon the transfer.
+void SnapshotFetcher::check_connection(MonotonicTime now) {
+  check_time_ = now;
+  const StreamStatus status = transport_->get_stream_status(source_);
+  const bool has_progress =
+      std::exchange(received_byte_count_, status.received_byte_count) != status.received_byte_count;
+  if (!first_request_time_ || (!has_progress && !status.has_unread_input)) return;
+  progress_time_ = now;
+  send_probe(now);
 }
 
 }  // namespace chainkeeper

@@ -63,6 +63,8 @@ struct FetchPieces {
   static constexpr MessageType kType = MessageType::kFetchPieces;
   std::uint64_t snapshot_id = 0;
   std::uint32_t first_piece = 0;
+  // If not 0, this is a probe, which keeps the snapshot offered and is answered without pieces.
+  std::uint32_t probed_attempt = 0;
 };
 
 struct Pieces {
@@ -71,6 +73,7 @@ struct Pieces {
   std::uint32_t first_piece = 0;
   std::vector<SnapshotPiece> pieces;  // Empty if the snapshot is no longer offered.
   bool is_overdue = false;  // The transfer is behind the changes, so the receiver must not pause.
+  std::uint32_t probed_attempt = 0;  // In the answer to a probe, if the snapshot is still offered.
 };
 
 // Asks the leader of a group for its summary and tables.
@@ -121,7 +124,9 @@ enum class FetchPriority : std::uint8_t {
   kBackground,  // No packet waits for the snapshot, so it leaves most of a slow link to traffic.
 };
 
-// Pulls one snapshot, with one request in flight.
+// Pulls one snapshot, with one request in flight. On a slow link a late reply is still queued, and
+// a copy would delay everything behind it. The fetcher therefore sends probes instead, and repeats
+// the request only if a probe's answer overtakes the reply.
 class SnapshotFetcher {
  public:
   SnapshotFetcher(Transport& transport, const NodeId& source, const SnapshotHandle& handle,
@@ -139,7 +144,7 @@ class SnapshotFetcher {
     if (!first_request_time_) next_request_time_ = now;
   }
 
-  // Sends a request that is due, or repeats one that got no answer. Returns the next deadline.
+  // Sends a request that is due, or a probe for one that got no answer. Returns the next deadline.
   MonotonicTime poll(MonotonicTime now);
 
   bool is_complete() const { return next_piece_ == handle_.piece_count; }
@@ -147,6 +152,9 @@ class SnapshotFetcher {
 
  private:
   void send_request(MonotonicTime now);
+  void send_probe(MonotonicTime now);
+  void schedule_probe(MonotonicTime now);
+  void check_connection(MonotonicTime now);
 
   Transport* transport_;
   NodeId source_;
@@ -155,7 +163,10 @@ class SnapshotFetcher {
   std::uint32_t next_piece_ = 0;
   std::optional<MonotonicTime> first_request_time_;  // For `next_piece_`.
   MonotonicTime next_request_time_;
-  MonotonicTime progress_time_;
+  MonotonicTime progress_time_;  // When a reply, or any byte from the source, last arrived.
+  std::uint32_t attempt_ = 0;    // Counts the requests.
+  MonotonicTime check_time_;
+  std::uint64_t received_byte_count_ = 0;  // At `check_time_`.
   bool is_withdrawn_ = false;
 };
 

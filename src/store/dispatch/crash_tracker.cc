@@ -13,6 +13,9 @@ constexpr int kMaxSuspensionDoublings = 9;
 constexpr BatchIndex kMaxSavedBatchCount = 16;
 // A shorter silence is common on an overloaded machine, and must raise no alarm.
 constexpr Duration kSilenceTimeout = 200ms;
+// A host that is silent for this long is cut off or without power. The errors that follow, as from
+// a missing route or after a reboot, say nothing about the process.
+constexpr Duration kHostSilenceTimeout = 300ms;
 // After a reset or the end of a cut, a live process answers this soon after its host.
 constexpr Duration kProcessAnswerTimeout = 50ms;
 constexpr Duration kCrashCheckInterval = 5ms;
@@ -78,18 +81,19 @@ std::string CrashTracker::describe_crashes() const {
 }
 
 bool CrashTracker::check_instance(const NodeId& id, FailedInstance& instance) {
-  if (context_.store.peers.has_answered_after(id, instance.heartbeat_count)) {
-    if (instance.is_counted) {
-      --crash_count_;
-      end_suspension();
-    }
-    return true;
-  }
   const MonotonicTime now = context_.store.now;
   const Duration silence = now - instance.failure_time;
   if (!instance.host_answer_time && silence >= kSilenceTimeout &&
       context_.store.transport.get_stream_status(id).is_acknowledged) {
     instance.host_answer_time = now;
+  }
+  if (context_.store.peers.has_answered_after(id, instance.heartbeat_count) ||
+      (!instance.host_answer_time && silence >= kHostSilenceTimeout)) {
+    if (instance.is_counted) {
+      --crash_count_;
+      end_suspension();
+    }
+    return true;
   }
   if (now - instance.host_answer_time.value_or(now) >= kProcessAnswerTimeout) count_crash(instance);
   return silence >= kReturnTimeout;

@@ -74,12 +74,17 @@ void DivergenceDetector::finish_comparison(Generation generation) {
   // The others must be able to outvote that replica, and to commit without it.
   const std::vector<NodeId>& voters = raft_.get_membership().voters;
   const auto has_answered = [&](const NodeId& id) { return comparison_->hashes.contains(id); };
-  const bool can_repair = voters.size() >= 3 && raft_.is_membership_stable() &&
-                          std::ranges::all_of(voters, has_answered);
+  const auto is_other_witness = [&](const NodeId& id) {
+    return has_answered(id) && comparison_->hashes.at(id) != comparison_->hashes.at(*diverged);
+  };
+  const bool can_repair =
+      voters.size() >= 3 && raft_.is_membership_stable() &&
+      (std::ranges::all_of(voters, has_answered) || has_majority(voters, is_other_witness));
   spdlog::error("the replicas of {} differ at log index {}; {}", store_.layout.format_group(group_),
                 comparison_->index,
                 can_repair ? "replacing the state on " + to_string(*diverged)
-                           : "a repair needs at least three voters, and the digests of all");
+                           : "a repair needs at least three voters, and the digests of all or of a "
+                             "majority against one");
   if (!can_repair) return;
   const DivergenceVerdict verdict{group_, generation, comparison_->index};
   if (*diverged == store_.transport.get_id()) return handle_verdict(verdict);

@@ -130,6 +130,11 @@ bool ShardState::add_to_digest(PageDigest& digest) {
   for (const TableSet::Entry& entry : executor_.get_tables().get_entries()) {
     digest.add_table(entry.table->get_rows());
   }
+  for (const auto& entry : origins_) {
+    const std::deque<ExecutedRequest>& requests = entry.second.requests;
+    digest.add_buffers(requests.size(),
+                       [&](std::size_t index) { return requests[index].results.get_view(); });
+  }
   return true;
 }
 

@@ -81,5 +81,20 @@ TEST_F(DivergenceTest, ReportsButDiscardsNothingWhileTheThirdDigestIsMissing) {
   expect_repair(cluster, kFirstShard, leader);
 }
 
+TEST_F(DivergenceTest, RepairsOneOfFiveReplicasWhileAnotherIsDead) {
+  settings.allows_divergence = true;
+  settings.replica_count = settings.store_count = 5;
+  Cluster& cluster = start_cluster();
+  cluster.run_for(1s);
+  cluster.get_network().kill(find_store(cluster, kFirstShard, false));
+  const Process& store = find_store(cluster, kFirstShard, false);
+  get_unused_byte(store, kFirstShard) = 1;
+  Replica& replica = *store.get_node<StoreNode>().find_replica(kFirstShard);
+  cluster.wait_until("the repair", [&] {
+    return replica.get_state() != nullptr && get_unused_byte(store, kFirstShard) == 0;
+  });
+  cluster.finish();
+}
+
 }  // namespace
 }  // namespace chainkeeper::simulation

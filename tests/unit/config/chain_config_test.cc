@@ -232,6 +232,23 @@ TEST_F(ChainConfigTest, RefusesTheLossOfOverHalfOfTheItems) {
               ThrowsMessage<InputError>(HasSubstr("function[0].rules: only 1 items load")));
 }
 
+TEST_F(ChainConfigTest, ComparesTheItemsOfTheSameFunctionAtAnyPosition) {
+  const auto format_filter = [](const std::string& name, const std::string& pattern) {
+    return "[[function]]\ntype = 'filter'\nname = '" + name + "'\nrules = ['" + pattern + "']\n";
+  };
+  const ConfigBundle current{
+      "chain.toml", kNetwork + format_filter("main", "*"), {{"a", ""}, {"b", ""}, {"c", ""}}};
+  const auto check_next = [&](const std::string& functions) {
+    check_item_counts(current,
+                      load_chain({"chain.toml", kNetwork + functions, current.files}, registry_),
+                      registry_);
+  };
+  check_next(format_filter("added", "a") + format_filter("main", "*"));
+  EXPECT_THAT([&] { check_next(format_filter("added", "*") + format_filter("main", "a")); },
+              ThrowsMessage<InputError>(HasSubstr("function[1].rules: only 1 items load")));
+  EXPECT_THROW(check_next(format_filter("renamed", "a")), InputError);
+}
+
 TEST_F(ChainConfigTest, NamesTheCauseOfAnUnreadableFile) {
   const auto truncated_path = write_gzip_file("truncated.gz", kFilter);
   std::filesystem::resize_file(truncated_path, 30);

@@ -15,7 +15,9 @@ class FetchRecorder : public Transport {
   }
   void send_encoded_datagram(const SocketAddress&, ByteView) override {}
   void disconnect(const NodeId&) override {}
+  StreamStatus get_stream_status(const NodeId&) const override { return status; }
 
+  StreamStatus status;
   int request_count = 0;
   ByteWriter last_message;
 
@@ -87,6 +89,54 @@ TEST_F(SnapshotFetcherTest, EndsABackgroundTransferBeforeTheChangesReachTheirLim
   }
 
   EXPECT_NEAR((now - start) / kTimeToLimit, 0.5, 0.1);
+}
+
+class SnapshotTransferTest : public SnapshotFetcherTest {
+ protected:
+  // Passes the fetcher's last message to the server, and returns the answer.
+  Pieces exchange_messages() {
+    dispatch(transport.last_message.get_view(),
+             [&](const FetchPieces& fetch) { server.handle_fetch({}, fetch, now); });
+    transport.last_message.clear();
+    Pieces answer;
+    dispatch(server_transport.last_message.get_view(),
+             [&](Pieces pieces) { answer = std::move(pieces); });
+    return answer;
+  }
+
+  void deliver_answer(Pieces answer) {
+    fetcher.handle_pieces(source, answer, now, [](SnapshotPiece&&) {});
+  }
+
+  FetchRecorder server_transport;
+  SnapshotServer server{server_transport};
+  SnapshotHandle handle = server.offer(Snapshot(1), now);
+  SnapshotFetcher fetcher{transport, source, handle, FetchPriority::kUrgent, now};
+};
+
+TEST_F(SnapshotTransferTest, SlowReplyIsNeitherCopiedNorAbandoned) {
+  const Pieces reply = exchange_messages();
+  for (const MonotonicTime end = now + 10s; now < end;) {
+    transport.status.received_byte_count += 100;
+    fetcher.poll(now += 10ms);
+    server.expire_offers(now);
+    if (!transport.last_message.empty()) ASSERT_TRUE(exchange_messages().pieces.empty());
+    ASSERT_FALSE(fetcher.has_failed(now));
+  }
+  EXPECT_TRUE(server.is_offered(handle));
+  deliver_answer(reply);
+  EXPECT_TRUE(fetcher.is_complete());
+}
+
+TEST_F(SnapshotTransferTest, LostReplyIsRequestedAgainOnce) {
+  exchange_messages();
+  fetcher.poll(now += 100ms);
+  const Pieces probe_answer = exchange_messages();
+  deliver_answer(probe_answer);
+  deliver_answer(probe_answer);
+  EXPECT_EQ(transport.request_count, 3);
+  deliver_answer(exchange_messages());
+  EXPECT_TRUE(fetcher.is_complete());
 }
 
 }  // namespace

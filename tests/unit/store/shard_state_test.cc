@@ -133,5 +133,17 @@ TEST_F(ShardStateTest, SnapshotHasTheMarksAndResultsOfItsOwnIndex) {
   EXPECT_EQ(get_result(), 12);
 }
 
+TEST_F(ShardStateTest, DigestCoversTheResultLog) {
+  const auto compute_digest = [&] {
+    PageDigest digest(0);
+    state->add_to_digest(digest);
+    return digest.get_hash();
+  };
+  add(1, 5);
+  const std::uint64_t digest = compute_digest();
+  reply.results.get_mutable_data()[1] ^= 1U;  // The reply shares its buffer with the log.
+  EXPECT_NE(compute_digest(), digest);
+}
+
 }  // namespace
 }  // namespace chainkeeper
