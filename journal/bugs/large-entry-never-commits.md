@@ -9,5 +9,5 @@
   Splitting the wave was rejected: results must not depend on where batches are cut. A result above 240 MiB therefore
   still halts the partition.
 - **Test:** `LongDelayTest.EntryThatOutlastsTheElectionTimeoutCommitsInItsTerm`.
-- **Rerun:** Ten of ten runs pass.
+- **Rerun:** Nine of ten runs pass; in the other, on a busy machine, the set-up failed before the fault.
 - **Cost:** A leader whose connections work but crawl keeps its group.

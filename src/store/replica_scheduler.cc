@@ -7,7 +7,8 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kActiveDuration = 1s;
-constexpr Duration kLogCheckInterval = 50ms;
+// Applies while the logs cannot shrink to the budget.
+constexpr Duration kLogLimitInterval = 10ms;
 
 }  // namespace
 
@@ -41,7 +42,11 @@ void ReplicaScheduler::erase_replicas(absl::FunctionRef<bool(const GroupId&)> pr
   std::erase_if(entries_,
                 [&](const Entry& entry) { return predicate(entry.replica->get_group()); });
   indexes_.clear();
-  for (const Entry& entry : entries_) indexes_.emplace(entry.replica->get_group(), indexes_.size());
+  retained_byte_count_ = 0;
+  for (const Entry& entry : entries_) {
+    indexes_.emplace(entry.replica->get_group(), indexes_.size());
+    retained_byte_count_ += entry.retained_byte_count;
+  }
 }
 
 MonotonicTime ReplicaScheduler::poll() {
@@ -54,20 +59,20 @@ MonotonicTime ReplicaScheduler::poll() {
     next_standby_update_time_ = now + store_.deferral_interval;
     store_.snapshots.expire_offers(now);
   }
-  if (now >= next_log_check_time_) {
-    next_log_check_time_ = now + kLogCheckInterval;
-    limit_retained_logs();
-  }
   MonotonicTime deadline = MonotonicTime::max();
   for (Entry& entry : entries_) {
     if (now >= entry.deadline || (is_heartbeat && now < entry.active_end)) {
       store_.has_standby_backlog = false;
       entry.deadline = entry.replica->poll();
+      count_retained_bytes(entry);
       if (store_.has_standby_backlog)
         entry.deadline = std::min(entry.deadline, next_standby_update_time_);
     }
     deadline = std::min(deadline, entry.deadline);
   }
+  const std::uint64_t budget = store_.options.max_retained_log_byte_count;
+  store_.retained_log_share = static_cast<double>(retained_byte_count_) / budget;
+  if (retained_byte_count_ > budget && now >= next_limit_time_) limit_retained_logs();
   return deadline;
 }
 
@@ -78,23 +83,26 @@ ReplicaScheduler::Entry* ReplicaScheduler::wake_entry(const GroupId& group) {
   return &entries_[found->second];
 }
 
+void ReplicaScheduler::count_retained_bytes(Entry& entry) {
+  retained_byte_count_ -= entry.retained_byte_count;
+  entry.retained_byte_count = entry.replica->get_raft().get_retained_byte_count();
+  retained_byte_count_ += entry.retained_byte_count;
+}
+
 // Each log may take an equal part of what the shorter ones leave of the budget.
 void ReplicaScheduler::limit_retained_logs() {
-  std::uint64_t budget = store_.options.max_retained_log_byte_count;
-  std::uint64_t total_byte_count = 0;
-  for (const Entry& entry : entries_) {
-    total_byte_count += entry.replica->get_raft().get_retained_byte_count();
-  }
-  store_.retained_log_share = static_cast<double>(total_byte_count) / budget;
-  if (total_byte_count <= budget) return;
-
-  std::vector<Raft*> logs;
+  std::vector<Entry*> logs;
   logs.reserve(entries_.size());
-  for (const Entry& entry : entries_) logs.push_back(&entry.replica->get_raft());
-  std::ranges::stable_sort(logs, {}, &Raft::get_retained_byte_count);
+  for (Entry& entry : entries_) logs.push_back(&entry);
+  std::ranges::stable_sort(logs, {}, &Entry::retained_byte_count);
+  std::uint64_t budget = store_.options.max_retained_log_byte_count;
   for (std::size_t index = 0; index < logs.size(); ++index) {
-    logs[index]->limit_retained_entries(budget / (logs.size() - index));
-    budget -= std::min(budget, logs[index]->get_retained_byte_count());
+    logs[index]->replica->get_raft().limit_retained_entries(budget / (logs.size() - index));
+    count_retained_bytes(*logs[index]);
+    budget -= std::min(budget, logs[index]->retained_byte_count);
+  }
+  if (retained_byte_count_ > store_.options.max_retained_log_byte_count) {
+    next_limit_time_ = store_.now + kLogLimitInterval;
   }
 }
 

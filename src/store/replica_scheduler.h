@@ -40,10 +40,12 @@ class ReplicaScheduler {
     std::unique_ptr<Replica> replica;
     MonotonicTime deadline;
     MonotonicTime active_end;
+    std::uint64_t retained_byte_count = 0;  // Of its log, at its last poll.
   };
 
   Entry* wake_entry(const GroupId& group);
   bool have_links_changed();
+  void count_retained_bytes(Entry& entry);
   void limit_retained_logs();
 
   StoreContext& store_;
@@ -52,7 +54,8 @@ class ReplicaScheduler {
   std::vector<FailedLink> failed_links_;
   std::uint64_t heartbeat_count_ = 0;
   MonotonicTime next_standby_update_time_;
-  MonotonicTime next_log_check_time_;
+  std::uint64_t retained_byte_count_ = 0;  // The sum over entries_.
+  MonotonicTime next_limit_time_;
 };
 
 }  // namespace chainkeeper

@@ -24,7 +24,7 @@ class ReadDuringReloadTest(DeploymentTest):
 
     def remove_detector(self) -> None:
         self.run_command("reload", "--config", self.write_chain("nat"))
-        self.wait_for_status(lambda status: not status["shards"], "the shard was removed")
+        self.wait_for_status(lambda status: len(status["shards"]) == 1, "the shard was removed")
 
     def start_etcd_proxy(self, holds_listing: bool) -> str:
         """Holds the first answer about a bundle, which lists or has its parts, for a reload."""
@@ -62,4 +62,4 @@ class ReadDuringReloadTest(DeploymentTest):
         text = self.run_command("state", "--timeout", "20s",
                                 "--etcd", self.start_etcd_proxy(holds_listing=False))
         self.assertEqual(text, "No row matches.\n")
-        self.assertEqual(self.get_status()["shards"], [])
+        self.assertEqual([shard["function"] for shard in self.get_status()["shards"]], ["nat"])

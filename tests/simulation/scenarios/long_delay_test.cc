@@ -1,6 +1,7 @@
 // Pauses and transfers that outlast the timeouts of other nodes.
 #include <array>
 
+#include "instance/instance_node.h"
 #include "simulation/scenarios/scenario.h"
 #include "store/store_node.h"
 
@@ -126,6 +127,18 @@ TEST_F(LongDelayTest, LogsForAPausedFollowerStayWithinTheBudgetOfTheNode) {
   }
   EXPECT_GT(peak_byte_count, 7'000'000);
   EXPECT_LE(peak_byte_count, settings.max_retained_log_byte_count);
+  cluster.finish();
+}
+
+// A long callback stops the event loop as a pause does.
+TEST_F(LongDelayTest, InstanceKeepsItsCacheAcrossItsOwnPause) {
+  Cluster& cluster = start_cluster();
+  Process& instance = get_active_instance(0);
+  cluster.get_network().isolate(instance, 22s);
+  cluster.run_for(10ms);
+  instance.pause(21s);
+  cluster.run_for(21'500ms);
+  EXPECT_NE(instance.get_node<InstanceNode>().find_loaded_pipeline(0), nullptr);
   cluster.finish();
 }
 

@@ -7,6 +7,8 @@ namespace {
 
 class ReloadTest : public Scenario {
  protected:
+  ReloadTest() { settings.allows_undone_changes = true; }  // The operator orders each rollback.
+
   static ConfigVersion get_version(Cluster& cluster) {
     return cluster.call_controller(StatusRequest{}).status->config.version;
   }
