@@ -111,10 +111,12 @@ std::vector<SegmentConfig> read_segments(const std::vector<ConfigReader*>& reade
 std::optional<std::uint8_t> find_segment(const std::vector<SegmentConfig>& segments,
                                          const std::vector<FunctionConfig>& functions,
                                          std::string_view name) {
+  // During a reload, a new segment can have the name of a function that is being removed.
+  if (const auto index = find_segment(segments, name)) return index;
   const std::size_t function_index =
       std::ranges::find(functions, name, &FunctionConfig::name) - functions.begin();
   for (std::size_t index = 0; index < segments.size(); ++index) {
-    if (segments[index].name == name || segments[index].has_function(function_index)) return index;
+    if (segments[index].has_function(function_index)) return index;
   }
   return std::nullopt;
 }

@@ -26,7 +26,7 @@ std::uint32_t count_usable_instances(const ClusterView& view, const Placement& p
     const auto has_node = [&](const SegmentPlacement& other) {
       return std::ranges::count(other.instances, node->id, &Candidate::id) > 0;
     };
-    if (view.is_drained(node->id)) return false;
+    if (view.is_drained(node->id) || view.has_failed_to_load(node->report)) return false;
     if (const auto index = view.get_segment_index(node->report)) return *index == segment;
     return has_node(placement.segments[segment]) ||
            std::ranges::none_of(placement.segments, has_node);

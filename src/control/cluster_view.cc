@@ -97,6 +97,11 @@ bool ClusterView::is_candidate(const NodeId& node) const {
          known->report.join_error.empty() && known->repair_error.empty() && !is_drained(node);
 }
 
+bool ClusterView::has_failed_to_load(const NodeReport& instance) const {
+  return instance.load_errors.contains(spec.config.version) ||
+         (!instance.load_errors.empty() && instance.loaded_versions.empty());
+}
+
 bool ClusterView::is_slow(const NodeId& node) const {
   const KnownNode* known = registry.find_live_node(node);
   return known != nullptr && known->is_slow;

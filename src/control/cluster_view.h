@@ -64,6 +64,8 @@ struct ClusterView {
   // Returns whether `node` is alive, a member of this cluster, able to take work, and not
   // drained.
   bool is_candidate(const NodeId& node) const;
+  // Returns whether an instance has failed to load the current configuration, or its only one.
+  bool has_failed_to_load(const NodeReport& instance) const;
   bool is_slow(const NodeId& node) const;
   // Returns whether `instance` is cut off from the leader of `partition`, or from that of a shard.
   bool is_cut_off(const NodeId& instance, std::size_t segment_index, std::size_t partition) const;

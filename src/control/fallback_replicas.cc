@@ -15,6 +15,8 @@ constexpr Duration kLocalRecoveryTimeout = 1s;
 // It spans several rounds of a large cluster.
 constexpr Duration kSearchStepDuration = 600ms;
 constexpr std::size_t kNodesPerSearchStep = 8;
+// After a cut heals, any node can answer before the leader has noticed that its own links work.
+constexpr Duration kConfirmationDelay = 400ms;
 constexpr Duration kFallbackRetention = 2s;
 
 }  // namespace
@@ -37,11 +39,13 @@ std::map<std::size_t, NodeId> FallbackReplicas::select_nodes(const ClusterView& 
     auto fallback = fallbacks_.find(group.group);
     if (is_cut_off && (fallback == fallbacks_.end() ||
                        contains_node(group.leader.report->voters, fallback->second.node))) {
-      if (const std::optional<NodeId> node = find_node(view, group, now)) {
+      if (const std::optional<NodeId> node = confirm_node(view, group, now)) {
         spdlog::warn("no replica of {} reaches its peers, so it gets one on {}",
                      view.spec.layout.format_group(group.group), to_string(*node));
         fallback = fallbacks_.insert_or_assign(group.group, Fallback{*node}).first;
       }
+    } else {
+      proposals_.erase(group.group);
     }
     if (fallback == fallbacks_.end()) continue;
     if (is_cut_off || group.leader.node == fallback->second.node) fallback->second.need_time = now;
@@ -49,6 +53,18 @@ std::map<std::size_t, NodeId> FallbackReplicas::select_nodes(const ClusterView& 
   }
   remote_links_.poll(now);
   return nodes;
+}
+
+std::optional<NodeId> FallbackReplicas::confirm_node(const ClusterView& view,
+                                                     const GroupView& group, MonotonicTime now) {
+  const auto proposal = proposals_.find(group.group);
+  if (proposal == proposals_.end()) {
+    if (const auto node = find_node(view, group, now)) proposals_[group.group] = {*node, now};
+    return std::nullopt;
+  }
+  const MonotonicTime report_time = view.registry.find_live_node(group.leader.node)->report_time;
+  if (report_time < proposal->second.need_time + kConfirmationDelay) return std::nullopt;
+  return proposals_.extract(proposal).mapped().node;
 }
 
 std::optional<NodeId> FallbackReplicas::find_node(const ClusterView& view, const GroupView& group,

@@ -28,11 +28,15 @@ class FallbackReplicas {
     MonotonicTime need_time;  // When the group last stalled, or was led by `node`.
   };
 
+  // Returns a result of find_node once the leader has stayed cut off in a later report.
+  std::optional<NodeId> confirm_node(const ClusterView& view, const GroupView& group,
+                                     MonotonicTime now);
   std::optional<NodeId> find_node(const ClusterView& view, const GroupView& group,
                                   MonotonicTime now);
 
   RemoteLinks remote_links_;
   std::map<GroupId, Fallback> fallbacks_;
+  std::map<GroupId, Fallback> proposals_;  // Not yet confirmed.
 };
 
 // Tells the members of each group about the clients that report waiting for it, because such a

@@ -59,7 +59,7 @@ struct StoreTopology {
 
 // Brings the `instances` of each segment to `instance_counts`, as far as `candidates` allow. It
 // keeps the current ones, spreads a segment over the hosts of the leaders and over failure domains,
-// and deals scarce spares in turn.
+// and gives each scarce spare to the segment with the fewest instances.
 void select_instances(std::vector<SegmentPlacement>& segments,
                       const std::vector<std::uint32_t>& instance_counts,
                       const std::vector<InstanceCandidate>& candidates,

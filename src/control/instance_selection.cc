@@ -25,20 +25,25 @@ class InstanceSelector {
     instances_.erase(instance);
   }
 
-  // Moves the best of `unused` to the segment. Returns false if none can run it.
-  bool add_instance(std::vector<InstanceCandidate>& unused) {
-    if (unused.empty()) return false;
-    const std::uint32_t best = find_cheapest(unused.size(), [&](std::uint32_t index) {
-      const auto& [node, segment_index] = unused[index];
-      const int domain_count = domain_counts_[node.domain];
-      return std::tuple(!can_run_segment(unused[index]), !segment_index,
-                        domain_count == std::ssize(instances_), compute_supply(node, 0),
-                        domain_count);
-    });
-    if (!can_run_segment(unused[best])) return false;
+  // Returns how urgently the segment needs the best of `unused`, least first, or nothing if none
+  // can run it. One that would leave a complete segment on a single host is better used elsewhere.
+  std::optional<std::pair<bool, std::size_t>> rank_need(
+      const std::vector<InstanceCandidate>& unused, std::size_t instance_count) {
+    if (unused.empty() || instances_.size() >= instance_count) return std::nullopt;
+    const InstanceCandidate& best = unused[find_best_candidate(unused)];
+    if (!can_run_segment(best)) return std::nullopt;
+    const bool completes_on_one_host =
+        !instances_.empty() && instances_.size() + 1 == instance_count &&
+        hosts_[best.node.id.get_host()].instance_count == std::ssize(instances_) &&
+        domain_counts_[best.node.domain] == std::ssize(instances_);
+    return std::pair(completes_on_one_host, instances_.size());
+  }
+
+  // Moves the best of `unused` to the segment. Requires that one can run it.
+  void add_instance(std::vector<InstanceCandidate>& unused) {
+    const std::uint32_t best = find_best_candidate(unused);
     count_instance(instances_.emplace_back(unused[best].node), 1);
     unused.erase(unused.begin() + best);
-    return true;
   }
 
   // Leaders move to other hosts in a repair, or when hosts are added. Gives such a host one of its
@@ -84,6 +89,16 @@ class InstanceSelector {
 
   bool can_run_segment(const InstanceCandidate& candidate) const {
     return candidate.segment_index.value_or(segment_index_) == segment_index_;
+  }
+
+  std::uint32_t find_best_candidate(const std::vector<InstanceCandidate>& unused) {
+    return find_cheapest(unused.size(), [&](std::uint32_t index) {
+      const auto& [node, segment_index] = unused[index];
+      const int domain_count = domain_counts_[node.domain];
+      return std::tuple(!can_run_segment(unused[index]), !segment_index,
+                        domain_count == std::ssize(instances_), compute_supply(node, 0),
+                        domain_count);
+    });
   }
 
   void count_instance(const Candidate& instance, int increment) {
@@ -146,16 +161,14 @@ void select_instances(std::vector<SegmentPlacement>& segments,
   }
   std::vector<InstanceCandidate> unused = candidates;
   std::erase_if(unused, [&](const auto& entry) { return !unselected.contains(entry.node.id); });
-  for (std::size_t index = 0; index < segments.size(); ++index) {
-    if (segments[index].instances.empty() && instance_counts[index] > 0) {
-      selectors[index].add_instance(unused);
-    }
-  }
-  for (bool has_added = true; std::exchange(has_added, false);) {
-    for (std::size_t index = 0; index < segments.size(); ++index) {
-      if (segments[index].instances.size() >= instance_counts[index]) continue;
-      has_added |= selectors[index].add_instance(unused);
-    }
+  while (!segments.empty()) {
+    const auto rank_need = [&](std::uint32_t index) {
+      const auto rank = selectors[index].rank_need(unused, instance_counts[index]);
+      return std::pair(!rank, rank);
+    };
+    const std::uint32_t neediest = find_cheapest(segments.size(), rank_need);
+    if (rank_need(neediest).first) break;
+    selectors[neediest].add_instance(unused);
   }
   for (InstanceSelector& selector : selectors) selector.separate_instances(unused);
   for (InstanceSelector& selector : selectors) selector.follow_leaders(unused);

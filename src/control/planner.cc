@@ -193,8 +193,7 @@ Planner::Inputs Planner::collect_inputs(const ClusterView& view) const {
   }
   for (const KnownNode* instance : view.instances) {
     const NodeReport& report = instance->report;
-    const bool has_failed = !report.load_errors.empty() && report.loaded_versions.empty();
-    if (has_failed || view.is_drained(instance->id)) continue;
+    if (view.has_failed_to_load(report) || view.is_drained(instance->id)) continue;
     inputs.instances.push_back({instance->make_candidate(), view.get_segment_index(report)});
   }
   for (std::size_t index = 0; index < view.spec.segments.size(); ++index) {

@@ -143,7 +143,7 @@ class SpecEditor {
     std::vector<std::size_t> instance_counts(placement_.segments.size());
     std::ptrdiff_t spare_count = 0;
     for (const KnownNode* node : view_.instances) {
-      if (!remains(node)) continue;
+      if (!remains(node) || view_.has_failed_to_load(node->report)) continue;
       std::optional<std::size_t> index = view_.get_segment_index(node->report);
       for (std::size_t segment = 0; !index && segment < instance_counts.size(); ++segment) {
         if (contains_node(placement_.segments[segment].list_instance_nodes(), node->id)) {

@@ -327,6 +327,25 @@ TEST_F(ControlPlaneTest, FallbackReplicaSharesNoDomain) {
   cluster.finish();
 }
 
+TEST_F(ControlPlaneTest, CutOfAnEdgeFromEveryStoreNodeMovesNoReplicaWhenItHeals) {
+  use_hosts(3, 3, 6);
+  settings.partition_count = 12;
+  Cluster& cluster = start_cluster();
+  int command_count = 0;
+  observe<SetVoters>([&](const Envelope&, const SetVoters&) { ++command_count; });
+  for (int round = 0; round < 4; ++round) {
+    // The second set's links heal a little sooner.
+    for (std::size_t index = 0; const Process* store : cluster.get_stores()) {
+      const Duration duration = 2s + round * 70ms + (index++ < 3 ? 150ms : 0ms);
+      cluster.get_network().cut(*store, *cluster.get_edges()[0], duration);
+      cluster.get_network().cut(*cluster.get_edges()[0], *store, duration);
+    }
+    cluster.run_for(4s);
+  }
+  EXPECT_EQ(command_count, 0);
+  cluster.finish();
+}
+
 TEST_F(ControlPlaneTest, ForeignStoreThatReportsFirstDoesNotReplaceTheCluster) {
   Cluster& cluster = start_cluster();
   const Process& foreign = cluster.start_foreign_store();

@@ -433,6 +433,28 @@ TEST_F(ControllerTest, AbandonedReloadLeavesNoErrorInTheStatusOrOnAnInstance) {
   }
 }
 
+TEST_F(ControllerTest, FreedInstanceThatCannotLoadTheConfigurationYieldsToASpare) {
+  const ClusterStatus before = start_cluster(3, 5);
+  ASSERT_THAT(cluster.send_request(ScaleRequest{"nat", 1}), IsAccepted());
+  const NodeId used = cluster.wait_until_converged().segments[0].placement.instances.at(0).id;
+  const std::vector<Candidate>& nats = before.segments[0].placement.instances;
+  const NodeId freed = nats[nats[0].id == used ? 1 : 0].id;
+  const LoadedChain next = load_test_chain(kPartitionCount, 2, "udp_timeout = '400s'");
+  ASSERT_THAT(cluster.send_request(make_reload(next)), IsAccepted());
+  cluster.wait_until_converged();
+
+  cluster.edit_report = [&](const NodeId& id, NodeReport& report) {
+    if (id == freed && std::erase(report.loaded_versions, next.version) > 0) {
+      report.load_errors[next.version] = "this host lacks a file";
+    }
+  };
+  cluster.kill_node(used);
+  cluster.run_for(6s);
+  const std::vector<Candidate> after = cluster.fetch_status().segments[0].placement.instances;
+  ASSERT_EQ(after.size(), 1);
+  EXPECT_NE(after[0].id, freed);
+}
+
 TEST_F(ControllerTest, KeepsTheLoadErrorOfTheCurrentConfiguration) {
   cluster.add_stores(3);
   cluster.add_instances(4);
@@ -502,6 +524,13 @@ TEST(LargeClusterTest, ConvergesAndRepairsWithLinearMessages) {
   // The description of the tables does not depend on the size of the cluster.
   const std::size_t layout_byte_count = encode_to_bytes(describe_table_layouts(chain)).size();
   EXPECT_LT(cluster.max_command_byte_count, layout_byte_count + 100 * partition_count - 400);
+}
+
+TEST(ClusterViewTest, InstanceJoinsTheSegmentOfItsNameBeforeThatOfAFunctionOfTheName) {
+  const ClusterSpec spec{.layout = {.functions = {{.name = "a"}, {.name = "b", .id = 1}},
+                                    .segments = {{"old", 0, 1}, {"a", 1, 2}}}};
+  const NodeRegistry registry(1s);
+  EXPECT_EQ(ClusterView(spec, registry).get_segment_index({.requested_segment = "a"}), 1);
 }
 
 TEST(ClusterStatusTest, ASilentStoreNodeIsDrainedOnlyIfEveryGroupIsRedundant) {

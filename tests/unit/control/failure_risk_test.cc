@@ -147,5 +147,30 @@ TEST_F(HostPlacementTest, InstancesOfOneHostExchangeOneForASpareOfAnotherHostOrD
   }
 }
 
+TEST_F(HostPlacementTest, HostsThatJoinInTurnLeaveNoSegmentOnOneHost) {
+  const StoreTopology topology{std::vector<PartitionSite>(6), {{HostIp{}, 1}}};
+  for (const auto& instance_counts : {std::vector{2U, 2U, 2U}, std::vector{2U, 4U}}) {
+    std::vector<InstanceCandidate> candidates;
+    std::vector<SegmentPlacement> segments(instance_counts.size());
+    for (std::uint32_t host = 1; host <= instance_counts.size(); ++host) {
+      while (candidates.size() < 6 * host / instance_counts.size())
+        candidates.push_back({make_node(host, 0)});
+      select_instances(segments, instance_counts, candidates, topology);
+    }
+    for (const SegmentPlacement& segment : segments) {
+      EXPECT_NE(segment.instances.front().domain, segment.instances.back().domain);
+    }
+  }
+}
+
+TEST_F(HostPlacementTest, SegmentWithoutAnInstanceGetsTheNextSpare) {
+  std::vector<InstanceCandidate> candidates{{make_node(1, 0), 0}};
+  std::vector<SegmentPlacement> segments(2);
+  select_instances(segments, {3, 3}, candidates, {});
+  candidates.push_back({make_node(2, 0)});
+  select_instances(segments, {3, 3}, candidates, {});
+  EXPECT_THAT(segments[1].instances, testing::ElementsAre(candidates[1].node));
+}
+
 }  // namespace
 }  // namespace chainkeeper

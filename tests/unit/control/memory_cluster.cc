@@ -56,6 +56,13 @@ struct MemoryCluster::Endpoint final : Transport {
     message.visit_parts(
         [&](ByteView part) { bytes.insert(bytes.end(), part.begin(), part.end()); });
     if (static_cast<MessageType>(bytes[0]) == NodeReport::kType) ++cluster.report_count;
+    if (cluster.edit_report) {
+      dispatch(ByteView(bytes), [&](NodeReport report) {
+        cluster.edit_report(id, report);
+        const SharedBytes edited = CommandSender::encode_message(report);
+        bytes.assign(edited.get_view().begin(), edited.get_view().end());
+      });
+    }
     if (id != cluster.controller_id_ || to == cluster.client_->id) return;
     ++cluster.command_counts[static_cast<MessageType>(bytes[0])];
     cluster.max_command_byte_count = std::max(cluster.max_command_byte_count, bytes.size());

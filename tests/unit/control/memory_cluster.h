@@ -57,6 +57,7 @@ class MemoryCluster final : private ControllerStorage {
   std::optional<ClusterSpec> stored_spec;
   bool is_storage_available = true;
   std::optional<MessageType> dropped_command;  // The controller's messages of this type are lost.
+  std::function<void(const NodeId&, NodeReport&)> edit_report;  // On its way to the controller.
   // Of the controller's messages.
   std::map<MessageType, int> command_counts;
   std::size_t max_command_byte_count = 0;
