@@ -188,7 +188,7 @@ struct Inspection {
   bool is_first_in_direction = false;
   bool ends_handshake = false;  // The packet has no data, and made the flow established.
   bool has_overlap_conflict = false;
-  bool may_be_repeated = false;  // The payload may be of an earlier connection that matched.
+  bool may_be_repeated = false;  // The payload may repeat one that has had its alerts.
   bool is_unordered = false;     // Its matches are compared with those of held bytes.
   bool is_over_limit = false;
 

@@ -69,9 +69,11 @@ std::vector<RuleLine> split_rule_lines(std::string_view content) {
     line = line.substr(0, line.find_last_not_of(kSpaces) + 1);
     if (!is_continued) lines.push_back({.line_number = line_number});
     // A backslash at the end of a comment must not hide the rule on the next line.
-    is_continued = line.ends_with('\\') && !trim_spaces(line).starts_with('#');
-    if (is_continued) line.remove_suffix(1);
-    lines.back().text += line;
+    std::string& text = lines.back().text;
+    text += line;
+    is_continued = line.ends_with('\\') && !trim_spaces(line).starts_with('#') &&
+                   remove_trailing_comment(text).size() == text.size();
+    if (is_continued) text.pop_back();
   }
   std::erase_if(lines, [](const RuleLine& line) {
     const std::string_view text = trim_spaces(line.text);

@@ -286,7 +286,7 @@ TEST(IdsHttpTest, MalformedDataIsCountedAndInspectedRaw) {
   for (const std::string& response :
        {kOkLine + "Transfer-Encoding: chunked\r\n\r\nzz evil\r\n",
         kOkLine + "Transfer-Encoding: chunked\r\n\r\nfffffffffffffffff\r\nevil",
-        make_http_message(kOkLine + "Content-Encoding: gzip\r\n", "\x1f?evil"),
+        make_http_message(kOkLine + "Content-Encoding: gzip\r\n", "\x78\x9c\0\1\0\xfe\xff.\7evil"s),
         make_http_message(kOkLine, "") + "evil\r\n"}) {
     Detector detector(kEvilFileRule + make_rule("http", R"(content:"evil";)", 2));
     Connection connection = play_conversation(detector, {kGetRequest, response});

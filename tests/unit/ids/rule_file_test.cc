@@ -194,5 +194,11 @@ TEST(IdsRuleFileTest, I5FailedReloadKeepsTheOldRules) {
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}}));
 }
 
+TEST(IdsRuleCommentTest, ABackslashAfterATrailingCommentHidesNoRule) {
+  Detector detector("alert udp any any -> any any (sid:1;) # see C:\\\n" + make_rule("udp", "", 2));
+  detector.send_udp("x");
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}}));
+}
+
 }  // namespace
 }  // namespace chainkeeper::ids_testing

@@ -1,4 +1,5 @@
-// The cases of Suricata's test suite, from the directory suite/ of CHAINKEEPER_CAPTURES.
+// The cases of Suricata's test suite, from the directories suite/ and suite-2/ of
+// CHAINKEEPER_CAPTURES.
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -9,7 +10,6 @@
 #include <iterator>
 #include <map>
 #include <regex>
-#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -25,7 +25,8 @@ namespace {
 namespace fs = std::filesystem;
 
 struct SuiteOutcome {
-  std::string kind;  // "passes", "differs" or "skips_rules".
+  // "passes", "skips_rules", or "differs" and the number of alerts for each check.
+  std::string kind;
   std::string details;
 };
 
@@ -38,7 +39,7 @@ std::string read_text(const fs::path& path) {
 std::map<std::string, std::string> read_exceptions() {
   std::map<std::string, std::string> kinds;
   std::ifstream file(SUITE_EXCEPTIONS_PATH);
-  const std::regex entry(R"((\S+) +(differs|skips_rules) +\S.*)");
+  const std::regex entry(R"((\S+) +(differs [0-9,]+|skips_rules) +\S.*)");
   for (std::string line; std::getline(file, line);) {
     if (line.empty() || line.starts_with('#')) continue;
     std::smatch fields;
@@ -77,19 +78,20 @@ bool has_fields(const Json& event, const Json& fields) {
   });
 }
 
-std::string describe_failed_checks(const Json& checks, const std::vector<Json>& events) {
+SuiteOutcome apply_checks(const Json& checks, const std::vector<Json>& events) {
+  std::vector<std::ptrdiff_t> counts;
   std::string text;
   for (const Json& check : checks) {
-    const auto count = std::ranges::count_if(events, [&](const Json& event) {
+    const auto count = counts.emplace_back(std::ranges::count_if(events, [&](const Json& event) {
       return event.at("event_type") == "alert" && has_fields(event, check.at("fields"));
-    });
+    }));
     const int expected_count = check.at("count");
     if (check.at("is_exact") ? count != expected_count : count < expected_count) {
       text += fmt::format("  {}: {} alerts, expected {}\n", check.at("fields").dump(), count,
                           expected_count);
     }
   }
-  return text;
+  return {text.empty() ? "passes" : fmt::format("differs {}", fmt::join(counts, ",")), text};
 }
 
 SuiteOutcome run_suite_case(const fs::path& directory) try {
@@ -101,12 +103,10 @@ SuiteOutcome run_suite_case(const fs::path& directory) try {
 
   Harness harness(get_builtin_functions(), config, files);
   replay_packets(load_capture(directory / "input.pcap"), chain.config.plan, harness);
-  const std::string failures = describe_failed_checks(
-      Json::parse(read_text(directory / "expected.json")), harness.take_events());
-  return {failures.empty() ? "passes" : "differs", failures};
+  return apply_checks(Json::parse(read_text(directory / "expected.json")), harness.take_events());
 } catch (const InputError& error) {
   const std::string message = error.what();
-  return {message.find("input.pcap") == std::string::npos ? "skips_rules" : "differs", message};
+  return {message.find("input.pcap") == std::string::npos ? "skips_rules" : "unreadable", message};
 }
 
 // CHAINKEEPER_SUITE_CASES, a regular expression, selects cases and prints their outcomes.
@@ -115,18 +115,21 @@ TEST(IdsSuiteTest, EachCasePassesOrHasItsListedOutcome) {
   if (captures == nullptr) GTEST_SKIP() << "CHAINKEEPER_CAPTURES is not set";
   const char* selection = std::getenv("CHAINKEEPER_SUITE_CASES");
   const std::regex selected_names(selection == nullptr ? "" : selection);
-  const fs::path suite_directory = fs::path(captures) / "suite";
+  std::map<std::string, fs::path> directories;
+  for (const char* suite : {"suite", "suite-2"}) {
+    for (const auto& entry : fs::directory_iterator(fs::path(captures) / suite)) {
+      directories[entry.path().filename()] = entry.path();
+    }
+  }
   const std::map<std::string, std::string> exceptions = read_exceptions();
-  for (const auto& [name, kind] : exceptions) EXPECT_TRUE(exists(suite_directory / name)) << name;
+  for (const auto& [name, kind] : exceptions) EXPECT_TRUE(directories.contains(name)) << name;
 
   std::map<std::string, int> counts;
-  for (const fs::path& directory :
-       std::set<fs::path>(fs::directory_iterator(suite_directory), fs::directory_iterator())) {
-    const std::string name = directory.filename();
+  for (const auto& [name, directory] : directories) {
     if (!std::regex_search(name, selected_names)) continue;
     const auto [kind, details] = run_suite_case(directory);
     const std::string expected_kind = exceptions.contains(name) ? exceptions.at(name) : "passes";
-    ++counts[kind];
+    ++counts[kind.substr(0, kind.find(' '))];
     if (kind != expected_kind) {
       ADD_FAILURE() << fmt::format("{} {}, expected: {}\n{}", name, kind, expected_kind, details);
     } else if (selection != nullptr) {

@@ -8,6 +8,7 @@
 #include "http2_parser.h"
 #include "http_parser.h"
 #include "protocol_detection.h"
+#include "protocol_text.h"
 #include "quic_parser.h"
 #include "smtp_parser.h"
 #include "ssh_parser.h"
@@ -18,6 +19,8 @@ namespace {
 
 // ParserState::phase of Parser::kDetection, for StreamStart::is_midway.
 constexpr std::uint8_t kMidwayDetection = 1;
+
+constexpr Position kMaxGreetingBytes = 64 << 10;
 
 StreamStart make_stream_start(const Packet& packet, bool is_to_server, std::string_view bytes,
                               bool is_midway) {
@@ -145,6 +148,23 @@ void ApplicationInspector::parse_stream(Inspection& inspection, std::string_view
   stream.store_state();
 }
 
+// RFC 8446 section 4.1.4 and appendix D.4: after a HelloRetryRequest, a client sends another hello,
+// which may follow a ChangeCipherSpec.
+void ApplicationInspector::parse_repeated_hello(Inspection& inspection, std::string_view bytes) {
+  constexpr std::string_view kChangeCipherSpec("\x14\3\3\0\1\1", 6);
+  const std::size_t size = bytes.size();
+  if (bytes.starts_with(kChangeCipherSpec)) bytes.remove_prefix(kChangeCipherSpec.size());
+  if (!bytes.starts_with(kTlsHandshakeRecord) || !parsers_->has_rules(Application::kTls) ||
+      detect_application({.bytes = bytes, .is_to_server = true, .is_midway = true}) !=
+          Application::kTls) {
+    return;
+  }
+  parsers_->stream.load_state(inspection, inspection.packet.direction, size);
+  parsers_->tls.start_repeated_hello();
+  run_parsers(bytes);
+  parsers_->stream.store_state();
+}
+
 void ApplicationInspector::run_parsers(std::string_view bytes) {
   const ParserStream& stream = parsers_->stream;
   while (!bytes.empty() && !stream.has_failed()) {
@@ -176,8 +196,21 @@ void ApplicationInspector::detect_protocol(std::string_view& bytes) {
   const bool is_midway = stream.state.phase == kMidwayDetection;
   StreamStart start = make_stream_start(inspection.packet, stream.is_to_server(), bytes, is_midway);
   start.accepts_any_method = !is_midway && parsers_->has_rules(Application::kHttp);
-  const Application detected = detect_application(start);
+  start.has_greeting =
+      inspection.flow.get_stream(reverse_direction(inspection.flow.client_direction))
+          .get_next_position() > kOrigin;
+  Application detected = detect_application(start);
   Application& application = inspection.flow.application;
+  if (detected == Application::kFailed && !is_midway && !stream.is_to_server()) {
+    // HttpParser skips the bytes before a status line.
+    if (application == Application::kHttp && !stream.requests.empty()) detected = application;
+    // RFC 4253 section 4.2: lines of text may precede a server's banner.
+    if ((application == Application::kUnknown || application == Application::kSsh) &&
+        parsers_->has_rules(Application::kSsh) && bytes.front() >= ' ' &&
+        stream.get_position(bytes) < kOrigin + kMaxGreetingBytes) {
+      return parsers_->ssh.skip_line();
+    }
+  }
   if (detected == Application::kUnknown) {
     stream.saved_bytes = take_bytes(bytes, bytes.size());
     return;
@@ -192,7 +225,9 @@ void ApplicationInspector::detect_protocol(std::string_view& bytes) {
   if (is_accepted || (application == Application::kUnknown && stream.is_to_server())) {
     application = detected;
   }
-  const bool has_rules = is_accepted && parsers_->has_rules(detected);
+  // The response to CONNECT starts another protocol, which may have rules.
+  const bool has_rules =
+      is_accepted && (parsers_->has_rules(detected) || starts_ignoring_case(bytes, "CONNECT "));
   stream.start_parser(has_rules ? get_parser_for(detected) : Parser::kNone);
   if (stream.get_parser() == Parser::kDns && start.server_port != kDnsPort) {
     parsers_->dns.inspect_stream(stream, bytes);

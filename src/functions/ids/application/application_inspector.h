@@ -23,6 +23,9 @@ class ApplicationInspector {
     // Most bytes are ciphertext.
     if (!inspection.get_stream().is_unparsed || inspection.flow.application != Application::kTls) {
       parse_stream(inspection, bytes);
+    } else if (inspection.is_to_server() && !bytes.empty() &&
+               bytes.front() != kTlsApplicationRecord) {
+      parse_repeated_hello(inspection, bytes);
     }
   }
 
@@ -35,6 +38,9 @@ class ApplicationInspector {
  private:
   struct Parsers;
 
+  static constexpr char kTlsApplicationRecord = 23;
+
+  void parse_repeated_hello(Inspection& inspection, std::string_view bytes);
   void parse_stream(Inspection& inspection, std::string_view bytes);
   void run_parsers(std::string_view bytes);
   void restore_saved_bytes(std::string_view& bytes);

@@ -104,10 +104,16 @@ bool BodyInspector::decode_part(BodyPart& part) {
       decode_content({body_->coding, encoded_bytes_, part.bytes, limit},
                      hash_value(stream_.get_inspection().packet.flow, body_->stream_id));
   if (decoded.is_malformed) stream_.get_counters().record_malformed_message();
-  is_truncated_ |= decoded.is_malformed || decoded.bytes.size() == limit;
   const Position new_size = static_cast<Position>(decoded.produced_size) - body_->decoded_size;
-  text_suffix_ = decoded.bytes;
-  body_->decoded_size = decoded.bytes.size();
+  if (decoded.is_malformed && decoded.bytes.empty() && body_->decoded_size == 0) {
+    // Some senders declare a coding and do not apply it.
+    body_->coding = ContentCoding::kIdentity;
+    text_suffix_ = encoded_bytes_.append(part.bytes);
+  } else {
+    is_truncated_ |= decoded.is_malformed || decoded.bytes.size() == limit;
+    text_suffix_ = decoded.bytes;
+  }
+  body_->decoded_size = text_suffix_.size();
   return stream_.charge_steps(new_size / kDecompressedBytesPerStep);
 }
 

@@ -48,13 +48,17 @@ class CopyingDecompressor : public Decompressor {
   }
 };
 
+// Or that of gzip. Senders confuse the two.
+bool has_zlib_header(char first_byte) {
+  return first_byte == kGzipFirstByte || (static_cast<unsigned>(first_byte) & 0xfU) == Z_DEFLATED;
+}
+
 class ZlibDecompressor : public Decompressor {
  public:
   // Senders use the name "deflate" both with and without the zlib header.
   explicit ZlibDecompressor(char first_byte) {
     constexpr int kDetectHeader = 32;
-    const bool has_header =
-        first_byte == kGzipFirstByte || (static_cast<unsigned>(first_byte) & 0xfU) == Z_DEFLATED;
+    const bool has_header = has_zlib_header(first_byte);
     if (inflateInit2(&stream_, has_header ? MAX_WBITS + kDetectHeader : -MAX_WBITS) != Z_OK) {
       throw std::bad_alloc();
     }
@@ -127,7 +131,7 @@ std::unique_ptr<Decompressor> make_decompressor(ContentCoding coding, char first
                                                 std::size_t max_size) {
   if (coding == ContentCoding::kBrotli) return std::make_unique<BrotliDecompressor>();
   if (coding == ContentCoding::kZstandard) return std::make_unique<ZstandardDecompressor>(max_size);
-  if (coding == ContentCoding::kDeflate || first_byte == kGzipFirstByte) {
+  if (coding == ContentCoding::kDeflate || has_zlib_header(first_byte)) {
     return std::make_unique<ZlibDecompressor>(first_byte);
   }
   return std::make_unique<CopyingDecompressor>();

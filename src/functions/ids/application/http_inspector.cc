@@ -38,11 +38,16 @@ void HttpInspector::start_body(std::uint32_t stream_id, const BodyPart& part) {
   if (!stream_.is_to_server()) {
     finish_part(stream_id, part);
   } else if (transactions_.get_rules(Application::kHttp, /*is_to_server=*/false).last_progress ||
-             message_.get_headers().find_value("upgrade")) {
+             message_.get_headers().find_value("upgrade") || message_.expects_continue() ||
+             message_.get_value(Buffer::kHttpMethod) == "CONNECT") {
     load_peer();
     // A server's stream that has lost its message boundaries finds them again in this response.
     if (peer_.get_parser() == Parser::kNone) peer_.start_parser(Parser::kDetection);
-    RequestList(peer_.requests).add_request(stream_id, message_.summarize_request());
+    // In HTTP/1, the responses from the missing one on would be framed by the wrong methods.
+    if (!RequestList(peer_.requests).add_request(stream_id, message_.summarize_request()) &&
+        stream_id == 0) {
+      stream_.get_counters().record_message_limit(stream_.get_inspection());
+    }
     peer_.store_state();
   }
 }
@@ -54,6 +59,14 @@ void HttpInspector::continue_body(std::uint32_t stream_id, const BodyPart& part)
 
 std::string_view HttpInspector::find_request_method(std::uint32_t stream_id) const {
   return find_detail(RequestList(stream_.requests).find_details(stream_id), Detail::kHttpMethod);
+}
+
+void HttpInspector::answer_expectation(bool is_refused) {
+  if (!RequestList(stream_.requests).has_one_request()) return;
+  load_peer();
+  if (peer_.get_parser() != Parser::kHttp || peer_.state.message_flags != kBodyAwaitsAnswer) return;
+  peer_.state.message_flags = is_refused ? kBodyMayBeOmitted : 0;
+  peer_.store_state();
 }
 
 void HttpInspector::switch_protocols() {

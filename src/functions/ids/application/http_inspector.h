@@ -8,6 +8,10 @@
 
 namespace chainkeeper::ids {
 
+// ParserState::message_flags of an HTTP/1 request with "Expect", until the first byte of its body.
+inline constexpr std::uint8_t kBodyAwaitsAnswer = 1;
+inline constexpr std::uint8_t kBodyMayBeOmitted = 2;
+
 // `stream_id` is 0 in HTTP/1.
 class HttpInspector {
  public:
@@ -29,6 +33,9 @@ class HttpInspector {
 
   // Returns the method of the request that the next response answers, or no bytes.
   std::string_view find_request_method(std::uint32_t stream_id) const;
+
+  // Applies the latest response to a request that awaits one (RFC 9110 section 10.1.1).
+  void answer_expectation(bool is_refused);
 
   // Detects the protocol of both streams anew, after the latest response.
   void switch_protocols();

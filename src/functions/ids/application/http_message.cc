@@ -49,6 +49,14 @@ int HttpMessage::get_status_code() const {
   return code;
 }
 
+// As in Suricata, a 101 may have a body. One that names its protocol has none.
+bool HttpMessage::is_interim_response() const {
+  constexpr int kSwitchingProtocols = 101;
+  const int status = is_request_ ? 0 : get_status_code();
+  return status / 100 == 1 && (status != kSwitchingProtocols || headers_.find_value("upgrade") ||
+                               (!is_chunked() && find_content_length().value_or(0) == 0));
+}
+
 bool HttpMessage::is_chunked() const {
   return contains_ignoring_case(headers_.find_value("transfer-encoding").value_or(""), "chunked");
 }

@@ -41,7 +41,8 @@ class HttpMessage : public Transaction {
   std::string_view get_head() const { return head_; }
   const HeaderList& get_headers() const { return headers_; }
   int get_status_code() const;
-  bool is_interim_response() const { return !is_request_ && get_status_code() / 100 == 1; }
+  bool is_interim_response() const;
+  bool expects_continue() const { return is_request_ && headers_.find_value("expect"); }
   bool is_chunked() const;
   bool is_multipart_request() const;
 

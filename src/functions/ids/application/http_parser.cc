@@ -1,6 +1,7 @@
 #include "http_parser.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol_detection.h"
 #include "protocol_text.h"
@@ -10,6 +11,8 @@ namespace {
 
 constexpr std::size_t kNoEmptyLine = std::string_view::npos;
 constexpr int kSwitchingProtocols = 101;
+constexpr int kContinue = 100;
+constexpr int kFirstRefusal = 300;
 constexpr int kNoContent = 204;
 constexpr int kNotModified = 304;
 constexpr Position kMaxContentBytes = Position{1} << 48U;
@@ -18,12 +21,51 @@ constexpr Position kMaxContentBytes = Position{1} << 48U;
 
 void HttpParser::parse_bytes(std::string_view& bytes) {
   is_chunk_malformed_ = false;
+  if (state_.message_flags != 0) decide_omitted_body(bytes);
   if (state_.phase <= kHeaderLines) {
     parse_head(bytes);
   } else {
     inspector_.continue_body(0, read_body(bytes));
   }
   if (is_chunk_malformed_) stream_.stop_at_malformed_data();
+}
+
+// After a refusal, a client sends either the announced body or its next request.
+void HttpParser::decide_omitted_body(std::string_view bytes) {
+  if (std::exchange(state_.message_flags, 0) != kBodyMayBeOmitted) return;
+  if (detect_application({.bytes = bytes, .is_to_server = true, .is_midway = true}) ==
+          Application::kFailed &&
+      detect_application({.bytes = bytes, .is_to_server = true, .accepts_any_method = true}) !=
+          Application::kHttp) {
+    return;
+  }
+  const Position end = stream_.get_position(bytes);
+  inspector_.continue_body(0, {.is_last = true, .range = {end, end}});
+  state_ = {};
+}
+
+// Browsers skip some bytes before a status line, such as the rest of a body that exceeds its
+// length. Returns whether the collected bytes and `bytes` may start one.
+bool HttpParser::skip_to_status_line(std::string_view& bytes) {
+  constexpr std::size_t kMaxSkippedBytes = 1024;
+  while (!bytes.empty()) {
+    // Only the slash tells a status line from a word in the skipped bytes.
+    const std::string_view prefix = state_.padding_size == 0 ? "HTTP" : "HTTP/";
+    if (state_.input.size >= prefix.size() ||
+        starts_ignoring_case(prefix.substr(state_.input.size),
+                             bytes.substr(0, prefix.size() - state_.input.size))) {
+      return true;
+    }
+    if (state_.padding_size == 0) stream_.get_counters().record_malformed_message();
+    state_.padding_size += state_.input.size != 0 ? state_.input.size : take_bytes(bytes, 1).size();
+    stream_.erase_log(state_.input);
+    state_.number = 0;
+    if (state_.padding_size > kMaxSkippedBytes) {
+      stream_.start_parser(Parser::kNone);
+      break;
+    }
+  }
+  return false;
 }
 
 void HttpParser::finish_stream() {
@@ -51,15 +93,17 @@ std::size_t HttpParser::find_empty_line(std::string_view bytes) {
 }
 
 void HttpParser::parse_head(std::string_view& bytes) {
-  if (state_.input.size == 0) {
+  if (state_.input.size == 0 && state_.padding_size == 0) {
     // RFC 9112 section 2.2.
     take_bytes(bytes, std::ranges::find_if_not(bytes, is_whitespace) - bytes.begin());
     if (bytes.empty()) return;
     // A client may use a tunnel or an upgrade whose response was not parsed.
-    if (stream_.is_to_server() && !is_visible_ascii(bytes.front())) {
+    if (stream_.is_to_server() ? !is_visible_ascii(bytes.front())
+                               : bytes.front() == kTlsHandshakeRecord && stream_.requests.empty()) {
       return stream_.start_parser(Parser::kDetection);
     }
   }
+  if (!stream_.is_to_server() && !skip_to_status_line(bytes)) return;
   const std::size_t size = find_empty_line(bytes.substr(0, kMaxHttpHeadBytes - state_.input.size));
   if (size == kNoEmptyLine) return parse_partial_head(bytes);
   const auto head = stream_.collect_bytes(state_.input, bytes, state_.input.size + size);
@@ -99,15 +143,20 @@ void HttpParser::start_message(std::string_view head, std::string_view& bytes, b
   if (message == nullptr) return;
   const int status = stream_.is_to_server() ? 0 : message->get_status_code();
   const std::string_view method = inspector_.find_request_method(0);
-  const bool ends_http =
-      status == kSwitchingProtocols || (method == "CONNECT" && status / 100 == 2);
+  const bool ends_http = (status == kSwitchingProtocols && message->is_interim_response()) ||
+                         (method == "CONNECT" && status / 100 == 2);
   state_ = {};
   // RFC 9112 section 6.3.
   if (!is_closed && !ends_http && !message->is_interim_response() && method != "HEAD" &&
       status != kNoContent && status != kNotModified) {
     choose_framing(*message, position);
   }
+  if (status == kContinue || status >= kFirstRefusal) {
+    inspector_.answer_expectation(/*is_refused=*/status != kContinue);
+  }
+  const bool awaits_answer = message->expects_continue() && bytes.empty();
   inspector_.start_body(0, read_body(bytes));
+  if (awaits_answer && state_.phase != kStartLine) state_.message_flags = kBodyAwaitsAnswer;
   if (ends_http) inspector_.switch_protocols();
 }
 

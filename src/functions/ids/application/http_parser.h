@@ -18,6 +18,7 @@ class HttpParser : public StreamParser {
 
  private:
   // ParserState::phase. In the phases that read lines, `number` is 1 once the line is not empty.
+  // Before a response, `padding_size` counts the skipped bytes.
   enum Phase : std::uint8_t {
     kStartLine,
     kHeaderLines,
@@ -29,6 +30,8 @@ class HttpParser : public StreamParser {
   };
 
   std::size_t find_empty_line(std::string_view bytes);
+  bool skip_to_status_line(std::string_view& bytes);
+  void decide_omitted_body(std::string_view bytes);
   void parse_head(std::string_view& bytes);
   void parse_partial_head(std::string_view& bytes);
   void start_message(std::string_view head, std::string_view& bytes, bool is_closed);

@@ -21,8 +21,8 @@ class MimeFiles {
     bool is_complete = false;  // A delimiter follows it.
   };
 
-  // Finds the parts that have a file name, and decodes those in base64. The result refers to `body`
-  // and is valid until the next call.
+  // Finds and decodes the parts that have a file name, also in forwarded mails. The result refers
+  // to `body` and is valid until the next call.
   const std::vector<File>& extract_files(const HeaderList& headers, std::string_view body);
 
  private:

@@ -93,16 +93,23 @@ std::optional<Application> match_protocol_prefix(std::string_view bytes, std::st
   return bytes_end == bytes.end() ? std::optional(Application::kUnknown) : std::nullopt;
 }
 
-// An unknown method is a token that a path or an absolute URI follows.
+// An unknown method is a token that a target follows. Some servers accept white space before it, or
+// a request line that has no method.
 Application detect_extension_method(std::string_view bytes) {
   constexpr std::size_t kMaxTargetOffset = 64;
   const std::size_t size = bytes.size();
+  take_bytes(bytes, bytes.find_first_not_of(" \t"));
   const std::string_view method =
       take_bytes(bytes, std::ranges::find_if_not(bytes, is_visible_ascii) - bytes.begin());
   take_bytes(bytes, bytes.find_first_not_of(" \t"));
-  if (method.empty() || size - bytes.size() > kMaxTargetOffset) return Application::kFailed;
-  return match_protocol_prefix(bytes, bytes.starts_with('/') ? "/" : "HTTP://", Application::kHttp)
-      .value_or(Application::kFailed);
+  if ((method.empty() && !bytes.empty()) || size - bytes.size() > kMaxTargetOffset) {
+    return Application::kFailed;
+  }
+  for (const std::string_view target : {"/", "HTTP://", "HTTPS://", "* HTTP/", "HTTP/"}) {
+    if (const auto result = match_protocol_prefix(bytes, target, Application::kHttp))
+      return *result;
+  }
+  return Application::kFailed;
 }
 
 }  // namespace
@@ -120,7 +127,13 @@ Application detect_application(const StreamStart& start) {
     }
     if (const auto result =
             match_protocol_prefix(start.bytes, signature.prefix, signature.application)) {
-      return *result;
+      // The servers of these protocols speak first, so before that the command may be a method.
+      const bool may_be_method = (*result == Application::kFtp || *result == Application::kSmtp) &&
+                                 start.is_to_server && start.accepts_any_method &&
+                                 !start.has_greeting;
+      const Application other =
+          may_be_method ? detect_extension_method(start.bytes) : Application::kFailed;
+      return other == Application::kFailed ? *result : other;
     }
   }
   return start.is_to_server && start.accepts_any_method ? detect_extension_method(start.bytes)

@@ -18,6 +18,7 @@ struct StreamStart {
   // The bytes start an arbitrary segment, so only signatures that chance does not produce count.
   bool is_midway = false;
   bool accepts_any_method = false;  // Of HTTP. Any word then leaves the protocol undecided.
+  bool has_greeting = false;        // The server has sent data.
 };
 
 // Returns kUnknown if more bytes are needed, and kFailed if no protocol fits. More bytes change no

@@ -12,8 +12,10 @@ class RequestList {
  public:
   explicit RequestList(std::string& bytes) : bytes_(bytes) {}
 
-  // A long list keeps little more than the method, and a full one ignores the request.
-  void add_request(std::uint32_t stream_id, std::string_view details);
+  // A long list keeps little more than the method, and a full one returns false.
+  bool add_request(std::uint32_t stream_id, std::string_view details);
+
+  bool has_one_request() const;  // In HTTP/1.
 
   // Returns the request's alert details, or no bytes.
   std::string_view find_details(std::uint32_t stream_id) const;

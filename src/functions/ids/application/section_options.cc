@@ -84,6 +84,8 @@ void SectionOptions::add_payload_option(std::string_view keyword, std::string_vi
     latest_search_ = section;
   } else if (keyword == "base64_data" || value.find("relative") != std::string_view::npos) {
     section = latest_search_;
+    // The later keywords read the decoded bytes, also after a content modifier.
+    if (keyword == "base64_data") sticky_ = section;
   }
   section->options.add_option(keyword, value);
 }

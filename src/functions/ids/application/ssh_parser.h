@@ -15,7 +15,19 @@ class SshParser : public StreamParser {
   SshParser(ParserStream& stream, TransactionMatcher& transactions)
       : stream_(stream), transactions_(transactions) {}
 
+  // Continues the detection after the current line.
+  void skip_line() {
+    stream_.start_parser(Parser::kSsh);
+    stream_.state.phase = kSkippedLine;
+  }
+
   void parse_bytes(std::string_view& bytes) override {
+    if (stream_.state.phase == kSkippedLine) {
+      const bool has_line_end = bytes.find('\n') != std::string_view::npos;
+      take_until(bytes, '\n');
+      if (has_line_end) stream_.start_parser(Parser::kDetection);
+      return;
+    }
     const auto line = stream_.collect_line(bytes);
     if (!line) return;
     std::string_view fields = trim_whitespace(*line);
@@ -31,6 +43,8 @@ class SshParser : public StreamParser {
   }
 
  private:
+  static constexpr std::uint8_t kSkippedLine = 1;  // A ParserState::phase.
+
   ParserStream& stream_;
   TransactionMatcher& transactions_;
   ListedTransaction banner_{Application::kSsh};

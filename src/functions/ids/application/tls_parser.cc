@@ -49,6 +49,7 @@ std::string_view cut_handshake_records(std::string_view records, std::size_t han
 
 void TlsParser::parse_bytes(std::string_view& bytes) {
   ParserState& state = stream_.state;
+  stream_.get_inspection().may_be_repeated |= state.message_flags != 0;
   const Position begin = stream_.get_position(bytes) - state.input.size;
   const std::string_view part = take_bytes(bytes, kMaxHandshakeBytes - state.input.size);
   if (state.input.size + part.size() >= state.number) {

@@ -19,6 +19,12 @@ class TlsParser : public StreamParser {
 
   void parse_bytes(std::string_view& bytes) override;
 
+  // Starts at a client's second hello. If the first has matched, only its verdicts are new.
+  void start_repeated_hello() {
+    stream_.start_parser(Parser::kTls);
+    stream_.state.message_flags = stream_.get_inspection().flow.has_payload_match;
+  }
+
  private:
   bool match_new_parts(const TlsHandshake::Layout& layout, std::string_view records,
                        Position begin);
