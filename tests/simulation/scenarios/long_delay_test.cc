@@ -46,13 +46,13 @@ class LongDelayTest : public Scenario {
     }
   }
 
-  // Returns the largest size of the log of partition 0 on a running store node.
-  static std::uint64_t get_log_byte_count(Cluster& cluster) {
+  // Returns the most that a running store node keeps of the applied entries of partition 0.
+  static std::uint64_t get_retained_byte_count(Cluster& cluster) {
     std::uint64_t byte_count = 0;
     for (const Process* store : cluster.get_stores()) {
       if (!store->is_alive() || store->is_paused()) continue;
       Replica& replica = *store->get_node<StoreNode>().find_replica(kFirstPartition);
-      byte_count = std::max(byte_count, replica.get_raft().get_log_byte_count());
+      byte_count = std::max(byte_count, replica.get_raft().get_retained_byte_count());
     }
     return byte_count;
   }
@@ -107,11 +107,11 @@ TEST_F(LongDelayTest, NoLogIsKeptForADeadFollower) {
   Cluster& cluster = start_cluster();
   cluster.get_network().kill(get_follower(cluster));
   commit_large_results(cluster, 2);
-  ASSERT_GT(get_log_byte_count(cluster), 7'000'000);
+  ASSERT_GT(get_retained_byte_count(cluster), 7'000'000);
   cluster.run_for(11s);
   commit_large_results(cluster, 1);
   cluster.run_for(500ms);
-  EXPECT_LT(get_log_byte_count(cluster), 100'000);
+  EXPECT_LT(get_retained_byte_count(cluster), 100'000);
   cluster.finish();
 }
 
@@ -122,8 +122,11 @@ TEST_F(LongDelayTest, LogsForAPausedFollowerStayWithinTheBudgetOfTheNode) {
   get_follower(cluster).pause(5s);
   std::uint64_t peak_byte_count = 0;
   for (int count = 0; count < 6; ++count) {
-    commit_large_results(cluster, 1);
-    peak_byte_count = std::max(peak_byte_count, get_log_byte_count(cluster));
+    submit_packet(cluster, kUdp, kLargeResultPort);
+    for (int step = 0; step < 200; ++step) {
+      cluster.run_for(1ms);
+      peak_byte_count = std::max(peak_byte_count, get_retained_byte_count(cluster));
+    }
   }
   EXPECT_GT(peak_byte_count, 7'000'000);
   EXPECT_LE(peak_byte_count, settings.max_retained_log_byte_count);
