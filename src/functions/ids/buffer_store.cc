@@ -80,7 +80,7 @@ bool BufferStore::store_bytes(const BufferOwner& owner, RareBlobKind kind, ByteV
 }
 
 void BufferStore::erase_all(const BufferOwner& owner, bool has_rare_blobs, BlobKind last_kind) {
-  for (int kind = 0; has_rare_blobs && kind <= static_cast<int>(RareBlobKind::kAmbiguousSegments);
+  for (int kind = 0; has_rare_blobs && kind <= static_cast<int>(RareBlobKind::kProposedSyns);
        ++kind) {
     erase(owner, static_cast<RareBlobKind>(kind));
   }

@@ -36,7 +36,7 @@ enum class RareBlobKind : std::uint8_t {
   kInlineEnds,  // These three are the matcher's state for a stream with its urgent bytes.
   kInlineBytes,
   kInlinePartialMatches,
-  kAmbiguousSegments,  // Only saved state has these. A key has room for no further kind.
+  kProposedSyns,  // A key has room for no further kind.
 };
 
 // Returns the index of a blob's bit in Allocation::blob_mask.

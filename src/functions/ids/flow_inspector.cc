@@ -41,6 +41,7 @@ FlowInspector::FlowInspector(TableSetup& setup, const Settings& settings, const 
       timestamps_(setup),
       quic_depths_(setup, settings),
       unconfirmed_(buffers),
+      proposed_syns_(buffers),
       applications_(setup, settings, rules, buffers, matcher),
       reassembler_(settings, buffers, matcher, applications_),
       actions_(settings, rules, buffers, reporter),
@@ -54,7 +55,12 @@ void FlowInspector::inspect_packet(Inspection& inspection) {
   if (flow.is_blocked || flow.may_be_blocked) [[unlikely]] {
     review_block(inspection);
   }
-  flows_.update_state(inspection);
+  if (flow.has_rare_blobs && (packet.tcp_flags & kTcpSyn) != 0 && (packet.tcp_flags & kTcpAck) != 0)
+      [[unlikely]] {
+    apply_syn_ack(inspection);
+  } else {
+    flows_.update_state(inspection);
+  }
   if (flow.unacknowledged_mask != 0) unacknowledged_.release_acknowledged(inspection);
   if (packet.protocol == kTcp &&
       (flow.has_rare_blobs || flow.is_undecided(reverse_direction(packet.direction)))) {
@@ -166,14 +172,45 @@ void FlowInspector::inspect_unconfirmed(Inspection& inspection, bool has_bad_che
   return false;
 }
 
+void FlowInspector::inspect_proposed_syn(Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  const Stream& stream = inspection.get_stream();
+  inspection.may_be_repeated = inspection.flow.has_payload_match && stream.has_origin &&
+                               get_payload_sequence(packet) == stream.origin_sequence;
+  inspect_alone(inspection, make_flow(packet));
+  // The client then repeats its SYN without data.
+  if (!proposed_syns_.add_syn(inspection) && settings_.has_payload_drop_rules) {
+    inspection.drop_packet(DropReason::kStreamOverlap);
+  }
+}
+
+// Updates the connection's state. If that starts a new stream after the data of a proposed SYN, the
+// stream starts with that data instead.
+void FlowInspector::apply_syn_ack(Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  const Direction direction = reverse_direction(packet.direction);
+  const std::string_view bytes = proposed_syns_.find_accepted_bytes(inspection);
+  flows_.update_state(inspection);
+  Stream& stream = inspection.flow.get_stream(direction);
+  if (bytes.empty() || stream.has_sent || !stream.has_origin) return;
+  stream.origin_sequence -= bytes.size();
+  Packet segment = make_empty_segment(packet, direction, stream.origin_sequence);
+  segment.payload = get_text_bytes(bytes);
+  Inspection syn = inspection.derive(segment);
+  matcher_.start_packet(syn);
+  reassembler_.inspect_segment(syn);
+  for (Match& match : matcher_.get_matches()) match.repetition = Repetition::kReported;
+  apply_matches(syn);
+  inspection.is_over_limit |= syn.is_over_limit;
+}
+
 // Returns false, having handled the segment, if its data must not join the stream.
 bool FlowInspector::accept_payload(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   Flow& flow = inspection.flow;
   const Stream& stream = inspection.get_stream();
   if ((packet.tcp_flags & kTcpSyn) != 0 && stream.is_reopening) [[unlikely]] {
-    if (stream.has_origin && get_payload_sequence(packet) == stream.origin_sequence) return true;
-    inspect_alone(inspection, make_flow(packet));
+    inspect_proposed_syn(inspection);
     return false;
   }
   if (is_outside_window(packet, flow)) [[unlikely]] {

@@ -7,6 +7,7 @@
 #include "block_table.h"
 #include "buffer_reclaimer.h"
 #include "flow_table.h"
+#include "proposed_syns.h"
 #include "quic_depth_table.h"
 #include "reassembler.h"
 #include "reporter.h"
@@ -54,6 +55,8 @@ class FlowInspector {
   };
 
   void review_block(Inspection& inspection);
+  void apply_syn_ack(Inspection& inspection);
+  void inspect_proposed_syn(Inspection& inspection);
   bool accept_segment(Inspection& inspection);
   bool accept_payload(Inspection& inspection);
   bool copy_payload(Inspection& inspection, bool is_doubtful);
@@ -76,6 +79,7 @@ class FlowInspector {
   TimestampTable timestamps_;
   QuicDepthTable quic_depths_;
   UnconfirmedBytes unconfirmed_;
+  ProposedSyns proposed_syns_;
   ApplicationInspector applications_;
   Reassembler reassembler_;
   RuleActions actions_;

@@ -20,6 +20,22 @@ TEST(IdsConnectionStartTest, DataInASynCountsAsEstablished) {
   }
 }
 
+TEST(IdsConnectionStartTest, TheDataOfASynOnOpenPortsStartsTheNewStream) {
+  for (const std::uint32_t client_sequence : {0x40000000U, 1000U}) {
+    Detector detector(kDropRules + make_rule("tcp", R"(content:"GET /e";)", 4));
+    open_connection(detector).write(detector, kOut, kGoodRequest);
+    const Connection connection{.initial_sequences = {client_sequence, 0x50000000},
+                                .sent_byte_counts = {7, 0}};
+    const Connection decoy{.initial_sequences = {0x60000000, 0}};
+    EXPECT_EQ(trace_packets(detector, {connection.make_segment(kOut, -1, "GET /ev", kTcpSyn),
+                                       connection.make_segment(kOut, -1, "GET /go", kTcpSyn),
+                                       decoy.make_segment(kOut, -1, "GET /go", kTcpSyn),
+                                       connection.make_segment(kIn, -1, "", kSynAck),
+                                       connection.make_segment(kOut, 7, kEvilRequest.substr(7))}),
+              "ad..D");
+  }
+}
+
 TEST(IdsConnectionStartTest, RefusedSynDataAlertsOnceAndStillCountsAsNotEstablished) {
   Detector detector(make_rule("tcp", R"(flow:established; content:"ATTACK";)") +
                     make_rule("tcp", R"(flow:not_established; content:"ATTACK";)", 2));

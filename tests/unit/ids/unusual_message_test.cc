@@ -5,13 +5,13 @@ namespace chainkeeper::ids_testing {
 namespace {
 
 const std::string kPlainRequest = "GET / HTTP/1.1\r\nHost: a\r\n\r\n";
-const std::string kOkLine = "HTTP/1.1 200 OK\r\n";
+const std::string kSuccessLine = "HTTP/1.1 200 OK\r\n";
 
 TEST(IdsUnusualMessageTest, APageOfImagesLeavesStepsForTheNextFile) {
   Detector detector(make_rule("http", R"(file.magic; content:"PDF document";)"));
   for (int index = 0; index <= 500; ++index) {
     const std::string body = index < 500 ? "GIF89a\1\0\1\0\0\0\0"s : "%PDF-1.4\n%%%%";
-    play_conversation(detector, {kPlainRequest, make_http_message(kOkLine, body)});
+    play_conversation(detector, {kPlainRequest, make_http_message(kSuccessLine, body)});
   }
   EXPECT_EQ(detector.take_alerts(), kOneAlert);
 }
@@ -32,11 +32,11 @@ AlertCounts count_alerts_for_any_cut(const std::string& rules, const Conversatio
 }
 
 const std::string kFileRule = make_rule("http", R"(file.data; content:"MALWARE";)");
-const std::string kMalwareResponse = make_http_message(kOkLine, "a MALWARE body");
+const std::string kMalwareResponse = make_http_message(kSuccessLine, "a MALWARE body");
 
 TEST(IdsUnusualMessageTest, BytesBeforeAStatusLineAreSkipped) {
   const std::string long_response =
-      make_http_message(kOkLine, "he") + "llo, see http://a\r\n\r\nHT";
+      make_http_message(kSuccessLine, "he") + "llo, see http://a\r\n\r\nHT";
   EXPECT_EQ(count_alerts_for_any_cut(
                 kFileRule, {kPlainRequest, long_response, kPlainRequest, kMalwareResponse}),
             kOneAlert);
@@ -58,7 +58,8 @@ TEST(IdsUnusualMessageTest, ARefusedUploadMayOmitOrSendItsBody) {
 
 TEST(IdsUnusualMessageTest, DetectionRestartsAfterConnectWithoutHttpRules) {
   expect_alert_counts(
-      "ssh", {"CONNECT a:22 HTTP/1.1\r\n\r\n", kOkLine + "\r\nSSH-2.0-a\r\n", "SSH-2.0-libssh\r\n"},
+      "ssh",
+      {"CONNECT a:22 HTTP/1.1\r\n\r\n", kSuccessLine + "\r\nSSH-2.0-a\r\n", "SSH-2.0-libssh\r\n"},
       {{R"(ssh.software; content:"libssh";)", 1}});
 }
 
@@ -79,7 +80,7 @@ TEST(IdsUnusualMessageTest, ABodyWithAnotherCodingThanDeclaredIsInspected) {
                                      {"br", text},
                                      {"zstd", text}}) {
     const std::string response =
-        make_http_message(fmt::format("{}Content-Encoding: {}\r\n", kOkLine, coding), body);
+        make_http_message(fmt::format("{}Content-Encoding: {}\r\n", kSuccessLine, coding), body);
     EXPECT_EQ(count_alerts_for_any_cut(kFileRule, {kPlainRequest, response}), kOneAlert) << coding;
   }
 }
@@ -96,10 +97,10 @@ TEST(IdsUnusualMessageTest, ALongPipelineKeepsItsMethodsOrIsAtALimit) {
     Conversation conversation(2);
     for (int index = 0; index < request_count; ++index) {
       conversation[0] += kPlainRequest;
-      conversation[1] += make_http_message(kOkLine, "");
+      conversation[1] += make_http_message(kSuccessLine, "");
     }
     conversation[0] += "HEAD / HTTP/1.1\r\n\r\n" + kPlainRequest;
-    conversation[1] += kOkLine + "Content-Length: 9000\r\n\r\nHTTP/1.1 418 X\r\n\r\n";
+    conversation[1] += kSuccessLine + "Content-Length: 9000\r\n\r\nHTTP/1.1 418 X\r\n\r\n";
     play_conversation(detector, conversation);
     EXPECT_EQ(detector.sum_counter("message_limit_hits", "protocol_counters") > 0,
               request_count > 300);
