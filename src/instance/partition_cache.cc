@@ -171,7 +171,8 @@ InstancePosition PartitionCache::make_position(CacheState state) const {
 }
 
 void PartitionCache::send_position(bool has_gap) {
-  // A halt is not replicated, so a new leader must receive it before it activates this instance.
+  // The log has only the alarm, so a new leader must receive the halt before it activates this
+  // instance.
   if (halted_batch_ > header_.checkpoint) send_halt();
   InstancePosition position = make_position(pipeline_ ? CacheState::kLoading : CacheState::kAbsent);
   if (is_loaded()) {

@@ -98,11 +98,18 @@ MonotonicTime Dispatcher::poll() {
   return has_more_work ? context_.store.now : deadline;
 }
 
+std::optional<AlarmEntry> Dispatcher::find_alarm() const {
+  const BatchIndex batch = context_.state.get_checkpoint().batch + 1;
+  if (!halt_reason_.empty()) return AlarmEntry{batch, halt_reason_, /*is_halt=*/true};
+  for (const SegmentRouter& router : routers_) {
+    if (!router.get_crashes().has_alarm()) continue;
+    return AlarmEntry{batch, "suspended: " + router.get_crashes().describe_crashes()};
+  }
+  return std::nullopt;
+}
+
 void Dispatcher::fill_report(PartitionReport& report) const {
-  for (const SegmentRouter& router : routers_)
-    router.fill_report(report.segments.emplace_back(), report.alarm);
-  report.is_halted = !halt_reason_.empty();
-  if (report.is_halted) report.alarm = halt_reason_;
+  for (const SegmentRouter& router : routers_) router.fill_report(report.segments.emplace_back());
 }
 
 // A batch is in the state only once its stamp entry is committed, so none is dispatched earlier.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,8 @@ class Dispatcher {
   void handle_disconnect(const NodeId& peer);
   MonotonicTime poll();
 
+  // Returns why the partition is halted or suspended, if it is.
+  std::optional<AlarmEntry> find_alarm() const;
   void fill_report(PartitionReport& report) const;
 
  private:

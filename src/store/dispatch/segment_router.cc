@@ -78,14 +78,13 @@ void SegmentRouter::dispatch(ProcessBatch& message, std::size_t record_count) {
   get_target()->dispatch(message);
 }
 
-void SegmentRouter::fill_report(SegmentReport& report, std::string& alarm) const {
+void SegmentRouter::fill_report(SegmentReport& report) const {
   if (active_ != nullptr) report.active_instance = active_->get_id();
   for (const auto& link : links_) {
     if (link->is_warm()) report.warm_instances.push_back(link->get_id());
   }
   report.build = context_.state.get_build(segment_index_);
   report.pending_record_count = count_uncommitted_records();
-  if (crashes_.has_alarm()) alarm = "suspended: " + crashes_.describe_crashes();
 }
 
 InstanceLink* SegmentRouter::find_link(const NodeId& id) const {

@@ -37,7 +37,8 @@ class SegmentRouter {
   void dispatch(ProcessBatch& message, std::size_t record_count);
 
   bool has_link(const NodeId& id) const { return find_link(id) != nullptr; }
-  void fill_report(SegmentReport& report, std::string& alarm) const;
+  const CrashTracker& get_crashes() const { return crashes_; }
+  void fill_report(SegmentReport& report) const;
 
  private:
   InstanceLink* find_link(const NodeId& id) const;

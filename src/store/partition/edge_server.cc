@@ -41,7 +41,8 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
                                  ByteReader& reader, std::size_t datagram_byte_count) {
   const auto stream_header = decode<StreamHeader>(reader);
   if (header.edge_incarnation == 0 ||
-      (edges_.size() >= kMaxEdgeCount && !edges_.contains(header.edge_incarnation))) {
+      (edges_.size() >= kMaxEdgeCount && !edges_.contains(header.edge_incarnation) &&
+       !evict_idle_edge())) {
     return;
   }
   const MonotonicTime now = context_.store.now;
@@ -57,7 +58,11 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
   // The edge is ahead only if the partition has lost records in a disaster or forgotten the
   // session.
   edge.accepted = std::max(edge.accepted, header.stamped);
-  edge.acknowledged = std::max(edge.acknowledged, std::min(header.received, edge.accepted));
+  if (const EdgeSequence received = std::min(header.received, edge.accepted);
+      received > edge.acknowledged) {
+    edge.acknowledged = received;
+    edge.delivery_time = now;
+  }
   edge.stream.handle_datagram(stream_header, reader.get_remaining(), datagram_byte_count,
                               [&](ByteView frame) { return accept_frame(edge, frame); });
 }
@@ -79,11 +84,7 @@ MonotonicTime EdgeServer::poll() {
   for (auto entry = edges_.begin(); entry != edges_.end();) {
     Edge& edge = entry->second;
     if (has_expired(edge)) {
-      const EdgeSession& session = get_session(edge.id);
-      if (session.acknowledged < session.stamped) {
-        context_.propose(AcknowledgeEntry{edge.id, session.stamped});
-      }
-      first_stream_offset_ = std::max(first_stream_offset_, edge.stream.get_end_offset());
+      close_edge(edge);
       entry = edges_.erase(entry);
     } else {
       deadline = std::min(deadline, poll_edge(edge));
@@ -107,7 +108,7 @@ EdgeServer::Edge& EdgeServer::get_or_add_edge(EdgeId id, const SocketAddress& ad
     const EdgeSession& session = get_session(id);
     edge.id = id;
     edge.address = address;
-    edge.last_frame_time = context_.store.now;
+    edge.last_frame_time = edge.delivery_time = context_.store.now;
     edge.accepted = session.stamped;
     edge.acknowledged = edge.proposed_acknowledged = session.acknowledged;
     edge.stream = DatagramStream(first_stream_offset_);
@@ -159,6 +160,8 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
         {kEdgeProbeInterval, 4 * stamper_.get_latency(), (now - edge.last_frame_time) / 8});
     if (now - edge.last_send_time >= interval) send_report(edge, /*is_probe=*/true);
     deadline = std::min(deadline, edge.last_send_time + interval);
+  } else {
+    edge.delivery_time = now;
   }
 
   if (edge.proposed_acknowledged < edge.acknowledged) {
@@ -245,15 +248,43 @@ void EdgeServer::report_delay() {
   delay_reporter_.record_oldest_stamp(oldest_time);
 }
 
+// An edge that can send but not receive takes as few outcomes as a silent one.
+Duration EdgeServer::get_stall_duration(const Edge& edge) const {
+  return context_.store.now - std::min(edge.last_frame_time, edge.delivery_time);
+}
+
+// The caller erases `edge`. It forfeits the outcomes that it lacks.
+void EdgeServer::close_edge(const Edge& edge) {
+  const EdgeSession& session = get_session(edge.id);
+  if (session.acknowledged < session.stamped) {
+    context_.propose(AcknowledgeEntry{edge.id, session.stamped});
+  }
+  first_stream_offset_ = std::max(first_stream_offset_, edge.stream.get_end_offset());
+}
+
+// Returns false if every edge has records without an acknowledged outcome.
+bool EdgeServer::evict_idle_edge() {
+  const auto is_busy = [](const Edge& edge) { return edge.acknowledged < edge.accepted; };
+  const auto oldest = std::ranges::min_element(edges_, {}, [&](const auto& entry) {
+    return std::pair(is_busy(entry.second), entry.second.last_frame_time);
+  });
+  const Edge& edge = oldest->second;
+  if (is_busy(edge) || context_.state.get_stamped_byte_count() < edge.last_stamp_byte_count)
+    return false;
+  close_edge(edge);
+  edges_.erase(oldest);
+  return true;
+}
+
 bool EdgeServer::has_expired(const Edge& edge) {
   const Duration silence = context_.store.now - edge.last_frame_time;
   const Duration timeout = context_.store.options.node.timeouts.edge_timeout;
-  if (silence < std::min(timeout, kBlockingEdgeTimeout)) return false;
+  if (silence < timeout && get_stall_duration(edge) < kBlockingEdgeTimeout) return false;
   // Its stamps must be applied before it is forgotten, or a resend could be stamped twice.
   if (context_.state.get_stamped_byte_count() < edge.last_stamp_byte_count) return false;
   if (silence >= timeout) return true;
   const bool has_active_edge = std::ranges::any_of(edges_, [&](const auto& other) {
-    return context_.store.now - other.second.last_frame_time < kBlockingEdgeTimeout / 4;
+    return get_stall_duration(other.second) < kBlockingEdgeTimeout / 4;
   });
   if (!has_active_edge || !stamper_.is_window_half_full() || get_session(edge.id).frames.empty() ||
       context_.store.now < next_blocking_check_time_) {
@@ -268,7 +299,7 @@ bool EdgeServer::has_expired(const Edge& edge) {
 std::uint64_t EdgeServer::count_silent_edge_bytes() const {
   std::uint64_t byte_count = 0;
   for (const auto& [id, edge] : edges_) {
-    if (context_.store.now - edge.last_frame_time < kBlockingEdgeTimeout) continue;
+    if (get_stall_duration(edge) < kBlockingEdgeTimeout) continue;
     for (const OutcomeFrame& frame : get_session(id).frames) byte_count += frame.window_byte_count;
   }
   return byte_count;

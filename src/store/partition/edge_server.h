@@ -43,6 +43,8 @@ class EdgeServer {
     EdgeSequence released = 0;
     EdgeSequence acknowledged = 0;
     EdgeSequence proposed_acknowledged = 0;
+    MonotonicTime
+        delivery_time;  // When it last acknowledged an outcome, or had none to acknowledge.
     std::optional<MonotonicTime> acknowledge_deadline;
     MonotonicTime last_send_time;
   };
@@ -56,6 +58,9 @@ class EdgeServer {
   StreamOutput& prepare_output(Edge& edge);
   void send_report(Edge& edge, bool is_probe);
   void report_delay();
+  Duration get_stall_duration(const Edge& edge) const;
+  void close_edge(const Edge& edge);
+  bool evict_idle_edge();
   bool has_expired(const Edge& edge);
   std::uint64_t count_silent_edge_bytes() const;
 

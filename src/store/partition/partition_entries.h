@@ -24,6 +24,7 @@ struct RecordRun {
   std::uint32_t sequence_count = 0;  // The records that are not ticks.
   std::uint32_t record_byte_count = 0;
   Time end_time;
+  bool has_packets = false;
 
   EdgeSequence get_edge_end() const { return first_edge_sequence + record_count; }
 };
@@ -109,9 +110,16 @@ struct DelayEntry {
   Time until;
 };
 
+// Why `batch` does not commit, so that the next leader reports it too. It has no other effect.
+struct AlarmEntry {
+  BatchIndex batch = 0;  // 0 ends the alarm.
+  std::string text;
+  bool is_halt = false;
+};
+
 using PartitionEntry =
     std::variant<StampEntry, CommitEntry, AcknowledgeEntry, AcknowledgeEventsEntry, AssignEntry,
                  PauseEntry, RecoveryEntry, ShardRecoveryEntry, ClockOffsetEntry, ChainEntry,
-                 BuildEntry, DelayEntry>;
+                 BuildEntry, DelayEntry, AlarmEntry>;
 
 }  // namespace chainkeeper

@@ -75,7 +75,16 @@ MonotonicTime PartitionLeader::poll() {
     proposed_shard_generations_.clear();
     dispatcher_.emplace(context_);
   }
-  return std::min(edge_deadline, get_dispatcher().poll());
+  const MonotonicTime dispatch_deadline = get_dispatcher().poll();
+  log_alarm();
+  return std::min(edge_deadline, dispatch_deadline);
+}
+
+void PartitionLeader::log_alarm() {
+  const AlarmEntry alarm = get_dispatcher().find_alarm().value_or(AlarmEntry{});
+  if (alarm.batch == proposed_alarm_.batch && alarm.is_halt == proposed_alarm_.is_halt) return;
+  proposed_alarm_ = alarm;
+  context_.propose(alarm);
 }
 
 void PartitionLeader::fill_report(PartitionReport& report) {
@@ -85,6 +94,11 @@ void PartitionLeader::fill_report(PartitionReport& report) {
   }
   if (stall_start_) report.stall_duration = context_.store.now - *stall_start_;
   get_dispatcher().fill_report(report);
+  const std::optional<AlarmEntry> own_alarm = get_dispatcher().find_alarm();
+  if (const AlarmEntry* alarm = own_alarm ? &*own_alarm : context_.state.find_alarm()) {
+    report.alarm = alarm->text;
+    report.is_halted = alarm->is_halt;
+  }
   report.segments.resize(report.segment_names.size(), {.is_in_chain = false});
 }
 

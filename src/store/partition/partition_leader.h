@@ -31,6 +31,7 @@ class PartitionLeader {
 
  private:
   void prefer_local_instances();
+  void log_alarm();
 
   LeaderContext context_;
   EdgeServer edges_;
@@ -43,6 +44,7 @@ class PartitionLeader {
   // Not empty from the proposal of a ShardRecoveryEntry until the dispatcher is replaced. It then
   // has the state's generations after all proposals.
   ShardGenerations proposed_shard_generations_;
+  AlarmEntry proposed_alarm_;  // By this leader.
   BatchIndex observed_checkpoint_ = 0;
   std::optional<MonotonicTime> stall_start_;  // Since when batches have waited without a commit.
 };

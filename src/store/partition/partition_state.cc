@@ -96,6 +96,7 @@ void PartitionState::apply_stamp(LogIndex index, StampEntry& entry) {
   }
   if (entry.reloaded_version != ConfigVersion{}) {
     core_.reload_end_sequence = start.next_sequence + entry.sequence_count;
+    core_.needs_reload_record = false;
     if (entry.reloaded_version == core_.next_chain.version && !core_.chain_end)
       core_.chain_end = start.batch + 1;
   }
@@ -113,6 +114,7 @@ void PartitionState::add_to_session(const RecordRun& run) {
   session.address = run.edge_address;
   session.stamped = run.get_edge_end();
   session.last_time = run.end_time;
+  session.has_packets |= run.has_packets;
   apply(AcknowledgeEntry{run.edge, has_skipped ? run.first_edge_sequence : run.acknowledged});
 }
 
@@ -219,7 +221,9 @@ void PartitionState::apply(const RecoveryEntry& entry) {
     append_removed_types(core_.chain, entry.cluster_chain->chain, *core_.types_removed_by_recovery);
     checkpoint_.config_version = entry.cluster_chain->version;
     set_chain(entry.cluster_chain->chain);
+    core_.needs_reload_record = true;
   }
+  core_.alarm = {};
   // Only committed batches are acknowledged.
   core_.kept_position =
       std::min(get_event_position(), std::max(entry.kept, core_.event_log.acknowledged));
@@ -401,8 +405,10 @@ void PartitionState::retain_deltas(const CommitEntry& entry) {
 
 void PartitionState::evict_idle_session() {
   if (core_.sessions.size() < kMaxSessionCount) return;
-  const auto oldest = std::ranges::min_element(
-      core_.sessions, {}, [](const auto& session) { return session.second.last_time; });
+  const auto oldest = std::ranges::min_element(core_.sessions, {}, [](const auto& entry) {
+    const EdgeSession& session = entry.second;
+    return std::pair(session.acknowledged < session.stamped, session.last_time);
+  });
   apply(AcknowledgeEntry{oldest->first, oldest->second.stamped});
   core_.sessions.erase(oldest);
 }
@@ -478,6 +484,14 @@ bool PartitionState::add_to_digest(PageDigest& digest) {
   }
   for (ReplicatedTables& tables : tables_) {
     for (const RowStore& rows : tables.get_tables()) digest.add_table(rows);
+  }
+  const std::deque<LoggedBatch>& batches = core_.event_log.batches;
+  digest.add_buffers(batches.size(),
+                     [&](std::size_t index) { return batches[index].events.get_view(); });
+  for (const auto& entry : core_.sessions) {
+    const std::deque<OutcomeFrame>& frames = entry.second.frames;
+    digest.add_buffers(frames.size(),
+                       [&](std::size_t index) { return frames[index].actions.get_view(); });
   }
   return true;
 }

@@ -41,6 +41,7 @@ struct EdgeSession {
   EdgeSequence stamped = 0;
   EdgeSequence acknowledged = 0;
   Time last_time;
+  bool has_packets = false;  // Otherwise it is of a command, whose process has probably exited.
   std::deque<OutcomeFrame> frames;  // Not completely acknowledged.
 };
 
@@ -104,6 +105,12 @@ class PartitionState final : public StateMachine {
     return core_.recoveries.empty() ? core_.checkpoint_generation
                                     : core_.recoveries.rbegin()->second.generation;
   }
+  // Returns null unless a leader has logged an alarm for a batch that is still uncommitted.
+  const AlarmEntry* find_alarm() const {
+    return core_.alarm.batch > checkpoint_.batch ? &core_.alarm : nullptr;
+  }
+  // Returns whether a recovery has changed the configuration, and no function has been told yet.
+  bool needs_reload_record() const { return core_.needs_reload_record; }
   RecoveryEpoch get_recovery_epoch() const { return core_.recovery_epoch; }
   const ShardGenerations& get_shard_generations() const { return core_.shard_generations; }
 
@@ -172,6 +179,8 @@ class PartitionState final : public StateMachine {
     std::uint64_t reload_end_sequence = 0;
     RecoveryEpoch recovery_epoch = 0;
     ShardGenerations shard_generations;
+    AlarmEntry alarm;
+    bool needs_reload_record = false;
   };
 
  private:
@@ -186,6 +195,7 @@ class PartitionState final : public StateMachine {
   void apply(ChainEntry& entry);
   void apply(const BuildEntry& entry);
   void apply(const PauseEntry& entry) { core_.pause_revision = entry.revision; }
+  void apply(AlarmEntry& entry) { core_.alarm = std::move(entry); }
   void apply(const RecoveryEntry& entry);
   void apply(const ShardRecoveryEntry& entry);
   void apply(const DelayEntry& entry);

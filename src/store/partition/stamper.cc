@@ -75,6 +75,7 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
   const std::size_t record_count =
       allows_commands ? count_records(records)
                       : count_traffic_records(records, context_.store.layout.clock_mode);
+  add_due_reload();
   std::vector<RecordRun>& runs = open_header_.runs;
   if (open_entry_.size() + std::span(runs).size_bytes() + records.size() > kMaxBatchBytes ||
       open_header_.record_count + record_count > kMaxBatchRecordCount) {
@@ -93,6 +94,7 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
 
   const bool is_live = context_.store.layout.clock_mode == ClockMode::kLive;
   bool has_reload = false;
+  bool has_packets = false;
   std::uint8_t* copy = open_entry_.extend(records.size());
   std::memcpy(copy, records.data(), records.size());
   for (ByteReader reader(records); !reader.is_at_end();) {
@@ -102,6 +104,7 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
     if (record.time != time_) set_record_time(copy + offset, time_);
     if (record.kind == RecordKind::kTick) continue;
     ++next_sequence_;
+    has_packets |= is_packet(record.kind);
     if (record.kind == RecordKind::kReload) {
       has_reload = true;
       stamp_reload({copy + offset + kRecordHeaderBytes, record.body.size()}, reader.is_at_end());
@@ -113,11 +116,20 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
   last_run.sequence_count += next_sequence_ - first_sequence;
   last_run.record_byte_count += records.size();
   last_run.end_time = time_;
+  last_run.has_packets |= has_packets;
   open_header_.record_count += record_count;
   open_header_.sequence_count += next_sequence_ - first_sequence;
   // A reload may change the chain, and ReloadStamp gives it the time of its batch's end.
   if (has_reload) close_batch();
   return record_count;
+}
+
+// The functions must run process_reload before any record of a configuration.
+void Stamper::add_due_reload() {
+  if (!std::exchange(is_reload_due_, false)) return;
+  ByteWriter record;
+  write_record(record, {RecordKind::kReload, time_, get_bytes(config_version_)});
+  add_records({}, record.get_view(), /*has_more=*/false, /*allows_commands=*/true);
 }
 
 void Stamper::stamp_reload(MutableByteView body, bool is_last_record) {
@@ -155,6 +167,7 @@ void Stamper::set_pause_revision(PauseRevision revision) {
 MonotonicTime Stamper::poll() {
   const MonotonicTime now = context_.store.now;
   pacer_.record_checkpoint(context_.state.get_checkpoint().next_sequence, now);
+  if (is_reload_due_ && has_capacity()) add_due_reload();
   if (!open_entry_.empty()) {
     const MonotonicTime close_time = std::max(pacer_.get_next_batch_time(), open_time_) +
                                      (awaits_more_ ? kMaxBurstDuration : 0s);

@@ -38,10 +38,12 @@ class Stamper {
   void open_run(const RecordRun& run, std::size_t expected_byte_count);
   void report_clock_offset();
   void close_batch();
+  void add_due_reload();
   void stamp_reload(MutableByteView body, bool is_last_record);
 
   LeaderContext& context_;
   BatchPacer pacer_;
+  bool is_reload_due_ = context_.state.needs_reload_record();
   StampEntry open_header_;
   ByteWriter open_entry_;  // Starts with room for the encoded header.
   std::size_t previous_entry_byte_count_ = 0;

@@ -125,7 +125,9 @@ std::set<PeerLink> LeaderSelector::list_clients(const PartitionState* partition)
   }
   if (partition == nullptr) return links;
   for (const auto& [incarnation, session] : partition->get_sessions()) {
-    if (partition->get_time() - session.last_time > kClientRetention) continue;
+    // The sender of a command counts only once it waits.
+    if (!session.has_packets || partition->get_time() - session.last_time > kClientRetention)
+      continue;
     links.insert({{incarnation, session.address}, Channel::kDatagrams});
   }
   return links;

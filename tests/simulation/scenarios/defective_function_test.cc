@@ -121,6 +121,15 @@ TEST_F(DefectiveFunctionTest, HangCountsAsACrashIfTheStallTimeoutExpiresFirst) {
   EXPECT_THAT(get_partition_report(0).alarm, testing::StartsWith("suspended: 2 instances"));
 }
 
+TEST_F(DefectiveFunctionTest, AlarmOutlivesTheLeaderThatRaisedIt) {
+  Cluster& cluster = start_with_crashing_packet(0ms);
+  cluster.wait_until("the alarm", [&] { return !get_partition_report(0).alarm.empty(); });
+  cluster.run_for(50ms);
+  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+  cluster.run_for(1s);
+  EXPECT_THAT(get_partition_report(0).alarm, testing::StartsWith("suspended: 2 instances"));
+}
+
 TEST_F(DefectiveFunctionTest, OtherPartitionsResumeAlthoughInstancesRestartSlowly) {
   settings.partition_count = 4;
   Cluster& cluster = start_with_crashing_packet(1s);

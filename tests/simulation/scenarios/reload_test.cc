@@ -70,6 +70,33 @@ TEST_F(ReloadTest, RollbackPassesAfterAStaleReportNamedItsVersion) {
   cluster.require_progress();
 }
 
+TEST_F(ReloadTest, RecoveryToAnotherChainRunsTheReloadCallbacksFirst) {
+  settings.function_types = {"nat", "digest", "digest"};
+  settings.absent_functions = {{}, {1}};
+  settings.partition_count = 1;
+  Cluster& cluster = start_cluster();
+  const Process* survivor = cluster.get_stores()[2];
+  drop_if<RaftEnvelope>([&](const Envelope& envelope, const RaftEnvelope&) {
+    return envelope.to == survivor || envelope.from == survivor;
+  });
+  const ConfigVersion version = start_reload();
+  cluster.wait_until("the removal", [&] { return cluster.get_layout().functions.size() == 2; });
+  std::optional<std::vector<ConfigVersion>> first_reloads;
+  observe<ProcessBatch>([&](const Envelope&, const ProcessBatch& message) {
+    if (message.header.generation == 0 || first_reloads) return;
+    ParsedBatch batch;
+    batch.parse_descriptors(message.input.get_view(), message.first_sequence, message.end_time);
+    first_reloads = batch.get_reloaded_versions();
+  });
+
+  cluster.record_data_loss();
+  for (const std::size_t index : {0, 1}) cluster.get_network().kill(*cluster.get_stores()[index]);
+  cluster.heal();
+  cluster.recover_lost_groups();
+  cluster.require_progress();
+  EXPECT_EQ(first_reloads, std::vector{version});
+}
+
 TEST_F(ReloadTest, CommandForAFunctionOutsideTheChainIsRefused) {
   settings.function_types = {"nat", "digest"};
   settings.absent_functions = {{1}, {}};

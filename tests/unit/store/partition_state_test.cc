@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/data_messages.h"
+
 namespace chainkeeper {
 namespace {
 
@@ -35,6 +37,37 @@ TEST(PartitionStateTest, RemembersTheMostRecentlyActiveEdges) {
     for (const auto& [edge, session] : state->get_sessions()) {
       EXPECT_EQ(session.stamped, edge == 1 ? 2 : 1) << edge;
     }
+  }
+}
+
+TEST(PartitionStateTest, ForgetsAnEdgeWithoutOutstandingOutcomesFirst) {
+  constexpr EdgeId kEdgeCount = 4096;
+  PartitionState state({.functions = {{}}, .segments = {{.end_function = 1}}}, {});
+  for (EdgeId edge = 1; edge <= kEdgeCount; ++edge) stamp_next_record(state, edge);
+  state.apply_entry(0, encode_to_bytes(PartitionEntry{AcknowledgeEntry{7, 1}}));
+  stamp_next_record(state, kEdgeCount + 1);
+  EXPECT_TRUE(state.get_sessions().contains(1));
+  EXPECT_FALSE(state.get_sessions().contains(7));
+}
+
+TEST(PartitionStateTest, DigestCoversEventsAndOutcomes) {
+  PartitionState state({.functions = {{}}, .segments = {{.end_function = 1}}}, {});
+  stamp_next_record(state, 1);
+  const SharedBytes events = encode_to_bytes(LoggedEvent{FunctionEvent{.json = "{}"}});
+  const Action drop;
+  const FunctionResult result{.actions = get_bytes(drop), .events = events.get_view()};
+  state.apply_entry(2, encode_to_bytes(PartitionEntry{
+                           CommitEntry{.batch = 1, .results = {encode_to_bytes(result)}}}));
+  const auto compute_digest = [&] {
+    PageDigest digest(0);
+    state.add_to_digest(digest);
+    return digest.get_hash();
+  };
+  for (SharedBytes buffer : {state.get_event_log().batches.at(0).events,
+                             state.get_sessions().at(1).frames.at(0).actions}) {
+    const std::uint64_t digest = compute_digest();
+    buffer.get_mutable_data()[0] ^= 1U;
+    EXPECT_NE(compute_digest(), digest);
   }
 }
 

@@ -1,0 +1,77 @@
+// Edges that have exited, or that take no outcomes, must not stop the others.
+#include "simulation/scenarios/scenario.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+class EdgeSessionTest : public Scenario {
+ protected:
+  EdgeSessionTest() { settings.partition_count = 1; }
+
+  // Starts a process that sends one tick, as a command sends one record.
+  Process& start_command(Cluster& cluster) {
+    Process& process =
+        cluster.get_network().add_process(fmt::format("command:{}", ++command_count_ % 64));
+    EdgeClient& edge = process
+                           .start<ClusterClient>(process, cluster.make_access(),
+                                                 EdgeOptions{.sends_commands = true})
+                           .get_edge();
+    edge.set_outcome_handler([this](std::uint32_t, const Outcome&) { ++outcome_count; });
+    edge.submit_record(0, {RecordKind::kTick});
+    edge.flush();
+    return process;
+  }
+
+  int outcome_count = 0;
+
+ private:
+  int command_count_ = 0;
+};
+
+TEST_F(EdgeSessionTest, CommandsDoNotPreventAHandover) {
+  Cluster& cluster = start_cluster();
+  const Process& leader = *wait_for_leader(kFirstPartition).process;
+  cluster.get_network().cut(leader, *cluster.get_edges()[0], 5s);
+  for (int step = 0; step < 100; ++step) {
+    Process& command = start_command(cluster);
+    cluster.run_for(20ms);
+    cluster.get_network().kill(command);
+    ASSERT_LT(cluster.get_edge(0).get_longest_wait(), 1s);
+  }
+  EXPECT_GT(outcome_count, 50);
+}
+
+TEST_F(EdgeSessionTest, FinishedCommandsDoNotLockOutAnEdge) {
+  constexpr int kRoundCount = 130;
+  constexpr int kCommandsPerRound = 32;
+  settings.replica_count = settings.store_count = 1;
+  Cluster& cluster = start_cluster();
+  cluster.set_sending(false);
+  for (int round = 0; round < kRoundCount; ++round) {
+    for (int count = 0; count < kCommandsPerRound; ++count) start_command(cluster);
+    cluster.run_for(50ms);
+  }
+  EXPECT_EQ(outcome_count, kRoundCount * kCommandsPerRound);
+}
+
+TEST_F(EdgeSessionTest, EdgeThatOnlySendsDoesNotKeepTheWindowFull) {
+  settings.edge_count = 2;
+  settings.allows_lost_outcomes = true;
+  settings.replica_count = settings.store_count = 1;
+  settings.max_burst_packet_count = 20;
+  settings.max_payload_byte_count = 1400;
+  Cluster& cluster = start_cluster();
+  cluster.run_for(2s);
+  cluster.get_network().cut(*cluster.get_stores()[0], *cluster.get_edges()[0], 6s);
+  Duration longest_wait{};
+  for (int step = 0; step < 60; ++step) {
+    cluster.run_for(100ms);
+    longest_wait = std::max(longest_wait, cluster.get_edge(1).get_longest_wait());
+  }
+  EXPECT_GT(sum_counter(&NodeCounters::refused_record_count), 0);
+  EXPECT_LT(longest_wait, 2500ms);
+  cluster.finish();
+}
+
+}  // namespace
+}  // namespace chainkeeper::simulation
