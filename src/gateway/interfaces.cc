@@ -1,6 +1,7 @@
 #include "gateway/interfaces.h"
 
 #include "gateway/offload.h"
+#include "packet/headers.h"
 
 namespace chainkeeper {
 namespace {
@@ -19,9 +20,11 @@ struct KernelInterfaceSet final : InterfaceSet {
 void Interfaces::deliver_finished_packets(Side side, MutableByteView packet, std::size_t mtu,
                                           const PacketHandler& handle_packet,
                                           GatewayCounters& counters) {
-  if (const std::optional<OffloadHeader> offloads = infer_offloads(packet, mtu); !offloads) {
+  // No checksum covers the padding of a short frame.
+  const MutableByteView unpadded = packet.first(trim_to_ip_length(packet).size());
+  if (const std::optional<OffloadHeader> offloads = infer_offloads(unpadded, mtu); !offloads) {
     handle_packet(side, packet);
-  } else if (!finish_offloads(*offloads, packet,
+  } else if (!finish_offloads(*offloads, unpadded,
                               [&](ByteView segment) { handle_packet(side, segment); })) {
     counters.add_drops(GatewayDrop::kMalformed);
   }

@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::size_t kMaxHeaderBytes = 512;
 constexpr std::size_t kMaxUdpSegmentCount = 64;  // UDP_MAX_SEGMENTS in Linux before 6.9.
+constexpr std::size_t kMinTcpSegmentBytes = 8;   // Linux cuts no smaller: TCP_MIN_GSO_SIZE.
 using HeaderCopy = std::array<std::uint8_t, kMaxHeaderBytes>;
 
 bool is_ipv4_packet(ByteView packet) { return packet[0] >> 4U == 4; }
@@ -122,7 +123,7 @@ std::uint64_t sum_pseudo_header(const Packet& segment, std::size_t transport_byt
 
 // A joined packet gets new checksums, so those of its segments must be valid.
 bool is_joinable(const Packet& packet) {
-  if (packet.payload.empty()) return false;
+  if (packet.payload.size() < (packet.protocol == kTcp ? kMinTcpSegmentBytes : 1)) return false;
   const ByteView ip_header = packet.bytes.first(get_fixed_header_bytes(packet.bytes));
   const ByteView segment = packet.bytes.subspan(ip_header.size());
   const bool has_plain_header =

@@ -102,4 +102,14 @@ inline Direction get_opposite(Direction direction) {
   packet.direction = direction;
 }
 
+// Removes link-layer padding. Safe on any bytes.
+inline ByteView trim_to_ip_length(ByteView packet) {
+  if (packet.size() < ipv4::kMinHeaderBytes) return packet;
+  const std::size_t ip_length =
+      (packet[0] >> 4U) == 4
+          ? load_big_endian16(&packet[ipv4::kLengthOffset])
+          : load_big_endian16(&packet[ipv6::kPayloadLengthOffset]) + ipv6::kHeaderBytes;
+  return packet.first(std::min(packet.size(), ip_length));
+}
+
 }  // namespace chainkeeper

@@ -10,16 +10,6 @@
 namespace chainkeeper {
 namespace {
 
-// Removes link-layer padding from a packet that the parser accepted.
-ByteView trim_to_ip_length(ByteView packet) {
-  constexpr std::size_t kIpv6HeaderBytes = 40;
-  if (packet.size() < 6) return packet;
-  const std::size_t ip_length = (packet[0] >> 4U) == 4
-                                    ? load_big_endian16(packet.data() + 2)
-                                    : load_big_endian16(packet.data() + 4) + kIpv6HeaderBytes;
-  return packet.first(std::min(packet.size(), ip_length));
-}
-
 void write_generated_packet(const Action& action, ByteView emitted_packet, RecordKind kind,
                             ByteView original, ByteWriter& writer) {
   const std::size_t offset = writer.size();

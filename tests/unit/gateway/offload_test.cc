@@ -5,6 +5,7 @@
 
 #include <gmock/gmock.h>
 
+#include "gateway/interfaces.h"
 #include "packet/parser.h"
 #include "unit/packet/test_packets.h"
 
@@ -104,6 +105,11 @@ TEST_F(OffloadTest, DoesNotJoinUdpDatagramsWithoutAChecksum) {
   EXPECT_THAT(run_round_trip(), ElementsAre(1, 1, 1));
 }
 
+TEST_F(OffloadTest, JoinsNoTcpSegmentsThatTheKernelWouldCutElsewhere) {
+  for (const std::size_t byte_count : {2, 2, 7, 7, 8, 8}) append_segment(flows_[0], byte_count);
+  EXPECT_THAT(run_round_trip(), ElementsAre(1, 1, 1, 1, 2));
+}
+
 TEST_F(OffloadTest, ReproducesAnySequenceOfPacketsExactly) {
   PacketSpec* flow = flows_.data();
   for (int index = 0; index < 30000; ++index) {
@@ -129,6 +135,23 @@ TEST(FinishOffloadsTest, CompletesPartialUdpChecksum) {
       {.flags = OffloadHeader::kNeedsChecksum, .checksum_start = 20, .checksum_offset = 6}, bytes,
       [](ByteView) {}));
   EXPECT_EQ(bytes, expected);
+}
+
+TEST(FinishOffloadsTest, KeepsEveryValidChecksumOfAPaddedFrame) {
+  struct ExposedInterfaces : Interfaces {
+    using Interfaces::deliver_finished_packets;
+  };
+  GatewayCounters counters;
+  for (std::uint32_t value = 0; value <= 0xffff; ++value) {
+    const std::string payload{static_cast<char>(value), static_cast<char>(value >> 8U)};
+    const PacketBytes expected = build_packet({kSubscriber, kServer, kUdp, payload});
+    PacketBytes frame = expected;
+    frame.resize(46);
+    ExposedInterfaces::deliver_finished_packets(
+        Side::kInside, frame, 1500, [](Side, ByteView) {}, counters);
+    frame.resize(expected.size());
+    ASSERT_EQ(frame, expected);
+  }
 }
 
 TEST(FinishOffloadsTest, RejectsHeadersThatDoNotFitThePacket) {
