@@ -40,7 +40,7 @@ void ClusterSession::apply_lookup(const ClusterAccess& access) {
   if (access.layout.cluster_id != cluster.access.layout.cluster_id) {
     throw std::runtime_error("etcd now holds another cluster; start this process again");
   }
-  client.get_locator().add_seeds(access.store_addresses);
+  client.get_locator().set_seeds(access.store_addresses);
 }
 
 RunningCluster wait_for_cluster(const EtcdEndpoints& etcd) {

@@ -81,8 +81,10 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
     use_prefaulted_heap();
     pin_pool_thread(index, thread_count);
   };
+  WorkerOptions worker_options = options.worker;
+  worker_options.initial_plan_expiry = cluster.plan_expiry;
   Gateway gateway(*interfaces, cluster.access, cluster.plan,
-                  {thread_count, options.worker, prepare_thread});
+                  {thread_count, worker_options, prepare_thread});
   std::optional<ReadinessDevices> readiness;
   if (options.announces) readiness.emplace();
   // A local cluster that replaces another has an etcd of its own.
@@ -118,7 +120,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
     if (const auto update = watcher.take_update()) {
       require_live_clock(update->access);
       const bool is_replaced = update->access.layout.cluster_id != gateway.get_layout().cluster_id;
-      gateway.update_cluster(update->access, update->plan);
+      gateway.update_cluster(update->access, update->plan, update->plan_expiry);
       if (is_replaced) start_reporter(update->access);
     }
     const MonotonicTime now = get_monotonic_time();

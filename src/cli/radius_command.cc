@@ -62,7 +62,7 @@ void receive_requests(const FileDescriptor& socket, AccountingServer& server) {
                                         reinterpret_cast<sockaddr*>(&client), &client_size);
     if (byte_count < 0) return;
     server.handle_request(from_sockaddr(client), ByteView(buffer).first(byte_count),
-                          std::chrono::system_clock::now());
+                          std::chrono::system_clock::now(), get_monotonic_time());
   }
 }
 
@@ -84,21 +84,26 @@ int run_radius(const RadiusCommandOptions& options) {
                             sendto(socket.get(), response.data(), response.size(), 0,
                                    reinterpret_cast<const sockaddr*>(&address), sizeof(address));
                           });
+  ClusterWatcher watcher(session.cluster, [&] { return etcd; });
+  const auto apply_update = [&] {
+    if (const auto update = watcher.take_update()) {
+      session.apply_lookup(update->access);
+      server.set_address_plan(update->plan, update->plan_expiry);
+    }
+  };
+  watcher.wait_for_confirmation(1s);
+  apply_update();
   session.transport.watch_descriptor(socket.get(), [&] {
     receive_requests(socket, server);
     edge.flush();
   });
   spdlog::info("listening on {}", to_string(get_local_address(socket)));
-  ClusterWatcher watcher(session.cluster, [&] { return etcd; });
   while (true) {
     session.run_for(100ms);
     if (metrics && metrics->is_snapshot_requested()) {
       metrics->publish_snapshot(std::bind_front(add_radius_metrics, server.get_counters()));
     }
-    if (const auto update = watcher.take_update()) {
-      session.apply_lookup(update->access);
-      server.set_address_plan(update->plan);
-    }
+    apply_update();
   }
 }
 

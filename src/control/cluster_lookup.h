@@ -10,12 +10,13 @@ namespace chainkeeper {
 
 struct RunningCluster {
   ClusterAccess access;
-  // These change with `reload`. A long-running edge reads them every second, in a thread of its
-  // own; the controller activates a new plan only after such an edge has seen it.
+  // These change with `reload`. A long-running edge follows them with a ClusterWatcher.
   ConfigVersion config_version{};
   AddressPlan plan;
   std::uint64_t revision = 0;  // Of the ClusterSpec.
   Chain chain;                 // Of `config_version`.
+  // No partition uses a newer plan before this time. Only a ClusterWatcher sets it.
+  MonotonicTime plan_expiry = MonotonicTime::min();
 };
 
 RunningCluster find_cluster(const EtcdEndpoints& etcd);

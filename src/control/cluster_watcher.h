@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -13,27 +14,37 @@ namespace chainkeeper {
 // Returns the newer of the two descriptions, or nothing if no store node answers. Blocks.
 std::optional<RunningCluster> confirm_cluster(const RunningCluster& cluster);
 
-// Follows a cluster's description in a thread, so that a slow etcd delays no packet. It never goes
-// back: it ignores an older revision, and another cluster that confirm_cluster does not find.
+// Follows a cluster's description in etcd and on its store nodes. Each source has a thread, so that
+// a slow one delays neither packets nor the other. It never goes back: it ignores an older
+// revision, and another cluster that confirm_cluster does not find.
 class ClusterWatcher {
  public:
-  // `get_endpoints` runs in that thread, and may throw.
+  // `get_endpoints` runs in the thread of etcd, and may throw.
   ClusterWatcher(RunningCluster cluster, std::function<EtcdEndpoints()> get_endpoints);
 
   std::optional<RunningCluster> take_update();
 
+  // Returns once the store nodes have confirmed the plan, or at the timeout.
+  void wait_for_confirmation(Duration timeout);
+
  private:
   void watch_cluster(const std::stop_token& token);
-  RunningCluster find_current_cluster();
+  void watch_store_nodes(const std::stop_token& token);
+  void follow_document(const RunningCluster& cluster, const std::stop_token& token);
+  RunningCluster find_current_cluster(const RunningCluster& current);
+  RunningCluster copy_current_cluster();
   bool wait_for_next_lookup(const std::stop_token& token);
 
-  RunningCluster current_;  // Only for the thread.
   std::function<EtcdEndpoints()> get_endpoints_;
   EtcdEndpoints endpoints_;
   std::optional<EtcdClient> etcd_;  // Of `endpoints_`. A TLS handshake costs more than a lookup.
   std::mutex mutex_;
-  std::optional<RunningCluster> update_;
-  std::jthread thread_;
+  std::condition_variable confirmation_;
+  RunningCluster current_;
+  MonotonicTime lookup_time_ = get_monotonic_time();  // When etcd last named the store nodes.
+  bool has_update_ = false;
+  std::jthread etcd_thread_;
+  std::jthread store_thread_;
 };
 
 }  // namespace chainkeeper

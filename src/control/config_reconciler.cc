@@ -3,13 +3,11 @@
 #include <set>
 
 #include "control/chain_change.h"
+#include "protocol/document_revision.h"
 
 namespace chainkeeper {
 namespace {
 
-// Edges read the address plan every second. They must steer a new public address to its partition
-// before a NAT starts to use it.
-constexpr Duration kPlanPropagationDelay = 2500ms;
 // Lets the leader's report show the effect of a record before another is submitted.
 constexpr Duration kResubmitDelay = 1s;
 
@@ -58,7 +56,7 @@ void clear_obsolete_errors(const ClusterView& view, CommandSender& sender) {
 bool ConfigReconciler::reconcile_config(const ClusterView& view, const Placement& placement,
                                         bool is_spec_published, CommandSender& sender,
                                         MonotonicTime now) {
-  observe_spec(view.spec, now);
+  observe_spec(view, now);
   const bool is_replicated = replicator_.replicate_bundles(view, sender);
   clear_obsolete_errors(view, sender);
   if (is_spec_published) unload_removed_segments(view, sender);
@@ -107,13 +105,22 @@ std::optional<ClusterSpec> ConfigReconciler::advance_reload(const ClusterView& v
   return next;
 }
 
-void ConfigReconciler::observe_spec(const ClusterSpec& spec, MonotonicTime now) {
+void ConfigReconciler::observe_spec(const ClusterView& view, MonotonicTime now) {
+  const ClusterSpec& spec = view.spec;
   // A new controller does not know how long ago its predecessor published the plan.
   const std::uint64_t plan_hash = hash_bytes(encode_to_bytes(spec.config.plan).get_view());
   if (plan_hash_ ? *plan_hash_ != plan_hash : spec.bundles.size() > 1) {
-    activation_time_ = now + kPlanPropagationDelay;
+    activation_time_ = MonotonicTime::max();
   }
   plan_hash_ = plan_hash;
+  const auto has_document = [&](const NodeId& voter) {
+    const KnownNode* store = view.registry.find_live_node(voter);
+    return store != nullptr && store->report.document_revision >= spec.revision;
+  };
+  // No edge can renew its lease on the previous plan any more.
+  if (activation_time_ == MonotonicTime::max() && view.groups.front().has_quorum(has_document)) {
+    activation_time_ = now + kPlanLeaseDuration;
+  }
 }
 
 bool ConfigReconciler::load_segments(const ClusterView& view, const Placement& placement,

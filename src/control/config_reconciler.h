@@ -38,7 +38,7 @@ class ConfigReconciler {
   Node* find_edge() { return edge_.get(); }
 
  private:
-  void observe_spec(const ClusterSpec& spec, MonotonicTime now);
+  void observe_spec(const ClusterView& view, MonotonicTime now);
   bool load_segments(const ClusterView& view, const Placement& placement, CommandSender& sender);
   const SharedBytes& get_load_message(const ClusterSpec& spec, ConfigVersion version,
                                       const PackedBundle& bundle, std::uint8_t segment_index);

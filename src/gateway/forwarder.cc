@@ -12,6 +12,8 @@ namespace {
 // RFC 1812 section 4.3.2.8 and RFC 4443 section 2.4: ICMP errors are rate-limited.
 constexpr Duration kErrorInterval = 1ms;
 constexpr int kErrorBurstCount = 100;
+constexpr std::size_t kMaxHeldBytes = std::size_t{16} << 20U;
+constexpr std::size_t kHeldPacketOverheadBytes = 64;
 
 bool has_icmp_error_type(const Packet& packet) {
   return (packet.protocol == kIcmp || packet.protocol == kIcmpV6) &&
@@ -59,6 +61,15 @@ Forwarder::Forwarder(AddressPlan plan, Interfaces& interfaces, RecordSink submit
                       std::uint64_t /*tag*/) { submit_packet(get_record_kind(direction), bytes); },
                fragment_limits) {}
 
+void Forwarder::set_plan(AddressPlan plan, MonotonicTime expiry) {
+  plan_ = std::move(plan);
+  plan_expiry_ = expiry.time_since_epoch();
+  if (now_ >= plan_expiry_) return;
+  held_byte_count_ = 0;
+  for (const HeldPacket& held : std::exchange(held_packets_, {}))
+    accept_packet(held.side, held.bytes);
+}
+
 void Forwarder::advance_time(MonotonicTime now) {
   now_ = now.time_since_epoch();
   orderer_.advance_time(now_);
@@ -66,18 +77,32 @@ void Forwarder::advance_time(MonotonicTime now) {
 
 void Forwarder::handle_received_packet(Side side, ByteView bytes) {
   counters_.received[side].add_packet(bytes);
+  accept_packet(side, bytes);
+}
+
+void Forwarder::accept_packet(Side side, ByteView bytes) {
   const Direction direction = get_ingress_direction(side);
   Packet packet;
   if (parse_packet(bytes, direction, packet) != ParseError::kNone) {
     counters_.add_drops(GatewayDrop::kMalformed);
   } else if (const std::optional<GatewayDrop> reason = check_addresses(packet)) {
-    counters_.add_drops(*reason);
+    refuse_packet(side, packet.bytes, *reason);
   } else if (const std::size_t mtu = get_egress_mtu(packet); packet.bytes.size() > mtu) {
     handle_oversized_packet(side, packet, mtu);
   } else if (packet.is_fragment()) {
     orderer_.submit_packet(packet.bytes, direction, 0, now_);
   } else {
     submit_packet(get_record_kind(direction), packet.bytes);
+  }
+}
+
+void Forwarder::refuse_packet(Side side, ByteView bytes, GatewayDrop reason) {
+  if (now_ < plan_expiry_) return counters_.add_drops(reason);
+  held_packets_.push_back({side, reason, {bytes.begin(), bytes.end()}});
+  held_byte_count_ += bytes.size() + kHeldPacketOverheadBytes;
+  for (; held_byte_count_ > kMaxHeldBytes; held_packets_.pop_front()) {
+    held_byte_count_ -= held_packets_.front().bytes.size() + kHeldPacketOverheadBytes;
+    counters_.add_drops(held_packets_.front().reason);
   }
 }
 

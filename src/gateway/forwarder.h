@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <functional>
+#include <vector>
 
 #include "edge/fragment_orderer.h"
 #include "gateway/interfaces.h"
@@ -20,8 +22,9 @@ class Forwarder {
   Forwarder(const Forwarder&) = delete;
   Forwarder& operator=(const Forwarder&) = delete;
 
-  // After a reload, which may add prefixes.
-  void set_plan(AddressPlan plan) { plan_ = std::move(plan); }
+  // From `expiry` on, a reload may have replaced `plan`. A packet that it refuses is then held, and
+  // judged by the next plan that is current.
+  void set_plan(AddressPlan plan, MonotonicTime expiry);
   const AddressPlan& get_plan() const { return plan_; }
 
   void advance_time(MonotonicTime now);
@@ -34,6 +37,14 @@ class Forwarder {
   const FragmentCounters& get_fragment_counters() const { return orderer_.get_counters(); }
 
  private:
+  struct HeldPacket {
+    Side side = Side::kInside;
+    GatewayDrop reason{};  // By the expired plan.
+    std::vector<std::uint8_t> bytes;
+  };
+
+  void accept_packet(Side side, ByteView bytes);
+  void refuse_packet(Side side, ByteView bytes, GatewayDrop reason);
   bool is_local(const IpAddress& address) const;
   std::optional<GatewayDrop> check_addresses(const Packet& packet) const;
   std::size_t get_egress_mtu(const Packet& packet) const;
@@ -43,6 +54,9 @@ class Forwarder {
   void send_packet(Side side, ByteView bytes);
 
   AddressPlan plan_;
+  Duration plan_expiry_ = Duration::max();
+  std::deque<HeldPacket> held_packets_;
+  std::size_t held_byte_count_ = 0;
   Interfaces& interfaces_;
   BySide<std::size_t> mtus_;
   RecordSink submit_record_;

@@ -137,9 +137,10 @@ void Gateway::throw_if_failed() const {
   }
 }
 
-void Gateway::update_cluster(const ClusterAccess& access, const AddressPlan& plan) {
+void Gateway::update_cluster(const ClusterAccess& access, const AddressPlan& plan,
+                             MonotonicTime plan_expiry) {
   layout_ = access.layout;
-  visit_workers([&](GatewayWorker& worker) { worker.update_cluster(access, plan); });
+  visit_workers([&](GatewayWorker& worker) { worker.update_cluster(access, plan, plan_expiry); });
 }
 
 std::uint32_t Gateway::probe_partitions(Duration timeout) {

@@ -37,8 +37,10 @@ class Gateway {
 
   void throw_if_failed() const;
 
-  // Adopts a newer description of the cluster, or a different cluster.
-  void update_cluster(const ClusterAccess& access, const AddressPlan& plan);
+  // Adopts a newer description of the cluster, or a different cluster. `plan_expiry` is as in
+  // Forwarder::set_plan.
+  void update_cluster(const ClusterAccess& access, const AddressPlan& plan,
+                      MonotonicTime plan_expiry);
 
   // Probes the idle partitions. Returns how many of all have given an outcome within `timeout`.
   std::uint32_t probe_partitions(Duration timeout);

@@ -35,17 +35,41 @@ GatewayWorker::GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues
       forwarder_(plan, *interfaces_, std::bind_front(&GatewayWorker::submit_record, this),
                  counters_,
                  {.max_total_byte_count = FragmentLimits().max_total_byte_count / queues.size()}),
+      functions_(access.layout.functions),
       handoffs_(queues.size()) {
+  forwarder_.set_plan(plan, options.initial_plan_expiry);
   open_session(access);
 }
 
-void GatewayWorker::update_cluster(const ClusterAccess& access, const AddressPlan& plan) {
+void GatewayWorker::update_cluster(const ClusterAccess& access, const AddressPlan& plan,
+                                   MonotonicTime plan_expiry) {
   if (access.layout.cluster_id != session_->cluster_id) {
     open_session(access);
   } else {
-    session_->client.get_locator().add_seeds(access.store_addresses);
+    session_->client.get_locator().set_seeds(access.store_addresses);
   }
-  forwarder_.set_plan(plan);
+  forget_removed_functions(access.layout.functions);
+  forwarder_.advance_time(get_monotonic_time());
+  if (is_receiving_) forwarder_.set_plan(plan, plan_expiry);
+}
+
+// A later function may get the ID of a removed one.
+void GatewayWorker::forget_removed_functions(const std::vector<FunctionConfig>& functions) {
+  if (functions == functions_) return;
+  std::erase_if(counters_.chain_drop_counts, [&](const auto& entry) {
+    if (entry.first.first == kParserStage) return false;
+    const FunctionId id = to_function_id(entry.first.first);
+    const auto index = find_function_index(functions, id);
+    const auto old_index = find_function_index(functions_, id);
+    return !index || (old_index && (functions_[*old_index].name != functions[*index].name ||
+                                    functions_[*old_index].type != functions[*index].type));
+  });
+  functions_ = functions;
+}
+
+void GatewayWorker::stop_receiving() {
+  is_receiving_ = false;
+  forwarder_.set_plan(forwarder_.get_plan(), MonotonicTime::max());  // Counts the held packets.
 }
 
 void GatewayWorker::run_once(Duration max_wait) {

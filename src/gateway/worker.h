@@ -13,9 +13,10 @@
 namespace chainkeeper {
 
 struct WorkerOptions {
-  Duration flush_interval = 500us;       // As in FlushSchedule.
-  bool ignores_payload_waivers = false;  // As in EdgeOptions.
-  bool queues_overload = false;          // Instead of shedding it.
+  Duration flush_interval = 500us;                           // As in FlushSchedule.
+  bool ignores_payload_waivers = false;                      // As in EdgeOptions.
+  bool queues_overload = false;                              // Instead of shedding it.
+  MonotonicTime initial_plan_expiry = MonotonicTime::max();  // As in Forwarder::set_plan.
 };
 
 // The event loop of one thread of a gateway. It reads its own queues of the interfaces, hands each
@@ -30,14 +31,15 @@ class GatewayWorker {
   GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues, InterfaceSet& interfaces,
                 const ClusterAccess& access, const AddressPlan& plan, const WorkerOptions& options);
 
-  // Adopts a newer description of the cluster, or a different cluster.
-  void update_cluster(const ClusterAccess& access, const AddressPlan& plan);
+  // As in Gateway.
+  void update_cluster(const ClusterAccess& access, const AddressPlan& plan,
+                      MonotonicTime plan_expiry);
 
   // Waits at most `max_wait` for input, and forwards it.
   void run_once(Duration max_wait);
 
   // Ends the reading of the interfaces.
-  void stop_receiving() { is_receiving_ = false; }
+  void stop_receiving();
 
   // Sends a tick to each of this thread's partitions that has no record in flight. Returns how many
   // of those partitions have given an outcome since `start_time`.
@@ -83,6 +85,7 @@ class GatewayWorker {
   };
 
   void open_session(const ClusterAccess& access);
+  void forget_removed_functions(const std::vector<FunctionConfig>& functions);
   EdgeClient& get_edge() { return session_->client.get_edge(); }
   void choose_input_mode();
   void set_polling(bool is_polling);
@@ -100,6 +103,7 @@ class GatewayWorker {
   std::vector<int> descriptors_ = interfaces_->get_descriptors();
   Forwarder forwarder_;
   std::unique_ptr<Session> session_;
+  std::vector<FunctionConfig> functions_;
   std::vector<HandoffBatch> handoffs_;  // By thread.
   std::int64_t handoff_balance_ = 0;    // The records pushed, less those consumed.
   MonotonicTime now_ = get_monotonic_time();

@@ -50,6 +50,10 @@ void GroupLocator::add_seeds(const std::vector<SocketAddress>& seeds) {
   }
 }
 
+void GroupLocator::set_seeds(const std::vector<SocketAddress>& seeds) {
+  if (!seeds.empty()) seeds_ = seeds;
+}
+
 void GroupLocator::add_routes(const std::vector<GroupRoute>& routes) {
   for (const GroupRoute& route : routes) {
     groups_[route.group].hinted_members = route.members;

@@ -73,6 +73,8 @@ class GroupLocator {
 
   // Adds store nodes to ask.
   void add_seeds(const std::vector<SocketAddress>& seeds);
+  // Replaces them, unless `seeds` is empty. Each dead one would delay the search for a leader.
+  void set_seeds(const std::vector<SocketAddress>& seeds);
   void add_routes(const std::vector<GroupRoute>& routes);
 
   // Returns the newest location that a leader has announced. Its `leader` is empty if none has.

@@ -225,6 +225,8 @@ enum class DatagramType : std::uint8_t {
   kStreamReport,
   kClockQuery,
   kClockReply,
+  kQueryDocumentRevision,
+  kDocumentRevision,
 
   kIngress = 128,
   kEgress,

@@ -33,20 +33,26 @@ AccountingServer::AccountingServer(EdgeClient& edge, AddressPlan plan, RadiusOpt
 }
 
 void AccountingServer::handle_request(const SocketAddress& client, ByteView datagram,
-                                      Time arrival_time) {
+                                      Time arrival_time, MonotonicTime now) {
   try {
     auto request = parse_accounting_request(datagram, options_, arrival_time);
-    request ? submit_request(client, std::move(*request))
+    request ? submit_request(client, std::move(*request), now)
             : finish_request({.client = client, .result = AccountingResult::kBadSecret});
   } catch (const DecodeError& error) {
     finish_request({.client = client, .result = AccountingResult::kMalformed}, error.what());
   }
 }
 
-void AccountingServer::submit_request(const SocketAddress& client, AccountingRequest request) {
-  std::erase_if(request.reports, [&](const SessionReport& report) {
-    return !plan_.is_subscriber(report.subscriber);
-  });
+void AccountingServer::submit_request(const SocketAddress& client, AccountingRequest request,
+                                      MonotonicTime now) {
+  const std::size_t foreign_count = std::erase_if(
+      request.reports,
+      [&](const SessionReport& report) { return !plan_.is_subscriber(report.subscriber); });
+  if (foreign_count > 0 && now >= plan_expiry_) {
+    return finish_request(
+        {.client = client, .result = AccountingResult::kFailed},
+        "its address is outside subscriber_prefixes, which the store nodes have not confirmed");
+  }
   if (std::ranges::any_of(request.reports, [&](const SessionReport& report) {
         const std::uint32_t partition = plan_.get_partition(report.subscriber);
         return pending_requests_[partition].size() >= kMaxPendingRecordCount ||

@@ -43,10 +43,16 @@ class AccountingServer {
   AccountingServer(const AccountingServer&) = delete;
   AccountingServer& operator=(const AccountingServer&) = delete;
 
-  void set_address_plan(AddressPlan plan) { plan_ = std::move(plan); }
+  // From `expiry` on, a reload may have replaced `plan`. A request with an address outside it then
+  // gets no response.
+  void set_address_plan(AddressPlan plan, MonotonicTime expiry) {
+    plan_ = std::move(plan);
+    plan_expiry_ = expiry;
+  }
 
   // The caller flushes the edge after a group of calls. `arrival_time` is the wall clock.
-  void handle_request(const SocketAddress& client, ByteView datagram, Time arrival_time);
+  void handle_request(const SocketAddress& client, ByteView datagram, Time arrival_time,
+                      MonotonicTime now);
 
   // By AccountingResult.
   const AccountingCounters& get_counters() const { return counters_; }
@@ -59,12 +65,13 @@ class AccountingServer {
     AccountingResult result = AccountingResult::kNoSubscriber;
   };
 
-  void submit_request(const SocketAddress& client, AccountingRequest request);
+  void submit_request(const SocketAddress& client, AccountingRequest request, MonotonicTime now);
   void handle_outcome(std::uint32_t partition, const Outcome& outcome);
   void finish_request(const PendingRequest& request, std::string_view cause = "");
 
   EdgeClient& edge_;
   AddressPlan plan_;
+  MonotonicTime plan_expiry_ = MonotonicTime::min();
   RadiusOptions options_;
   ResponseSender send_response_;
   // By partition: the request of each record without an outcome, in order.

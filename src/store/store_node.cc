@@ -78,6 +78,7 @@ void StoreNode::handle_datagram(const SocketAddress& from, ByteView datagram, Mo
       },
       [&](const ClockQuery& query) { store_.clocks.handle_query(from, query, now); },
       [&](const ClockReply& reply) { store_.clocks.handle_reply(reply); },
+      [&](const QueryDocumentRevision& query) { answer_revision_query(from, query); },
       [&](const LocateGroup& query) { answer_location_query(from, query); });
 }
 
@@ -323,6 +324,21 @@ void StoreNode::answer_location_query(const SocketAddress& from, const LocateGro
         from, GroupLocation{
                   .cluster_id = query.cluster_id, .group = query.group, .members = route->second});
   }
+}
+
+void StoreNode::answer_revision_query(const SocketAddress& from,
+                                      const QueryDocumentRevision& query) {
+  if (!is_own_cluster(query.cluster_id)) return;
+  const GroupId group = GroupId::for_partition(0);
+  DocumentRevision reply{query, document_.revision, store_.transport.get_id()};
+  if (Replica* replica = replicas_.wake_replica(group);
+      replica != nullptr && !replica->get_raft().is_empty()) {
+    reply.has_replica = true;
+    reply.voters = replica->get_location().members;
+  } else if (const auto route = routes_.find(group); route != routes_.end()) {
+    reply.voters = route->second;
+  }
+  store_.transport.send_datagram(from, reply);
 }
 
 Replica* StoreNode::find_replica(const GroupId& group, Generation generation) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "protocol/document_revision.h"
 #include "protocol/pause_filter.h"
 #include "store/replica_scheduler.h"
 
@@ -35,6 +36,7 @@ class StoreNode final : public Node {
   void handle_control_message(const NodeId& from, ByteView message);
   void join_cluster(const JoinCluster& command);
   void store_bundle(StoredBundle bundle);
+  void answer_revision_query(const SocketAddress& from, const QueryDocumentRevision& query);
   void answer_location_query(const SocketAddress& from, const LocateGroup& query);
 
   bool is_own_cluster(std::uint64_t cluster_id) const {

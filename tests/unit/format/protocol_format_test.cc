@@ -12,6 +12,7 @@
 #include "net/socket_transport.h"
 #include "protocol/control_messages.h"
 #include "protocol/data_messages.h"
+#include "protocol/document_revision.h"
 #include "protocol/edge_frames.h"
 #include "protocol/event_messages.h"
 #include "protocol/group_locator.h"
@@ -55,8 +56,8 @@ using AllMessages = MessageList<
     EgressHeader, ReadEvents, EventChunk, LocateGroup, GroupLocation, StreamLocateGroup,
     StreamGroupLocation, ClientWaiting, RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong,
     StreamQuery, StreamReport, TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces,
-    RequestSnapshot, SnapshotOffer, ClockQuery, ClockReply, StateDigest, DivergenceVerdict,
-    RaftEnvelope, RaftSnapshotOffer>;
+    RequestSnapshot, SnapshotOffer, ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision,
+    StateDigest, DivergenceVerdict, RaftEnvelope, RaftSnapshotOffer>;
 
 TEST(ProtocolFormatTest, MatchesItsVersion) {
   FormatDescription format;

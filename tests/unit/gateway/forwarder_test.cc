@@ -185,5 +185,36 @@ TEST_F(ForwarderTest, N9RefragmentsAndOrdersFragmentsThatExceedTheMtu) {
   EXPECT_EQ(data, PacketBytes(whole.begin() + 24, whole.end()));
 }
 
+TEST_F(ForwarderTest, HoldsWhatAnExpiredPlanRefusesUntilAPlanIsCurrent) {
+  const MonotonicTime now{100s};
+  const PacketSpec reply{kServer, make_endpoint("198.19.0.5", 2000)};
+  forwarder_.advance_time(now);
+  forwarder_.set_plan(plan_, /*expiry=*/now);
+  receive(Side::kOutside, reply);
+  receive(Side::kOutside, {kServer, kServer});
+  receive(Side::kOutside, {kServer, kPublic});
+  forwarder_.set_plan(plan_, /*expiry=*/now);
+  EXPECT_EQ(submitted_.size(), 1);
+  EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kUnknownDestination), 0);
+
+  AddressPlan next_plan = plan_;
+  next_plan.public_prefixes.push_back(*parse_prefix("198.19.0.0/24"));
+  forwarder_.set_plan(next_plan, now + 1s);
+  ASSERT_EQ(submitted_.size(), 2);
+  EXPECT_THAT(submitted_[1], FieldsAre(5, kInboundPacket, build_packet(reply)));
+  EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kUnknownDestination), 1);
+  EXPECT_EQ(counters_.received.outside.packet_count, 3);
+}
+
+TEST_F(ForwarderTest, BoundsThePacketsThatAwaitACurrentPlan) {
+  forwarder_.set_plan(plan_, MonotonicTime::min());
+  for (int index = 0; index < 12'000; ++index) {
+    receive(Side::kOutside, {kServer, kServer, kUdp, large_payload_});
+  }
+  EXPECT_GT(counters_.get_drop_count(GatewayDrop::kUnknownDestination), 0);
+  forwarder_.set_plan(plan_, MonotonicTime::max());
+  EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kUnknownDestination), 12'000);
+}
+
 }  // namespace
 }  // namespace chainkeeper

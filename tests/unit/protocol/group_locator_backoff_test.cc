@@ -84,5 +84,15 @@ TEST_F(GroupLocatorBackoffTest, AsksOtherStoreNodesOnlyWhenTheMembersNameNoLeade
   EXPECT_GT(std::ranges::count(run(1s, std::nullopt), seed), 0);
 }
 
+TEST_F(GroupLocatorBackoffTest, AsksNoStoreNodeThatALaterListOmits) {
+  const SocketAddress dead_seed{1, 9};
+  const SocketAddress live_seed{1, 10};
+  locator.set_seeds({dead_seed});
+  locator.set_seeds({live_seed});
+  const auto addresses = run(3s, std::nullopt);
+  EXPECT_EQ(std::ranges::count(addresses, dead_seed), 0);
+  EXPECT_GT(std::ranges::count(addresses, live_seed), 0);
+}
+
 }  // namespace
 }  // namespace chainkeeper
