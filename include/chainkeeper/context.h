@@ -59,11 +59,15 @@ class Context {
   // The remaining methods apply to the current packet. A packet is forwarded unless it is dropped.
 
   // Returns an upper bound, less than twice too high, of how long earlier packets of the partition
-  // had been inside the cluster when this one was stamped. It is zero below 250 ms, and in capture
-  // time. A timeout that awaits the reply to a packet should add it.
+  // had been in the cluster or its edge when this one was stamped. It is zero below 15 ms, and in
+  // capture time. A timeout that awaits the reply to a packet should add it.
   Duration get_queueing_delay() const {
     return has_live_clock_ ? detail::decode_stamp_delay(time_) : Duration::zero();
   }
+
+  // Returns whether an edge has lost packets of the partition in about the last second, as by
+  // shedding. A missing reply is then no evidence against its sender or its receiver.
+  bool has_recent_edge_loss() const { return has_live_clock_ && detail::decode_stamp_loss(time_); }
 
   // Requests complete_packet for a packet that calls no operation.
   virtual void defer() = 0;

@@ -48,6 +48,20 @@ class TokenBucket {
     if (!try_take(byte_count, now) && get_level(now) > 0) set_level(0, now);
   }
 
+  // Adds tokens, up to the burst.
+  void add_tokens(std::uint64_t byte_count, Time now) {
+    set_level(std::min(get_level(now) + byte_count * kUnitsPerByte, get_capacity()), now);
+  }
+
+  // Returns the tokens that a full bucket has had no room for since it last changed.
+  std::uint64_t discard_overflow(Time now) {
+    const Units balance = get_balance(now);
+    if (balance <= get_capacity()) return 0;
+    set_level(get_capacity(), now);
+    return static_cast<std::uint64_t>(
+        std::min<Units>((balance - get_capacity()) / kUnitsPerByte, UINT64_MAX));
+  }
+
   // Refills under the previous limit until `now`, then caps the tokens at the new burst.
   void set_limit(const RateLimit& limit, Time now) {
     if (limit == limit_) return;
@@ -81,9 +95,11 @@ class TokenBucket {
   // Below 2^126, because a time is below 2^62.
   Units get_credit(Time now) const { return get_nanoseconds(now) * limit_.bits_per_second; }
 
-  Units get_level(Time now) const {
+  Units get_level(Time now) const { return std::min(get_balance(now), get_capacity()); }
+
+  Units get_balance(Time now) const {
     const Units balance = get_credit(now) - ((Units{debit_high_} << 64U) | debit_low_);
-    return static_cast<__int128_t>(balance) < 0 ? 0 : std::min(balance, get_capacity());
+    return static_cast<__int128_t>(balance) < 0 ? 0 : balance;
   }
 
   void set_level(Units level, Time now) {

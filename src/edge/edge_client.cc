@@ -21,6 +21,8 @@ constexpr Duration kProbeInterval = 8ms;
 constexpr std::size_t kMaxWaiverEntryCount = 2'000'000;
 // `flush` reads no clock, so it assumes this delay since the last poll.
 constexpr Duration kMaxWaiverClockLag = 100ms;
+// Long enough for the report of a loss to outlast a failover, and to reach a stamped packet.
+constexpr Duration kLossReportDuration = 1s;
 
 }  // namespace
 
@@ -74,11 +76,23 @@ bool EdgeClient::submit_record(std::uint32_t partition, const Record& record) {
   CHECK_INVARIANT(options_.sends_commands || !is_command(record.kind),
                   "a record of kind {} needs EdgeOptions::sends_commands",
                   static_cast<int>(record.kind));
-  if (!has_capacity(partition)) return false;
+  if (!has_capacity(partition)) {
+    if (is_packet(record.kind)) record_loss(partition);
+    return false;
+  }
   // std::ranges::copy of libstdc++ 12 does not call memmove for spans.
   std::copy_n(record.body.data(), record.body.size(),
               append_record(partition, record.kind, record.time, record.body.size()).data());
   return true;
+}
+
+void EdgeClient::record_loss() {
+  for (const Stream& stream : streams_) record_loss(stream.partition);
+}
+
+void EdgeClient::record_input_delay(Duration duration, MonotonicTime now) {
+  input_delay_ = std::max(duration, now < input_delay_end_ ? input_delay_ : 0s);
+  input_delay_end_ = std::max(input_delay_end_, now + duration);
 }
 
 void EdgeClient::flush() {
@@ -115,6 +129,7 @@ void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, M
   record_stamped_frames(stream, header.stamped);
   report_lost_records(stream, header.base);
   stream.is_window_full = header.is_window_full;
+  stream.is_catching_up = header.is_catching_up;
   stream.link.handle_datagram(stream_header, reader.get_remaining(), datagram.size(),
                               [&](ByteView frame) {
                                 receive_outcomes(stream, frame);
@@ -162,7 +177,7 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
       const MonotonicTime oldest_time =
           stream.frames.empty() ? now : stream.frames.front().time.value_or(now);
       shedder_->get_controller(stream.partition)
-          .poll(now - oldest_time, !has_capacity(stream.partition), now);
+          .poll(now - oldest_time, !has_capacity(stream.partition), stream.is_catching_up, now);
     }
     if (stream.link.is_report_due() ||
         (stream.feedback_deadline && now >= *stream.feedback_deadline)) {
@@ -239,11 +254,19 @@ StreamOutput& EdgeClient::prepare_output(Stream& stream) {
       output_.header,
       IngressHeader{cluster_id_, incarnation, stream.partition, stream.generation, stream.term,
                     static_cast<std::uint16_t>(stream.link.get_max_payload_bytes()), stream.stamped,
-                    stream.received, options_.sends_commands});
+                    stream.received, options_.sends_commands, get_wait_milliseconds(stream),
+                    now_ < stream.loss_time + kLossReportDuration});
   set_datagram_header(output_.continuation_header,
                       IngressContinuation{incarnation, stream.partition});
   stream.feedback_deadline.reset();
   return output_;
+}
+
+std::uint16_t EdgeClient::get_wait_milliseconds(const Stream& stream) const {
+  if (stream.stamped_frame_count == stream.frames.size()) return 0;
+  const Duration wait = now_ - stream.frames[stream.stamped_frame_count].time.value_or(now_) +
+                        (now_ < input_delay_end_ ? input_delay_ : 0s);
+  return std::clamp<std::int64_t>(wait / 1ms, 0, UINT16_MAX);
 }
 
 // Returns false if a newer leader is known.
@@ -361,6 +384,7 @@ std::optional<Time> EdgeClient::get_live_time(Duration offset) const {
 void EdgeClient::report_lost_records(Stream& stream, EdgeSequence end) {
   while (stream.received < end) {
     ++counters_.lost_record_count;
+    record_loss(stream.partition);
     retire_record(stream, [&](const Record& /*record*/, MutableByteView /*body*/) {
       handle_outcome_(stream.partition, Outcome{.verdict = Verdict::kLost});
     });

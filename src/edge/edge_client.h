@@ -64,9 +64,22 @@ class EdgeClient {
   // Returns false if the partition is overloaded, and the caller must drop the packet of `record`
   // instead of queueing it.
   bool admit_record(std::uint32_t partition, const Record& record) {
-    return !is_congested(partition) || !is_packet(record.kind) ||
-           shedder_->admit_packet(partition, record, now_);
+    if (!is_congested(partition) || !is_packet(record.kind) ||
+        shedder_->admit_packet(partition, record, now_)) {
+      return true;
+    }
+    record_loss(partition);
+    return false;
   }
+
+  // Tells the functions that packets of one or of any partition were lost for the cluster's own
+  // reasons. The client does so itself for those that it refuses, or reports as lost.
+  void record_loss(std::uint32_t partition) { streams_[partition].loss_time = now_; }
+  void record_loss();
+
+  // Tells the functions that the next records may have waited for `duration` before their caller
+  // could read them.
+  void record_input_delay(Duration duration, MonotonicTime now);
 
   // Queues a record and returns its body, which the caller fills at once. Requires has_capacity and
   // at most kMaxPacketBytes. `time` matters only with ClockMode::kCapture.
@@ -129,6 +142,8 @@ class EdgeClient {
     EdgeSequence sent = 0;  // To the current leader.
     DatagramStream link;
     bool is_window_full = false;  // The leader's.
+    bool is_catching_up = false;  // As in EgressHeader.
+    MonotonicTime loss_time = MonotonicTime::min();
 
     EdgeSequence received = 0;
     std::size_t received_offset = kIngressFrameHeaderBytes;  // In the first frame.
@@ -146,6 +161,7 @@ class EdgeClient {
   void send_frames(Stream& stream);
   void send_frame(Stream& stream, Frame& frame);
   StreamOutput& prepare_output(Stream& stream);
+  std::uint16_t get_wait_milliseconds(const Stream& stream) const;
   bool adopt_leader(Stream& stream, Generation generation, std::uint64_t term,
                     const SocketAddress& leader);
   static void record_stamped_frames(Stream& stream, EdgeSequence stamped);
@@ -168,6 +184,8 @@ class EdgeClient {
   ByteWriter generated_packets_;
   EdgeCounters counters_;
   DelaySummary delays_;
+  Duration input_delay_{};
+  MonotonicTime input_delay_end_;
   MonotonicTime now_;
 };
 

@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::uint32_t kMeanSampleInterval = 64;
 constexpr std::uint32_t kMaxExpectedReplyCount = 15;
+// A flow is sparse if it had no packet in this interval or in the previous one.
+constexpr Duration kFlowTickDuration = 50ms;
 
 // Load up to this multiple of a subscriber's baseline has not caused the overload, and has this
 // weight. So those who raised their load are shed first, and then the heaviest.
@@ -21,25 +23,20 @@ std::uint32_t get_endpoint_tag(std::uint64_t hash) { return hash >> 36U; }
 void enter_episode(SubscriberLoad& load, const OverloadController& controller) {
   if (std::exchange(load.episode, controller.get_episode()) != controller.get_episode()) {
     load.recent_cost = 0;
+    load.sparse_costs = {};
   }
 }
 
-float get_baseline_load(const SubscriberLoad& load) {
-  return load.baseline_cost / (SubscriberLoad::kBaselinePeriod / 1s);
+float get_baseline_load(const SubscriberLoad& load, const OverloadController& controller) {
+  return load.baseline_cost / controller.get_baseline_seconds();
 }
 
 void charge_in_episode(SubscriberLoad& load, const OverloadController& controller, float cost) {
   load.recent_cost += cost;
   // While packets are shed, traffic sustains a baseline but does not raise it.
   const float sustaining_share =
-      get_baseline_load(load) * controller.get_recent_seconds() / load.recent_cost;
+      get_baseline_load(load, controller) * controller.get_recent_seconds() / load.recent_cost;
   load.baseline_cost += controller.is_shedding() ? cost * std::min(sustaining_share, 1.0F) : cost;
-}
-
-float compute_weighted_load(const SubscriberLoad& load, const OverloadController& controller) {
-  const float recent_load = load.recent_cost / controller.get_recent_seconds();
-  return recent_load -
-         (1 - kBaselineWeight) * std::min(recent_load, kBaselineFactor * get_baseline_load(load));
 }
 
 }  // namespace
@@ -53,20 +50,44 @@ bool LoadShedder::admit_packet(std::uint32_t partition, const Record& record, Mo
   }
   Endpoint* endpoint = find_destination(packet);
   SubscriberLoad* load = loads_.find(identify_subscriber(packet, endpoint), now);
-  float weighted_load = 0;
+  const bool is_sparse = visit_sparse_flow(packet, now);
+  float recent_load = 0;
+  float usual_load = 0;
   if (load != nullptr) {
     enter_episode(*load, controller);
-    weighted_load = compute_weighted_load(*load, controller);
     cost += static_cast<float>(load->mean_reported_cost);
+    float recent_cost = load->recent_cost;
+    // Connection attempts and their replies do not pay for their subscriber's downloads, whichever
+    // edge has carried the attempt.
+    if (is_sparse) {
+      float& sparse_cost = load->sparse_costs[static_cast<std::size_t>(packet.direction)];
+      recent_cost = std::min(recent_cost, sparse_cost);
+      sparse_cost += cost;
+    }
+    recent_load = recent_cost / controller.get_recent_seconds();
+    usual_load = std::min(recent_load, kBaselineFactor * get_baseline_load(*load, controller));
   }
-  bool is_admitted = controller.admit_packet(cost, weighted_load, generate_random());
-  if (endpoint != nullptr && endpoint->expected_reply_count > 0) {
+  bool is_admitted = controller.admit_packet(cost, recent_load - (1 - kBaselineWeight) * usual_load,
+                                             generate_random());
+  // A surge is shed only from those who cause it.
+  is_admitted |= !controller.has_measured_capacity() && recent_load == usual_load;
+  if (is_sparse && endpoint != nullptr && endpoint->expected_reply_count > 0) {
     --endpoint->expected_reply_count;
     is_admitted = true;
   }
   // An admitted packet is charged with its outcome, which has its actual cost.
   if (!is_admitted && load != nullptr) charge_in_episode(*load, controller, cost);
   return is_admitted;
+}
+
+// Records the packet, and returns whether its flow was sparse in its direction.
+bool LoadShedder::visit_sparse_flow(const Packet& packet, MonotonicTime now) {
+  const std::uint64_t hash =
+      hash_value(packet.flow, seed_ + static_cast<std::uint64_t>(packet.direction));
+  const FlowVisit visit{static_cast<std::uint16_t>(hash >> 48U),
+                        static_cast<std::uint16_t>(now.time_since_epoch() / kFlowTickDuration)};
+  const FlowVisit last = std::exchange(flow_visits_[hash % kFlowVisitCount], visit);
+  return last.tag != visit.tag || static_cast<std::uint16_t>(visit.tick - last.tick) > 1;
 }
 
 // Returns whether `record` is a valid packet.

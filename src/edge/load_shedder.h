@@ -42,18 +42,25 @@ class LoadShedder {
   // has given them to.
   struct Endpoint {
     std::uint32_t tag : 28 = 0;
-    // This many inbound packets are never shed. Otherwise the subscriber's connection attempts
-    // would go unanswered, and it would look like a scanner.
+    // This many inbound packets of sparse flows are never shed, so that admitted attempts succeed.
     std::uint32_t expected_reply_count : 4 = 0;
     SubscriberHash subscriber = 0;
   };
 
+  // The last packet of one direction of a flow, while its partition was congested.
+  struct FlowVisit {
+    std::uint16_t tag = 0;
+    std::uint16_t tick = 0;
+  };
+
   static constexpr std::size_t kEndpointCount = 1U << 18U;
+  static constexpr std::size_t kFlowVisitCount = 1U << 18U;
 
   static Duration estimate_base_cost(const Record& record) {
     return 1us + std::chrono::nanoseconds(record.body.size());
   }
 
+  bool visit_sparse_flow(const Packet& packet, MonotonicTime now);
   bool begin_sample(const Record& record);
   void charge_sample(const OverloadController& controller, const Outcome& outcome, Duration cost,
                      MonotonicTime now);
@@ -69,7 +76,8 @@ class LoadShedder {
   Packet sample_;                                // As the edge received it.
   std::vector<OverloadController> controllers_;  // By partition.
   SubscriberLoads loads_;
-  std::vector<Endpoint> endpoints_ = std::vector<Endpoint>(kEndpointCount);  // Direct-mapped.
+  std::vector<Endpoint> endpoints_ = std::vector<Endpoint>(kEndpointCount);       // Direct-mapped.
+  std::vector<FlowVisit> flow_visits_ = std::vector<FlowVisit>(kFlowVisitCount);  // Likewise.
 };
 
 }  // namespace chainkeeper

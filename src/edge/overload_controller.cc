@@ -28,6 +28,11 @@ constexpr Duration kFallingDelayPeriod = 500ms;
 constexpr int kSurgeGrowthCount = 3;
 constexpr double kSurgeLoadFactor = 1.25;
 constexpr double kSignificantCost = 2500;
+// Real traffic exceeds its mean by this much of that mean's time.
+constexpr Duration kBurstDuration = 20ms;
+// A partition with less load has shown no capacity, so any traffic is a surge. It is shed only from
+// a delay that scheduling and repairs do not reach.
+constexpr double kMinProvenLoad = 100'000;
 
 constexpr double kGapLoadFactor = 0.85;
 constexpr double kDeficitMargin = 1.5;
@@ -70,13 +75,18 @@ bool OverloadController::admit_packet(float cost, float subscriber_load,
   return random_bits < limit >> std::min<std::size_t>(2 * (bin - episode.first_shed_bin), 63);
 }
 
-void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, MonotonicTime now) {
+void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, bool is_catching_up,
+                                  MonotonicTime now) {
   const double seconds = to_seconds(now - std::exchange(step_time_, now));
   double load =
       to_microseconds(total_cost_ - std::exchange(step_total_cost_, total_cost_)) / seconds;
   update_average(processed_load_, load, seconds, kProcessedLoadPeriod);
   const double new_cost =
       settle_deficit(episode_ ? episode_->offered_cost : load * seconds, seconds);
+  if (total_cost_ > 0s) {
+    baseline_seconds_ += seconds * get_decay_factor(seconds, SubscriberLoad::kBaselinePeriod) *
+                         (1 - baseline_seconds_ / to_seconds(SubscriberLoad::kBaselinePeriod));
+  }
   const Duration target_delay = get_target_delay();
   if (episode_) {
     Episode& episode = *episode_;
@@ -89,21 +99,33 @@ void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, M
     episode.histogram_seconds = (episode.histogram_seconds + seconds) * factor;
     episode.recent_seconds = (episode.recent_seconds + seconds) *
                              get_decay_factor(seconds, SubscriberLoad::kRecentPeriod);
+    episode.excess_cost =
+        std::max(episode.excess_cost + new_cost - kSurgeLoadFactor * peak_load_ * seconds, 0.0);
+    if (episode.is_shedding) {
+      episode.excess_cost = std::min(episode.excess_cost, get_significant_excess());
+    } else if (is_catching_up) {
+      episode.excess_cost = 0;
+      if (episode.backlog && !episode.backlog->has_filled_queue) episode.backlog.reset();
+    }
     if (const std::optional<double> capacity = measure_capacity(episode, is_queue_full, now)) {
       start_shedding(episode, kMinCapacityShare * *capacity, now);
-    } else if (!episode.is_shedding && detect_surge(episode, new_cost, seconds)) {
+      episode.has_measured_capacity = true;
+    } else if (!episode.is_shedding && detect_surge(episode)) {
+      episode.has_measured_capacity = false;
       start_shedding(episode, std::max(kMinBaselineFactor * baseline_load_, processed_load_ / 2),
                      now);
     }
     episode.offered_cost = 0;
     if (episode.is_shedding) {
       select_shed_bins(episode, compute_allowed_load(episode, queueing_delay, now));
+      if (!episode.has_measured_capacity && episode.excess_cost == 0)
+        episode.first_shed_bin = kBinCount;
       if (episode.first_shed_bin < kBinCount) episode.shed_time = now;
       episode.is_shedding = now - episode.shed_time < kSheddingHoldTime;
     }
     if (!episode.is_shedding && queueing_delay < target_delay * 3 / 4) episode_.reset();
   } else if (queueing_delay > target_delay) {
-    episode_ = Episode();
+    episode_ = Episode{.start_load = peak_load_};
     ++episode_count_;
   }
   if (!is_shedding()) {
@@ -128,9 +150,11 @@ double OverloadController::settle_deficit(double cost, double seconds) {
   return cost - settled_cost;
 }
 
-bool OverloadController::detect_surge(Episode& episode, double new_cost, double seconds) const {
-  episode.excess_cost =
-      std::max(episode.excess_cost + new_cost - kSurgeLoadFactor * peak_load_ * seconds, 0.0);
+double OverloadController::get_significant_excess() const {
+  return std::max(kSignificantCost, peak_load_ * to_seconds(kBurstDuration));
+}
+
+bool OverloadController::detect_surge(Episode& episode) const {
   if (!frame_delay_) return false;
   if (*frame_delay_ > episode.max_frame_delay) {
     episode.max_frame_delay = *frame_delay_;
@@ -138,8 +162,11 @@ bool OverloadController::detect_surge(Episode& episode, double new_cost, double 
   } else if (*frame_delay_ < episode.max_frame_delay - kMinTargetDelay) {
     episode.growth_count = 0;
   }
-  return episode.growth_count == kSurgeGrowthCount &&
-         std::min(episode.excess_cost, episode.queued_cost) >= kSignificantCost;
+  if (episode.start_load < kMinProvenLoad && *frame_delay_ < kMaxTargetDelay) return false;
+  // Otherwise most of the backlog comes from a slow cluster, and not from the load.
+  const bool explains_backlog = episode.excess_cost >= episode.queued_cost / 2;
+  return episode.growth_count == kSurgeGrowthCount && explains_backlog &&
+         episode.excess_cost >= get_significant_excess() && episode.queued_cost >= kSignificantCost;
 }
 
 // Returns the load that the partition processed while its backlog grew for too long.
@@ -162,7 +189,8 @@ std::optional<double> OverloadController::measure_capacity(Episode& episode, boo
   const bool has_grown =
       backlog->has_filled_queue || (*frame_delay_ > backlog->delay + kBacklogDelay / 2 &&
                                     episode.queued_cost >= kSignificantCost);
-  if (!has_grown || duration < (episode.is_shedding ? kStallDuration : kBacklogDuration)) {
+  const bool loses_packets = episode.is_shedding || backlog->has_filled_queue;
+  if (!has_grown || duration < (loses_packets ? kStallDuration : kBacklogDuration)) {
     return std::nullopt;
   }
   return to_microseconds(total_cost_ - backlog->total_cost) / to_seconds(duration);

@@ -13,17 +13,24 @@ namespace chainkeeper {
 //
 // A failover also delays packets, but its backlog shrinks once outcomes arrive again. A slow node
 // loses its work within seconds. So shedding starts only if the delay grows while outcomes arrive
-// and the offered load has risen, or if the backlog has grown for seconds.
+// and a rise of the offered load explains the backlog, or if the backlog has grown for seconds.
+// While the leader reports the backlog of a fault, only a full queue starts it.
 class OverloadController {
  public:
   // While it is, the caller passes every offered packet to admit_packet.
   bool is_congested() const { return episode_.has_value(); }
   bool is_shedding() const { return episode_ && episode_->is_shedding; }
 
+  // Whether a lasting backlog has started the shedding, and not a surge.
+  bool has_measured_capacity() const { return episode_ && episode_->has_measured_capacity; }
+
   // Identifies the current interval of congestion.
   std::uint16_t get_episode() const { return episode_count_; }
   // Returns the episode's duration, decayed like SubscriberLoad::recent_cost.
   float get_recent_seconds() const { return episode_->recent_seconds; }
+
+  // Returns for how long there has been traffic, decayed like SubscriberLoad::baseline_cost.
+  float get_baseline_seconds() const { return baseline_seconds_; }
 
   // Returns false if the packet must be shed. Those with the highest `subscriber_load` go first.
   bool admit_packet(float cost, float subscriber_load, std::uint32_t random_bits);
@@ -32,9 +39,11 @@ class OverloadController {
   // `delay` lasted from the flush of a frame to its last outcome.
   void record_frame_delay(Duration delay) { frame_delay_ = delay; }
 
-  // `queueing_delay` is the age of the oldest record without an outcome.
-  void poll(Duration queueing_delay, bool is_queue_full, MonotonicTime now) {
-    if (now - step_time_ >= kStepInterval) run_step(queueing_delay, is_queue_full, now);
+  // `queueing_delay` is the age of the oldest record without an outcome. `is_catching_up` is as in
+  // EgressHeader.
+  void poll(Duration queueing_delay, bool is_queue_full, bool is_catching_up, MonotonicTime now) {
+    if (now - step_time_ >= kStepInterval)
+      run_step(queueing_delay, is_queue_full, is_catching_up, now);
   }
 
  private:
@@ -52,6 +61,7 @@ class OverloadController {
   };
 
   struct Episode {
+    double start_load = 0;  // The peak load before it.
     float recent_seconds = 0.003F;
     double offered_cost = 0;                   // Since the last step.
     std::array<float, kBinCount> histogram{};  // The offered costs, decayed.
@@ -64,6 +74,7 @@ class OverloadController {
     std::optional<Backlog> backlog;
 
     bool is_shedding = false;
+    bool has_measured_capacity = false;  // Otherwise shedding lasts only as long as the surge.
     MonotonicTime shed_time;
     double min_load = 0;  // This much is admitted whatever the delay.
     MonotonicTime min_load_time;
@@ -71,9 +82,11 @@ class OverloadController {
     double admitted_share = 1;  // Of that bin.
   };
 
-  void run_step(Duration queueing_delay, bool is_queue_full, MonotonicTime now);
+  void run_step(Duration queueing_delay, bool is_queue_full, bool is_catching_up,
+                MonotonicTime now);
   double settle_deficit(double cost, double seconds);
-  bool detect_surge(Episode& episode, double new_cost, double seconds) const;
+  bool detect_surge(Episode& episode) const;
+  double get_significant_excess() const;
   std::optional<double> measure_capacity(Episode& episode, bool is_queue_full,
                                          MonotonicTime now) const;
   static void start_shedding(Episode& episode, double min_load, MonotonicTime now);
@@ -90,6 +103,7 @@ class OverloadController {
   // Both describe the time before any shedding.
   double baseline_load_ = 0;
   double baseline_delay_seconds_ = to_seconds(kMaxBaselineDelay);
+  float baseline_seconds_ = 0.003F;
   double peak_load_ = 0;     // The recent maximum of `baseline_load_`.
   double deficit_cost_ = 0;  // What the offered cost has recently lacked of the baseline.
   std::uint16_t episode_count_ = 0;

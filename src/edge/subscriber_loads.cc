@@ -18,7 +18,9 @@ void decay_costs(SubscriberLoad& load, MonotonicTime now) {
         static_cast<float>(-tick_count * to_seconds(kTickDuration) / to_seconds(period)));
   };
   load.baseline_cost *= get_factor(SubscriberLoad::kBaselinePeriod);
-  load.recent_cost *= get_factor(SubscriberLoad::kRecentPeriod);
+  const float recent_factor = get_factor(SubscriberLoad::kRecentPeriod);
+  load.recent_cost *= recent_factor;
+  for (float& cost : load.sparse_costs) cost *= recent_factor;
 }
 
 }  // namespace

@@ -21,6 +21,7 @@ struct SubscriberLoad {
   std::uint32_t update_tick = 0;
   float baseline_cost = 0;               // Of its traffic before any shedding.
   float recent_cost = 0;                 // Of the packets that were processed or shed in `episode`.
+  std::array<float, 2> sparse_costs{};   // The part that sparse flows offered, by direction.
   std::uint16_t episode = 0;             // See OverloadController::get_episode.
   std::uint16_t mean_reported_cost = 0;  // Of the last few packets; see Context::report_cost.
 };
@@ -36,7 +37,7 @@ class SubscriberLoads {
   static constexpr std::size_t kSetCount = 1U << 16U;
 
   struct alignas(64) Set {
-    std::array<SubscriberLoad, 3> loads;
+    std::array<SubscriberLoad, 4> loads;
   };
 
   std::vector<Set> sets_ = std::vector<Set>(kSetCount);

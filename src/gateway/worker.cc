@@ -15,6 +15,7 @@ namespace {
 // The queues of all partitions together hold this much while their leaders are unavailable.
 constexpr std::size_t kTotalQueueBytes = std::size_t{256} << 20U;
 constexpr std::size_t kMinPartitionQueueBytes = std::size_t{1} << 20U;
+constexpr Duration kMinReportedInputDelay = 10ms;
 constexpr Duration kSendRetryInterval = 100us;
 constexpr std::size_t kHandoffPrefetchBytes = 1536;  // The records are in another CPU's cache.
 constexpr int kPollsPerFlushInterval = 4;
@@ -81,18 +82,36 @@ void GatewayWorker::run_once(Duration max_wait) {
   }
   max_wait = std::min(max_wait, session_->flushes.get_deadline() - get_monotonic_time());
   if (interfaces_->has_unsent_packets()) max_wait = std::min(max_wait, kSendRetryInterval);
+  input_deadline_ = now_ + std::max(max_wait, Duration::zero());
   session_->transport.run_once(session_->client, max_wait);
   if (is_polling_) {
     for (const int descriptor : descriptors_) receive_packets(descriptor);
     if (handoffs_.size() > 1) receive_handoffs();
   }
-  now_ = get_monotonic_time();
-  forwarder_.advance_time(now_);
+  advance_time();
   flush_handoffs();
   session_->flushes.flush_due_partitions(now_, get_edge());
   session_->transport.flush();
   interfaces_->flush();
   choose_input_mode();
+  report_losses();
+}
+
+// While the thread is paused or descheduled, packets wait in the kernel.
+void GatewayWorker::advance_time() {
+  now_ = get_monotonic_time();
+  forwarder_.advance_time(now_);
+  if (now_ - input_deadline_ < kMinReportedInputDelay) return;
+  get_edge().record_input_delay(now_ - input_deadline_, now_);
+  input_deadline_ = now_;
+}
+
+// The partitions of these packets are unknown.
+void GatewayWorker::report_losses() {
+  const std::uint64_t count = handoff_loss_count_ +
+                              counters_.get_drop_count(GatewayDrop::kReceiveBufferFull) +
+                              counters_.get_drop_count(GatewayDrop::kSendFailed);
+  if (std::exchange(reported_loss_count_, count) != count) get_edge().record_loss();
 }
 
 void GatewayWorker::choose_input_mode() {
@@ -164,7 +183,7 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
 
 void GatewayWorker::receive_packets(int descriptor) {
   if (!is_receiving_) return;
-  forwarder_.advance_time(get_monotonic_time());
+  advance_time();
   interfaces_->receive_packets(descriptor, [this](Side side, ByteView packet) {
     ++load_packet_count_;
     const Direction direction = get_ingress_direction(side);
@@ -178,7 +197,7 @@ void GatewayWorker::receive_packets(int descriptor) {
 }
 
 void GatewayWorker::receive_handoffs() {
-  forwarder_.advance_time(get_monotonic_time());
+  advance_time();
   queues_[index_].consume_buffers([this](ByteView records) {
     for (ByteReader reader(records); !reader.is_at_end(); --handoff_balance_) {
       const Record record = read_record(reader);
@@ -225,6 +244,7 @@ void GatewayWorker::flush_handoffs() {
       handoff_balance_ += record_count;
     } else {
       counters_.add_drops(GatewayDrop::kQueueFull, record_count);
+      handoff_loss_count_ += record_count;
     }
   }
 }

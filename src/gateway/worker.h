@@ -88,6 +88,8 @@ class GatewayWorker {
   void forget_removed_functions(const std::vector<FunctionConfig>& functions);
   EdgeClient& get_edge() { return session_->client.get_edge(); }
   void choose_input_mode();
+  void report_losses();
+  void advance_time();
   void set_polling(bool is_polling);
   void receive_packets(int descriptor);
   void receive_handoffs();
@@ -108,6 +110,9 @@ class GatewayWorker {
   std::int64_t handoff_balance_ = 0;    // The records pushed, less those consumed.
   MonotonicTime now_ = get_monotonic_time();
   MonotonicTime next_poll_time_;
+  MonotonicTime input_deadline_ = now_;  // By which an undisturbed thread reads its input.
+  std::uint64_t handoff_loss_count_ = 0;
+  std::uint64_t reported_loss_count_ = 0;
   MonotonicTime load_period_start_ = now_;
   std::int64_t load_packet_count_ = 0;  // Received or handed over since load_period_start_.
   bool is_polling_ = false;

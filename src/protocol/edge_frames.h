@@ -30,6 +30,8 @@ struct IngressHeader {
   EdgeSequence received = 0;                  // It has the outcomes before this one.
   // The datagrams of both directions are authenticated whole. Only then may they hold commands.
   bool sends_commands = false;
+  std::uint16_t wait_milliseconds = 0;  // Of the oldest record that is not stamped.
+  bool has_recent_loss = false;         // As in Context::has_recent_edge_loss.
 };
 
 // Followed by a SegmentHeader.
@@ -66,6 +68,9 @@ struct EgressHeader {
   EdgeSequence stamped = 0;   // The records before this one are on a majority.
   EdgeSequence accepted = 0;  // The leader has taken those before this one for stamping.
   bool is_window_full = false;
+  // An edge's records have waited for a fault. Their backlog, and the replies to it, are no
+  // overload.
+  bool is_catching_up = false;
 };
 
 // Follows the FrameSize, and is followed by the merged actions of committed records of one run.
@@ -78,9 +83,9 @@ struct EgressFrameHeader {
 };
 
 // What precedes the segment in a datagram.
-inline constexpr std::size_t kIngressHeaderBytes = 80;
+inline constexpr std::size_t kIngressHeaderBytes = 83;
 inline constexpr std::size_t kIngressContinuationBytes = 24;
-inline constexpr std::size_t kEgressHeaderBytes = 78;
+inline constexpr std::size_t kEgressHeaderBytes = 79;
 static_assert(kIngressContinuationBytes <= kAuthenticatedContinuationBytes);
 static_assert(static_cast<std::uint8_t>(IngressContinuation::kType) == kContinuationDatagramType);
 

@@ -22,7 +22,8 @@ Duration get_refill_duration(const PolicePacket& operation) {
 AggregatePolicer::AggregatePolicer(SharedSetup& setup)
     : aggregate_buckets_(setup, "aggregate_buckets"),
       subscriber_buckets_(setup, "shared_subscriber_buckets",
-                          {.max_row_count = kMaxSubscriberBucketCount}) {
+                          {.max_row_count = kMaxSubscriberBucketCount}),
+      aggregate_credit_(setup, "aggregate_backlog_debts", kDefaultMaxSharedRowCount) {
   setup.add_operation<PolicePacket>(
       [this](const PolicePacket& operation, Time now) { return police_packet(operation, now); });
   setup.add_prefetcher<PolicePacket>([this](const PolicePacket& operation) {
@@ -33,14 +34,19 @@ AggregatePolicer::AggregatePolicer(SharedSetup& setup)
 Verdict AggregatePolicer::police_packet(const PolicePacket& operation, Time now) {
   const SubscriberKey key{operation.subscriber, operation.direction};
   auto row = subscriber_buckets_.find(key);
-  TokenBucket bucket = row && operation.replaces_bucket == 0 ? *row : operation.lower_bound;
+  TokenBucket bucket = operation.lower_bound;
+  if (row && operation.replaces_bucket == 0) {
+    bucket = *row;
+    if (const std::uint64_t count = operation.backlog.lent_token_count; count > 0)
+      bucket.add_tokens(count, operation.stamp_time);
+  }
   const bool is_lower_bound_exact =
       std::ranges::equal(get_bytes(bucket), get_bytes(operation.lower_bound));
   TokenBucket charged_bucket = bucket;
   Verdict verdict = Verdict::kPass;
   if (!charged_bucket.try_take(operation.byte_count, operation.stamp_time)) {
     verdict = Verdict::kOverSubscriberRate;
-  } else if (aggregate_buckets_.take_tokens(operation.get_aggregate_operation(), now) != true) {
+  } else if (!take_aggregate_tokens(operation, now)) {
     verdict = Verdict::kOverAggregateRate;
   } else {
     bucket = charged_bucket;
@@ -55,6 +61,14 @@ Verdict AggregatePolicer::police_packet(const PolicePacket& operation, Time now)
     row.set_deadline(deadline);
   }
   return verdict;
+}
+
+bool AggregatePolicer::take_aggregate_tokens(const PolicePacket& operation, Time now) {
+  const AggregateBuckets::Take take = operation.get_aggregate_operation();
+  if (const auto bucket = aggregate_buckets_.get_table().find(take.key)) {
+    aggregate_credit_.lend_tokens(take.key, *bucket, take.byte_count, operation.backlog.delay, now);
+  }
+  return aggregate_buckets_.take_tokens(take, now) == true;
 }
 
 }  // namespace chainkeeper::rate_limiter

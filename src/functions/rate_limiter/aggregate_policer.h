@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 
+#include "backlog_credit.h"
 #include "chainkeeper/common_operations.h"
 #include "keys.h"
 
@@ -12,6 +13,12 @@ namespace chainkeeper::rate_limiter {
 using AggregateBuckets = SharedTokenBuckets<PlanKey>;
 
 enum class Verdict : std::uint8_t { kPass, kOverSubscriberRate, kOverAggregateRate };
+
+struct Backlog {
+  Duration delay{};
+  std::uint64_t lent_token_count =
+      0;  // What BacklogCredit has just added to the subscriber's bucket.
+};
 
 // Takes a packet's tokens from both the subscriber's bucket and the aggregate, or from neither.
 // Each bucket's decision depends on the other's, so both are in the shard.
@@ -26,6 +33,7 @@ struct PolicePacket {
   // A bucket with at most the subscriber's tokens. It replaces the shard's bucket if
   // `replaces_bucket` is not 0, or if the shard has none.
   TokenBucket lower_bound;
+  Backlog backlog;
   std::uint16_t byte_count = 0;
   Direction direction = Direction::kOutbound;
   std::uint8_t replaces_bucket = 0;
@@ -43,10 +51,12 @@ class AggregatePolicer final : public SharedState {
 
  private:
   Verdict police_packet(const PolicePacket& operation, Time now);
+  bool take_aggregate_tokens(const PolicePacket& operation, Time now);
 
   AggregateBuckets aggregate_buckets_;
   // A row may be absent at any time, because PolicePacket::lower_bound replaces it.
   Table<SubscriberKey, TokenBucket> subscriber_buckets_;
+  BacklogCredit<PlanKey> aggregate_credit_;
 };
 
 }  // namespace chainkeeper::rate_limiter

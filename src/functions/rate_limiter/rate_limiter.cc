@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <memory>
+#include <optional>
 
 #include "aggregate_policer.h"
+#include "backlog_credit.h"
 #include "counters.h"
 #include "error_policer.h"
 #include "plan_assignments.h"
@@ -41,6 +43,8 @@ class RateLimiter final : public Function {
         error_policer_(setup, settings),
         assignments_(setup, settings, partition) {
     history_.declare_plan_limits(setup);
+    recent_delay_.emplace(setup);
+    credit_.emplace(setup, "backlog_debts", settings.max_bucket_count);
     subscribers_.set_expiry_handler([this](SubscriberRow row, Context& context) {
       expire_subscriber(row, context.get_time());
     });
@@ -67,6 +71,7 @@ class RateLimiter final : public Function {
   }
 
   void process_packet(const Packet& packet, Context& context) override {
+    recent_delay_->record_delay(context);
     if (ErrorPolicer::applies_to(packet)) [[unlikely]] {
       return process_foreign_error(packet, context);
     }
@@ -80,7 +85,10 @@ class RateLimiter final : public Function {
     const Plan& plan = get_recent_plan(key.get_id(), row->assigned_plan);
     PlanTable::Value& plan_row = plans_.get_value({plan.id, key.get_direction()}, now);
     apply_reloads(key.get_id(), *row, plan, plan_row.generation, now);
-    police_packet(packet, *row, plan, plan_row, context);
+    const Duration delay = recent_delay_->get_delay();
+    const Backlog backlog{delay,
+                          credit_->lend_tokens(key, row->bucket, packet.ip_byte_count, delay, now)};
+    police_packet(packet, *row, plan, plan_row, backlog, context);
   }
 
   void complete_packet(const Packet& packet, std::span<const OperationResult> results,
@@ -136,6 +144,8 @@ class RateLimiter final : public Function {
   void process_release(const IpAddress& subscriber, Context& /*context*/) override {
     erase_rows(subscribers_, subscriber);
     assignments_.erase_assignment(get_host_id(subscriber));
+    for (const Direction direction : kDirections)
+      credit_->erase_debt({get_host_id(subscriber), direction});
   }
 
   void complete_release(const IpAddress& subscriber, std::span<const OperationResult> /*results*/,
@@ -189,7 +199,7 @@ class RateLimiter final : public Function {
     PlanTable::Value& plan_row = plans_.get_value({plan.id, packet.direction}, now);
     Subscriber untracked{.bucket = TokenBucket(plan.limit, now)};
     if (!plan.aggregate_limit) ++plan_row.untracked_packet_count;
-    police_packet(packet, untracked, plan, plan_row, context);
+    police_packet(packet, untracked, plan, plan_row, {recent_delay_->get_delay()}, context);
   }
 
   [[gnu::noinline]] void process_foreign_error(const Packet& packet, Context& context) {
@@ -257,13 +267,15 @@ class RateLimiter final : public Function {
   }
 
   [[gnu::noinline]] static void police_in_shard(const Packet& packet, Subscriber& subscriber,
-                                                const Plan& plan, Context& context) {
+                                                const Plan& plan, const Backlog& backlog,
+                                                Context& context) {
     const Time now = context.get_time();
     context.call(PolicePacket{.plan = plan.id,
                               .aggregate_limit = *plan.aggregate_limit,
                               .subscriber = get_subscriber_key(packet).get_id(),
                               .stamp_time = now,
                               .lower_bound = subscriber.bucket,
+                              .backlog = backlog,
                               .byte_count = packet.ip_byte_count,
                               .direction = packet.direction,
                               .replaces_bucket = subscriber.shared_plan != plan.id});
@@ -273,8 +285,8 @@ class RateLimiter final : public Function {
 
   [[gnu::always_inline]] static void police_packet(const Packet& packet, Subscriber& subscriber,
                                                    const Plan& plan, PlanTable::Value& plan_row,
-                                                   Context& context) {
-    if (plan.aggregate_limit) return police_in_shard(packet, subscriber, plan, context);
+                                                   const Backlog& backlog, Context& context) {
+    if (plan.aggregate_limit) return police_in_shard(packet, subscriber, plan, backlog, context);
     const bool has_passed = subscriber.bucket.try_take(packet.ip_byte_count, context.get_time());
     subscriber.shared_plan = {};
     subscriber.counters.add_packet(packet, has_passed);
@@ -304,6 +316,9 @@ class RateLimiter final : public Function {
   PlanTable aggregate_plans_;
   ErrorPolicer error_policer_;
   PlanAssignments assignments_;
+  // Saved state fixes the order of the tables, so the constructor's body declares these last.
+  std::optional<RecentDelay> recent_delay_;
+  std::optional<BacklogCredit<SubscriberKey>> credit_;
   std::pair<HostId, PlanTag> recent_plan_key_;
   const Plan* recent_plan_ = &settings_.get_plan({}, {});
 };

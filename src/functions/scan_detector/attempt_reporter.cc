@@ -65,7 +65,10 @@ void AttemptReporter::report_failure(const FlowKey& flow, std::uint32_t sequence
   const Time now = context.get_time();
   RecordFailure failure = make_failure(flow);
   failure.attempt = {sequence, partition_};
-  if (cause == FailureCause::kRejection) return call_source(direction_, failure, context);
+  if (cause == FailureCause::kLossInCluster) failure.rule.block_kind = BlockKind::kNone;
+  if (cause == FailureCause::kRejection || cause == FailureCause::kLossInCluster) {
+    return call_source(direction_, failure, context);
+  }
 
   if (has_subscriber_sources()) {
     failure.attempt_time = attempt_time;

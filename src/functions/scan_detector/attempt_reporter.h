@@ -13,6 +13,7 @@ enum class FailureCause : std::uint8_t {
   kRejection,  // By the target, so the path works.
   kNoRoute,    // An ICMP error from the path.
   kTimeout,
+  kLossInCluster,  // A timeout while an edge was losing packets.
 };
 
 // `direction` is that of the source's attempts.

@@ -181,6 +181,10 @@ void AttemptTracker::set_state(FlowRow flow, State state, Time now) const {
 void AttemptTracker::report_failure(FlowRow flow, FailureCause cause, Context& context) const {
   const Time attempt_time = flow.get_deadline() - settings_.attempt_timeout -
                             flow->extension_count * settings_.get_grace_period();
+  if (cause == FailureCause::kTimeout &&
+      dependencies_.queueing_delay.has_loss_since(attempt_time)) {
+    cause = FailureCause::kLossInCluster;
+  }
   dependencies_.reporter.report_failure(flow.get_key(), flow->attempt_sequence, attempt_time, cause,
                                         context);
 }

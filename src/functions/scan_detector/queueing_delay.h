@@ -1,4 +1,4 @@
-// The time that packets have recently spent inside the cluster.
+// The time that packets have recently spent inside the cluster, and whether it has lost any.
 #pragma once
 
 #include <algorithm>
@@ -12,12 +12,15 @@ namespace chainkeeper::scan_detector {
 class QueueingDelay {
  public:
   QueueingDelay(TableSetup& setup, const Settings& settings)
-      : settings_(settings), round_trip_(setup, "queueing_delay") {}
+      : settings_(settings), round_trip_(setup, "queueing_delay"), loss_time_(setup, "edge_loss") {}
 
   // Requires the context of a packet.
   void record_delay(const Context& context) {
+    if (context.has_recent_edge_loss()) [[unlikely]] {
+      *loss_time_.find_or_insert({}) = context.get_time();
+    }
     const Duration delay = context.get_queueing_delay();
-    if (delay == Duration::zero()) [[likely]]
+    if (delay <= kMaxIgnoredDelay) [[likely]]
       return;
     const Time deadline = std::chrono::ceil<std::chrono::seconds>(context.get_time() + 2 * delay +
                                                                   settings_.attempt_timeout);
@@ -32,9 +35,18 @@ class QueueingDelay {
     return round_trip == nullptr ? Duration::zero() : *round_trip;
   }
 
+  // Returns whether an edge may have lost an attempt of `attempt_time`, or its answer.
+  bool has_loss_since(Time attempt_time) const {
+    const Time* loss_time = loss_time_.peek({});
+    return loss_time != nullptr && *loss_time >= attempt_time;
+  }
+
  private:
+  static constexpr std::chrono::milliseconds kMaxIgnoredDelay{250};
+
   const Settings& settings_;
   Table<bool, Duration> round_trip_;  // One row.
+  Table<bool, Time> loss_time_;       // One row.
 };
 
 }  // namespace chainkeeper::scan_detector

@@ -14,7 +14,9 @@ class DocumentFollowerTest : public testing::Test, public Transport {
   DocumentFollowerTest() { follower_.set_known_description(5, {voters_[0].address}); }
 
   const NodeId& get_id() const override { return id_; }
-  void send_encoded_message(const NodeId& to, const MessageBuffer&) override { requests_.push_back(to); }
+  void send_encoded_message(const NodeId& to, const MessageBuffer&) override {
+    requests_.push_back(to);
+  }
   void send_encoded_datagram(const SocketAddress&, ByteView) override {}
   void disconnect(const NodeId&) override {}
 
@@ -22,7 +24,10 @@ class DocumentFollowerTest : public testing::Test, public Transport {
     ByteWriter datagram;
     set_datagram_header(datagram,
                         DocumentRevision{{kClusterId, query_time.time_since_epoch().count()},
-                                         revision, voters_[voter], /*has_replica=*/true, voters_});
+                                         revision,
+                                         voters_[voter],
+                                         /*has_replica=*/true,
+                                         voters_});
     follower_.handle_datagram(voters_[voter].address, datagram.get_view(), now_);
   }
 

@@ -28,6 +28,7 @@ struct Group {
   Duration reported_cost{};
   bool gets_replies = false;  // One for each outbound packet.
   bool has_mappings = true;
+  double attempt_share = 0;  // Of its packets are replies to attempts that passed another edge.
 
   struct Counters {
     std::uint64_t offered_count = 0;
@@ -48,7 +49,7 @@ class LoadShedderTest : public testing::Test {
  protected:
   // Starts at 70% of the capacity. Each of `downloaders` has more load than each of `causers` will.
   LoadShedderTest() {
-    run_for(7s);
+    run_for(2s);
     reset_counters();
   }
 
@@ -62,7 +63,7 @@ class LoadShedderTest : public testing::Test {
       }
       process_packets();
       shedder_.get_controller(0).poll(queue_.empty() ? 0s : now_ - queue_.front().time,
-                                      /*is_queue_full=*/false, now_);
+                                      /*is_queue_full=*/false, is_catching_up, now_);
     }
   }
 
@@ -85,6 +86,7 @@ class LoadShedderTest : public testing::Test {
   Group downloaders{10'000, 4, 0.2 * kCapacity};
   Group causers{10'004, 100};
   double speed = 1;
+  bool is_catching_up = false;
   std::size_t max_queued_count = SIZE_MAX;
   Duration path_delay = 1ms;
 
@@ -95,6 +97,7 @@ class LoadShedderTest : public testing::Test {
     std::uint16_t port_offset = 0;
     Direction direction = Direction::kOutbound;
     MonotonicTime time;
+    std::uint16_t remote_port = 443;
     PacketBytes bytes;
 
     Endpoint get_endpoint(bool is_public) const {
@@ -111,6 +114,12 @@ class LoadShedderTest : public testing::Test {
     std::poisson_distribution<int> packet_counts(group.packets_per_second * to_seconds(kTick));
     for (int count = packet_counts(random_); count > 0 && queue_.size() < max_queued_count;
          --count) {
+      if (group.attempt_share > 0 && std::bernoulli_distribution(group.attempt_share)(random_)) {
+        replies_.push_back({&group, group.first_subscriber, /*port_offset=*/1, Direction::kInbound,
+                            now_,
+                            /*remote_port=*/++last_remote_port_});
+        continue;
+      }
       const bool is_outbound = std::bernoulli_distribution(group.outbound_share)(random_);
       offer_packet(
           {&group,
@@ -122,7 +131,8 @@ class LoadShedderTest : public testing::Test {
 
   bool offer_packet(QueuedPacket packet) {
     const bool is_inbound = packet.direction == Direction::kInbound;
-    PacketSpec spec{packet.get_endpoint(is_inbound), {IpAddress::from_ipv4(0xcb00'7101), 443}};
+    PacketSpec spec{packet.get_endpoint(is_inbound),
+                    {IpAddress::from_ipv4(0xcb00'7101), packet.remote_port}};
     if (is_inbound) std::swap(spec.source, spec.destination);
     packet.bytes = build_packet(spec);
     ++packet.group->counters.offered_count;
@@ -173,6 +183,7 @@ class LoadShedderTest : public testing::Test {
   LoadShedder shedder_{/*partition_count=*/1, /*seed=*/7};
   std::mt19937_64 random_{1};  // NOLINT(cert-msc*)
   MonotonicTime now_{1000s};
+  std::uint16_t last_remote_port_ = 1024;
   Duration cpu_time_{};  // What the current tick has left.
   std::deque<QueuedPacket> queue_;
   std::deque<QueuedPacket> replies_;
@@ -230,6 +241,53 @@ TEST_F(LoadShedderTest, AdmitsTheRepliesToAdmittedAttempts) {
   EXPECT_GT(causers.get_shed_share(), 0.7);
   EXPECT_GT(causers.counters.reply_count, 10'000);
   EXPECT_LT(causers.counters.shed_reply_count, causers.counters.reply_count / 100);
+}
+
+TEST_F(LoadShedderTest, AdmitsRepliesThatShareThePortOfAShedDownloadAndPassedAnotherEdge) {
+  causers = {causers.first_subscriber, 1, 1.3 * kCapacity, /*outbound_share=*/0};
+  causers.attempt_share = 0.001;
+  run_for(2s);
+
+  EXPECT_GT(causers.get_shed_share(), 0.7);
+  EXPECT_GT(causers.counters.reply_count, 400);
+  EXPECT_EQ(causers.counters.shed_reply_count, 0);
+}
+
+TEST_F(LoadShedderTest, ShedsNothingOfABurstWhileARepairSlowsThePartition) {
+  speed = 0.5;
+  run_for(300ms);
+  causers.packets_per_second = 0.7 * kCapacity;
+  run_for(40ms);
+  causers.packets_per_second = 0;
+  run_for(300ms);
+  speed = 1;
+  run_for(1s);
+
+  expect_no_shedding();
+}
+
+TEST_F(LoadShedderTest, ShedsNothingOfTheRepliesToTheBacklogOfAnotherEdge) {
+  browsers.packets_per_second = downloaders.packets_per_second = 0;
+  run_for(3s);
+  is_catching_up = true;
+  browsers.packets_per_second = 2 * kCapacity;
+  run_for(1s);
+  browsers.packets_per_second = 0.7 * kCapacity;
+  run_for(4s);
+
+  expect_no_shedding();
+}
+
+TEST_F(LoadShedderTest, ShedsNothingOfNewTrafficWhileAnIdlePartitionIsBrieflySlow) {
+  browsers.packets_per_second = downloaders.packets_per_second = 100;
+  run_for(10s);
+  causers.packets_per_second = 0.7 * kCapacity;
+  speed = 0.2;
+  run_for(200ms);
+  speed = 1;
+  run_for(1s);
+
+  expect_no_shedding();
 }
 
 TEST_F(LoadShedderTest, ShedsNothingInFailovers) {

@@ -104,6 +104,22 @@ TEST(ScanWithdrawalTest, SteadyQueueingDelayOnlyPostponesTimeouts) {
   EXPECT_TRUE(chain.get_counters(kSubscriber).blocked);
 }
 
+TEST(ScanWithdrawalTest, TimeoutsAreNoEvidenceWhileAnEdgeLosesPackets) {
+  ScanChain chain;
+  chain.set_edge_loss(false);
+  chain.send_syns(kSubscriber, kServer, 100);
+  chain.advance_time(1s);
+  chain.set_edge_loss(true);
+  chain.send(make_segment(kSubscriber, kUnusedServer, kTcpAck));
+  chain.set_edge_loss(false);
+  chain.advance_time(10s);
+  EXPECT_EQ(chain.get_counters(kSubscriber), (SourceCounters{.attempts = 100, .failed = 100}));
+
+  chain.send_syns(kSubscriber, offset_endpoint(kServer, 100), 100);
+  chain.advance_time(10s);
+  EXPECT_TRUE(chain.get_counters(kSubscriber).blocked);
+}
+
 TEST(ScanWithdrawalTest, OnlyTheExactReplyToAnExpiredMappingIsNoAttempt) {
   ScanChain chain({.earlier_functions = make_nat_config()});
   const Endpoint resolver = make_endpoint("192.0.2.53", 53);

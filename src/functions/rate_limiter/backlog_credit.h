@@ -1,0 +1,87 @@
+// Returns the tokens that a full bucket discarded while its packets waited in the cluster.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cstdint>
+#include <string_view>
+
+#include "chainkeeper/context.h"
+#include "chainkeeper/token_bucket.h"
+
+namespace chainkeeper::rate_limiter {
+
+// The longest queueing delay of the last second. A backlog leaves buckets nearly empty, so the
+// packets just after it need credit too.
+class RecentDelay {
+ public:
+  explicit RecentDelay(TableSetup& setup) : delay_(setup, "recent_delay") {}
+
+  void record_delay(const Context& context) {
+    const Duration delay = context.get_queueing_delay();
+    if (delay == Duration::zero() || delay < get_delay()) [[likely]]
+      return;
+    const auto row = delay_.find_or_insert({});
+    *row = delay;
+    row.set_deadline(context.get_time() + std::chrono::seconds{1});
+  }
+
+  Duration get_delay() const {
+    const Duration* delay = delay_.peek({});
+    return delay == nullptr ? Duration::zero() : *delay;
+  }
+
+ private:
+  Table<bool, Duration> delay_;  // One row.
+};
+
+// Packets that are stamped within a time T have arrived within T + delay. A bucket that runs empty
+// may therefore borrow rate * delay. It repays with the tokens that it discards when it is full, so
+// a sender above the rate borrows only once.
+template <PlainData Key>
+class BacklogCredit {
+ public:
+  BacklogCredit(TableSetup& setup, std::string_view table_name, std::uint32_t max_row_count)
+      : debts_(setup, table_name, {.max_row_count = max_row_count}) {}
+
+  // Call it before a packet takes `byte_count` tokens from `bucket`. Returns how many it has added.
+  std::uint64_t lend_tokens(const Key& key, TokenBucket& bucket, std::uint64_t byte_count,
+                            Duration delay, Time now) {
+    if (delay == Duration::zero() && debts_.get_row_count() == 0) [[likely]]
+      return 0;
+    return settle_debt(key, bucket, byte_count, delay, now);
+  }
+
+  void erase_debt(const Key& key) {
+    if (const auto debt = debts_.find(key)) debt.erase();
+  }
+
+ private:
+  static constexpr std::chrono::seconds kRetention{60};
+
+  [[gnu::noinline]] std::uint64_t settle_debt(const Key& key, TokenBucket& bucket,
+                                              std::uint64_t byte_count, Duration delay, Time now) {
+    if (const std::uint64_t discarded_count = bucket.discard_overflow(now); discarded_count > 0) {
+      if (const auto debt = debts_.find(key)) {
+        *debt -= std::min(*debt, discarded_count);
+        if (*debt == 0) debt.erase();
+      }
+    }
+    if (delay == Duration::zero() || TokenBucket(bucket).try_take(byte_count, now)) return 0;
+    const auto debt = debts_.find_or_insert(key, now + kRetention);
+    if (!debt) return 0;
+    if (debt.get_deadline() < now + kRetention / 2) debt.set_deadline(now + kRetention);
+    const RateLimit& limit = bucket.get_limit();
+    const auto max_debt = static_cast<std::uint64_t>(std::min<__uint128_t>(
+        __uint128_t{limit.bits_per_second} * delay.count() / 8'000'000'000, UINT64_MAX));
+    const std::uint64_t lent_count = std::min(max_debt - std::min(max_debt, *debt),
+                                              limit.burst_byte_count - bucket.get_token_count(now));
+    bucket.add_tokens(lent_count, now);
+    *debt += lent_count;
+    return lent_count;
+  }
+
+  Table<Key, std::uint64_t> debts_;  // In tokens.
+};
+
+}  // namespace chainkeeper::rate_limiter

@@ -1,0 +1,47 @@
+// Packets that the cluster has delayed, and then stamps together.
+#include <gtest/gtest.h>
+
+#include "limiter_chain.h"
+
+namespace chainkeeper::rate_limiter {
+namespace {
+
+// Sends 800 bytes per second for `duration`, and returns the number of drops. With `is_stalled`,
+// all are stamped at the end.
+int send_below_rate(LimiterChain& chain, Duration duration, bool is_stalled) {
+  chain.set_queueing_delay(is_stalled ? duration : 0s);
+  if (is_stalled) chain.advance_time(duration);
+  int drop_count = 0;
+  for (Duration time{}; time < duration; time += 125ms) {
+    if (!is_stalled) chain.advance_time(125ms);
+    drop_count += chain.send(kSubscriber, 100).drop_reason.empty() ? 0 : 1;
+  }
+  return drop_count;
+}
+
+TEST(LimiterBacklogTest, BacklogsOfASubscriberBelowItsRatePass) {
+  for (const std::string& keys :
+       {std::string(kSlowLimit),
+        std::string(kSlowLimit) + make_plan("100.64.0.0/16", "aggregate_rate = '8kbit/s'")}) {
+    LimiterChain chain(keys);
+    for (int fault = 0; fault < 4; ++fault) {
+      EXPECT_EQ(send_below_rate(chain, 20s, /*is_stalled=*/false), 0) << keys << fault;
+      EXPECT_EQ(send_below_rate(chain, 7s, /*is_stalled=*/true), 0) << keys << fault;
+    }
+  }
+}
+
+TEST(LimiterBacklogTest, SenderAboveItsRateGainsTheDelayOnlyOnce) {
+  LimiterChain chain(kSlowLimit);
+  chain.set_queueing_delay(3s);  // Rounds up to 4 s.
+  std::size_t byte_count = chain.drain_tokens(kSubscriber);
+  // Pauses that refill the bucket repay nothing.
+  for (int round = 0; round < 100; ++round) {
+    chain.advance_time(2s);
+    byte_count += chain.drain_tokens(kSubscriber);
+  }
+  EXPECT_EQ(byte_count, 2000 + 1000 * (200 + 4));
+}
+
+}  // namespace
+}  // namespace chainkeeper::rate_limiter
