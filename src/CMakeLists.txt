@@ -52,6 +52,7 @@ chainkeeper_add_module(edge edge chainkeeper_protocol)
 
 chainkeeper_add_module(gateway gateway chainkeeper_edge PkgConfig::bpf PkgConfig::mnl
   PkgConfig::xdp)
+chainkeeper_embed_bpf_program(gateway gateway/tun_steering.bpf.c)
 chainkeeper_embed_bpf_program(gateway gateway/xdp_filter.bpf.c)
 
 chainkeeper_add_module(control control chainkeeper_edge PkgConfig::httplib absl::strings)

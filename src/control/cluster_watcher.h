@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "control/cluster_lookup.h"
+#include "net/socket_transport.h"
 
 namespace chainkeeper {
 

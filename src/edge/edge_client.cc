@@ -17,6 +17,7 @@ constexpr Duration kMaxSmoothedLatency = 40ms;
 constexpr std::size_t kInitialPayloadBytes = 1472;  // Until the route to the leader is known.
 constexpr std::size_t kBlockBytes = std::size_t{255} << 10U;
 constexpr Duration kProbeInterval = 8ms;
+constexpr Duration kMaxContactAge = 2s;
 // Of all partitions together: at most 140 MB, for 500,000 flows or more.
 constexpr std::size_t kMaxWaiverEntryCount = 2'000'000;
 // `flush` reads no clock, so it assumes this delay since the last poll.
@@ -84,6 +85,15 @@ bool EdgeClient::submit_record(std::uint32_t partition, const Record& record) {
   std::copy_n(record.body.data(), record.body.size(),
               append_record(partition, record.kind, record.time, record.body.size()).data());
   return true;
+}
+
+void EdgeClient::resubmit_packet(std::uint32_t partition, const Outcome& outcome) {
+  const auto& [bytes, resumption] = *outcome.refused;
+  const MutableByteView body =
+      append_record(partition, outcome.kind, outcome.time, bytes.size() + sizeof(resumption));
+  std::copy_n(bytes.data(), bytes.size(), body.data());
+  store_unaligned(body.data() + bytes.size(), resumption);
+  mark_resumed(body);
 }
 
 void EdgeClient::record_loss() {
@@ -221,6 +231,13 @@ void EdgeClient::send_frames(Stream& stream) {
   }
   const EdgeSequence next = std::max(stream.sent, stream.stamped);
   if (next >= stream.closed || !stream.link.can_send_frame()) return;
+  // Records that are sent to a generation which `recover` has ended are lost, so an idle stream
+  // asks first.
+  if (stream.transmitted == stream.received && now_ - stream.contact_time > kMaxContactAge) {
+    if (now_ - stream.probe_time < kProbeInterval) return;
+    stream.probe_time = now_;
+    return stream.link.send_report(/*is_probe=*/true, prepare_output(stream));
+  }
   auto frame = std::prev(stream.frames.end());
   if (frame->first > next) frame = std::ranges::upper_bound(stream.frames, next, {}, &Frame::end);
   for (; frame != stream.frames.end() && stream.link.can_send_frame(); ++frame)
@@ -273,6 +290,7 @@ std::uint16_t EdgeClient::get_wait_milliseconds(const Stream& stream) const {
 bool EdgeClient::adopt_leader(Stream& stream, Generation generation, std::uint64_t term,
                               const SocketAddress& leader) {
   const auto order = std::tie(generation, term) <=> std::tie(stream.generation, stream.term);
+  if (std::is_gteq(order)) stream.contact_time = now_;
   if (std::is_lteq(order)) return std::is_eq(order) && stream.leader;
   const bool was_recovered = generation != stream.generation;
   stream.generation = generation;
@@ -359,6 +377,11 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
       stamps.first_sequence += record.kind == RecordKind::kTick ? 0 : 1;
       const bool is_sampled = shedder_ && shedder_->sample_record(stream.partition, record);
       merged_actions.apply_next(body, outcome, generated_packets_);
+      if (record.is_resumed && !outcome.is_resumed) [[unlikely]] {
+        // A reload has removed the function that it awaited, so none has seen it.
+        outcome = {.verdict = Verdict::kLost, .is_resumed = true};
+        ++counters_.lost_record_count;
+      }
       if (shedder_) shedder_->record_outcome(stream.partition, record, outcome, is_sampled, now_);
       if (outcome.waiver != nullptr && outcome.sequence >= stream.reload_end_sequence) {
         stream.waivers.apply_waiver(*outcome.waiver, sequence,
@@ -385,8 +408,9 @@ void EdgeClient::report_lost_records(Stream& stream, EdgeSequence end) {
   while (stream.received < end) {
     ++counters_.lost_record_count;
     record_loss(stream.partition);
-    retire_record(stream, [&](const Record& /*record*/, MutableByteView /*body*/) {
-      handle_outcome_(stream.partition, Outcome{.verdict = Verdict::kLost});
+    retire_record(stream, [&](const Record& record, MutableByteView /*body*/) {
+      handle_outcome_(stream.partition,
+                      Outcome{.verdict = Verdict::kLost, .is_resumed = record.is_resumed});
     });
   }
 }

@@ -89,6 +89,9 @@ class EdgeClient {
   // Returns false, and queues nothing, if the partition has no capacity.
   bool submit_record(std::uint32_t partition, const Record& record);
 
+  // Queues the packet of an outcome with `refused` again, even without capacity.
+  void resubmit_packet(std::uint32_t partition, const Outcome& outcome);
+
   // Sends the partly filled frames. Nothing else does, so the caller chooses the batch size.
   void flush();
   void flush_partition(std::uint32_t partition);
@@ -153,7 +156,8 @@ class EdgeClient {
     std::optional<MonotonicTime> feedback_deadline;
     MonotonicTime progress_time;
     MonotonicTime probe_time;
-    Duration latency{};  // Smoothed, from the closing of a frame to its last outcome.
+    MonotonicTime contact_time;  // When the leader last confirmed `generation`.
+    Duration latency{};          // Smoothed, from the closing of a frame to its last outcome.
   };
 
   void set_max_frame_size(Stream& stream, std::size_t path_payload_byte_count) const;

@@ -114,6 +114,10 @@ void Forwarder::handle_outcome(const Outcome& outcome) {
   } else {
     counters_.add_drops(GatewayDrop::kLostInCluster);
   }
+  deliver_generated_packets(outcome);
+}
+
+void Forwarder::deliver_generated_packets(const Outcome& outcome) {
   visit_generated_packets(
       outcome, [this](Direction direction, ByteView bytes) { deliver_packet(direction, bytes); });
 }

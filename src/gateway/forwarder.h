@@ -30,6 +30,8 @@ class Forwarder {
   void advance_time(MonotonicTime now);
   void handle_received_packet(Side side, ByteView bytes);
   void handle_outcome(const Outcome& outcome);
+  // handle_outcome includes this.
+  void deliver_generated_packets(const Outcome& outcome);
 
   // For a packet that has passed the checks of this or another forwarder.
   void submit_packet(RecordKind kind, ByteView bytes);

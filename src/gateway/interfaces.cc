@@ -7,12 +7,12 @@ namespace chainkeeper {
 namespace {
 
 struct KernelInterfaceSet final : InterfaceSet {
-  std::unique_ptr<Interfaces> open_queues(const ThreadShare& /*share*/,
+  std::unique_ptr<Interfaces> open_queues(const ThreadShare& share,
                                           GatewayCounters& counters) override {
-    return open_interfaces(counters);
+    return open_interfaces(share, counters);
   }
 
-  std::function<std::unique_ptr<Interfaces>(GatewayCounters&)> open_interfaces;
+  QueueOpener open_interfaces;
 };
 
 }  // namespace
@@ -30,8 +30,7 @@ void Interfaces::deliver_finished_packets(Side side, MutableByteView packet, std
   }
 }
 
-std::unique_ptr<InterfaceSet> make_interface_set(
-    std::function<std::unique_ptr<Interfaces>(GatewayCounters&)> open_interfaces) {
+std::unique_ptr<InterfaceSet> make_interface_set(QueueOpener open_interfaces) {
   auto set = std::make_unique<KernelInterfaceSet>();
   set->open_interfaces = std::move(open_interfaces);
   return set;

@@ -78,8 +78,10 @@ class InterfaceSet {
   virtual bool refresh_links() { return true; }
 };
 
+using QueueOpener =
+    std::function<std::unique_ptr<Interfaces>(const ThreadShare&, GatewayCounters&)>;
+
 // For interfaces whose flows the kernel divides among all that `open_interfaces` has returned.
-std::unique_ptr<InterfaceSet> make_interface_set(
-    std::function<std::unique_ptr<Interfaces>(GatewayCounters&)> open_interfaces);
+std::unique_ptr<InterfaceSet> make_interface_set(QueueOpener open_interfaces);
 
 }  // namespace chainkeeper

@@ -5,6 +5,7 @@
 #include <bit>
 #include <utility>
 
+#include "gateway/interfaces.h"
 #include "packet/checksum.h"
 #include "packet/headers.h"
 #include "packet/parser.h"
@@ -197,10 +198,11 @@ std::optional<OffloadHeader> infer_offloads(ByteView packet, std::size_t mtu) {
                        .checksum_start = static_cast<std::uint16_t>(start),
                        .checksum_offset = static_cast<std::uint16_t>(offset)};
   if (protocol == kTcp && packet.size() > mtu) {
+    // The sender's segment size is unknown, and it would ignore an ICMP error about a larger one.
     header.segmentation =
         is_ipv4 ? OffloadHeader::kTcpV4Segmentation : OffloadHeader::kTcpV6Segmentation;
     header.segment_payload_byte_count =
-        mtu - find_header_size(packet, start, /*is_udp=*/false).value_or(0);
+        std::min(mtu, kMinMtu) - find_header_size(packet, start, /*is_udp=*/false).value_or(0);
   }
   return header;
 }

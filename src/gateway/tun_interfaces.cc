@@ -8,14 +8,22 @@
 
 #include <future>
 
+#include <bpf/libbpf.h>
 #include <fmt/core.h>
 #include <linux/if_tun.h>
+#include <spdlog/spdlog.h>
 
 #include "chainkeeper/config.h"
 #include "gateway/host_network.h"
 #include "gateway/offload.h"
 #include "net/file_descriptor.h"
 #include "packet/headers.h"
+
+// The compiled program; see chainkeeper_embed_bpf_program in cmake/modules.cmake.
+extern "C" {
+extern const std::uint8_t tun_steering_bytes[];
+extern const std::uint32_t tun_steering_byte_count;
+}
 
 namespace chainkeeper {
 namespace {
@@ -52,6 +60,26 @@ FileDescriptor attach_queue(const std::string& device) {
   return queue;
 }
 
+void detach_queue(const FileDescriptor& queue, const std::string& device) {
+  ifreq request = make_device_request(device);
+  request.ifr_flags = IFF_DETACH_QUEUE;
+  check_system_call(ioctl(queue.get(), TUNSETQUEUE, &request),
+                    "cannot detach a queue of " + device);
+}
+
+// Returns false if the program cannot be loaded, as without CAP_BPF.
+bool steer_by_addresses(const FileDescriptor& queue) {
+  const libbpf_print_fn_t print_message = libbpf_set_print(nullptr);
+  const std::unique_ptr<bpf_object, void (*)(bpf_object*)> object(
+      bpf_object__open_mem(tun_steering_bytes, tun_steering_byte_count, nullptr),
+      bpf_object__close);
+  const bool is_loaded = object && bpf_object__load(object.get()) == 0;
+  libbpf_set_print(print_message);
+  if (!is_loaded) return false;
+  int program = bpf_program__fd(bpf_object__next_program(object.get(), nullptr));
+  return ioctl(queue.get(), TUNSETSTEERINGEBPF, &program) == 0;
+}
+
 // Leaves the calling thread in the device's namespace.
 TunDevice open_device(const TunOptions& options) {
   ifreq request = make_device_request(options.device);
@@ -61,9 +89,7 @@ TunDevice open_device(const TunOptions& options) {
                       "cannot enter the network namespace " + options.network_namespace);
   }
   TunDevice device{attach_queue(options.device), attach_queue(options.device)};
-  request.ifr_flags = IFF_DETACH_QUEUE;
-  check_system_call(ioctl(device.send_queue.get(), TUNSETQUEUE, &request),
-                    "cannot detach a queue of " + options.device);
+  detach_queue(device.send_queue, options.device);
   check_system_call(ioctl(device.queue.get(), TUNSETOFFLOAD, kTcpOffloads),
                     "cannot enable offloads on " + options.device);
   device.has_udp_offload =
@@ -93,16 +119,26 @@ BySide<TunDevice> open_devices(const BySide<TunOptions>& options) {
 
 class TunInterfaces final : public Interfaces {
  public:
-  TunInterfaces(const BySide<TunOptions>& options, GatewayCounters& counters)
+  TunInterfaces(const BySide<TunOptions>& options, const ThreadShare& share,
+                GatewayCounters& counters)
       : counters_(counters),
         devices_(open_devices(options)),
-        coalescers_{make_coalescer(Side::kInside), make_coalescer(Side::kOutside)} {}
+        coalescers_{make_coalescer(Side::kInside), make_coalescer(Side::kOutside)} {
+    for (const Side side : kSides) {
+      const FileDescriptor& queue = devices_[side].queue;
+      if (share.index == 0 || steer_by_addresses(queue)) {
+        descriptors_.push_back(queue.get());
+        continue;
+      }
+      detach_queue(queue, options[side].device);
+      if (share.index == 1)
+        spdlog::warn("one thread reads {}, because more need CAP_BPF", options[side].device);
+    }
+  }
 
   std::size_t get_mtu(Side side) const override { return devices_[side].mtu; }
 
-  std::vector<int> get_descriptors() const override {
-    return {devices_.inside.queue.get(), devices_.outside.queue.get()};
-  }
+  std::vector<int> get_descriptors() const override { return descriptors_; }
 
   void receive_packets(int descriptor, const PacketHandler& handle_packet) override {
     const Side side = descriptor == devices_.inside.queue.get() ? Side::kInside : Side::kOutside;
@@ -151,14 +187,16 @@ class TunInterfaces final : public Interfaces {
   GatewayCounters& counters_;
   BySide<TunDevice> devices_;
   BySide<SegmentCoalescer> coalescers_;
+  std::vector<int> descriptors_;
   std::array<std::uint8_t, sizeof(OffloadHeader) + kMaxIpPacketBytes + 1> buffer_{};
 };
 
 }  // namespace
 
 std::unique_ptr<Interfaces> open_tun_interfaces(const BySide<TunOptions>& options,
+                                                const ThreadShare& share,
                                                 GatewayCounters& counters) {
-  return std::make_unique<TunInterfaces>(options, counters);
+  return std::make_unique<TunInterfaces>(options, share, counters);
 }
 
 }  // namespace chainkeeper

@@ -16,6 +16,8 @@ namespace {
 constexpr std::size_t kTotalQueueBytes = std::size_t{256} << 20U;
 constexpr std::size_t kMinPartitionQueueBytes = std::size_t{1} << 20U;
 constexpr Duration kMinReportedInputDelay = 10ms;
+// The first fragment may have passed another gateway, and a NAT forgets it after 2 s by default.
+constexpr Duration kFragmentHoldTimeout = 1s;
 constexpr Duration kSendRetryInterval = 100us;
 constexpr std::size_t kHandoffPrefetchBytes = 1536;  // The records are in another CPU's cache.
 constexpr int kPollsPerFlushInterval = 4;
@@ -35,7 +37,8 @@ GatewayWorker::GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues
       interfaces_(interfaces.open_queues({index, queues.size()}, counters_)),
       forwarder_(plan, *interfaces_, std::bind_front(&GatewayWorker::submit_record, this),
                  counters_,
-                 {.max_total_byte_count = FragmentLimits().max_total_byte_count / queues.size()}),
+                 {.hold_timeout = kFragmentHoldTimeout,
+                  .max_total_byte_count = FragmentLimits().max_total_byte_count / queues.size()}),
       functions_(access.layout.functions),
       handoffs_(queues.size()) {
   forwarder_.set_plan(plan, options.initial_plan_expiry);
@@ -168,17 +171,30 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
         GatewayDrop::kLostInCluster,
         get_edge().get_pending_count() -
             std::ranges::count_if(session_->partitions, &PartitionProgress::awaits_probe));
+    for (const PartitionProgress& progress : session_->partitions) {
+      counters_.add_drops(GatewayDrop::kLostInCluster, progress.outcomes.get_held_count());
+    }
   }
   session_ = std::move(session);
 
-  get_edge().set_outcome_handler([this](std::uint32_t partition, const Outcome& outcome) {
-    PartitionProgress& progress = session_->partitions[partition];
-    progress.outcome_time = now_;
-    if (!std::exchange(progress.awaits_probe, false)) forwarder_.handle_outcome(outcome);
-  });
+  get_edge().set_outcome_handler(std::bind_front(&GatewayWorker::handle_outcome, this));
   set_polling(false);
   session_->transport.watch_descriptor(queues_[index_].get_descriptor(),
                                        [this] { receive_handoffs(); });
+}
+
+void GatewayWorker::handle_outcome(std::uint32_t partition, const Outcome& outcome) {
+  PartitionProgress& progress = session_->partitions[partition];
+  progress.outcome_time = now_;
+  if (std::exchange(progress.awaits_probe, false)) return;
+  if (outcome.refused != nullptr) [[unlikely]] {
+    get_edge().resubmit_packet(partition, outcome);
+    session_->flushes.add_record(partition);
+    forwarder_.deliver_generated_packets(outcome);
+  }
+  progress.outcomes.add_outcome({}, outcome, [this](std::monostate, const Outcome& ordered) {
+    forwarder_.handle_outcome(ordered);
+  });
 }
 
 void GatewayWorker::receive_packets(int descriptor) {

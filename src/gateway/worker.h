@@ -2,9 +2,11 @@
 
 #include <deque>
 #include <memory>
+#include <variant>
 #include <vector>
 
 #include "edge/cluster_client.h"
+#include "edge/flow_order_buffer.h"
 #include "gateway/flush_schedule.h"
 #include "gateway/forwarder.h"
 #include "gateway/handoff_queue.h"
@@ -60,6 +62,7 @@ class GatewayWorker {
   struct PartitionProgress {
     MonotonicTime outcome_time = MonotonicTime::min();
     bool awaits_probe = false;  // The next outcome is that of a tick.
+    FlowOrderBuffer<std::monostate> outcomes;
   };
 
   struct Session {
@@ -87,6 +90,7 @@ class GatewayWorker {
   void open_session(const ClusterAccess& access);
   void forget_removed_functions(const std::vector<FunctionConfig>& functions);
   EdgeClient& get_edge() { return session_->client.get_edge(); }
+  void handle_outcome(std::uint32_t partition, const Outcome& outcome);
   void choose_input_mode();
   void report_losses();
   void advance_time();

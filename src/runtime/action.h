@@ -22,6 +22,7 @@ enum class ActionKind : std::uint8_t {
   kReportCost,      // address: nanoseconds.
   kLimitSession,    // code: the SessionEffect.
   kAcceptCommand,   // The function is the receiver of the command.
+  kResume,          // The function continues a record with a Resumption.
   kIcmpError,       // code: the ICMP type. port: the ICMP code. address: the source.
   kEmit,            // code: the Direction. address, port: offset and size in the emitted bytes.
   kWaivePayload,    // address: the lifetime in milliseconds.

@@ -13,12 +13,32 @@ constexpr std::uint8_t kKindMask = 0x0f;
 constexpr std::uint8_t kHasFullTime = 0x10;
 constexpr std::uint8_t kHasTimeIncrement = 0x20;
 constexpr std::uint8_t kIsMalformed = 0x40;
+constexpr std::uint8_t kHasResumption = 0x80;  // It follows the packet's descriptor.
+
+constexpr std::uint16_t kNoStage = 0x100;
+
+void translate_packet(Packet& packet, std::uint32_t address, std::uint16_t port) {
+  if (packet.is_outbound()) {
+    packet.is_translated = true;
+    packet.public_address = address;
+    packet.public_port = packet.has_ports ? port : 0;
+    return;
+  }
+  if (!packet.is_translated) {
+    packet.is_translated = true;
+    packet.public_address = packet.flow.local_address.to_ipv4();
+    packet.public_port = packet.flow.local_port;
+  }
+  packet.flow.local_address = IpAddress::from_ipv4(address);
+  if (packet.has_ports) packet.flow.local_port = port;
+}
 
 }  // namespace
 
 void ParsedBatch::start_batch(std::uint64_t first_sequence, Time end_time) {
   record_count_ = 0;
   reloaded_versions_.clear();
+  resumptions_.clear();
   has_malformed_packets_ = false;
   next_sequence_ = first_sequence;
   end_time_ = end_time;
@@ -40,7 +60,19 @@ inline ParsedRecord& ParsedBatch::add_record() {
   }
   ParsedRecord& record = records_[record_count_++];
   record.parse_error = ParseError::kNone;
+  record.awaited_stage = 0;
   return record;
+}
+
+void ParsedBatch::resume_last_record(const Resumption& resumption) {
+  ParsedRecord& record = records_[record_count_ - 1];
+  if (record.parse_error != ParseError::kNone) return;
+  resumptions_[record_count_ - 1] = resumption;
+  record.awaited_stage = resumption.stage;
+  if (!record.packet.is_ipv4()) return;
+  if (resumption.is_translated != 0)
+    translate_packet(record.packet, resumption.address, resumption.port);
+  if (resumption.has_ip_id != 0) record.packet.ip_id = resumption.ip_id;
 }
 
 inline void ParsedBatch::stamp_record(ParsedRecord& record, RecordKind kind, Time time) {
@@ -68,6 +100,10 @@ void ParsedBatch::parse_records(ByteView records, std::uint64_t first_sequence, 
       record.parse_error = input.is_payload_omitted
                                ? parse_headers(input.body, direction, record.packet)
                                : parse_packet(input.body, direction, record.packet);
+      if (input.is_resumed && !input.is_payload_omitted && input.body.size() >= sizeof(Resumption))
+          [[unlikely]] {
+        resume_last_record(load_unaligned<Resumption>(input.body.last(sizeof(Resumption)).data()));
+      }
     } else {
       record.packet.bytes = input.body;
     }
@@ -92,6 +128,7 @@ void ParsedBatch::parse_descriptors(ByteView descriptors, std::uint64_t first_se
       record.parse_error = ParseError::kBadIpVersion;  // Functions need no exact reason.
     } else {
       decode_descriptor(reader, record.packet);
+      if ((flags & kHasResumption) != 0) resume_last_record(reader.read<Resumption>());
     }
     stamp_record(record, kind, Time{Duration{nanoseconds & detail::kDeadlineMask}});
   }
@@ -103,8 +140,9 @@ void ParsedBatch::write_descriptors(ByteWriter& writer) const {
     const auto increment = static_cast<std::uint64_t>((record.packet.time - previous_time).count());
     previous_time = record.packet.time;
     const bool is_malformed = record.parse_error != ParseError::kNone;
-    const std::uint8_t flags =
-        static_cast<std::uint8_t>(record.kind) | (is_malformed ? kIsMalformed : 0);
+    const std::uint8_t flags = static_cast<std::uint8_t>(record.kind) |
+                               (is_malformed ? kIsMalformed : 0) |
+                               (record.awaited_stage != 0 ? kHasResumption : 0);
     if (increment == 0) {
       writer.write(flags);
     } else if (increment <= std::numeric_limits<std::uint32_t>::max()) {
@@ -117,6 +155,11 @@ void ParsedBatch::write_descriptors(ByteWriter& writer) const {
     if (!is_packet(record.kind)) {
       writer.write(static_cast<std::uint16_t>(record.packet.bytes.size()));
       writer.write_bytes(record.packet.bytes);
+    } else if (record.awaited_stage != 0) [[unlikely]] {
+      Packet untranslated;
+      parse_packet(record.packet.bytes, record.packet.direction, untranslated);
+      encode_descriptor(untranslated, writer);
+      writer.write(get_resumption(&record - records_.data()));
     } else if (!is_malformed) {
       encode_descriptor(record.packet, writer);
     }
@@ -145,22 +188,16 @@ void ParsedBatch::apply_actions(ActionList actions) {
       const bool is_unreachable =
           action.port == static_cast<std::uint16_t>(DropState::kUnreachable);
       packet.drop_state = is_unreachable ? DropState::kUnreachable : DropState::kRefused;
-    } else if (action.kind == ActionKind::kTranslate && packet.is_outbound()) {
-      packet.is_translated = true;
-      packet.public_address = action.address;
-      packet.public_port = packet.has_ports ? action.port : 0;
     } else if (action.kind == ActionKind::kTranslate) {
-      if (!packet.is_translated) {
-        packet.is_translated = true;
-        packet.public_address = packet.flow.local_address.to_ipv4();
-        packet.public_port = packet.flow.local_port;
-      }
-      packet.flow.local_address = IpAddress::from_ipv4(action.address);
-      if (packet.has_ports) packet.flow.local_port = action.port;
+      translate_packet(packet, action.address, action.port);
     } else if (action.kind == ActionKind::kSetIpId) {
       packet.ip_id = action.port;
     } else if (action.kind == ActionKind::kLimitSession) {
       records_[action.record_index].session_effect = static_cast<SessionEffect>(action.code);
+    } else if (action.kind == ActionKind::kResume) {
+      records_[action.record_index].awaited_stage = 0;
+    } else if (action.kind == ActionKind::kRefuseOmission) {
+      records_[action.record_index].awaited_stage = kNoStage;
     }
   }
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -19,6 +20,8 @@ struct ParsedRecord {
   ParseError parse_error = ParseError::kNone;  // No function sees a malformed packet.
   // Only for kSession: the limit that the earlier functions have set.
   SessionEffect session_effect = SessionEffect::kHandover;
+  // Unless this is 0, no function sees the packet before the one with this stage.
+  std::uint16_t awaited_stage = 0;
 };
 
 // Refers to the bytes that it was read from. The readers throw DecodeError.
@@ -40,16 +43,20 @@ class ParsedBatch {
   std::span<const ParsedRecord> get_records() const { return {records_.data(), record_count_}; }
   // Returns the configuration of each reload record.
   const std::vector<ConfigVersion>& get_reloaded_versions() const { return reloaded_versions_; }
+  // Requires a record that was sent with one.
+  const Resumption& get_resumption(std::size_t index) const { return resumptions_.at(index); }
   std::uint64_t get_next_sequence() const { return next_sequence_; }
   Time get_end_time() const { return end_time_; }
 
  private:
   void start_batch(std::uint64_t first_sequence, Time end_time);
   ParsedRecord& add_record();
+  void resume_last_record(const Resumption& resumption);
   void stamp_record(ParsedRecord& record, RecordKind kind, Time time);
 
   std::vector<ParsedRecord> records_;  // Never shrinks, so that reuse initializes nothing.
   std::size_t record_count_ = 0;
+  std::map<std::size_t, Resumption> resumptions_;  // By record index.
   std::vector<ConfigVersion> reloaded_versions_;
   bool has_malformed_packets_ = false;
   std::uint64_t next_sequence_ = 0;

@@ -129,6 +129,8 @@ void MergedActions::apply_next(MutableByteView body, Outcome& outcome, ByteWrite
       outcome.reported_cost += Duration{action.address};
     } else if (action.kind == ActionKind::kLimitSession) [[unlikely]] {
       outcome.session_effect = static_cast<SessionEffect>(action.code);
+    } else if (action.kind == ActionKind::kResume) [[unlikely]] {
+      outcome.is_resumed = true;
     } else if (action.kind == ActionKind::kAcceptCommand) [[unlikely]] {
       lacks_receiver = false;
     }
@@ -161,9 +163,17 @@ void MergedActions::read_waiver(ByteView body, Outcome& outcome) {
   Packet packet;
   parse_headers(body, get_direction(outcome.kind), packet);
   waiver_ = {packet.flow, packet.flow.local_address, packet.tcp_sequence, packet.direction};
+  refused_ = {trim_to_ip_length(body), {.stage = outcome.drop_stage}};
+  Resumption& resumption = refused_.resumption;
   visit_actions([&](const Action& action, ByteView /*emitted_packet*/) {
     if (action.kind == ActionKind::kTranslate) {
       waiver_.translated_address = IpAddress::from_ipv4(action.address);
+      resumption.address = action.address;
+      resumption.port = action.port;
+      resumption.is_translated = 1;
+    } else if (action.kind == ActionKind::kSetIpId) {
+      resumption.ip_id = action.port;
+      resumption.has_ip_id = 1;
     } else if (action.kind >= ActionKind::kWaivePayload) {
       waiver_.stage_mask |= get_stage_bit(action.stage);
       waiver_.lifetime =
@@ -172,6 +182,11 @@ void MergedActions::read_waiver(ByteView body, Outcome& outcome) {
     }
   });
   outcome.waiver = &waiver_;
+  // A function that sees dropped packets may also refuse one that an earlier function has dropped.
+  if (outcome.is_omission_refused && outcome.drop_reason == kPayloadOmittedReason &&
+      refused_.bytes.size() + sizeof(Resumption) <= kMaxPacketBytes) {
+    outcome.refused = &refused_;
+  }
 }
 
 void MergedActions::skip_next() {

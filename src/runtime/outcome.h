@@ -18,6 +18,12 @@ enum class Verdict : std::uint8_t {
   kLost,  // Set by the edge: its session expired, or the partition was recovered from a disaster.
 };
 
+// What an edge sends again after a function has refused a packet without its payload.
+struct RefusedPacket {
+  ByteView bytes;
+  Resumption resumption;
+};
+
 struct Outcome {
   RecordKind kind = RecordKind::kTick;
   Verdict verdict = Verdict::kForward;
@@ -32,6 +38,9 @@ struct Outcome {
   // A function refused the packet because its payload was omitted. Any other omission has no
   // effect, so a history marks only these records, and the verifier executes the others whole.
   bool is_omission_refused = false;
+  bool is_resumed = false;  // The record had a Resumption.
+  const RefusedPacket* refused =
+      nullptr;               // If that refusal is its only drop. Valid like the views.
   Duration reported_cost{};  // The sum for all functions; see Context::report_cost.
 };
 
@@ -87,6 +96,7 @@ class MergedActions {
   void read_waiver(ByteView body, Outcome& outcome);
 
   PayloadWaiver waiver_;
+  RefusedPacket refused_;
   ByteView bytes_;
   std::size_t record_index_ = 0;
 };

@@ -7,6 +7,7 @@
 
 #include "chainkeeper/function.h"
 #include "runtime/action.h"
+#include "runtime/record.h"
 
 namespace chainkeeper {
 
@@ -40,7 +41,10 @@ inline bool has_quic_long_header(ByteView payload) { return (payload[0] & 0x80U)
 
 // Returns whether a waiver can apply to `packet`, provided that its checksum is valid.
 inline bool is_omittable(const Packet& packet) {
-  if (packet.payload.size() < kMinOmittedPayloadBytes || packet.is_fragment()) return false;
+  if (packet.payload.size() < kMinOmittedPayloadBytes || packet.is_fragment() ||
+      packet.ip_byte_count > kMaxPacketBytes - sizeof(Resumption)) {
+    return false;
+  }
   if (packet.protocol == kTcp) {
     return (packet.tcp_flags & (kTcpAck | kTcpSyn | kTcpFin | kTcpRst | kTcpUrg)) == kTcpAck;
   }

@@ -49,11 +49,24 @@ struct Record {
   Time time;
   ByteView body;
   bool is_payload_omitted = false;  // Only the headers at the start of `body` count.
+  bool is_resumed = false;          // `body` is a packet and a Resumption.
+};
+
+// Follows a packet that is sent again whole, because a function has refused it without its payload.
+// The earlier functions have counted it, so it enters the chain at that one, with their rewrites.
+struct Resumption {
+  std::uint32_t address = 0;
+  std::uint16_t port = 0;
+  std::uint16_t ip_id = 0;
+  std::uint16_t stage = 0;
+  std::uint8_t is_translated = 0;
+  std::uint8_t has_ip_id = 0;
 };
 
 // Encoded as the time (8 bytes), the body size (2), the kind (1) and the body.
 inline constexpr std::size_t kRecordHeaderBytes = 11;
 inline constexpr std::uint8_t kPayloadOmittedFlag = 0x80;  // In the kind of a packet.
+inline constexpr std::uint8_t kResumedFlag = 0x40;         // Likewise.
 
 inline void set_record_time(std::uint8_t* record, Time time) { store_unaligned(record, time); }
 
@@ -80,10 +93,14 @@ inline void mark_payload_omitted(MutableByteView body) {
   record[10] |= kPayloadOmittedFlag;
 }
 
+// Marks the packet record whose body starts at `body`.
+inline void mark_resumed(MutableByteView body) { *(body.data() - 1) |= kResumedFlag; }
+
 inline void write_record(ByteWriter& writer, const Record& record) {
   const MutableByteView body = append_record(writer, record.kind, record.time, record.body.size());
   if (!body.empty()) std::memcpy(body.data(), record.body.data(), body.size());
   if (record.is_payload_omitted) mark_payload_omitted(body);
+  if (record.is_resumed) mark_resumed(body);
 }
 
 // Throws DecodeError unless `kind` is known and `body` fits it.
@@ -92,10 +109,10 @@ void check_record(RecordKind kind, ByteView body);
 // Throws DecodeError.
 inline Record read_record(ByteReader& reader) {
   const std::uint8_t* header = reader.read_bytes(kRecordHeaderBytes).data();
-  const Record record{static_cast<RecordKind>(header[10] & ~kPayloadOmittedFlag),
+  const Record record{static_cast<RecordKind>(header[10] & ~(kPayloadOmittedFlag | kResumedFlag)),
                       load_unaligned<Time>(header),
                       reader.read_bytes(load_unaligned<std::uint16_t>(header + 8)),
-                      (header[10] & kPayloadOmittedFlag) != 0};
+                      (header[10] & kPayloadOmittedFlag) != 0, (header[10] & kResumedFlag) != 0};
   if (!is_packet(record.kind) || record.body.size() > kMaxPacketBytes) [[unlikely]] {
     check_record(static_cast<RecordKind>(header[10]), record.body);
   }

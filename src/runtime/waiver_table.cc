@@ -95,7 +95,7 @@ void WaiverTable::read_candidate(ByteReader& reader, Candidate& candidate) const
   is_parsed = is_packet(record.kind) &&
               parse_packet(record.body, get_direction(record.kind), packet) == ParseError::kNone;
   flow_hash.reset();
-  if (!is_parsed || !is_omittable(packet)) return;
+  if (!is_parsed || record.is_resumed || !is_omittable(packet)) return;
   flow_hash = hash_flow(packet.flow, packet.direction);
   entries_.prefetch(*flow_hash);
 }

@@ -16,6 +16,7 @@ ReplayOptions get_replay_options(const SessionOptions& session, const ClusterLay
   ReplayOptions options = session.replay;
   options.clock_mode = layout.clock_mode;
   options.marks_capture_end = session.is_new_cluster && layout.clock_mode == ClockMode::kCapture;
+  options.resubmits_refused_packets = !options.marks_capture_end;
   return options;
 }
 
@@ -30,12 +31,14 @@ ReplaySession::ReplaySession(const LoadedChain& chain, Capture capture, const Cl
       transport_(options.listen_address),
       client_(transport_, access, options.edge),
       edge_(client_.get_edge()),
-      replayer_(chain, std::move(capture), get_replay_options(options, layout_), *this,
-                [this, &output](std::uint32_t partition, const SentPacket& packet,
-                                const Outcome& outcome, bool is_egress) {
-                  log_.add_entry(partition, packet, outcome);
-                  output.add_outcome(outcome, is_egress);
-                }),
+      replayer_(
+          chain, std::move(capture), get_replay_options(options, layout_), *this,
+          [this, &output](std::uint32_t partition, const SentPacket& packet,
+                          const Outcome& outcome) {
+            log_.add_entry(partition, packet, outcome);
+            output.add_generated_packets(outcome);
+          },
+          std::bind_front(&RunOutput::add_egress_packet, &output)),
       log_(replayer_, layout_.partition_count,
            options.is_new_cluster && layout_.clock_mode == ClockMode::kCapture),
       collector_(std::in_place, client_, layout_, options.acknowledges_events) {

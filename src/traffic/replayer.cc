@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/parallel.h"
+#include "packet/headers.h"
 #include "packet/parser.h"
 #include "packet/rewrite.h"
 #include "traffic/fragment_hoisting.h"
@@ -56,11 +57,12 @@ std::vector<PacketRoute> route_packets(const AddressPlan& plan,
 }  // namespace
 
 Replayer::Replayer(const LoadedChain& chain, Capture capture, const ReplayOptions& options,
-                   RecordSink& sink, Observer observe)
+                   RecordSink& sink, Observer observe, EgressHandler handle_egress)
     : capture_(std::move(capture)),
       options_(options),
       sink_(sink),
       observe_(std::move(observe)),
+      handle_egress_(std::move(handle_egress)),
       partitions_(chain.config.cluster.partition_count,
                   Partition{ReplyTable(chain.config.plan, find_mapping_timeout(chain))}) {
   hoist_first_fragments(capture_.packets);
@@ -99,19 +101,31 @@ void Replayer::handle_outcome(std::uint32_t partition_index, const Outcome& outc
   partition.completed_time = std::max(partition.completed_time, record.time);
   partition.position.advance(outcome);
   if (record.pass.kind == RecordKind::kCaptureEnd) {
-    observe_(partition_index, record.get_packet(), outcome, /*is_egress=*/false);
+    observe_(partition_index, record.get_packet(), outcome);
   }
   if (!is_packet(record.pass.kind)) return;
   if (partition.pending.size() > kPrefetchDistance) {
     prefetch_pass_state(partition, partition.pending[kPrefetchDistance].pass);
   }
-  observe_(partition_index, record.get_packet(), outcome,
-           outcome.verdict == Verdict::kForward && !record.pass.reenters);
+  observe_(partition_index, record.get_packet(), outcome);
   visit_generated_packets(outcome, [&](Direction, ByteView) { ++totals_.generated_count; });
-  if (record.pass.kind == RecordKind::kOutboundPacket) {
-    partition.replies.handle_outcome(record.pass.flow, outcome);
+  const auto finish_record = [&](const PendingRecord& finished, const Outcome& last_outcome) {
+    if (last_outcome.verdict == Verdict::kForward && !finished.pass.reenters)
+      handle_egress_(last_outcome);
+    if (finished.pass.kind == RecordKind::kOutboundPacket) {
+      partition.replies.handle_outcome(finished.pass.flow, last_outcome);
+    }
+    finish_pass(finished, last_outcome, now);
+  };
+  if (!options_.resubmits_refused_packets) return finish_record(record, outcome);
+  if (outcome.refused != nullptr) [[unlikely]] {
+    resumptions_[{record.pass.packet_index, record.pass.kind}] = outcome.refused->resumption;
+    append_record(partition_index,
+                  {record.pass, *partition.sent_time, record.decision, record.byte_count,
+                   /*is_resumed=*/true},
+                  now);
   }
-  finish_pass(record, outcome, now);
+  partition.outcomes.add_outcome(record, outcome, finish_record);
 }
 
 bool Replayer::is_finished() const {
@@ -153,6 +167,11 @@ TrafficTotals Replayer::get_totals() const {
 }
 
 void Replayer::write_body(const SentPacket& packet, MutableByteView body) const {
+  if (packet.is_resumed) [[unlikely]] {
+    mark_resumed(body);
+    body = body.first(body.size() - sizeof(Resumption));
+    store_unaligned(body.data() + body.size(), resumptions_.at({packet.packet_index, packet.kind}));
+  }
   // std::ranges::copy of libstdc++ 12 does not call memmove for spans.
   std::copy_n(get_original_body(packet.packet_index, packet.kind).data(), body.size(), body.data());
   const ReplyDecision& decision = packet.decision;
@@ -327,7 +346,8 @@ void Replayer::send_ticks(const SkewLimit& limit, MonotonicTime now) {
 
 void Replayer::append_record(std::uint32_t partition_index, PendingRecord record,
                              MonotonicTime now) {
-  record.byte_count = get_original_body(record.pass.packet_index, record.pass.kind).size();
+  const ByteView body = get_original_body(record.pass.packet_index, record.pass.kind);
+  record.byte_count = (record.is_resumed ? trim_to_ip_length(body) : body).size();
   const SentPacket packet = record.get_packet();
   write_body(packet,
              sink_.append_record(partition_index, packet.kind, record.time, packet.byte_count));

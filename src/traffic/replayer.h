@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "chainkeeper/packet_builder.h"
+#include "edge/flow_order_buffer.h"
 #include "traffic/capture.h"
 #include "traffic/reply_table.h"
 #include "traffic/skew_limit.h"
@@ -29,6 +30,7 @@ struct ReplayOptions {
   ClockMode clock_mode = ClockMode::kCapture;
   std::optional<double> packets_per_second;  // Absent: as fast as the cluster accepts.
   std::optional<Duration> max_skew;          // Absent: chosen from the capture.
+  bool resubmits_refused_packets = false;    // Their stamps then depend on the timing of outcomes.
   bool marks_capture_end = false;            // Requires ClockMode::kCapture.
 };
 
@@ -53,20 +55,22 @@ struct SentPacket {
   ReplyDecision decision;
   std::uint16_t byte_count = 0;
   RecordKind kind = RecordKind::kTick;
-  bool is_omission_refused = false;  // Set by ReplayLog.
+  bool is_omission_refused : 1 = false;  // Set by ReplayLog.
+  bool is_resumed : 1 = false;           // `byte_count` includes a Resumption.
 };
 
 // Sends a capture through a cluster, and plays its remote hosts. It performs no I/O. Which records
 // a partition gets, in which order and with which times, does not depend on the timing of outcomes.
 class Replayer {
  public:
-  // Receives each record other than a tick. `is_egress` says that `outcome.packet`
-  // leaves the chain for good.
+  // Receives each record other than a tick, in stamp order.
   using Observer = std::function<void(std::uint32_t partition, const SentPacket& packet,
-                                      const Outcome& outcome, bool is_egress)>;
+                                      const Outcome& outcome)>;
+  // Receives each outcome whose packet leaves the chain for good, in its flow's order.
+  using EgressHandler = std::function<void(const Outcome& outcome)>;
 
   Replayer(const LoadedChain& chain, Capture capture, const ReplayOptions& options,
-           RecordSink& sink, Observer observe);
+           RecordSink& sink, Observer observe, EgressHandler handle_egress);
 
   // Sends and flushes what is due. Call it after each group of outcomes, and no later than the time
   // that it returns. The first call starts the replay.
@@ -93,7 +97,8 @@ class Replayer {
   std::optional<Duration> get_max_skew() const { return max_skew_; }
   const Capture& get_capture() const { return capture_; }
 
-  // Fills `body` with the bytes that were sent. Safe in several threads once the replay has ended.
+  // Fills a record's `body` with the bytes that were sent. Safe in several threads once the replay
+  // has ended.
   void write_body(const SentPacket& packet, MutableByteView body) const;
 
   // Returns the results in capture order. The replay cannot continue afterwards.
@@ -112,9 +117,17 @@ class Replayer {
     Pass pass;
     Time time;
     ReplyDecision decision;
-    std::uint16_t byte_count = 0;
+    std::uint16_t byte_count = 0;  // Of the packet.
+    bool is_resumed = false;
 
-    SentPacket get_packet() const { return {pass.packet_index, decision, byte_count, pass.kind}; }
+    SentPacket get_packet() const {
+      return {pass.packet_index,
+              decision,
+              static_cast<std::uint16_t>(byte_count + (is_resumed ? sizeof(Resumption) : 0)),
+              pass.kind,
+              /*is_omission_refused=*/false,
+              is_resumed};
+    }
   };
 
   struct Partition {
@@ -122,6 +135,7 @@ class Replayer {
     std::vector<Pass> passes;  // In capture order.
     std::size_t next_pass_index = 0;
     std::deque<PendingRecord> pending;
+    FlowOrderBuffer<PendingRecord> outcomes;
     std::uint64_t received_count = 0;
     std::optional<Time> sent_time;
     bool has_sent_capture_end = false;
@@ -149,10 +163,12 @@ class Replayer {
   ReplayOptions options_;
   RecordSink& sink_;
   Observer observe_;
+  EgressHandler handle_egress_;
   std::optional<Duration> max_skew_;  // Absent if no result depends on the skew.
   std::vector<Partition> partitions_;
   std::vector<PacketResult> results_;                               // Parallel to capture_.packets.
   absl::flat_hash_map<std::uint32_t, PacketBytes> hairpin_bodies_;  // By packet index.
+  absl::flat_hash_map<std::pair<std::uint32_t, RecordKind>, Resumption> resumptions_;  // By pass.
 
   std::optional<MonotonicTime> start_time_;
   MonotonicTime withholding_end_;

@@ -43,8 +43,11 @@ RunOutput::RunOutput(const std::filesystem::path& directory,
       egress_(directory / kEgressName, has_nanosecond_times),
       generated_(directory / kGeneratedName, has_nanosecond_times) {}
 
-void RunOutput::add_outcome(const Outcome& outcome, bool is_egress) {
-  if (is_egress) egress_.write_packet(outcome.time, outcome.packet);
+void RunOutput::add_egress_packet(const Outcome& outcome) {
+  egress_.write_packet(outcome.time, outcome.packet);
+}
+
+void RunOutput::add_generated_packets(const Outcome& outcome) {
   visit_generated_packets(
       outcome, [&](Direction, ByteView packet) { generated_.write_packet(outcome.time, packet); });
 }

@@ -17,7 +17,8 @@ class RunOutput {
             const LoadedChain& chain, bool has_nanosecond_times);
 
   // As Replayer::Observer.
-  void add_outcome(const Outcome& outcome, bool is_egress);
+  void add_egress_packet(const Outcome& outcome);
+  void add_generated_packets(const Outcome& outcome);
 
   // The methods below throw std::system_error.
 

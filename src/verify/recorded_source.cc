@@ -14,6 +14,7 @@ void write_history_entry(ByteWriter& entries, const Record& record, const Outcom
                                                     record.kind, record.time, record.body.size());
   std::ranges::copy(record.body, body.begin());
   if (outcome.is_omission_refused) mark_payload_omitted(body);
+  if (record.is_resumed) mark_resumed(body);
 }
 
 void RecordedSource::read_records(ByteWriter& records, std::size_t max_record_count) {

@@ -1,4 +1,5 @@
-// `recover` of a shard while a partition has uncommitted results that depend on it.
+// `recover` of a shard while a partition has uncommitted results that depend on it, and of a
+// partition while an edge is idle.
 #include "simulation/scenarios/scenario.h"
 #include "store/store_node.h"
 
@@ -117,6 +118,29 @@ TEST_F(ShardRecoveryTest, PartitionWithoutLeaderLearnsOfTheRecoveryWithoutContro
   auto& leader = wait_for_leader(kFirstPartition).process->get_node<StoreNode>();
   EXPECT_EQ(leader.find_leader(0)->get_state().get_recovery_epoch(), 1);
   require_recovery(cluster);
+}
+
+using PartitionRecoveryTest = Scenario;
+
+TEST_F(PartitionRecoveryTest, EdgeThatWasIdleLosesNoLaterPacket) {
+  settings.partition_count = 1;
+  settings.edge_count = 1;
+  Cluster& cluster = start_cluster();
+  cluster.run_for(100ms);
+  cluster.set_sending(false);
+  cluster.run_for(11s);
+  cluster.record_data_loss();
+  const Process* survivor = wait_for_leader(kFirstPartition).process;
+  for (const HostedReplica& replica : cluster.list_replicas(kFirstPartition)) {
+    if (replica.process != survivor) cluster.start_store(get_store_index(*replica.process));
+  }
+  cluster.recover_lost_groups();
+  ASSERT_EQ(wait_for_leader(kFirstPartition).report.generation, 1);
+  cluster.run_for(1s);
+
+  cluster.set_sending(true);
+  wait_for_commits(0);
+  EXPECT_EQ(cluster.get_edge(0).get_client().get_counters().lost_record_count, 0);
 }
 
 }  // namespace

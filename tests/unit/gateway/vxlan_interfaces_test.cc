@@ -171,7 +171,7 @@ TEST_F(VxlanInterfacesTest, FinishesChecksumsAndSegmentsThatTheRouterOffloaded) 
                   sum_words(segment)),
               0);
   }
-  EXPECT_THAT(sizes, ElementsAre(140, 1450, 630));
+  EXPECT_THAT(sizes, ElementsAre(140, 1280, 800));
 }
 
 TEST_F(VxlanInterfacesTest, SendsPacketsSinglyIfTheKernelRefusesSegmentation) {

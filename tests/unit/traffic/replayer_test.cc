@@ -61,14 +61,15 @@ class ReplayFixture final : private RecordSink {
     egress.clear();
     return replayer_.emplace(
         chain_, capture_, options, static_cast<RecordSink&>(*this),
-        [this](std::uint32_t partition, const SentPacket& packet, const Outcome& outcome,
-               bool is_egress) {
+        [this](std::uint32_t partition, const SentPacket& packet, const Outcome& /*outcome*/) {
           SentRecord sent{packet.kind, replayer_->get_capture().packets[packet.packet_index].time,
                           PacketBytes(packet.byte_count)};
           replayer_->write_body(packet, sent.body);
           EXPECT_EQ(sent, partitions_[partition].pending.front());
           observed[partition].push_back(sent);
-          if (is_egress) egress.emplace_back(outcome.packet.begin(), outcome.packet.end());
+        },
+        [this](const Outcome& outcome) {
+          egress.emplace_back(outcome.packet.begin(), outcome.packet.end());
         });
   }
 

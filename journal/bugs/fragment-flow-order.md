@@ -1,0 +1,17 @@
+# Several threads reordered a flow of whole and fragmented datagrams
+
+**Found by:** an independent model-run test of the gateway.
+
+**Symptom:** With TUN and four threads, 15% of such a flow's datagrams came after a later one.
+
+**Cause:** The kernel hashes whole packets with their ports and fragments without, so two threads read one flow.
+
+**Fix:** An eBPF program selects the TUN queue by addresses. Without `CAP_BPF`, one thread reads. VXLAN and AF_XDP are
+not fixed: the router's outer source port or the adapter selects their queue, and a socket program would misdirect
+datagrams of several flows that the kernel has joined.
+
+**Test:** `TunInterfacesTest.OneThreadReadsTheWholePacketsAndTheFragmentsOfAFlow`, which needs root.
+
+**Rerun:** The reproducer passes.
+
+**Cost:** All flows between two addresses have one reading thread. Speed not measured.

@@ -1,0 +1,117 @@
+"""Gateways lose no packet of a subscriber that has done nothing to cause it."""
+
+import json
+import select
+import signal
+import socket
+import time
+
+from ..blackbox.chain import Chain
+from ..blackbox.fixture import TIMEOUT_SECONDS, wait_until
+from ..blackbox.packets import UDP, Packet, decode_packet, encode_fragment, encode_packet
+from ..blackbox.record import Json, parse_json_lines
+from ..blackbox.router import INSIDE_HEADER, OUTSIDE_HEADER
+from .deployment import DeploymentTest
+
+SUBSCRIBER = ("100.64.0.1", 5000)
+SERVER = ("192.0.2.1", 4000)
+
+
+class GatewayLossTest(DeploymentTest):
+    def start_chain(self, functions: tuple[str, ...], rules: str = "") -> None:
+        self.start_cluster(Chain(functions, partition_count=1, instance_count=1,
+                                 has_live_clock=True, extra_rules=rules), [])
+        self.start_gateway()
+
+    def read_counters(self) -> Json:
+        complete_lines = (self.directory / "gateway.log").read_text().split("\n")[:-1]
+        return dict(json.loads([line for line in complete_lines if "gateway_drops" in line][-1]))
+
+    def receive_packet(self) -> Packet:
+        return decode_packet(self.router.recv(65536)[len(INSIDE_HEADER):])
+
+    def test_packet_whose_payload_is_needed_leaves_once_and_in_order(self) -> None:
+        self.start_chain(("nat", "ids", "rate_limiter"), "pass udp any any -> any 4000 (sid:1;)\n")
+        self.check_resubmission()
+
+    def test_function_before_the_refusing_one_counts_the_packet_once(self) -> None:
+        self.start_chain(("nat", "rate_limiter", "ids"), "pass udp any any -> any 4000 (sid:1;)\n")
+        self.check_resubmission()
+
+    def check_resubmission(self) -> None:
+        def has_bypass() -> bool:
+            self.forward_packet(Packet(UDP, SUBSCRIBER, SERVER, payload=bytes(100)))
+            return bool(self.read_counters()["bypassed_packets"])
+
+        wait_until(has_bypass, "a payload was omitted")
+        self.run_command("subscriber", "release", SUBSCRIBER[0])
+        # The short ones travel whole, and would overtake the others.
+        payloads = [bytes([index]) * (10 if index % 3 == 2 else 100) for index in range(30)]
+        self.pause_processes("gateway")
+        for payload in payloads:
+            self.send_packet(Packet(UDP, SUBSCRIBER, SERVER, payload=payload))
+        self.gateway.send_signal(signal.SIGCONT)
+
+        self.router.settimeout(10)
+        packets = [self.receive_packet() for _ in payloads]
+        self.assertEqual([packet.payload for packet in packets], payloads)
+        (source,) = {packet.source for packet in packets}
+        self.assertRegex(source[0], r"^198\.18\.")
+        (row,) = parse_json_lines(self.run_command(
+            "state", "--function=rate_limiter", "--table=subscribers", "--json"))
+        self.assertEqual(row["value"]["passed_packets"], len(payloads))
+
+    def test_fragments_of_one_datagram_pass_two_gateways(self) -> None:
+        self.start_chain(("nat",))
+        routes = [(self.router, self.gateway_address)]
+        self.forward_packet(Packet(UDP, SUBSCRIBER, SERVER))
+        (self.directory / "gateway.log").rename(self.directory / "first-gateway.log")
+        self.start_gateway()
+        routes.append((self.router, self.gateway_address))
+        self.forward_packet(Packet(UDP, SUBSCRIBER, SERVER))
+
+        packet = Packet(UDP, SUBSCRIBER, SERVER, payload=bytes(24), identification=7)
+        for offset, (router, address) in zip((0, 16), routes):
+            router.settimeout(10)
+            router.sendto(INSIDE_HEADER + encode_fragment(packet, offset, 16), address)
+            self.assertEqual(router.recv(65536)[len(INSIDE_HEADER) + 7] * 8, offset)
+
+    def test_default_shedding_spares_bystanders_and_replies(self) -> None:
+        self.start_chain(("nat", "scan_detector", "ids"), "".join(
+            f'alert udp any any -> any any (content:"ab"; pcre:"/(ab)+c\\d{{{index}}}/"; '
+            f"sid:{index};)\n" for index in range(2, 202)))
+        self.router.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 25)
+        public = self.forward_packet(Packet(UDP, SUBSCRIBER, SERVER)).source
+        flood_frame = OUTSIDE_HEADER + encode_packet(
+            Packet(UDP, SERVER, public, payload=b"ab" * 198 + b" c1 "))
+        expected_payloads: set[bytes] = set()
+
+        def receive_packets(timeout_seconds: float) -> None:
+            while select.select([self.router], [], [], timeout_seconds)[0]:
+                timeout_seconds = 0
+                expected_payloads.discard(self.receive_packet().payload)
+
+        # The flood doubles every second until it overloads the partition, on any machine.
+        flood_count, shedding_step_count, step = 2.0, 0, 0
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while shedding_step_count < 200:
+            self.assertLess(time.monotonic(), deadline, "nothing was shed")
+            step += 1
+            for _ in range(int(flood_count)):
+                self.router.sendto(flood_frame, self.gateway_address)
+            bystander = Packet(UDP, (f"100.64.1.{step % 10 + 1}", 5000), SERVER,
+                               payload=b"bystander %d" % step)
+            # It shares the flooded port, and this gateway has not seen its request.
+            reply = Packet(UDP, (SERVER[0], 5000 + step), public, payload=b"reply %d" % step)
+            expected_payloads |= {bystander.payload, reply.payload}
+            self.send_packet(bystander)
+            self.router.sendto(OUTSIDE_HEADER + encode_packet(reply), self.gateway_address)
+            time.sleep(0.01)
+            receive_packets(0)
+            if shedding_step_count or self.read_counters()["gateway_drops"]["overload"]:
+                shedding_step_count += 1
+            else:
+                flood_count *= 1.007
+        while expected_payloads and time.monotonic() < deadline:
+            receive_packets(0.1)
+        self.assertEqual(expected_payloads, set(), self.read_counters())
