@@ -19,6 +19,12 @@ constexpr Duration kBlockingCheckInterval = 50ms;  // A check visits each of the
 // A new leader announces itself to the edges that were active within this time.
 constexpr Duration kRecentSessionAge = 10s;
 constexpr std::size_t kMaxEdgeCount = 4096;
+// An edge whose records wait probes the leader more often than this, unless a fault prevents it.
+constexpr Duration kMinFaultSilence = 150ms;
+// At 80% of the capacity, a backlog takes this many times as long to drain as it took to form.
+constexpr int kCatchUpFactor = 4;
+constexpr Duration kMinCatchUpDuration = 1s;
+constexpr Duration kLossReportLifetime = 100ms;  // For the records of the other edges.
 
 // One frame must hold the actions of the parser and of all functions for one record.
 static_assert(kEgressFrameHeaderBytes + (kMaxFunctionCount + 1) * kMaxRecordActionBytes <=
@@ -49,6 +55,9 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
   Edge& edge = get_or_add_edge(header.edge_incarnation, from);
   edge.address = from;
   edge.sends_commands = header.sends_commands;
+  record_condition(
+      edge, header,
+      edge.max_datagram_byte_count == 0 ? Duration::max() : now - edge.last_frame_time);
   edge.last_frame_time = now;
   if (header.generation != context_.generation || header.term != context_.term) {
     edge.feedback_deadline = now;
@@ -116,6 +125,17 @@ EdgeServer::Edge& EdgeServer::get_or_add_edge(EdgeId id, const SocketAddress& ad
   return edge;
 }
 
+void EdgeServer::record_condition(Edge& edge, const IngressHeader& header, Duration silence) {
+  const MonotonicTime now = context_.store.now;
+  edge.wait = std::chrono::milliseconds{header.wait_milliseconds};
+  if (header.has_recent_loss) loss_report_end_ = now + kLossReportLifetime;
+  if (const Duration fault_duration = std::min(edge.wait, silence);
+      fault_duration >= kMinFaultSilence && !header.sends_commands) {
+    catch_up_end_ =
+        std::max(catch_up_end_, now + kMinCatchUpDuration + kCatchUpFactor * fault_duration);
+  }
+}
+
 // Returns false if the edge must send `frame` again later.
 bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
   ByteReader reader(frame);
@@ -129,6 +149,7 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
     context_.store.counters.refused_record_count += count_records(records);
     return false;
   }
+  stamper_.set_edge_condition(edge.wait, context_.store.now < loss_report_end_);
   edge.accepted += stamper_.add_records({edge.id, edge.address, edge.accepted, edge.acknowledged},
                                         records, header.has_more, edge.sends_commands);
   edge.last_stamp_byte_count = stamper_.get_accepted_byte_count();
@@ -212,10 +233,10 @@ StreamOutput& EdgeServer::prepare_output(Edge& edge) {
   const EdgeSession& session = get_session(edge.id);
   output_.peer = edge.address;
   output_.is_authenticated_whole = edge.sends_commands;
-  set_datagram_header(
-      output_.header,
-      EgressHeader{edge.id, context_.partition, context_.generation, context_.term,
-                   session.acknowledged, session.stamped, edge.accepted, edge.is_window_full});
+  set_datagram_header(output_.header,
+                      EgressHeader{edge.id, context_.partition, context_.generation, context_.term,
+                                   session.acknowledged, session.stamped, edge.accepted,
+                                   edge.is_window_full, context_.store.now < catch_up_end_});
   edge.stream.set_max_payload_bytes(std::min(
       edge.max_datagram_byte_count, output_.transport.get_max_payload_bytes(edge.address)));
   edge.reported_stamped = session.stamped;

@@ -32,6 +32,7 @@ class EdgeServer {
     std::size_t max_datagram_byte_count = 0;  // 0 until the edge has addressed this leader.
     bool sends_commands = false;
     MonotonicTime last_frame_time;
+    Duration wait{};  // As in IngressHeader.
     DatagramStream stream;
 
     EdgeSequence accepted = 0;
@@ -51,6 +52,7 @@ class EdgeServer {
 
   const EdgeSession& get_session(EdgeId id) const;
   Edge& get_or_add_edge(EdgeId id, const SocketAddress& address);
+  void record_condition(Edge& edge, const IngressHeader& header, Duration silence);
   bool accept_frame(Edge& edge, ByteView frame);
   MonotonicTime poll_edge(Edge& edge);
   void release_frames(Edge& edge, const EdgeSession& session);
@@ -72,6 +74,8 @@ class EdgeServer {
   // Above every offset of an expired edge's stream, which that edge may still remember.
   std::uint64_t first_stream_offset_ = 0;
   MonotonicTime next_blocking_check_time_;
+  MonotonicTime catch_up_end_;
+  MonotonicTime loss_report_end_;
 };
 
 }  // namespace chainkeeper

@@ -369,7 +369,8 @@ void PartitionState::store_outcomes(const StampedBatch& batch, std::span<const A
 
 void PartitionState::count_drops(ActionList actions) {
   for (std::size_t index = 0; index < actions.size(); ++index) {
-    if (actions[index].kind == ActionKind::kDrop)
+    // The edge sends a packet again whose payload was needed.
+    if (actions[index].kind == ActionKind::kDrop && actions[index].code != kPayloadOmittedReason)
       ++core_.drop_counts[actions.stage << 8U | actions[index].code];
   }
 }

@@ -203,7 +203,9 @@ void Stamper::open_run(const RecordRun& run, std::size_t expected_byte_count) {
   if (context_.store.layout.clock_mode == ClockMode::kLive) {
     time_ = std::max(time_, context_.clock.get_time(context_.store.host_now));
     if (open_entry_.empty()) report_clock_offset();
-    time_ = detail::encode_stamp_delay(time_, get_queueing_delay(context_.state, run.edge, time_));
+    const Duration delay = std::max(get_queueing_delay(context_.state, run.edge, time_),
+                                    std::exchange(edge_wait_, {}));
+    time_ = detail::encode_stamp_delay(time_, delay, std::exchange(has_edge_loss_, false));
   }
   open_header_.runs.push_back(run);
   accepted_byte_count_ += kRunOverheadBytes;

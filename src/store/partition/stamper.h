@@ -20,6 +20,12 @@ class Stamper {
   std::size_t add_records(const RecordRun& run, ByteView records, bool has_more,
                           bool allows_commands);
 
+  // The stamps of the next records report `wait` and `has_loss`, which are as in IngressHeader.
+  void set_edge_condition(Duration wait, bool has_loss) {
+    edge_wait_ = wait;
+    has_edge_loss_ = has_loss;
+  }
+
   // PartitionState::get_stamped_byte_count reaches this once all records added so far are stamped.
   std::uint64_t get_accepted_byte_count() const { return accepted_byte_count_; }
 
@@ -49,6 +55,8 @@ class Stamper {
   std::size_t previous_entry_byte_count_ = 0;
   MonotonicTime open_time_;
   bool awaits_more_ = false;
+  Duration edge_wait_{};
+  bool has_edge_loss_ = false;
   Time time_;
   Time clock_report_time_;
   Duration reported_clock_offset_{};
