@@ -194,6 +194,9 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
       stream.link.send_report(/*is_probe=*/false, prepare_output(stream));
     }
     if (stream.feedback_deadline) deadline = std::min(deadline, *stream.feedback_deadline);
+    // `flush` reads no clock, and must know that this time has passed.
+    if (const MonotonicTime end = stream.contact_time + kMaxContactAge; now < end)
+      deadline = std::min(deadline, end);
     if (const auto time = get_live_time(); time && stream.waivers.get_entry_count() > 0) {
       stream.waivers.advance_time(*time);
       deadline = std::min(deadline, now + kMaxWaiverClockLag);
@@ -233,7 +236,7 @@ void EdgeClient::send_frames(Stream& stream) {
   if (next >= stream.closed || !stream.link.can_send_frame()) return;
   // Records that are sent to a generation which `recover` has ended are lost, so an idle stream
   // asks first.
-  if (stream.transmitted == stream.received && now_ - stream.contact_time > kMaxContactAge) {
+  if (stream.transmitted == stream.received && now_ - stream.contact_time >= kMaxContactAge) {
     if (now_ - stream.probe_time < kProbeInterval) return;
     stream.probe_time = now_;
     return stream.link.send_report(/*is_probe=*/true, prepare_output(stream));
