@@ -13,5 +13,7 @@ add_test(NAME simulation_seeds COMMAND chainkeeper_simulate --seed-count ${seed_
 math(EXPR topology_seed_count "${seed_count} / 10")
 add_test(NAME simulation_topology_seeds
   COMMAND chainkeeper_simulate --first-seed 200000000 --seed-count ${topology_seed_count} --jobs 2)
-set_tests_properties(simulation_seeds simulation_topology_seeds
+add_test(NAME simulation_combined_seeds
+  COMMAND chainkeeper_simulate --first-seed 300000000 --seed-count ${seed_count} --jobs 2)
+set_tests_properties(simulation_seeds simulation_topology_seeds simulation_combined_seeds
   PROPERTIES TIMEOUT 1800 PROCESSORS 2 LABELS simulation)

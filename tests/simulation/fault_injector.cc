@@ -96,7 +96,9 @@ void FaultInjector::stop_and_restart_cluster() {
   ++fault_count_;
   PlannedStop stop(cluster_);
   inject_faults(random_.draw_between(0ms, 200ms));
-  const bool restores = stop.finish_save() && random_.draw_chance(0.7);
+  // A restore gives the functions new IDs, which the verifier of one run cannot follow.
+  const bool changes_chain = cluster_.get_settings().absent_functions.size() > 1;
+  const bool restores = stop.finish_save() && random_.draw_chance(0.7) && !changes_chain;
   spdlog::info("{} the cluster", restores ? "restore" : "resume");
   restores ? stop.restore() : stop.resume();
 }

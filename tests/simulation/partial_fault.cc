@@ -40,7 +40,10 @@ std::optional<std::size_t> find_segment(const Cluster& cluster, const Process& i
   const std::string& name =
       report.requested_segment.empty() ? report.segment : report.requested_segment;
   if (name.empty()) return std::nullopt;
-  return get_segment_index(cluster.get_layout(), name);
+  // An instance of a segment that a reload has removed serves none.
+  const ClusterLayout& layout = cluster.get_layout();
+  return chainkeeper::find_segment(layout.segments, layout.functions, name)
+      .value_or(layout.segments.size());
 }
 
 // Processes on one side of a fault have equal links, so a search tries one of each side.

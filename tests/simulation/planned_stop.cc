@@ -43,7 +43,8 @@ PlannedStop::PlannedStop(Cluster& cluster) : cluster_(cluster) {
   });
   reader_ = &cluster.get_network().add_process("save");
   auto& client = reader_->start<ClusterClient>(*reader_, cluster.make_access());
-  for (const GroupId& group : cluster.get_layout().list_groups()) {
+  groups_ = cluster.get_layout().list_groups();
+  for (const GroupId& group : groups_) {
     client.get_snapshot_reader().read_snapshot(
         group, [this, group](Snapshot&& snapshot) { snapshots_[group] = std::move(snapshot); },
         pause_revision_);
@@ -55,7 +56,8 @@ bool PlannedStop::finish_save() {
   bool is_still_paused = true;
   cluster_.wait_for_status("the snapshots", [&](const ClusterStatus& status) {
     if (!status.layout) return false;
-    is_still_paused = status.pause_revision == pause_revision_;
+    is_still_paused =
+        status.pause_revision == pause_revision_ && status.layout->list_groups() == groups_;
     return !is_still_paused || snapshots_.size() == status.groups.size();
   });
   cluster_.get_network().kill(*reader_);

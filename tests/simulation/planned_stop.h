@@ -25,6 +25,7 @@ class PlannedStop {
   Cluster& cluster_;
   PauseRevision pause_revision_ = 0;
   Process* reader_ = nullptr;
+  std::vector<GroupId> groups_;  // A reload that changes them fails the save.
   SnapshotMap snapshots_;
 };
 

@@ -74,8 +74,11 @@ Settings draw_settings(std::uint64_t seed, int time_scale, Random& random) {
   for (std::size_t index = 1; index < settings.function_types.size(); ++index) {
     if (segment_random.draw_chance(0.6)) settings.joined_functions.insert(index);
   }
+  // The limits of partial faults do not hold for a failover to another build.
+  if (seed >= kFirstCombinedSeed) settings.build_count = 1;
   settings.shares_hosts = seed % 2 == 0;
-  if (seed >= kFirstTopologySeed) draw_topology(settings, segment_random);
+  if (seed >= kFirstTopologySeed && seed < kFirstCombinedSeed)
+    draw_topology(settings, segment_random);
   return settings;
 }
 
@@ -87,7 +90,8 @@ RunResult run_seed(std::uint64_t seed) {
   const int time_scale = random.draw_chance(0.02) ? 20 : 1;
   const Settings settings = draw_settings(seed, time_scale, random);
   const bool has_disaster = random.draw_chance(0.05);
-  const bool has_planned_stop = random.draw_chance(0.05) && seed < kFirstChainChangeSeed;
+  const bool combines_faults = seed < kFirstChainChangeSeed || seed >= kFirstCombinedSeed;
+  const bool has_planned_stop = random.draw_chance(0.05) && combines_faults;
   spdlog::info("seed {}: {}", seed, to_string(settings));
   RunResult result;
   Cluster cluster(settings);
@@ -105,7 +109,7 @@ RunResult run_seed(std::uint64_t seed) {
       injector.inject_faults(300ms);
       cluster.require_progress();
     } else {
-      if (random.draw_chance(0.2) && seed < kFirstChainChangeSeed) {
+      if (random.draw_chance(0.2) && combines_faults) {
         cluster.heal();
         const PartialFault fault = draw_partial_fault(cluster, random);
         check_progress(cluster, fault, /*kills_controllers=*/random.draw_chance(0.3));

@@ -12,6 +12,8 @@ namespace chainkeeper::simulation {
 inline constexpr std::uint64_t kFirstChainChangeSeed = 100'000'000;
 // From this seed on, hosts have several store nodes, and further faults hit the control plane.
 inline constexpr std::uint64_t kFirstTopologySeed = 200'000'000;
+// From this seed on, runs have chain changes together with pauses for a save and partial faults.
+inline constexpr std::uint64_t kFirstCombinedSeed = 300'000'000;
 
 struct RunResult {
   std::optional<std::string> violation;

@@ -63,8 +63,8 @@ TEST(PartitionStateTest, DigestCoversEventsAndOutcomes) {
     state.add_to_digest(digest);
     return digest.get_hash();
   };
-  for (SharedBytes buffer : {state.get_event_log().batches.at(0).events,
-                             state.get_sessions().at(1).frames.at(0).actions}) {
+  for (const SharedBytes& buffer : {state.get_event_log().batches.at(0).events,
+                                    state.get_sessions().at(1).frames.at(0).actions}) {
     const std::uint64_t digest = compute_digest();
     buffer.get_mutable_data()[0] ^= 1U;
     EXPECT_NE(compute_digest(), digest);
