@@ -47,7 +47,8 @@ RunningCluster wait_for_cluster(const EtcdEndpoints& etcd) {
   std::string logged_cause;
   while (true) {
     try {
-      if (auto cluster = confirm_cluster(find_cluster(etcd))) return std::move(*cluster);
+      RunningCluster cluster = find_cluster(etcd);
+      if (cluster.confirmation != Confirmation::kNone) return cluster;
       throw std::runtime_error("no store node of the cluster in etcd answers");
     } catch (const InputError&) {
       throw;

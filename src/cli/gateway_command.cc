@@ -68,8 +68,7 @@ Readiness probe_readiness(Gateway& gateway) {
 int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry) {
   check_gateway_options(options);
   const InterfaceOpener open_interfaces = make_interface_opener(options.interfaces);
-  const RunningCluster found = find_cluster(get_etcd_endpoints(options.cluster));
-  const RunningCluster cluster = confirm_cluster(found).value_or(found);
+  const RunningCluster cluster = find_cluster(get_etcd_endpoints(options.cluster));
   require_live_clock(cluster.access);
   const ReservedName reserved = reserve_node_name(options.monitoring, "gateway");
   const auto metrics = start_monitoring(options.monitoring, reserved.name);

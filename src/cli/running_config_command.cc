@@ -24,15 +24,20 @@ int print_running_config(const RunningConfigOptions& options) {
                                  *options.file_path));
   }
   const std::string& text = options.file_path ? bundle.files.at(*options.file_path) : bundle.text;
+  const bool is_confirmed = cluster.confirmation == Confirmation::kQuorum;
+  if (!is_confirmed) {
+    print_warnings({"no quorum of store nodes confirms this configuration, so it may be outdated"});
+  }
+  const int exit_status = is_confirmed ? kExitSuccess : kExitFailure;
   if (!options.prints_json) {
     fmt::print("{}", text);
-    return kExitSuccess;
+    return exit_status;
   }
   Json paths = Json::array();
   for (const auto& [path, content] : bundle.files) paths.push_back(path);
   print_json(
       {{"version", format_version(cluster.config_version)}, {"text", text}, {"files", paths}});
-  return kExitSuccess;
+  return exit_status;
 }
 
 }  // namespace

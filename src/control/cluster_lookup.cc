@@ -1,6 +1,7 @@
 #include "control/cluster_lookup.h"
 
 #include "control/etcd_schema.h"
+#include "control/store_lookup.h"
 #include "net/cluster_key.h"
 
 namespace chainkeeper {
@@ -37,12 +38,20 @@ PackedBundle read_bundle(EtcdClient& etcd, ConfigVersion version,
   return bundle;
 }
 
-RunningCluster find_cluster(const EtcdEndpoints& etcd) {
-  EtcdClient client(etcd);
-  return find_cluster(etcd, client);
+void RunningCluster::apply_spec(const ClusterSpec& spec) {
+  access.layout = spec.layout;
+  config_version = spec.config.version;
+  plan = spec.config.plan;
+  revision = spec.revision;
+  chain = spec.config.chain;
 }
 
-RunningCluster find_cluster(const EtcdEndpoints& etcd, EtcdClient& client) {
+RunningCluster find_cluster(const EtcdEndpoints& etcd) {
+  EtcdClient client(etcd);
+  return confirm_cluster(read_cluster(etcd, client));
+}
+
+RunningCluster read_cluster(const EtcdEndpoints& etcd, EtcdClient& client) {
   const auto summary = decode_etcd_value<ClusterSummary>(read_from_any_endpoint(client, [&] {
     check_key_fingerprint(client);
     return client.read_key(kSummaryKey);
@@ -60,7 +69,8 @@ RunningCluster find_cluster(const EtcdEndpoints& etcd, EtcdClient& client) {
 
 bool can_find_cluster(const EtcdEndpoints& etcd, std::uint64_t cluster_id) {
   try {
-    return find_cluster(etcd).access.layout.cluster_id == cluster_id;
+    EtcdClient client(etcd);
+    return read_cluster(etcd, client).access.layout.cluster_id == cluster_id;
   } catch (const std::runtime_error&) {
     return false;
   }
@@ -68,8 +78,14 @@ bool can_find_cluster(const EtcdEndpoints& etcd, std::uint64_t cluster_id) {
 
 ConfigBundle fetch_config_bundle(const EtcdEndpoints& etcd, ConfigVersion version) {
   EtcdClient client(etcd);
-  return unpack_bundle(
-      read_from_any_endpoint(client, [&] { return read_bundle(client, version); }));
+  try {
+    return unpack_bundle(
+        read_from_any_endpoint(client, [&] { return read_bundle(client, version); }));
+  } catch (const EtcdError&) {
+    const auto bundle = fetch_stored_bundle(read_cluster(etcd, client).access, version);
+    if (!bundle) throw;
+    return unpack_bundle(*bundle);
+  }
 }
 
 LoadedChain load_running_chain(const EtcdEndpoints& etcd, const RunningCluster& cluster,

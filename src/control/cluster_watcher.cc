@@ -7,82 +7,16 @@
 
 #include "control/controller_client.h"
 #include "control/document_follower.h"
+#include "control/store_lookup.h"
 
 namespace chainkeeper {
 namespace {
 
 constexpr Duration kClusterLookupInterval = 1s;
-constexpr Duration kStoreReplyTimeout = 1s;
-constexpr Duration kStoreQueryInterval = 10ms;
 constexpr Duration kMaxFollowerWait = 50ms;
 constexpr Duration kMaxStoreListAge = 5s;
 
-// Asks the store nodes in turn for a live member of the first partition.
-class MemberFinder final : public Node {
- public:
-  MemberFinder(Transport& transport, const ClusterAccess& access)
-      : transport_(transport),
-        query_{access.layout.cluster_id, GroupId::for_partition(0)},
-        addresses_(access.store_addresses) {}
-
-  bool has_reply() const { return has_reply_; }
-  const NodeId& get_member() const { return member_; }
-
-  void handle_message(const NodeId& /*from*/, ByteView /*message*/,
-                      MonotonicTime /*now*/) override {}
-  void handle_disconnect(const NodeId& /*peer*/, MonotonicTime /*now*/) override {}
-
-  void handle_datagram(const SocketAddress& from, ByteView datagram,
-                       MonotonicTime /*now*/) override {
-    dispatch(datagram, [&](const GroupLocation& location) {
-      has_reply_ = true;
-      const auto sender = std::ranges::find(location.members, from, &NodeId::address);
-      if (sender != location.members.end()) {
-        member_ = *sender;
-        return;
-      }
-      for (const NodeId& hint : location.members) transport_.send_datagram(hint.address, query_);
-    });
-  }
-
-  MonotonicTime poll(MonotonicTime now) override {
-    if (now >= next_query_time_) {
-      next_query_time_ = now + kStoreQueryInterval;
-      transport_.send_datagram(addresses_[query_count_++ % addresses_.size()], query_);
-    }
-    return next_query_time_;
-  }
-
- private:
-  Transport& transport_;
-  LocateGroup query_;
-  const std::vector<SocketAddress>& addresses_;
-  std::size_t query_count_ = 0;
-  MonotonicTime next_query_time_;
-  bool has_reply_ = false;
-  NodeId member_;
-};
-
 }  // namespace
-
-std::optional<RunningCluster> confirm_cluster(const RunningCluster& cluster) {
-  if (cluster.access.store_addresses.empty()) return std::nullopt;
-  SocketTransport transport(find_source_address(cluster.access.store_addresses.front()));
-  MemberFinder finder(transport, cluster.access);
-  const MonotonicTime deadline = get_monotonic_time() + kStoreReplyTimeout;
-  while (finder.get_member().is_empty()) {
-    if (get_monotonic_time() >= deadline) {
-      return finder.has_reply() ? std::optional(cluster) : std::nullopt;
-    }
-    transport.run_once(finder, kStoreQueryInterval);
-  }
-  const std::optional<ClusterDocument> document = exchange_messages<ClusterDocument>(
-      transport, finder.get_member(), RequestDocument{}, kStoreReplyTimeout);
-  if (!document || document->revision <= cluster.revision) return cluster;
-  const ClusterSpec spec = decode_spec(document->content.get_view());
-  return RunningCluster{cluster.access, spec.config.version, spec.config.plan, spec.revision,
-                        spec.config.chain};
-}
 
 ClusterWatcher::ClusterWatcher(RunningCluster cluster, std::function<EtcdEndpoints()> get_endpoints)
     : get_endpoints_(std::move(get_endpoints)),
@@ -154,9 +88,7 @@ void ClusterWatcher::follow_document(const RunningCluster& cluster, const std::s
     if (current_.access.layout.cluster_id != cluster_id) return;
     std::vector<SocketAddress>& addresses = current_.access.store_addresses;
     if (spec && spec->revision > current_.revision) {
-      current_ = {{spec->layout, addresses}, spec->config.version,
-                  spec->config.plan,         spec->revision,
-                  spec->config.chain,        current_.plan_expiry};
+      current_.apply_spec(*spec);
       has_update_ = true;
     }
     follower.set_known_description(current_.revision, addresses);
@@ -179,12 +111,18 @@ RunningCluster ClusterWatcher::find_current_cluster(const RunningCluster& curren
     etcd_.emplace(endpoints);
     endpoints_ = std::move(endpoints);
   }
-  RunningCluster found = find_cluster(endpoints_, *etcd_);
+  RunningCluster found = read_cluster(endpoints_, *etcd_);
   const std::uint64_t cluster_id = found.access.layout.cluster_id;
   if (cluster_id != current.access.layout.cluster_id) {
-    if (auto confirmed = confirm_cluster(found)) return std::move(*confirmed);
+    if (cluster_id == current.access.layout.restored_cluster_id &&
+        current.plan_expiry > get_monotonic_time()) {
+      throw std::runtime_error(fmt::format(
+          "etcd holds cluster {:016x}, from which the running one was restored", cluster_id));
+    }
+    found = confirm_cluster(std::move(found));
+    if (found.confirmation == Confirmation::kQuorum) return found;
     throw std::runtime_error(
-        fmt::format("etcd holds cluster {:016x}, of which no store node answers", cluster_id));
+        fmt::format("etcd holds cluster {:016x}, of which no quorum answers", cluster_id));
   }
   if (found.revision < current.revision) {
     throw std::runtime_error(

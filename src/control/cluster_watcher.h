@@ -11,13 +11,9 @@
 
 namespace chainkeeper {
 
-// Checks `cluster` against its store nodes, because etcd may have been restored from an old copy.
-// Returns the newer of the two descriptions, or nothing if no store node answers. Blocks.
-std::optional<RunningCluster> confirm_cluster(const RunningCluster& cluster);
-
 // Follows a cluster's description in etcd and on its store nodes. Each source has a thread, so that
 // a slow one delays neither packets nor the other. It never goes back: it ignores an older
-// revision, and another cluster that confirm_cluster does not find.
+// revision, and another cluster without a quorum.
 class ClusterWatcher {
  public:
   // `get_endpoints` runs in the thread of etcd, and may throw.

@@ -46,6 +46,7 @@ void DocumentFollower::handle_disconnect(const NodeId& peer, MonotonicTime /*now
 void DocumentFollower::handle_revision(const DocumentRevision& reply, MonotonicTime now) {
   const MonotonicTime query_time{Duration{reply.query.query_nanoseconds}};
   if (reply.query.cluster_id != cluster_id_ || query_time > now) return;
+  has_reply_ = true;
   // Only the answers to a round's own queries cause further ones, so hints cannot form a loop.
   for (const NodeId& voter : reply.voters) {
     if (query_time == query_time_ && std::ranges::count(voters_, voter) == 0) {

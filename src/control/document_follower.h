@@ -23,6 +23,9 @@ class DocumentFollower final : public Node {
   // Until this time, no partition uses a newer address plan than that of the known revision.
   MonotonicTime get_plan_expiry() const;
 
+  // Returns whether any store node of the cluster has answered.
+  bool has_reply() const { return has_reply_; }
+  bool knows_newer_document() const { return fetch_time_.has_value(); }
   const std::vector<NodeId>& get_voters() const { return voters_; }
   std::optional<ClusterDocument> take_document() { return std::exchange(document_, std::nullopt); }
 
@@ -46,6 +49,7 @@ class DocumentFollower final : public Node {
   std::uint64_t known_revision_ = 0;
   std::vector<SocketAddress> seeds_;
   std::size_t next_seed_ = 0;
+  bool has_reply_ = false;
   std::vector<NodeId> voters_;
   std::map<NodeId, Answer> answers_;  // The latest of each voter.
   MonotonicTime query_time_ = MonotonicTime::min();

@@ -53,6 +53,29 @@ class EtcdRollbackTest(DeploymentTest):
         self.start_gateway()
         self.check_new_subscriber_is_forwarded()
 
+    def test_commands_use_the_newest_configuration(self) -> None:
+        self.run_command("reload", "--config", self.config_path)
+        self.restore_etcd()
+        self.assertEqual(self.run_command("config"), self.config_path.read_text())
+        self.run_command("subscriber", "release", NEW_SUBSCRIBER_PACKET.source[0])
+        self.run_command("state")
+        self.pause_processes("store:0", "store:1", "store:2")
+        self.run_command("config", expected_status=1)
+
+    def test_gateway_ignores_an_earlier_cluster_of_which_one_node_is_left(self) -> None:
+        self.pause_processes("store:0")
+        leftover_pid = self.pids.pop("store:0")
+        self.send_signal(SIGKILL, *self.pids)
+        time.sleep(0.5)
+        shutil.rmtree(self.directory / "etcd-0")
+        self.start_etcd(self.urls)
+        self.initialize_cluster(self.config_path, 1)
+        self.start_gateway()
+        self.pids["leftover"] = leftover_pid
+        self.send_signal(SIGCONT, "leftover")
+        self.restore_etcd()
+        self.check_new_subscriber_is_forwarded()
+
     def test_gateway_and_collector_ignore_an_earlier_cluster(self) -> None:
         self.send_signal(SIGKILL, *self.pids)
         time.sleep(0.5)
