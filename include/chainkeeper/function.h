@@ -124,6 +124,10 @@ struct FunctionType {
   // If set, a restore passes it the state of any lower version, instead of refusing that. The saved
   // tables must still come first, with their names and row sizes.
   std::function<void(const SavedFunctionState& state)> migrate_state;
+
+  // If set, returns the versions of this host's libraries and databases on which results depend. A
+  // node whose text differs from the running cluster's is refused. Saved state may have any.
+  std::function<std::string()> describe_libraries;
 };
 
 // The function types that a program offers.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "runtime/function_executor.h"
 #include "runtime/shard_executor.h"
@@ -20,6 +20,12 @@ std::string describe_partitions(const FunctionConfig& function) {
 
 std::string describe_shards(const FunctionConfig& function) {
   return "the shards of " + function.name;
+}
+
+constexpr std::string_view kLibrariesPrefix = "the libraries of ";
+
+std::string describe_library_owner(const FunctionConfig& function) {
+  return std::string(kLibrariesPrefix) + function.name;
 }
 
 std::vector<std::string> describe_tables(std::uint32_t version, const TableSet& tables) {
@@ -67,6 +73,9 @@ TableLayouts describe_table_layouts(const LoadedChain& chain, const TableLayouts
         find_version_to_migrate(saved, chain, index).value_or(type.state_version);
     layouts[describe_partitions(function)] =
         describe_tables(version, make_empty_executor(chain, index)->get_tables());
+    if (type.describe_libraries) {
+      layouts[describe_library_owner(function)] = {type.describe_libraries()};
+    }
     if (function.shard_count == 0) continue;
     layouts[describe_shards(function)] = describe_tables(version, ShardExecutor(type).get_tables());
   }
@@ -75,6 +84,7 @@ TableLayouts describe_table_layouts(const LoadedChain& chain, const TableLayouts
 
 void check_table_layouts(const TableLayouts& saved, const TableLayouts& current) {
   for (const auto& [owner, saved_lines] : saved) {
+    if (owner.starts_with(kLibrariesPrefix)) continue;
     const auto found = current.find(owner);
     const auto lines = found == current.end() ? std::vector<std::string>() : found->second;
     const auto [saved_line, line] = std::ranges::mismatch(saved_lines, lines);
@@ -89,12 +99,19 @@ TableLayouts select_table_layouts(TableLayouts layouts, std::span<const Function
   for (const FunctionConfig& function : functions) {
     selected.insert(layouts.extract(describe_partitions(function)));
     selected.insert(layouts.extract(describe_shards(function)));
+    selected.insert(layouts.extract(describe_library_owner(function)));
   }
   return selected;
 }
 
 void check_running_table_layouts(TableLayouts running, const TableLayouts& current) {
   std::erase_if(running, [&](const auto& entry) { return !current.contains(entry.first); });
+  for (const auto& [owner, lines] : running) {
+    if (!owner.starts_with(kLibrariesPrefix) || lines == current.at(owner)) continue;
+    throw InputError(fmt::format(
+        "{} are {} in the cluster, and {} on this host; install the same, or use a planned stop",
+        owner, fmt::join(lines, ""), fmt::join(current.at(owner), "")));
+  }
   try {
     check_table_layouts(running, current);
   } catch (const InputError& error) {

@@ -15,6 +15,7 @@ namespace chainkeeper {
 class FunctionExecutor;
 
 // By owner, such as "the partitions of nat": its state version, then one line for each table.
+// An owner such as "the libraries of ids" has the text of FunctionType::describe_libraries.
 using TableLayouts = std::map<std::string, std::vector<std::string>>;
 
 // Returns an executor that only declares the partition tables of a function. `chain` must outlive
@@ -37,6 +38,7 @@ void check_table_layouts(const TableLayouts& saved, const TableLayouts& current)
 TableLayouts select_table_layouts(TableLayouts layouts, std::span<const FunctionConfig> functions);
 
 // The same for a node that joins a running cluster, and only for the owners in `current`.
+// Their libraries must be equal too.
 void check_running_table_layouts(TableLayouts running, const TableLayouts& current);
 
 TableLayouts describe_shard_layouts(std::span<const FunctionConfig> functions,

@@ -11,6 +11,7 @@
 
 #include "defragmenter.h"
 #include "flow_inspector.h"
+#include "library_versions.h"
 #include "rule_loader.h"
 #include "thresholds.h"
 
@@ -246,7 +247,8 @@ FunctionType make_ids_type() {
                            "ambiguous_timestamp", "stream_overlap"},
           .needs_payload = true,
           .load = ids::load_detector,
-          .create_shared_state = ids::create_threshold_state};
+          .create_shared_state = ids::create_threshold_state,
+          .describe_libraries = ids::describe_library_versions};
 }
 
 }  // namespace chainkeeper

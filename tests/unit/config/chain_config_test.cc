@@ -249,6 +249,15 @@ TEST_F(ChainConfigTest, ComparesTheItemsOfTheSameFunctionAtAnyPosition) {
   EXPECT_THROW(check_next(format_filter("renamed", "a")), InputError);
 }
 
+TEST_F(ChainConfigTest, ReadsEveryGzipMemberAndRefusesAppendedText) {
+  const auto path = write_gzip_file("joined.gz", kFilter);
+  std::ofstream(path, std::ios::app) << std::ifstream(write_gzip_file("b.gz", "# b\n")).rdbuf();
+  EXPECT_EQ(load_chain_file(path, registry_).bundle.text, kFilter + "# b\n");
+  std::ofstream(path, std::ios::app) << "# appended\n";
+  EXPECT_THAT([&] { load_chain_file(path, registry_); },
+              ThrowsMessage<InputError>(HasSubstr("other bytes follow it")));
+}
+
 TEST_F(ChainConfigTest, NamesTheCauseOfAnUnreadableFile) {
   const auto truncated_path = write_gzip_file("truncated.gz", kFilter);
   std::filesystem::resize_file(truncated_path, 30);

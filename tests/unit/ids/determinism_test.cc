@@ -183,6 +183,15 @@ TEST(IdsDeterminismTest, APatternsHeapLimitIgnoresEarlierSearches) {
   EXPECT_EQ(detector.take_alerts(), fresh_alerts);
 }
 
+TEST(IdsDeterminismTest, TheLibrariesThatNodesCompareIncludeTheMagicDatabase) {
+  const FunctionRegistry registry = get_builtin_functions();
+  const FunctionType& type = *std::ranges::find(registry, "ids", &FunctionType::name);
+  ASSERT_TRUE(type.describe_libraries);
+  EXPECT_THAT(type.describe_libraries(),
+              testing::AllOf(testing::HasSubstr("zstd "s + ZSTD_versionString()),
+                             testing::ContainsRegex("database 0*[1-9a-f]")));
+}
+
 // Exits with 0 if the date of a Windows shortcut, 2024-01-01 02:00 UTC, is described as in UTC.
 [[noreturn]] void describe_shortcut_and_exit() {
   const std::uint64_t file_time = (1704074400ULL + 11644473600ULL) * 10'000'000;

@@ -3,10 +3,12 @@
 #include <cerrno>
 #include <cstdlib>
 #include <ctime>
+#include <fstream>
 #include <memory>
 #include <new>
 
 #include <magic.h>
+#include <xxhash.h>
 
 #include "chainkeeper/config.h"
 
@@ -37,6 +39,19 @@ auto open_magic_database() {
 }
 
 }  // namespace
+
+std::uint64_t hash_magic_database() {
+  static const std::uint64_t kHash = [] {
+    std::ifstream file(kMagicDatabasePath, std::ios::binary);
+    std::string block(1 << 16, '\0');
+    std::uint64_t hash = 0;
+    while (file.read(block.data(), std::ssize(block)).gcount() > 0) {
+      hash = XXH3_64bits_withSeed(block.data(), file.gcount(), hash);
+    }
+    return hash;
+  }();
+  return kHash;
+}
 
 void append_file_description(std::string_view data, std::string& text) {
   thread_local const auto database = open_magic_database();

@@ -14,6 +14,9 @@ inline std::int64_t count_description_steps(std::string_view description) {
   return description == "data" ? 30'000 : 7'000;
 }
 
+// Of the database as it was at the first call. It is 0 if the host has none.
+std::uint64_t hash_magic_database();
+
 // Appends a description such as "PDF document, version 1.4". Throws InputError if the host lacks
 // the database of libmagic.
 void append_file_description(std::string_view data, std::string& text);
