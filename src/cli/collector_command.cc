@@ -37,7 +37,8 @@ void add_collector_metrics(const CollectorCounters& counters, MetricSet& metrics
 }
 
 int run_collector(const CollectorOptions& options) {
-  const auto metrics = start_monitoring(options.monitoring, "collector");
+  const ReservedName name = reserve_node_name(options.monitoring, "collector");
+  const auto metrics = start_monitoring(options.monitoring, name.name);
   ClusterSession session(wait_for_cluster(get_etcd_endpoints(options.cluster)));
   const ClusterLayout& layout = session.cluster.access.layout;
   EventArchive archive(options.directory.empty()

@@ -156,8 +156,7 @@ void add_event_commands(Command& program) {
   add_directory_option(events, options.cluster);
   events.set_footer(
       "Reads files only, so it works while the cluster is down.\nExit status: 0 on "
-      "success, 1 if a look-up finds no subscriber, 2 for bad input, 3 if "
-      "the files cannot "
+      "success, 1 if a look-up finds no subscriber, 2 for bad input, 3 if the files cannot "
       "determine the subscriber.");
   events.set_action([&] { return run_events(options); });
 }

@@ -94,7 +94,7 @@ std::vector<std::filesystem::path> list_coverage_files(const std::filesystem::pa
 EventArchive::EventArchive(std::filesystem::path directory, const ClusterLayout& layout, Time now,
                            std::uint64_t max_file_byte_count)
     : directory_(std::move(directory)), max_file_byte_count_(max_file_byte_count) {
-  std::filesystem::create_directories(directory_);
+  if (std::filesystem::create_directories(directory_)) sync_directory(directory_ / "..");
   directory_descriptor_ = FileDescriptor(check_system_call(
       open(directory_.c_str(), O_RDONLY | O_CLOEXEC), "cannot open " + directory_.string()));
   if (flock(directory_descriptor_.get(), LOCK_EX | LOCK_NB) != 0) {

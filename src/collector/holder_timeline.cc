@@ -100,8 +100,8 @@ HolderTimeline::ClusterHistory HolderTimeline::make_history(const ArchivedCluste
     const Time time = history.is_live || log.has_start ? log.start_time : Time{};
     if (time == kNever) continue;
     const PortHolder holder =
-        log.has_start ? history.find_recovered_holder(log.recovery)
-                      : PortHolder{.unknown_cause = "the files begin after a `recover`"};
+        log.recovery ? history.find_recovered_holder(*log.recovery)
+                     : PortHolder{.unknown_cause = "the files begin after a `recover`"};
     LeaseHistory leases(log, {generation, 0, time - kTimestampResolution}, holder, time);
     history.generations.emplace(generation, std::move(leases));
   }

@@ -45,6 +45,10 @@ LeaseHistory::LeaseHistory(const GenerationLog& log, const SavedPartition& origi
     if (&run != &log.runs.front()) handle_gap(run.gap_cause);
     handle_run(run);
   }
+  // A recovery drops the packets in flight.
+  for (TimeInterval& delay : delays_) {
+    if (log.has_start) delay.start = std::max(delay.start, start_time);
+  }
   changes_.push_back({ChangeKind::kGap,
                       position_,
                       {.unknown_cause = "the files end before the restored or recovered state"}});
@@ -114,8 +118,7 @@ void LeaseHistory::handle_chain_change(const Json& event, std::span<const Json> 
 }
 
 void LeaseHistory::handle_delay(const Json& event, Time run_end_time) {
-  // A recovery drops the packets in flight.
-  TimeInterval delay{std::max(parse_time_field(event, "since"), intervals_.front().start),
+  TimeInterval delay{parse_time_field(event, "since"),
                      parse_time_field(event, "until") + kTimestampResolution};
   // The delay may have continued, and the run then ends before the next report.
   if (delay.end + 2 * kDelayReportInterval > run_end_time) {

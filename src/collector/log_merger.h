@@ -20,8 +20,8 @@ struct LogRun {
 };
 
 struct GenerationLog {
-  bool has_start = false;  // Whether the first run begins with the generation's first batch.
-  Json recovery;           // Its kPartitionRecoveredEvent, or null.
+  bool has_start = false;        // Whether the first run begins with the generation's first batch.
+  std::optional<Json> recovery;  // Its kPartitionRecoveredEvent.
   // The earliest stamp time that the files prove, if any. An overdue timer's event can precede it.
   Time start_time = kNever;
   std::vector<LogRun> runs;

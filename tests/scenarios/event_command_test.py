@@ -72,6 +72,14 @@ class EventCommandTest(DeploymentTest):
         self.run_command("reload", "--config", self.config_path)
         self.assertEqual(self.look_up_holder(time.time() + 1), (1, []))
 
+    def test_each_collector_has_its_own_metrics_target(self) -> None:
+        self.reserve_etcd_urls()
+        targets = self.directory / "targets"
+        for name in "first", "second":
+            self.start_command(name, "collector", "--metrics-dir", targets)
+            self.wait_for_log(name, "cannot find the cluster")
+        self.assertEqual(len(list(targets.glob("*.json"))), 2)
+
     def test_standby_collector_exits_when_the_cluster_is_replaced(self) -> None:
         self.start_lease()
         standby = self.start_command("standby", "collector", "--events-dir",

@@ -146,8 +146,8 @@ class ModelDeployment {
   void commit_random_batch() { commit_batch(choose_subscriber()); }
 
   void commit_batch(const std::string& subscriber) {
-    // An overdue release in a generation's first batch counts from there.
-    if (leader_.commit_batch(time_ += 1s, subscriber)) event_index_ = observations_.size();
+    time_ += 1s;
+    if (leader_.commit_batch(time_, subscriber)) event_index_ = observations_.size();
     observations_.push_back({time_, leader_.holder, time_ > inexact_until_,
                              leader_.state->get_event_position(), event_index_});
   }
