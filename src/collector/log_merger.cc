@@ -209,8 +209,11 @@ class RunBuilder {
   bool continues_run(const Span& span) const {
     if (span.is_generation_start) return true;
     if (span.start_position && end_position_ && *span.start_position <= *end_position_) return true;
-    return first_files_.contains(span.file->first_of_series) ||
-           span.first_time < log_.runs.back().end.time;
+    const SavedPartition& end = log_.runs.back().end;
+    if (span.start_position && span.first_time == end.time &&
+        span.start_position->next_sequence == end.next_sequence)
+      return true;
+    return span.first_time < end.time || first_files_.contains(span.file->first_of_series);
   }
 
   GenerationLog& log_;
