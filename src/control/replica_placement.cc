@@ -208,7 +208,8 @@ class SetBuilder {
   }
 
   // Taking from the domains with the most spares leaves the most sets possible, or from such hosts
-  // if there are too few domains. Without `is_for_shards`, it mixes both kinds of node.
+  // if there are too few domains. Without `is_for_shards`, it mixes both kinds of node, and
+  // requires that all are spares.
   bool add_set(std::optional<bool> is_for_shards) {
     std::vector<Candidate> spares = spares_;
     std::erase_if(spares, [&](const Candidate& spare) {
@@ -229,7 +230,8 @@ class SetBuilder {
     std::ranges::stable_sort(spares, std::greater{}, [&](const Candidate& spare) {
       return std::pair(domain_counts[spare.domain], host_counts[spare.id.get_host()]);
     });
-    const std::vector<Candidate> members = complete_replicas({}, spares, set_size_);
+    const std::vector<Candidate> members =
+        is_for_shards ? complete_replicas({}, spares, set_size_) : best_replicas_;
     if (!is_optimal(members)) return false;
     ReplicaSet& set = sets_.emplace_back();
     placement_.substitutes.emplace_back();

@@ -10,7 +10,7 @@ if(CHAINKEEPER_SANITIZE)
   set(seed_count 20)
 endif()
 add_test(NAME simulation_seeds COMMAND chainkeeper_simulate --seed-count ${seed_count} --jobs 2)
-math(EXPR topology_seed_count "${seed_count} / 10")
+math(EXPR topology_seed_count "${seed_count} / 3")
 add_test(NAME simulation_topology_seeds
   COMMAND chainkeeper_simulate --first-seed 200000000 --seed-count ${topology_seed_count} --jobs 2)
 add_test(NAME simulation_combined_seeds

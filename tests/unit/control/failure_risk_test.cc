@@ -97,6 +97,23 @@ TEST_F(HostPlacementTest, NoHostOrDomainHasAnAvoidableMajorityWhileNodesComeAndG
   }
 }
 
+// A greedy choice need not be the best then, and depends on the order of the nodes.
+TEST_F(HostPlacementTest, FormsASetAlthoughAHostIsInSeveralDomains) {
+  for (int seed = 0; seed < 2000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    constraints.stores.clear();
+    placement = {};
+    for (std::uint32_t count = 3 + random() % 5; count > 0; --count) {
+      constraints.stores.push_back(make_node(0, random() % 3));
+      constraints.stores.back().domain = random() % 3;
+    }
+    place_groups();
+    EXPECT_FALSE(placement.replica_sets.empty());
+    EXPECT_EQ(place_replicas(placement, constraints), placement);
+  }
+}
+
 TEST_F(HostPlacementTest, FiveReplicasReturnToTwoTwoOneAfterEachRackRestarts) {
   constraints.replica_count = 5;
   for (std::uint32_t index = 0; index < 9; ++index)
