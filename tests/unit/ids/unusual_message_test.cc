@@ -72,6 +72,11 @@ TEST(IdsUnusualMessageTest, UnusualRequestLinesAreHttp) {
   }
 }
 
+TEST(IdsUnusualMessageTest, ADamagedHttp2PrefaceIsOnlyPayload) {
+  expect_alert_counts("tcp", {"PRI * HTTP/2.0\r\n\r\nevil"},
+                      {{R"(content:"evil";)", 1}, {R"(http.method; content:"PRI";)", 0}});
+}
+
 TEST(IdsUnusualMessageTest, ABodyWithAnotherCodingThanDeclaredIsInspected) {
   const std::string text = "<html>MALWARE</html>";
   for (const auto& [coding, body] : {std::pair("gzip"s, compress_content("deflate", text)),

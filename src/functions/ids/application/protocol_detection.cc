@@ -105,7 +105,8 @@ Application detect_extension_method(std::string_view bytes) {
   if ((method.empty() && !bytes.empty()) || size - bytes.size() > kMaxTargetOffset) {
     return Application::kFailed;
   }
-  for (const std::string_view target : {"/", "HTTP://", "HTTPS://", "* HTTP/", "HTTP/"}) {
+  // HttpParser returns the start of the HTTP/2 preface to the detection, so that must not fit.
+  for (const std::string_view target : {"/", "HTTP://", "HTTPS://", "* HTTP/1", "HTTP/"}) {
     if (const auto result = match_protocol_prefix(bytes, target, Application::kHttp))
       return *result;
   }
