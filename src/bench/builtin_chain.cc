@@ -192,6 +192,16 @@ ConfigBundle make_builtin_chain(const TrafficOptions& traffic, const ChainOption
   return bundle;
 }
 
+void rename_rule_file(ConfigBundle& bundle, const std::string& name, const std::string& new_name) {
+  const auto quote = [](const std::string& text) {
+    return (std::ostringstream() << toml::value(text)).str();
+  };
+  bundle.text.replace(bundle.text.rfind(quote(name)), quote(name).size(), quote(new_name));
+  auto file = bundle.files.extract(name);
+  file.key() = new_name;
+  bundle.files.insert(std::move(file));
+}
+
 void replace_rules(ConfigBundle& bundle, const std::filesystem::path& rules_path) {
   const std::string name = add_rule_file(bundle, rules_path);
   toml::table document = toml::parse(bundle.text);

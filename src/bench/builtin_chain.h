@@ -41,4 +41,7 @@ ConfigBundle make_builtin_chain(const TrafficOptions& traffic, const ChainOption
 // Makes each IDS of `bundle`, which is valid, use the rules at `rules_path`. Throws InputError.
 void replace_rules(ConfigBundle& bundle, const std::filesystem::path& rules_path);
 
+// Requires a file of the result of make_builtin_chain.
+void rename_rule_file(ConfigBundle& bundle, const std::string& name, const std::string& new_name);
+
 }  // namespace chainkeeper::bench

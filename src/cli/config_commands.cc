@@ -59,6 +59,14 @@ bool is_reload_complete(const ClusterStatus& status, ConfigVersion version) {
          status.layout->functions == status.config.chain.functions;
 }
 
+// Returns whether an earlier `init` with the same set and file has created the running cluster.
+bool is_repeated_restore(const ClusterStatus& status, const StateRestorer& restorer,
+                         const LoadedChain& chain) {
+  return status.layout && restorer.has_started(*status.layout) &&
+         !is_reload_abandoned(status, chain.version) &&
+         std::ranges::count(status.groups, GroupHealth::kLost, &GroupStatus::health) == 0;
+}
+
 int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
   if (options.accepts_outdated_state && options.state_directory.empty()) {
     throw InputError("--accept-outdated-state needs --state-dir");
@@ -66,8 +74,7 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
   const LoadedChain chain = load_chain_and_warn(options.config_path, registry);
   std::optional<StateRestorer> restorer;
   if (!options.state_directory.empty()) {
-    restorer.emplace(StateDirectory(options.state_directory), chain, registry,
-                     options.accepts_outdated_state);
+    restorer.emplace(StateDirectory(options.state_directory), chain, registry);
   }
   InitRequest request =
       make_init_request(chain, options.uses_capture_time ? ClockMode::kCapture : ClockMode::kLive,
@@ -81,11 +88,18 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
     const std::size_t count = std::ranges::count(status.nodes, NodeRole::kStore, &NodeStatus::role);
     return count >= request.replica_count || get_monotonic_time() >= deadline;
   };
-  const std::vector<NodeStatus> nodes =
-      client.wait_for_status(has_stores, "the store nodes reported to the controller").nodes;
+  const ClusterStatus before =
+      client.wait_for_status(has_stores, "the store nodes reported to the controller");
   if (restorer) {
-    if (nodes.empty()) throw InputError("no store node is running; start them before `init`");
-    restorer->initialize_cluster(request, nodes.front().id.address, client,
+    if (is_repeated_restore(before, *restorer, chain)) {
+      request.layout.cluster_id = before.layout->cluster_id;
+    } else if (!options.accepts_outdated_state) {
+      restorer->check_not_outdated();
+    }
+    if (before.nodes.empty()) {
+      throw InputError("no store node is running; start them before `init`");
+    }
+    restorer->initialize_cluster(request, before.nodes.front().id.address, client,
                                  /*is_reachable=*/true);
   } else {
     client.send_request(request);

@@ -58,6 +58,10 @@ int run_generate(const GenerateFlags& flags, const FunctionRegistry& registry) {
   if (!flags.config_path.empty() && !flags.config_output_path.empty()) {
     throw InputError("--config and --write-config exclude each other");
   }
+  check_different_files("--output", flags.output_path, "--config", flags.config_path);
+  check_different_files("--output", flags.output_path, "--rules", flags.workload.rules_path);
+  check_different_files("--write-config", flags.config_output_path, "--rules",
+                        flags.workload.rules_path);
   const ConfigBundle bundle = flags.config_path.empty()
                                   ? make_matching_chain(flags, traffic)
                                   : load_chain_and_warn(flags.config_path, registry).bundle;

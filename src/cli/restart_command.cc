@@ -8,6 +8,7 @@
 #include "cli/program_version.h"
 #include "cli/status_problems.h"
 #include "control/cluster_lookup.h"
+#include "launcher/restart_lock.h"
 #include "launcher/supervisor.h"
 
 namespace chainkeeper {
@@ -21,32 +22,55 @@ bool is_healthy(const ClusterStatus& status) {
   return status.is_converged && get_cluster_health(status) == ClusterHealth::kHealthy;
 }
 
-// Returns false if the cluster has no node that could take over the work.
-bool drain_node(ControllerClient& client, const NodeStatus& node) {
-  try {
-    client.send_request(DrainRequest{{node.id}});
-  } catch (const InputError&) {
-    return false;
-  }
-  client.wait_for_status([&](const ClusterStatus& status) { return status.are_drained({node.id}); },
-                         node.name + " was drained");
-  return true;
+// Until the controller has noticed a process's end, its last report counts as a replica.
+ClusterStatus wait_until_healthy(ControllerClient& client, const NodeId& supervisor,
+                                 std::string_view goal) {
+  return client.wait_for_status(
+      [&](const ClusterStatus& status) {
+        const auto seems_alive = [&](const NodeId& id) {
+          const NodeStatus* node = status.find_node(id);
+          return node != nullptr && node->state != NodeState::kDead;
+        };
+        return is_healthy(status) &&
+               std::ranges::none_of(request_ended_nodes(supervisor), seems_alive);
+      },
+      goal);
 }
 
-void restart_node(ControllerClient& client, const NodeId& supervisor, const NodeStatus& node,
-                  std::uint32_t replica_count) {
-  if (!drain_node(client, node) && node.role == NodeRole::kStore && replica_count == 1) {
-    throw InputError(fmt::format(
-        "{} has the only copy of its state; start another store node first", node.name));
+// Throws InputError if the cluster has no node that could take over the work.
+void drain_nodes(ControllerClient& client, const RestartLock& lock, const std::vector<NodeId>& ids,
+                 std::string_view goal) {
+  lock.write_drained_nodes(ids);
+  client.send_request(DrainRequest{ids});
+  client.wait_for_status([&](const ClusterStatus& status) { return status.are_drained(ids); },
+                         goal);
+}
+
+void restart_node(ControllerClient& client, const RestartLock& lock, const NodeId& supervisor,
+                  const NodeStatus& node, std::uint32_t replica_count) {
+  try {
+    drain_nodes(client, lock, {node.id}, node.name + " was drained");
+  } catch (const InputError&) {
+    if (node.role == NodeRole::kStore && replica_count == 1) {
+      lock.write_drained_nodes({});
+      throw InputError(fmt::format(
+          "{} has the only copy of its state; start another store node first", node.name));
+    }
   }
   const NodeId new_id = request_restart(supervisor, node.name);
-  // Until the controller has noticed the old process's end, its last report counts as a replica.
   client.wait_for_status(
       [&](const ClusterStatus& status) {
         return status.find_node(node.id) == nullptr && status.find_node(new_id) != nullptr &&
                is_healthy(status);
       },
       fmt::format("the cluster was healthy after the restart of {}; see `status`", node.name));
+}
+
+// An interrupted `restart` can leave nodes drained, with which the cluster never becomes healthy.
+void cancel_drains(ControllerClient& client, const RestartLock& lock) {
+  const std::vector<NodeId> ids = lock.read_drained_nodes();
+  if (!ids.empty()) client.send_request(DrainRequest{ids, /*is_cancelled=*/true});
+  lock.write_drained_nodes({});
 }
 
 // Makes the supervisor use this program. Throws InputError if that cannot run the cluster's chain.
@@ -59,8 +83,8 @@ void select_this_program(const LocalEndpoints& local, const ClusterStatus& statu
 
 // The new instances start before the old ones are drained, so each build always has its standbys.
 // Returns the names of the old ones.
-std::vector<std::string> replace_instances(ControllerClient& client, const NodeId& supervisor,
-                                           const std::string& segment) {
+std::vector<std::string> replace_instances(ControllerClient& client, const RestartLock& lock,
+                                           const NodeId& supervisor, const std::string& segment) {
   const ClusterStatus status =
       client.wait_for_status(&ClusterStatus::is_converged, "the cluster was stable; see `status`");
   const std::vector<NodeStatus> instances = list_segment_instances(status, segment);
@@ -76,9 +100,7 @@ std::vector<std::string> replace_instances(ControllerClient& client, const NodeI
       std::max(status.get_segment(segment).instance_count,
                config.scaling.is_enabled() ? config.scaling.max_instance_count : 0);
   start_local_instances(client, supervisor, segment, ids.size() + count);
-  client.send_request(DrainRequest{ids});
-  client.wait_for_status([&](const ClusterStatus& current) { return current.are_drained(ids); },
-                         fmt::format("the old instances of {} were drained", segment));
+  drain_nodes(client, lock, ids, fmt::format("the old instances of {} were drained", segment));
   stop_local_nodes(client, supervisor, ids);
   start_local_instances(client, supervisor, segment, count);  // If a new one has died meanwhile.
   return names;
@@ -90,9 +112,15 @@ int run_restart(const RestartOptions& options, const FunctionRegistry& registry)
     throw InputError(
         "`restart` is for the cluster of `up`; docs/deployment.md has the procedure for several "
         "hosts");
-  std::vector<std::string> names = list_process_names(get_cluster_directory(options.cluster));
+  const ClusterDirectory directory = get_cluster_directory(options.cluster);
+  const RestartLock lock(directory);
+  OperatorSession session(options);
+  const ClusterStatus& initial = session.status;
+  cancel_drains(session.client, lock);
+  // The supervisor answers only after any restart that an interrupted command has left it.
+  request_ended_nodes(local->supervisor);
+  std::vector<std::string> names = list_process_names(directory);
   std::erase(names, "etcd");
-  const ClusterStatus initial = OperatorSession(options).status;
   if (options.upgrades) {
     select_this_program(*local, initial, registry);
     for (const NodeStatus& node : initial.nodes) {
@@ -104,26 +132,27 @@ int run_restart(const RestartOptions& options, const FunctionRegistry& registry)
   }
   for (const std::string& name : names) {
     ControllerClient client({local->etcd}, options.timeout);
-    const ClusterStatus status = client.wait_for_status(
-        is_healthy,
+    const ClusterStatus status = wait_until_healthy(
+        client, local->supervisor,
         fmt::format("the cluster was healthy enough to restart {}; see `status`", name));
     if (!options.prints_json) fmt::print(stderr, "Restarting {}\n", name);
     const auto node = std::ranges::find(status.nodes, name, &NodeStatus::name);
     if (node == status.nodes.end()) {
       request_restart(local->supervisor, name);
     } else {
-      restart_node(client, local->supervisor, *node, status.replica_count);
+      restart_node(client, lock, local->supervisor, *node, status.replica_count);
     }
   }
   for (const SegmentConfig& segment : initial.config.chain.segments) {
     if (!options.upgrades) break;
     if (!options.prints_json) fmt::print(stderr, "Replacing the instances of {}\n", segment.name);
     ControllerClient client({local->etcd}, options.timeout);
-    std::ranges::move(replace_instances(client, local->supervisor, segment.name),
+    std::ranges::move(replace_instances(client, lock, local->supervisor, segment.name),
                       std::back_inserter(names));
   }
-  ControllerClient({local->etcd}, options.timeout)
-      .wait_for_status(is_healthy, "the cluster was healthy");
+  lock.write_drained_nodes({});
+  ControllerClient client({local->etcd}, options.timeout);
+  wait_until_healthy(client, local->supervisor, "the cluster was healthy");
   return print_result(options, {{"restarted", names}},
                       fmt::format("Restarted {} processes.", names.size()));
 }

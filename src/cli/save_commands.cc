@@ -1,12 +1,16 @@
 // `save` and `resume`.
 #include "cli/save_commands.h"
 
+#include <atomic>
+
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster_session.h"
 #include "cli/commands.h"
 #include "cli/operator_options.h"
+#include "launcher/host_nodes.h"
+#include "launcher/interrupt.h"
 
 namespace chainkeeper {
 namespace {
@@ -16,6 +20,12 @@ constexpr Duration kControllerTimeout = 10s;
 struct SaveOptions : OperatorOptions {
   std::filesystem::path state_directory;
 };
+
+std::atomic<bool> is_save_interrupted;
+
+void throw_if_interrupted() {
+  if (is_save_interrupted) throw std::runtime_error("a signal has interrupted the save");
+}
 
 SavedSetId get_set_id(const ClusterStatus& status) {
   return {status.layout->cluster_id, status.pause_revision};
@@ -27,11 +37,9 @@ bool has_one_config(const ClusterStatus& status) {
 }
 
 void check_can_save(const ClusterStatus& status, const StateDirectory& directory) {
-  if (!status.layout) throw std::runtime_error("there is no cluster; run `init` first");
   if (std::ranges::count(status.groups, GroupHealth::kLost, &GroupStatus::health) > 0) {
     throw std::runtime_error("a group has lost its majority; see `status`");
   }
-  directory.check_can_mark_consumed();  // Otherwise `resume` could not end the pause.
   if (!directory.has_manifest()) return;
   const SavedSetId id = directory.read_manifest().id;
   if (id.cluster_id == status.layout->cluster_id || directory.is_consumed(id)) return;
@@ -44,7 +52,11 @@ Snapshot fetch_snapshot(ClusterSession& session, const GroupId& group, PauseRevi
   std::optional<Snapshot> snapshot;
   session.client.get_snapshot_reader().read_snapshot(
       group, [&](Snapshot&& received) { snapshot = std::move(received); }, revision);
-  session.run_until([&] { return snapshot.has_value(); }, deadline - get_monotonic_time(),
+  const auto is_done = [&] {
+    throw_if_interrupted();
+    return snapshot.has_value();
+  };
+  session.run_until(is_done, deadline - get_monotonic_time(),
                     session.cluster.access.layout.format_group(group) + " was read");
   return std::move(*snapshot);
 }
@@ -76,6 +88,8 @@ SavedSetId write_set(const EtcdEndpoints& etcd, ControllerClient& client,
   Manifest manifest{get_set_id(status), *status.layout,
                     pack_bundle(fetch_config_bundle(etcd, status.config.version)),
                     status.table_layouts};
+  // The files of a damaged set of this pause get replaced, and must not pass as a mix of two saves.
+  if (directory.find_set_id() == manifest.id) directory.remove_manifest();
   ClusterSession session(etcd);
   for (const GroupStatus& group : status.groups) {
     if (group.generation > 0) manifest.generations[group.group] = group.generation;
@@ -92,27 +106,68 @@ SavedSetId write_set(const EtcdEndpoints& etcd, ControllerClient& client,
   return manifest.id;
 }
 
-void undo_pause(const EtcdEndpoints& etcd, const StateDirectory& directory) {
-  ControllerClient client(etcd, kControllerTimeout);
-  const ClusterStatus status = client.fetch_status();
-  if (status.state_directories.size() > 1) {
-    throw std::runtime_error("another `save` ran at the same time, so the cluster stays paused");
+// The mark comes first, so that no crash leaves an unmarked set behind a cluster that ran on. The
+// pause ends once each of its directories has been released.
+void release_directory(ControllerClient& client, const ClusterStatus& status,
+                       const StateDirectory& directory, const StateLocation& location) {
+  directory.mark_consumed(get_set_id(status));
+  client.send_request(ResumeRequest{status.pause_revision, {location}});
+}
+
+std::string describe_remaining_directories(const ClusterStatus& status) {
+  std::vector<std::string> names;
+  for (const StateLocation& location : status.state_directories) {
+    names.push_back(fmt::format("{} on {}", location.path, location.host_name));
   }
-  const SavedSetId id = get_set_id(status);
-  if (directory.find_set_id() == id) directory.mark_consumed(id);
-  client.send_request(ResumeRequest{id.pause_revision});
+  return fmt::format("the cluster stays paused until `resume` has marked {} as outdated",
+                     fmt::join(names, " and "));
+}
+
+void undo_pause(const EtcdEndpoints& etcd, const StateDirectory& directory,
+                const StateLocation& location) {
   directory.remove_unlisted_snapshots();
+  ControllerClient client(etcd, kControllerTimeout);
+  // The controller may still be storing the pause. It accepts this empty change only afterwards.
+  client.send_request(ResumeRequest{});
+  const ClusterStatus status = client.fetch_status();
+  // An etcd that lost its disk leaves a pause without directories.
+  const bool is_own_pause =
+      status.state_directories.empty() || status.state_directories.contains(location);
+  if (!is_paused(status.pause_revision) || !is_own_pause) return;
+  release_directory(client, status, directory, location);
+  if (const ClusterStatus after = client.fetch_status(); is_paused(after.pause_revision)) {
+    throw std::runtime_error("another `save` ran at the same time, so " +
+                             describe_remaining_directories(after));
+  }
+}
+
+// An interrupted `resume` can leave a pause whose set is consumed, and would be refused as
+// outdated.
+ClusterStatus end_consumed_pause(ControllerClient& client, ClusterStatus status,
+                                 const StateDirectory& directory, const StateLocation& location) {
+  if (!is_paused(status.pause_revision) || !directory.is_consumed(get_set_id(status)))
+    return status;
+  if (status.state_directories.contains(location)) {
+    release_directory(client, status, directory, location);
+    status = client.fetch_status();
+  }
+  if (!is_paused(status.pause_revision)) return status;
+  throw InputError(fmt::format("`resume` has marked set {} in {} as outdated; complete it first",
+                               to_string(get_set_id(status)), directory.get_path().string()));
 }
 
 StateDirectory get_state_directory(const SaveOptions& options) {
   if (!options.state_directory.empty()) return StateDirectory(options.state_directory);
   if (!find_local_endpoints(options.cluster))
     throw InputError("--state-dir is required with --etcd");
-  return StateDirectory(get_cluster_directory(options.cluster).get_state_directory());
+  const ClusterDirectory directory = get_cluster_directory(options.cluster);
+  directory.act_as_owner();
+  return StateDirectory(directory.get_state_directory());
 }
 
 int run_save(const SaveOptions& options) {
   const StateDirectory directory = get_state_directory(options);
+  const FileDescriptor lock = directory.acquire_lock();
   const std::string id = to_string(
       save_state(get_etcd_endpoints(options.cluster), directory, options.timeout,
                  /*expects_collector=*/find_local_endpoints(options.cluster).has_value()));
@@ -123,25 +178,57 @@ int run_save(const SaveOptions& options) {
                   path));
 }
 
-int run_resume(const SaveOptions& options) {
-  OperatorSession session(options);
-  const bool was_paused = is_paused(session.status.pause_revision);
-  auto paths = session.status.state_directories;
-  if (was_paused && !options.state_directory.empty()) paths.insert(options.state_directory);
-  if (was_paused && paths.empty()) {
+// `named` is the directory of --state-dir. With the same path, it stands for one that is lost.
+std::optional<StateDirectory> find_saved_directory(const StateLocation& location,
+                                                   const std::optional<StateDirectory>& named) {
+  if (named &&
+      (named->find_directory_id() == location.directory_id || named->get_path() == location.path)) {
+    return named;
+  }
+  const StateDirectory directory(location.path);
+  if (directory.find_directory_id() == location.directory_id) return directory;
+  return std::nullopt;
+}
+
+void end_pause(OperatorSession& session, const std::optional<StateDirectory>& named) {
+  const ClusterStatus& status = session.status;
+  if (!named && status.state_directories.empty()) {
     throw InputError(
         "etcd has lost the directory of the saved state, which must be marked as outdated; pass it "
         "as --state-dir");
   }
-  // The marks come first, so that no crash leaves an unmarked set behind a cluster that ran on.
-  for (const std::string& path : paths) {
-    if (!std::filesystem::is_directory(path)) {
-      throw InputError(
-          fmt::format("{} does not exist here; run `resume` on the host that ran `save`", path));
-    }
-    StateDirectory(path).mark_consumed(get_set_id(session.status));
+  if (named && !std::filesystem::is_directory(named->get_path())) {
+    throw InputError(fmt::format("--state-dir: {} is no directory", named->get_path().string()));
   }
-  session.client.send_request(ResumeRequest{session.status.pause_revision});
+  std::map<std::filesystem::path, FileDescriptor> locks;  // A `down` may be using a set.
+  if (named) locks[named->get_path()];
+  ResumeRequest request{status.pause_revision};
+  for (const StateLocation& location : status.state_directories) {
+    if (const std::optional<StateDirectory> directory = find_saved_directory(location, named)) {
+      locks[directory->get_path()];
+      request.marked_directories.insert(location);
+    }
+  }
+  for (auto& [path, lock] : locks) lock = StateDirectory(path).acquire_lock();
+  // The marks come first, so that no crash leaves an unmarked set behind a cluster that ran on.
+  for (const auto& [path, lock] : locks) StateDirectory(path).mark_consumed(get_set_id(status));
+  session.client.send_request(request);
+  const ClusterStatus after = session.client.fetch_status();
+  if (after.pause_revision != status.pause_revision) return;
+  throw InputError(describe_remaining_directories(after) +
+                   "; run it on the host that ran `save`. If that directory is lost for good, "
+                   "create its path here, and pass that as --state-dir");
+}
+
+int run_resume(const SaveOptions& options) {
+  OperatorSession session(options);
+  std::optional<StateDirectory> named;
+  if (!options.state_directory.empty()) named.emplace(options.state_directory);
+  // The status does not show a pause that the controller is still storing.
+  session.client.send_request(ResumeRequest{});
+  session.status = session.client.fetch_status();
+  const bool was_paused = is_paused(session.status.pause_revision);
+  if (was_paused) end_pause(session, named);
   return print_result(
       options, {{"resumed", was_paused}},
       was_paused ? "The cluster takes packets again." : "The cluster was not paused.");
@@ -151,23 +238,35 @@ int run_resume(const SaveOptions& options) {
 
 SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory, Duration timeout,
                       bool expects_collector) {
-  const FileDescriptor lock = directory.acquire_lock();
   const MonotonicTime deadline = get_monotonic_time() + timeout;
-  const ClusterStatus before =
+  ClusterStatus before =
       ControllerClient(etcd, std::min(timeout, kControllerTimeout)).fetch_status();
+  if (!before.layout) throw std::runtime_error("there is no cluster; run `init` first");
+  // Another save would replace that set's files, after `recover` even with less state.
+  if (directory.find_current_set(before.layout->cluster_id) == get_set_id(before)) {
+    return get_set_id(before);
+  }
   check_can_save(before, directory);
-  ControllerClient client(etcd, timeout);
+  const StateLocation location{directory.create_directory_id(), get_host_name(),
+                               directory.get_path()};
+  ControllerClient client(etcd, timeout, throw_if_interrupted);
+  before = end_consumed_pause(client, std::move(before), directory, location);
+  directory.check_can_mark_consumed();  // Otherwise `resume` could not end the pause.
   // A reload needs a stamp in every partition.
   client.wait_for_status(has_one_config,
                          "every partition had a leader and the current configuration");
+  take_over_interrupts([](int) { is_save_interrupted = true; });
   try {
-    client.send_request(PauseRequest{directory.get_path()});
+    client.send_request(PauseRequest{location});
     if (expects_collector) wait_for_collector(client);
     return write_set(etcd, client, directory, deadline);
   } catch (const std::exception& error) {
-    if (is_paused(before.pause_revision)) throw;
+    if (is_paused(before.pause_revision)) {
+      throw std::runtime_error(fmt::format(
+          "{}\nThe cluster was paused before, and stays so until `resume`", error.what()));
+    }
     try {
-      undo_pause(etcd, directory);
+      undo_pause(etcd, directory, location);
     } catch (const std::exception& resume_error) {
       throw std::runtime_error(
           fmt::format("{}\nThe cluster may be paused until `resume` succeeds: {}", error.what(),
@@ -186,7 +285,8 @@ void add_save_commands(Command& program) {
                   "Receives the files (default: state/ in the local cluster's directory)");
   add_operator_options(
       save, options, 120s,
-      "`init --state-dir` starts a cluster from the files. After a failure the cluster resumes.");
+      "`init --state-dir` starts a cluster from the files. After a failure or Ctrl-C the cluster "
+      "resumes.");
   resume.add_option("--state-dir DIR", options.state_directory,
                     "A copy of the saved state, or its directory if the cluster has lost that");
   add_operator_options(resume, options, 120s,

@@ -5,8 +5,10 @@
 
 namespace chainkeeper {
 
-// Pauses the cluster, waits until it is flushed, and writes one consistent set to `directory`. The
-// cluster stays paused. After a failure it resumes, unless it was paused before. Throws.
+// Pauses the cluster, waits until it is flushed, and writes one consistent set to `directory`,
+// whose lock the caller holds. The cluster stays paused. After a failure or an interrupt it
+// resumes, unless it was paused before. From the pause on, an interrupt no longer ends the process.
+// Throws.
 SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory, Duration timeout,
                       bool expects_collector);
 

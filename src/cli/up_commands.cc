@@ -17,6 +17,7 @@
 #include "cli/output.h"
 #include "cli/save_commands.h"
 #include "launcher/supervisor.h"
+#include "monitoring/background_log.h"
 #include "net/socket_transport.h"
 
 namespace chainkeeper {
@@ -52,14 +53,11 @@ void print_ready(const UpOptions& options, const LoadedChain& chain,
     fmt::print("Its logs and events are in {}. Next: `chainkeeper status`, `chainkeeper down`.\n",
                path);
   }
-  std::fflush(stdout);
+  flush_standard_output();
 }
 
 // Leaves the caller's terminal and pipes, so that nothing waits for this process to end.
-void redirect_standard_streams(const std::filesystem::path& log_path) {
-  const FileDescriptor input(check_system_call(open("/dev/null", O_RDONLY), "/dev/null"));
-  const FileDescriptor log(check_system_call(
-      open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644), log_path.string()));
+void redirect_standard_streams(const FileDescriptor& input, const FileDescriptor& log) {
   dup2(input.get(), STDIN_FILENO);
   dup2(log.get(), STDOUT_FILENO);
   dup2(log.get(), STDERR_FILENO);
@@ -67,8 +65,8 @@ void redirect_standard_streams(const std::filesystem::path& log_path) {
 
 // Until the cluster is ready, the supervisor prints its own errors, and ends with this process.
 int wait_for_supervisor(pid_t supervisor, const FileDescriptor& readiness) {
-  char byte = 0;
-  if (read(readiness.get(), &byte, 1) == 1) return kExitSuccess;
+  char exit_status = 0;
+  if (read(readiness.get(), &exit_status, 1) == 1) return exit_status;
   int status = 0;
   check_system_call(waitpid(supervisor, &status, 0), "waitpid");
   return WIFEXITED(status) ? WEXITSTATUS(status) : kExitFailure;
@@ -80,7 +78,9 @@ std::optional<StateRestorer> load_saved_state(const UpOptions& options, const St
   if (options.discards_state) state.discard_set();
   if (!state.has_files()) return std::nullopt;
   try {
-    return StateRestorer(state, chain, registry, options.accepts_outdated_state);
+    StateRestorer restorer(state, chain, registry);
+    if (!options.accepts_outdated_state) restorer.check_not_outdated();
+    return restorer;
   } catch (const InputError& error) {
     throw InputError(fmt::format(
         "{}\n`up --discard-state` deletes the saved state and starts empty", error.what()));
@@ -111,6 +111,13 @@ int run_up(const UpOptions& options, const FunctionRegistry& registry) {
   }
   umask(S_IRWXG | S_IRWXO);  // The logs and events have subscribers' addresses.
   const FileDescriptor lock = directory.acquire_lock();
+  start_background_log();
+  const std::string log_path = directory.get_log_directory() / "supervisor.log";
+  const FileDescriptor log(
+      check_system_call(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
+                        "cannot open " + log_path));
+  const FileDescriptor input(
+      check_system_call(open("/dev/null", O_RDONLY | O_CLOEXEC), "cannot open /dev/null"));
   std::optional<StateRestorer> restorer =
       load_saved_state(options, StateDirectory(directory.get_state_directory()), chain, registry);
   const LocalClusterOptions cluster{
@@ -122,34 +129,58 @@ int run_up(const UpOptions& options, const FunctionRegistry& registry) {
       .instance_prefault_mebibytes = options.prefault_mebibytes,
       .restorer = restorer ? &*restorer : nullptr};
   run_supervisor(chain, directory, cluster, [&](const SocketAddress& etcd) {
-    print_ready(options, chain, directory, etcd, restorer.has_value());
+    char exit_status = kExitSuccess;
+    try {
+      print_ready(options, chain, directory, etcd, restorer.has_value());
+    } catch (const std::system_error& error) {
+      spdlog::error("the cluster is up, but {}", error.what());
+      spdlog::default_logger()->flush();
+      exit_status = kExitFailure;
+    }
     if (options.stays_in_foreground) return;
     prctl(PR_SET_PDEATHSIG, 0);
-    redirect_standard_streams(directory.get_log_directory() / "supervisor.log");
-    if (write(readiness.get(), "", 1) != 1) spdlog::warn("`up` ended before the cluster was ready");
+    redirect_standard_streams(input, log);
+    if (write(readiness.get(), &exit_status, 1) != 1) {
+      spdlog::warn("`up` ended before the cluster was ready");
+    }
   });
   return kExitSuccess;
 }
 
-void save_local_state(const ClusterDirectory& directory, Duration timeout) {
+// Returns the lock of the saved state, which keeps `resume` from consuming it before the stop.
+FileDescriptor save_local_state(const ClusterDirectory& directory, pid_t supervisor,
+                                Duration timeout) {
+  const StateDirectory state(directory.get_state_directory());
   try {
     const std::optional<LocalEndpoints> endpoints = directory.find_endpoints();
     if (!endpoints) throw std::runtime_error("the cluster is still starting");
-    save_state({endpoints->etcd}, StateDirectory(directory.get_state_directory()), timeout,
-               /*expects_collector=*/true);
+    FileDescriptor lock = state.acquire_lock();
+    if (!state.find_current_set(endpoints->cluster_id)) {
+      request_control_plane(endpoints->supervisor);
+      save_state({endpoints->etcd}, state, timeout, /*expects_collector=*/true);
+    }
+    return lock;
   } catch (const std::exception& error) {
-    throw std::runtime_error(
-        fmt::format("cannot save the state: {}\nThe cluster is still up; `down --discard-state` "
-                    "stops it without saving",
-                    error.what()));
+    const std::string advice =
+        state.has_manifest()
+            ? fmt::format(
+                  "`kill -QUIT {}` stops it without saving, and keeps the earlier set in {}",
+                  supervisor, state.get_path().string())
+            : "`down --discard-state` stops it without saving";
+    throw std::runtime_error(fmt::format("cannot save the state: {}\nThe cluster is still up; {}",
+                                         error.what(), advice));
   }
 }
 
 int run_down(const UpOptions& options) {
   const ClusterDirectory directory = get_cluster_directory(options.cluster);
-  const bool was_running = directory.find_supervisor().has_value();
+  directory.act_as_owner();
+  const std::optional<pid_t> supervisor = directory.find_supervisor();
+  const bool was_running = supervisor.has_value();
   const bool saves_state = was_running && !options.discards_state;
-  if (saves_state) save_local_state(directory, options.save_timeout);
+  const FileDescriptor lock = saves_state
+                                  ? save_local_state(directory, *supervisor, options.save_timeout)
+                                  : FileDescriptor();
   stop_supervisor(directory);
   if (was_running && options.discards_state)
     StateDirectory(directory.get_state_directory()).discard_set();
@@ -193,7 +224,7 @@ void add_up_and_down_commands(Command& program, const FunctionRegistry& registry
 
   Command& down = program.add_subcommand("down", "Stop the cluster that `up` started");
   down.add_flag("--discard-state", options.discards_state,
-                "Save nothing, so that the next `up` starts empty");
+                "Save nothing, and delete any earlier set, so that the next `up` starts empty");
   down.add_option("--timeout TIME", options.save_timeout,
                   "How long saving may take (default: 120s)");
   down.set_footer(

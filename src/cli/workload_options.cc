@@ -21,6 +21,23 @@ void write_file(const std::filesystem::path& path, const std::string& content) {
   }
 }
 
+// Returns `path`, or else the first of STEM-2.EXTENSION and so on, unless it has other content.
+std::filesystem::path choose_unused_path(const std::filesystem::path& path,
+                                         const std::string& content) {
+  std::filesystem::path candidate = path;
+  for (int number = 2; std::filesystem::exists(candidate); ++number) {
+    std::ifstream file(candidate, std::ios::binary);
+    if (std::filesystem::is_regular_file(candidate) &&
+        std::ranges::equal(content, std::ranges::subrange(std::istreambuf_iterator<char>(file),
+                                                          std::default_sentinel))) {
+      break;
+    }
+    candidate.replace_filename(
+        fmt::format("{}-{}{}", path.stem().string(), number, path.extension().string()));
+  }
+  return candidate;
+}
+
 }  // namespace
 
 void add_workload_options(Command& command, WorkloadFlags& flags, std::string_view default_flows) {
@@ -55,11 +72,22 @@ bench::TrafficOptions make_traffic_options(const WorkloadFlags& flags,
 }
 
 void write_chain_files(const ConfigBundle& bundle, const std::filesystem::path& path) {
-  write_file(path, bundle.text);
+  ConfigBundle renamed = bundle;
   for (const auto& [name, content] : bundle.files) {
     if (name.starts_with('/')) continue;  // The file of --rules stays where it is.
-    write_file(path.parent_path() / name, content);
+    const std::filesystem::path chosen = choose_unused_path(path.parent_path() / name, content);
+    write_file(chosen, content);
+    bench::rename_rule_file(renamed, name, chosen.filename());
   }
+  write_file(path, renamed.text);
+}
+
+void check_different_files(std::string_view output_flag, const std::filesystem::path& output_path,
+                           std::string_view other_flag, const std::filesystem::path& other_path) {
+  std::error_code missing;
+  if (output_path.empty() || !std::filesystem::equivalent(output_path, other_path, missing)) return;
+  throw InputError(fmt::format("{} would overwrite {}, the file of {}", output_flag,
+                               other_path.string(), other_flag));
 }
 
 bench::Layout choose_layout(const std::string& name,

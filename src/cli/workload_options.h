@@ -32,7 +32,12 @@ bench::TrafficOptions make_traffic_options(const WorkloadFlags& flags,
 std::filesystem::path choose_rules_path(const WorkloadFlags& flags);
 
 // Writes `bundle` to `path`, and its generated files beside it. Throws InputError.
+// A rule file gets another name instead of replacing a file with other content.
 void write_chain_files(const ConfigBundle& bundle, const std::filesystem::path& path);
+
+// Throws InputError if both paths name one existing file.
+void check_different_files(std::string_view output_flag, const std::filesystem::path& output_path,
+                           std::string_view other_flag, const std::filesystem::path& other_path);
 
 // Without a `name`, an entry FUNCTION=N of `instance_counts` selects separate instances. Throws
 // InputError.

@@ -49,6 +49,15 @@ constexpr std::uint64_t get_first_revision(std::uint64_t epoch) { return epoch <
 // Returns "EPOCH.CHANGE".
 std::string format_revision(std::uint64_t revision);
 
+// A directory that may hold a set of the current pause.
+struct StateLocation {
+  std::uint64_t directory_id = 0;  // See StateDirectory.
+  std::string host_name;
+  std::string path;
+
+  friend auto operator<=>(const StateLocation&, const StateLocation&) = default;
+};
+
 struct ClusterSpec {
   std::uint64_t revision = 0;
   ClusterLayout layout;
@@ -69,7 +78,7 @@ struct ClusterSpec {
   std::map<ConfigVersion, PackedBundle> bundles;
 
   PauseRevision pause_revision = 0;
-  std::set<std::string> state_directories;  // Those that may hold a set of the current pause.
+  std::set<StateLocation> state_directories;
   TableLayouts table_layouts;  // As the program that added each function declares them.
 
   FunctionId next_function_id = 0;

@@ -102,7 +102,7 @@ struct ClusterStatus {
   // The accepted changes would outlast etcd's disk, and no leader obeys an earlier command.
   bool is_spec_published = false;
   PauseRevision pause_revision = 0;
-  std::set<std::string> state_directories;  // Those that may hold a set of the current pause.
+  std::set<StateLocation> state_directories;
   TableLayouts table_layouts;
   ProgramVersion controller_version;
   bool has_elected_controller = true;  // Otherwise the one that answers has lost its lease.

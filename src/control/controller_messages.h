@@ -15,6 +15,7 @@ namespace chainkeeper {
 
 struct StatusRequest {};
 
+// For the running cluster, it only replaces the source of groups that still wait for saved state.
 struct InitRequest {
   ClusterLayout layout;
   std::uint32_t replica_count = 0;
@@ -26,6 +27,9 @@ struct InitRequest {
   TableLayouts table_layouts;
   NodeId snapshot_source;           // As in BootstrapGroup.
   bool uses_all_instances = false;  // Instead of the layout's instance counts.
+  // A reload that follows the start. It has the same functions.
+  std::optional<ConfigRevision> pending_config;
+  PackedBundle pending_bundle;
 };
 
 // Also ends the effect of earlier moves.
@@ -57,11 +61,13 @@ struct RecoverRequest {
 };
 
 struct PauseRequest {
-  std::string state_directory;  // Where the sender will save the state.
+  StateLocation state_directory;  // Where the sender will save the state.
 };
 
+// The pause ends once all of its directories have been named.
 struct ResumeRequest {
-  PauseRevision pause_revision = 0;  // The pause to end.
+  PauseRevision pause_revision = 0;            // The pause to end.
+  std::set<StateLocation> marked_directories;  // Their set is marked as consumed.
 };
 
 using OperatorRequest =

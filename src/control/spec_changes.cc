@@ -19,7 +19,14 @@ class SpecEditor {
   void operator()(const StatusRequest& /*request*/) {}
 
   void operator()(const InitRequest& request) {
-    if (request.layout.cluster_id == view_.get_cluster_id()) return;
+    if (request.layout.cluster_id == view_.get_cluster_id()) {
+      for (auto& [group, origin] : next_.origins) {
+        if (!origin.snapshot_source.is_empty() && !request.snapshot_source.is_empty()) {
+          origin.snapshot_source = request.snapshot_source;
+        }
+      }
+      return;
+    }
     throw InputError(fmt::format(
         "cluster {:016x} is already initialized; `reload` changes its configuration, "
         "`recover` restarts groups that have lost their state, and a new cluster needs new nodes "
@@ -111,8 +118,10 @@ class SpecEditor {
 
   void operator()(const ResumeRequest& request) {
     if (!is_paused(next_.pause_revision) || request.pause_revision != next_.pause_revision) return;
-    ++next_.pause_revision;
-    next_.state_directories.clear();
+    for (const StateLocation& location : request.marked_directories) {
+      next_.state_directories.erase(location);
+    }
+    if (next_.state_directories.empty()) ++next_.pause_revision;
   }
 
  private:
@@ -244,6 +253,8 @@ ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& re
   for (const SegmentConfig& segment : request.layout.segments) {
     spec.segments.push_back({segment.instance_count});
   }
+  spec.pending_config = request.pending_config;
+  if (spec.pending_config) spec.bundles[spec.pending_config->version] = request.pending_bundle;
   check_spec(spec);
 
   const ClusterView view(spec, registry);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -18,6 +19,8 @@ namespace {
 constexpr std::string_view kMagic = "CKSTATE\n";
 constexpr std::size_t kChecksumBytes = sizeof(std::uint64_t);
 constexpr const char* kManifestFile = "manifest";
+constexpr const char* kDirectoryIdFile = "id";
+constexpr std::size_t kMaxMarkBytes = 64;
 
 struct StoredManifest {
   SavedSetId id;
@@ -76,6 +79,17 @@ Content read_checked_file(const std::filesystem::path& path) {
   }
 }
 
+bool is_listed(const std::filesystem::path& path, const SavedSetId& id) {
+  if (!std::filesystem::exists(path)) return false;
+  std::ifstream file(path);
+  check_system_call(file ? 0 : -1, "cannot read " + path.string());
+  // A power loss can leave a part of an earlier line in front of the ID.
+  for (std::string line; file >> line;) {
+    if (line.ends_with(to_string(id))) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::string to_string(const SavedSetId& id) {
@@ -92,9 +106,27 @@ FileDescriptor StateDirectory::acquire_lock() const {
   FileDescriptor directory(check_system_call(open(path_.c_str(), O_RDONLY | O_CLOEXEC),
                                              "cannot open " + path_.string()));
   if (flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
-    throw InputError(fmt::format("another `save` or `down` is writing to {}", path_.string()));
+    throw InputError(
+        fmt::format("another `save` or `down` is writing to {}, or a `resume`", path_.string()));
   }
   return directory;
+}
+
+std::uint64_t StateDirectory::create_directory_id() const {
+  if (!find_directory_id()) {
+    replace_file_durably(path_ / kDirectoryIdFile,
+                         get_text_bytes(fmt::format("{}\n", generate_random_id())));
+  }
+  return find_directory_id().value();
+}
+
+// A copy has the same random number, and almost certainly another inode.
+std::optional<std::uint64_t> StateDirectory::find_directory_id() const {
+  const std::filesystem::path path = path_ / kDirectoryIdFile;
+  std::uint64_t number = 0;
+  struct stat status {};
+  if (!(std::ifstream(path) >> number) || stat(path.c_str(), &status) != 0) return std::nullopt;
+  return number ^ status.st_ino;
 }
 
 bool StateDirectory::has_manifest() const { return std::filesystem::exists(path_ / kManifestFile); }
@@ -104,6 +136,17 @@ bool StateDirectory::has_files() const { return has_manifest() || !list_snapshot
 std::optional<SavedSetId> StateDirectory::find_set_id() const {
   try {
     return read_manifest().id;
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+}
+
+std::optional<SavedSetId> StateDirectory::find_current_set(std::uint64_t cluster_id) const {
+  try {
+    const Manifest manifest = read_manifest();
+    if (manifest.id.cluster_id != cluster_id || is_consumed(manifest.id)) return std::nullopt;
+    for (const GroupId& group : manifest.layout.list_groups()) read_snapshot(manifest, group);
+    return manifest.id;
   } catch (const InputError&) {
     return std::nullopt;
   }
@@ -152,6 +195,11 @@ void StateDirectory::write_manifest(const Manifest& manifest) const {
   remove_unlisted_snapshots();
 }
 
+void StateDirectory::remove_manifest() const {
+  std::filesystem::remove(path_ / kManifestFile);
+  sync_directory(path_);
+}
+
 void StateDirectory::remove_unlisted_snapshots() const {
   const std::optional<SavedSetId> id = find_set_id();
   for (const std::filesystem::path& path : list_snapshot_files()) {
@@ -162,33 +210,28 @@ void StateDirectory::remove_unlisted_snapshots() const {
 
 void StateDirectory::mark_consumed(const SavedSetId& id) const {
   for (const std::filesystem::path& path : list_consumed_files()) {
-    write_durably(path, O_APPEND, 0, get_text_bytes(to_string(id) + "\n"));
+    // A repeated mark needs no space.
+    write_durably(path, O_APPEND, 0,
+                  get_text_bytes(is_listed(path, id) ? "" : to_string(id) + "\n"));
     sync_directory(path.parent_path());
   }
 }
 
 void StateDirectory::check_can_mark_consumed() const {
   for (const std::filesystem::path& path : list_consumed_files())
-    write_durably(path, O_APPEND, 0, {});
+    reserve_space(path, kMaxMarkBytes);
 }
 
 bool StateDirectory::is_consumed(const SavedSetId& id) const {
-  for (const std::filesystem::path& path : list_consumed_files()) {
-    if (!std::filesystem::exists(path)) continue;
-    std::ifstream file(path);
-    check_system_call(file ? 0 : -1, "cannot read " + path.string());
-    // A power loss can leave a part of an earlier line in front of the ID.
-    for (std::string line; file >> line;) {
-      if (line.ends_with(to_string(id))) return true;
-    }
-  }
-  return false;
+  return std::ranges::any_of(list_consumed_files(), [&](const std::filesystem::path& path) {
+    return is_listed(path, id);
+  });
 }
 
 void StateDirectory::discard_set() const {
   if (!has_files()) return;
   if (const std::optional<SavedSetId> id = find_set_id()) mark_consumed(*id);
-  std::filesystem::remove(path_ / kManifestFile);
+  remove_manifest();
   remove_unlisted_snapshots();
   sync_directory(path_);
 }

@@ -15,7 +15,7 @@ namespace chainkeeper {
 // Also covers the layout of pages, the hash of subscribers to partitions, and that of shard keys.
 inline constexpr std::uint32_t kSavedStateFormatVersion = 2;
 
-// One pause of one cluster. Its groups do not change, so saving it twice gives an equivalent set.
+// One pause of one cluster.
 struct SavedSetId {
   std::uint64_t cluster_id = 0;
   PauseRevision pause_revision = 0;
@@ -44,6 +44,11 @@ class StateDirectory {
   // Creates the directory, and excludes other saves until the result is closed.
   FileDescriptor acquire_lock() const;
 
+  // Tells this directory from another one at the same path, such as a copy on another host. The
+  // first creates the ID if necessary, and needs the lock.
+  std::uint64_t create_directory_id() const;
+  std::optional<std::uint64_t> find_directory_id() const;
+
   bool has_manifest() const;
   // Returns whether there is a manifest or any snapshot.
   bool has_files() const;
@@ -51,19 +56,24 @@ class StateDirectory {
   // Returns nothing unless there is an intact manifest.
   std::optional<SavedSetId> find_set_id() const;
 
+  // Returns the ID of an intact set of that cluster, unless it is consumed. Such a set has the
+  // cluster's current state, because nothing ends a pause without consuming its sets.
+  std::optional<SavedSetId> find_current_set(std::uint64_t cluster_id) const;
+
   Manifest read_manifest() const;
   Snapshot read_snapshot(const Manifest& manifest, const GroupId& group) const;
 
   void write_snapshot(const Manifest& manifest, const GroupId& group, Snapshot snapshot) const;
   // Completes the set, and then removes the snapshots of any other.
   void write_manifest(const Manifest& manifest) const;
+  void remove_manifest() const;
   // Removes the snapshots that do not belong to the manifest's set.
   void remove_unlisted_snapshots() const;
 
   // A set is consumed once a cluster may have run past it. The mark is durable on return.
   void mark_consumed(const SavedSetId& id) const;
   bool is_consumed(const SavedSetId& id) const;
-  // Throws unless both lists of consumed sets are writable, and creates them.
+  // Throws unless both lists of consumed sets are writable. Creates them, and reserves disk space.
   void check_can_mark_consumed() const;
 
   // Removes the set, whatever its condition.

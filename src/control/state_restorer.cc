@@ -4,6 +4,7 @@
 #include <thread>
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "control/state_migration.h"
 
@@ -19,28 +20,18 @@ SavedPartition read_saved_partition(const Snapshot& snapshot, Generation generat
 }  // namespace
 
 StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
-                             const FunctionRegistry& registry, bool accepts_outdated_state)
+                             const FunctionRegistry& registry)
     : directory_(std::move(directory)), manifest_(directory_.read_manifest()) {
-  const std::string name =
-      fmt::format("set {} in {}", to_string(manifest_.id), directory_.get_path().string());
+  const std::string name = describe_set();
   restore_point_.is_outdated = directory_.is_consumed(manifest_.id);
-  if (!accepts_outdated_state && restore_point_.is_outdated) {
-    throw InputError(
-        fmt::format("{} is outdated: a cluster has run past it and stopped without saving. "
-                    "--accept-outdated-state loads it nevertheless",
-                    name));
-  }
   directory_.check_can_mark_consumed();
   std::optional<LoadedChain> saved_chain;
   try {
-    LoadedChain& saved = saved_chain.emplace(load_chain(unpack_bundle(manifest_.bundle), registry));
-    saved.config.cluster.replica_count = chain.config.cluster.replica_count;
-    check_same_functions(saved.config.get_chain(), chain.config.get_chain());
-    saved.config.segments = chain.config.segments;
-    check_reload(saved.config, chain.config);
+    const LoadedChain& saved = saved_chain.emplace(load_initial_chain(chain, registry));
     check_table_layouts(manifest_.table_layouts,
                         describe_table_layouts(saved, manifest_.table_layouts));
-    saved_config_ = make_config_revision(saved);
+    initial_config_ = make_config_revision(saved);
+    manifest_.bundle = pack_bundle(saved.bundle);
   } catch (const DecodeError& error) {
     throw InputError(fmt::format("the manifest of {} is damaged: {}", name, error.what()));
   } catch (const InputError& error) {
@@ -67,6 +58,51 @@ StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
   }
 }
 
+// The partitions start with the saved configuration, so that the functions see any change as a
+// reload. This program may refuse values that an earlier one accepted; then they start with
+// `chain`.
+LoadedChain StateRestorer::load_initial_chain(const LoadedChain& chain,
+                                              const FunctionRegistry& registry) const {
+  const ConfigBundle bundle = unpack_bundle(manifest_.bundle);
+  ChainConfig config;
+  try {
+    config = parse_chain_config(bundle, registry);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("in the set's own copy of the chain file: {}", error.what()));
+  }
+  config.cluster.replica_count = chain.config.cluster.replica_count;
+  check_same_functions(config.get_chain(), chain.config.get_chain());
+  config.segments = chain.config.segments;
+  check_reload(config, chain.config);
+  try {
+    LoadedChain saved = load_chain(bundle, registry);
+    saved.config = std::move(config);
+    return saved;
+  } catch (const InputError& error) {
+    spdlog::warn("starting with {}, because the saved copy no longer loads: {}", chain.bundle.path,
+                 error.what());
+    return chain;
+  }
+}
+
+std::string StateRestorer::describe_set() const {
+  return fmt::format("set {} in {}", to_string(manifest_.id), directory_.get_path().string());
+}
+
+void StateRestorer::check_not_outdated() const {
+  if (!restore_point_.is_outdated) return;
+  throw InputError(
+      fmt::format("{} is outdated: a cluster has run past it and stopped without saving. "
+                  "--accept-outdated-state loads it nevertheless",
+                  describe_set()));
+}
+
+bool StateRestorer::has_started(const ClusterLayout& layout) const {
+  return layout.restored_cluster_id == manifest_.id.cluster_id &&
+         std::ranges::equal(encode_to_bytes(layout.restore_point.partitions).get_view(),
+                            encode_to_bytes(restore_point_.partitions).get_view());
+}
+
 void StateRestorer::initialize_cluster(InitRequest& request, const SocketAddress& store_address,
                                        ControllerClient& client, bool is_reachable) {
   if (request.layout.clock_mode != manifest_.layout.clock_mode) {
@@ -74,11 +110,11 @@ void StateRestorer::initialize_cluster(InitRequest& request, const SocketAddress
         fmt::format("the state in {} was saved {} --capture-time", directory_.get_path().string(),
                     manifest_.layout.clock_mode == ClockMode::kCapture ? "with" : "without"));
   }
-  // The partitions start with the saved configuration, so that the functions see any change as a
-  // reload.
-  const ReloadRequest reload{saved_config_.version, std::exchange(request.config, saved_config_),
-                             std::exchange(request.bundle, manifest_.bundle)};
-  request.layout.initial_config_version = saved_config_.version;
+  if (request.config.version != initial_config_.version) {
+    request.pending_config = std::exchange(request.config, initial_config_);
+    request.pending_bundle = std::exchange(request.bundle, manifest_.bundle);
+  }
+  request.layout.initial_config_version = initial_config_.version;
   request.layout.random_seed = manifest_.layout.random_seed;
   request.layout.restored_cluster_id = manifest_.id.cluster_id;
   request.layout.restore_point = restore_point_;
@@ -94,7 +130,6 @@ void StateRestorer::initialize_cluster(InitRequest& request, const SocketAddress
     client.wait_for_status(&ClusterStatus::is_redundant, "the store nodes loaded the saved state");
   }
   snapshots_.clear();
-  client.send_request(reload);
 }
 
 void StateRestorer::serve_snapshots(SocketTransport& transport,

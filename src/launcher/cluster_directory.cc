@@ -1,6 +1,9 @@
 #include "launcher/cluster_directory.h"
 
 #include <fcntl.h>
+#include <grp.h>
+#include <pwd.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
@@ -32,18 +35,27 @@ FileDescriptor ClusterDirectory::acquire_lock() const {
         path_.string()));
   }
   remove_runtime_files();
+  write_file_atomically(get_restart_path(), "");
+  std::error_code ignored;  // There may be no saved state yet.
+  std::filesystem::permissions(get_state_directory(), std::filesystem::perms::owner_all, ignored);
   return file;
 }
 
 std::optional<pid_t> ClusterDirectory::find_supervisor() const {
   const FileDescriptor file(open((path_ / kLockFile).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open() && errno == EACCES) {
+    throw InputError(fmt::format("only the user who started a local cluster can use it: {}: {}",
+                                 path_.string(), std::generic_category().message(EACCES)));
+  }
   struct flock lock {
     .l_type = F_WRLCK
   };
-  // The process ID is 0 if the holder is in another PID namespace.
-  if (!file.is_open() || fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK ||
-      lock.l_pid <= 0) {
+  if (!file.is_open() || fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) {
     return std::nullopt;
+  }
+  if (lock.l_pid <= 0) {
+    throw InputError(
+        fmt::format("the local cluster in {} runs in another PID namespace", path_.string()));
   }
   return lock.l_pid;
 }
@@ -53,17 +65,37 @@ std::optional<LocalEndpoints> ClusterDirectory::find_endpoints() const {
   std::string label;
   std::string etcd_text;
   std::string supervisor_text;
-  std::ifstream(path_ / kEndpointsFile) >> label >> etcd_text >> label >> supervisor_text;
+  std::uint64_t cluster_id = 0;
+  std::ifstream(path_ / kEndpointsFile) >> label >> etcd_text >> label >> supervisor_text >>
+      label >> std::hex >> cluster_id;
   const std::optional<SocketAddress> etcd = resolve_socket_address(etcd_text);
   const std::optional<NodeId> supervisor = parse_node_id(supervisor_text);
   if (!etcd || !supervisor) return std::nullopt;
-  return LocalEndpoints{adopt_credentials(get_credentials_directory(), *etcd), *supervisor};
+  return LocalEndpoints{adopt_credentials(get_credentials_directory(), *etcd), *supervisor,
+                        cluster_id};
 }
 
-void ClusterDirectory::write_endpoints(const LocalEndpoints& endpoints) const {
-  write_file_atomically(path_ / kEndpointsFile,
-                        fmt::format("etcd {}\nsupervisor {}\n", to_string(endpoints.etcd.address),
-                                    to_string(endpoints.supervisor)));
+void ClusterDirectory::write_endpoints(const LocalEndpoints& endpoints,
+                                       const std::function<void()>& prepare) const {
+  const std::filesystem::path next_path = path_ / fmt::format("{}.next", kEndpointsFile);
+  write_file_atomically(
+      next_path,
+      fmt::format("etcd {}\nsupervisor {}\ncluster {:016x}\n", to_string(endpoints.etcd.address),
+                  to_string(endpoints.supervisor), endpoints.cluster_id));
+  prepare();
+  std::filesystem::rename(next_path, path_ / kEndpointsFile);
+}
+
+void ClusterDirectory::act_as_owner() const {
+  umask(S_IRWXG | S_IRWXO);  // The files have subscribers' addresses.
+  struct stat lock {};
+  if (geteuid() != 0 || stat((path_ / kLockFile).c_str(), &lock) != 0 || lock.st_uid == 0) return;
+  const std::string description = fmt::format("cannot act as user {}", lock.st_uid);
+  if (const passwd* user = getpwuid(lock.st_uid)) {
+    check_system_call(initgroups(user->pw_name, lock.st_gid), description);
+  }
+  check_system_call(setegid(lock.st_gid), description);
+  check_system_call(seteuid(lock.st_uid), description);
 }
 
 void ClusterDirectory::remove_runtime_files() const {

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 
 #include "base/node_id.h"
@@ -14,6 +15,7 @@ namespace chainkeeper {
 struct LocalEndpoints {
   EtcdEndpoint etcd;
   NodeId supervisor;  // Receives the requests of supervisor.h.
+  std::uint64_t cluster_id = 0;
 };
 
 // The files of the long-running local cluster that `up` starts.
@@ -28,19 +30,26 @@ class ClusterDirectory {
   std::filesystem::path get_state_directory() const { return path_ / "state"; }
   std::filesystem::path get_credentials_directory() const { return path_ / "credentials"; }
   std::filesystem::path get_processes_path() const { return path_ / "processes.json"; }
+  std::filesystem::path get_restart_path() const { return path_ / "restart"; }
 
   // Makes this process the supervisor until it ends or closes the result. Throws InputError if
   // there is one already.
   FileDescriptor acquire_lock() const;
 
   // The kernel releases the lock of a dead process, so the result is never outdated. The supervisor
-  // itself must not call this or find_endpoints, which would release its lock.
+  // itself must not call this or find_endpoints, which would release its lock. Throws InputError if
+  // the supervisor is out of reach, because it has another user or PID namespace.
   std::optional<pid_t> find_supervisor() const;
 
   // Returns nothing unless a supervisor runs and its cluster is ready. Calls adopt_credentials.
   std::optional<LocalEndpoints> find_endpoints() const;
-  void write_endpoints(const LocalEndpoints& endpoints) const;
+  // Calls `prepare` once only a rename is left to do, which needs no free space.
+  void write_endpoints(const LocalEndpoints& endpoints, const std::function<void()>& prepare) const;
   void remove_runtime_files() const;
+
+  // From now on this process's new files are private, and belong to the cluster's owner even if
+  // root runs it.
+  void act_as_owner() const;
 
  private:
   std::filesystem::path path_;

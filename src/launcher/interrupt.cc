@@ -1,6 +1,8 @@
 #include "launcher/interrupt.h"
 
+#include <fcntl.h>
 #include <semaphore.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -8,8 +10,6 @@
 #include <cstdlib>
 #include <mutex>
 #include <thread>
-
-#include "net/file_descriptor.h"
 
 namespace chainkeeper {
 namespace {
@@ -82,6 +82,12 @@ TemporaryDirectory::TemporaryDirectory() {
   check_system_call(mkdtemp(path.data()) == nullptr ? -1 : 0, "cannot create " + path);
   path_ = path;
   cleanup_.emplace([this] { remove_directory(); });
+}
+
+// systemd-tmpfiles skips a locked directory, however old its files are (tmpfiles.d(5), "Age").
+void TemporaryDirectory::prevent_cleanup() {
+  lock_ = FileDescriptor(open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+  flock(lock_.get(), LOCK_SH | LOCK_NB);
 }
 
 void TemporaryDirectory::remove_directory() const {

@@ -6,6 +6,8 @@
 #include <list>
 #include <optional>
 
+#include "net/file_descriptor.h"
+
 namespace chainkeeper {
 
 // From now on the three signals only call `handler`. Never returns if one has already arrived.
@@ -33,10 +35,14 @@ class TemporaryDirectory {
 
   const std::filesystem::path& get_path() const { return path_; }
 
+  // Tells the system's cleaner of old files that the directory is in use.
+  void prevent_cleanup();
+
  private:
   void remove_directory() const;
 
   std::filesystem::path path_;
+  FileDescriptor lock_;
   std::optional<InterruptCleanup> cleanup_;
 };
 

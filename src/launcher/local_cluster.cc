@@ -42,6 +42,7 @@ LocalCluster::LocalCluster(const LoadedChain& chain, const LocalClusterOptions& 
                                                          : options.credentials_directory,
                    etcd_.get_address()),
       group_(create_log_directory(options, directory_), options.processes_path) {
+  directory_.prevent_cleanup();
   std::vector<LocalProcess> processes{{ProcessKind::kEtcd, make_empty_etcd_spec()}};
   for (std::uint32_t index = 0; index < options.controller_count; ++index) {
     processes.push_back(
@@ -133,14 +134,20 @@ LocalProcess LocalCluster::add_store() {
   return start_processes({make_node(ProcessKind::kStore, "store", 0)}).front();
 }
 
-void LocalCluster::start_collector(const std::filesystem::path& events_directory) {
+bool LocalCluster::start_collector(const std::filesystem::path& events_directory) {
   const std::scoped_lock lock(start_mutex_);
+  const auto is_running_collector = [&](const LocalProcess& process) {
+    return process.kind == ProcessKind::kCollector && is_running(process);
+  };
+  if (std::ranges::any_of(list_processes(), is_running_collector)) return false;
   LocalProcess process = make_process(ProcessKind::kCollector, "collector", "collector");
   process.spec.arguments.push_back("--events-dir=" + events_directory.string());
   start_processes({process});
+  return true;
 }
 
 ProcessSpec LocalCluster::make_empty_etcd_spec() {
+  // A cleaner of temporary files may have removed it. etcd creates it again, with mode 700.
   return etcd_.make_process_spec(
       directory_.get_path() / fmt::format("etcd-{}", etcd_start_count_++),
       credentials_.get_etcd_endpoint().tls_files);

@@ -98,7 +98,8 @@ class LocalCluster {
   // Starts instances of a segment until `count` are running, and returns the new ones.
   std::vector<LocalProcess> start_instances(const std::string& segment, std::uint32_t count);
   LocalProcess add_store();
-  void start_collector(const std::filesystem::path& events_directory);
+  // Returns false if it is running already.
+  bool start_collector(const std::filesystem::path& events_directory);
 
  private:
   ProcessSpec make_empty_etcd_spec();

@@ -1,5 +1,7 @@
 #include "launcher/supervisor.h"
 
+#include <fcntl.h>
+
 #include <atomic>
 #include <csignal>
 #include <fstream>
@@ -38,21 +40,35 @@ SupervisorReply stop_processes(LocalCluster& cluster, const StopProcesses& reque
   return reply;
 }
 
-SupervisorReply restart_process(LocalCluster& cluster, const RestartProcess& request) {
+SupervisorReply restart_process(LocalCluster& cluster, const RestartProcess& request,
+                                std::vector<NodeId>& replaced_ids) {
   const auto list_named = [&] {
     std::vector<LocalProcess> processes = cluster.list_processes();
     std::erase_if(processes,
                   [&](const LocalProcess& process) { return process.spec.name != request.name; });
     return processes;
   };
-  try {
-    cluster.kill_processes(list_named());
-    cluster.restart_process(request.name);
-  } catch (const std::exception& error) {
-    return {.error = error.what()};
-  }
+  for (const LocalProcess& process : list_named()) replaced_ids.push_back(process.id);
+  cluster.kill_processes(list_named());
+  cluster.restart_process(request.name);
   SupervisorReply reply;
   for (const LocalProcess& process : list_named()) reply.ids.push_back(process.id);
+  return reply;
+}
+
+SupervisorReply start_control_plane(LocalCluster& cluster) {
+  for (const LocalProcess& process : cluster.list_processes()) {
+    if (process.kind != ProcessKind::kEtcd && process.kind != ProcessKind::kController) continue;
+    cluster.restart_process(process.spec.name);
+  }
+  return {};
+}
+
+SupervisorReply list_ended_nodes(const LocalCluster& cluster, std::vector<NodeId> replaced_ids) {
+  SupervisorReply reply{std::move(replaced_ids)};
+  for (const LocalProcess& process : cluster.list_processes()) {
+    if (!cluster.is_running(process)) reply.ids.push_back(process.id);
+  }
   return reply;
 }
 
@@ -68,13 +84,9 @@ std::vector<NodeId> call_supervisor(const NodeId& supervisor, const Request& req
 
 SupervisorReply start_instances(LocalCluster& cluster, const StartInstances& request) {
   SupervisorReply reply;
-  try {
-    const std::uint32_t count = std::min(request.count, kMaxInstanceCount);
-    for (const LocalProcess& process : cluster.start_instances(request.segment, count)) {
-      reply.ids.push_back(process.id);
-    }
-  } catch (const std::exception& error) {
-    reply.error = error.what();
+  const std::uint32_t count = std::min(request.count, kMaxInstanceCount);
+  for (const LocalProcess& process : cluster.start_instances(request.segment, count)) {
+    reply.ids.push_back(process.id);
   }
   return reply;
 }
@@ -88,7 +100,9 @@ class DownProcess {
               .program = executable,
               .arguments = {"chainkeeper", "down",
                             "--cluster-dir=" + directory.get_path().string()}},
-        group_(log_directory_.get_path(), {}) {}
+        group_(directory.get_log_directory(), {}) {}
+
+  void set_executable(const std::filesystem::path& executable) { spec_.program = executable; }
 
   void start_unless_running() {
     if (group_.is_running(process_.pid)) return;
@@ -100,7 +114,6 @@ class DownProcess {
 
  private:
   ProcessSpec spec_;
-  TemporaryDirectory log_directory_;
   ProcessGroup group_;
   StartedProcess process_;
 };
@@ -108,15 +121,19 @@ class DownProcess {
 // Each crash is kept and logged, so a collector that keeps failing starts ever less often.
 class CollectorRestarter {
  public:
+  explicit CollectorRestarter(std::filesystem::path events_directory)
+      : events_directory_(std::move(events_directory)) {}
+
   void restart_if_due(LocalCluster& cluster, MonotonicTime now) {
     const Duration elapsed = now - start_time_;
-    if (elapsed < interval_ || !cluster.restart_process("collector")) return;
+    if (elapsed < interval_ || !cluster.start_collector(events_directory_)) return;
     interval_ = elapsed > 2 * kMaxRestartInterval ? kMinRestartInterval
                                                   : std::min(2 * interval_, kMaxRestartInterval);
     start_time_ = now;
   }
 
  private:
+  std::filesystem::path events_directory_;
   MonotonicTime start_time_;
   Duration interval_ = kMinRestartInterval;
 };
@@ -125,35 +142,50 @@ void log_new_errors(const std::vector<std::string>& errors, std::size_t& logged_
   for (; logged_count < errors.size(); ++logged_count) spdlog::error("{}", errors[logged_count]);
 }
 
-void serve_until_stopped(LocalCluster& cluster, SocketTransport& transport, DownProcess& down) {
+// A full disk or process table must not end the cluster, whose state is only in memory.
+void start_due_processes(LocalCluster& cluster, DownProcess& down, CollectorRestarter& collector) {
+  try {
+    if (is_down_requested.exchange(false)) down.start_unless_running();
+    collector.restart_if_due(cluster, get_monotonic_time());
+  } catch (const std::system_error& error) {
+    spdlog::error("{}", error.what());
+  }
+}
+
+void serve_until_stopped(LocalCluster& cluster, SocketTransport& transport, DownProcess& down,
+                         CollectorRestarter& collector) {
+  std::vector<NodeId> replaced_ids;
+  FileDescriptor executable;
+  const auto set_executable = [&](const std::string& path) {
+    executable = FileDescriptor(
+        check_system_call(open(path.c_str(), O_RDONLY | O_CLOEXEC), "cannot open " + path));
+    const std::string descriptor_path = fmt::format("/proc/self/fd/{}", executable.get());
+    cluster.set_executable(descriptor_path);
+    down.set_executable(descriptor_path);
+  };
   MessageReceiver receiver([&](const NodeId& from, ByteView message) {
-    dispatch(
-        message,
-        [&](const StartInstances& request) {
-          transport.send_message(from, start_instances(cluster, request));
-        },
-        [&](const StopProcesses& request) {
-          transport.send_message(from, stop_processes(cluster, request));
-        },
-        [&](const SetExecutable& request) {
-          cluster.set_executable(request.path);
-          transport.send_message(from, SupervisorReply{});
-        },
-        [&](const RestartProcess& request) {
-          transport.send_message(from, restart_process(cluster, request));
-        });
+    SupervisorReply reply;
+    try {
+      const bool is_request = dispatch(
+          message,
+          [&](const StartInstances& request) { reply = start_instances(cluster, request); },
+          [&](const StopProcesses& request) { reply = stop_processes(cluster, request); },
+          [&](const SetExecutable& request) { set_executable(request.path); },
+          [&](const RestartProcess& request) {
+            reply = restart_process(cluster, request, replaced_ids);
+          },
+          [&](const StartControlPlane&) { reply = start_control_plane(cluster); },
+          [&](const ListEndedNodes&) { reply = list_ended_nodes(cluster, replaced_ids); });
+      if (!is_request) return;
+    } catch (const std::exception& error) {
+      reply.error = error.what();
+    }
+    transport.send_message(from, reply);
   });
-  CollectorRestarter collector;
   std::size_t crash_count = 0;
   std::size_t down_failure_count = 0;
   while (!is_stop_requested) {
-    try {
-      if (is_down_requested.exchange(false)) down.start_unless_running();
-      collector.restart_if_due(cluster, get_monotonic_time());
-    } catch (const std::system_error& error) {
-      // A full disk or process table must not end the cluster, whose state is only in memory.
-      spdlog::error("{}", error.what());
-    }
+    start_due_processes(cluster, down, collector);
     transport.run_once(receiver, kCheckInterval);
     log_new_errors(cluster.get_crashes(), crash_count);
     log_new_errors(down.get_failures(), down_failure_count);
@@ -176,11 +208,17 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
   take_over_interrupts([](int) { is_down_requested = true; });
   std::signal(kStopSignal, [](int) { is_stop_requested = true; });
   // No edge or collector could find the cluster so far, so a failed start leaves the set valid.
-  if (options.restorer != nullptr) options.restorer->mark_set_consumed();
-  cluster.start_collector(directory.get_events_directory());
-  directory.write_endpoints({cluster.get_etcd_endpoints().front().address, transport.get_id()});
-  handle_ready(cluster.get_etcd_endpoints().front().address);
-  serve_until_stopped(cluster, transport, down);
+  // After the mark, no failure may end the cluster.
+  const SocketAddress etcd = cluster.get_etcd_endpoints().front().address;
+  directory.write_endpoints({etcd, transport.get_id(), cluster.get_access().layout.cluster_id},
+                            [&] {
+                              if (options.restorer != nullptr)
+                                options.restorer->mark_set_consumed();
+                            });
+  CollectorRestarter collector(directory.get_events_directory());
+  start_due_processes(cluster, down, collector);
+  handle_ready(etcd);
+  serve_until_stopped(cluster, transport, down, collector);
 }
 
 void stop_supervisor(const ClusterDirectory& directory) {
@@ -208,6 +246,14 @@ NodeId request_restart(const NodeId& supervisor, const std::string& name) {
 
 std::vector<NodeId> request_stop(const NodeId& supervisor, const std::vector<NodeId>& ids) {
   return call_supervisor(supervisor, StopProcesses{ids});
+}
+
+void request_control_plane(const NodeId& supervisor) {
+  call_supervisor(supervisor, StartControlPlane{});
+}
+
+std::vector<NodeId> request_ended_nodes(const NodeId& supervisor) {
+  return call_supervisor(supervisor, ListEndedNodes{});
 }
 
 void request_executable(const NodeId& supervisor, const std::string& path) {

@@ -31,7 +31,14 @@ NodeId request_restart(const NodeId& supervisor, const std::string& name);
 // Makes the supervisor kill those of `ids` that it has started, and returns them.
 std::vector<NodeId> request_stop(const NodeId& supervisor, const std::vector<NodeId>& ids);
 
-// Makes the supervisor start all further processes from `path`.
+// Makes the supervisor start etcd and the controllers again, if they have exited.
+void request_control_plane(const NodeId& supervisor);
+
+// Returns the supervisor's nodes that have ended, which the controller may not know yet.
+std::vector<NodeId> request_ended_nodes(const NodeId& supervisor);
+
+// Makes the supervisor start all further processes from the file that is now at `path`, even after
+// that is moved, replaced or deleted.
 void request_executable(const NodeId& supervisor, const std::string& path);
 
 // Returns the names of the supervisor's running processes.

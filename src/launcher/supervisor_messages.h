@@ -23,6 +23,16 @@ struct RestartProcess {
   std::string name;
 };
 
+// Starts etcd and the controllers again, if they have exited.
+struct StartControlPlane {
+  static constexpr MessageType kType = MessageType::kLimitReports;
+};
+
+// The reply has the nodes that have ended, including those that RestartProcess has replaced.
+struct ListEndedNodes {
+  static constexpr MessageType kType = MessageType::kSetVoters;
+};
+
 struct StopProcesses {
   static constexpr MessageType kType = MessageType::kNodeReport;
   std::vector<NodeId> ids;

@@ -20,6 +20,15 @@ void write_durably(const std::filesystem::path& path, int flags, std::uint64_t o
   check_system_call(fdatasync(file.get()), description);
 }
 
+void reserve_space(const std::filesystem::path& path, std::size_t byte_count) {
+  const std::string description = "cannot write " + path.string();
+  const FileDescriptor file(
+      check_system_call(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0640), description));
+  const off_t size = check_system_call(lseek(file.get(), 0, SEEK_END), description);
+  const int result = fallocate(file.get(), FALLOC_FL_KEEP_SIZE, size, byte_count);
+  if (result != 0 && errno != EOPNOTSUPP) check_system_call(result, description);
+}
+
 void sync_directory(const std::filesystem::path& directory) {
   const std::string description = "cannot sync " + directory.string();
   const FileDescriptor descriptor(

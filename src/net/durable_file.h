@@ -12,6 +12,10 @@ namespace chainkeeper {
 void write_durably(const std::filesystem::path& path, int flags, std::uint64_t offset,
                    ByteView bytes);
 
+// Creates the file if necessary. Appending `byte_count` bytes then succeeds even on a full disk, if
+// the file system can preallocate.
+void reserve_space(const std::filesystem::path& path, std::size_t byte_count);
+
 // Makes the names of the files in `directory` durable.
 void sync_directory(const std::filesystem::path& directory);
 

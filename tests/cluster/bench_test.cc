@@ -1,5 +1,7 @@
 // `chainkeeper bench` and `generate`, end to end. No test depends on whether a rate meets the
 // limit.
+#include <fstream>
+
 #include "cluster/support/run_fixture.h"
 
 namespace chainkeeper {
@@ -95,6 +97,27 @@ TEST_F(BenchTest, VerifiesEveryTrialOfASearch) {
 
   EXPECT_EQ(summary["meets_limit"], summary.contains("highest_packets_per_second"));
   EXPECT_GT(summary["packets"]["stamped"], 0);
+}
+
+TEST_F(BenchTest, GenerateReplacesNoFileOfTheUser) {
+  const std::string rule = R"(alert tcp any any -> any any (content:"own"; sid:5;))";
+  const std::string rules_path = get_path("chain.rules");
+  std::ofstream(rules_path) << rule;
+  const auto generate = [&](const std::string& output_path) {
+    return run_program({"generate", "--packets=100", "--rules", rules_path, "--output", output_path,
+                        "--write-config", get_path("chain.toml")})
+        .exit_status;
+  };
+  EXPECT_EQ(generate(get_path("input.pcap")), 0);
+  EXPECT_EQ(generate(get_path("input.pcap")), 0);
+  EXPECT_EQ(generate(rules_path), 2);
+  EXPECT_TRUE(read_file(rules_path) == rule);
+  EXPECT_TRUE(std::filesystem::exists(get_path("chain-2.rules")));
+  EXPECT_FALSE(std::filesystem::exists(get_path("chain-3.rules")));
+  const std::string config = read_file(get_path("chain.toml"));
+  EXPECT_NE(config.find("chain-2.rules"), std::string::npos);
+  EXPECT_NE(config.find(rules_path), std::string::npos);
+  EXPECT_EQ(run_program({"check", "--config", get_path("chain.toml")}).exit_status, 0);
 }
 
 TEST_F(BenchTest, GeneratedCaptureHasAlertsScansAndRateLimiting) {

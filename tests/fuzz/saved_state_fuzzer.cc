@@ -78,7 +78,7 @@ class SavedSet {
 
  private:
   void load_set() const {
-    const StateRestorer restorer(directory_, chain_, registry_, /*accepts_outdated_state=*/false);
+    const StateRestorer restorer(directory_, chain_, registry_);
     const Snapshot snapshot = directory_.read_snapshot(manifest_, kShard);
     try {
       load_pages(snapshot, 0, ShardExecutor(chain_.types[0]).get_tables());

@@ -32,9 +32,11 @@ class BlockedOutputTest(DeploymentTest):
 
     def fill_pipes(self) -> None:
         for relay in self.relays:
-            relay.send_signal(signal.SIGSTOP)
-            os.waitid(os.P_PID, relay.pid, os.WSTOPPED)
-            descriptor = os.open(f"/proc/{relay.pid}/fd/0", os.O_WRONLY | os.O_NONBLOCK)
+            path = f"/proc/{relay.pid}/fd/0"
+            self.addCleanup(os.close, os.open(path, os.O_RDONLY))  # A reader that never reads.
+            descriptor = os.open(path, os.O_WRONLY | os.O_NONBLOCK)
+            relay.kill()
+            relay.wait()
             with suppress(BlockingIOError):
                 while True:
                     os.write(descriptor, b"\n")

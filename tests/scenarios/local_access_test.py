@@ -87,3 +87,19 @@ class LocalAccessTest(ProductTest):
         paths = [path for path in self.cluster_directory.rglob("*") if path.is_file()]
         self.assertIn("key", [path.name for path in paths])
         self.assertEqual([path for path in paths if run_as_other_user("cat", path) == 0], [])
+        self.assertEqual(run_as_other_user(program, "down"), 2)
+
+    @unittest.skipUnless(os.geteuid() == 0, "only root can act as another user")
+    def test_owner_restores_what_root_has_saved(self) -> None:
+        os.chown(self.directory, OTHER_USER_ID, OTHER_USER_ID)
+        program = shutil.copy(self.program, self.directory)
+        config_path = shutil.copy(ROOT_DIRECTORY / "examples/nat.toml", self.directory)
+        self.addCleanup(self.run_command, "down", "--discard-state")
+        for is_restored in (False, True):
+            result = subprocess.run([program, "up", "--json", "--config", config_path],
+                                    user=OTHER_USER_ID, group=OTHER_USER_ID, extra_groups=[],
+                                    env=self.environment | {"TMPDIR": str(self.directory)},
+                                    cwd="/", capture_output=True, text=True)
+            self.assertEqual(result.returncode, 0, result.stderr)
+            self.assertEqual(json.loads(result.stdout)["restored"], is_restored)
+            self.run_command("down")

@@ -1,8 +1,10 @@
 """`init --state-dir` with a configuration that differs from the saved one."""
 
 import json
+import signal
 
 from ..blackbox.chain import Chain
+from ..blackbox.fixture import Argument, wait_until
 from ..blackbox.record import Json
 from .deployment import DeploymentTest
 
@@ -43,7 +45,41 @@ class RestoreTest(DeploymentTest):
     def test_init_succeeds_before_any_instance_has_started(self) -> None:
         self.restore_cluster(instance_count=0)
         self.start_node("instance:0")
+        self.wait_for_reload()
+
+    def get_init_arguments(self) -> list[Argument]:
+        return ["init", "--config", self.config_path, "--state-dir",
+                self.cluster_directory / "state"]
+
+    def start_nodes_with_paused_stores(self, *names: str) -> None:
+        """The controller keeps the paused nodes, so `init` places replicas on them."""
+        self.start_node("controller:0", "--node-timeout=100s")
+        for index in range(3):
+            self.start_node(f"store:{index}", "--failure-domain", index)
+        self.start_node("instance:0")
+        self.wait_for_status(lambda status: len(status["nodes"]) == 4, "all nodes registered")
+        self.pause_processes(*names)
+
+    def wait_for_reload(self) -> None:
         version = self.read_config_version()
         self.wait_for_status(
             lambda status: all(partition.get("config_version") == version
                                for partition in status["partitions"]), "every partition reloaded")
+
+    def test_reload_outlives_an_init_that_times_out(self) -> None:
+        self.start_nodes_with_paused_stores("store:2")
+        self.run_command(*self.get_init_arguments(), "--timeout=8s", expected_status=1)
+        self.send_signal(signal.SIGCONT, "store:2")
+        self.wait_for_reload()
+
+    def test_second_init_completes_an_interrupted_one(self) -> None:
+        stores = [f"store:{index}" for index in range(3)]
+        self.start_nodes_with_paused_stores(*stores)
+        process = self.start_command("init", *self.get_init_arguments())
+        wait_until((self.cluster_directory / "state/consumed").read_text, "the restore began")
+        process.kill()
+        process.wait()
+        self.send_signal(signal.SIGCONT, *stores)
+        for _ in range(2):
+            self.run_command(*self.get_init_arguments())
+        self.wait_for_reload()

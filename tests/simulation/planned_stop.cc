@@ -38,7 +38,7 @@ ConfigVersion get_config_version(const Snapshot& partition) {
 PlannedStop::PlannedStop(Cluster& cluster) : cluster_(cluster) {
   cluster.wait_for_status("the pause", [&](const ClusterStatus& status) {
     pause_revision_ = status.pause_revision;
-    if (!is_paused(pause_revision_)) cluster.call_controller(PauseRequest{"state"});
+    if (!is_paused(pause_revision_)) cluster.call_controller(PauseRequest{});
     return is_paused(pause_revision_);
   });
   reader_ = &cluster.get_network().add_process("save");
@@ -71,7 +71,7 @@ bool PlannedStop::finish_save() {
 void PlannedStop::resume() {
   cluster_.wait_for_status("the end of the pause", [&](const ClusterStatus& status) {
     if (is_paused(status.pause_revision))
-      cluster_.call_controller(ResumeRequest{status.pause_revision});
+      cluster_.call_controller(ResumeRequest{status.pause_revision, status.state_directories});
     return status.layout && !is_paused(status.pause_revision);
   });
 }

@@ -163,7 +163,7 @@ TEST_F(ControlPlaneTest, ChangeThatIsPublishedWhileTheSuccessorStartsItsEpochSta
 
 TEST_F(ControlPlaneTest, PauseOfAFormerControllerNeverReturns) {
   Cluster& cluster = start_cluster();
-  fork_spec(cluster, {PauseRequest{"state"}}, 2s);
+  fork_spec(cluster, {PauseRequest{}}, 2s);
   cluster.run_for(2s);
   restart_elected_controller(cluster);
   ASSERT_EQ(fetch_status(cluster).pause_revision, 0);

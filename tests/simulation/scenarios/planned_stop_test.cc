@@ -45,7 +45,7 @@ TEST_F(PlannedStopTest, PauseWaitsUntilTheStoreNodesHaveTheSpec) {
   ControlPlane& control_plane = cluster.get_control_plane();
   const std::size_t write_count = control_plane.get_etcd_write_count();
   drop_if<ClusterDocument>([](const Envelope&, const ClusterDocument&) { return true; });
-  cluster.call_controller(PauseRequest{"state"});
+  cluster.call_controller(PauseRequest{});
   cluster.run_for(300ms);
   ASSERT_GT(control_plane.get_etcd_write_count(), write_count);
   EXPECT_EQ(wait_for_leader(kFirstPartition).report.pause_revision, 0);
@@ -65,7 +65,7 @@ TEST_F(PlannedStopTest, PauseOfALostSpecIsShownAndCanBeResumed) {
       wait_for_leader(kFirstPartition).process->get_id(), command);
   cluster.wait_for_status("the pause",
                           [](const ClusterStatus& status) { return status.pause_revision == 1; });
-  cluster.call_controller(ResumeRequest{1});
+  cluster.call_controller(ResumeRequest{1, {StateLocation{}}});
   wait_for_commits(0);
   cluster.finish();
 }

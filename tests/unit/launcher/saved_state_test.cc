@@ -1,7 +1,11 @@
+#include <sys/stat.h>
+
 #include <csignal>
 #include <set>
 #include <sstream>
 #include <thread>
+
+#include <absl/cleanup/cleanup.h>
 
 #include "control/state_directory.h"
 #include "operations_fixture.h"
@@ -219,6 +223,140 @@ TEST_F(SavedStateTest, RefusesADirectoryWhoseSetCouldNotBeMarkedAsConsumed) {
   ASSERT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.standard_error, HasSubstr("backup.consumed"));
   run_json({"block", "100.64.0.8"});
+}
+
+TEST_F(SavedStateTest, DownKeepsTheSetThatSaveConfirmedEvenWithoutAMajority) {
+  start_with_block();
+  run_json({"save"});
+  for (const char* name : {"controller", "store:0", "store:1"}) kill(read_pids().at(name), SIGKILL);
+  EXPECT_EQ(run_json({"down"})["saved"], true);
+  run_json(up);
+  EXPECT_TRUE(is_blocked("100.64.0.7"));
+}
+
+TEST_F(SavedStateTest, FailedDownDoesNotAdviseDeletingAnEarlierSet) {
+  start_with_block();
+  run_json({"down"});
+  const pid_t supervisor = run_json(up)["pid"];
+  std::filesystem::create_directories(state_path / "manifest.partial");
+  const std::string message = run_command({"down"}).standard_error;
+  EXPECT_THAT(message, HasSubstr(fmt::format("kill -QUIT {}", supervisor)));
+  EXPECT_THAT(message, testing::Not(HasSubstr("--discard-state")));
+}
+
+TEST_F(SavedStateTest, SavesOnAnInterruptAfterTheTemporaryDirectoryAndEtcdAreGone) {
+  const std::filesystem::path temporary_path = directory.get_path() / "tmp";
+  std::filesystem::create_directory(temporary_path);
+  const std::filesystem::path original_path = std::filesystem::temp_directory_path();
+  RunningProgram supervisor = [&] {
+    const absl::Cleanup restore = [&] { setenv("TMPDIR", original_path.c_str(), 1); };
+    setenv("TMPDIR", temporary_path.c_str(), 1);
+    return RunningProgram(add_directory({"up", "--foreground", "--config", up[2]}));
+  }();
+  ASSERT_TRUE(wait_for_output({"status"}, "healthy"));
+  run_json({"block", "100.64.0.7"});
+  kill(read_pids().at("etcd"), SIGKILL);  // It exits within 30 s of losing its files.
+  ASSERT_TRUE(wait_until([&] { return !read_pids().contains("etcd"); }));
+  std::filesystem::remove_all(temporary_path);
+  const std::map<std::string, pid_t> pids = read_pids();
+  supervisor.send_signal(SIGTERM);
+  ASSERT_TRUE(wait_until([&] { return !is_process_running(pids.at("store:0")); }));
+  EXPECT_EQ(supervisor.wait_for_exit().exit_status, 0);
+  run_json(up);
+  EXPECT_TRUE(is_blocked("100.64.0.7"));
+}
+
+TEST_F(SavedStateTest, ResumeTakesNoCopyForTheDirectoryOfTheSave) {
+  run_json(up);
+  run_json({"save"});
+  // This is what another host with a copy at the same path has.
+  std::filesystem::rename(state_path, backup_path);
+  std::filesystem::copy(backup_path, state_path);
+  expect_refusal({"resume"}, "run it on the host that ran `save`");
+  EXPECT_THAT(run_command({"status"}).standard_output, HasSubstr("paused"));
+
+  run_json({"resume", "--state-dir", backup_path});
+  const StateDirectory original(backup_path);
+  EXPECT_TRUE(original.is_consumed(original.read_manifest().id));
+}
+
+TEST_F(SavedStateTest, SecondSaveOfOnePauseReplacesNoFile) {
+  start_with_block();
+  run_json({"save"});
+  const std::filesystem::path path = find_snapshot("state", "partition-2");
+  std::filesystem::create_hard_link(path, backup_path);
+  run_json({"save"});
+  EXPECT_TRUE(std::filesystem::equivalent(path, backup_path));
+
+  std::filesystem::resize_file(path, 10);
+  run_json({"down"});
+  run_json(up);
+  EXPECT_TRUE(is_blocked("100.64.0.7"));
+}
+
+TEST_F(SavedStateTest, DownAfterAnInterruptedResumeSavesASetThatIsNotOutdated) {
+  start_with_block();
+  run_json({"save"});
+  const StateDirectory state(state_path);
+  state.mark_consumed(state.read_manifest().id);  // The first step of `resume`.
+  run_json({"down"});
+  EXPECT_EQ(run_json(up)["restored"], true);
+  EXPECT_TRUE(is_blocked("100.64.0.7"));
+}
+
+TEST_F(SavedStateTest, InterruptedDownResumes) {
+  run_json(up);
+  const pid_t collector = read_pids().at("collector");
+  kill(collector, SIGSTOP);  // An uncollected event keeps `down` waiting.
+  ASSERT_TRUE(wait_until([&] { return is_process_stopped(collector); }));
+  run_json({"block", "100.64.0.7"});
+  RunningProgram down(add_directory({"down"}));
+  ASSERT_TRUE(wait_for_output({"status"}, "paused"));
+  down.send_signal(SIGINT);
+  const ProgramResult result = down.wait_for_exit();
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("interrupted"));
+  run_json({"block", "100.64.0.8"});
+}
+
+TEST_F(SavedStateTest, SetStaysValidIfUpCannotPublishItsEndpoints) {
+  start_with_block();
+  run_json({"down"});
+  const std::array names{"endpoints.partial", "endpoints.next.partial"};
+  for (const char* name : names) std::filesystem::create_directory(directory.get_path() / name);
+  ASSERT_EQ(run_command(up).exit_status, 1);
+  for (const char* name : names) std::filesystem::remove(directory.get_path() / name);
+  EXPECT_EQ(run_json(up)["restored"], true);
+}
+
+TEST_F(SavedStateTest, SavedStateIsPrivateAndHasSpaceForItsMark) {
+  run_json(up);
+  const mode_t mask = umask(0);
+  run_json({"down"});
+  umask(mask);
+  EXPECT_EQ(std::filesystem::status(state_path).permissions(), std::filesystem::perms::owner_all);
+  for (const char* name : {"state/consumed", "state.consumed"}) {
+    struct stat status {};
+    ASSERT_EQ(stat((directory.get_path() / name).c_str(), &status), 0);
+    EXPECT_GT(status.st_blocks, 0) << name;
+  }
+}
+
+TEST_F(SavedStateTest, RestoresASetWhoseChainFileNoLongerLoads) {
+  start_with_block();
+  run_json({"down"});
+  const StateDirectory state(state_path);
+  Manifest manifest = state.read_manifest();
+  ConfigBundle bundle = unpack_bundle(manifest.bundle);
+  bundle.text.insert(bundle.text.rfind('}'), ", key_of_an_earlier_build = 1");
+  manifest.bundle = pack_bundle(bundle);
+  state.write_manifest(manifest);
+
+  write_config(R"("198.19.0.0/29")");
+  expect_refusal(up, "only be appended");
+  write_config();
+  EXPECT_EQ(run_json(up)["restored"], true);
+  EXPECT_TRUE(is_blocked("100.64.0.7"));
 }
 
 TEST_F(SavedStateTest, KeepsRunningIfSavingFails) {

@@ -1,0 +1,49 @@
+"""`restart` when it overlaps with another, is killed, or has lost its program."""
+
+import shutil
+import signal
+import subprocess
+import time
+
+from ..blackbox.chain import Chain
+from ..blackbox.fixture import PROGRAM, ClusterTest, read_pids, wait_until
+
+
+class RestartTest(ClusterTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.start_cluster(Chain(("scan_detector",), 2, instance_count=2, has_live_clock=True), [])
+        self.run_command("block", "192.0.2.1")
+
+    def stop_restart_during_drain(self) -> subprocess.Popen[bytes]:
+        """Lets the command run in steps that are shorter than a drain."""
+        process = self.start_command("restart", "restart")
+
+        def is_draining() -> bool:
+            nonlocal process
+            if process.poll() is not None:
+                process = self.start_command("restart", "restart")
+            process.send_signal(signal.SIGCONT)
+            time.sleep(0.005)
+            process.send_signal(signal.SIGSTOP)
+            nodes = self.wait_for_status(bool, "`status` answered")["nodes"]
+            return process.poll() is None and any("drain" in node["state"] for node in nodes)
+
+        wait_until(is_draining, "a node was draining")
+        return process
+
+    def test_second_restart_is_refused_and_then_completes_a_killed_one(self) -> None:
+        first = self.stop_restart_during_drain()
+        self.run_command("restart", "--timeout=5s", expected_status=2)
+        first.kill()
+        first.wait()
+        self.run_command("restart", "--timeout=60s")
+        self.run_command("unblock", "192.0.2.1")
+
+    def test_restart_needs_no_path_of_the_upgraded_program(self) -> None:
+        self.program = shutil.copy(PROGRAM, self.directory / "download")
+        self.run_command("restart", "--upgrade")
+        self.program = shutil.move(self.program, self.directory / "installed")
+        self.run_command("restart")
+        self.assertEqual(read_pids(self.cluster_directory).keys(), self.pids.keys())
+        self.run_command("unblock", "192.0.2.1")
