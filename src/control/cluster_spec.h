@@ -79,7 +79,7 @@ struct ClusterSpec {
 
   PauseRevision pause_revision = 0;
   std::set<StateLocation> state_directories;
-  TableLayouts table_layouts;  // As the program that added each function declares them.
+  TableLayouts table_layouts;  // With every table that a build in this cluster has had.
 
   FunctionId next_function_id = 0;
 

@@ -454,6 +454,14 @@ void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
     next->pause_revision = revision;
     next->state_directories.clear();  // They belong to the earlier revision.
   }
+  for (const auto& [id, node] : registry_.get_nodes()) {
+    if (!node.is_alive) continue;
+    const TableLayouts& running = (next ? *next : view.spec).table_layouts;
+    for (auto& [owner, lines] : find_extended_layouts(running, node.report.extended_layouts)) {
+      if (!next) next = view.spec;
+      next->table_layouts[owner] = std::move(lines);
+    }
+  }
   if (!next) return;
   ++next->revision;
   save_spec(std::move(*next));
@@ -475,6 +483,8 @@ void Controller::set_spec(ClusterSpec spec) {
     config_reconciler_->handle_layout_change();
     route_publisher_ = {};
     autoscaler_ = {};
+  } else if (spec_->table_layouts != spec.table_layouts) {
+    config_reconciler_->handle_layout_change();
   }
   registry_.set_segments(spec.layout.segments);
   const SharedBytes content = SharedBytes::copy_from(get_text_bytes(encode_spec(spec)));

@@ -85,6 +85,7 @@ void SegmentLoader::unload_segment(const std::string& segment) {
   segment_.clear();
   loaded_.clear();
   errors_.clear();
+  extended_layouts_.clear();
 }
 
 void SegmentLoader::start_load(const LoadSegment& command) {
@@ -94,26 +95,31 @@ void SegmentLoader::start_load(const LoadSegment& command) {
   const ConfigVersion version = command.version;
   if (is_loaded(version) || std::ranges::find(loads_, version, &Load::version) != loads_.end())
     return;
+  extended_layouts_ = find_extended_layouts(command.table_layouts, std::move(extended_layouts_));
+  if (!extended_layouts_.empty()) return;
   auto load = [&registry = registry_, command] {
     const ConfigBundle bundle = unpack_command_bundle(command);
     const LoadedChain chain = load_functions_of_segment(bundle, registry, command);
-    check_running_table_layouts(command.table_layouts, describe_table_layouts(chain));
-    Factories factories;
+    const TableLayouts layouts = describe_table_layouts(chain);
+    check_running_table_layouts(command.table_layouts, layouts);
+    LoadResult result{.extended_layouts = find_extended_layouts(command.table_layouts, layouts)};
     for (std::size_t index = 0; index < chain.factories.size(); ++index) {
-      factories[chain.config.functions[index].name] =
+      result.factories[chain.config.functions[index].name] =
           std::make_shared<FunctionFactory>(chain.factories[index]);
     }
-    return factories;
+    return result;
   };
   loads_.push_back({version, start_task(std::move(load))});
 }
 
 bool SegmentLoader::poll(absl::FunctionRef<bool(ConfigVersion)> is_in_use) {
-  if (loads_.empty() || loads_.front().factories.wait_for(0s) == std::future_status::timeout)
+  if (loads_.empty() || loads_.front().result.wait_for(0s) == std::future_status::timeout)
     return false;
   Load& load = loads_.front();
   const auto finish_load = [&] {
-    loaded_.push_back({load.version, load.factories.get()});
+    LoadResult result = load.result.get();
+    extended_layouts_ = std::move(result.extended_layouts);
+    if (extended_layouts_.empty()) loaded_.push_back({load.version, std::move(result.factories)});
     clear_error(load.version);
   };
   call_guarded(finish_load, [&](const std::exception& error) {
@@ -151,6 +157,7 @@ void SegmentLoader::fill_report(NodeReport& report) const {
   for (const Load& load : loads_) report.loading_versions.push_back(load.version);
   for (const Loaded& loaded : loaded_) report.loaded_versions.push_back(loaded.version);
   report.load_errors = errors_;
+  report.extended_layouts = extended_layouts_;
 }
 
 }  // namespace chainkeeper

@@ -50,9 +50,14 @@ class SegmentLoader {
  private:
   using Factories = std::map<std::string, std::shared_ptr<const FunctionFactory>>;  // By name.
 
+  struct LoadResult {
+    Factories factories;
+    TableLayouts extended_layouts;  // As in NodeReport.
+  };
+
   struct Load {
     ConfigVersion version{};
-    std::future<Factories> factories;
+    std::future<LoadResult> result;
   };
 
   struct Loaded {
@@ -73,6 +78,7 @@ class SegmentLoader {
   std::list<Load> loads_;
   std::deque<Loaded> loaded_;  // Oldest first.
   std::map<ConfigVersion, std::string> errors_;
+  TableLayouts extended_layouts_;
 };
 
 }  // namespace chainkeeper

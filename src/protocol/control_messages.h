@@ -135,6 +135,9 @@ struct NodeReport {
   std::string join_error;                    // Why it has refused JoinCluster.
   std::vector<std::string> function_types;   // Those that its program has.
   NodeId controller;                         // The one that it reports to unasked.
+  // Those to which its program appends tables. It neither joins nor loads until a command has them,
+  // so no row is written in a table that the cluster's description lacks.
+  TableLayouts extended_layouts;
 
   // Only from a store node.
   bool holds_only_shards = false;

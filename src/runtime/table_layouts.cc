@@ -94,6 +94,16 @@ void check_table_layouts(const TableLayouts& saved, const TableLayouts& current)
   }
 }
 
+TableLayouts find_extended_layouts(const TableLayouts& running, TableLayouts current) {
+  std::erase_if(current, [&](const auto& entry) {
+    const auto found = running.find(entry.first);
+    if (found == running.end()) return true;
+    const auto [running_line, line] = std::ranges::mismatch(found->second, entry.second);
+    return running_line != found->second.end() || line == entry.second.end();
+  });
+  return current;
+}
+
 TableLayouts select_table_layouts(TableLayouts layouts, std::span<const FunctionConfig> functions) {
   TableLayouts selected;
   for (const FunctionConfig& function : functions) {

@@ -34,6 +34,9 @@ std::optional<std::uint32_t> find_version_to_migrate(const TableLayouts& saved,
 // Throws InputError unless `current` equals `saved`, or only appends tables.
 void check_table_layouts(const TableLayouts& saved, const TableLayouts& current);
 
+// Returns those of `current` that append tables to their owner's layout in `running`.
+TableLayouts find_extended_layouts(const TableLayouts& running, TableLayouts current);
+
 // Returns those of `layouts` that belong to one of `functions`.
 TableLayouts select_table_layouts(TableLayouts layouts, std::span<const FunctionConfig> functions);
 

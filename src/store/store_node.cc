@@ -28,6 +28,7 @@ NodeReport StoreNode::make_report() const {
                     .functions_hash = hash_functions(store_.layout),
                     .stored_versions = store_.bundles.list_versions(),
                     .version = store_.options.node.version};
+  report.extended_layouts = extended_layouts_;
   replicas_.visit_replicas([&](const Replica& replica) {
     report.replicas.push_back(replica.make_report());
     const Duration clock_offset = replica.get_clock_offset();
@@ -291,8 +292,10 @@ void StoreNode::join_cluster(const JoinCluster& command) {
   if (store_.layout.cluster_id != 0 && !is_update) return;
   try {
     auto types = find_function_types(layout, registry_);
-    check_running_table_layouts(command.table_layouts,
-                                describe_shard_layouts(layout.functions, registry_));
+    const TableLayouts shard_layouts = describe_shard_layouts(layout.functions, registry_);
+    check_running_table_layouts(command.table_layouts, shard_layouts);
+    extended_layouts_ = find_extended_layouts(command.table_layouts, shard_layouts);
+    if (!extended_layouts_.empty()) return;
     store_.function_types = std::move(types);
     replicas_.erase_replicas([&](const GroupId& group) {
       const FunctionConfig* function = store_.layout.find_function(group.function_id);

@@ -56,6 +56,7 @@ class StoreNode final : public Node {
   std::uint64_t routes_revision_ = 0;
   ClusterDocument document_;
   std::string join_error_;
+  TableLayouts extended_layouts_;  // As in NodeReport.
 };
 
 }  // namespace chainkeeper

@@ -1,12 +1,14 @@
-// Two builds of one program, for upgrade_test.py and scripts/upgrade-demo. Its function writes
+// Builds of one program, for upgrade_test.py and scripts/upgrade-demo. Its function writes
 // MARKER_BUILD in the IPv4 identification, and adds it to a sum in the partition and one in a
-// shard.
+// shard. Build 3 appends a table to each.
 #include <nlohmann/json.hpp>
 
 #include "chainkeeper/program.h"
 
 namespace chainkeeper {
 namespace {
+
+constexpr bool kAppendsTables = MARKER_BUILD == 3;
 
 struct AddMark {
   static constexpr std::uint8_t kCode = 1;
@@ -31,17 +33,21 @@ class SumTable : public Table<std::uint64_t, std::uint64_t> {
 class MarkerSharedState : public SharedState {
  public:
   explicit MarkerSharedState(SharedSetup& setup) : sum_(setup, "shared_sum") {
+    if (kAppendsTables) appended_.emplace(setup, "shared_appended");
     setup.add_operation<AddMark>(
         [this](const AddMark& operation, Time) { return sum_.add_mark(operation.mark); });
   }
 
  private:
   SumTable sum_;
+  std::optional<SumTable> appended_;
 };
 
 class Marker : public Function {
  public:
-  explicit Marker(TableSetup& setup) : sum_(setup, "partition_sum") {}
+  explicit Marker(TableSetup& setup) : sum_(setup, "partition_sum") {
+    if (kAppendsTables) appended_.emplace(setup, "partition_appended");
+  }
 
   void process_packet(const Packet& packet, Context& context) override {
     if (packet.is_ipv4() && !packet.is_fragment()) context.set_ip_id(MARKER_BUILD);
@@ -51,6 +57,7 @@ class Marker : public Function {
 
  private:
   SumTable sum_;
+  std::optional<SumTable> appended_;
 };
 
 FunctionFactory load_marker(ConfigReader& /*config*/, const AddressPlan& /*plan*/) {

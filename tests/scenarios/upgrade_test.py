@@ -97,3 +97,17 @@ class UpgradeTest(DeploymentTest):
         self.exchange_packet()
         self.check_flow([9, 1])
         self.check_sums()
+
+    def test_table_that_an_upgrade_appended_is_checked_later(self) -> None:
+        self.reload_chain(MARKER, LIMITER)
+        self.program = OLD_PROGRAM.with_name("chainkeeper_marker_3")
+        self.run_with_traffic("restart", "--upgrade")
+        self.check_flow([9, 1, 3])
+        self.check_sums()
+        self.program = OLD_PROGRAM
+        self.run_command("restart", "--upgrade", "--timeout=10s", expected_status=2)
+        self.run_command("down")
+        manifest = (self.cluster_directory / "state/manifest").read_bytes()
+        for name in (b"partition_appended", b"shared_appended"):
+            self.assertIn(name, manifest)
+        self.run_command("up", "--config", self.config_path, expected_status=2)
