@@ -46,6 +46,7 @@ void HolderTimeline::append_time_errors(PortHistory& history) const {
     for (const auto& [generation, leases] : cluster->generations) {
       std::ranges::copy(leases.get_clock_offsets(), std::back_inserter(history.clock_offsets));
       std::ranges::copy(leases.get_delays(), std::back_inserter(history.delays));
+      std::ranges::copy(leases.get_edge_waits(), std::back_inserter(history.edge_waits));
     }
   }
 }

@@ -120,6 +120,7 @@ void LeaseHistory::handle_chain_change(const Json& event, std::span<const Json> 
 void LeaseHistory::handle_delay(const Json& event, Time run_end_time) {
   TimeInterval delay{parse_time_field(event, "since"),
                      parse_time_field(event, "until") + kTimestampResolution};
+  if (event.value("before_stamp", false)) return edge_waits_.push_back(delay);
   // The delay may have continued, and the run then ends before the next report.
   if (delay.end + 2 * kDelayReportInterval > run_end_time) {
     delay.end = std::max(delay.end, run_end_time + kTimestampResolution);

@@ -45,6 +45,7 @@ class LeaseHistory {
   const std::vector<HolderInterval>& get_intervals() const { return intervals_; }
   const std::vector<ClockOffsetInterval>& get_clock_offsets() const { return clock_offsets_; }
   const std::vector<TimeInterval>& get_delays() const { return delays_; }
+  const std::vector<TimeInterval>& get_edge_waits() const { return edge_waits_; }
 
   // Returns the holder in the partition's state at `position`.
   PortHolder find_holder(const SavedPartition& position) const;
@@ -75,7 +76,9 @@ class LeaseHistory {
   std::vector<Change> changes_;
   std::vector<HolderInterval> intervals_;
   std::vector<ClockOffsetInterval> clock_offsets_;
-  std::vector<TimeInterval> delays_;  // As in PortHistory.
+  // These two are as in PortHistory.
+  std::vector<TimeInterval> delays_;
+  std::vector<TimeInterval> edge_waits_;
 };
 
 }  // namespace chainkeeper

@@ -49,6 +49,8 @@ struct PortHistory {
   std::vector<ClockOffsetInterval> clock_offsets;
   // A packet that left in one of these may have been stamped as early as its start.
   std::vector<TimeInterval> delays;
+  // The records that edges got in one of these may have been stamped in another order.
+  std::vector<TimeInterval> edge_waits;
 
   // Keeps what overlaps `range`. Leases keep their own start and end.
   void restrict_to_range(const TimeInterval& range);

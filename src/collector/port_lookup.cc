@@ -5,6 +5,7 @@
 
 #include <fmt/core.h>
 
+#include "collector/handover_check.h"
 #include "collector/holder_timeline.h"
 
 namespace chainkeeper {
@@ -73,11 +74,16 @@ std::set<std::uint16_t> list_range_starts(const FileSummaries& files) {
   return ports;
 }
 
-PortHistory answer_query(const FileSummaries& files, const PortQuery& query) {
+PortHistory answer_query(const std::vector<std::filesystem::path>& directories,
+                         const PortQuery& query) {
+  const FileSummaries files = summarize_files(directories, query.public_address, query.port);
+  HandoverCheck handovers(
+      directories, query.time ? TimeInterval{*query.time, *query.time + Duration{1}} : query.range);
   const std::vector<ArchivedClusters> clusters = select_clusters(files);
   PortHistory answer;
   for (const std::uint16_t port : query.port ? std::set{*query.port} : list_range_starts(files)) {
     PortHistory history = make_port_history(clusters, port);
+    handovers.mark_handovers(history);
     query.time ? history.restrict_to_time(*query.time) : history.restrict_to_range(query.range);
     // After a change of port_block_size, a block can have several of these ports.
     std::ranges::copy_if(
@@ -97,7 +103,7 @@ PortHistory answer_query(const FileSummaries& files, const PortQuery& query) {
 PortHistory find_port_history(const std::vector<std::filesystem::path>& directories,
                               const PortQuery& query) {
   try {
-    return answer_query(summarize_files(directories, query.public_address, query.port), query);
+    return answer_query(directories, query);
   } catch (const Json::exception& error) {
     throw InputError(fmt::format("an event file has a damaged line: {}", error.what()));
   }

@@ -173,8 +173,10 @@ class HandoverTest(RadiusTest):
             event = allocations[address, port - port % 128, number]
             queries: list[list[str]] = [[f"--port={port}"], []] if number in sample else []
             for flags in queries:
+                # During a fault, another block's last holder can have packets in the cluster.
                 leases = parse_json_lines(self.run_command(
-                    "events", "--json", "--public-ip", address, "--at", event["timestamp"], *flags))
+                    "events", "--json", "--public-ip", address, "--at", event["timestamp"], *flags,
+                    expected_status=0 if flags else None))
                 self.assertEqual([lease["identity"] for lease in leases
                                   if flags or lease["first_port"] == event["first_port"]],
                                  [{"user_name": str(number)}])

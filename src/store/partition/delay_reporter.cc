@@ -6,6 +6,14 @@
 #include "runtime/event.h"
 
 namespace chainkeeper {
+namespace {
+
+// A failover causes shorter waits. An edge names only its oldest record's, so reporting those would
+// put every handover of the failover in doubt.
+constexpr Duration kMinReportedEdgeWait = 500ms;
+constexpr Duration kMaxMeasuredEdgeWait = std::chrono::milliseconds(UINT16_MAX);
+
+}  // namespace
 
 bool DelayReporter::is_needed() {
   has_leases_ = has_leases_ || std::ranges::count(context_.state.get_chain().functions,
@@ -26,6 +34,21 @@ void DelayReporter::record_oldest_stamp(Time oldest_time) {
     next_report_time_ = now + kDelayReportInterval;
   }
   if (has_ended) next_report_time_ = {};
+}
+
+// The margins let one report cover the following frames, and the departure of their packets.
+void DelayReporter::record_edge_wait(Duration wait, const EdgeSession& session) {
+  if (wait <= kMaxUnreportedDelay || !is_needed()) return;
+  const Time now = context_.clock.get_time(context_.store.now);
+  const bool is_reporting = now < reported_wait_.until;
+  if (!is_reporting && wait < kMinReportedEdgeWait) return;
+  Time since = now - wait;
+  if (wait >= kMaxMeasuredEdgeWait && session.last_time != Time{})
+    since = std::min(since, session.last_time);
+  if (since >= reported_wait_.since && now + kMaxUnreportedDelay < reported_wait_.until) return;
+  reported_wait_ = {since - kMaxUnreportedDelay, now + kDelayReportInterval,
+                    /*is_before_stamp=*/true};
+  context_.propose(reported_wait_);
 }
 
 }  // namespace chainkeeper

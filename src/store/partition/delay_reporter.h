@@ -19,12 +19,16 @@ class DelayReporter {
   // the stamper's poll, so that a report precedes the later stamps.
   void record_oldest_stamp(Time oldest_time);
 
+  // Call it for a frame that is being stamped, whose edge's oldest record has waited for `wait`.
+  void record_edge_wait(Duration wait, const EdgeSession& session);
+
  private:
   LeaderContext& context_;
   bool has_leases_ = false;
   Time oldest_time_ = kNever;  // Of the previous call.
   std::optional<DelayEntry> unreported_;
   Time next_report_time_;
+  DelayEntry reported_wait_;
 };
 
 }  // namespace chainkeeper

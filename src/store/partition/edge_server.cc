@@ -149,6 +149,7 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
     context_.store.counters.refused_record_count += count_records(records);
     return false;
   }
+  delay_reporter_.record_edge_wait(edge.wait, get_session(edge.id));
   stamper_.set_edge_condition(edge.wait, context_.store.now < loss_report_end_);
   edge.accepted += stamper_.add_records({edge.id, edge.address, edge.accepted, edge.acknowledged},
                                         records, header.has_more, edge.sends_commands);

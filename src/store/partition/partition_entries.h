@@ -108,6 +108,7 @@ struct ClockOffsetEntry {
 struct DelayEntry {
   Time since;
   Time until;
+  bool is_before_stamp = false;  // Instead, records that edges got from `since` on had to wait.
 };
 
 // Why `batch` does not commit, so that the next leader reports it too. It has no other effect.

@@ -255,8 +255,11 @@ void PartitionState::apply(const ShardRecoveryEntry& entry) {
 }
 
 void PartitionState::apply(const DelayEntry& entry) {
-  DelayEntry& delay = core_.delays.try_emplace(get_stamped().batch + 1, entry).first->second;
-  delay = {std::min(delay.since, entry.since), std::max(delay.until, entry.until)};
+  DelayEntry& delay =
+      core_.delays.try_emplace({get_stamped().batch + 1, entry.is_before_stamp}, entry)
+          .first->second;
+  delay.since = std::min(delay.since, entry.since);
+  delay.until = std::max(delay.until, entry.until);
 }
 
 // A recovery's event waits for the generation's first batch, because a partition that restarts
@@ -289,10 +292,12 @@ ByteWriter PartitionState::make_store_events(const StampedBatch& batch) {
   }
   // No batch may follow the last one before a save.
   const bool is_last = core_.pending_batches.empty() && is_paused(core_.pause_revision);
-  while (!core_.delays.empty() && (is_last || core_.delays.begin()->first <= batch.get_index())) {
+  while (!core_.delays.empty() &&
+         (is_last || core_.delays.begin()->first.first <= batch.get_index())) {
     const DelayEntry delay = core_.delays.extract(core_.delays.begin()).mapped();
-    write_event(kPacketsDelayedEvent,
-                {{"since", format_time(delay.since)}, {"until", format_time(delay.until)}});
+    write_event(kPacketsDelayedEvent, {{"since", format_time(delay.since)},
+                                       {"until", format_time(delay.until)},
+                                       {"before_stamp", delay.is_before_stamp}});
   }
   if (const auto clock = core_.clock_offsets.extract(batch.get_index())) {
     write_event(kClockOffsetEvent, {{"offset_seconds", to_seconds(clock.mapped().offset)}});

@@ -173,7 +173,8 @@ class PartitionState final : public StateMachine {
     // first batch of the next generation.
     std::optional<EventPosition> kept_position;
     std::map<BatchIndex, ClockOffsetEntry> clock_offsets;  // Of uncommitted batches.
-    std::map<BatchIndex, DelayEntry> delays;               // The same.
+    // Of uncommitted batches, by batch and is_before_stamp.
+    std::map<std::pair<BatchIndex, bool>, DelayEntry> delays;
     // The next commit gives this an event.
     std::optional<std::vector<std::string>> types_removed_by_recovery;
     std::uint64_t reload_end_sequence = 0;

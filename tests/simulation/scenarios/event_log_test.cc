@@ -12,14 +12,17 @@ class EventLogTest : public Scenario {
   EventLogTest() { settings.partition_count = 1; }
 
   // Returns the events of the store that the leader has sent so far, with their batches.
-  std::shared_ptr<std::map<EventPosition, Json>> record_events(std::string_view type) {
+  std::shared_ptr<std::map<EventPosition, Json>> record_events(std::string_view type,
+                                                               bool is_before_stamp = false) {
     auto events = std::make_shared<std::map<EventPosition, Json>>();
-    observe<EventChunk>([events, type](const Envelope&, const EventChunk& chunk) {
+    observe<EventChunk>([events, type, is_before_stamp](const Envelope&, const EventChunk& chunk) {
       for (const EventBatch& batch : chunk.batches) {
         visit_logged_events(batch.events.get_view(), [&](const LoggedEvent& logged) {
           if (!std::holds_alternative<StoreEvent>(logged)) return;
           const Json event = Json::parse(*find_event_json(logged));
-          if (event.at("event_type") == type) (*events)[batch.position] = event;
+          if (event.at("event_type") == type &&
+              event.value("before_stamp", false) == is_before_stamp)
+            (*events)[batch.position] = event;
         });
       }
     });
@@ -83,6 +86,22 @@ TEST_F(EventLogTest, ReportsPacketsThatWaitForAnInstanceOrAnEdge) {
     EXPECT_GE(last.at("until"), format_time(start + 990ms));
     EXPECT_LE(last.at("until"), format_time(start + 1500ms));
   }
+  cluster.finish();
+}
+
+TEST_F(EventLogTest, ReportsPacketsThatWaitForTheirStamps) {
+  settings.function_types = {"nat"};
+  Cluster& cluster = start_cluster();
+  const auto waits = record_events("packets_delayed", /*is_before_stamp=*/true);
+  cluster.run_for(1s);
+  EXPECT_TRUE(waits->empty());
+  const Time start = cluster.get_wall_time();
+  cluster.get_network().isolate(*cluster.get_edges().front(), 1s);
+  cluster.run_for(3s);
+  ASSERT_FALSE(waits->empty());
+  EXPECT_LE(waits->begin()->second.at("since"), format_time(start + 20ms));
+  EXPECT_GE(waits->rbegin()->second.at("until"), format_time(start + 1s));
+  EXPECT_LE(waits->rbegin()->second.at("until"), format_time(start + 2s));
   cluster.finish();
 }
 

@@ -173,6 +173,27 @@ TEST_F(PortLookupTest, DelayedPacketMayBeAnEarlierHolders) {
   }
 }
 
+TEST_F(PortLookupTest, HandoverDuringAWaitInAnEdgeLeavesTheHolderUnknown) {
+  const auto format_wait = [](int second, int sequence) {
+    return format_line(second, "packets_delayed", sequence,
+                       {{"since", format_second(second - 5)},
+                        {"until", format_second(second + 1)},
+                        {"before_stamp", true}});
+  };
+  const auto format_stop = [](int second, int sequence, const char* address) {
+    return format_line(second, "session", sequence,
+                       {{"action", "stop"}, {"subscriber_ip", address}});
+  };
+  collect_lines("events", {make_cluster_start(1), make_position(50, 9)},
+                format_stop(7, 0, "100.64.0.7") + format_wait(10, 1) +
+                    format_block(10, 1, "allocate", "100.64.0.7") +
+                    format_stop(27, 2, "100.64.0.8") + format_wait(30, 3));
+  EXPECT_EQ(find_holder(8), "nobody");
+  EXPECT_EQ(find_holder(10), "unknown");
+  EXPECT_EQ(find_holder(12), "100.64.0.7");
+  EXPECT_EQ(find_holder(30), "100.64.0.7");
+}
+
 TEST_F(PortLookupTest, RestoredClusterStartsAtItsFirstStamp) {
   collect_lines("events", {make_cluster_start(1), make_position(10, 1)},
                 format_block(5, 0, "allocate", "alice"));
