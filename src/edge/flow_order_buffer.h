@@ -26,21 +26,21 @@ class FlowOrderBuffer {
     if (outcome.refused != nullptr) [[unlikely]] {
       resumed_flows_.push_back(hash_flow(outcome.refused->bytes, outcome.kind));
       flows_[resumed_flows_.back()].emplace_back();
-    } else if (resumed_flows_.empty()) [[likely]] {
-      deliver(tag, outcome);
-    } else if (outcome.is_resumed) {
-      deliver(tag, outcome);
-      release_packets(deliver);
-    } else if (const auto flow = flows_.find(hash_flow(outcome.packet, outcome.kind));
-               outcome.verdict == Verdict::kForward && flow != flows_.end()) {
-      flow->second.back().push_back({tag,
-                                     outcome,
-                                     {outcome.packet.begin(), outcome.packet.end()},
-                                     {outcome.generated.begin(), outcome.generated.end()}});
-      ++held_count_;
-    } else {
-      deliver(tag, outcome);
+      return;
     }
+    if (resumed_flows_.empty()) [[likely]]
+      return deliver(tag, outcome);
+    if (outcome.is_resumed) {
+      deliver(tag, outcome);
+      return release_packets(deliver);
+    }
+    const auto flow = flows_.find(hash_flow(outcome.packet, outcome.kind));
+    if (outcome.verdict != Verdict::kForward || flow == flows_.end()) return deliver(tag, outcome);
+    flow->second.back().push_back({tag,
+                                   outcome,
+                                   {outcome.packet.begin(), outcome.packet.end()},
+                                   {outcome.generated.begin(), outcome.generated.end()}});
+    ++held_count_;
   }
 
   std::size_t get_held_count() const { return held_count_; }

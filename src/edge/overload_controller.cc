@@ -77,13 +77,14 @@ bool OverloadController::admit_packet(float cost, float subscriber_load,
 
 void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, bool is_catching_up,
                                   MonotonicTime now) {
+  const bool has_stepped = step_time_ != MonotonicTime{};
   const double seconds = to_seconds(now - std::exchange(step_time_, now));
   double load =
       to_microseconds(total_cost_ - std::exchange(step_total_cost_, total_cost_)) / seconds;
   update_average(processed_load_, load, seconds, kProcessedLoadPeriod);
   const double new_cost =
       settle_deficit(episode_ ? episode_->offered_cost : load * seconds, seconds);
-  if (total_cost_ > 0s) {
+  if (has_stepped) {
     baseline_seconds_ += seconds * get_decay_factor(seconds, SubscriberLoad::kBaselinePeriod) *
                          (1 - baseline_seconds_ / to_seconds(SubscriberLoad::kBaselinePeriod));
   }
@@ -112,8 +113,8 @@ void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, b
       episode.has_measured_capacity = true;
     } else if (!episode.is_shedding && detect_surge(episode)) {
       episode.has_measured_capacity = false;
-      start_shedding(episode, std::max(kMinBaselineFactor * baseline_load_, processed_load_ / 2),
-                     now);
+      start_shedding(episode,
+                     std::max(kMinBaselineFactor * episode.start_load, processed_load_ / 2), now);
     }
     episode.offered_cost = 0;
     if (episode.is_shedding) {

@@ -29,7 +29,7 @@ class OverloadController {
   // Returns the episode's duration, decayed like SubscriberLoad::recent_cost.
   float get_recent_seconds() const { return episode_->recent_seconds; }
 
-  // Returns for how long there has been traffic, decayed like SubscriberLoad::baseline_cost.
+  // Returns for how long the edge has run, decayed like SubscriberLoad::baseline_cost.
   float get_baseline_seconds() const { return baseline_seconds_; }
 
   // Returns false if the packet must be shed. Those with the highest `subscriber_load` go first.
