@@ -7,6 +7,7 @@ namespace chainkeeper::rate_limiter {
 namespace {
 
 constexpr std::uint32_t kMaxSubscriberBucketCount = 2'000'000;
+constexpr std::chrono::milliseconds kMinCreditedLag{15};
 constexpr std::chrono::seconds kSubscriberBucketRetention{60};
 
 // Returns the time until the partition's lower bound, which `operation` is charged to, is full.
@@ -23,7 +24,8 @@ AggregatePolicer::AggregatePolicer(SharedSetup& setup)
     : aggregate_buckets_(setup, "aggregate_buckets"),
       subscriber_buckets_(setup, "shared_subscriber_buckets",
                           {.max_row_count = kMaxSubscriberBucketCount}),
-      aggregate_credit_(setup, "aggregate_backlog_debts", kDefaultMaxSharedRowCount) {
+      aggregate_credit_(setup, "aggregate_backlog_debts", kDefaultMaxSharedRowCount),
+      recent_lag_(setup, "recent_lag") {
   setup.add_operation<PolicePacket>(
       [this](const PolicePacket& operation, Time now) { return police_packet(operation, now); });
   setup.add_prefetcher<PolicePacket>([this](const PolicePacket& operation) {
@@ -65,8 +67,12 @@ Verdict AggregatePolicer::police_packet(const PolicePacket& operation, Time now)
 
 bool AggregatePolicer::take_aggregate_tokens(const PolicePacket& operation, Time now) {
   const AggregateBuckets::Take take = operation.get_aggregate_operation();
+  // The shard gets a partition's packets together after an instance's failover, or in a replay.
+  const Duration lag = now - std::clamp(operation.stamp_time, Time{}, kNever);
+  if (lag >= kMinCreditedLag) recent_lag_.record_delay(lag, now);
+  const Duration delay = std::max(operation.backlog.delay, recent_lag_.get_delay());
   if (const auto bucket = aggregate_buckets_.get_table().find(take.key)) {
-    aggregate_credit_.lend_tokens(take.key, *bucket, take.byte_count, operation.backlog.delay, now);
+    aggregate_credit_.lend_tokens(take.key, *bucket, take.byte_count, delay, now);
   }
   return aggregate_buckets_.take_tokens(take, now) == true;
 }

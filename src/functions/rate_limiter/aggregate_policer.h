@@ -57,6 +57,7 @@ class AggregatePolicer final : public SharedState {
   // A row may be absent at any time, because PolicePacket::lower_bound replaces it.
   Table<SubscriberKey, TokenBucket> subscriber_buckets_;
   BacklogCredit<PlanKey> aggregate_credit_;
+  RecentDelay recent_lag_;  // Of the operations' stamps behind the shard's time.
 };
 
 }  // namespace chainkeeper::rate_limiter

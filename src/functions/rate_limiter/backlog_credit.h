@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <string_view>
 
-#include "chainkeeper/context.h"
+#include "chainkeeper/table.h"
 #include "chainkeeper/token_bucket.h"
 
 namespace chainkeeper::rate_limiter {
@@ -15,15 +15,14 @@ namespace chainkeeper::rate_limiter {
 // packets just after it need credit too.
 class RecentDelay {
  public:
-  explicit RecentDelay(TableSetup& setup) : delay_(setup, "recent_delay") {}
+  RecentDelay(TableSetup& setup, std::string_view table_name) : delay_(setup, table_name) {}
 
-  void record_delay(const Context& context) {
-    const Duration delay = context.get_queueing_delay();
+  void record_delay(Duration delay, Time now) {
     if (delay == Duration::zero() || delay < get_delay()) [[likely]]
       return;
     const auto row = delay_.find_or_insert({});
     *row = delay;
-    row.set_deadline(context.get_time() + std::chrono::seconds{1});
+    row.set_deadline(now + std::chrono::seconds{1});
   }
 
   Duration get_delay() const {

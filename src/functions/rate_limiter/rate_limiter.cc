@@ -43,7 +43,7 @@ class RateLimiter final : public Function {
         error_policer_(setup, settings),
         assignments_(setup, settings, partition) {
     history_.declare_plan_limits(setup);
-    recent_delay_.emplace(setup);
+    recent_delay_.emplace(setup, "recent_delay");
     credit_.emplace(setup, "backlog_debts", settings.max_bucket_count);
     subscribers_.set_expiry_handler([this](SubscriberRow row, Context& context) {
       expire_subscriber(row, context.get_time());
@@ -71,7 +71,7 @@ class RateLimiter final : public Function {
   }
 
   void process_packet(const Packet& packet, Context& context) override {
-    recent_delay_->record_delay(context);
+    recent_delay_->record_delay(context.get_queueing_delay(), context.get_time());
     if (ErrorPolicer::applies_to(packet)) [[unlikely]] {
       return process_foreign_error(packet, context);
     }

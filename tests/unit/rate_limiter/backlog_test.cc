@@ -1,7 +1,11 @@
 // Packets that the cluster has delayed, and then stamps together.
 #include <gtest/gtest.h>
 
+#include "functions/rate_limiter/aggregate_policer.h"
+#include "functions/rate_limiter/rate_limiter.h"
 #include "limiter_chain.h"
+#include "runtime/operation.h"
+#include "runtime/shard_executor.h"
 
 namespace chainkeeper::rate_limiter {
 namespace {
@@ -41,6 +45,24 @@ TEST(LimiterBacklogTest, SenderAboveItsRateGainsTheDelayOnlyOnce) {
     byte_count += chain.drain_tokens(kSubscriber);
   }
   EXPECT_EQ(byte_count, 2000 + 1000 * (200 + 4));
+}
+
+TEST(LimiterBacklogTest, AggregatePassesEvenStampsThatReachTheShardTogether) {
+  ShardExecutor shard(make_rate_limiter_type());
+  const Time start{100s};
+  for (Time stamp = start; stamp < start + 20s; stamp += 125ms) {
+    const PolicePacket operation{.plan = PlanId{1},
+                                 .aggregate_limit = {8000, 2000},
+                                 .stamp_time = stamp,
+                                 .lower_bound = TokenBucket({8000, 2000}, stamp),
+                                 .byte_count = 100};
+    ByteWriter operations;
+    write_operation(operations, {stamp, PolicePacket::kCode, true, get_bytes(operation)});
+    ByteWriter results;
+    shard.execute_operations(operations.get_view(), stamp == start ? stamp : start + 20s, results);
+    ASSERT_EQ(static_cast<Verdict>(results.get_view().back()), Verdict::kPass)
+        << (stamp - start) / 1ms;
+  }
 }
 
 }  // namespace
