@@ -59,10 +59,9 @@ void require_live_clock(const ClusterAccess& access) {
   }
 }
 
-Readiness probe_readiness(Gateway& gateway) {
-  const std::uint32_t answer_count = gateway.probe_partitions(kPartitionTimeout);
-  if (answer_count == gateway.get_layout().partition_count) return Readiness::kFull;
-  return answer_count == 0 ? Readiness::kNone : Readiness::kPartial;
+Readiness probe_readiness(Gateway& gateway, ReadinessJudge& judge) {
+  return judge.judge_answers(gateway.probe_partitions(kPartitionTimeout),
+                             gateway.get_layout().partition_count, get_monotonic_time());
 }
 
 int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry) {
@@ -84,6 +83,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
   worker_options.initial_plan_expiry = cluster.plan_expiry;
   Gateway gateway(*interfaces, cluster.access, cluster.plan,
                   {thread_count, worker_options, prepare_thread});
+  ReadinessJudge readiness_judge;
   std::optional<ReadinessDevices> readiness;
   if (options.announces) readiness.emplace();
   // A local cluster that replaces another has an etcd of its own.
@@ -110,7 +110,8 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
     gateway.throw_if_failed();
     const bool reaches_peers = interfaces->refresh_links();
     if (readiness) {
-      readiness->set_readiness(reaches_peers ? probe_readiness(gateway) : Readiness::kNone);
+      readiness->set_readiness(reaches_peers ? probe_readiness(gateway, readiness_judge)
+                                             : Readiness::kNone);
     }
     if (metrics && metrics->is_snapshot_requested()) {
       metrics->publish_snapshot(

@@ -5,14 +5,32 @@
 #include <ctime>
 #include <string>
 
+#include "base/monotonic_time.h"
 #include "net/file_descriptor.h"
 
 namespace chainkeeper {
 
 enum class Readiness : std::uint8_t {
   kNone,
-  kPartial,  // Some partitions answer.
+  kPartial,  // Some partitions answer, or have until recently.
   kFull,
+};
+
+// When the whole cluster stalls, no gateway gets answers. Each then keeps a less preferred route,
+// so that packets wait in its queues, and are not dropped by the routers.
+class ReadinessJudge {
+ public:
+  Readiness judge_answers(std::uint32_t answer_count, std::uint32_t partition_count,
+                          MonotonicTime now) {
+    if (answer_count > 0) withdrawal_time_ = now + kMaxStallDuration;
+    if (answer_count == partition_count) return Readiness::kFull;
+    return now < withdrawal_time_ ? Readiness::kPartial : Readiness::kNone;
+  }
+
+ private:
+  static constexpr Duration kMaxStallDuration = 30s;
+
+  MonotonicTime withdrawal_time_ = MonotonicTime::min();
 };
 
 // Owns two devices that carry no traffic: ck-partial is up from kPartial, and ck-full with kFull.

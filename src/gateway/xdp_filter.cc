@@ -25,8 +25,7 @@ XdpFilter::XdpFilter(const std::string& device, const MacAddress& device_mac,
       settings_{htonl(tunnel_address.ip), htons(tunnel_address.port)} {
   check_system_call(object_ ? bpf_object__load(object_.get()) : -1,
                     "cannot load the XDP program, which needs CAP_BPF and CAP_NET_ADMIN");
-  std::ranges::copy(device_mac, settings_.device_mac);
-  store_settings();
+  set_device_mac(device_mac);
   update_host_addresses();
   link_.reset(bpf_program__attach_xdp(bpf_object__next_program(object_.get(), nullptr),
                                       static_cast<int>(if_nametoindex(device.c_str()))));
@@ -52,6 +51,11 @@ void XdpFilter::update_host_addresses() {
     update_map("host_addresses", get_bytes(address), get_bytes(std::uint8_t{1}));
     settings_.host_suffixes[address.bytes.back()] = 1;
   }
+  store_settings();
+}
+
+void XdpFilter::set_device_mac(const MacAddress& device_mac) {
+  std::ranges::copy(device_mac, settings_.device_mac);
   store_settings();
 }
 

@@ -26,6 +26,8 @@ class XdpFilter {
   void add_socket(std::uint32_t queue_index, int descriptor);
   void update_host_addresses();
 
+  void set_device_mac(const MacAddress& device_mac);
+
  private:
   void store_settings();
   void update_map(const char* name, ByteView key, ByteView value);

@@ -78,6 +78,16 @@ std::string XdpLinks::refresh_link(Link& link) {
   const std::string& device = devices_[link.device_index].name;
   if (!has_carrier(device)) return device + " is down";
   try {
+    Device& state = devices_[link.device_index];
+    if (const MacAddress mac = get_device_mac(device).value_or(state.mac); mac != state.mac) {
+      state.filter.set_device_mac(mac);
+      state.mac = mac;
+    }
+    link.source = {state.mac, true};
+    if (const std::size_t count = get_receive_queue_count(device); count > state.queue_count) {
+      return fmt::format("{} now has {} receive queues, and the gateway reads {}; restart it",
+                         device, count, state.queue_count);
+    }
     const NextHop next_hop = find_next_hop(source_ip_, link.peer_ip);
     if (next_hop.device != device) {
       return fmt::format("its route has moved from {} to {}", device, next_hop.device);
@@ -138,7 +148,7 @@ MutableByteView XdpQueues::append_payload(Side side, std::uint16_t ether_type,
     counters_.add_drops(GatewayDrop::kSendFailed);
     return {};
   }
-  EthernetHeader header{next_hop.mac, links_.devices_[link.device_index].mac};
+  EthernetHeader header{next_hop.mac, link.source.load(std::memory_order_relaxed).mac};
   const MutableByteView frame =
       send_sockets_[link.device_index]->append_frame(sizeof(header) + byte_count);
   if (frame.empty()) return {};

@@ -43,6 +43,7 @@ class XdpLinks : public InterfaceSet {
   struct Link {
     std::uint32_t peer_ip = 0;
     std::size_t device_index = 0;
+    std::atomic<Neighbor> source;  // The device's own address.
     std::atomic<Neighbor> next_hop;
     std::string fault;  // Empty while the link works.
   };
