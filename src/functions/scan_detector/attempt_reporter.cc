@@ -46,6 +46,10 @@ void AttemptReporter::report_retransmission(const FlowKey& flow, bool is_new_flo
               context);
 }
 
+void AttemptReporter::report_reply(const Packet& packet) const {
+  if (has_subscriber_sources()) outage_monitor_.record_reply(packet, packet.time);
+}
+
 void AttemptReporter::report_answer(const Packet& packet, std::uint32_t sequence,
                                     Context& context) {
   const RecordAnswer answer{{get_source(packet.flow)}, {sequence, partition_}};
@@ -72,7 +76,8 @@ void AttemptReporter::report_failure(const FlowKey& flow, std::uint32_t sequence
 
   if (has_subscriber_sources()) {
     failure.attempt_time = attempt_time;
-    outage_monitor_.record_failure(failure.source, attempt_time, now);
+    outage_monitor_.record_failure(flow, attempt_time, now);
+    failure.missing_answer_count = outage_monitor_.get_missing_answer_count(failure.source);
     if (outage_monitor_.find_address_outage(failure.source).contains(attempt_time)) {
       failure.rule.block_kind = BlockKind::kNone;
     }
@@ -107,6 +112,9 @@ RecordFailure AttemptReporter::make_failure(const FlowKey& flow) const {
   failure.rule = settings_.get_detection_rule(failure.source);
   failure.max_target_row_count = settings_.max_target_count;
   failure.target = get_target(flow);
+  if (has_subscriber_sources()) {
+    failure.missing_answer_count = outage_monitor_.get_missing_answer_count(failure.source);
+  }
   return failure;
 }
 

@@ -31,6 +31,8 @@ class AttemptReporter {
   void report_attempt(const Packet& packet, bool is_tracked, Context& context) const;
   void report_dropped_attempt(const Packet& packet, Context& context) const;
   void report_retransmission(const FlowKey& flow, bool is_new_flow, Context& context) const;
+  // `packet` is an answer, or a rejection by the target.
+  void report_reply(const Packet& packet) const;
   void report_answer(const Packet& packet, std::uint32_t sequence, Context& context);
   void report_late_answer(const FlowKey& flow, Context& context) const;
   void report_failure(const FlowKey& flow, std::uint32_t sequence, Time attempt_time,

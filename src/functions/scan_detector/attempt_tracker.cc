@@ -59,6 +59,7 @@ bool AttemptTracker::update_flow(const Packet& packet, PacketKind kind, Context&
   } else if (flow->state == State::kAnswered) {
     if (packet.protocol == kTcp) flow.erase();
   } else if (flow->state == State::kPending && kind == PacketKind::kRejection && !is_from_source) {
+    if (is_rejection_by_target(packet)) dependencies_.reporter.report_reply(packet);
     report_failure(
         flow, is_rejection_by_target(packet) ? FailureCause::kRejection : FailureCause::kNoRoute,
         context);
@@ -143,6 +144,7 @@ void AttemptTracker::handle_repeated_open(FlowRow flow, const Packet& packet, Co
 }
 
 void AttemptTracker::handle_answer(FlowRow flow, const Packet& packet, Context& context) {
+  if (flow->state != State::kAnswered) dependencies_.reporter.report_reply(packet);
   if (flow->state == State::kPending) {
     dependencies_.reporter.report_answer(packet, flow->attempt_sequence, context);
   } else if (flow->state == State::kUnanswered) {

@@ -41,6 +41,13 @@ bool BlockFilter::filter_affected_packet(const Packet& packet, Time now) {
     flow.erase();
     return false;
   }
+  // A refused SYN can have the ports of an established connection, which has no row, and any remote
+  // host can forge one. Dropping the segments with SYN suffices to prevent a new connection.
+  const bool is_segment = packet.protocol == kTcp;
+  if (packet.flow.protocol == kTcp && (!is_segment || (packet.tcp_flags & kTcpSyn) == 0)) {
+    if (is_segment && packet.direction != flow->direction) flow->has_older_connection = 1;
+    if (flow->direction == Direction::kInbound || flow->has_older_connection != 0) return false;
+  }
   refresh_flow(flow, now);
   return true;
 }

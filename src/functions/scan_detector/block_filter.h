@@ -28,7 +28,9 @@ class BlockFilter {
   struct RefusedFlow {
     Time block_end;
     Direction direction = Direction::kOutbound;  // Of the refused attempt.
-    std::array<std::uint8_t, 7> reserved{};
+    // If not 0, the other end has sent a TCP segment without SYN on these ports.
+    std::uint8_t has_older_connection = 0;
+    std::array<std::uint8_t, 6> reserved{};
   };
 
   using FlowRow = Table<FlowKey, RefusedFlow>::Row;

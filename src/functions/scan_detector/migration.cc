@@ -34,6 +34,7 @@ void move_refused_attempts(std::uint32_t partition, const SavedFunctionState& st
 }  // namespace
 
 void migrate_state(const SavedFunctionState& state) {
+  if (state.state_version != 0) return;
   for (SavedTables* shard : state.shards) move_sources(*shard, state);
   for (std::uint32_t partition = 0; partition < state.partitions.size(); ++partition) {
     move_refused_attempts(partition, state);

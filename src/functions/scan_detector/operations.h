@@ -140,7 +140,9 @@ struct RecordFailure : SourceOperation {
   std::uint32_t max_target_row_count = 0;
   Target target;
   std::uint8_t is_new_attempt = 0;  // If not 0, the attempt failed on its first packet.
-  std::array<std::uint8_t, 5> reserved{};
+  std::array<std::uint8_t, 3> reserved{};
+  // As ServiceHistory::get_missing_answer_count. It replaces a lower count of answers.
+  std::uint16_t missing_answer_count = 0;
 };
 
 // Counts an attempt that an earlier function refused.

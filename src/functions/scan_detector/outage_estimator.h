@@ -11,6 +11,7 @@
 
 #include "chainkeeper/time.h"
 #include "operations.h"
+#include "silence_detector.h"
 
 namespace chainkeeper::scan_detector {
 
@@ -27,7 +28,7 @@ struct OutcomeSample {
   std::uint32_t late_answer_count = 0;
   std::uint32_t failure_count = 0;
   std::uint32_t served_source_count = 0;     // Answered, with no failure since the previous answer.
-  std::uint32_t failing_source_count = 0;    // Of those that were ever answered.
+  std::uint32_t failing_source_count = 0;    // With a failure of FailureClass::kUsual.
   std::uint32_t reputable_source_count = 0;  // Of the failing ones: those usually answered.
 
   OutcomeSample& operator+=(const OutcomeSample& other);
@@ -69,6 +70,7 @@ struct ReportOutcomes {
   using Result = ByIpVersion<Outage>;
 
   ByIpVersion<OutcomeSample> samples;
+  ByIpVersion<SilenceSample> silence_samples;
   Time partition_time;
   Milliseconds attempt_timeout{};
   std::uint32_t reserved = 0;

@@ -17,6 +17,11 @@ constexpr std::chrono::minutes kReputationTimeout{5};
 constexpr int kReportsPerSlice = 4;
 constexpr int kReportedSlicesAfterFailure = 20;
 
+// The carrier's resolvers and other subscribers still answer during an upstream outage.
+bool is_from_upstream(const Packet& reply) {
+  return reply.flow.remote_port != kDnsPort && !reply.is_hairpin;
+}
+
 }  // namespace
 
 void OutageMonitor::Reputation::enter_slice(Time now, Duration slice_duration) {
@@ -28,21 +33,26 @@ void OutageMonitor::Reputation::add_credit(int amount) {
   credit = static_cast<std::int8_t>(std::clamp(credit + amount, -kMaxCredit, kMaxCredit));
 }
 
-OutageMonitor::OutageMonitor(TableSetup& setup, const Settings& settings)
+OutageMonitor::OutageMonitor(TableSetup& setup, const Settings& settings, ServiceHistory& services,
+                             SilenceTable& silence_samples)
     : settings_(settings),
+      services_(services),
+      silence_samples_(silence_samples),
       slice_duration_(get_slice_duration(settings.attempt_timeout)),
       reputations_(setup, "reputations", {.max_row_count = settings.max_source_count}),
       address_estimators_(setup, "address_outages"),
       pending_report_(setup, "outcome_report") {
   pending_report_.set_expiry_handler([this](const auto& report, Context& context) {
     const Time now = context.get_time();
-    context.call(ReportOutcomes{std::exchange(report->samples, {}), now - Duration{1},
-                                settings_.attempt_timeout});
+    context.call(ReportOutcomes{std::exchange(report->samples, {}),
+                                std::exchange(*silence_samples_.find_or_insert({}), {}),
+                                now - Duration{1}, settings_.attempt_timeout});
     if (now < report->last_report_time) report.set_deadline(get_next_report_time(now));
   });
 }
 
 void OutageMonitor::record_answer(const Packet& packet, Time now) {
+  services_.record_answer(packet.flow, now);
   const ReputationRow subscriber =
       reputations_.find_or_insert(get_host_id(packet.flow.local_address), now + kReputationTimeout);
   if (!subscriber) return;
@@ -52,8 +62,7 @@ void OutageMonitor::record_answer(const Packet& packet, Time now) {
   subscriber->add_credit(1 - static_cast<int>(std::exchange(subscriber->uncharged_count, 0)));
   subscriber->enter_slice(now, slice_duration_);
 
-  // The carrier's resolvers and other subscribers still answer during an upstream outage.
-  if (packet.flow.remote_port == kDnsPort || packet.is_hairpin) return;
+  if (!is_from_upstream(packet)) return;
   const bool has_failed = std::exchange(subscriber->has_failed_since_answer, 0) != 0;
   if (subscriber->slice_answer_count == kMaxAnswersPerSlice) return;
   const bool is_served = ++subscriber->slice_answer_count == 1 && !has_failed;
@@ -67,7 +76,22 @@ void OutageMonitor::record_late_answer(HostId subscriber_id, Time now) {
   }
 }
 
-void OutageMonitor::record_failure(HostId subscriber_id, Time attempt_time, Time now) {
+void OutageMonitor::record_reply(const Packet& packet, Time now) {
+  if (!is_from_upstream(packet)) return;
+  open_report(now);
+  get_silence_sample(get_host_id(packet.flow.local_address)) +=
+      {.first_reply_time = now, .last_reply_time = now};
+}
+
+void OutageMonitor::record_failure(const FlowKey& flow, Time attempt_time, Time now) {
+  using FailureClass = ServiceHistory::FailureClass;
+  const HostId subscriber_id = get_host_id(flow.local_address);
+  const FailureClass failure_class = services_.record_failure(flow, attempt_time, now);
+  if (failure_class != FailureClass::kUnusualService) {
+    get_silence_sample(subscriber_id) += {.first_failed_attempt_time = attempt_time,
+                                          .min_failing_source = subscriber_id,
+                                          .max_failing_source = subscriber_id};
+  }
   open_report(now).last_report_time = now + kReportedSlicesAfterFailure * slice_duration_;
   const ReputationRow subscriber = reputations_.find(subscriber_id);
   if (!subscriber) return;
@@ -78,7 +102,9 @@ void OutageMonitor::record_failure(HostId subscriber_id, Time attempt_time, Time
     ++subscriber->uncharged_count;
   }
   subscriber->enter_slice(now, slice_duration_);
-  const bool is_first = std::exchange(subscriber->has_failed_in_slice, 1) == 0;
+  // Failures that look like a scan are no evidence of an outage while others get answers.
+  const bool is_first = failure_class == FailureClass::kUsual &&
+                        std::exchange(subscriber->has_failed_in_slice, 1) == 0;
   // The first answers of a scan arrive before its first timeouts, and are no reputation.
   const bool is_reputable =
       subscriber->credit > 0 && attempt_time >= subscriber->first_answer_time + slice_duration_;
@@ -91,6 +117,7 @@ void OutageMonitor::record_failure(HostId subscriber_id, Time attempt_time, Time
 }
 
 void OutageMonitor::forget_subscriber(HostId subscriber) {
+  services_.forget_subscriber(subscriber);
   if (const ReputationRow row = reputations_.find(subscriber)) row.erase();
 }
 
@@ -113,6 +140,10 @@ void OutageMonitor::add_sample(ReputationRow subscriber, const OutcomeSample& sa
 
 OutageMonitor::PendingReport& OutageMonitor::open_report(Time now) {
   return *pending_report_.find_or_insert({}, get_next_report_time(now));
+}
+
+SilenceSample& OutageMonitor::get_silence_sample(HostId subscriber) {
+  return (*silence_samples_.find_or_insert({}))[get_ip_version_index(subscriber)];
 }
 
 Time OutageMonitor::get_next_report_time(Time now) const {

@@ -5,6 +5,7 @@
 
 #include "chainkeeper/context.h"
 #include "outage_estimator.h"
+#include "service_history.h"
 #include "settings.h"
 
 namespace chainkeeper::scan_detector {
@@ -13,23 +14,35 @@ namespace chainkeeper::scan_detector {
 // has one in a shard, which a partition calls four times per slice.
 class OutageMonitor {
  public:
-  OutageMonitor(TableSetup& setup, const Settings& settings);
+  // One row: the samples of the next report.
+  using SilenceTable = Table<bool, ByIpVersion<SilenceSample>>;
+
+  // Only stores `services` and `silence_samples`, so their tables can follow its own.
+  OutageMonitor(TableSetup& setup, const Settings& settings, ServiceHistory& services,
+                SilenceTable& silence_samples);
 
   // Prefetches the rows of record_answer.
   void prefetch_rows(const Packet& packet) {
     reputations_.prefetch(get_host_id(packet.flow.local_address));
+    services_.prefetch_service(packet.flow);
     if (packet.is_translated) address_estimators_.prefetch(packet.public_address);
   }
 
   // `packet` answers an attempt of its local end in time.
   void record_answer(const Packet& packet, Time now);
   void record_late_answer(HostId subscriber_id, Time now);
+  // `packet` is any reply of a target to an attempt of its local end, also a rejection.
+  void record_reply(const Packet& packet, Time now);
   // Takes only the failures that a broken path can cause.
-  void record_failure(HostId subscriber_id, Time attempt_time, Time now);
+  void record_failure(const FlowKey& flow, Time attempt_time, Time now);
   void forget_subscriber(HostId subscriber);
 
   // Returns the latest outage of the subscriber's public address.
   Outage find_address_outage(HostId subscriber) const;
+
+  std::uint16_t get_missing_answer_count(HostId subscriber) const {
+    return services_.get_missing_answer_count(subscriber);
+  }
 
  private:
   struct Reputation {
@@ -56,9 +69,12 @@ class OutageMonitor {
 
   void add_sample(ReputationRow subscriber, const OutcomeSample& sample, Time now);
   PendingReport& open_report(Time now);
+  SilenceSample& get_silence_sample(HostId subscriber);
   Time get_next_report_time(Time now) const;
 
   const Settings& settings_;
+  ServiceHistory& services_;
+  SilenceTable& silence_samples_;
   Duration slice_duration_;
   Table<HostId, Reputation> reputations_;  // Of the subscribers that were answered.
   Table<std::uint32_t, OutageEstimator> address_estimators_;

@@ -6,6 +6,7 @@
 #include "block_filter.h"
 #include "completion_handler.h"
 #include "events.h"
+#include "fragment_filter.h"
 #include "migration.h"
 #include "shared_tables.h"
 
@@ -26,11 +27,14 @@ class ScanDetector final : public Function {
                          get_dependencies(Direction::kInbound)),
         block_filter_(setup, settings),
         completion_handler_(setup, block_filter_),
-        outage_monitor_(setup, settings),
+        outage_monitor_(setup, settings, services_, silence_samples_),
         subscriber_reporter_(setup, settings, partition, Direction::kOutbound, outage_monitor_),
         remote_reporter_(setup, settings, partition, Direction::kInbound, outage_monitor_),
         late_replies_(setup, settings),
-        queueing_delay_(setup, settings) {}
+        queueing_delay_(setup, settings),
+        services_(setup, settings),
+        silence_samples_(setup, "silence_report"),
+        fragment_filter_(setup, settings) {}
 
   bool prefetch_rows(const Packet& packet, int /*round*/) override {
     const PacketKind kind = classify_packet(packet);
@@ -51,7 +55,9 @@ class ScanDetector final : public Function {
     queueing_delay_.record_delay(context);
     // Only the complete phase knows the refused flows. Its table is small, so a lookup there costs
     // less than a row for every flow in this phase.
-    if (packet.has_ports && packet.drop_state == DropState::kNone) context.defer();
+    if ((packet.has_ports || packet.is_fragment()) && packet.drop_state == DropState::kNone) {
+      context.defer();
+    }
     const PacketKind kind = classify_packet(packet);
     if (kind == PacketKind::kOther || subscriber_attempts_.update_flow(packet, kind, context) ||
         remote_attempts_.update_flow(packet, kind, context) || kind != PacketKind::kOpen) {
@@ -68,9 +74,14 @@ class ScanDetector final : public Function {
   // A packet calls at most one operation.
   void complete_packet(const Packet& packet, std::span<const OperationResult> results,
                        Context& context) override {
+    if (packet.fragment_offset != 0) {
+      if (fragment_filter_.filter_fragment(packet)) context.drop(DropReason::kBlocked);
+      return;
+    }
     const bool is_refused =
         results.empty() ? block_filter_.filter_packet(packet, context.get_time())
                         : completion_handler_.complete_packet(packet, results.front(), context);
+    if (packet.has_more_fragments) fragment_filter_.record_verdict(packet, is_refused);
     if (is_refused) context.drop(DropReason::kBlocked);
   }
 
@@ -112,6 +123,9 @@ class ScanDetector final : public Function {
   AttemptReporter remote_reporter_;
   LateReplyFilter late_replies_;
   QueueingDelay queueing_delay_;
+  ServiceHistory services_;
+  OutageMonitor::SilenceTable silence_samples_;
+  FragmentFilter fragment_filter_;
 };
 
 FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
@@ -132,7 +146,7 @@ FunctionType make_scan_detector_type() {
       .load = scan_detector::load_detector,
       .create_shared_state =
           [](SharedSetup& setup) { return std::make_unique<scan_detector::SharedTables>(setup); },
-      .state_version = 1,
+      .state_version = 2,
       .migrate_state = scan_detector::migrate_state};
 }
 

@@ -1,6 +1,18 @@
 #include "shared_tables.h"
 
+#include <algorithm>
+
 namespace chainkeeper::scan_detector {
+namespace {
+
+// Returns the union of two outages that overlap, or else the later one.
+Outage merge_outages(const Outage& first, const Outage& second) {
+  if (first.end < second.start) return second;
+  if (second.end < first.start) return first;
+  return {std::min(first.start, second.start), std::max(first.end, second.end)};
+}
+
+}  // namespace
 
 template <typename... Operations>
 void SharedTables::add_source_operations(SharedSetup& setup) {
@@ -13,7 +25,9 @@ void SharedTables::add_source_operations(SharedSetup& setup) {
 }
 
 SharedTables::SharedTables(SharedSetup& setup)
-    : remote_sources_(setup), outage_estimators_(setup, "network_outages") {
+    : remote_sources_(setup),
+      outage_estimators_(setup, "network_outages"),
+      silence_detectors_(setup, "network_silences") {
   add_source_operations<BeginAttempt, RecordAnswer, RecordFailure, RecordRefusal, QueryBlock,
                         SetBlock, WithdrawTarget, ReviewBlock>(setup);
   setup.add_operation<ReportOutcomes>(
@@ -21,12 +35,14 @@ SharedTables::SharedTables(SharedSetup& setup)
 }
 
 ByIpVersion<Outage> SharedTables::add_outcomes(const ReportOutcomes& report) {
+  const Duration slice_duration = get_slice_duration(report.attempt_timeout);
   ByIpVersion<Outage> outages;
   for (std::size_t index = 0; index < outages.size(); ++index) {
     OutageEstimator& estimator = *outage_estimators_.find_or_insert(index);
-    estimator.add_sample(report.samples[index], report.partition_time,
-                         get_slice_duration(report.attempt_timeout));
-    outages[index] = estimator.get_outage();
+    estimator.add_sample(report.samples[index], report.partition_time, slice_duration);
+    SilenceDetector& detector = *silence_detectors_.find_or_insert(index);
+    detector.add_sample(report.silence_samples[index], report.partition_time, slice_duration);
+    outages[index] = merge_outages(estimator.get_outage(), detector.get_outage());
   }
   return outages;
 }

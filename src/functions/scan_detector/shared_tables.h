@@ -20,6 +20,7 @@ class SharedTables final : public SharedState {
 
   SourceTracker remote_sources_;
   Table<std::uint64_t, OutageEstimator> outage_estimators_;  // By get_ip_version_index.
+  Table<std::uint64_t, SilenceDetector> silence_detectors_;  // Likewise.
 };
 
 }  // namespace chainkeeper::scan_detector

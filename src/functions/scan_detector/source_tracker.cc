@@ -259,7 +259,8 @@ std::optional<Detection> SourceTracker::detect_scan(SourceRow source,
   const Samples samples = record_sample(source, operation.target, now);
   if (source->target_count < operation.rule.threshold) return std::nullopt;
   const std::uint32_t answer_count = source->answers.count_answers(now, source->window);
-  if (!operation.rule.exceeds_ratio(source->target_count, answer_count)) return std::nullopt;
+  const auto usual_count = std::max<std::uint32_t>(answer_count, operation.missing_answer_count);
+  if (!operation.rule.exceeds_ratio(source->target_count, usual_count)) return std::nullopt;
   start_block(source, operation.rule.block_kind, operation.rule.block_duration, now);
   const DetectionRow recent = recent_detections_.find_or_insert(source.get_key());
   recent.set_deadline(source->get_end());

@@ -46,15 +46,38 @@ TEST(ScanBlockTest, S7BlockSparesExistingFlows) {
   EXPECT_TRUE(chain.get_counters(kSubscriber).blocked);
 }
 
-TEST(ScanBlockTest, BlockDropsOnlyTheFirstFragmentOfEachDatagram) {
+TEST(ScanBlockTest, BlockDropsEveryFragmentOfARefusedDatagram) {
   ScanChain chain;
+  const Endpoint older_client = offset_endpoint(kSubscriber, 0, 1);
+  chain.send(make_datagram(older_client, kOtherServer));
   run_scan(chain);
   const std::string payload(100, 'x');
   const PacketBytes datagram = build_packet({kSubscriber, kOtherServer, kUdp, payload});
   for (const std::uint32_t ip_id : {1, 2}) {
     const std::vector<PacketBytes> fragments = fragment_packet(datagram, 64, ip_id);
     EXPECT_EQ(chain.send(fragments.at(0)).drop_reason, "source_blocked");
-    EXPECT_TRUE(chain.is_forwarded(fragments.at(1)));
+    chain.fail_over();
+    EXPECT_EQ(chain.send(fragments.at(1)).drop_reason, "source_blocked");
+  }
+  // An older flow reuses the IP ID of a refused datagram.
+  for (const PacketBytes& fragment :
+       fragment_packet(build_packet({older_client, kOtherServer, kUdp, payload}), 64, 1)) {
+    EXPECT_TRUE(chain.is_forwarded(fragment));
+  }
+}
+
+TEST(ScanBlockTest, RefusedSynSparesAnOlderConnectionOnItsPorts) {
+  for (const auto& [source, target] : {std::pair{kServer, kSubscriber}, {kSubscriber, kServer}}) {
+    ScanChain chain;
+    chain.send_exchanges(kSubscriber, kServer, 1, kTcpSyn);
+    chain.advance_time(120s);
+    chain.run_command("block", to_string(source.address));
+    for (int round = 0; round < 2; ++round) {
+      EXPECT_EQ(chain.send_syns(source, target, 1), 0);
+      EXPECT_TRUE(chain.is_forwarded(make_segment(kServer, kSubscriber, kTcpAck)));
+      EXPECT_TRUE(chain.is_forwarded(make_segment(kSubscriber, kServer, kTcpAck)));
+      chain.advance_time(10s);
+    }
   }
 }
 

@@ -1,4 +1,5 @@
 // Seeded random traffic, compared with a sequential model of the documented semantics.
+#include <optional>
 #include <random>
 #include <set>
 #include <utility>
@@ -33,6 +34,56 @@ HarnessInput make_step_input(const Connection& connection, Step step) {
                                  kTcpAck | (step == Step::kSynAck ? kTcpSyn : kTcpRst)));
 }
 
+// The answers that a subscriber misses from its only service.
+class ServiceModel {
+ public:
+  void record_answer(int now) {
+    if (usual_count_ == 0) period_start_ = now;
+    advance_period(now);
+    first_timeout_.reset();
+    if (++answer_count_ <= usual_count_) return;
+    usual_count_ = answer_count_;
+    usual_seconds_ = now - period_start_;
+  }
+
+  void record_timeout(int now) {
+    if (usual_count_ == 0) return;
+    advance_period(now);
+    first_timeout_ = first_timeout_.value_or(now);
+    const int seconds = std::min(now - *first_timeout_, kWindowSeconds);
+    const int extrapolated_count =
+        usual_seconds_ < kTimeoutSeconds ? 0 : usual_count_ * seconds / usual_seconds_;
+    missing_count_ = std::min(std::max(usual_count_, extrapolated_count),
+                              ++timeout_count_ + previous_timeout_count_);
+    last_timeout_ = now;
+  }
+
+  int get_missing_count(int now) const {
+    return now < last_timeout_ + kWindowSeconds ? missing_count_ : 0;
+  }
+
+ private:
+  void advance_period(int now) {
+    if (now < period_start_ + kWindowSeconds) return;
+    if (answer_count_ > timeout_count_) {
+      usual_count_ = std::max(answer_count_, usual_count_ - usual_count_ / 8);
+    }
+    previous_timeout_count_ = now < period_start_ + 2 * kWindowSeconds ? timeout_count_ : 0;
+    answer_count_ = timeout_count_ = 0;
+    period_start_ = now;
+  }
+
+  int period_start_ = 0;
+  int answer_count_ = 0;
+  int timeout_count_ = 0;
+  int previous_timeout_count_ = 0;
+  int usual_count_ = 0;
+  int usual_seconds_ = 0;
+  std::optional<int> first_timeout_;
+  int last_timeout_ = 0;
+  int missing_count_ = 0;
+};
+
 // Keeps the whole history. Time is in whole seconds, and no connection is closed or forgotten.
 class ScanModel {
  public:
@@ -58,7 +109,10 @@ class ScanModel {
       attempt.refusal_end = source.block_end;
     }
     if (step == Step::kSynAck) attempt.is_answered = true;
-    return now_ >= attempt.refusal_end;
+    if (step == Step::kSyn || step == Step::kSynAck) return now_ >= attempt.refusal_end;
+    // These may belong to an older connection on the same ports.
+    return step == Step::kRst || connection.source.address == kRemoteScanner.address ||
+           now_ >= attempt.refusal_end;
   }
 
   void advance_one_second() {
@@ -98,6 +152,7 @@ class ScanModel {
     SourceCounters counters;
     std::map<Endpoint, int> failure_times;
     std::vector<int> answer_times;
+    ServiceModel service;
     int last_activity = 0;
     int block_end = 0;
     // The evidence for the latest block, which late answers can withdraw until withdrawal_end.
@@ -135,8 +190,10 @@ class ScanModel {
     ++(is_answer ? source.counters.answered : source.counters.failed);
     if (is_answer) {
       source.answer_times.push_back(now_);
+      if (connection.source.address != kRemoteScanner.address) source.service.record_answer(now_);
       return;
     }
+    if (now_ == attempt.start + kTimeoutSeconds) source.service.record_timeout(now_);
     if (!has_target(source, connection.target)) ++source.block_target_count;
     source.failure_times[connection.target] = now_;
     const auto target_count = std::ranges::count_if(source.failure_times, [&](const auto& entry) {
@@ -145,7 +202,8 @@ class ScanModel {
     const auto answer_count = std::ranges::count_if(
         source.answer_times, [&](int time) { return now_ <= time + kWindowSeconds; });
     if (now_ >= source.block_end && target_count >= kThreshold &&
-        target_count > kFailureRatio * answer_count) {
+        target_count > kFailureRatio * std::max<std::int64_t>(
+                                           answer_count, source.service.get_missing_count(now_))) {
       source.block_end = now_ + block_seconds_;
       source.withdrawal_end = now_ + kWindowSeconds;
       source.block_target_count = target_count;

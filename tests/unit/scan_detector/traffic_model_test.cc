@@ -50,6 +50,33 @@ HostGroup make_burst_scanner(Duration start) {
           .port = 23};
 }
 
+// Returns `others`, and hosts whose attempts are answered only in `answered` and fail in `failing`.
+std::vector<HostGroup> add_failing_users(std::vector<HostGroup> others, int host_count,
+                                         Interval answered, Interval failing) {
+  HostGroup users{.first_host = 200,
+                  .host_count = host_count,
+                  .active = answered,
+                  .attempts_per_second = 4,
+                  .answer_share = 1};
+  others.push_back(users);
+  users.active = failing;
+  users.answer_share = 0;
+  others.push_back(users);
+  return others;
+}
+
+// After 10 s, 40 of 48 subscribers end their other traffic and scan `port`.
+std::vector<HostGroup> make_mass_scan(std::uint16_t port, double answer_share) {
+  return {{.host_count = 40, .active = {0s, 10s}, .attempts_per_second = 1, .answer_share = 1},
+          {.first_host = 40, .host_count = 8, .attempts_per_second = 1, .answer_share = 1},
+          {.is_scanner = true,
+           .host_count = 40,
+           .active = {10s, 1h},
+           .attempts_per_second = 10,
+           .port = port,
+           .answer_share = answer_share}};
+}
+
 std::vector<TrafficModel> list_innocent_models() {
   return {
       {"Phones", {kPhones, kLookups}},
@@ -125,6 +152,37 @@ std::vector<TrafficModel> list_fault_models() {
        .path_faults = {{.active = {5s, 55s}, .scope = FaultScope::kFirstPublicAddress}},
        .duration = 60s,
        .public_prefix = "198.18.0.0/28"},
+      {.name = "OutageOfOneNetwork",
+       .groups = add_failing_users({kPhones}, 10, {0s, 30s}, {30s, 1h}),
+       .duration = 240s},
+      {.name = "OutageOfOneNetworkAfterBriefUse",
+       .groups = add_failing_users({kPhones}, 10, {0s, 12s}, {12s, 1h}),
+       .duration = 150s},
+      {.name = "OutageOfOneNetworkWithOtherRejections",
+       .groups = add_failing_users({kPhones,
+                                    {.first_host = 200,
+                                     .host_count = 10,
+                                     .attempts_per_second = 0.2,
+                                     .port = 993,
+                                     .rejection_share = 0.5}},
+                                   10, {0s, 30s}, {30s, 1h}),
+       .duration = 150s},
+      {.name = "OutageAfterIdleMinutes",
+       .groups = add_failing_users({}, 20, {0s, 2s}, {340s, 1h}),
+       .duration = 430s},
+      {"StartWithinAnOutage", groups, {{.active = {0s, 50s}}}},
+      {"StartOfTwoPhonesWithinAnOutage", add_failing_users({}, 2, {}, {0s, 1h})},
+      {.name = "OutageOfThreePhones",
+       .groups = add_failing_users({}, 3, {0s, 120s}, {120s, 1h}),
+       .duration = 240s},
+      {.name = "OutageOfOnePhone",
+       .groups = add_failing_users({}, 1, {0s, 120s}, {120s, 1h}),
+       .duration = 600s},
+      {.name = "LongBlackholeOfAPublicAddress",
+       .groups = {{.host_count = 160, .attempts_per_second = 3, .answer_share = 1}},
+       .path_faults = {{.active = {10s, 1h}, .scope = FaultScope::kFirstPublicAddress}},
+       .duration = 150s,
+       .public_prefix = "198.18.0.0/28"},
       {.name = "ClusterStall", .groups = groups, .cluster_stall = {5s, 35s}},
       {.name = "ClusterStallWithOnePhone",
        .groups = {{.attempts_per_second = 20, .answer_share = 1}},
@@ -197,6 +255,24 @@ std::vector<TrafficModel> list_scanner_models() {
          .active = {20s, 40s},
          .attempts_per_second = 20,
          .port = 445}}},
+      {"WormStormWithoutAnyAnswer",
+       {vary_group(worm, [](HostGroup& group) { group.answer_share = 0; })}},
+      {.name = "MassScanOfTheUsualPort", .groups = make_mass_scan(443, 0), .duration = 120s},
+      {"MassScanOfAnotherPort", make_mass_scan(23, 0.01)},
+      {.name = "ScanOfAnotherPortAfterBrowsing",
+       .groups =
+           {{.first_host = 1000, .active = {0s, 30s}, .attempts_per_second = 10, .answer_share = 1},
+            make_burst_scanner(100s)},
+       .duration = 110s},
+      {.name = "ScanOfTheUsualPortAfterBrowsing",
+       .groups =
+           {kPhones,
+            {.first_host = 1000, .active = {0s, 60s}, .attempts_per_second = 2, .answer_share = 1},
+            {.is_scanner = true,
+             .first_host = 1000,
+             .active = {60s, 1h},
+             .attempts_per_second = 20}},
+       .duration = 110s},
       {"SimultaneousBursts",
        {{.is_scanner = true, .host_count = 50, .burst_attempt_count = 150, .answer_share = 0.05}}},
       {"ThroughoutAnOutage",

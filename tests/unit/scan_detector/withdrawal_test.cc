@@ -141,13 +141,14 @@ TEST(ScanWithdrawalTest, NextHolderOfAnAddressInheritsNothing) {
     ScanChain chain;
     chain.send_syns(client, offset_endpoint(server, 0, 1), 150);
     chain.send(make_datagram(client, server));
+    chain.send_exchanges(client, offset_endpoint(server, 0, 3), 1, kTcpSyn);
     chain.send_exchanges(client, server, 100, kTcpRst);
     EXPECT_EQ(chain.send_syns(client, offset_endpoint(server, 0, 2), 150), 0);
     chain.release_subscriber(client.address);
     chain.fail_over();
     chain.send(make_datagram(server, client));
     EXPECT_THAT(chain.get_state(), IsEmpty());
-    for (const char* table : {"targets", "refused_flows", "refused_attempts"}) {
+    for (const char* table : {"targets", "refused_flows", "refused_attempts", "services"}) {
       EXPECT_EQ(chain.count_rows("scan_detector", table), 0U) << table;
     }
 
