@@ -56,6 +56,10 @@ class Context {
   // An operation goes to the shard whose index is its shard key modulo this count.
   virtual std::uint32_t get_shard_count() const = 0;
 
+  // Returns whether stamp times follow the wall clock. Timers can then run during a fault, before
+  // the packets that wait at an edge get their stamps.
+  bool has_live_clock() const { return has_live_clock_; }
+
   // The remaining methods apply to the current packet. A packet is forwarded unless it is dropped.
 
   // Returns an upper bound, less than twice too high, of how long earlier packets of the partition

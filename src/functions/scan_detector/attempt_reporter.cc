@@ -4,11 +4,12 @@ namespace chainkeeper::scan_detector {
 
 AttemptReporter::AttemptReporter(TableSetup& setup, const Settings& settings,
                                  std::uint32_t partition, Direction direction,
-                                 OutageMonitor& outage_monitor)
+                                 OutageMonitor& outage_monitor, const QueueingDelay& queueing_delay)
     : settings_(settings),
       partition_(static_cast<std::uint16_t>(partition)),
       direction_(direction),
       outage_monitor_(outage_monitor),
+      queueing_delay_(queueing_delay),
       reviews_(setup, has_subscriber_sources() ? "subscriber_reviews" : "remote_reviews",
                {.max_row_count = settings.get_max_flow_count(direction)}) {
   reviews_.set_expiry_handler(
@@ -24,7 +25,8 @@ void AttemptReporter::report_attempt(const Packet& packet, bool is_tracked,
                            static_cast<std::uint32_t>(packet.sequence),
                            partition_,
                            settings_.get_enforcement(source),
-                           is_tracked},
+                           is_tracked,
+                           packet.time - queueing_delay_.get_round_trip()},
               context);
 }
 
@@ -34,7 +36,7 @@ void AttemptReporter::report_dropped_attempt(const Packet& packet, Context& cont
     return has_subscriber_sources() ? context.defer_operation(refusal) : context.post(refusal);
   }
   // The verdict is fixed, but only the result can tell that this failure needs an event.
-  RecordFailure failure = make_failure(packet.flow);
+  RecordFailure failure = make_failure(packet.flow, packet.time);
   failure.is_new_attempt = 1;
   call_source(direction_, failure, context);
 }
@@ -52,7 +54,7 @@ void AttemptReporter::report_reply(const Packet& packet) const {
 
 void AttemptReporter::report_answer(const Packet& packet, std::uint32_t sequence,
                                     Context& context) {
-  const RecordAnswer answer{{get_source(packet.flow)}, {sequence, partition_}};
+  const RecordAnswer answer{{get_source(packet.flow)}, {sequence, partition_}, packet.time};
   if (!has_subscriber_sources()) return context.post(answer);
   context.defer_operation(answer);
   outage_monitor_.record_answer(packet, context.get_time());
@@ -67,15 +69,15 @@ void AttemptReporter::report_late_answer(const FlowKey& flow, Context& context) 
 void AttemptReporter::report_failure(const FlowKey& flow, std::uint32_t sequence, Time attempt_time,
                                      FailureCause cause, Context& context) {
   const Time now = context.get_time();
-  RecordFailure failure = make_failure(flow);
+  RecordFailure failure = make_failure(flow, now);
   failure.attempt = {sequence, partition_};
   if (cause == FailureCause::kLossInCluster) failure.rule.block_kind = BlockKind::kNone;
   if (cause == FailureCause::kRejection || cause == FailureCause::kLossInCluster) {
     return call_source(direction_, failure, context);
   }
 
+  failure.attempt_time = attempt_time;
   if (has_subscriber_sources()) {
-    failure.attempt_time = attempt_time;
     outage_monitor_.record_failure(flow, attempt_time, now);
     failure.missing_answer_count = outage_monitor_.get_missing_answer_count(failure.source);
     if (outage_monitor_.find_address_outage(failure.source).contains(attempt_time)) {
@@ -86,7 +88,8 @@ void AttemptReporter::report_failure(const FlowKey& flow, std::uint32_t sequence
       cause == FailureCause::kTimeout && settings_.get_grace_period() < settings_.block_duration;
   if ((defers_event || has_subscriber_sources()) && schedule_review(failure.source, now) &&
       defers_event) {
-    failure.report_time = now + settings_.get_grace_period();
+    // The timeout has included the current round trip already.
+    failure.report_time = now + settings_.get_grace_period() - queueing_delay_.get_round_trip();
   }
   call_source(direction_, failure, context);
 }
@@ -105,9 +108,10 @@ Target AttemptReporter::get_target(const FlowKey& flow) const {
                                   : Target{flow.local_address, flow.local_port};
 }
 
-RecordFailure AttemptReporter::make_failure(const FlowKey& flow) const {
+RecordFailure AttemptReporter::make_failure(const FlowKey& flow, Time now) const {
   RecordFailure failure;
   failure.source = get_source(flow);
+  failure.partition_time = now;
   failure.parameters = settings_.get_source_parameters();
   failure.rule = settings_.get_detection_rule(failure.source);
   failure.max_target_row_count = settings_.max_target_count;
@@ -119,21 +123,33 @@ RecordFailure AttemptReporter::make_failure(const FlowKey& flow) const {
 }
 
 bool AttemptReporter::schedule_review(HostId source, Time now) {
-  const auto review = reviews_.find_or_insert(source, now + settings_.get_grace_period());
-  if (review) *review = now;
-  return static_cast<bool>(review);
+  const Time grace_end = now + settings_.get_grace_period();
+  const auto review = reviews_.find_or_insert(source, grace_end);
+  if (!review) return false;
+  *review = now;
+  review.set_deadline(std::min(review.get_deadline(), grace_end));
+  return true;
 }
 
 // A subscriber gets a last review when an outage that began with its last failure must be known.
 void AttemptReporter::review_source(ReviewTable::Row review, Context& context) const {
   const Time now = context.get_time();
   const HostId source = review.get_key();
-  call_source(direction_, ReviewBlock{{source}, now, {outage_monitor_.find_address_outage(source)}},
+  const Time watermark = queueing_delay_.get_watermark(now);
+  call_source(direction_,
+              ReviewBlock{{source},
+                          watermark,
+                          queueing_delay_.get_loss_time(),
+                          {outage_monitor_.find_address_outage(source)}},
               context);
   const Time grace_end = *review + settings_.get_grace_period();
-  review.set_deadline(now < grace_end || !has_subscriber_sources()
-                          ? grace_end
-                          : *review + settings_.attempt_timeout);
+  if (now < grace_end) {
+    review.set_deadline(grace_end);
+  } else if (watermark < grace_end) {
+    review.set_deadline(now + settings_.get_grace_period());
+  } else if (has_subscriber_sources()) {
+    review.set_deadline(*review + settings_.attempt_timeout);
+  }
 }
 
 }  // namespace chainkeeper::scan_detector

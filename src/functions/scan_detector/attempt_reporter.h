@@ -5,6 +5,7 @@
 
 #include "chainkeeper/context.h"
 #include "outage_monitor.h"
+#include "queueing_delay.h"
 #include "settings.h"
 
 namespace chainkeeper::scan_detector {
@@ -26,7 +27,8 @@ void call_source(Direction direction, const Operation& operation, Context& conte
 class AttemptReporter {
  public:
   AttemptReporter(TableSetup& setup, const Settings& settings, std::uint32_t partition,
-                  Direction direction, OutageMonitor& outage_monitor);
+                  Direction direction, OutageMonitor& outage_monitor,
+                  const QueueingDelay& queueing_delay);
 
   void report_attempt(const Packet& packet, bool is_tracked, Context& context) const;
   void report_dropped_attempt(const Packet& packet, Context& context) const;
@@ -46,7 +48,7 @@ class AttemptReporter {
   bool has_subscriber_sources() const { return direction_ == Direction::kOutbound; }
   HostId get_source(const FlowKey& flow) const;
   Target get_target(const FlowKey& flow) const;
-  RecordFailure make_failure(const FlowKey& flow) const;
+  RecordFailure make_failure(const FlowKey& flow, Time now) const;
 
   // Returns false if the table is full.
   bool schedule_review(HostId source, Time now);
@@ -56,6 +58,7 @@ class AttemptReporter {
   std::uint16_t partition_;
   Direction direction_;
   OutageMonitor& outage_monitor_;
+  const QueueingDelay& queueing_delay_;
   // The sources that a recent failure may have blocked wrongly. This phase cannot know whether it
   // did.
   ReviewTable reviews_;

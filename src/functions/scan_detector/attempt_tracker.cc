@@ -44,6 +44,10 @@ bool AttemptTracker::update_flow(const Packet& packet, PacketKind kind, Context&
   if (direction_ == Direction::kOutbound && flow->state != State::kPending) {
     dependencies_.late_replies.record_flow(packet);
   }
+  if (direction_ == Direction::kOutbound &&
+      (flow->state == State::kAnswered || !packet.is_outbound())) {
+    dependencies_.late_replies.record_answered_flow(packet);
+  }
   const bool is_from_source = packet.direction == direction_;
   if (kind == PacketKind::kOpen && is_from_source) {
     // Another initial sequence number is a new connection on the same ports (RFC 9293
@@ -184,7 +188,7 @@ void AttemptTracker::report_failure(FlowRow flow, FailureCause cause, Context& c
   const Time attempt_time = flow.get_deadline() - settings_.attempt_timeout -
                             flow->extension_count * settings_.get_grace_period();
   if (cause == FailureCause::kTimeout &&
-      dependencies_.queueing_delay.has_loss_since(attempt_time)) {
+      attempt_time <= dependencies_.queueing_delay.get_loss_time()) {
     cause = FailureCause::kLossInCluster;
   }
   dependencies_.reporter.report_failure(flow.get_key(), flow->attempt_sequence, attempt_time, cause,

@@ -1,6 +1,8 @@
 // Recognizes the UDP replies that arrive after a NAT has removed their mapping.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <chrono>
 #include <cstdint>
 
@@ -11,11 +13,16 @@
 namespace chainkeeper::scan_detector {
 
 // Remembers the public side of each translated UDP flow that a subscriber started, for `window`
-// longer than the flow itself.
+// longer than the flow itself. A lossy summary of the answered ones lasts much longer.
 class LateReplyFilter {
  public:
-  LateReplyFilter(TableSetup& setup, const Settings& settings)
+  // By the remote address and port: one bit for each of its answered flows.
+  using ServerTable = Table<std::uint64_t, std::array<std::uint64_t, 4>>;
+
+  // Only stores `servers`, so that table can follow its own.
+  LateReplyFilter(TableSetup& setup, const Settings& settings, ServerTable& servers)
       : settings_(settings),
+        servers_(servers),
         flows_(setup, "translated_flows", {.max_row_count = settings.max_subscriber_flow_count}) {}
 
   // Call it at least four times per idle timeout for an active flow.
@@ -26,12 +33,24 @@ class LateReplyFilter {
       flow.set_deadline(deadline);
   }
 
+  // As record_flow, for a flow that its remote end has answered.
+  void record_answered_flow(const Packet& packet) {
+    if (packet.protocol != kUdp || !packet.is_translated || packet.flow.remote_port == kDnsPort)
+      return;
+    const PublicFlow key = get_key(packet);
+    const Time deadline = get_server_deadline(packet.time);
+    if (const auto server = servers_.find_or_insert(key.get_server(), deadline)) {
+      (*server)[key.get_bit_index() / 64] |= std::uint64_t{1} << (key.get_bit_index() % 64);
+      server.set_deadline(std::max(deadline, server.get_deadline()));
+    }
+  }
+
   // Returns whether `packet`, which belongs to no tracked flow, may be such a reply.
   bool match_reply(const Packet& packet) {
     if (packet.protocol != kUdp || packet.is_outbound() || !packet.is_ipv4()) return false;
     const auto flow = flows_.find(get_key(packet));
     if (flow) flow.set_deadline(get_deadline(packet));
-    return flow || flows_.is_full();
+    return flow || flows_.is_full() || has_server_answered(get_key(packet));
   }
 
  private:
@@ -40,7 +59,23 @@ class LateReplyFilter {
     std::uint32_t remote_address = 0;
     std::uint16_t public_port = 0;
     std::uint16_t remote_port = 0;
+
+    std::uint64_t get_server() const { return std::uint64_t{remote_address} << 16U | remote_port; }
+    std::size_t get_bit_index() const { return (hash_value(public_address) + public_port) % 256; }
   };
+
+  bool has_server_answered(const PublicFlow& key) const {
+    const auto* bits = servers_.peek(key.get_server());
+    return bits != nullptr &&
+           ((*bits)[key.get_bit_index() / 64] >> (key.get_bit_index() % 64) & 1U) != 0;
+  }
+
+  // The shorter timeout keeps capacity for new servers.
+  Time get_server_deadline(Time now) const {
+    using std::chrono::hours;
+    const bool is_half_full = servers_.get_row_count() > settings_.max_remote_flow_count / 2;
+    return now + (is_half_full ? hours{1} : hours{24});
+  }
 
   static PublicFlow get_key(const Packet& packet) {
     const FlowKey& flow = packet.flow;
@@ -55,6 +90,7 @@ class LateReplyFilter {
   }
 
   const Settings& settings_;
+  ServerTable& servers_;
   Table<PublicFlow, bool> flows_;
 };
 

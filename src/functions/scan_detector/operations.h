@@ -117,6 +117,7 @@ struct BeginAttempt : SourceOperation {
   Enforcement enforcement = Enforcement::kNone;
   // If 0, no outcome follows, and the attempt is counted only if it is refused.
   std::uint8_t is_tracked = 0;
+  Time watermark;  // As QueueingDelay::get_watermark.
 };
 
 struct RecordAnswer : SourceOperation {
@@ -124,6 +125,7 @@ struct RecordAnswer : SourceOperation {
   using Result = bool;  // Never returned.
 
   AttemptId attempt;
+  Time partition_time;  // As in RecordFailure.
 };
 
 struct RecordFailure : SourceOperation {
@@ -131,9 +133,11 @@ struct RecordFailure : SourceOperation {
   using Result = Detection;
 
   AttemptId attempt;  // Unused if is_new_attempt.
+  // It decides the window. A shard's time is later by any backlog of the partition.
+  Time partition_time;
   Time attempt_time;  // Zero unless an outage can have caused the failure.
-  // Unless it is zero, the event of a block that this failure starts waits for a ReviewBlock of
-  // this time, or for the source's next attempt.
+  // Unless it is zero, a block that this failure starts is provisional until a ReviewBlock or a
+  // BeginAttempt has this watermark.
   Time report_time;
   SourceParameters parameters;
   DetectionRule rule;
@@ -189,7 +193,8 @@ struct ReviewBlock : SourceOperation {
   static constexpr std::uint8_t kCode = 8;
   using Result = Detection;
 
-  Time partition_time;
+  Time watermark;  // These two are as in QueueingDelay.
+  Time loss_time;
   std::array<Outage, 2> outages{};  // Of the source's public address, and of its IP version.
 };
 

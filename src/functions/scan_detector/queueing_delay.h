@@ -12,10 +12,18 @@ namespace chainkeeper::scan_detector {
 class QueueingDelay {
  public:
   QueueingDelay(TableSetup& setup, const Settings& settings)
-      : settings_(settings), round_trip_(setup, "queueing_delay"), loss_time_(setup, "edge_loss") {}
+      : settings_(settings),
+        round_trip_(setup, "queueing_delay"),
+        loss_time_(setup, "edge_loss"),
+        packet_time_(setup, "last_packet") {}
 
   // Requires the context of a packet.
   void record_delay(const Context& context) {
+    if (!context.has_live_clock()) return;
+    const Time* packet_time = packet_time_.peek({});
+    if (packet_time == nullptr || context.get_time() >= *packet_time + kPacketTimeResolution) {
+      *packet_time_.find_or_insert({}) = context.get_time();
+    }
     if (context.has_recent_edge_loss()) [[unlikely]] {
       *loss_time_.find_or_insert({}) = context.get_time();
     }
@@ -35,18 +43,30 @@ class QueueingDelay {
     return round_trip == nullptr ? Duration::zero() : *round_trip;
   }
 
-  // Returns whether an edge may have lost an attempt of `attempt_time`, or its answer.
-  bool has_loss_since(Time attempt_time) const {
+  // An edge may have lost an attempt that began until the returned time, or its answer.
+  Time get_loss_time() const {
     const Time* loss_time = loss_time_.peek({});
-    return loss_time != nullptr && *loss_time >= attempt_time;
+    return loss_time == nullptr ? Time{} : *loss_time;
+  }
+
+  // Returns the time until which no answer can still be waiting inside the cluster. Only packets
+  // report a delay, so a partition without packets may be stalled instead of idle.
+  Time get_watermark(Time now) const {
+    const Time* packet_time = packet_time_.peek({});
+    if (packet_time == nullptr) return now - get_round_trip();
+    return std::max<Time>(*packet_time, now - kMaxStallTimeoutCount * settings_.attempt_timeout) -
+           get_round_trip();
   }
 
  private:
   static constexpr std::chrono::milliseconds kMaxIgnoredDelay{250};
+  static constexpr std::chrono::milliseconds kPacketTimeResolution{50};
+  static constexpr int kMaxStallTimeoutCount = 10;
 
   const Settings& settings_;
   Table<bool, Duration> round_trip_;  // One row.
   Table<bool, Time> loss_time_;       // One row.
+  Table<bool, Time> packet_time_;     // One row, with a live clock.
 };
 
 }  // namespace chainkeeper::scan_detector

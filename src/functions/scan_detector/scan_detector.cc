@@ -28,13 +28,16 @@ class ScanDetector final : public Function {
         block_filter_(setup, settings),
         completion_handler_(setup, block_filter_),
         outage_monitor_(setup, settings, services_, silence_samples_),
-        subscriber_reporter_(setup, settings, partition, Direction::kOutbound, outage_monitor_),
-        remote_reporter_(setup, settings, partition, Direction::kInbound, outage_monitor_),
-        late_replies_(setup, settings),
+        subscriber_reporter_(setup, settings, partition, Direction::kOutbound, outage_monitor_,
+                             queueing_delay_),
+        remote_reporter_(setup, settings, partition, Direction::kInbound, outage_monitor_,
+                         queueing_delay_),
+        late_replies_(setup, settings, udp_servers_),
         queueing_delay_(setup, settings),
         services_(setup, settings),
         silence_samples_(setup, "silence_report"),
-        fragment_filter_(setup, settings) {}
+        fragment_filter_(setup, settings),
+        udp_servers_(setup, "udp_servers", {.max_row_count = settings.max_remote_flow_count}) {}
 
   bool prefetch_rows(const Packet& packet, int /*round*/) override {
     const PacketKind kind = classify_packet(packet);
@@ -126,6 +129,7 @@ class ScanDetector final : public Function {
   ServiceHistory services_;
   OutageMonitor::SilenceTable silence_samples_;
   FragmentFilter fragment_filter_;
+  LateReplyFilter::ServerTable udp_servers_;
 };
 
 FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {

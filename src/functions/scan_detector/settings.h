@@ -39,7 +39,7 @@ struct Settings {
     return direction == Direction::kOutbound ? max_subscriber_flow_count : max_remote_flow_count;
   }
 
-  // Returns how long the event of a block by timeouts waits for late answers. By default it covers
+  // Returns how long a block by timeouts waits for late answers. By default it covers
   // the round trip of the SYN that TCP retransmits after 3 s (RFC 6298 sections 2.1 and 5.5).
   Duration get_grace_period() const { return Duration{attempt_timeout} / 4; }
 

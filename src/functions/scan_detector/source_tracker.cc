@@ -41,7 +41,7 @@ Duration SourceTracker::Source::get_remaining_block_time(Enforcement enforcement
   const bool is_enforced =
       (kind == BlockKind::kManual && enforcement != Enforcement::kNone) ||
       (kind == BlockKind::kAutomatic && enforcement == Enforcement::kAllBlocks);
-  return is_enforced ? block_end - now : Duration::zero();
+  return is_enforced && is_provisional == 0 ? block_end - now : Duration::zero();
 }
 
 SourceTracker::SourceTracker(TableSetup& setup)
@@ -59,7 +59,11 @@ SourceTracker::SourceTracker(TableSetup& setup)
 void SourceTracker::set_expiry_handlers() {
   // A partition can lag the shard by any time. Its outcome sets a deadline again.
   sources_.set_expiry_handler([](SourceRow source, Context&) {
-    if (source->has_pending_attempts()) source.set_deadline(kNever);
+    if (source->has_pending_attempts()) return source.set_deadline(kNever);
+    // The answers still count for the failures in a backlog, until these are a window old too.
+    if (source->answered_count != 0)
+      source.set_deadline(source->idle_deadline + source->window +
+                          get_removal_delay(source.get_key(), source->window));
   });
   targets_.set_expiry_handler([this](const auto& target, Context&) {
     const SourceRow source = sources_.find(target.get_key().source);
@@ -75,7 +79,8 @@ void SourceTracker::set_describers() {
              {"answered", source.answered_count},
              {"failed", source.failed_count},
              {"refused", source.refused_count},
-             {"blocked", source.get_block_kind(now) >= BlockKind::kAutomatic}};
+             {"blocked",
+              source.get_remaining_block_time(Enforcement::kAllBlocks, now) > Duration::zero()}};
   });
   blocks_.set_describer([](HostId host, const Block& block, Time now, Json& key, Json& value) {
     if (now >= block.end) return;
@@ -92,21 +97,26 @@ std::optional<Refusal> SourceTracker::execute(const BeginAttempt& operation, Tim
                                ? find_or_add_source(operation.source, operation.parameters, now)
                                : sources_.find(operation.source);
   if (!source) return std::nullopt;
+  std::optional<Detection> detection;
+  if (source->get_block_kind(now) != BlockKind::kNone) {
+    const DetectionRow recent = recent_detections_.find(operation.source);
+    if (recent && operation.watermark >= recent->report_time)
+      detection = report_detection(recent, now);
+  }
   const Duration block_time = source->get_remaining_block_time(operation.enforcement, now);
   const bool is_refused = block_time > Duration::zero();
   if (is_tracked || is_refused) ++source->attempt_count;
   if (is_refused) ++source->refused_count;
   if (is_tracked && is_refused) refused_attempts_.insert({operation.sequence, operation.partition});
   if (source->get_block_kind(now) == BlockKind::kNone) return std::nullopt;
-  const DetectionRow recent = recent_detections_.find(operation.source);
-  return Refusal{block_time, report_detection(recent, now).value_or(Detection{})};
+  return Refusal{block_time, detection.value_or(Detection{})};
 }
 
 std::optional<bool> SourceTracker::execute(const RecordAnswer& operation, Time now) {
   const SourceRow source = find_pending_source(operation.source, operation.attempt, now);
   if (!source) return std::nullopt;
   ++source->answered_count;
-  source->answers.add_answer(now, source->window);
+  source->answers.add_answer(std::clamp(operation.partition_time, Time{}, now), source->window);
   return std::nullopt;
 }
 
@@ -177,10 +187,12 @@ std::optional<Detection> SourceTracker::execute(const ReviewBlock& operation, Ti
   const auto has_caused_block = [&](const Outage& outage) {
     return outage.contains(recent->attempt_time);
   };
-  if (std::ranges::any_of(operation.outages, has_caused_block)) {
+  const bool is_excused_by_loss = recent->detection.event_kind != EventKind::kNone &&
+                                  recent->attempt_time < operation.loss_time;
+  if (is_excused_by_loss || std::ranges::any_of(operation.outages, has_caused_block)) {
     return withdraw_detection(recent, EventKind::kWithdrawnByOutage, now);
   }
-  if (operation.partition_time < recent->report_time) return std::nullopt;
+  if (operation.watermark < recent->report_time) return std::nullopt;
   return report_detection(recent, now);
 }
 
@@ -201,7 +213,7 @@ SourceTracker::SourceRow SourceTracker::find_or_add_source(HostId host,
     if (sources_.get_row_count() >= parameters.max_row_count) return {};
     source = sources_.insert(host, now + parameters.window);
   } else if (source->is_forgotten(now)) {
-    *source = {};
+    *source = {.answers = source->answers};
   }
   source->window = parameters.window;
   refresh_source(source, now);
@@ -225,7 +237,8 @@ void SourceTracker::refresh_source(SourceRow source, Time now) {
 
 bool SourceTracker::record_target(SourceRow source, const RecordFailure& operation, Time now) {
   const TargetKey key{operation.source, operation.target};
-  const Time deadline = now + source->window;
+  const Time deadline = std::clamp(operation.partition_time, Time{}, now) + source->window;
+  if (deadline <= now) return false;
   auto target = targets_.find(key);
   const bool is_new = !target || *target != source->generation;
   if (is_new) {
@@ -238,7 +251,7 @@ bool SourceTracker::record_target(SourceRow source, const RecordFailure& operati
     *target = source->generation;
     ++source->target_count;
   }
-  target.set_deadline(deadline);
+  target.set_deadline(is_new ? deadline : std::max(deadline, target.get_deadline()));
   return is_new;
 }
 
@@ -258,10 +271,14 @@ std::optional<Detection> SourceTracker::detect_scan(SourceRow source,
   if (source->target_count + kSampleTargetCount <= operation.rule.threshold) return std::nullopt;
   const Samples samples = record_sample(source, operation.target, now);
   if (source->target_count < operation.rule.threshold) return std::nullopt;
-  const std::uint32_t answer_count = source->answers.count_answers(now, source->window);
+  const std::uint32_t answer_count = source->answers.count_answers(
+      std::clamp(operation.partition_time, Time{}, now), source->window);
   const auto usual_count = std::max<std::uint32_t>(answer_count, operation.missing_answer_count);
   if (!operation.rule.exceeds_ratio(source->target_count, usual_count)) return std::nullopt;
-  start_block(source, operation.rule.block_kind, operation.rule.block_duration, now);
+  source->block_kind = operation.rule.block_kind;
+  source->block_end = now + operation.rule.block_duration;
+  source->is_provisional = 1;
+  refresh_source(source, now);
   const DetectionRow recent = recent_detections_.find_or_insert(source.get_key());
   recent.set_deadline(source->get_end());
   *recent = {.detection = {.attempt_count = source->attempt_count,
@@ -281,10 +298,14 @@ std::optional<Detection> SourceTracker::detect_scan(SourceRow source,
   return operation.report_time == Time{} ? report_detection(recent, now) : std::nullopt;
 }
 
-// Returns each detection once. `recent` may be no row.
+// Returns each detection once, and starts its block.
 std::optional<Detection> SourceTracker::report_detection(DetectionRow recent, Time now) {
-  if (!recent || recent->detection.event_kind == EventKind::kNone) return std::nullopt;
+  if (recent->detection.event_kind == EventKind::kNone) return std::nullopt;
   const Detection detection = recent->detection;
+  const SourceRow source = sources_.find(recent.get_key());
+  if (source && source->is_provisional != 0) {
+    start_block(source, detection.rule.block_kind, detection.rule.block_duration, now);
+  }
   recent->detection.event_kind = EventKind::kNone;
   recent.set_deadline(std::min<Time>(recent.get_deadline(), now + detection.window));
   return detection;
@@ -306,6 +327,7 @@ std::optional<Detection> SourceTracker::withdraw_detection(DetectionRow recent,
 
 void SourceTracker::start_block(SourceRow source, BlockKind kind, Duration duration, Time now) {
   source->block_kind = kind;
+  source->is_provisional = 0;
   source->block_end = now + duration;
   refresh_source(source, now);
   const auto block = blocks_.find_or_insert(source.get_key(), source->block_end);

@@ -51,7 +51,8 @@ class SourceTracker {
     Time block_end;
     Milliseconds window{};
     std::uint16_t target_count = 0;  // The rows of `targets_` that have this `generation`.
-    std::uint8_t reserved = 0;
+    // If not 0, the block awaits late answers: it drops nothing, and has no event or listing.
+    std::uint8_t is_provisional = 0;
     BlockKind block_kind = BlockKind::kNone;
     std::uint64_t generation = 0;  // Incremented to discard the source's targets.
     AnswerWindow answers;
@@ -110,7 +111,7 @@ class SourceTracker {
   bool lift_block(HostId host, Time now);
   void end_block(SourceRow source, Time now);
   void discard_targets(SourceRow source);
-  static std::optional<Detection> report_detection(DetectionRow recent, Time now);
+  std::optional<Detection> report_detection(DetectionRow recent, Time now);
   std::optional<Detection> withdraw_detection(DetectionRow recent, EventKind event_kind, Time now);
 
   Table<HostId, Source> sources_;

@@ -74,7 +74,8 @@ TEST_F(StateMigrationTest, MovesOnlyTheScanStateOfSubscribersToTheirPartitions) 
     std::uint32_t sequence = 0;
     for (const HostId source : {subscriber, remote}) {
       RecordFailure failure{
-          {source}, {}, {}, {}, parameters, {Milliseconds{9000}, 0, 1, BlockKind::kAutomatic}, 10};
+          {source}, {}, now, {}, {}, parameters, {Milliseconds{9000}, 0, 1, BlockKind::kAutomatic},
+          10};
       failure.is_new_attempt = 1;
       shard.execute(failure, now);
       shard.execute(

@@ -118,7 +118,7 @@ TEST(ScanBlockTest, S6SubscriberStillReachesABlockedRemoteAddress) {
   ScanChain chain;
   const Endpoint resolver = make_endpoint("192.0.2.53", 53);
   chain.send_syns(resolver, offset_endpoint(kSubscriber, 1), 100);
-  chain.advance_time(3s);
+  chain.advance_time(kReportDelay);
   // The forged datagram has the ports of the subscriber's next query.
   EXPECT_FALSE(chain.is_forwarded(make_datagram(resolver, kSubscriber)));
   for (const Endpoint& client : {kSubscriber, offset_endpoint(kSubscriber, 0, 1)}) {

@@ -71,7 +71,7 @@ TEST(ScanDetectionTest, S3ThresholdIsExactAcrossPartitionsAndFailovers) {
   EXPECT_THAT(chain.take_scan_events(), IsEmpty());
 
   chain.send_syns(kRemoteScanner, offset_endpoint(kSubscriber, 99), 1);
-  chain.advance_time(3s);  // Only the event may come later than attempt_timeout, not the block.
+  chain.advance_time(kReportDelay);
   EXPECT_EQ(chain.send_syns(kRemoteScanner, offset_endpoint(kSubscriber, 100), 50), 0);
   EXPECT_THAT(chain.take_scan_events(), SizeIs(1));
   chain.advance_time(3s);

@@ -94,19 +94,23 @@ class ScanModel {
     const auto [entry, is_new] = attempts_.try_emplace(connection, Attempt{.start = now_});
     Attempt& attempt = entry->second;
     Source& source = sources_[connection.source.address];
+    if ((step == Step::kSynAck || step == Step::kRst) &&
+        !std::exchange(attempt.has_outcome, true) && step == Step::kSynAck &&
+        connection.source.address != kRemoteScanner.address) {
+      services_[connection.source.address].record_answer(now_);
+    }
     if (is_new) {
       ++source.counters.attempts;
       source.last_activity = now_;
-      attempt.is_pending = now_ >= source.block_end;
-      attempt.refusal_end = source.block_end;
+      attempt.refusal_end = source.get_enforcement_end();
+      attempt.is_pending = now_ >= attempt.refusal_end;
       if (!attempt.is_pending) ++source.counters.refused;
-      report_block(source);
     } else if (attempt.is_pending && (step == Step::kSynAck || step == Step::kRst)) {
       record_outcome(connection, attempt, step == Step::kSynAck);
     } else if (step == Step::kSynAck && !attempt.is_answered) {
       if (now_ >= attempt.start + kTimeoutSeconds) withdraw_target(source, connection.target);
     } else if (step == Step::kSyn && !attempt.is_answered && now_ < attempt.refusal_end) {
-      attempt.refusal_end = source.block_end;
+      attempt.refusal_end = source.get_enforcement_end();
     }
     if (step == Step::kSynAck) attempt.is_answered = true;
     if (step == Step::kSyn || step == Step::kSynAck) return now_ >= attempt.refusal_end;
@@ -116,16 +120,24 @@ class ScanModel {
   }
 
   void advance_one_second() {
-    for (auto& [address, source] : sources_) report_block(source);
+    for (auto& [address, source] : sources_) {
+      // The block starts within this second, so it covers one more.
+      if (source.has_unreported_block) {
+        ++source.block_end;
+        ++source.withdrawal_end;
+      }
+      report_block(source);
+    }
     ++now_;
     std::erase_if(sources_, [&](const auto& entry) {
       const Source& source = entry.second;
       return now_ >= std::max(source.last_activity, source.block_end) + kWindowSeconds;
     });
     for (auto& [connection, attempt] : attempts_) {
-      if (attempt.is_pending && now_ == attempt.start + kTimeoutSeconds) {
-        record_outcome(connection, attempt, false);
-      }
+      if (attempt.has_outcome || now_ != attempt.start + kTimeoutSeconds) continue;
+      attempt.has_outcome = true;
+      services_[connection.source.address].record_timeout(now_);
+      if (attempt.is_pending) record_outcome(connection, attempt, false);
     }
   }
 
@@ -133,7 +145,7 @@ class ScanModel {
     std::map<std::string, SourceCounters> sources;
     for (const auto& [address, source] : sources_) {
       if (source.counters.attempts == 0) continue;
-      (sources[to_string(address)] = source.counters).blocked = now_ < source.block_end;
+      (sources[to_string(address)] = source.counters).blocked = now_ < source.get_enforcement_end();
     }
     return sources;
   }
@@ -146,13 +158,13 @@ class ScanModel {
     int refusal_end = 0;
     bool is_pending = false;
     bool is_answered = false;
+    bool has_outcome = false;
   };
 
   struct Source {
     SourceCounters counters;
     std::map<Endpoint, int> failure_times;
     std::vector<int> answer_times;
-    ServiceModel service;
     int last_activity = 0;
     int block_end = 0;
     // The evidence for the latest block, which late answers can withdraw until withdrawal_end.
@@ -160,6 +172,8 @@ class ScanModel {
     std::int64_t block_target_count = 0;
     std::int64_t block_answer_count = 0;
     bool has_unreported_block = false;
+
+    int get_enforcement_end() const { return has_unreported_block ? 0 : block_end; }
   };
 
   bool has_target(const Source& source, const Endpoint& target) const {
@@ -190,10 +204,8 @@ class ScanModel {
     ++(is_answer ? source.counters.answered : source.counters.failed);
     if (is_answer) {
       source.answer_times.push_back(now_);
-      if (connection.source.address != kRemoteScanner.address) source.service.record_answer(now_);
       return;
     }
-    if (now_ == attempt.start + kTimeoutSeconds) source.service.record_timeout(now_);
     if (!has_target(source, connection.target)) ++source.block_target_count;
     source.failure_times[connection.target] = now_;
     const auto target_count = std::ranges::count_if(source.failure_times, [&](const auto& entry) {
@@ -202,8 +214,10 @@ class ScanModel {
     const auto answer_count = std::ranges::count_if(
         source.answer_times, [&](int time) { return now_ <= time + kWindowSeconds; });
     if (now_ >= source.block_end && target_count >= kThreshold &&
-        target_count > kFailureRatio * std::max<std::int64_t>(
-                                           answer_count, source.service.get_missing_count(now_))) {
+        target_count >
+            kFailureRatio *
+                std::max<std::int64_t>(
+                    answer_count, services_[connection.source.address].get_missing_count(now_))) {
       source.block_end = now_ + block_seconds_;
       source.withdrawal_end = now_ + kWindowSeconds;
       source.block_target_count = target_count;
@@ -218,6 +232,7 @@ class ScanModel {
   std::size_t event_count_ = 0;
   std::map<Connection, Attempt> attempts_;
   std::map<IpAddress, Source> sources_;
+  std::map<IpAddress, ServiceModel> services_;  // These also see the outcomes of refused attempts.
 };
 
 // Generates packets of new and recent connections.

@@ -17,7 +17,7 @@ inline const Endpoint kServer = make_endpoint("203.0.113.1", 443);
 inline const Endpoint kRemoteScanner = make_endpoint("192.0.2.66", 50000);
 inline const Endpoint kFirstPoolAddress = make_endpoint("198.18.0.0", 23);
 
-// From an unanswered attempt to the event of the block that it starts, if no attempt follows.
+// From an unanswered attempt to the block that it starts, and its event.
 inline constexpr Duration kReportDelay = 3750ms;
 
 // Adds the offsets to the low 32 bits of the address, and to the port.

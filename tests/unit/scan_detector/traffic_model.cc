@@ -43,6 +43,13 @@ class ModelRun {
     for (; now_ < model_.duration; now_ += kStepDuration) {
       const Interval& stall = model_.cluster_stall;
       chain_.set_queueing_delay(stall.contains(now_) ? now_ - stall.start : 0s);
+      if (model_.store_stall.contains(now_)) {
+        chain_.advance_time(kStepDuration);
+        continue;
+      }
+      if (model_.store_stall.contains(now_ - kStepDuration)) {
+        chain_.set_queueing_delay(now_ - model_.store_stall.start);
+      }
       while (!replies_.empty() && replies_.begin()->first <= now_) {
         chain_.send(replies_.extract(replies_.begin()).mapped());
       }
@@ -117,6 +124,9 @@ class ModelRun {
       replies_.emplace(time, group.protocol == kTcp
                                  ? make_segment(attempt.target, sender, kTcpSyn | kTcpAck)
                                  : make_datagram(attempt.target, sender));
+      if (group.second_answer_delay != 0s) {
+        replies_.emplace(time + group.second_answer_delay, make_datagram(attempt.target, sender));
+      }
     } else if (outcome < group.answer_share + group.rejection_share) {
       replies_.emplace(time, group.protocol == kTcp
                                  ? make_segment(attempt.target, sender, kTcpRst | kTcpAck)

@@ -36,6 +36,7 @@ struct HostGroup {
   double rejection_share = 0;  // The rest gets no reply.
   double late_share = 0;       // Of the answers.
   Duration late_delay{};
+  Duration second_answer_delay{};  // If not zero, a datagram follows each answer.
 };
 
 enum class FaultScope : std::uint8_t { kAll, kIpv6, kFirstPublicAddress };
@@ -54,6 +55,7 @@ struct TrafficModel {
   std::vector<HostGroup> groups;
   std::vector<PathFault> path_faults;
   Interval cluster_stall;  // Packets are stamped, and leave at its end.
+  Interval store_stall;    // Packets wait at the edge, and are stamped at its end.
   Duration duration = 70s;
   std::string public_prefix = "198.18.0.0/20";
 };

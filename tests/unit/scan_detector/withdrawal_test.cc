@@ -29,12 +29,16 @@ TEST(ScanWithdrawalTest, LateAnswerWithdrawsItsTargetOnceAndLeavesTheTotals) {
   EXPECT_THAT(chain.take_scan_events(), SizeIs(1));
 }
 
-TEST(ScanWithdrawalTest, BlockByTimeoutsIsReportedWithItsFirstRefusal) {
+TEST(ScanWithdrawalTest, BlockByTimeoutsStartsWithItsEventAfterTheGracePeriod) {
   for (const auto& [source, target] : {std::pair{kSubscriber, kServer}, {kServer, kSubscriber}}) {
     ScanChain chain;
     chain.send_syns(source, target, 100);
-    chain.advance_time(3s);
+    chain.advance_time(kReportDelay - 1ns);
+    EXPECT_EQ(chain.send_syns(source, offset_endpoint(target, 101), 1), 1);
     EXPECT_THAT(chain.take_scan_events(), IsEmpty());
+    EXPECT_THAT(chain.get_rows("blocks"), IsEmpty());
+    EXPECT_FALSE(chain.get_counters(source).blocked);
+    chain.advance_time(1ns);
     EXPECT_EQ(chain.send_syns(source, offset_endpoint(target, 100), 1), 0);
     EXPECT_THAT(chain.take_scan_events(), SizeIs(1));
     chain.advance_time(10s);
@@ -101,7 +105,59 @@ TEST(ScanWithdrawalTest, SteadyQueueingDelayOnlyPostponesTimeouts) {
     chain.send(make_segment(kSubscriber, kUnusedServer, kTcpAck));
     chain.advance_time(1s);
   }
-  EXPECT_TRUE(chain.get_counters(kSubscriber).blocked);
+  EXPECT_EQ(chain.get_counters(kSubscriber).failed, 100);
+  chain.advance_time(251ms);  // Completes the grace period.
+  EXPECT_EQ(chain.send_syns(kSubscriber, kUnusedServer, 1), 0);
+}
+
+TEST(ScanWithdrawalTest, StallWithoutStampsBlocksNobody) {
+  for (const auto& [source, target] : {std::pair{kSubscriber, kServer}, {kServer, kSubscriber}}) {
+    for (const bool loses_answers : {false, true}) {
+      ScanChain chain({.partition_count = 1});
+      chain.set_queueing_delay(0s);
+      chain.send_syns(source, target, 120);
+      chain.advance_time(20s);
+      chain.set_queueing_delay(19s);
+      chain.set_edge_loss(loses_answers);
+      EXPECT_EQ(chain.send_syns(source, offset_endpoint(target, 120), 1), 1);
+      chain.advance_time(2s);
+      for (int index = 0; index < 120 && !loses_answers; ++index) {
+        chain.send(make_segment(offset_endpoint(target, index), source, kTcpSyn | kTcpAck));
+      }
+      chain.advance_time(200s);
+      EXPECT_THAT(chain.take_events(), IsEmpty());
+    }
+  }
+}
+
+TEST(ScanWithdrawalTest, IdlePartitionReportsAScanAfterItsNextPacketOrTenTimeouts) {
+  for (const bool sends_packet : {false, true}) {
+    ScanChain chain;
+    chain.set_queueing_delay(0s);
+    chain.send_syns(kSubscriber, kServer, 100);
+    chain.advance_time(5s);
+    if (sends_packet) chain.send(make_segment(kSubscriber, kUnusedServer, kTcpAck));
+    chain.advance_time(sends_packet ? 1s : 30s);
+    EXPECT_THAT(chain.take_scan_events(), SizeIs(1));
+    EXPECT_TRUE(chain.get_counters(kSubscriber).blocked);
+  }
+}
+
+TEST(ScanWithdrawalTest, RepliesAfterHoursAreNoAttemptsButOtherProbesOfTheirServerAre) {
+  ScanChain chain({.earlier_functions = make_nat_config()});
+  std::vector<Endpoint> mappings;
+  for (int index = 0; index < 150; ++index) {
+    mappings.push_back(get_source_endpoint(
+        chain.send(make_datagram(offset_endpoint(kSubscriber, index), kServer)).bytes));
+    chain.send(make_datagram(kServer, mappings.back()));
+  }
+  chain.advance_time(23h);
+  for (const Endpoint& mapping : mappings) chain.send(make_datagram(kServer, mapping));
+  EXPECT_EQ(chain.get_counters(kServer), SourceCounters{});
+  for (int index = 0; index < 120; ++index) {
+    chain.send(make_datagram(kServer, offset_endpoint(kFirstPoolAddress, index)));
+  }
+  EXPECT_TRUE(chain.get_counters(kServer).blocked);
 }
 
 TEST(ScanWithdrawalTest, TimeoutsAreNoEvidenceWhileAnEdgeLosesPackets) {
@@ -117,6 +173,7 @@ TEST(ScanWithdrawalTest, TimeoutsAreNoEvidenceWhileAnEdgeLosesPackets) {
 
   chain.send_syns(kSubscriber, offset_endpoint(kServer, 100), 100);
   chain.advance_time(10s);
+  EXPECT_EQ(chain.send_syns(kSubscriber, kUnusedServer, 1), 0);
   EXPECT_TRUE(chain.get_counters(kSubscriber).blocked);
 }
 

@@ -1,0 +1,69 @@
+// A shard executes the operations of a partition's backlog long after their stamps.
+#include <gtest/gtest.h>
+
+#include "functions/scan_detector/operations.h"
+#include "functions/scan_detector/scan_detector.h"
+#include "runtime/shard_executor.h"
+#include "scan_chain.h"
+
+namespace chainkeeper::scan_detector {
+namespace {
+
+class ScanBacklogTest : public testing::Test {
+ protected:
+  void record_answer(Duration stamp_time) {
+    begin_attempt(stamp_time);
+    execute_operation(RecordAnswer{{source_}, {}, kStart + stamp_time}, stamp_time);
+  }
+
+  // Returns whether the failure of a new target is a scan.
+  bool record_failure(Duration stamp_time, Duration shard_time) {
+    begin_attempt(shard_time);
+    RecordFailure failure;
+    failure.source = source_;
+    failure.partition_time = kStart + stamp_time;
+    failure.parameters = kParameters;
+    failure.rule = {300s, 4000, 100, BlockKind::kAutomatic};
+    failure.max_target_row_count = 10'000;
+    failure.target = {kSubscriber.address, ++target_port_};
+    return execute_operation(failure, shard_time);
+  }
+
+ private:
+  static constexpr Time kStart{1000h};
+  static constexpr SourceParameters kParameters{60s, 1000};
+
+  void begin_attempt(Duration shard_time) {
+    execute_operation(BeginAttempt{{source_}, kParameters, 0, 0, Enforcement::kAllBlocks, 1},
+                      shard_time);
+  }
+
+  // Returns whether `operation` has a result.
+  template <typename Operation>
+  bool execute_operation(const Operation& operation, Duration shard_time) {
+    ByteWriter operations;
+    write_operation(operations, {kStart, Operation::kCode, true, get_bytes(operation)});
+    ByteWriter results;
+    shard_.execute_operations(operations.get_view(), kStart + shard_time, results);
+    return results.size() > 1;
+  }
+
+  HostId source_ = get_host_id(kServer.address);
+  std::uint16_t target_port_ = 0;
+  ShardExecutor shard_{make_scan_detector_type()};
+};
+
+TEST_F(ScanBacklogTest, NinetyFailuresPerWindowAreNoScan) {
+  for (Duration time{}; time < 150s; time += 667ms) {
+    ASSERT_FALSE(record_failure(time, std::max<Duration>(time, 30s)));
+  }
+}
+
+TEST_F(ScanBacklogTest, AnswersCountForTheFailuresInTheirWindow) {
+  for (int index = 0; index < 50; ++index) record_answer(0s);
+  for (int index = 0; index < 200; ++index) ASSERT_FALSE(record_failure(50s, 100s));
+  EXPECT_TRUE(record_failure(50s, 100s));
+}
+
+}  // namespace
+}  // namespace chainkeeper::scan_detector
