@@ -6,11 +6,11 @@ target_include_directories(chainkeeper_test_include INTERFACE ${CMAKE_CURRENT_SO
 chainkeeper_add_module(test_support support chainkeeper_test_include chainkeeper_base GTest::gmock)
 
 foreach(module api base packet config state net raft protocol store instance edge gateway collector
-    radius monitoring cli)
+    monitoring cli)
   chainkeeper_add_test(${module} unit/${module} chainkeeper_${module})
 endforeach()
 
-foreach(module runtime testing nat scan_detector rate_limiter ids verify traffic bench)
+foreach(module runtime testing nat scan_detector rate_limiter ids verify traffic bench radius)
   chainkeeper_add_test(${module} unit/${module} chainkeeper_${module} chainkeeper_testing
     chainkeeper_functions)
 endforeach()

@@ -79,6 +79,10 @@ class Function {
   // changes hands, process_release precedes it at the same stamp.
   virtual void process_session(const SessionReport& /*report*/, Context& /*context*/) {}
 
+  // Process phase. Runs instead of process_session if this function's admit_session has returned
+  // kNone. No later function sees the report.
+  virtual void process_withheld_session(const SessionReport& /*report*/, Context& /*context*/) {}
+
   // Process phase. Runs in `chainkeeper run` after the capture's last packet. No later timer will
   // run, so the function reports what it still awaits.
   virtual void process_capture_end(Context& /*context*/) {}

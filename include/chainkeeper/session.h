@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "chainkeeper/address.h"
 #include "chainkeeper/time.h"
@@ -11,14 +13,54 @@ namespace chainkeeper {
 
 enum class SessionStatus : std::uint8_t { kStart, kInterim, kStop };
 
+// Only a kStop has another scope than kAddress. It has no `subscriber`, and goes to each partition.
+enum class SessionScope : std::uint8_t {
+  kAddress,
+  kSession,  // Every address of the session.
+  kClient,   // Every session of the client: Accounting-On or Accounting-Off.
+};
+
+// The packet gateway that has the session. A hash is 0 if the request lacks its attribute.
+struct SessionClient {
+  std::uint32_t name_hash = 0;
+  std::uint32_t address_hash = 0;
+
+  bool differs_from(const SessionClient& other) const {
+    return (name_hash != 0 && other.name_hash != 0 && name_hash != other.name_hash) ||
+           (address_hash != 0 && other.address_hash != 0 && address_hash != other.address_hash);
+  }
+
+  // Requires a common attribute, unless both have none.
+  bool is_same_as(const SessionClient& other) const {
+    const bool has_same_name = name_hash == other.name_hash;
+    const bool has_same_address = address_hash == other.address_hash;
+    return !differs_from(other) && ((has_same_name && (name_hash != 0 || has_same_address)) ||
+                                    (has_same_address && address_hash != 0));
+  }
+};
+
 struct SessionReport {
   IpAddress subscriber;  // An IPv4 address or an IPv6 /64.
   SessionStatus status = SessionStatus::kStart;
   std::uint64_t session_id = 1;  // Never 0.
-  Time start_time;               // Orders the sessions of one address.
-  std::uint32_t revision = 0;    // Orders the interim reports of one session. A start has 0.
-  std::string plan;              // Empty if the report names none.
-  std::string identity = "{}";   // A JSON object, such as {"imsi":"001010000000007"}.
+  Time start_time;               // The time of the event, minus the session time.
+  std::uint32_t revision = 0;   // In seconds: the session time, or else the event's. A start has 0.
+  std::string plan;             // Empty if the report names none.
+  std::string identity = "{}";  // A JSON object, such as {"imsi":"001010000000007"}.
+  std::vector<std::string> other_plans;  // The further values of the attribute that names `plan`.
+
+  // The NAT orders reports with the remaining fields.
+  SessionScope scope = SessionScope::kAddress;
+  SessionClient client;
+  std::optional<Time> listener_time;  // The arrival at the listener, minus Acct-Delay-Time.
+  std::uint64_t request_hash = 0;     // Of the attributes that a retransmission does not change.
+  bool has_timestamp = true;
+  bool has_delay = false;
+  bool has_session_time = true;
+
+  Duration get_session_time() const {
+    return std::chrono::seconds(has_session_time ? revision : 0);
+  }
 };
 
 enum class SessionEffect : std::uint8_t {

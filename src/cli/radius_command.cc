@@ -53,16 +53,30 @@ void add_radius_metrics(const AccountingCounters& counters, MetricSet& metrics) 
   }
 }
 
+// The arrival time is the kernel's, so a stall of this process does not make a request look newer.
 void receive_requests(const FileDescriptor& socket, AccountingServer& server) {
   std::array<std::uint8_t, kMaxRadiusPacketBytes> buffer;
   for (std::size_t count = 0; count < kMaxRequestsPerFlush; ++count) {
     sockaddr_in client{};
-    socklen_t client_size = sizeof(client);
-    const ssize_t byte_count = recvfrom(socket.get(), buffer.data(), buffer.size(), 0,
-                                        reinterpret_cast<sockaddr*>(&client), &client_size);
+    iovec vector{buffer.data(), buffer.size()};
+    alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(timeval))> control;
+    msghdr message{.msg_name = &client,
+                   .msg_namelen = sizeof(client),
+                   .msg_iov = &vector,
+                   .msg_iovlen = 1,
+                   .msg_control = control.data(),
+                   .msg_controllen = control.size()};
+    const ssize_t byte_count = recvmsg(socket.get(), &message, 0);
     if (byte_count < 0) return;
-    server.handle_request(from_sockaddr(client), ByteView(buffer).first(byte_count),
-                          std::chrono::system_clock::now(), get_monotonic_time());
+    Time arrival_time = std::chrono::system_clock::now();
+    if (const cmsghdr* header = CMSG_FIRSTHDR(&message);
+        header && header->cmsg_type == SCM_TIMESTAMP) {
+      const auto time = load_unaligned<timeval>(CMSG_DATA(header));
+      arrival_time =
+          Time(std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec));
+    }
+    server.handle_request(from_sockaddr(client), ByteView(buffer).first(byte_count), arrival_time,
+                          get_monotonic_time());
   }
 }
 
@@ -71,10 +85,10 @@ int run_radius(const RadiusCommandOptions& options) {
   // A client accepts a response only from the address to which it has sent the request.
   if (options.address.ip == INADDR_ANY) throw InputError("--listen: name one address, not 0.0.0.0");
   const FileDescriptor socket = open_datagram_socket(options.address);
+  set_option(socket, SOL_SOCKET, SO_TIMESTAMP, 1);
   const ReservedName name = reserve_node_name(options.monitoring, "radius");
   const auto metrics = start_monitoring(options.monitoring, name.name);
-  EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
-  ClusterSession session(wait_for_cluster(etcd));
+  ClusterSession session(wait_for_cluster(get_etcd_endpoints(options.cluster)));
   select_function(session.cluster.chain, "nat", "");  // It holds the sessions.
 
   EdgeClient& edge = session.client.get_edge();
@@ -84,7 +98,7 @@ int run_radius(const RadiusCommandOptions& options) {
                             sendto(socket.get(), response.data(), response.size(), 0,
                                    reinterpret_cast<const sockaddr*>(&address), sizeof(address));
                           });
-  ClusterWatcher watcher(session.cluster, [&] { return etcd; });
+  ClusterWatcher watcher(session.cluster, [&] { return get_etcd_endpoints(options.cluster); });
   const auto apply_update = [&] {
     if (const auto update = watcher.take_update()) {
       session.apply_lookup(update->access);

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include <absl/strings/escaping.h>
 #include <nlohmann/json.hpp>
 
 #include "base/byte_reader.h"
@@ -27,17 +28,23 @@ constexpr std::size_t kHeaderBytes = 20;
 
 // RFC 2865, 2866, 2869, 3162 and 6911.
 constexpr std::uint8_t kUserName = 1;
+constexpr std::uint8_t kNasIpAddress = 4;
 constexpr std::uint8_t kFramedIpAddress = 8;
 constexpr std::uint8_t kVendorSpecific = 26;
 constexpr std::uint8_t kCallingStationId = 31;
+constexpr std::uint8_t kNasIdentifier = 32;
 constexpr std::uint8_t kProxyState = 33;
 constexpr std::uint8_t kAcctStatusType = 40;
 constexpr std::uint8_t kAcctDelayTime = 41;
 constexpr std::uint8_t kAcctSessionId = 44;
 constexpr std::uint8_t kAcctSessionTime = 46;
 constexpr std::uint8_t kEventTimestamp = 55;
+constexpr std::uint8_t kMessageAuthenticator = 80;
+constexpr std::uint8_t kNasIpv6Address = 95;
 constexpr std::uint8_t kFramedIpv6Prefix = 97;
 constexpr std::uint8_t kFramedIpv6Address = 168;
+constexpr std::uint32_t kAccountingOn = 7;
+constexpr std::uint32_t kAccountingOff = 8;
 // 3GPP TS 29.061.
 constexpr std::uint32_t k3gppVendorId = 10415;
 constexpr std::uint8_t k3gppImsi = 1;
@@ -98,22 +105,26 @@ std::optional<IpAddress> find_framed_address(const Attribute& attribute) {
   if (attribute.type == kFramedIpv6Prefix) {
     AttributeList::check_value_size(attribute, 2, 18);  // A reserved byte, the length, the prefix.
     if (bytes[1] < 64) return std::nullopt;
-    AttributeList::check_value_size(attribute, 2 + (bytes[1] + 7) / 8, 18);
-    bytes = bytes.subspan(2);
+    bytes = bytes.subspan(2);  // Clients omit trailing zero bytes, even within the length.
   } else if (attribute.type == kFramedIpv6Address) {
     AttributeList::check_value_size(attribute, 16, 16);
   } else {
     return std::nullopt;
   }
   IpAddress network;
-  std::ranges::copy(bytes.first(8), network.bytes.begin());
+  std::ranges::copy(bytes.first(std::min<std::size_t>(bytes.size(), 8)), network.bytes.begin());
   return network;
 }
 
 std::string format_identity(const AttributeList& attributes) {
   nlohmann::json identity = nlohmann::json::object();
-  const auto add_field = [&](const char* key, std::string_view value) {
-    if (!value.empty()) identity[key] = value;
+  const auto add_field = [&](const std::string& key, std::string_view value) {
+    if (value.empty()) return;
+    identity[key] = value;
+    if (nlohmann::json::parse(format_json_line(identity[key])) == identity[key]) return;
+    // It is not UTF-8. The second field tells it from a text that has the same escape sequences.
+    identity[key] = absl::CHexEscape(std::string(value));
+    identity[key + "_hex"] = absl::BytesToHexString(std::string(value));
   };
   add_field("user_name", attributes.get_string(kUserName));
   add_field("calling_station_id", attributes.get_string(kCallingStationId));
@@ -135,33 +146,63 @@ Seconds get_event_time(const AttributeList& attributes, Time arrival_time) {
                                 *timestamp - arrival.count()));
 }
 
+// Saved state holds these hashes, so their algorithm is fixed. Returns `seed` for "".
+std::uint64_t hash_attribute(std::string_view value, std::uint64_t seed = 0) {
+  return value.empty() ? seed : XXH64(value.data(), value.size(), seed) | 1U;
+}
+
+SessionClient identify_client(const AttributeList& attributes) {
+  const std::string_view ipv4_address = attributes.get_string(kNasIpAddress);
+  return {static_cast<std::uint32_t>(hash_attribute(attributes.get_string(kNasIdentifier))),
+          static_cast<std::uint32_t>(hash_attribute(
+              ipv4_address.empty() ? attributes.get_string(kNasIpv6Address) : ipv4_address))};
+}
+
 std::vector<SessionReport> make_reports(const AttributeList& attributes,
                                         PlanAttribute plan_attribute, Time arrival_time) {
   constexpr std::array kStatuses{SessionStatus::kStart, SessionStatus::kStop,
                                  SessionStatus::kInterim};
   const std::optional<std::uint32_t> status_type = attributes.find_integer(kAcctStatusType);
   if (!status_type) throw DecodeError("Acct-Status-Type is missing");
-  if (*status_type == 0 || *status_type > kStatuses.size()) return {};
+  const bool is_reset = *status_type == kAccountingOn || *status_type == kAccountingOff;
+  if (!is_reset && (*status_type == 0 || *status_type > kStatuses.size())) return {};
   const std::string_view session_id = attributes.get_string(kAcctSessionId);
-  if (session_id.empty()) throw DecodeError("Acct-Session-Id is missing");
+  if (!is_reset && session_id.empty()) throw DecodeError("Acct-Session-Id is missing");
 
   const Seconds event_time = get_event_time(attributes, arrival_time);
   const std::optional<std::uint32_t> age = attributes.find_integer(kAcctSessionTime);
+  const std::optional<std::uint32_t> delay = attributes.find_integer(kAcctDelayTime);
   SessionReport report{
-      .status = kStatuses[*status_type - 1],
-      // Saved state holds this hash, so its algorithm is fixed.
-      .session_id = XXH64(session_id.data(), session_id.size(), /*seed=*/0) | 1U,
+      .status = is_reset ? SessionStatus::kStop : kStatuses[*status_type - 1],
+      .session_id = hash_attribute(session_id) | 1U,
       .start_time = Time(std::max(event_time - Seconds(age.value_or(0)), Seconds::zero())),
-      .plan = std::string(attributes.get_string(static_cast<std::uint8_t>(plan_attribute))),
-      .identity = format_identity(attributes)};
-  if (report.status != SessionStatus::kStart) report.revision = age.value_or(event_time.count());
-
-  std::vector<SessionReport> reports;
+      .identity = format_identity(attributes),
+      .client = identify_client(attributes),
+      .listener_time = std::max(arrival_time - Seconds(delay.value_or(0)), Time{}),
+      .has_timestamp = attributes.find_integer(kEventTimestamp).has_value(),
+      .has_delay = delay.has_value(),
+      .has_session_time = age.has_value()};
+  if (report.status != SessionStatus::kStart) {
+    report.revision = std::clamp<std::int64_t>(event_time.count(), 0, age.value_or(UINT32_MAX));
+  }
+  std::vector<IpAddress> addresses;
   for (const Attribute& attribute : attributes) {
-    if (const auto address = find_framed_address(attribute)) {
-      reports.emplace_back(report).subscriber = *address;
+    const std::uint8_t type = attribute.type;
+    const std::string_view value = get_text(attribute.value);
+    if (const auto address = find_framed_address(attribute)) addresses.push_back(*address);
+    if (type == static_cast<std::uint8_t>(plan_attribute)) {
+      (report.plan.empty() ? report.plan : report.other_plans.emplace_back()) = value;
+    }
+    if (type != kAcctDelayTime && type != kProxyState && type != kMessageAuthenticator) {
+      report.request_hash = hash_attribute(value, report.request_hash + type);
     }
   }
+  if (is_reset || (addresses.empty() && report.status == SessionStatus::kStop)) {
+    report.scope = is_reset ? SessionScope::kClient : SessionScope::kSession;
+    return {report};
+  }
+  std::vector<SessionReport> reports;
+  for (const IpAddress& address : addresses) reports.emplace_back(report).subscriber = address;
   return reports;
 }
 

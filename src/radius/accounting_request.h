@@ -21,7 +21,7 @@ struct RadiusOptions {
 };
 
 struct AccountingRequest {
-  // One for each framed address or /64. Empty unless it is a Start, an Interim-Update or a Stop.
+  // One for each framed address or /64. A report with another scope than kAddress is the only one.
   std::vector<SessionReport> reports;
   std::vector<std::uint8_t> response;
 };

@@ -45,27 +45,41 @@ void AccountingServer::handle_request(const SocketAddress& client, ByteView data
 
 void AccountingServer::submit_request(const SocketAddress& client, AccountingRequest request,
                                       MonotonicTime now) {
-  const std::size_t foreign_count = std::erase_if(
-      request.reports,
-      [&](const SessionReport& report) { return !plan_.is_subscriber(report.subscriber); });
+  const std::size_t foreign_count =
+      std::erase_if(request.reports, [&](const SessionReport& report) {
+        return report.scope == SessionScope::kAddress && !plan_.is_subscriber(report.subscriber);
+      });
   if (foreign_count > 0 && now >= plan_expiry_) {
     return finish_request(
         {.client = client, .result = AccountingResult::kFailed},
         "its address is outside subscriber_prefixes, which the store nodes have not confirmed");
   }
-  if (std::ranges::any_of(request.reports, [&](const SessionReport& report) {
-        const std::uint32_t partition = plan_.get_partition(report.subscriber);
-        return pending_requests_[partition].size() >= kMaxPendingRecordCount ||
-               !edge_.has_capacity(partition);
-      })) {
-    return finish_request({.client = client, .result = AccountingResult::kOverloaded});
+  std::vector<std::pair<std::uint32_t, SharedBytes>> records;  // With their partitions.
+  AccountingResult result = AccountingResult::kNoSubscriber;
+  for (const SessionReport& report : request.reports) {
+    const SharedBytes body = encode_to_bytes(report);
+    if (report.scope == SessionScope::kAddress) {
+      records.emplace_back(plan_.get_partition(report.subscriber), body);
+      continue;
+    }
+    result = AccountingResult::kApplied;  // Only the NAT sees it, so its outcomes have no effect.
+    for (std::uint32_t partition = 0; partition < plan_.partition_count; ++partition) {
+      records.emplace_back(partition, body);
+    }
+  }
+  // One stopped partition must not keep a report without an address from the others.
+  const bool is_broadcast = result == AccountingResult::kApplied;
+  if (std::erase_if(records, [&](const auto& record) {
+        return pending_requests_[record.first].size() >= kMaxPendingRecordCount ||
+               !edge_.has_capacity(record.first);
+      }) > 0) {
+    result = AccountingResult::kOverloaded;
+    if (!is_broadcast) records.clear();
   }
   const auto pending =
-      std::make_shared<PendingRequest>(client, std::move(request.response), request.reports.size());
-  if (request.reports.empty()) finish_request(*pending);
-  for (const SessionReport& report : request.reports) {
-    const std::uint32_t partition = plan_.get_partition(report.subscriber);
-    const SharedBytes body = encode_to_bytes(report);
+      std::make_shared<PendingRequest>(client, std::move(request.response), records.size(), result);
+  if (records.empty()) finish_request(*pending);
+  for (const auto& [partition, body] : records) {
     std::ranges::copy(
         body.get_view(),
         edge_.append_record(partition, RecordKind::kSession, {}, body.size()).begin());

@@ -35,8 +35,10 @@ void process_session_record(const ParsedRecord& record, Function& function,
   if (record.session_effect == SessionEffect::kNone) return;
   const SessionReport report = decode_session_report(record.packet.bytes);
   SessionEffect effect = SessionEffect::kNone;
-  run_for_sender(context,
-                 [&] { effect = std::min(record.session_effect, function.admit_session(report)); });
+  run_for_sender(context, [&] {
+    effect = std::min(record.session_effect, function.admit_session(report));
+    if (effect == SessionEffect::kNone) function.process_withheld_session(report, context);
+  });
   if (effect != record.session_effect) context.limit_session(effect);
   if (effect == SessionEffect::kNone) return;
   if (effect == SessionEffect::kHandover) {

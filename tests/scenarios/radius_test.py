@@ -73,7 +73,8 @@ class RadclientTest(RadiusTest):
 
         stop = addresses + "Acct-Status-Type=Stop,Acct-Session-Id=a"
         self.assertTrue(self.send_request(start))
-        self.assertTrue(self.send_request("Acct-Status-Type=Accounting-On"))
+        self.assertTrue(self.send_request("Acct-Status-Type=Accounting-On,NAS-Identifier=other"))
+        self.assertTrue(self.send_request("Acct-Status-Type=Start,Acct-Session-Id=z"))
         self.assertFalse(self.send_request(stop, b"another secret", timeout=1))
         self.assertFalse(self.send_request(addresses + "Acct-Status-Type=Stop", timeout=1))
         self.assertEqual(self.list_rows(), rows)
@@ -83,13 +84,15 @@ class RadclientTest(RadiusTest):
         self.assertEqual(self.list_rows(), [])
         self.assertTrue(self.send_request(start.replace("=a", "=b").replace("plan-2", "unknown")))
         self.assertEqual({row["table"] for row in self.list_rows()}, {"sessions"})
+        self.assertTrue(self.send_request("Acct-Status-Type=Accounting-On"))
+        self.assertEqual(self.list_rows(), [])
 
         # Without a majority nothing commits, so nothing is answered.
         self.pause_processes("store:0", "store:1")
         self.addCleanup(self.send_signal, SIGCONT, "store:0", "store:1")
         self.assertFalse(self.send_request(start.replace("=a", "=c"), timeout=1))
         metrics = read_url(f"http://127.0.0.1:{metrics_port}/metrics")
-        expected = {"applied": 2, "unchanged": 2, "no_subscriber": 1, "function_error": 1,
+        expected = {"applied": 4, "unchanged": 2, "no_subscriber": 1, "function_error": 1,
                     "bad_secret": 1, "malformed": 1}
         self.assertEqual({result: sum_samples(metrics, f'radius_requests_total{{result="{result}"')
                           for result in expected}, expected)
@@ -151,6 +154,9 @@ class HandoverTest(RadiusTest):
         has_predecessor = session is not first_holder
         if has_predecessor and self.random.random() < 0.8:  # The other Stops are lost or late.
             yield first_holder, STOP
+        elif has_predecessor and session.start_seconds == first_holder.start_seconds:
+            # Nothing orders two Starts of one second without a Stop, so they would name nobody.
+            session = session._replace(start_seconds=session.start_seconds + 1)
         yield session, START
         # The previous holder has emptied its bucket.
         result = self.results[session.number] = yield session, None

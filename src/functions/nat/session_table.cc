@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <utility>
 #include <vector>
 
 #include <fmt/format.h>
@@ -10,15 +11,17 @@
 namespace chainkeeper::nat {
 namespace {
 
-// The row of an ended session recognizes late reports for this long.
-constexpr Duration kEndedSessionTimeout = std::chrono::minutes(10);
+constexpr std::uint8_t kHistoryCountKey = 1;
+constexpr std::uint32_t kMaxClientResetCount = 4096;
+
+void emit_session_event(std::string_view action, HostId subscriber, const std::string& identity,
+                        Context& context) {
+  context.emit_record("session", {{"action", action},
+                                  {"subscriber_ip", to_string(subscriber)},
+                                  {"identity", Json::parse(identity)}});
+}
 
 }  // namespace
-
-void SessionTable::Session::add_ended_id(std::uint64_t ended_id) {
-  std::shift_right(ended_ids.begin(), ended_ids.end(), 1);
-  ended_ids.front() = ended_id;
-}
 
 SessionTable::SessionTable(TableSetup& setup, const NatConfig& config)
     : sessions_(setup, "sessions", {.max_row_count = config.max_sessions_per_partition}),
@@ -31,58 +34,135 @@ SessionTable::SessionTable(TableSetup& setup, const NatConfig& config)
   });
 }
 
+void SessionTable::declare_histories(TableSetup& setup, BlockEventEmitter emit_block_events) {
+  emit_block_events_ = std::move(emit_block_events);
+  histories_.emplace(setup, "session_histories");
+  candidates_.emplace(setup, "session_candidates");
+  client_resets_.emplace(setup, "session_client_resets", TableOptions{kMaxClientResetCount});
+  candidates_->set_group_function([](const CandidateKey& key) { return key.session_id; });
+  sessions_.set_expiry_handler([this](Table<HostId, Session>::Row row, Context&) {
+    if (row->id != 0) return;
+    histories_->erase(row.get_key());
+    const auto count = active_count_.find(kHistoryCountKey);
+    if (--*count == 0) count.erase();
+  });
+}
+
 SessionEffect SessionTable::admit_report(const SessionReport& report) {
   if (!Json::accept(report.identity)) throw InputError("the session's identity is not JSON");
+  if (report.scope != SessionScope::kAddress) return SessionEffect::kNone;
   const HostId subscriber = get_host_id(report.subscriber);
-  const bool is_stop = report.status == SessionStatus::kStop;
-  const auto session = sessions_.find(subscriber);
-  if (!session && sessions_.is_full()) {
+  if (sessions_.peek(subscriber) == nullptr && sessions_.is_full()) {
     throw InputError(
         fmt::format("the partition has {} sessions, the limit of max_sessions_per_partition",
                     sessions_.get_row_count()));
   }
-  if (session && session->id == report.session_id) {
-    if (session->is_stopped != 0) return SessionEffect::kNone;
-    if (is_stop) return SessionEffect::kHandover;
-    return report.revision > session->revision ? SessionEffect::kUpdate : SessionEffect::kNone;
-  }
-  if (session && (report.start_time < session->start_time ||
-                  std::ranges::count(session->ended_ids, report.session_id) != 0)) {
-    return SessionEffect::kNone;
-  }
-  if (is_stop && is_active(subscriber)) {
-    session->add_ended_id(report.session_id);  // It may have overtaken its start.
-    return SessionEffect::kNone;
-  }
-  // A session whose start was never reported already has state of its own.
-  return report.status == SessionStatus::kInterim && !is_active(subscriber)
-             ? SessionEffect::kUpdate
-             : SessionEffect::kHandover;
+  SessionHistory history = read_history(subscriber);
+  const SessionEffect effect = history.add_report(report, client_resets_->peek(report.client));
+  admitted_history_ = std::move(history);
+  return effect;
 }
 
 void SessionTable::apply_report(const SessionReport& report, Context& context) {
+  if (report.scope != SessionScope::kAddress) return apply_report_without_address(report, context);
   const HostId subscriber = get_host_id(report.subscriber);
-  const auto session = sessions_.find_or_insert(subscriber);
-  if (session->id != report.session_id) {
-    session->add_ended_id(std::exchange(session->id, report.session_id));
-    session->start_time = report.start_time;
+  const CandidateKey key{report.session_id, subscriber};
+  const bool was_candidate = candidates_->peek(key) != nullptr;
+  write_history(subscriber, std::exchange(admitted_history_, {}).value(), context);
+  if (!was_candidate && candidates_->peek(key) != nullptr && !is_active(subscriber)) {
+    emit_session_event("conflict", subscriber, report.identity, context);
   }
-  const bool is_stop = report.status == SessionStatus::kStop;
-  session->revision = report.revision;
-  session->is_stopped = is_stop ? 1 : 0;
-  session.set_deadline(is_stop ? context.get_time() + kEndedSessionTimeout : kNever);
-  if (is_stop || is_active(subscriber)) return;
-  identities_.write(subscriber, get_text_bytes(report.identity));
-  ++*active_count_.find_or_insert(0);
-  emit_session_event("start", subscriber, context);
+}
+
+void SessionTable::apply_report_without_address(const SessionReport& report, Context& context) {
+  const auto end_sessions = [&](HostId subscriber) {
+    SessionHistory history = read_history(subscriber);
+    if (history.end_sessions(report)) write_history(subscriber, std::move(history), context);
+  };
+  const auto visit_row = [&](Table<HostId, Session>::Row row) { end_sessions(row.get_key()); };
+  if (report.scope == SessionScope::kClient) {
+    HoldingEvidence reset;
+    reset.add_report(report, get_event_time(report));
+    if (const auto row = client_resets_->find_or_insert(report.client)) {
+      const bool is_repeated =
+          row->last_time == reset.last_time && row->first_time == reset.first_time;
+      if (is_repeated) return;
+      if (row->first_time == kNever || row->first_listener_time < reset.first_listener_time)
+        *row = reset;
+      row.set_deadline(context.get_time() + SessionHistory::kRetention);
+    }
+    return sessions_.visit_rows_if([](const Session&) { return true; }, visit_row);
+  }
+  std::vector<HostId> subscribers;
+  candidates_->visit_group(report.session_id,
+                           [&](auto row) { subscribers.push_back(row.get_key().subscriber); });
+  std::ranges::for_each(subscribers, end_sessions);
+  // A row without a history is not in `candidates_`.
+  const std::uint64_t* history_count = active_count_.peek(kHistoryCountKey);
+  if (history_count != nullptr && *history_count == sessions_.get_row_count()) return;
+  sessions_.visit_rows_if([&](const Session& session) { return session.id == report.session_id; },
+                          visit_row);
 }
 
 void SessionTable::end_session(HostId subscriber, Context& context) {
-  if (!is_active(subscriber)) return;
-  emit_session_event("stop", subscriber, context);
-  identities_.erase(subscriber);
-  --*active_count_.find(0);
-  sessions_.find(subscriber).set_deadline(context.get_time() + kEndedSessionTimeout);
+  set_identity(subscriber, "", context);
+  if (admitted_history_ || (sessions_.peek(subscriber) == nullptr && sessions_.is_full())) return;
+  SessionHistory history = read_history(subscriber);
+  history.release_address(context.get_time());
+  write_history(subscriber, std::move(history), context);
+}
+
+SessionHistory SessionTable::read_history(HostId subscriber) const {
+  std::vector<std::uint8_t> encoded;
+  histories_->read(subscriber, encoded);
+  SessionHistory history(encoded);
+  const Session* session = sessions_.peek(subscriber);
+  if (session == nullptr || session->id == 0) return history;
+  const Time earlier_time = session->start_time - std::chrono::seconds(1);
+  for (const std::uint64_t id : session->ended_ids) {
+    if (id != 0) history.import_session(id, earlier_time, session->start_time, "");
+  }
+  // The revision is a Unix time if the request had no Acct-Session-Time.
+  const std::chrono::seconds revision(session->revision);
+  const Time last_time =
+      Time(revision) >= session->start_time ? Time(revision) : session->start_time + revision;
+  history.import_session(session->id, session->start_time, last_time, read_identity(subscriber));
+  return history;
+}
+
+void SessionTable::write_history(HostId subscriber, SessionHistory history, Context& context) {
+  history.evict_entries(context.get_time());
+  const std::vector<std::uint64_t> ids = history.list_candidate_ids();
+  for (const std::uint64_t id : read_history(subscriber).list_candidate_ids()) {
+    if (std::ranges::count(ids, id) != 0) continue;
+    if (const auto row = candidates_->find({id, subscriber})) row.erase();
+  }
+  for (const std::uint64_t id : ids) candidates_->find_or_insert({id, subscriber});
+  if (histories_->get_byte_count(subscriber) == 0)
+    ++*active_count_.find_or_insert(kHistoryCountKey);
+  histories_->write(subscriber, history.encode_entries());
+  const auto session = sessions_.find_or_insert(subscriber);
+  *session = {};
+  session.set_deadline(ids.empty() ? context.get_time() + SessionHistory::kRetention : kNever);
+  set_identity(subscriber, history.get_identity(), context);
+}
+
+// A lease has one identity. So a change starts a new lease of each of the subscriber's blocks.
+void SessionTable::set_identity(HostId subscriber, const std::string& identity, Context& context) {
+  const std::string previous = read_identity(subscriber);
+  if (identity == previous) return;
+  const IpAddress address = get_host_key(subscriber);
+  if (address.is_ipv4()) emit_block_events_("release", address.to_ipv4(), context);
+  identities_.write(subscriber, get_text_bytes(identity));
+  if (!previous.empty()) {
+    --*active_count_.find(0);
+    emit_session_event("stop", subscriber, previous, context);
+  }
+  if (!identity.empty()) {
+    ++*active_count_.find_or_insert(0);
+    emit_session_event("start", subscriber, identity, context);
+  }
+  if (address.is_ipv4()) emit_block_events_("allocate", address.to_ipv4(), context);
 }
 
 std::uint64_t SessionTable::get_active_count() const {
@@ -90,19 +170,14 @@ std::uint64_t SessionTable::get_active_count() const {
   return count != nullptr ? *count : 0;
 }
 
-void SessionTable::add_identity(HostId subscriber, Json& fields) const {
+std::string SessionTable::read_identity(HostId subscriber) const {
   std::vector<char> identity;
   identities_.read(subscriber, identity);
-  if (!identity.empty()) fields["identity"] = Json::parse(identity);
+  return {identity.begin(), identity.end()};
 }
 
-void SessionTable::emit_session_event(std::string_view action, HostId subscriber,
-                                      Context& context) const {
-  Json fields;
-  fields["action"] = action;
-  fields["subscriber_ip"] = to_string(subscriber);
-  add_identity(subscriber, fields);
-  context.emit_record("session", fields);
+void SessionTable::add_identity(HostId subscriber, Json& fields) const {
+  if (is_active(subscriber)) fields["identity"] = Json::parse(read_identity(subscriber));
 }
 
 }  // namespace chainkeeper::nat

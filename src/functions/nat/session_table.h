@@ -3,6 +3,8 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
+#include <optional>
 #include <string_view>
 
 #include "chainkeeper/blob_table.h"
@@ -10,20 +12,28 @@
 #include "chainkeeper/host_id.h"
 #include "chainkeeper/session.h"
 #include "nat_config.h"
+#include "session_history.h"
 
 namespace chainkeeper::nat {
 
 // No packet reads these tables, unless it allocates or releases a port block.
 class SessionTable {
  public:
-  SessionTable(TableSetup& setup, const NatConfig& config);
+  // Emits a `nat_block` record with `action` for each block of an IPv4 subscriber.
+  using BlockEventEmitter =
+      std::function<void(std::string_view action, std::uint32_t address, Context&)>;
 
-  // Throws InputError, and then changes nothing, if the table is full or the identity is invalid.
+  SessionTable(TableSetup& setup, const NatConfig& config);
+  // Completes the construction. Saved state requires these tables to follow the older ones.
+  void declare_histories(TableSetup& setup, BlockEventEmitter emit_block_events);
+
+  // Changes no table. Throws InputError if the table is full or the identity is invalid.
   SessionEffect admit_report(const SessionReport& report);
 
-  // Requires that admit_report has given `report` an effect, and end_session after kHandover.
+  // Must follow each admit_report that returns, at the same stamp.
   void apply_report(const SessionReport& report, Context& context);
 
+  // Between those two calls it is part of a handover. Otherwise it is a release command.
   void end_session(HostId subscriber, Context& context);
 
   bool is_active(HostId subscriber) const { return identities_.get_byte_count(subscriber) != 0; }
@@ -35,22 +45,35 @@ class SessionTable {
   void add_identity(HostId subscriber, Json& fields) const;
 
  private:
+  // The row has the address's deadline. Its value is zero, except in restored state of commit
+  // 2b51db1, where it replaces the history until the address's next change.
   struct Session {
     std::uint64_t id = 0;
     Time start_time;
     std::uint32_t revision = 0;
     std::uint32_t is_stopped = 0;
-    // Start times have whole seconds, so they cannot order the most recent sessions. Newest first.
-    std::array<std::uint64_t, 4> ended_ids{};
-
-    void add_ended_id(std::uint64_t ended_id);
+    std::array<std::uint64_t, 4> ended_ids{};  // Newest first.
   };
 
-  void emit_session_event(std::string_view action, HostId subscriber, Context& context) const;
+  struct CandidateKey {
+    std::uint64_t session_id = 0;
+    HostId subscriber{};
+  };
+
+  std::string read_identity(HostId subscriber) const;
+  SessionHistory read_history(HostId subscriber) const;
+  void write_history(HostId subscriber, SessionHistory history, Context& context);
+  void set_identity(HostId subscriber, const std::string& identity, Context& context);
+  void apply_report_without_address(const SessionReport& report, Context& context);
 
   Table<HostId, Session> sessions_;
   BlobTable<HostId> identities_;                     // Of the active sessions.
-  Table<std::uint8_t, std::uint64_t> active_count_;  // One row, with key 0.
+  Table<std::uint8_t, std::uint64_t> active_count_;  // Key 0: identities. Key 1: histories.
+  std::optional<BlobTable<HostId>> histories_;
+  std::optional<Table<CandidateKey, std::uint8_t>> candidates_;  // Grouped by session.
+  std::optional<Table<SessionClient, HoldingEvidence>> client_resets_;
+  BlockEventEmitter emit_block_events_;
+  std::optional<SessionHistory> admitted_history_;  // Empty between two records.
 };
 
 }  // namespace chainkeeper::nat

@@ -14,6 +14,8 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
       reclaimer_(setup, config, flows_),
       sessions_(setup, config) {
   fragments_.declare_windows(setup);
+  sessions_.declare_histories(setup,
+                              std::bind_front(&SubscriberTable::emit_block_events, &subscribers_));
 }
 
 void Translator::process_packet(const Packet& packet, Context& context) {
@@ -119,13 +121,13 @@ SessionEffect Translator::admit_session(const SessionReport& report) {
   return sessions_.admit_report(report);
 }
 
-// A lease has one identity. So a subscriber that gets one starts a new lease of each of its blocks.
 void Translator::process_session(const SessionReport& report, Context& context) {
-  const IpAddress& subscriber = report.subscriber;
-  const bool renews_leases = subscriber.is_ipv4() && !sessions_.is_active(get_host_id(subscriber));
-  if (renews_leases) subscribers_.emit_block_events("release", subscriber.to_ipv4(), context);
   sessions_.apply_report(report, context);
-  if (renews_leases) subscribers_.emit_block_events("allocate", subscriber.to_ipv4(), context);
+}
+
+// A report that changes no flow and no plan can still confirm or dispute an identity.
+void Translator::process_withheld_session(const SessionReport& report, Context& context) {
+  sessions_.apply_report(report, context);
 }
 
 std::vector<ResourceUsage> Translator::get_usage() const {

@@ -37,6 +37,14 @@ HostId PlanAssignments::execute_command(const Json& command) {
   return subscriber;
 }
 
+const std::string& PlanAssignments::select_plan_name(const SessionReport& report) const {
+  const auto is_configured = [&](const std::string& name) {
+    return std::ranges::count(settings_.plans, name, &Plan::name) != 0;
+  };
+  const auto other = std::ranges::find_if(report.other_plans, is_configured);
+  return other == report.other_plans.end() || is_configured(report.plan) ? report.plan : *other;
+}
+
 void PlanAssignments::assign_plan(HostId subscriber, const std::string& plan_name) {
   const auto plan = std::ranges::find(settings_.plans, plan_name, &Plan::name);
   if (plan == settings_.plans.end()) {

@@ -1,6 +1,7 @@
 // The plans that an operator has given to single subscribers.
 #pragma once
 
+#include "chainkeeper/session.h"
 #include "chainkeeper/table.h"
 #include "settings.h"
 
@@ -14,6 +15,9 @@ class PlanAssignments {
   // Executes {"action": "set_plan", "address": ..., "plan": NAME} and returns its subscriber.
   // Throws, and then changes nothing.
   HostId execute_command(const Json& command);
+
+  // Returns the first of the report's plans that is configured, or else `report.plan`.
+  const std::string& select_plan_name(const SessionReport& report) const;
 
   // Throws InputError, and then changes nothing.
   void assign_plan(HostId subscriber, const std::string& plan_name);

@@ -131,7 +131,7 @@ class RateLimiter final : public Function {
   void process_session(const SessionReport& report, Context& context) override {
     if (report.status == SessionStatus::kStop || report.plan.empty()) return;
     const HostId host = get_host_id(report.subscriber);
-    assignments_.assign_plan(host, report.plan);
+    assignments_.assign_plan(host, assignments_.select_plan_name(report));
     apply_assignment(host, context.get_time());
   }
 

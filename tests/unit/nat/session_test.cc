@@ -82,13 +82,22 @@ TEST_F(NatSessionTest, StartEndsThePreviousHolderAndSetsThePlanAndIdentity) {
 }
 
 TEST_F(NatSessionTest, RepeatedReportsOfOneSecondChangeNothing) {
-  for (std::uint64_t id = 1; id <= 5; ++id) EXPECT_EQ(send_report(kStart, id, Time{}), kHandover);
+  const auto send_in_first_second = [&](SessionStatus status, std::uint64_t id) {
+    SessionReport report = make_report(status, id, Time{1s});
+    report.revision = 0;
+    return harness.report_session(report);
+  };
+  for (std::uint64_t id = 1; id <= 5; ++id) {
+    EXPECT_EQ(send_in_first_second(kStart, id), kHandover);
+    EXPECT_EQ(send_in_first_second(kInterim, id), kUpdate);
+    if (id < 5) EXPECT_EQ(send_in_first_second(kStop, id), kHandover);
+  }
   count_forwarded_packets();
   const std::uint64_t digest = harness.compute_state_digest();
-  EXPECT_EQ(send_report(kStart, 5, Time{}), kNone);
+  EXPECT_EQ(send_in_first_second(kStart, 5), kNone);
   for (std::uint64_t id = 1; id < 5; ++id) {
     for (const SessionStatus status : {kStart, kInterim, kStop}) {
-      EXPECT_EQ(send_report(status, id, Time{}), kNone);
+      EXPECT_EQ(send_in_first_second(status, id), kNone);
     }
   }
   EXPECT_EQ(harness.compute_state_digest(), digest);
@@ -106,10 +115,11 @@ TEST_F(NatSessionTest, InterimReportAdoptsFlowsAndRenewsTheirLeases) {
 }
 
 TEST_F(NatSessionTest, InterimReportRestoresTheIdentityThatACommandReleased) {
-  send_report(kStart, 1);
+  const Time start_time = harness.get_time();
+  send_report(kStart, 1, start_time);
   harness.release_subscriber(*parse_address("100.64.0.7"));
-  EXPECT_EQ(send_report(kStart, 1), kNone);
-  EXPECT_EQ(send_report(kInterim, 1), kUpdate);
+  EXPECT_EQ(send_report(kStart, 1, start_time), kNone);
+  EXPECT_EQ(send_report(kInterim, 1, start_time), kUpdate);
   harness.advance_time(1h);
   EXPECT_EQ(count_forwarded_packets(), 3);
   EXPECT_EQ(take_event_summary(), "start 1;stop 1;start 1;allocate 1;");

@@ -4,36 +4,18 @@
 
 #include "base/byte_reader.h"
 #include "base/monotonic_time.h"
+#include "unit/radius/request_encoder.h"
 
 namespace chainkeeper {
 namespace {
 
-using Bytes = std::vector<std::uint8_t>;
-using Attributes = std::vector<std::pair<std::uint8_t, std::string>>;
-
 constexpr Time kArrivalTime{1'000'000s + 500ms};
-
-std::string encode_integer(std::uint32_t value) {
-  return std::string(get_text(get_bytes(__builtin_bswap32(value))));
-}
-
-Bytes sign_request(Bytes packet) {
-  store_big_endian16(&packet[2], packet.size());
-  std::fill_n(&packet[4], 16, 0);
-  sign_radius_packet(packet, "secret");
-  return packet;
-}
 
 // `attributes` precede those of a valid Start, and so override them.
 Bytes make_request(Attributes attributes) {
   attributes.insert(attributes.end(),
                     {{40, encode_integer(1)}, {44, "session"}, {8, encode_integer(0x64400007)}});
-  Bytes packet(20, 4);
-  for (const auto& [type, value] : attributes) {
-    packet.insert(packet.end(), {type, static_cast<std::uint8_t>(value.size() + 2)});
-    packet.insert(packet.end(), value.begin(), value.end());
-  }
-  return sign_request(packet);
+  return encode_request(attributes);
 }
 
 std::optional<AccountingRequest> parse_request(const Bytes& packet) {
@@ -56,9 +38,18 @@ TEST(AccountingRequestTest, DerivesTheStartTimeFromTheTimestampOrTheDelay) {
 }
 
 TEST(AccountingRequestTest, ReadsTheSelectedPlanAttributeAndKeepsAnIdentityAsText) {
-  const SessionReport report = parse_report({{11, "filter"}, {25, "class"}, {1, "a\"\n\xff"}});
+  const SessionReport report = parse_report({{11, "filter"}, {25, "class"}, {1, "a\"\n\u00fc"}});
   EXPECT_EQ(report.plan, "class");
-  EXPECT_EQ(report.identity, "{\"user_name\":\"a\\\"\\n\ufffd\"}");
+  EXPECT_EQ(report.identity, "{\"user_name\":\"a\\\"\\n\u00fc\"}");
+}
+
+TEST(AccountingRequestTest, KeepsTheBytesOfAnIdentityThatIsNotUtf8) {
+  EXPECT_EQ(parse_report({{1, "m\xfcl"}}).identity,
+            R"({"user_name":"m\\xfcl","user_name_hex":"6dfc6c"})");
+}
+
+TEST(AccountingRequestTest, PadsAShortenedIpv6PrefixWithZeros) {
+  EXPECT_EQ(parse_report({{97, std::string{0, 64, 0x20, 1}}}).subscriber, *parse_address("2001::"));
 }
 
 TEST(AccountingRequestTest, IgnoresPaddingAndRefusesAnyAlteredByte) {
@@ -78,7 +69,7 @@ TEST(AccountingRequestTest, RefusesMalformedRequests) {
        std::vector<Attributes>{{{8, "abc"}},
                                {{40, ""}},
                                {{44, ""}},
-                               {{97, std::string{0, 64, 1}}},
+                               {{97, std::string{0}}},
                                {{168, "short"}},
                                {{26, encode_integer(10415) + "\x01\x09"}},
                                {{55, encode_integer(1'000'301)}}}) {

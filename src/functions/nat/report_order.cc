@@ -1,0 +1,86 @@
+#include "report_order.h"
+
+#include <algorithm>
+#include <chrono>
+
+namespace chainkeeper::nat {
+namespace {
+
+// Acct-Delay-Time has whole seconds, and omits the transit time.
+constexpr Duration kMaxDelayError = std::chrono::milliseconds(1100);
+// A request with neither a timestamp nor a delay is assumed to be at most this old. It is the
+// default retransmission duration of RFC 5080 section 2.2.1.
+constexpr Duration kMaxUnstatedDelay = std::chrono::seconds(30);
+// A timestamp that is older on arrival may come from a clock that was set back.
+constexpr Duration kMaxTimestampLag = std::chrono::seconds(300);
+
+}  // namespace
+
+EventTime get_event_time(const SessionReport& report) {
+  if (!report.has_timestamp && report.listener_time) {
+    return {*report.listener_time - (report.has_delay ? kMaxDelayError : kMaxUnstatedDelay),
+            *report.listener_time};
+  }
+  const Time time = report.start_time + report.get_session_time();
+  return {time, time + std::chrono::seconds(1) - Duration(1)};
+}
+
+void HoldingEvidence::add_report(const SessionReport& report, const EventTime& time) {
+  first_time = std::min(first_time, time.latest);
+  first_listener_time = std::min(first_listener_time, report.listener_time.value_or(kNever));
+  if (time.earliest <= last_time) return;
+  last_time = time.earliest;
+  if (report.has_delay && report.listener_time && report.status != SessionStatus::kStop) {
+    last_listener_time = *report.listener_time - kMaxDelayError;
+  }
+}
+
+EventTime reconcile_clocks(const SessionReport& report, EventTime time,
+                           const HoldingEvidence& evidence) {
+  if (!report.listener_time) return time;
+  const Duration lead = *report.listener_time - evidence.first_listener_time;
+  const bool is_lagging = *report.listener_time - get_event_time(report).latest > kMaxTimestampLag;
+  if ((report.has_delay && lead > kMaxDelayError) || (is_lagging && lead > Duration::zero())) {
+    time.latest = std::max(time.latest, evidence.last_time);
+  }
+  if (*report.listener_time < evidence.last_listener_time) {
+    time.earliest = std::min(time.earliest, evidence.first_time);
+  }
+  return time;
+}
+
+ReportRevision::ReportRevision(const SessionReport& report)
+    : event_time_(get_event_time(report).latest),
+      session_seconds_(report.revision),
+      is_interim_(report.status == SessionStatus::kInterim),
+      has_session_time_(report.has_session_time),
+      has_timestamp_(report.has_timestamp),
+      has_delay_(report.has_delay) {}
+
+bool ReportRevision::supersedes(const ReportRevision& other, bool is_known) const {
+  if (other.event_time_ == Time{}) return true;
+  if (!is_interim_ || !other.is_interim_) return is_interim_;
+  const bool has_session_times = has_session_time_ && other.has_session_time_;
+  // Without either attribute, a change back to an earlier plan looks like a repetition.
+  if (is_known && (has_timestamp_ || has_session_time_)) return false;
+  // A client can set back its clock or its session time, so an increase of either one counts.
+  if (has_session_times && session_seconds_ > other.session_seconds_) return true;
+  const bool is_shorter = has_session_times && session_seconds_ < other.session_seconds_;
+  const Duration lead = event_time_ - other.event_time_;
+  if (has_timestamp_ && other.has_timestamp_) {
+    return lead > Duration::zero() || (lead == Duration::zero() && !is_shorter);
+  }
+  // Some clients repeat a request without increasing its delay.
+  if (is_shorter) return (has_timestamp_ || has_delay_) && lead > kMaxUnstatedDelay;
+  return lead > -kMaxDelayError;
+}
+
+Time get_proven_time(const SessionReport& report, const EventTime& time, Time start_time) {
+  if (report.has_timestamp) return time.earliest;
+  const Time arrival_bound = get_event_time(report).latest - kMaxUnstatedDelay;
+  if (report.status != SessionStatus::kStart && !report.has_session_time) return arrival_bound;
+  const Time session_bound = std::min(time.earliest, start_time + report.get_session_time());
+  return report.has_delay ? std::max(session_bound, arrival_bound) : session_bound;
+}
+
+}  // namespace chainkeeper::nat

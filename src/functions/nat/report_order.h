@@ -1,0 +1,58 @@
+// What the times in session reports prove about their order.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "chainkeeper/session.h"
+
+namespace chainkeeper::nat {
+
+// The bounds of the time of a report's event. With a timestamp they are on the client's clock.
+struct EventTime {
+  Time earliest;
+  Time latest;
+};
+
+EventTime get_event_time(const SessionReport& report);
+
+// Proves that a session had its address at or before `first_time`, and at or after `last_time`.
+struct HoldingEvidence {
+  Time first_time = kNever;
+  Time last_time;
+  // The same bounds on the listener's clock.
+  Time first_listener_time = kNever;
+  Time last_listener_time;
+
+  static HoldingEvidence from_instant(Time time) { return {time, time, time, time}; }
+  void add_report(const SessionReport& report, const EventTime& time);
+  bool starts_before(const HoldingEvidence& other) const { return first_time < other.last_time; }
+};
+
+// Widens `time` until it proves no order against `evidence` that the listener's clock contradicts.
+EventTime reconcile_clocks(const SessionReport& report, EventTime time,
+                           const HoldingEvidence& evidence);
+
+// The position of a report among those of its session.
+class ReportRevision {
+ public:
+  ReportRevision() = default;  // Older than every report.
+  explicit ReportRevision(const SessionReport& report);
+
+  // `is_known` tells whether a report with the same attributes has arrived before.
+  bool supersedes(const ReportRevision& other, bool is_known) const;
+
+ private:
+  Time event_time_;  // The latest.
+  std::uint32_t session_seconds_ = 0;
+  bool is_interim_ = false;
+  bool has_session_time_ = false;
+  bool has_timestamp_ = false;
+  bool has_delay_ = false;
+};
+
+// Returns the earliest time of a report that may be a repetition. `start_time` is the earliest time
+// of its session's start.
+Time get_proven_time(const SessionReport& report, const EventTime& time, Time start_time);
+
+}  // namespace chainkeeper::nat

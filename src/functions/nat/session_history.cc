@@ -1,0 +1,377 @@
+#include "session_history.h"
+
+#include <algorithm>
+#include <iterator>
+#include <span>
+
+#include <nlohmann/json.hpp>
+
+namespace chainkeeper::nat {
+namespace {
+
+constexpr std::size_t kMinRetainedSessionCount = 3;
+constexpr std::size_t kMaxRetainedSessionCount = 64;
+constexpr Duration kTimestampResolution = std::chrono::seconds(1);
+
+// Returns whether the report's event provably precedes the one of `boundary`.
+bool is_report_before(const SessionReport& report, const HoldingEvidence& boundary) {
+  return report.listener_time &&
+         (*report.listener_time < boundary.last_listener_time ||
+          reconcile_clocks(report, get_event_time(report), boundary).latest < boundary.last_time);
+}
+
+// Returns whether the client's clock may have been set back between `evidence` and `report`.
+bool has_clock_conflict(const SessionReport& report, const HoldingEvidence& evidence) {
+  const EventTime time = get_event_time(report);
+  return reconcile_clocks(report, time, evidence).latest != time.latest;
+}
+
+}  // namespace
+
+// Each entry is a StoredEntry, its identity and a zero byte.
+SessionHistory::SessionHistory(ByteView encoded) {
+  while (!encoded.empty()) {
+    const std::string_view text = get_text(encoded.subspan(sizeof(StoredEntry)));
+    entries_.push_back({load_unaligned<StoredEntry>(encoded.data()),
+                        std::string(text.substr(0, text.find('\0')))});
+    encoded = encoded.subspan(sizeof(StoredEntry) + entries_.back().identity.size() + 1);
+  }
+}
+
+std::vector<std::uint8_t> SessionHistory::encode_entries() const {
+  std::vector<std::uint8_t> encoded;
+  for (const Entry& entry : entries_) {
+    std::ranges::copy(get_bytes<StoredEntry>(entry), std::back_inserter(encoded));
+    if (entry.is_candidate()) std::ranges::copy(entry.identity, std::back_inserter(encoded));
+    encoded.push_back(0);
+  }
+  return encoded;
+}
+
+void SessionHistory::import_session(std::uint64_t id, Time start_time, Time last_time,
+                                    std::string identity) {
+  Entry& entry = entries_.emplace_back();
+  entry.id = id;
+  entry.start_time = start_time;
+  entry.evidence = {start_time + kTimestampResolution - Duration(1), last_time, Time{}, Time{}};
+  const auto age = std::chrono::floor<std::chrono::seconds>(last_time - start_time);
+  entry.revision = entry.plan_revision =
+      ReportRevision({.status = age.count() > 0 ? SessionStatus::kInterim : SessionStatus::kStart,
+                      .start_time = start_time,
+                      .revision = static_cast<std::uint32_t>(age.count())});
+  entry.is_owner = !identity.empty();
+  entry.state = entry.is_owner ? State::kCandidate : State::kDisplaced;
+  if (entry.is_owner) entry.identity_hashes = hash_identity(identity);
+  entry.identity = std::move(identity);
+}
+
+SessionHistory::IdentityHashes SessionHistory::hash_identity(const std::string& identity) {
+  const auto fields = nlohmann::json::parse(identity);
+  const auto hash_field = [&](const char* key) -> std::uint32_t {
+    return fields.contains(key) ? hash_bytes(get_text_bytes(fields[key].dump())) | 1U : 0;
+  };
+  return {hash_field("imsi"), hash_field("calling_station_id"), hash_field("user_name")};
+}
+
+// Clients reuse IDs, so the identity is part of a session's key.
+SessionHistory::Entry* SessionHistory::find_entry(const SessionReport& report) {
+  const IdentityHashes hashes = hash_identity(report.identity);
+  const auto is_compatible = [](std::uint32_t left, std::uint32_t right) {
+    return left == right || left == 0 || right == 0;
+  };
+  const EventTime time = get_reconciled_time(report);
+  Entry* found = nullptr;
+  for (Entry& entry : entries_) {
+    if (entry.id != report.session_id) continue;
+    const bool is_current = entry.is_candidate() && time.latest >= entry.start_time;
+    if (std::ranges::equal(entry.identity_hashes, hashes, is_compatible)) {
+      if (found == nullptr || is_current) found = &entry;
+    }
+  }
+  return found;
+}
+
+EventTime SessionHistory::get_reconciled_time(const SessionReport& report) const {
+  EventTime time = get_event_time(report);
+  for (const Entry& entry : entries_) time = reconcile_clocks(report, time, entry.evidence);
+  return time;
+}
+
+// Returns whether the same subscriber has started another session with the same ID.
+bool SessionHistory::Entry::is_reused_by(const SessionReport& report, Time proven_time) const {
+  if (report.status != SessionStatus::kStart) {
+    return !is_candidate() && report.has_session_time &&
+           proven_time - report.get_session_time() - kTimestampResolution >
+               std::max(evidence.first_time, evidence.last_time) &&
+           proven_time > end_time;
+  }
+  if (state == State::kClientReset && report.listener_time > end_time &&
+      (report.has_timestamp ? has_clock_conflict(report, evidence)
+                            : get_event_time(report).earliest > evidence.first_time)) {
+    return true;
+  }
+  return proven_time > std::max(evidence.first_time, evidence.last_time) &&
+         (state != State::kStopped || proven_time + kTimestampResolution > end_time);
+}
+
+bool SessionHistory::Entry::is_resumed_by(const SessionReport& report, Time proven_time) const {
+  if (report.status != SessionStatus::kInterim) return false;
+  if (state == State::kDisplaced) return proven_time > evidence.last_time;
+  if (state == State::kStopped) return proven_time > end_time;
+  return std::min(proven_time, report.listener_time.value_or(kNever)) > end_time;
+}
+
+// Any request may omit attributes of the identity.
+void SessionHistory::Entry::merge_identity(const SessionReport& report) {
+  if (identity == report.identity) return;
+  auto fields = nlohmann::json::parse(report.identity);
+  if (!identity.empty()) fields.merge_patch(nlohmann::json::parse(identity));
+  identity = fields.dump();
+  std::ranges::transform(
+      identity_hashes, hash_identity(identity), identity_hashes.begin(),
+      [](std::uint32_t known, std::uint32_t hash) { return known ? known : hash; });
+}
+
+bool SessionHistory::Entry::advance_revision(const SessionReport& report) {
+  const std::array<std::uint64_t, 3> fields{
+      static_cast<std::uint64_t>(report.status),
+      static_cast<std::uint64_t>(report.get_session_time().count()), report.request_hash};
+  const std::uint32_t hash = hash_bytes(get_text_bytes(report.plan), hash_value(fields)) | 1U;
+  const bool is_known = std::ranges::count(request_hashes, hash) != 0;
+  const bool is_last = request_hashes.front() == hash;
+  const ReportRevision next(report);
+  const bool is_newest = !is_last && next.supersedes(revision, is_known);
+  const bool has_newest_plan =
+      !is_last && !report.plan.empty() && next.supersedes(plan_revision, is_known);
+  if (!(report.plan.empty() ? is_newest : has_newest_plan)) return false;
+  if (is_newest) revision = next;
+  if (has_newest_plan) plan_revision = next;
+  std::shift_right(request_hashes.begin(), request_hashes.end(), 1);
+  request_hashes.front() = hash;
+  return true;
+}
+
+SessionEffect SessionHistory::add_report(const SessionReport& report,
+                                         const HoldingEvidence* client_reset) {
+  EventTime time = get_reconciled_time(report);
+  Entry* entry = find_entry(report);
+  bool is_new = entry == nullptr;
+  if (is_new) {
+    entry = &entries_.emplace_back();
+  } else {
+    if (time.latest < entry->reuse_time) return SessionEffect::kNone;
+    const Time proven_time = get_proven_time(report, time, entry->start_time);
+    is_new = entry->is_reused_by(report, proven_time);
+    if (is_new) {
+      // An entry without an ID keeps the ownership, so that the new session inherits nothing.
+      entry->id = 0;
+      entry->state = State::kStopped;
+      entry = &entries_.emplace_back();
+      entry->reuse_time = proven_time - report.get_session_time();
+    } else {
+      if (entry->is_resumed_by(report, proven_time)) entry->state = State::kCandidate;
+      // A Start that its Stop has overtaken is the first evidence of the session's time.
+      if (entry->start_time != kNever && report.status != SessionStatus::kStop) {
+        time.earliest = proven_time;
+      }
+    }
+  }
+  if (is_new) {
+    entry->id = report.session_id;
+    apply_earlier_ends(*entry, report, client_reset);
+  }
+  if (is_new || entry->is_candidate()) entry->merge_identity(report);
+  if (report.status == SessionStatus::kStop) return stop_session(*entry, report, time);
+
+  if (time.earliest > entry->evidence.last_time) {
+    entry->update_time = entry->dispute_time = Time{};
+    entry->client = report.client;
+    entry->has_client = true;
+    // After a clock was set back no timestamp displaces a session, so its silence does.
+    for (Entry& other : entries_) {
+      if (other.is_candidate() && other.dispute_time != Time{} &&
+          report.listener_time > other.dispute_time + kRetention &&
+          has_clock_conflict(report, other.evidence)) {
+        other.state = State::kDisplaced;
+      }
+    }
+  }
+  entry->start_time = std::min(entry->start_time, time.earliest - report.get_session_time());
+  entry->evidence.add_report(report, time);
+  displace_candidates();
+  return entry->is_candidate() ? update_owner(*entry, report, is_new) : SessionEffect::kNone;
+}
+
+// Ends a new session whose report was overtaken by a release command or by its client's reset.
+void SessionHistory::apply_earlier_ends(Entry& entry, const SessionReport& report,
+                                        const HoldingEvidence* client_reset) {
+  if (client_reset != nullptr && (is_report_before(report, *client_reset) ||
+                                  (report.listener_time < client_reset->first_listener_time &&
+                                   get_event_time(report).earliest <= client_reset->first_time))) {
+    entry.state = State::kClientReset;
+    entry.end_time = client_reset->first_listener_time;
+  }
+  for (const Entry& other : entries_) {
+    if (other.id == 0 && other.state == State::kReleased &&
+        is_report_before(report, HoldingEvidence::from_instant(other.end_time))) {
+      entry.state = State::kReleased;
+      entry.end_time = other.end_time;
+    }
+  }
+}
+
+// Two sessions that each had the address before the other both remain: either the address has
+// returned to the first, or a client still reports a session that has lost it.
+void SessionHistory::displace_candidates() {
+  for (Entry& entry : entries_) {
+    const auto is_successor = [&](const Entry& other) {
+      return entry.evidence.starts_before(other.evidence) &&
+             !other.evidence.starts_before(entry.evidence);
+    };
+    if (entry.is_candidate() && std::ranges::any_of(entries_, is_successor)) {
+      entry.state = State::kDisplaced;
+    }
+  }
+}
+
+SessionEffect SessionHistory::stop_session(Entry& entry, const SessionReport& report,
+                                           const EventTime& time) {
+  // A client can stop a stale session long after its successor's start. So a Stop proves only that
+  // the session had the address at some time after its own start.
+  const bool is_repeated = entry.state == State::kStopped;
+  const Time start_time = report.has_session_time && !is_repeated
+                              ? time.earliest - report.get_session_time() - kTimestampResolution
+                              : Time{};
+  const bool had_claim = entry.is_candidate() && entry.start_time != kNever;
+  entry.evidence.add_report(report, {std::min(start_time, entry.start_time), time.latest});
+  displace_candidates();
+  if (is_repeated) {
+    if (report.has_timestamp) entry.end_time = std::max(entry.end_time, time.latest);
+    return SessionEffect::kNone;
+  }
+  const bool is_late = entry.state == State::kDisplaced ||
+                       (entry.state == State::kReleased &&
+                        is_report_before(report, HoldingEvidence::from_instant(entry.end_time)));
+  entry.state = State::kStopped;
+  entry.end_time = time.latest;
+  entry.update_time = Time{};
+  // If it has outlasted the first report of another candidate, it may have been the successor. With
+  // an equal ID it may also be the same session, whose Stop spells the identity differently.
+  for (Entry& other : entries_) {
+    if ((had_claim || other.id == entry.id) && other.is_candidate() &&
+        (time.earliest > other.evidence.first_time || has_clock_conflict(report, other.evidence))) {
+      other.state = State::kDisplaced;
+    }
+  }
+  if (!entry.is_owner && (is_late || count_candidates() != 0 ||
+                          (had_claim && std::ranges::any_of(entries_, &Entry::is_owner)))) {
+    return SessionEffect::kNone;
+  }
+  for (Entry& other : entries_) other.is_owner = false;
+  return SessionEffect::kHandover;
+}
+
+// Among several candidates, the last Start to arrive gets the flows and the plan.
+SessionEffect SessionHistory::update_owner(Entry& entry, const SessionReport& report, bool is_new) {
+  const bool is_newest = entry.advance_revision(report);
+  if (entry.is_owner) return is_newest ? SessionEffect::kUpdate : SessionEffect::kNone;
+  const bool is_new_start = is_new && report.status == SessionStatus::kStart;
+  if (!is_new_start && count_candidates() > 1) return SessionEffect::kNone;
+  const bool has_owner = std::ranges::any_of(entries_, &Entry::is_owner);
+  for (Entry& other : entries_) other.is_owner = &other == &entry;
+  // A session whose start was never reported already has state of its own.
+  return is_new_start || has_owner ? SessionEffect::kHandover : SessionEffect::kUpdate;
+}
+
+bool SessionHistory::end_sessions(const SessionReport& report) {
+  if (report.scope == SessionScope::kSession) {
+    Entry* entry = find_entry(report);
+    const EventTime time = get_reconciled_time(report);
+    if (entry == nullptr || !entry->is_candidate() || time.latest < entry->evidence.last_time ||
+        entry->client.differs_from(report.client)) {
+      return false;
+    }
+    entry->state = State::kStopped;
+    entry->end_time = time.latest;
+    return true;
+  }
+  const auto is_of_client = [&](const Entry& entry) {
+    return entry.is_candidate() && (!entry.has_client || entry.client.is_same_as(report.client));
+  };
+  if (std::ranges::none_of(entries_, [&](const Entry& entry) {
+        return is_of_client(entry) && !is_report_before(report, entry.evidence);
+      })) {
+    return false;
+  }
+  // Candidates have no known order, so a reset that may follow one of them decides nothing.
+  const Time time = get_event_time(report).latest;
+  const Time listener_time = report.listener_time.value_or(time);
+  for (Entry& entry : entries_) {
+    if (!is_of_client(entry)) continue;
+    entry.state = State::kClientReset;
+    entry.end_time =
+        has_clock_conflict(report, entry.evidence) ? listener_time : std::min(time, listener_time);
+  }
+  return true;
+}
+
+void SessionHistory::release_address(Time time) {
+  std::erase_if(entries_, [](const Entry& entry) {
+    return entry.id == 0 && entry.state == State::kReleased;
+  });
+  entries_.emplace_back();  // For the sessions whose reports have not arrived yet.
+  for (Entry& entry : entries_) {
+    entry.is_owner = false;
+    if (entry.state == State::kStopped) continue;
+    entry.state = State::kReleased;
+    entry.end_time = time;
+  }
+}
+
+void SessionHistory::evict_entries(Time now) {
+  const bool is_disputed = count_candidates() > 1;
+  for (Entry& entry : entries_) {
+    if (entry.update_time == Time{}) entry.update_time = now;
+    if (is_disputed && entry.dispute_time == Time{}) entry.dispute_time = now;
+  }
+  for (auto entry = entries_.begin();
+       entry != entries_.end() && entries_.size() > kMinRetainedSessionCount;) {
+    const bool is_expired =
+        !entry->is_candidate() && !entry->is_owner && entry->update_time + kRetention <= now;
+    entry = is_expired ? entries_.erase(entry) : entry + 1;
+  }
+  // The oldest entries become one candidate without an identity. So a repeated report of theirs,
+  // which would look new, names nobody.
+  while (entries_.size() > kMaxRetainedSessionCount) {
+    Entry merged;
+    merged.evidence.first_time = Time{};
+    for (const Entry& entry : std::span(entries_).first(2)) {
+      const Time time =
+          entry.state == State::kReleased ? entry.end_time : entry.evidence.first_time;
+      merged.evidence.first_time = std::max(merged.evidence.first_time, time);
+      merged.is_owner |= entry.is_owner;
+    }
+    entries_.erase(entries_.begin());
+    entries_.front() = merged;
+    displace_candidates();
+  }
+}
+
+std::size_t SessionHistory::count_candidates() const {
+  return std::ranges::count_if(entries_, &Entry::is_candidate);
+}
+
+std::string SessionHistory::get_identity() const {
+  return count_candidates() == 1 ? std::ranges::find_if(entries_, &Entry::is_candidate)->identity
+                                 : "";
+}
+
+std::vector<std::uint64_t> SessionHistory::list_candidate_ids() const {
+  std::vector<std::uint64_t> ids;
+  for (const Entry& entry : entries_) {
+    if (entry.is_candidate()) ids.push_back(entry.id);
+  }
+  return ids;
+}
+
+}  // namespace chainkeeper::nat

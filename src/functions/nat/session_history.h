@@ -1,0 +1,94 @@
+// Decides who holds one address, from reports that arrive in any order and any number of times.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "chainkeeper/bytes.h"
+#include "report_order.h"
+
+namespace chainkeeper::nat {
+
+// A session is a candidate until it ends, or another one provably had the address after it. The
+// identity is known while there is exactly one candidate.
+class SessionHistory {
+ public:
+  // Ended sessions recognize late reports for at least this long.
+  static constexpr Duration kRetention = std::chrono::minutes(10);
+
+  SessionHistory() = default;
+  explicit SessionHistory(ByteView encoded);
+  std::vector<std::uint8_t> encode_entries() const;
+
+  // Adds a session of saved state that has no history. It is a candidate if it has an `identity`.
+  void import_session(std::uint64_t id, Time start_time, Time last_time, std::string identity);
+
+  // Returns the effect on the address's flows and plan. `client_reset` is the last Accounting-On or
+  // Accounting-Off of the report's client, or null.
+  SessionEffect add_report(const SessionReport& report, const HoldingEvidence* client_reset);
+
+  // Ends the sessions that a report without an address names. Returns false if there are none.
+  bool end_sessions(const SessionReport& report);
+
+  // Ends every session, until it proves that it had the address after `time`.
+  void release_address(Time time);
+
+  void evict_entries(Time now);
+
+  // Empty if it is unknown.
+  std::string get_identity() const;
+  std::vector<std::uint64_t> list_candidate_ids() const;
+
+ private:
+  enum class State : std::uint8_t { kCandidate, kDisplaced, kStopped, kReleased, kClientReset };
+
+  // Of imsi, calling_station_id and user_name, or 0 for an absent one.
+  using IdentityHashes = std::array<std::uint32_t, 3>;
+
+  struct StoredEntry {
+    std::uint64_t id = 0;  // 0 for a release command, and for the evicted sessions.
+    HoldingEvidence evidence;
+    Time start_time = kNever;  // The earliest.
+    Time end_time;             // The latest.
+    Time reuse_time;           // Earlier reports belong to a previous session with this ID.
+    Time dispute_time;         // Set if another candidate has appeared since its last report.
+    Time update_time;          // A stamp's. Zero until evict_entries.
+    ReportRevision revision;
+    ReportRevision plan_revision;                   // Of the reports that name a plan.
+    std::array<std::uint32_t, 4> request_hashes{};  // Newest first.
+    IdentityHashes identity_hashes{};
+    SessionClient client;
+    State state = State::kCandidate;
+    bool is_owner = false;  // The address has its flows and its plan.
+    bool has_client = false;
+    std::uint8_t reserved = 0;
+  };
+
+  struct Entry : StoredEntry {
+    std::string identity;  // Only of a candidate.
+
+    bool is_candidate() const { return state == State::kCandidate; }
+    bool is_reused_by(const SessionReport& report, Time proven_time) const;
+    bool is_resumed_by(const SessionReport& report, Time proven_time) const;
+    void merge_identity(const SessionReport& report);
+    // Returns false for a repeated or late report.
+    bool advance_revision(const SessionReport& report);
+  };
+
+  static IdentityHashes hash_identity(const std::string& identity);
+  Entry* find_entry(const SessionReport& report);
+  EventTime get_reconciled_time(const SessionReport& report) const;
+  void apply_earlier_ends(Entry& entry, const SessionReport& report,
+                          const HoldingEvidence* client_reset);
+  void displace_candidates();
+  SessionEffect stop_session(Entry& entry, const SessionReport& report, const EventTime& time);
+  SessionEffect update_owner(Entry& entry, const SessionReport& report, bool is_new);
+  std::size_t count_candidates() const;
+
+  std::vector<Entry> entries_;  // In the order of their first arrival.
+};
+
+}  // namespace chainkeeper::nat

@@ -1,0 +1,103 @@
+// Passes encoded requests for one address through the parser, a NAT and a rate limiter.
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+
+#include <nlohmann/json.hpp>
+
+#include "chainkeeper/harness.h"
+#include "chainkeeper/packet_builder.h"
+#include "chainkeeper/program.h"
+#include "unit/radius/request_encoder.h"
+
+namespace chainkeeper {
+
+enum class StatusType : std::uint8_t { kStart = 1, kStop, kInterim, kAccountingOn = 7 };
+
+struct RequestFields {
+  StatusType status = StatusType::kStart;
+  std::string user;
+  std::optional<int> timestamp;  // In seconds since the chain's creation.
+  std::optional<int> session_time;
+  std::optional<int> delay;
+  std::string session_id;  // By default `user`.
+  std::vector<std::string> plans;
+  std::string client = "gateway";
+  bool has_address = true;
+};
+
+class AccountingChain {
+ public:
+  AccountingChain() { harness.advance_time(kCreationTime - harness.get_time()); }
+
+  void advance_to(double seconds) {
+    harness.advance_time(kCreationTime + to_duration(seconds) - harness.get_time());
+  }
+
+  // The request has been in a listener's socket for `queued_seconds`.
+  SessionEffect send_request(const RequestFields& fields, double queued_seconds = 0) {
+    Attributes attributes{
+        {40, encode_integer(static_cast<int>(fields.status))},
+        {44, "id-" + (fields.session_id.empty() ? fields.user : fields.session_id)},
+        {32, fields.client}};
+    if (!fields.user.empty()) attributes.emplace_back(1, fields.user);
+    if (fields.has_address) attributes.emplace_back(8, encode_integer(kAddress));
+    for (const std::string& plan : fields.plans) attributes.emplace_back(11, plan);
+    if (fields.timestamp) {
+      attributes.emplace_back(55, encode_integer(kCreationSeconds + *fields.timestamp));
+    }
+    if (fields.session_time) attributes.emplace_back(46, encode_integer(*fields.session_time));
+    if (fields.delay) attributes.emplace_back(41, encode_integer(*fields.delay));
+    const auto request = parse_accounting_request(encode_request(attributes), {"secret"},
+                                                  harness.get_time() - to_duration(queued_seconds));
+    return harness.report_session(request.value().reports.at(0));
+  }
+
+  void release_address() { harness.release_subscriber(IpAddress::from_ipv4(kAddress)); }
+
+  // Sends a packet, and returns the user name in the record of its port block, or "".
+  std::string look_up_user() {
+    harness.send_packet(Direction::kOutbound,
+                        build_packet({.source = make_endpoint("100.64.0.7", 4000),
+                                      .destination = make_endpoint("192.0.2.1", 9)}));
+    for (const Json& event : harness.take_events()) {
+      if (event["event_type"] != "nat_block") continue;
+      lease_user_ = event["action"] == "allocate"
+                        ? event.value("/identity/user_name"_json_pointer, "")
+                        : "(no lease)";
+    }
+    return lease_user_;
+  }
+
+  std::string get_plan() {
+    for (const Json& row : harness.get_state()) {
+      if (row["table"] == "assigned_plans") return row["value"]["plan"];
+    }
+    return "";
+  }
+
+  Harness harness{get_builtin_functions(), R"(
+    cluster.partitions = 1
+    network.subscriber_prefixes = ["100.64.0.0/10"]
+    [[function]]
+    type = "nat"
+    public_prefixes = ["198.18.0.0/30"]
+    [[function]]
+    type = "rate_limiter"
+    plan = [{name = "basic"}, {name = "premium"}])"};
+
+ private:
+  static constexpr std::uint32_t kAddress = 0x64400007;
+  static constexpr int kCreationSeconds = 1'900'000'000;
+  static constexpr Time kCreationTime{std::chrono::seconds(kCreationSeconds)};
+
+  static Duration to_duration(double seconds) {
+    return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+  }
+
+  std::string lease_user_;
+};
+
+}  // namespace chainkeeper

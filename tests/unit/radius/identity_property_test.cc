@@ -1,0 +1,177 @@
+// Compares the recorded identity with a model's holders, under seeded faults of the requests.
+#include <algorithm>
+#include <cmath>
+#include <random>
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "unit/radius/accounting_chain.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr int kSeedCount = 300;
+constexpr int kHolderCount = 12;
+
+// Times are in seconds.
+struct Delivery {
+  RequestFields fields;
+  int holder_index = 0;  // For Accounting-On, the last holder that it ends.
+  double event_time = 0;
+  double processing_time = 0;
+  double queued_seconds = 0;
+};
+
+// The holders of one address follow each other. Each seed selects the attributes and the faults.
+class ClientModel {
+ public:
+  explicit ClientModel(int seed) : random_(seed) {
+    for (int index = 0; index < kHolderCount; ++index) add_holder(index);
+    std::ranges::stable_sort(deliveries, {}, &Delivery::processing_time);
+  }
+
+  // Two events that are further apart have a provable order.
+  double get_resolution() const {
+    if (timestamp_rate_ == 1) return 1;
+    return delay_rate_ == 1 && session_time_rate_ == 1 ? 4 : 32;
+  }
+
+  std::vector<Delivery> deliveries;
+  std::vector<std::string> users;  // By holder.
+
+ private:
+  bool draw_flag(double probability) { return draw_time(1) < probability; }
+  double draw_time(double maximum) { return std::ldexp(random_(), -32) * maximum; }
+  double draw_rate() { return std::array{0.0, 0.7, 1.0, 1.0}[random_() % 4]; }
+  void advance_time() { now_ += draw_time(std::array{0.3, 3.0, 100.0}[random_() % 3]); }
+
+  void add_holder(int index) {
+    users.push_back(fmt::format("user{}", index));
+    RequestFields fields{.user = users.back(), .session_id = std::to_string(next_id_)};
+    if (!reuses_ids_) ++next_id_;
+    // A dual-stack session can get the address long after its start.
+    const bool has_start = draw_flag(0.85);
+    const double start_time = has_start ? now_ : now_ - 3600;
+    const auto report_event = [&](StatusType status) {
+      fields.status = status;
+      fields.session_time.reset();
+      if (status != StatusType::kStart && draw_flag(session_time_rate_)) {
+        fields.session_time = static_cast<int>(now_ - start_time);
+      }
+      if (draw_flag(0.85)) add_deliveries(fields, index);
+      advance_time();
+    };
+    report_event(has_start ? StatusType::kStart : StatusType::kInterim);
+    while (draw_flag(0.5)) report_event(StatusType::kInterim);
+    if (draw_flag(0.85)) return report_event(StatusType::kStop);
+    // The client restarts, and forgets its retransmissions and its IDs. Two restarts within
+    // one second would send equal requests.
+    restart_time_ = now_ = std::max(now_, restart_time_ + 1);
+    std::erase_if(deliveries, [&](const Delivery& delivery) {
+      return delivery.processing_time - delivery.queued_seconds > now_;
+    });
+    next_id_ = 0;
+    add_deliveries({StatusType::kAccountingOn}, index);
+    advance_time();
+  }
+
+  void add_deliveries(RequestFields fields, int holder_index) {
+    if (draw_flag(timestamp_rate_)) fields.timestamp = static_cast<int>(now_);
+    const bool has_delay = draw_flag(delay_rate_);
+    do {
+      const double delay = draw_flag(0.3) ? draw_time(draw_flag(0.5) ? 3 : 29) : 0;
+      const double queued_seconds = draw_flag(0.1) ? draw_time(60) : 0;
+      if (has_delay) fields.delay = static_cast<int>(delay);
+      deliveries.push_back({fields, holder_index, now_,
+                            now_ + delay + draw_time(0.001) + queued_seconds, queued_seconds});
+    } while (draw_flag(0.3));
+  }
+
+  std::mt19937 random_;
+  double timestamp_rate_ = draw_rate();
+  double delay_rate_ = draw_rate();
+  double session_time_rate_ = draw_rate();
+  bool reuses_ids_ = draw_flag(0.2);
+  double now_ = 0;
+  double restart_time_ = 0;
+  int next_id_ = 0;
+};
+
+// What the delivered requests have said about one holder.
+struct HolderKnowledge {
+  double first_time = INFINITY;  // Of its Starts and Interim-Updates.
+  double last_time = -INFINITY;
+  bool has_ended = false;
+};
+
+TEST(IdentityPropertyTest, IdentityIsTheLastReportedHoldersAndIsKnownIfTheRequestsDecideIt) {
+  int decided_count = 0;
+  for (int seed = 0; seed < kSeedCount; ++seed) {
+    const ClientModel model(seed);
+    AccountingChain chain;
+    std::array<HolderKnowledge, kHolderCount> holders;
+    std::vector<const Delivery*> delivered;
+    int newest_index = -1;  // Of the holders with a Start or an Interim-Update.
+    std::string trace = fmt::format("seed {}\n", seed);
+    for (const Delivery& delivery : model.deliveries) {
+      const RequestFields& fields = delivery.fields;
+      chain.advance_to(delivery.processing_time);
+      chain.send_request(fields, delivery.queued_seconds);
+      if (delivered.size() % 16 == 15) chain.harness.fail_over();
+      delivered.push_back(&delivery);
+      const std::string user = chain.look_up_user();
+      trace += fmt::format(
+          "{:.3f}: status {} of {} id {} at {:.3f}, timestamp {}, session time {}, delay {}, "
+          "queued {:.3f} gives \"{}\"\n",
+          delivery.processing_time, static_cast<int>(fields.status), fields.user, fields.session_id,
+          delivery.event_time, fields.timestamp.value_or(-1), fields.session_time.value_or(-1),
+          fields.delay.value_or(-1), delivery.queued_seconds, user);
+
+      HolderKnowledge& holder = holders[delivery.holder_index];
+      if (fields.status == StatusType::kAccountingOn) {
+        for (int index = 0; index <= delivery.holder_index; ++index)
+          holders[index].has_ended = true;
+      } else if (fields.status == StatusType::kStop) {
+        holder.has_ended = true;
+      } else {
+        holder.first_time = std::min(holder.first_time, delivery.event_time);
+        holder.last_time = std::max(holder.last_time, delivery.event_time);
+        newest_index = std::max(newest_index, delivery.holder_index);
+      }
+      const bool has_holder = newest_index >= 0 && !holders[newest_index].has_ended;
+      const std::string expected = has_holder ? model.users[newest_index] : "";
+      // Each other holder has stopped before this one's last report, or is provably earlier.
+      const bool is_decided =
+          has_holder && std::ranges::all_of(delivered, [&](const Delivery* other) {
+            const double lead = holders[newest_index].last_time - other->event_time;
+            return other->holder_index == newest_index || lead > 2 * model.get_resolution();
+          });
+      decided_count += is_decided ? 1 : 0;
+      // If a holder's end is unreported, and the later ones have ended at about the time of its
+      // first report, the requests equal those of the reverse order, in which it is the holder.
+      const auto named =
+          holders.begin() + (std::ranges::find(model.users, user) - model.users.begin());
+      const bool is_indistinguishable =
+          !user.empty() && !named->has_ended &&
+          std::all_of(named + 1, holders.end(), [&](const HolderKnowledge& later) {
+            const bool may_have_ended =
+                later.has_ended || std::ranges::any_of(delivered, [&](const Delivery* other) {
+                  return other->fields.status == StatusType::kAccountingOn &&
+                         later.last_time - other->event_time < model.get_resolution();
+                });
+            return std::isinf(later.last_time) ||
+                   (may_have_ended &&
+                    later.last_time - named->first_time < 2 * model.get_resolution());
+          });
+      if ((is_decided || !(user.empty() || is_indistinguishable)) && user != expected) {
+        ADD_FAILURE() << trace << "expected \"" << expected << '"';
+        break;
+      }
+    }
+  }
+  EXPECT_GT(decided_count, kSeedCount * 5);
+}
+
+}  // namespace
+}  // namespace chainkeeper

@@ -1,0 +1,174 @@
+// Which identity and plan an address has after requests in an unusual order.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "unit/radius/accounting_chain.h"
+
+namespace chainkeeper {
+namespace {
+
+class RequestOrderTest : public testing::Test, public AccountingChain {
+ protected:
+  using enum StatusType;
+  using enum SessionEffect;
+  static constexpr int kDay = 86'400;
+};
+
+TEST_F(RequestOrderTest, ReusedSessionIdNamesTheNewUser) {
+  send_request({kStart, "alice", 0, {}, {}, "1"});
+  advance_to(3);
+  EXPECT_EQ(send_request({kStart, "bob", 3, {}, {}, "1"}), kHandover);
+  EXPECT_EQ(send_request({kStop, "alice", 2, 2, {}, "1"}), kNone);
+  EXPECT_EQ(look_up_user(), "bob");
+  advance_to(6);
+  EXPECT_EQ(send_request({kStart, "alice", 6, {}, {}, "1"}), kHandover);
+  EXPECT_EQ(send_request({kStop, "alice", 2, 2, {}, "1"}), kNone);
+  EXPECT_EQ(look_up_user(), "alice");
+}
+
+TEST_F(RequestOrderTest, StartThatWaitedInAListenerIsLate) {
+  advance_to(3);
+  send_request({kStart, "bob", {}, {}, 0});
+  advance_to(5);
+  EXPECT_EQ(send_request({kStart, "alice", {}, {}, 0}, /*queued_seconds=*/5), kNone);
+  EXPECT_EQ(look_up_user(), "bob");
+}
+
+TEST_F(RequestOrderTest, OvertakenStartWithoutTimesMakesTheIdentityUnknownUntilItsStop) {
+  send_request({kStart, "bob"});
+  advance_to(3);
+  send_request({kStart, "alice"});
+  EXPECT_EQ(look_up_user(), "");
+  send_request({kStop, "alice"});
+  EXPECT_EQ(look_up_user(), "bob");
+}
+
+TEST_F(RequestOrderTest, StartThatItsStopOvertookEndsThePreviousIdentity) {
+  send_request({kStart, "alice", 0});
+  advance_to(20);
+  send_request({kStop, "bob", 19});
+  send_request({kStart, "bob", 18});
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(RequestOrderTest, StartThatItsUpdateOvertookAddsItsPlanAndIdentity) {
+  send_request({kInterim, "", 0, 2, {}, "1"});
+  EXPECT_EQ(send_request({kStart, "alice", -2, {}, {}, "1", {"premium"}}), kUpdate);
+  EXPECT_EQ(look_up_user(), "alice");
+  EXPECT_EQ(get_plan(), "premium");
+}
+
+TEST_F(RequestOrderTest, ClockThatWasSetBackNeverLeavesThePreviousUser) {
+  send_request({kStart, "alice", 0});
+  advance_to(1);
+  EXPECT_EQ(send_request({kStart, "bob", -kDay}), kHandover);
+  EXPECT_EQ(look_up_user(), "");
+  advance_to(701);
+  EXPECT_EQ(send_request({kInterim, "bob", 700 - kDay, 700}), kUpdate);
+  EXPECT_EQ(look_up_user(), "bob");
+}
+
+TEST_F(RequestOrderTest, DelayRevealsASmallStepOfTheClock) {
+  send_request({kStart, "alice", 0, {}, 0});
+  advance_to(2);
+  send_request({kStart, "bob", -5, {}, 0});
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(RequestOrderTest, AddressMovesToAnOlderSession) {
+  send_request({kStart, "alice", 0});
+  advance_to(60);
+  EXPECT_EQ(send_request({kInterim, "bob", 60, 3600}), kHandover);
+  EXPECT_EQ(look_up_user(), "bob");
+}
+
+TEST_F(RequestOrderTest, UpdateOfAReplacedSessionDisputesTheIdentityAndKeepsTheFlows) {
+  send_request({kStart, "alice", 0});
+  advance_to(60);
+  send_request({kStart, "bob", 30});
+  EXPECT_EQ(send_request({kInterim, "alice", 60, 60}), kNone);
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(RequestOrderTest, StopDecidesATieWithinOneSecond) {
+  send_request({kStart, "bob", 0});
+  send_request({kStart, "alice", 0});
+  EXPECT_EQ(look_up_user(), "");
+  harness.fail_over();
+  send_request({kStop, "alice", 0});
+  EXPECT_EQ(look_up_user(), "bob");
+}
+
+TEST_F(RequestOrderTest, RepeatedStartNeverWinsAfterAnyNumberOfSessionsInOneSecond) {
+  for (const int session_count : {6, 100}) {
+    advance_to(session_count);
+    for (int index = 0; index < session_count; ++index) {
+      for (const StatusType status : {kStart, kStop}) {
+        send_request({status, std::to_string(session_count + index), session_count});
+      }
+    }
+    send_request({kStart, "bob", session_count});
+    send_request({kStart, std::to_string(session_count), session_count});
+    EXPECT_EQ(look_up_user(), session_count == 6 ? "bob" : "");
+  }
+}
+
+TEST_F(RequestOrderTest, AccountingOnEndsOnlyTheEarlierSessionsOfItsClient) {
+  send_request({kStart, "alice", 0});
+  advance_to(5);
+  send_request({.status = kAccountingOn, .timestamp = 5, .client = "other"});
+  EXPECT_EQ(look_up_user(), "alice");
+  send_request({kAccountingOn, "", 5});
+  send_request({kStart, "carol", 3});
+  EXPECT_EQ(look_up_user(), "");
+  send_request({kStart, "bob", 5});
+  advance_to(8);
+  send_request({kAccountingOn, "", 5});
+  EXPECT_EQ(look_up_user(), "bob");
+}
+
+TEST_F(RequestOrderTest, StopWithoutAnAddressEndsTheIdentity) {
+  send_request({kStart, "alice", 0});
+  send_request({.status = kStop, .user = "bob", .timestamp = 0, .has_address = false});
+  EXPECT_EQ(look_up_user(), "alice");
+  send_request({.status = kStop, .user = "alice", .timestamp = 0, .has_address = false});
+  EXPECT_EQ(look_up_user(), "");
+  advance_to(601);
+  for (const char* table : {"sessions", "session_histories", "session_candidates"}) {
+    EXPECT_EQ(harness.count_rows("nat", table), 0) << table;
+  }
+}
+
+TEST_F(RequestOrderTest, OnlyAnUpdateFromAfterAReleaseRestoresTheIdentity) {
+  send_request({kStart, "alice", 0});
+  advance_to(65);
+  release_address();
+  EXPECT_EQ(send_request({kInterim, "alice", 60, 60, 5}), kNone);
+  EXPECT_EQ(send_request({kStart, "bob", 62, {}, 3}), kNone);
+  EXPECT_EQ(look_up_user(), "");
+  advance_to(70);
+  EXPECT_EQ(send_request({kInterim, "bob", 70, 8, 0}), kUpdate);
+  EXPECT_EQ(look_up_user(), "bob");
+}
+
+TEST_F(RequestOrderTest, EachNewerUpdateSetsThePlanAndNoRepetitionDoes) {
+  advance_to(200);
+  RequestFields previous{kStart, "alice", 0, {}, {}, "", {"basic"}};
+  send_request(previous);
+  for (const auto& [timestamp, session_time] : std::vector<std::pair<int, std::optional<int>>>{
+           {0, 0}, {60, 60}, {60, 60}, {90, {}}, {120, 120}, {180, 40}}) {
+    const std::string plan = get_plan() == "basic" ? "premium" : "basic";
+    const RequestFields update{kInterim, "alice", timestamp, session_time, {}, "", {plan}};
+    send_request(update);
+    send_request(std::exchange(previous, update));
+    EXPECT_EQ(get_plan(), plan) << timestamp;
+  }
+}
+
+TEST_F(RequestOrderTest, AnyFilterIdCanNameThePlan) {
+  send_request({.user = "alice", .plans = {"access-list", "premium", "basic"}});
+  EXPECT_EQ(get_plan(), "premium");
+}
+
+}  // namespace
+}  // namespace chainkeeper
