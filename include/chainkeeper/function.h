@@ -55,6 +55,10 @@ class Function {
   // Process phase. Runs for an operator's command, at one stamp.
   virtual void process_command(const Json& /*command*/, Context& /*context*/) {}
 
+  // Process phase. Runs before the partition's first record, like a timer. So it does not run for a
+  // function that is added later, and that sees open flows from their middle.
+  virtual void process_partition_start(Context& /*context*/) {}
+
   // Process phase. Runs at the stamp of a reload, on the object that has the new configuration and
   // the existing tables.
   virtual void process_reload(Context& /*context*/) {}

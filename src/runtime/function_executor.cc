@@ -108,6 +108,11 @@ void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& o
   reset_output(output);
   CallbackContext context(position_, Phase::kProcess, get_limiter(Phase::kProcess), output);
   const std::span<const ParsedRecord> records = batch.get_records();
+  if (!records.empty() && records.front().packet.sequence == 0) {
+    context.begin_callback(0, 0, records.front().packet.time, nullptr);
+    run_guarded(context, [&] { current_->function->process_partition_start(context); });
+    context.end_callback(/*is_timer=*/true);
+  }
   for (std::size_t index = 0; index < records.size(); ++index) {
     if (index % kPrefetchGroupSize == 0) {
       prefetch_rows(records.subspan(index, std::min(kPrefetchGroupSize, records.size() - index)));

@@ -4,11 +4,13 @@ import json
 import os
 import shutil
 import unittest
+from dataclasses import replace
 from signal import SIGCONT
 
 from ..blackbox.chain import DEFAULT_PLAN_RANGE, Chain, format_address
 from ..blackbox.fixture import SEED, ClusterTest, read_pids
-from ..blackbox.packets import ACK, NANOSECONDS_PER_SECOND, SYN, Frame, encode_packet, write_capture
+from ..blackbox.packets import (ACK, NANOSECONDS_PER_SECOND, SYN, UDP, Frame, Packet, encode_packet,
+                                write_capture)
 from ..blackbox.record import Json
 from ..blackbox.traffic import Packets, Traffic, make_frames
 
@@ -73,6 +75,28 @@ class ScanDetectorTest(ClusterTest):
         self.run_command("verify", self.output_directory)
         self.assertEqual(self.get_counters("100.64.0.7"), {
             "attempts": 200, "answered": 200, "failed": 0, "refused": 0, "blocked": False})
+
+    def test_added_detector_spares_older_udp_flows(self) -> None:
+        streamer, scanner = "100.64.0.7", "100.64.0.8"
+        chain = Chain(("rate_limiter",), partition_count=1, instance_count=1, replica_count=1)
+        chain.write_config(self.directory)
+        self.start_chain("--capture-time")
+
+        def send_datagrams(seconds: int, source: str) -> None:
+            time_ns = (RELEASED_START_SECONDS + seconds) * NANOSECONDS_PER_SECOND
+            write_capture(self.input_path, [
+                Frame(time_ns, encode_packet(Packet(UDP, (source, 5000), ("192.0.2.1", port))))
+                for port in range(5000, 5150)])
+            self.run_command("replay", "--input", self.input_path,
+                             "--output-dir", self.directory / f"output-{seconds}")
+
+        send_datagrams(0, streamer)
+        replace(chain, functions=("rate_limiter", "scan_detector")).write_config(self.directory)
+        self.run_command("reload", "--config", self.directory / "chain.toml")
+        for seconds, source in (10, streamer), (320, scanner), (330, scanner):
+            send_datagrams(seconds, source)
+        self.assertEqual([self.get_counters(source)["blocked"] for source in (streamer, scanner)],
+                         [False, True])
 
     @unittest.skipUnless(RELEASED_DIRECTORY, "CHAINKEEPER_RELEASED is not set")
     def test_block_and_counters_of_8ec9552_continue(self) -> None:

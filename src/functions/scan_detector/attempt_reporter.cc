@@ -4,12 +4,14 @@ namespace chainkeeper::scan_detector {
 
 AttemptReporter::AttemptReporter(TableSetup& setup, const Settings& settings,
                                  std::uint32_t partition, Direction direction,
-                                 OutageMonitor& outage_monitor, const QueueingDelay& queueing_delay)
+                                 OutageMonitor& outage_monitor, const QueueingDelay& queueing_delay,
+                                 const ReloadTracker& reloads)
     : settings_(settings),
       partition_(static_cast<std::uint16_t>(partition)),
       direction_(direction),
       outage_monitor_(outage_monitor),
       queueing_delay_(queueing_delay),
+      reloads_(reloads),
       reviews_(setup, has_subscriber_sources() ? "subscriber_reviews" : "remote_reviews",
                {.max_row_count = settings.get_max_flow_count(direction)}) {
   reviews_.set_expiry_handler(
@@ -38,6 +40,9 @@ void AttemptReporter::report_dropped_attempt(const Packet& packet, Context& cont
   // The verdict is fixed, but only the result can tell that this failure needs an event.
   RecordFailure failure = make_failure(packet.flow, packet.time);
   failure.is_new_attempt = 1;
+  if (reloads_.may_be_older_flow(packet.flow, packet.time)) {
+    failure.rule.block_kind = BlockKind::kNone;  // It may be a late reply.
+  }
   call_source(direction_, failure, context);
 }
 
@@ -71,7 +76,11 @@ void AttemptReporter::report_failure(const FlowKey& flow, std::uint32_t sequence
   const Time now = context.get_time();
   RecordFailure failure = make_failure(flow, now);
   failure.attempt = {sequence, partition_};
-  if (cause == FailureCause::kLossInCluster) failure.rule.block_kind = BlockKind::kNone;
+  // A datagram in the middle of a flow needs no answer.
+  if (cause == FailureCause::kLossInCluster ||
+      (cause == FailureCause::kTimeout && reloads_.may_be_older_flow(flow, attempt_time))) {
+    failure.rule.block_kind = BlockKind::kNone;
+  }
   if (cause == FailureCause::kRejection || cause == FailureCause::kLossInCluster) {
     return call_source(direction_, failure, context);
   }

@@ -6,6 +6,7 @@
 #include "chainkeeper/context.h"
 #include "outage_monitor.h"
 #include "queueing_delay.h"
+#include "reload_tracker.h"
 #include "settings.h"
 
 namespace chainkeeper::scan_detector {
@@ -28,7 +29,7 @@ class AttemptReporter {
  public:
   AttemptReporter(TableSetup& setup, const Settings& settings, std::uint32_t partition,
                   Direction direction, OutageMonitor& outage_monitor,
-                  const QueueingDelay& queueing_delay);
+                  const QueueingDelay& queueing_delay, const ReloadTracker& reloads);
 
   void report_attempt(const Packet& packet, bool is_tracked, Context& context) const;
   void report_dropped_attempt(const Packet& packet, Context& context) const;
@@ -59,6 +60,7 @@ class AttemptReporter {
   Direction direction_;
   OutageMonitor& outage_monitor_;
   const QueueingDelay& queueing_delay_;
+  const ReloadTracker& reloads_;
   // The sources that a recent failure may have blocked wrongly. This phase cannot know whether it
   // did.
   ReviewTable reviews_;

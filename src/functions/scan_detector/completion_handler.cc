@@ -6,8 +6,10 @@
 
 namespace chainkeeper::scan_detector {
 
-CompletionHandler::CompletionHandler(TableSetup& setup, BlockFilter& block_filter)
-    : block_filter_(block_filter),
+CompletionHandler::CompletionHandler(TableSetup& setup, const Settings& settings,
+                                     BlockFilter& block_filter)
+    : settings_(settings),
+      block_filter_(block_filter),
       subscribers_(setup),
       network_outages_(setup, "known_outages", {.phase = Phase::kComplete}) {}
 
@@ -67,6 +69,10 @@ void CompletionHandler::complete_operation(const OperationResult& result, Contex
   } else if (result.is<SetBlock>()) {
     emit_command_result(result.get_operation<SetBlock>(),
                         resolve_result<SetBlock>(result, now).value_or(false), context);
+  } else if (result.is<ExportBlocks>()) {
+    export_blocks(context);
+  } else if (const auto block = result.get_result<TakeBlock>()) {
+    subscribers_.execute(*block, now);
   } else if (const auto outages = result.get_result<ReportOutcomes>()) {
     *network_outages_.find_or_insert({}) = *outages;
   }
@@ -75,10 +81,19 @@ void CompletionHandler::complete_operation(const OperationResult& result, Contex
 void CompletionHandler::complete_release(HostId subscriber,
                                          std::span<const OperationResult> results, Time now) {
   for (const OperationResult& result : results) {
+    if (!result.is<DiscardAttempt>()) continue;
     subscribers_.discard_attempt(result.get_operation<DiscardAttempt>().attempt);
   }
   subscribers_.forget_source(subscriber, now);
   block_filter_.forget_subscriber(subscriber);
+}
+
+void CompletionHandler::export_blocks(Context& context) {
+  subscribers_.visit_blocked_sources([&](HostId source) {
+    if (find_subscriber_partition(settings_.plan, source)) return;
+    if (const auto block = subscribers_.execute(TakeBlock{{source}}, context.get_time()))
+      context.post(*block);
+  });
 }
 
 Outage CompletionHandler::get_network_outage(HostId subscriber) const {

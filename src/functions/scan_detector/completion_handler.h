@@ -15,7 +15,7 @@ namespace chainkeeper::scan_detector {
 // The subscribers are in this phase because their blocks depend on outages, which a shard reports.
 class CompletionHandler {
  public:
-  CompletionHandler(TableSetup& setup, BlockFilter& block_filter);
+  CompletionHandler(TableSetup& setup, const Settings& settings, BlockFilter& block_filter);
 
   void prefetch_subscriber(HostId subscriber) {
     subscribers_.prefetch_rows(SourceOperation{subscriber});
@@ -33,8 +33,10 @@ class CompletionHandler {
   template <typename Operation>
   void emit_detection(const OperationResult& result, Context& context);
 
+  void export_blocks(Context& context);
   Outage get_network_outage(HostId subscriber) const;
 
+  const Settings& settings_;
   BlockFilter& block_filter_;
   SourceTracker subscribers_;
   Table<bool, ByIpVersion<Outage>> network_outages_;  // One row: the last result of ReportOutcomes.

@@ -65,7 +65,7 @@ void emit_scan_event(HostId source, const Detection& detection, Context& context
 }  // namespace
 
 void execute_command(const Json& command, const Settings& settings, std::uint32_t partition,
-                     Context& context) {
+                     ReloadTracker& reloads, Context& context) {
   const std::string action = get_string_field(command, "action");
   const std::string address = get_string_field(command, "address");
   const std::optional<Prefix> prefix = parse_prefix(address);
@@ -77,6 +77,7 @@ void execute_command(const Json& command, const Settings& settings, std::uint32_
   const SetBlock operation{{get_host_id(prefix->address)},
                            {settings.window, std::numeric_limits<std::uint32_t>::max()},
                            action == "block" ? settings.block_duration : Milliseconds::zero()};
+  reloads.fetch_block(operation.source, context);
   find_subscriber_partition(settings.plan, operation.source) ? context.defer_operation(operation)
                                                              : context.call(operation);
 }

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "chainkeeper/context.h"
+#include "reload_tracker.h"
 #include "settings.h"
 
 namespace chainkeeper::scan_detector {
@@ -11,7 +12,7 @@ namespace chainkeeper::scan_detector {
 // Executes {"action": "block" or "unblock", "address": ...}. Each command ends in one
 // `scan_command` event, which has an `error` if the command changed nothing.
 void execute_command(const Json& command, const Settings& settings, std::uint32_t partition,
-                     Context& context);
+                     ReloadTracker& reloads, Context& context);
 void emit_command_result(const SetBlock& operation, bool has_succeeded, Context& context);
 
 // Emits the event, if any, that `detection` calls for.

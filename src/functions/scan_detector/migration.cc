@@ -2,6 +2,7 @@
 
 #include "attempt_set.h"
 #include "attempt_tracker.h"
+#include "reload_tracker.h"
 #include "settings.h"
 
 namespace chainkeeper::scan_detector {
@@ -34,6 +35,9 @@ void move_refused_attempts(std::uint32_t partition, const SavedFunctionState& st
 }  // namespace
 
 void migrate_state(const SavedFunctionState& state) {
+  for (SavedTables* partition : state.partitions) {
+    ReloadTracker::StartTable(*partition, ReloadTracker::kStartTableName).find_or_insert({});
+  }
   if (state.state_version != 0) return;
   for (SavedTables* shard : state.shards) move_sources(*shard, state);
   for (std::uint32_t partition = 0; partition < state.partitions.size(); ++partition) {

@@ -5,7 +5,7 @@
 namespace chainkeeper::scan_detector {
 
 // State version 0 kept the subscribers' sources in the shards. Moves them to their partitions.
-// Version 1 differs only in its shared operations, so its rows stay.
+// Versions 0 and 1 lack the row that tells a restored detector from one that a reload has added.
 void migrate_state(const SavedFunctionState& state);
 
 }  // namespace chainkeeper::scan_detector

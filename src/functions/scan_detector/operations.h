@@ -206,6 +206,36 @@ struct DiscardAttempt : SourceOperation {
   AttemptId attempt;
 };
 
+// The last three move blocks after a change of the subscriber prefixes.
+
+// Continues a block, unless the source has one that takes precedence.
+struct ImportBlock : SourceOperation {
+  static constexpr std::uint8_t kCode = 11;
+  using Result = bool;  // Never returned.
+
+  Time start;
+  Time end;
+  Milliseconds window{};
+  BlockKind kind = BlockKind::kNone;
+  std::array<std::uint8_t, 3> reserved{};
+};
+
+// Lifts the block of a source, and returns it.
+struct TakeBlock : SourceOperation {
+  static constexpr std::uint8_t kCode = 12;
+  using Result = ImportBlock;
+};
+
+// Moves a partition's blocks of former subscribers to the shards. It is always deferred.
+struct ExportBlocks {
+  static constexpr std::uint8_t kCode = 13;
+  using Result = bool;  // Never returned.
+
+  std::uint8_t reserved = 0;
+
+  static std::uint64_t get_shard_key() { return 0; }
+};
+
 inline bool is_ipv4(HostId host) { return static_cast<std::uint64_t>(host) >= kFirstIpv4HostId; }
 
 }  // namespace chainkeeper::scan_detector

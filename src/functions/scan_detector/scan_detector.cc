@@ -26,18 +26,19 @@ class ScanDetector final : public Function {
         remote_attempts_(setup, settings, Direction::kInbound,
                          get_dependencies(Direction::kInbound)),
         block_filter_(setup, settings),
-        completion_handler_(setup, block_filter_),
+        completion_handler_(setup, settings, block_filter_),
         outage_monitor_(setup, settings, services_, silence_samples_),
         subscriber_reporter_(setup, settings, partition, Direction::kOutbound, outage_monitor_,
-                             queueing_delay_),
+                             queueing_delay_, reloads_),
         remote_reporter_(setup, settings, partition, Direction::kInbound, outage_monitor_,
-                         queueing_delay_),
+                         queueing_delay_, reloads_),
         late_replies_(setup, settings, udp_servers_),
         queueing_delay_(setup, settings),
         services_(setup, settings),
         silence_samples_(setup, "silence_report"),
         fragment_filter_(setup, settings),
-        udp_servers_(setup, "udp_servers", {.max_row_count = settings.max_remote_flow_count}) {}
+        udp_servers_(setup, "udp_servers", {.max_row_count = settings.max_remote_flow_count}),
+        reloads_(setup, settings) {}
 
   bool prefetch_rows(const Packet& packet, int /*round*/) override {
     const PacketKind kind = classify_packet(packet);
@@ -56,12 +57,16 @@ class ScanDetector final : public Function {
 
   void process_packet(const Packet& packet, Context& context) override {
     queueing_delay_.record_delay(context);
+    reloads_.record_packet(packet.time);
     // Only the complete phase knows the refused flows. Its table is small, so a lookup there costs
     // less than a row for every flow in this phase.
     if ((packet.has_ports || packet.is_fragment()) && packet.drop_state == DropState::kNone) {
       context.defer();
     }
     const PacketKind kind = classify_packet(packet);
+    if (kind == PacketKind::kOpen && packet.is_outbound()) {
+      reloads_.fetch_block(get_host_id(packet.flow.local_address), context);
+    }
     if (kind == PacketKind::kOther || subscriber_attempts_.update_flow(packet, kind, context) ||
         remote_attempts_.update_flow(packet, kind, context) || kind != PacketKind::kOpen) {
       return;
@@ -74,16 +79,17 @@ class ScanDetector final : public Function {
     tracker.start_flow(packet, may_be_reply, context);
   }
 
-  // A packet calls at most one operation.
+  // A packet calls at most one operation, after any TakeBlock.
   void complete_packet(const Packet& packet, std::span<const OperationResult> results,
                        Context& context) override {
     if (packet.fragment_offset != 0) {
       if (fragment_filter_.filter_fragment(packet)) context.drop(DropReason::kBlocked);
       return;
     }
+    if (results.size() > 1) completion_handler_.complete_operation(results.front(), context);
     const bool is_refused =
         results.empty() ? block_filter_.filter_packet(packet, context.get_time())
-                        : completion_handler_.complete_packet(packet, results.front(), context);
+                        : completion_handler_.complete_packet(packet, results.back(), context);
     if (packet.has_more_fragments) fragment_filter_.record_verdict(packet, is_refused);
     if (is_refused) context.drop(DropReason::kBlocked);
   }
@@ -95,10 +101,14 @@ class ScanDetector final : public Function {
   }
 
   void process_command(const Json& command, Context& context) override {
-    execute_command(command, settings_, partition_, context);
+    execute_command(command, settings_, partition_, reloads_, context);
   }
 
+  void process_partition_start(Context& /*context*/) override { reloads_.record_partition_start(); }
+  void process_reload(Context& context) override { reloads_.record_reload(context); }
+
   void process_release(const IpAddress& subscriber, Context& context) override {
+    reloads_.fetch_block(get_host_id(subscriber), context);
     subscriber_attempts_.release_subscriber(subscriber, context);
     outage_monitor_.forget_subscriber(get_host_id(subscriber));
   }
@@ -130,6 +140,7 @@ class ScanDetector final : public Function {
   OutageMonitor::SilenceTable silence_samples_;
   FragmentFilter fragment_filter_;
   LateReplyFilter::ServerTable udp_servers_;
+  ReloadTracker reloads_;
 };
 
 FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {

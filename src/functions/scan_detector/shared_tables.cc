@@ -29,7 +29,7 @@ SharedTables::SharedTables(SharedSetup& setup)
       outage_estimators_(setup, "network_outages"),
       silence_detectors_(setup, "network_silences") {
   add_source_operations<BeginAttempt, RecordAnswer, RecordFailure, RecordRefusal, QueryBlock,
-                        SetBlock, WithdrawTarget, ReviewBlock>(setup);
+                        SetBlock, WithdrawTarget, ReviewBlock, ImportBlock, TakeBlock>(setup);
   setup.add_operation<ReportOutcomes>(
       [this](const ReportOutcomes& report, Time) { return add_outcomes(report); });
 }

@@ -1,6 +1,7 @@
 #include "source_tracker.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include <nlohmann/json.hpp>
@@ -194,6 +195,26 @@ std::optional<Detection> SourceTracker::execute(const ReviewBlock& operation, Ti
   }
   if (operation.watermark < recent->report_time) return std::nullopt;
   return report_detection(recent, now);
+}
+
+std::optional<bool> SourceTracker::execute(const ImportBlock& operation, Time now) {
+  const SourceRow source = find_or_add_source(
+      operation.source, {operation.window, std::numeric_limits<std::uint32_t>::max()}, now);
+  if (source && now < operation.end && source->get_block_kind(now) < operation.kind) {
+    const Time start = std::clamp(operation.start, Time{}, now);
+    start_block(source, operation.kind, std::min(operation.end, kNever) - start, start);
+  }
+  return std::nullopt;
+}
+
+std::optional<ImportBlock> SourceTracker::execute(const TakeBlock& operation, Time now) {
+  const SourceRow source = sources_.find(operation.source);
+  const Block* block = blocks_.peek(operation.source);
+  if (!source || block == nullptr) return std::nullopt;
+  const ImportBlock result{
+      {operation.source}, block->start, block->end, source->window, block->kind};
+  lift_block(operation.source, now);
+  return result;
 }
 
 void SourceTracker::forget_source(HostId host, Time now) {

@@ -28,6 +28,15 @@ class SourceTracker {
   std::optional<bool> execute(const SetBlock& operation, Time now);
   std::optional<Detection> execute(const WithdrawTarget& operation, Time now);
   std::optional<Detection> execute(const ReviewBlock& operation, Time now);
+  std::optional<bool> execute(const ImportBlock& operation, Time now);
+  std::optional<ImportBlock> execute(const TakeBlock& operation, Time now);
+
+  // Calls `void(HostId)`, which may lift the block.
+  template <typename Visitor>
+  void visit_blocked_sources(Visitor visit) {
+    blocks_.visit_rows_if([](const Block&) { return true; },
+                          [&](const auto& block) { visit(block.get_key()); });
+  }
 
   // Requires a discard_attempt for each attempt of `host` that has no outcome.
   void forget_source(HostId host, Time now);

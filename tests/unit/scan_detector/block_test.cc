@@ -190,6 +190,42 @@ TEST(ScanBlockTest, S7ManualBlockAppliesInEveryPartition) {
   EXPECT_FALSE(chain.run_command("unblock", "3fff::/64").contains("error"));
 }
 
+const ChainOptions kWiderPlan{.subscriber_prefixes = "'100.64.0.0/10', '192.0.2.64/28'"};
+
+TEST(ScanBlockTest, BlockFollowsAnAddressThatEntersAndLeavesTheSubscriberPrefixes) {
+  ScanChain chain;
+  chain.run_command("block", "192.0.2.66");
+  const Json block = chain.get_rows("blocks").at(0).at("value");
+  for (int round = 0; round < 4; ++round) {
+    const bool is_subscriber = round % 2 == 0;
+    chain.advance_time(10s);
+    chain.reload(make_config(is_subscriber ? kWiderPlan : ChainOptions{}));
+    chain.fail_over();
+    const PacketBytes syn = make_segment(offset_endpoint(kRemoteScanner, 0, round),
+                                         is_subscriber ? kServer : kSubscriber, kTcpSyn);
+    EXPECT_EQ(chain.send_packet(is_subscriber ? Direction::kOutbound : Direction::kInbound, syn)
+                  .drop_reason,
+              "source_blocked")
+        << round;
+    ASSERT_THAT(chain.get_rows("blocks"), SizeIs(1));
+    EXPECT_EQ(chain.get_rows("blocks").at(0).at("value"), block);
+  }
+}
+
+TEST(ScanBlockTest, UnblockAndReleaseLiftTheBlockOfAFormerRemoteAddress) {
+  for (const bool is_release : {false, true}) {
+    ScanChain chain;
+    chain.run_command("block", "192.0.2.66");
+    chain.reload(make_config(kWiderPlan));
+    if (is_release) {
+      chain.release_subscriber(kRemoteScanner.address);
+    } else {
+      EXPECT_FALSE(chain.run_command("unblock", "192.0.2.66").contains("error"));
+    }
+    EXPECT_THAT(chain.get_rows("blocks"), IsEmpty());
+  }
+}
+
 TEST(ScanBlockTest, InvalidCommandReportsAnErrorAndChangesNothing) {
   ScanChain chain;
   EXPECT_TRUE(chain.run_command("ban", "192.0.2.66").contains("error"));

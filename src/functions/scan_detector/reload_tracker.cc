@@ -1,0 +1,56 @@
+#include "reload_tracker.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace chainkeeper::scan_detector {
+
+ReloadTracker::ReloadTracker(TableSetup& setup, const Settings& settings)
+    : settings_(settings),
+      start_time_(setup, kStartTableName),
+      plan_(setup, "plan_summary"),
+      prefix_change_(setup, "prefix_change"),
+      fetched_subscribers_(setup, "fetched_subscribers",
+                           {.max_row_count = settings.max_source_count}) {}
+
+void ReloadTracker::record_partition_start() {
+  start_time_.find_or_insert({});
+  record_plan();
+}
+
+void ReloadTracker::record_reload(Context& context) {
+  if (!record_plan()) return;
+  prefix_change_.find_or_insert({}).set_deadline(context.get_time() +
+                                                 plan_.peek({})->max_block_duration);
+  fetched_subscribers_.visit_rows_if([](bool) { return true; },
+                                     [](const auto& row) { row.erase(); });
+  context.defer_operation(ExportBlocks{});
+}
+
+bool ReloadTracker::may_be_older_flow(const FlowKey& flow, Time attempt_time) const {
+  if (flow.protocol != kUdp) return false;
+  const Time* start_time = start_time_.peek({});
+  return start_time != nullptr && *start_time != Time{} &&
+         attempt_time < *start_time + settings_.get_idle_timeout(flow);
+}
+
+void ReloadTracker::fetch_block(HostId subscriber, Context& context) {
+  if (prefix_change_.get_row_count() == 0 || fetched_subscribers_.peek(subscriber) != nullptr ||
+      !find_subscriber_partition(settings_.plan, subscriber)) {
+    return;
+  }
+  fetched_subscribers_.insert(subscriber, prefix_change_.find({}).get_deadline());
+  context.call(TakeBlock{{subscriber}});
+}
+
+bool ReloadTracker::record_plan() {
+  std::uint64_t prefix_hash = 0;
+  for (const Prefix& prefix : settings_.plan.subscriber_prefixes) {
+    prefix_hash += hash_value(get_host_range(prefix));
+  }
+  const auto plan = plan_.find_or_insert({});
+  plan->max_block_duration = std::max<Duration>(plan->max_block_duration, settings_.block_duration);
+  return std::exchange(plan->prefix_hash, prefix_hash) != prefix_hash;
+}
+
+}  // namespace chainkeeper::scan_detector

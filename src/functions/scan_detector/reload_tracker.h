@@ -1,0 +1,50 @@
+// The state that a reload has left elsewhere, or that is older than the detector.
+#pragma once
+
+#include <cstdint>
+
+#include "chainkeeper/context.h"
+#include "settings.h"
+
+namespace chainkeeper::scan_detector {
+
+// Runs in the process phase.
+class ReloadTracker {
+ public:
+  // One row: the time of the first packet, or zero if the detector has missed none.
+  using StartTable = Table<bool, Time>;
+  static constexpr const char* kStartTableName = "start_time";
+
+  ReloadTracker(TableSetup& setup, const Settings& settings);
+
+  void record_partition_start();
+  void record_reload(Context& context);
+  void record_packet(Time now) {
+    if (start_time_.get_row_count() == 0) [[unlikely]]
+      *start_time_.insert({}) = now;
+  }
+
+  // Returns whether `flow`, which was first seen at `attempt_time`, may be older than the detector.
+  bool may_be_older_flow(const FlowKey& flow, Time attempt_time) const;
+
+  // Calls TakeBlock once, if `subscriber` may have been blocked as a remote source.
+  void fetch_block(HostId subscriber, Context& context);
+
+ private:
+  struct PlanSummary {
+    std::uint64_t prefix_hash = 0;
+    Duration max_block_duration{};  // Of all configurations.
+  };
+
+  // Returns whether the subscriber prefixes differ from the recorded ones.
+  bool record_plan();
+
+  const Settings& settings_;
+  StartTable start_time_;
+  Table<bool, PlanSummary> plan_;  // One row.
+  // One row, until every block from before the last change of the prefixes has ended.
+  Table<bool, bool> prefix_change_;
+  Table<HostId, bool> fetched_subscribers_;  // Since that change.
+};
+
+}  // namespace chainkeeper::scan_detector
