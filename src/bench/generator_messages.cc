@@ -9,8 +9,8 @@ void visit_aggregate_fields(auto& result, const auto& visit) {
   const auto visit_all = [&](auto&... fields) { (visit(fields), ...); };
   visit_all(result.sent, result.late_count, result.late_seconds, traffic.offered_count,
             traffic.stamped_count, traffic.forwarded_count, traffic.dropped_count,
-            traffic.generated_count, traffic.resent_count, traffic.omissions, traffic.byte_count,
-            traffic.drop_counts, traffic.duration);
+            traffic.lost_count, traffic.generated_count, traffic.resent_count, traffic.omissions,
+            traffic.byte_count, traffic.drop_counts, traffic.duration);
 }
 
 }  // namespace

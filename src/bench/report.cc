@@ -207,8 +207,10 @@ std::vector<std::string> check_expected_counts(const LoadedChain& chain, const R
   }
   const std::uint64_t drop_count = count_drops(chain, report.totals, kOverLimitReason);
   // With the live clock, the rate limiter also refills its buckets between two trials.
-  if (!report.uses_live_clock && drop_count < sent.over_limit_count &&
-      count_unintended_drops(chain, report.totals) == 0) {
+  // Any other unintended drop leaves tokens that the generator has spent.
+  const std::uint64_t surplus_count = drop_count - std::min(drop_count, sent.over_limit_count);
+  if (!report.uses_live_clock && drop_count != sent.over_limit_count &&
+      count_unintended_drops(chain, report.totals) <= surplus_count) {
     errors.push_back(fmt::format("{} packets exceeded their rate limit, and {} were dropped",
                                  sent.over_limit_count, drop_count));
   }

@@ -2,6 +2,7 @@
 
 #include <cstdio>
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 #include <CLI/CLI.hpp>
@@ -24,6 +25,16 @@ Command::~Command() = default;
 
 Command& Command::add_subcommand(const std::string& name, const std::string& description) {
   return subcommands_.emplace_back(*app_.add_subcommand(name, description));
+}
+
+void Command::add_name_option(const std::string& name, std::string& value,
+                              const std::string& help) {
+  add_parser(name, help, /*is_required=*/false, kIsVector<std::string>,
+             [&value](const std::string& text) {
+               if (std::ranges::any_of(text, absl::ascii_iscntrl))
+                 throw InputError("the name has a control character");
+               value = text;
+             });
 }
 
 void Command::add_flag(const std::string& name, bool& value, const std::string& help) {

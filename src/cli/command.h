@@ -93,6 +93,9 @@ class Command {
     }
   }
 
+  // Adds an option for a name that other commands print, so it refuses control characters.
+  void add_name_option(const std::string& name, std::string& value, const std::string& help);
+
   void add_flag(const std::string& name, bool& value, const std::string& help);
 
   // Sets the text at the end of --help, such as examples and exit statuses.

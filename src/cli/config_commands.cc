@@ -151,16 +151,6 @@ void start_new_segments(ControllerClient& client, const std::optional<LocalEndpo
   }
 }
 
-// The supervisor starts each instance for a segment, so one without any has lost it.
-void stop_removed_segments(ControllerClient& client, const std::optional<LocalEndpoints>& local) {
-  if (!local) return;
-  std::vector<NodeId> ids;
-  for (const NodeStatus& node : client.fetch_status().nodes) {
-    if (node.role == NodeRole::kInstance && !node.segment_index) ids.push_back(node.id);
-  }
-  stop_local_nodes(client, local->supervisor, ids);
-}
-
 int run_reload(const ConfigOptions& options, const FunctionRegistry& registry) {
   const LoadedChain chain = load_chain_and_warn(options.config_path, registry);
   OperatorSession session(options);
@@ -183,7 +173,7 @@ int run_reload(const ConfigOptions& options, const FunctionRegistry& registry) {
   };
   const ClusterStatus status = session.client.wait_for_status(
       is_done, "every partition used the new configuration; the reload continues");
-  stop_removed_segments(session.client, local);
+  if (local) stop_removed_segments(session.client, local->supervisor);
   check_reload_not_abandoned(status, chain.version);
   const bool has_changed = chain.version != current_version;
   const std::string version = format_version(chain.version);

@@ -151,7 +151,8 @@ void add_gateway_command(Command& program, const FunctionRegistry& registry) {
   add_cluster_options(command, options.cluster);
   add_monitoring_options(command, options.monitoring);
   add_interface_options(command, options.interfaces);
-  command.add_option("--name NAME", options.name, "The name in `status` (default gateway@HOST)");
+  command.add_name_option("--name NAME", options.name,
+                          "The name in `status` (default gateway@HOST)");
   command.add_option("--threads N", options.thread_count,
                      "Forwarding threads (default: at most 8, and one for every 4 CPUs)");
   command.add_option("--flush-interval TIME", options.worker.flush_interval,

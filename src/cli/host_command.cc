@@ -59,10 +59,11 @@ void add_host_command(Command& program) {
   command.add_required_option("--listen HOST:PORT", host.address,
                               "The address at which peers reach this host. The nodes take "
                               "consecutive ports from PORT, or free ones if it is 0");
-  command.add_option("--name NAME", host.name,
-                     "The nodes are NAME:store:N and NAME:instance:N (default: the host name)");
-  command.add_option("--failure-domain NAME", options.failure_domain,
-                     "Hosts that can fail together share it (default: --name)");
+  command.add_name_option(
+      "--name NAME", host.name,
+      "The nodes are NAME:store:N and NAME:instance:N (default: the host name)");
+  command.add_name_option("--failure-domain NAME", options.failure_domain,
+                          "Hosts that can fail together share it (default: --name)");
   command.add_option("--stores N", host.store_count,
                      "The number of store nodes (default: about 7 for 16 CPUs, at least 1)");
   command.add_option("--instances N", host.instance_count,

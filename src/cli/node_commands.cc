@@ -56,8 +56,8 @@ ProcessOptions& add_process_options(Command& command) {
   command.add_option("--listen HOST:PORT", options.address,
                      "The address at which peers reach this node, by TCP and UDP; port 0 selects a "
                      "free port (default: 127.0.0.1:0)");
-  command.add_option("--name NAME", options.node.name,
-                     "The name in commands, logs and metrics (default: ROLE@HOST:PORT)");
+  command.add_name_option("--name NAME", options.node.name,
+                          "The name in commands, logs and metrics (default: ROLE@HOST:PORT)");
   command.add_flag("--allow-fault-injection", options.allows_fault_injection,
                    "Obey the `isolate` and `withhold_commits` faults; only for tests");
   command.set_footer("Prints the node's ID once it listens, and runs until a signal ends it.");
@@ -66,8 +66,8 @@ ProcessOptions& add_process_options(Command& command) {
 
 ProcessOptions& add_node_options(Command& command) {
   ProcessOptions& options = add_process_options(command);
-  command.add_option("--failure-domain NAME", options.node.failure_domain,
-                     "Nodes that can fail together share it (default: the host name)");
+  command.add_name_option("--failure-domain NAME", options.node.failure_domain,
+                          "Nodes that can fail together share it (default: the host name)");
   command.add_option("--busy-poll TIME", options.busy_poll_duration,
                      "Poll instead of sleeping until no input has arrived for this long; use it on "
                      "a dedicated CPU (default: 0s)");

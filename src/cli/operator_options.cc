@@ -116,4 +116,12 @@ void stop_local_nodes(ControllerClient& client, const NodeId& supervisor,
   client.wait_for_status(are_dead, "the controller noticed the stopped instances");
 }
 
+void stop_removed_segments(ControllerClient& client, const NodeId& supervisor) {
+  std::vector<NodeId> ids;
+  for (const NodeStatus& node : client.fetch_status().nodes) {
+    if (node.role == NodeRole::kInstance && !node.segment_index) ids.push_back(node.id);
+  }
+  stop_local_nodes(client, supervisor, ids);
+}
+
 }  // namespace chainkeeper

@@ -55,4 +55,7 @@ std::vector<NodeStatus> list_segment_instances(const ClusterStatus& status,
 void stop_local_nodes(ControllerClient& client, const NodeId& supervisor,
                       const std::vector<NodeId>& ids);
 
+// Stops the instances without a segment: the supervisor starts each for one, so they have lost it.
+void stop_removed_segments(ControllerClient& client, const NodeId& supervisor);
+
 }  // namespace chainkeeper

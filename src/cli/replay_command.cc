@@ -15,7 +15,7 @@ struct ReplayCommandArguments {
   bool skips_record = false;
 };
 
-// Returns why the replay did not finish.
+// Returns why the replay failed.
 std::optional<std::string> run_session(ReplaySession& session, bool skips_record) {
   try {
     if (!skips_record) session.read_initial_state();
@@ -24,6 +24,8 @@ std::optional<std::string> run_session(ReplaySession& session, bool skips_record
   } catch (const ReplayError& error) {
     return fmt::format("the replay did not finish: {}", error.what());
   }
+  const std::uint64_t lost_count = session.get_totals().lost_count;
+  if (lost_count > 0) return fmt::format("the cluster lost {} packets", lost_count);
   return std::nullopt;
 }
 
@@ -69,7 +71,8 @@ void add_replay_command(Command& program, const FunctionRegistry& registry) {
                    "unless another reader acknowledges them");
   command.add_flag("--no-record", arguments.skips_record,
                    "Read no state and write no record, for a cluster that has other traffic");
-  command.set_footer("Exit status: 0 if finished; 1 if not; 2 for bad input.");
+  command.set_footer(
+      "Exit status: 0 if finished; 1 if not, or if packets were lost; 2 for bad input.");
   command.set_action([&arguments, &registry] { return replay_to_cluster(arguments, registry); });
 }
 

@@ -119,6 +119,13 @@ int run_restart(const RestartOptions& options, const FunctionRegistry& registry)
   cancel_drains(session.client, lock);
   // The supervisor answers only after any restart that an interrupted command has left it.
   request_ended_nodes(local->supervisor);
+  // An interrupted `reload` leaves the instances of a removed segment running.
+  session.client.wait_for_status(
+      [](const ClusterStatus& status) {
+        return !status.pending_version && status.layout->functions == status.config.chain.functions;
+      },
+      "the running reload was complete");
+  stop_removed_segments(session.client, local->supervisor);
   std::vector<std::string> names = list_process_names(directory);
   std::erase(names, "etcd");
   if (options.upgrades) {

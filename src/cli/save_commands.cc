@@ -116,6 +116,7 @@ void release_directory(ControllerClient& client, const ClusterStatus& status,
 
 std::string describe_remaining_directories(const ClusterStatus& status) {
   std::vector<std::string> names;
+  names.reserve(status.state_directories.size());
   for (const StateLocation& location : status.state_directories) {
     names.push_back(fmt::format("{} on {}", location.path, location.host_name));
   }

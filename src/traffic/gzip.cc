@@ -3,6 +3,7 @@
 #include <zlib.h>
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <new>
 
@@ -26,7 +27,8 @@ GzipContent decompress_gzip(ByteView input, std::size_t max_byte_count) {
     const int status = inflate(&stream, Z_NO_FLUSH);
     input = input.subspan(stream.next_in - input.data());
     output.truncate(output.size() - stream.avail_out);
-    if (status == Z_STREAM_END && is_gzip(input)) {
+    // Only zeros may follow the last member, as in gzip(1).
+    if (status == Z_STREAM_END && std::ranges::any_of(input, std::identity{})) {
       inflateReset(&stream);
     } else if (status == Z_STREAM_END || status == Z_BUF_ERROR) {
       return {output.release(), status == Z_BUF_ERROR};

@@ -1,5 +1,7 @@
 #include "traffic/record_directory.h"
 
+#include <xxhash.h>
+
 #include "traffic/mapped_file.h"
 #include "verify/recorded_source.h"
 
@@ -9,7 +11,10 @@ namespace {
 constexpr std::string_view kPacketsFileName = "packets.bin";
 constexpr std::string_view kStoreFileName = "store.bin";
 constexpr std::string_view kMagic = "chainkeeper record\n";
-// Raise it when the encoding, or a table or a result of a built-in function, changes.
+
+std::uint64_t compute_record_checksum(ByteView bytes) {
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
 
 void write_record_file(const std::filesystem::path& path,
                        const std::function<void(OutputFile&)>& write_content) {
@@ -17,6 +22,9 @@ void write_record_file(const std::filesystem::path& path,
   file.write(kMagic);
   file.write(get_bytes(kRecordFormatVersion));
   write_content(file);
+  file.flush();
+  const std::uint64_t checksum = compute_record_checksum(MappedFile(path).get_view());
+  file.write(get_bytes(checksum));
   file.flush();
 }
 
@@ -33,7 +41,14 @@ MappedFile read_record_file(const std::filesystem::path& path, Parser parse) {
       throw InputError(fmt::format("{}: the format version is {}, and this program reads {}",
                                    path.string(), version, kRecordFormatVersion));
     }
-    parse(reader);
+    const ByteView checked = file.get_view().first(file.get_view().size() - sizeof(std::uint64_t));
+    if (ByteReader(file.get_view().subspan(checked.size())).read<std::uint64_t>() !=
+        compute_record_checksum(checked)) {
+      throw DecodeError("its checksum is wrong");
+    }
+    ByteReader content(checked);
+    content.read_bytes(kMagic.size() + sizeof(kRecordFormatVersion));
+    parse(content);
   } catch (const DecodeError& error) {
     throw InputError(
         fmt::format("{}: the file is damaged or cut off: {}", path.string(), error.what()));

@@ -1,4 +1,5 @@
-// A record: all that `verify` needs, in two files. Both start with a name and a format version.
+// A record: all that `verify` needs, in two files. Both start with a name and a format version,
+// and end with the XXH3 of all earlier bytes.
 //
 //   packets.bin  for each partition, a size (8 bytes) and entries of write_history_entry
 //   store.bin    the encoded RecordedStore
@@ -11,7 +12,8 @@
 
 namespace chainkeeper {
 
-inline constexpr std::uint32_t kRecordFormatVersion = 5;
+// Raise it when the encoding, or a table or a result of a built-in function, changes.
+inline constexpr std::uint32_t kRecordFormatVersion = 6;
 
 struct RecordedStore {
   std::uint64_t random_seed = 0;

@@ -21,6 +21,13 @@ FlowKey get_datagram_key(const Packet& fragment) {
           fragment.is_ipv4() ? fragment.protocol : std::uint8_t{0}};
 }
 
+// The NAT can reclaim the mapping of a closed connection or an answered DNS lookup at any time.
+bool can_follow_finished_flow(const Packet& packet) {
+  constexpr std::uint16_t kDnsPort = 53;
+  if (packet.protocol == kTcp) return (packet.tcp_flags & kTcpSyn) != 0;
+  return packet.protocol == kUdp && packet.flow.remote_port == kDnsPort;
+}
+
 }  // namespace
 
 Duration find_mapping_timeout(const LoadedChain& chain) {
@@ -40,7 +47,8 @@ ReplyTable::FlowReference ReplyTable::resolve_packet(ByteView bytes, Direction d
   if (parse_packet(bytes, direction, packet) != ParseError::kNone) return {};
   if (direction == Direction::kOutbound) {
     if (packet.is_icmp_error || packet.fragment_offset != 0) return {};
-    return {resolve_outbound_flow(packet.flow)};
+    return {.binding_index = resolve_outbound_flow(packet.flow),
+            .can_renew_mapping = can_follow_finished_flow(packet)};
   }
   if (!plan_.is_subscriber(packet.flow.local_address)) return {};
   FlowReference flow;
@@ -62,7 +70,7 @@ void ReplyTable::add_outbound_packet(const FlowReference& flow, Time time) {
   for (std::uint32_t index = flow.binding_index; index != kNoBinding;
        index = bindings_[index].endpoint_index) {
     Binding& binding = bindings_[index];
-    if (time - binding.last_send_time >= mapping_timeout_) {
+    if (flow.can_renew_mapping || time - binding.last_send_time >= mapping_timeout_) {
       binding.is_current = false;
       binding.outdated_count = binding.pending_count;
     }

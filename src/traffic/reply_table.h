@@ -32,6 +32,7 @@ class ReplyTable {
     std::uint32_t binding_index = kNoBinding;
     ReplyAction action = ReplyAction::kSend;  // Of an inbound packet, if its binding allows it.
     bool is_inbound_fragment = false;
+    bool can_renew_mapping = false;  // Of an outbound packet, however recent its predecessor.
   };
 
   ReplyTable(const AddressPlan& plan, Duration mapping_timeout)

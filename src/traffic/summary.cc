@@ -59,6 +59,7 @@ void TrafficTotals::merge(const TrafficTotals& other) {
   stamped_count += other.stamped_count;
   forwarded_count += other.forwarded_count;
   dropped_count += other.dropped_count;
+  lost_count += other.lost_count;
   generated_count += other.generated_count;
   resent_count += other.resent_count;
   omissions.record_count += other.omissions.record_count;
@@ -82,6 +83,7 @@ Json make_traffic_summary(const LoadedChain& chain, const TrafficTotals& traffic
                         {"forwarded", traffic.forwarded_count},
                         {"dropped", traffic.dropped_count},
                         {"lost_before_stamp", traffic.offered_count - traffic.stamped_count},
+                        {"lost", traffic.lost_count},
                         {"generated", traffic.generated_count},
                         {"resent", traffic.resent_count}};
   summary["payload_bypass"] = {{"packets", traffic.omissions.record_count},

@@ -19,6 +19,7 @@ struct TrafficTotals {
   std::uint64_t stamped_count = 0;
   std::uint64_t forwarded_count = 0;
   std::uint64_t dropped_count = 0;
+  std::uint64_t lost_count = 0;  // With Verdict::kLost.
   std::uint64_t generated_count = 0;
   std::uint64_t resent_count = 0;
   OmissionCounters omissions;
@@ -30,7 +31,10 @@ struct TrafficTotals {
   // Counts the final outcome of a packet that had `ip_byte_count` bytes, except for its generated
   // packets.
   void add_outcome(const Outcome& outcome, std::size_t ip_byte_count, Duration packet_latency) {
-    if (outcome.verdict == Verdict::kLost) return;
+    if (outcome.verdict == Verdict::kLost) {
+      ++lost_count;
+      return;
+    }
     byte_count += ip_byte_count;
     latency.add_sample(packet_latency);
     if (outcome.verdict == Verdict::kForward) {

@@ -1,4 +1,6 @@
 // The life cycle of `chainkeeper run` and `verify`, on captures that the tests write.
+#include <xxhash.h>
+
 #include <csignal>
 
 #include <fmt/format.h>
@@ -173,7 +175,14 @@ TEST_F(RunTest, LeavesARecordThatVerifyChecks) {
   };
   std::string altered = original;
   altered[altered.find("request")] = 'R';
-  const ProgramResult violated = verify_content(altered);
+  const ProgramResult damaged = verify_content(altered);
+  EXPECT_EQ(damaged.exit_status, 2);
+  EXPECT_THAT(damaged.standard_error, HasSubstr("packets.bin: the file is damaged"));
+
+  // With a matching checksum, the record says that the cluster has altered the packet.
+  altered.resize(altered.size() - sizeof(std::uint64_t));
+  const std::uint64_t checksum = XXH3_64bits(altered.data(), altered.size());
+  const ProgramResult violated = verify_content(altered.append(get_text(get_bytes(checksum))));
   EXPECT_EQ(violated.exit_status, 1);
   EXPECT_THAT(violated.standard_error, HasSubstr("sequence 0: the forwarded packet"));
 
@@ -244,6 +253,19 @@ TEST_F(BadInputTest, RejectsABadFaultSchedule) {
   expect_rejection(
       run_chain(kConfig, input_path_, R"(fault = [{at = 2, action = "kill", target = "nat:0"}])"),
       {"faults.toml", "at"});
+}
+
+TEST_F(BadInputTest, RejectsAControlCharacterInAName) {
+  for (const auto& [command, option] : {std::pair{"store", "--name"},
+                                        {"instance", "--failure-domain"},
+                                        {"host", "--name"},
+                                        {"host", "--failure-domain"},
+                                        {"gateway", "--name"}}) {
+    const ProgramResult result =
+        run_program({command, option, "a\x1b[2J", "--cluster-dir", get_path("absent")});
+    EXPECT_EQ(result.exit_status, 2);
+    EXPECT_THAT(result.standard_error, HasSubstr("control character"));
+  }
 }
 
 TEST_F(BadInputTest, RejectsABadRate) {

@@ -4,6 +4,7 @@ import shutil
 import signal
 import subprocess
 import time
+from dataclasses import replace
 
 from ..blackbox.chain import Chain
 from ..blackbox.fixture import PROGRAM, ClusterTest, read_pids, wait_until
@@ -37,6 +38,18 @@ class RestartTest(ClusterTest):
         self.run_command("restart", "--timeout=5s", expected_status=2)
         first.kill()
         first.wait()
+        self.run_command("restart", "--timeout=60s")
+        self.run_command("unblock", "192.0.2.1")
+
+    def test_restart_after_a_timed_out_reload_that_removed_a_segment(self) -> None:
+        chain = Chain(("scan_detector",), 2, instance_count=2, has_live_clock=True)
+        self.write_input(replace(chain, functions=("scan_detector", "rate_limiter")), [])
+        self.run_command("reload", "--config", self.config_path)
+        self.write_input(chain, [])
+        self.pause_processes("scan_detector:0", "scan_detector:1")
+        self.run_command("reload", "--config", self.config_path, "--timeout=300ms",
+                         expected_status=None)
+        self.send_signal(signal.SIGCONT, "scan_detector:0", "scan_detector:1")
         self.run_command("restart", "--timeout=60s")
         self.run_command("unblock", "192.0.2.1")
 

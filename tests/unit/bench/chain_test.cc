@@ -49,6 +49,8 @@ TEST_P(BuiltinChainTest, DropsAndAlertsOnlyAsIntended) {
   --report.observations.planted_alert_count;
   ++report.totals.sent.over_limit_count;
   EXPECT_EQ(check_expected_counts(chain, report).size(), 2);
+  report.totals.sent.over_limit_count -= 2;
+  EXPECT_EQ(check_expected_counts(chain, report).size(), 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(, BuiltinChainTest,

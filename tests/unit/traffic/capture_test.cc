@@ -303,6 +303,9 @@ TEST(CaptureTest, ReadsGzipWithSeveralMembersOrWithoutItsEnd) {
   const Capture truncated = parse_file(compressed.substr(0, compressed.size() - 20));
   EXPECT_EQ(truncated.packets.size(), 9);
   EXPECT_EQ(truncated.skipped_frames, FrameCounts({{"truncated_file", 1}}));
+  EXPECT_EQ(parse_file(compressed + std::string(512, '\0')).packets.size(), 10);
+  EXPECT_EQ(get_error(compressed + "x" + compressed.substr(1)),
+            "in.pcap: the gzip data is damaged");
   ++compressed[compressed.size() - 6];
   EXPECT_EQ(get_error(compressed), "in.pcap: the gzip data is damaged");
 }

@@ -236,6 +236,23 @@ TEST(ReplayerTest, UsesTheNewMappingAfterTheOldOneExpired) {
   EXPECT_NE(fixture.egress[0], fixture.egress[2]);
 }
 
+TEST(ReplayerTest, UsesTheNewMappingAfterAFinishedFlowWasReclaimed) {
+  ReplayFixture fixture(
+      R"({type = "nat", public_prefixes = ["198.18.0.0/28"], max_flows_per_subscriber = 2},)");
+  constexpr int kLookupCount = 12;
+  for (int index = 0; index < kLookupCount; ++index) {
+    const Endpoint socket = make_subscriber(0, 5000 + index % 3);
+    fixture.add_udp(index * 1s, socket, make_server(53));
+    fixture.add_udp(index * 1s + 1ms, make_server(53), socket);
+  }
+  ASSERT_THAT(fixture.run(), testing::Each(Status::kForwarded));
+  for (int index = 0; index < kLookupCount; ++index) {
+    Packet reply;
+    parse_packet(fixture.egress[2 * index + 1], Direction::kInbound, reply);
+    EXPECT_EQ(reply.flow.local_port, 5000 + index % 3);
+  }
+}
+
 TEST(ReplayerTest, MovesOnlyTheFirstFragmentAhead) {
   const std::vector<PacketBytes> fragments = fragment_packet(
       build_packet({make_server(), make_subscriber(0), kUdp, std::string(200, 'x')}), 80, 7);
