@@ -80,8 +80,12 @@ void AddressPool::recount_usage(Context& context) {
   Totals& totals = *totals_.find_or_insert(0);
   totals.block_count = 0;
   totals.full_address_count = 0;
+  std::uint64_t& capacity = *capacity_->find_or_insert(0);
+  capacity = 0;
   for (const std::uint32_t address : usable_addresses_) {
-    if (const AddressUsage* usage = addresses_.peek(address)) {
+    const AddressUsage* usage = addresses_.peek(address);
+    capacity += usage != nullptr ? usage->get_capacity() : config_.get_blocks_per_address();
+    if (usage != nullptr) {
       totals.block_count += usage->block_count;
       totals.full_address_count += static_cast<int>(is_full(*usage));
     }
@@ -104,6 +108,9 @@ void AddressPool::change_block_count(std::uint32_t address, AddressUsage& usage,
   Totals& totals = *totals_.find_or_insert(0);
   totals.block_count += change;
   totals.full_address_count += static_cast<int>(is_full(usage)) - static_cast<int>(was_full);
+  if (const auto capacity = capacity_->find(0); capacity && usage.block_count == 0) {
+    *capacity = *capacity + config_.get_blocks_per_address() - usage.get_capacity();
+  }
   update_alarm(totals, context);
 }
 
@@ -112,8 +119,15 @@ std::uint64_t AddressPool::get_used_block_count() const {
   return totals != nullptr ? totals->block_count : 0;
 }
 
+std::uint64_t AddressPool::get_total_block_count() const {
+  const std::uint64_t* capacity = capacity_->peek(0);
+  return capacity != nullptr ? *capacity
+                             : usable_addresses_.size() * config_.get_blocks_per_address();
+}
+
 void AddressPool::update_alarm(const Totals& totals, Context& context) {
-  alarm_.update_usage(totals.block_count, get_total_block_count(), context);
+  alarm_.update_usage(totals.block_count, {get_total_block_count(), usable_addresses_.size()},
+                      context);
 }
 
 }  // namespace chainkeeper::nat

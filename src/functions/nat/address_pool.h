@@ -27,6 +27,9 @@ class AddressPool {
  public:
   AddressPool(TableSetup& setup, const NatConfig& config, std::uint32_t partition);
 
+  // Must be called once, in the order of tables that saved state requires.
+  void declare_capacity(TableSetup& setup) { capacity_.emplace(setup, "block_capacity"); }
+
   std::uint32_t get_first_address() const { return usable_addresses_.front(); }
 
   // Returns a lightly loaded address with a free block for a new subscriber, or nothing if all are
@@ -43,9 +46,7 @@ class AddressPool {
 
   // Both count only usable addresses.
   std::uint64_t get_used_block_count() const;
-  std::uint64_t get_total_block_count() const {
-    return usable_addresses_.size() * config_.get_blocks_per_address();
-  }
+  std::uint64_t get_total_block_count() const;
 
   // Recomputes the totals after the usable addresses or the limits have changed.
   void recount_usage(Context& context);
@@ -77,6 +78,9 @@ class AddressPool {
   Table<std::uint8_t, Totals> totals_;  // One row, with key 0.
   IndexAllocator block_indexes_;
   PoolAlarm alarm_;
+  // The blocks of the usable addresses, each at its own block size. One row, with key 0, from the
+  // first reload on.
+  std::optional<Table<std::uint8_t, std::uint64_t>> capacity_;
 };
 
 }  // namespace chainkeeper::nat

@@ -32,11 +32,15 @@ class FlowState {
   // `is_dns_only`: the mapping of this UDP flow has sent only to port 53 (RFC 4787 REQ-5a).
   void set_dns_only(bool is_dns_only) { bits_ = is_dns_only ? bits_ | kDnsOnly : 0; }
 
+  // A drain has given the same two sockets a newer flow. Never true for TCP.
+  bool is_superseded() const { return has_any(kSuperseded); }
+  void mark_superseded() { bits_ |= kSuperseded; }
+
   // Applies a packet of the flow.
   void add_packet(const Packet& packet) {
     if (packet.protocol == kTcp) return add_segment(packet.direction, packet.tcp_flags);
-    if (!has_any(kDnsOnly)) return;
-    if (packet.is_outbound() && !has_all(kPendingQueryMask)) ++bits_;
+    if (!has_any(kDnsOnly) || has_all(kPendingQueryMask)) return;
+    if (packet.is_outbound()) ++bits_;
     if (!packet.is_outbound() && has_any(kPendingQueryMask)) --bits_;
   }
 
@@ -77,8 +81,9 @@ class FlowState {
   static constexpr std::uint8_t kOutboundReset = 0x10;
   static constexpr std::uint8_t kInboundReset = 0x20;
   static constexpr std::uint8_t kDnsOnly = 0x40;
-  // With kDnsOnly: the number of unanswered queries, which saturates.
-  static constexpr std::uint8_t kPendingQueryMask = 0x07;
+  static constexpr std::uint8_t kSuperseded = 0x80;
+  // With kDnsOnly: the number of unanswered queries. The maximum means unknown, and is final.
+  static constexpr std::uint8_t kPendingQueryMask = 0x3f;
 
   bool has_all(std::uint8_t mask) const { return (bits_ & mask) == mask; }
   bool has_any(std::uint8_t mask) const { return (bits_ & mask) != 0; }

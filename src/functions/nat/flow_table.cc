@@ -1,6 +1,7 @@
 #include "flow_table.h"
 
 #include <algorithm>
+#include <bit>
 #include <limits>
 #include <string>
 
@@ -20,6 +21,10 @@ constexpr std::uint32_t kGroupPortCount = 64;
 
 std::uint64_t get_port_group(std::uint32_t public_address, std::uint16_t port) {
   return (std::uint64_t{public_address} << 16U) | (port / kGroupPortCount);
+}
+
+std::uint64_t get_socket_group(const TransportAddress& end) {
+  return std::bit_cast<std::uint64_t>(end);
 }
 
 TransportAddress get_local_end(const Packet& packet) {
@@ -48,9 +53,12 @@ std::string format_transport_address(const TransportAddress& end) {
 
 }  // namespace
 
-FlowTable::FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable& subscribers)
+FlowTable::FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable& subscribers,
+                     DeliveryTable& deliveries, TimeoutHistory& timeouts)
     : config_(config),
       subscribers_(subscribers),
+      deliveries_(deliveries),
+      timeouts_(timeouts),
       flows_(setup, "flows", {.max_row_count = config.max_flows_per_partition}),
       mappings_(setup, "mappings"),
       reverse_mappings_(setup, "reverse_mappings"),
@@ -63,6 +71,12 @@ FlowTable::FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable
     return get_port_group(key.public_end.address, key.public_end.port);
   });
   set_describers();
+}
+
+void FlowTable::declare_moved_mappings(TableSetup& setup) {
+  moved_mappings_.emplace(setup, "moved_mappings");
+  moved_mappings_->set_group_function(
+      [](const MovedMappingKey& key) { return get_socket_group(key.inside); });
 }
 
 void FlowTable::set_describers() {
@@ -82,12 +96,11 @@ void FlowTable::set_describers() {
       });
 }
 
-FlowTable::PublicFlowKey FlowTable::make_inbound_key(const Packet& packet) {
+PublicFlowKey FlowTable::make_inbound_key(const Packet& packet) {
   return {get_local_end(packet), packet.flow.remote_address.to_ipv4(), packet.flow.remote_port};
 }
 
-FlowTable::PublicFlowKey FlowTable::make_outbound_key(const Packet& packet,
-                                                      const Mapping& mapping) {
+PublicFlowKey FlowTable::make_outbound_key(const Packet& packet, const Mapping& mapping) {
   return {{mapping.public_address, mapping.public_port, packet.flow.protocol},
           packet.flow.remote_address.to_ipv4(),
           packet.flow.remote_port};
@@ -99,6 +112,8 @@ Translation FlowTable::translate_outbound(const Packet& packet, Context& context
   if (existing_mapping == nullptr) return create_mapping(packet, context);
   const Mapping mapping = *existing_mapping;
   if (must_leave_address(mapping.public_address, packet.flow.protocol)) {
+    moved_mappings_->find_or_insert(
+        {get_local_end(packet), make_outbound_key(packet, mapping).public_end});
     const Translation translation = create_mapping(packet, context);
     if (!translation.is_dropped()) return translation;
   }
@@ -109,9 +124,7 @@ Translation FlowTable::translate_inbound(const Packet& packet) {
   const PublicFlowKey key = make_inbound_key(packet);
   if (const FlowRow flow = flows_.find(key)) {
     // RFC 5508 REQ-6: an ICMP error neither refreshes nor ends a flow.
-    if (!packet.is_icmp_error && !must_leave_address(key.public_end.address, packet.protocol)) {
-      refresh_flow(flow, packet);
-    }
+    if (!packet.is_icmp_error && !flow->state.is_superseded()) refresh_flow(flow, packet);
     return {flow->inside_address, flow->inside_port};
   }
   // An unsolicited packet changes no state (RFC 7857 section 7).
@@ -129,16 +142,32 @@ bool FlowTable::must_leave_address(std::uint32_t public_address, std::uint8_t pr
   return config_.drained_addresses.contains(public_address) && protocol != kTcp;
 }
 
+// Returns the flow of a moved mapping that a new flow for the outbound `packet` would supersede.
+FlowTable::FlowRow FlowTable::find_predecessor(const Packet& packet) {
+  FlowRow predecessor;
+  if (moved_mappings_->get_row_count() == 0) return predecessor;
+  moved_mappings_->visit_group(get_socket_group(get_local_end(packet)), [&](const auto& mapping) {
+    const FlowRow flow =
+        flows_.find({mapping.get_key().public_end, packet.flow.remote_address.to_ipv4(),
+                     packet.flow.remote_port});
+    if (flow && !flow->state.is_superseded()) predecessor = flow;
+  });
+  return predecessor;
+}
+
 // RFC 6888 REQ-11: at a limit, the new flow is refused and no existing one is evicted.
-DropReason FlowTable::check_flow_limits(std::uint32_t subscriber_address) const {
-  if (subscribers_.is_at_flow_quota(subscriber_address)) return DropReason::kFlowQuota;
+DropReason FlowTable::check_flow_limits(const Packet& packet) {
+  if (subscribers_.is_at_flow_quota(packet.flow.local_address.to_ipv4()) &&
+      !find_predecessor(packet)) {
+    return DropReason::kFlowQuota;
+  }
   return flows_.is_full() ? DropReason::kTableFull : DropReason::kNone;
 }
 
 Translation FlowTable::create_mapping(const Packet& packet, Context& context) {
   if (!can_start_flow(packet)) return Translation::from_drop(DropReason::kNoMapping);
   const TransportAddress inside = get_local_end(packet);
-  if (const DropReason limit = check_flow_limits(inside.address); limit != DropReason::kNone) {
+  if (const DropReason limit = check_flow_limits(packet); limit != DropReason::kNone) {
     return Translation::from_drop(limit);
   }
   const Translation translation = subscribers_.allocate_port(inside, context);
@@ -175,7 +204,7 @@ Translation FlowTable::use_mapping(const Packet& packet, Mapping mapping) {
   ReverseMapping& reverse_mapping = *reverse_mappings_.find(key.public_end);
   const DropReason limit = reverse_mapping.flow_count == std::numeric_limits<std::uint16_t>::max()
                                ? DropReason::kFlowQuota
-                               : check_flow_limits(reverse_mapping.inside_address);
+                               : check_flow_limits(packet);
   if (limit != DropReason::kNone) return Translation::from_drop(limit);
   if (mapping.is_dns_only && packet.flow.remote_port != kDnsPort) {
     mapping.is_dns_only = false;
@@ -192,29 +221,40 @@ void FlowTable::insert_flow(const PublicFlowKey& key, ReverseMapping& reverse_ma
   flow.state.set_dns_only(is_dns_only);
   flow.state.add_packet(packet);
   const Duration timeout = flow.state.get_timeout(packet.protocol, config_.timeouts);
+  flow.timeout_generation = timeouts_.find_or_start_generation();
+  if (packet.protocol == kTcp) deliveries_.add_segment(key, packet);
   count_flow_in_peer(key, flow);
-  *flows_.insert(key, get_idle_deadline(packet.time, timeout)) = flow;
   ++reverse_mapping.flow_count;
-  subscribers_.change_flow_count(flow.inside_address, +1);
+  // A superseded flow passes its share of the subscriber's quota to its successor.
+  if (const FlowRow predecessor = find_predecessor(packet)) {
+    predecessor->state.mark_superseded();
+  } else {
+    subscribers_.change_flow_count(flow.inside_address, +1);
+  }
+  *flows_.insert(key, get_idle_deadline(packet.time, timeout)) = flow;
 }
 
 // A reload cannot visit every row, so a flow that precedes address-dependent filtering is counted
 // at its next outbound packet.
 inline void FlowTable::count_flow_in_peer(const PublicFlowKey& key, Flow& flow) {
-  if (!config_.has_address_dependent_filtering || flow.is_counted_in_peer) return;
-  flow.is_counted_in_peer = true;
+  if (!config_.has_address_dependent_filtering || flow.is_counted_in_peer != 0) return;
+  flow.is_counted_in_peer = 1;
   ++*peers_.find_or_insert(key.get_peer_key());
 }
 
 void FlowTable::refresh_flow(const FlowRow& flow, const Packet& packet) const {
   flow->state.add_packet(packet);
   const Duration timeout = flow->state.get_timeout(packet.protocol, config_.timeouts);
+  if (packet.protocol == kTcp) deliveries_.add_segment(flow.get_key(), packet);
   if (has_tcp_flag(packet, kTcpRst)) {
     // RFC 7857 section 2.2: a RST only shortens the timer.
-    flow.set_deadline(std::min(flow.get_deadline(), get_idle_deadline(packet.time, timeout)));
+    const Time deadline = get_idle_deadline(packet.time, timeout);
+    if (deadline > flow.get_deadline()) return;
+    flow.set_deadline(deadline);
   } else {
     refresh_deadline(flow, packet.time, timeout);
   }
+  flow->timeout_generation = timeouts_.find_or_start_generation();
 }
 
 void FlowTable::visit_subscriber_flows(std::uint32_t subscriber_address,
@@ -240,14 +280,16 @@ void FlowTable::end_flow(const PublicFlowKey& key, Context& context) {
 void FlowTable::expire_flow(const FlowRow& flow, Context& context) {
   const PublicFlowKey key = flow.get_key();
   const TransportAddress inside{flow->inside_address, flow->inside_port, key.public_end.protocol};
-  subscribers_.change_flow_count(inside.address, -1);
-  if (flow->is_counted_in_peer) {
+  if (!flow->state.is_superseded()) subscribers_.change_flow_count(inside.address, -1);
+  if (inside.protocol == kTcp) deliveries_.erase_connection(key);
+  if (flow->is_counted_in_peer != 0) {
     const auto peer = peers_.find(key.get_peer_key());
     if (--*peer == 0) peer.erase();
   }
   const auto reverse_mapping = reverse_mappings_.find(key.public_end);
   if (--reverse_mapping->flow_count != 0) return;
   reverse_mapping.erase();
+  if (const auto moved = moved_mappings_->find({inside, key.public_end})) moved.erase();
   // After a drain, `inside` may have a newer mapping or none.
   const auto mapping = mappings_.find(inside);
   if (mapping && mapping->public_address == key.public_end.address &&
@@ -259,6 +301,7 @@ void FlowTable::expire_flow(const FlowRow& flow, Context& context) {
 
 void FlowTable::prefetch_for_expiry(const PublicFlowKey& key, const Flow& flow) {
   reverse_mappings_.prefetch(key.public_end);
+  if (key.public_end.protocol == kTcp) deliveries_.prefetch_connection(key);
   mappings_.prefetch({flow.inside_address, flow.inside_port, key.public_end.protocol});
   subscribers_.prefetch_subscriber(flow.inside_address);
   subscribers_.prefetch_port(key.public_end);
@@ -267,8 +310,12 @@ void FlowTable::prefetch_for_expiry(const PublicFlowKey& key, const Flow& flow) 
 // An outbound packet needs its mapping, and then its flow, or else its subscriber and that one's
 // newest block.
 bool FlowTable::prefetch_rows(const Packet& packet, int round) {
+  const auto prefetch_flow = [&](const PublicFlowKey& key) {
+    flows_.prefetch(key);
+    if (packet.protocol == kTcp) deliveries_.prefetch_connection(key);
+  };
   if (!packet.is_outbound()) {
-    flows_.prefetch(make_inbound_key(packet));
+    prefetch_flow(make_inbound_key(packet));
     return false;
   }
   const TransportAddress inside = get_local_end(packet);
@@ -277,7 +324,7 @@ bool FlowTable::prefetch_rows(const Packet& packet, int round) {
   } else if (round == 2) {
     subscribers_.prefetch_first_block(inside);
   } else if (const Mapping* mapping = mappings_.peek(inside)) {
-    flows_.prefetch(make_outbound_key(packet, *mapping));
+    prefetch_flow(make_outbound_key(packet, *mapping));
     return false;
   } else {
     subscribers_.prefetch_subscriber(inside.address);

@@ -3,11 +3,14 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 
 #include "chainkeeper/context.h"
+#include "delivery_table.h"
 #include "flow_state.h"
 #include "nat_config.h"
 #include "subscriber_table.h"
+#include "timeout_history.h"
 #include "translation.h"
 
 namespace chainkeeper::nat {
@@ -16,28 +19,28 @@ namespace chainkeeper::nat {
 // side, because most packets are inbound: those read one row, and outbound packets read two.
 class FlowTable {
  public:
-  struct PublicFlowKey {
-    TransportAddress public_end;
-    std::uint32_t remote_address = 0;
-    std::uint32_t remote_port = 0;
-
-    PublicFlowKey get_peer_key() const { return {public_end, remote_address, 0}; }
-  };
-
   struct Flow {
     std::uint32_t inside_address = 0;
     std::uint16_t inside_port = 0;
     FlowState state;
-    bool is_counted_in_peer = false;
+    std::uint8_t is_counted_in_peer : 1 = 0;
+    std::uint8_t timeout_generation : TimeoutHistory::kGenerationBits = 0;
   };
 
   using FlowRow = Table<PublicFlowKey, Flow>::Row;
 
-  FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable& subscribers);
+  // `deliveries` and `timeouts` may be constructed later.
+  FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable& subscribers,
+            DeliveryTable& deliveries, TimeoutHistory& timeouts);
+
+  // Must be called once, in the order of tables that saved state requires.
+  void declare_moved_mappings(TableSetup& setup);
 
   // Both require an IPv4 packet that has ports.
   Translation translate_outbound(const Packet& packet, Context& context);
   Translation translate_inbound(const Packet& packet);
+
+  FlowRow find_flow(const PublicFlowKey& key) { return flows_.find(key); }
 
   // `visit` may call end_flow.
   void visit_subscriber_flows(std::uint32_t subscriber_address,
@@ -66,11 +69,17 @@ class FlowTable {
     std::uint16_t flow_count = 0;
   };
 
+  struct MovedMappingKey {
+    TransportAddress inside;
+    TransportAddress public_end;
+  };
+
   static PublicFlowKey make_inbound_key(const Packet& packet);
   static PublicFlowKey make_outbound_key(const Packet& packet, const Mapping& mapping);
 
   bool must_leave_address(std::uint32_t public_address, std::uint8_t protocol) const;
-  DropReason check_flow_limits(std::uint32_t subscriber_address) const;
+  FlowRow find_predecessor(const Packet& packet);
+  DropReason check_flow_limits(const Packet& packet);
   Translation create_mapping(const Packet& packet, Context& context);
   Translation use_mapping(const Packet& packet, Mapping mapping);
   void insert_flow(const PublicFlowKey& key, ReverseMapping& reverse_mapping, const Packet& packet,
@@ -83,12 +92,16 @@ class FlowTable {
 
   const NatConfig& config_;
   SubscriberTable& subscribers_;
+  DeliveryTable& deliveries_;
+  TimeoutHistory& timeouts_;
   Table<PublicFlowKey, Flow> flows_;
   // The bound of flows_ also bounds these tables.
   Table<TransportAddress, Mapping> mappings_;
   Table<TransportAddress, ReverseMapping> reverse_mappings_;
   // The flow count per mapping and remote address. Used only for address-dependent filtering.
   Table<PublicFlowKey, std::uint32_t> peers_;
+  // The mappings that a drain has replaced or is about to, while they have a flow.
+  std::optional<Table<MovedMappingKey, bool>> moved_mappings_;
 };
 
 }  // namespace chainkeeper::nat

@@ -11,7 +11,7 @@ namespace {
 // A complete datagram keeps its row only for duplicates.
 constexpr Duration kCompleteDatagramTimeout = std::chrono::milliseconds(100);
 
-// The window while the table is more than half full. A flood at many subscribers then leaves rows
+// The quota while the table is more than half full. A flood at many subscribers then leaves rows
 // for the others.
 constexpr std::uint32_t kCongestedDatagramQuota = 4;
 
@@ -23,8 +23,9 @@ constexpr Duration kIpIdCounterTimeout = std::chrono::seconds(120);
 
 }  // namespace
 
-FragmentTable::FragmentTable(TableSetup& setup, const NatConfig& config)
+FragmentTable::FragmentTable(TableSetup& setup, const NatConfig& config, DatagramQueues& queues)
     : config_(config),
+      queues_(queues),
       datagrams_(setup, "fragmented_datagrams",
                  {.max_row_count = config.max_fragmented_datagrams_per_partition}),
       datagram_counts_(setup, "fragmented_datagram_counts"),
@@ -33,17 +34,7 @@ FragmentTable::FragmentTable(TableSetup& setup, const NatConfig& config)
       [this](const DatagramRow& datagram, Context&) { release_quota(datagram); });
 }
 
-void FragmentTable::declare_windows(TableSetup& setup) {
-  windows_.emplace(
-      setup, "fragment_windows",
-      TableOptions{.max_row_count = 2 * config_.max_fragmented_datagrams_per_partition});
-  windows_->set_expiry_handler([this](const WindowTable::Row& entry, Context& context) {
-    if (find_datagram(entry)) entry.set_deadline(context.get_time() + kCompleteDatagramTimeout);
-  });
-  windows_->set_group_function([](const WindowKey& key) { return key.owner.subscriber_address; });
-}
-
-FragmentTable::DatagramKey FragmentTable::make_datagram_key(const Packet& packet) {
+DatagramKey FragmentTable::make_datagram_key(const Packet& packet) {
   return {packet.flow.local_address.to_ipv4(), packet.flow.remote_address.to_ipv4(),
           static_cast<std::uint16_t>(packet.ip_id), packet.protocol, packet.direction};
 }
@@ -58,13 +49,15 @@ Translation FragmentTable::add_first_fragment(const Packet& packet, Translation 
                                               Context& context) {
   const DatagramKey key = make_datagram_key(packet);
   DatagramRow datagram = datagrams_.find(key);
-  if (datagram && datagram->translated_address != translation.address) {
-    // The sender has reused the identification for another subscriber.
+  if (datagram &&
+      (translation.is_dropped() || datagram->translated_address != translation.address)) {
+    // The sender has reused the identification for another flow.
     erase_datagram(datagram);
     datagram = {};
   }
+  if (translation.is_dropped()) return translation;
   if (!datagram) {
-    if (!add_to_window(make_quota_key(key, translation.address), key, packet.time)) {
+    if (!acquire_quota(make_quota_key(key, translation.address), key.direction)) {
       return Translation::from_drop(DropReason::kFragmentQuota);
     }
     datagram = datagrams_.insert(key, get_idle_deadline(packet.time, config_.fragment_timeout));
@@ -74,6 +67,7 @@ Translation FragmentTable::add_first_fragment(const Packet& packet, Translation 
     }
   }
   datagram->contiguous_byte_count = 0;
+  requeue_datagram(datagram, /*is_complete=*/false);
   forward_fragment(datagram, packet, context);
   return translation;
 }
@@ -81,6 +75,15 @@ Translation FragmentTable::add_first_fragment(const Packet& packet, Translation 
 Translation FragmentTable::translate_later_fragment(const Packet& packet, Context& context) {
   const DatagramRow datagram = datagrams_.find(make_datagram_key(packet));
   if (!datagram) return Translation::from_drop(DropReason::kUnknownFragment);
+  if (queues_.is_complete(datagram.get_key())) {
+    // Only a duplicate fits. Any other fragment belongs to a datagram with a reused identification.
+    const int remaining_byte_count =
+        datagram->contiguous_byte_count - packet.fragment_offset - packet.payload_byte_count;
+    if (packet.has_more_fragments ? remaining_byte_count <= 0 : remaining_byte_count != 0) {
+      erase_datagram(datagram);
+      return Translation::from_drop(DropReason::kUnknownFragment);
+    }
+  }
   forward_fragment(datagram, packet, context);
   return {datagram->translated_address};
 }
@@ -88,41 +91,38 @@ Translation FragmentTable::translate_later_fragment(const Packet& packet, Contex
 void FragmentTable::forward_fragment(const DatagramRow& datagram, const Packet& packet,
                                      Context& context) const {
   if (packet.is_outbound()) context.set_ip_id(datagram->translated_ip_id);
+  if (queues_.is_complete(datagram.get_key())) return;
   const bool is_next_fragment = packet.fragment_offset == datagram->contiguous_byte_count;
   if (is_next_fragment) datagram->contiguous_byte_count += packet.payload_byte_count;
   const bool is_complete = is_next_fragment && !packet.has_more_fragments;
+  if (is_complete) requeue_datagram(datagram, is_complete);
   refresh_deadline(datagram, packet.time,
                    is_complete ? std::min(kCompleteDatagramTimeout, config_.fragment_timeout)
                                : config_.fragment_timeout);
 }
 
-// If it returns true, datagrams_ has capacity for the row of `key`.
-bool FragmentTable::add_to_window(const QuotaKey& owner, const DatagramKey& key, Time now) {
-  std::uint32_t window_size = config_.max_fragmented_datagrams_per_subscriber;
-  if (datagrams_.get_row_count() > config_.max_fragmented_datagrams_per_partition / 2) {
-    window_size = std::min(window_size, kCongestedDatagramQuota);
-  }
-  const DatagramCounts* previous_counts = datagram_counts_.peek(owner);
-  const std::uint32_t index = previous_counts != nullptr ? previous_counts->started_count : 0;
-  const WindowKey window_key{owner, index % window_size};
-  WindowTable::Row entry = windows_->find(window_key);
-  if (entry) erase_datagram(find_datagram(entry));
-  if (datagrams_.is_full()) return false;
-  if (!entry) entry = windows_->insert(window_key, now + kCompleteDatagramTimeout);
-  if (!entry) return false;
-  *entry = key;
-  DatagramCounts& counts = *datagram_counts_.find_or_insert(owner);
-  counts = {counts.row_count + 1, index + 1};
-  return true;
+void FragmentTable::requeue_datagram(const DatagramRow& datagram, bool is_complete) const {
+  const DatagramKey key = datagram.get_key();
+  queues_.remove_datagram(key);
+  queues_.append_datagram(make_quota_key(key, datagram->translated_address).subscriber_address, key,
+                          is_complete);
 }
 
-// Returns no row if the datagram has expired, or its key now belongs to another subscriber.
-FragmentTable::DatagramRow FragmentTable::find_datagram(const WindowTable::Row& entry) {
-  const DatagramRow datagram = datagrams_.find(*entry);
-  if (!datagram) return {};
-  const QuotaKey owner = make_quota_key(*entry, datagram->translated_address);
-  return owner.subscriber_address == entry.get_key().owner.subscriber_address ? datagram
-                                                                              : DatagramRow();
+// If it returns true, datagrams_ has capacity for a row.
+bool FragmentTable::acquire_quota(const QuotaKey& owner, Direction direction) {
+  std::uint32_t quota = config_.max_fragmented_datagrams_per_subscriber;
+  if (datagrams_.get_row_count() > config_.max_fragmented_datagrams_per_partition / 2) {
+    quota = std::min(quota, kCongestedDatagramQuota);
+  }
+  const DatagramCounts* counts = datagram_counts_.peek(owner);
+  if (counts != nullptr && counts->row_count >= quota) {
+    if (const auto victim = queues_.find_victim(owner.subscriber_address, direction)) {
+      erase_datagram(datagrams_.find(*victim));
+    }
+  }
+  if (datagrams_.is_full()) return false;
+  ++datagram_counts_.find_or_insert(owner)->row_count;
+  return true;
 }
 
 void FragmentTable::erase_datagram(const DatagramRow& datagram) {
@@ -132,13 +132,15 @@ void FragmentTable::erase_datagram(const DatagramRow& datagram) {
 }
 
 void FragmentTable::release_subscriber(std::uint32_t subscriber_address) {
-  windows_->visit_group(subscriber_address, [this](const WindowTable::Row& entry) {
-    erase_datagram(find_datagram(entry));
-    entry.erase();
-  });
+  for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
+    while (const auto key = queues_.find_victim(subscriber_address, direction)) {
+      erase_datagram(datagrams_.find(*key));
+    }
+  }
 }
 
 void FragmentTable::release_quota(const DatagramRow& datagram) {
+  queues_.remove_datagram(datagram.get_key());
   const auto datagram_count =
       datagram_counts_.find(make_quota_key(datagram.get_key(), datagram->translated_address));
   if (--datagram_count->row_count == 0) datagram_count.erase();

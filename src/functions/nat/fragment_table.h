@@ -2,9 +2,9 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "chainkeeper/context.h"
+#include "datagram_queues.h"
 #include "nat_config.h"
 #include "translation.h"
 
@@ -12,16 +12,15 @@ namespace chainkeeper::nat {
 
 // The edge sends the first fragment of a datagram ahead of the others, so no packet is held here.
 //
-// Each subscriber and direction has a window of its latest datagrams, and a new one displaces the
+// At the quota of a subscriber and direction, a new datagram displaces a complete one, or else the
 // oldest. So neither complete datagrams nor those that lost a fragment can cause a refusal.
 class FragmentTable {
  public:
-  FragmentTable(TableSetup& setup, const NatConfig& config);
+  // `queues` may be constructed later.
+  FragmentTable(TableSetup& setup, const NatConfig& config, DatagramQueues& queues);
 
-  // Must be called once. Saved state requires this table to follow those of RefusalReporter.
-  void declare_windows(TableSetup& setup);
-
-  // Records the `translation` of a first fragment. Returns it, or a drop if the table is full.
+  // Records the `translation` of a first fragment, which may be a drop. Returns it, or a drop if
+  // the table is full.
   Translation add_first_fragment(const Packet& packet, Translation translation, Context& context);
 
   Translation translate_later_fragment(const Packet& packet, Context& context);
@@ -34,14 +33,6 @@ class FragmentTable {
   void release_subscriber(std::uint32_t subscriber_address);
 
  private:
-  struct DatagramKey {
-    std::uint32_t local_address = 0;  // As the packet arrives.
-    std::uint32_t remote_address = 0;
-    std::uint16_t ip_id = 0;
-    std::uint8_t protocol = 0;
-    Direction direction = Direction::kOutbound;
-  };
-
   struct Datagram {
     std::uint32_t translated_address = 0;
     std::uint16_t translated_ip_id = 0;
@@ -56,12 +47,7 @@ class FragmentTable {
 
   struct DatagramCounts {
     std::uint32_t row_count = 0;
-    std::uint32_t started_count = 0;  // Selects the next position of the window.
-  };
-
-  struct WindowKey {
-    QuotaKey owner;
-    std::uint32_t position = 0;
+    std::uint32_t reserved = 0;
   };
 
   struct IpIdCounterKey {
@@ -70,22 +56,21 @@ class FragmentTable {
   };
 
   using DatagramRow = Table<DatagramKey, Datagram>::Row;
-  using WindowTable = Table<WindowKey, DatagramKey>;
 
   static DatagramKey make_datagram_key(const Packet& packet);
   static QuotaKey make_quota_key(const DatagramKey& key, std::uint32_t translated_address);
 
-  bool add_to_window(const QuotaKey& owner, const DatagramKey& key, Time now);
-  DatagramRow find_datagram(const WindowTable::Row& entry);
+  bool acquire_quota(const QuotaKey& owner, Direction direction);
   void erase_datagram(const DatagramRow& datagram);
   void release_quota(const DatagramRow& datagram);
+  void requeue_datagram(const DatagramRow& datagram, bool is_complete) const;
   void forward_fragment(const DatagramRow& datagram, const Packet& packet, Context& context) const;
 
   const NatConfig& config_;
+  DatagramQueues& queues_;
   Table<DatagramKey, Datagram> datagrams_;
   Table<QuotaKey, DatagramCounts> datagram_counts_;
   Table<IpIdCounterKey, std::uint16_t> ip_id_counters_;
-  std::optional<WindowTable> windows_;  // An entry lives at least as long as its datagram.
 };
 
 }  // namespace chainkeeper::nat

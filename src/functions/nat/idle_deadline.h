@@ -17,6 +17,14 @@ inline Time get_refresh_time(Time deadline, Duration timeout) {
   return deadline - get_idle_deadline({}, timeout).time_since_epoch();
 }
 
+// A flow gives way to a new one if it stays idle for this period.
+struct IdlePeriod {
+  Duration required_time{};
+  Time start_time;
+
+  Time get_end_time() const { return start_time + required_time; }
+};
+
 // Keeps `row` for `timeout` after `now`. The deadline is written only if it is outside the slack,
 // so that a train of packets changes nothing.
 template <typename Row>

@@ -23,6 +23,9 @@ FunctionType make_nat_type() {
   type.create_shared_state = [](SharedSetup& setup) {
     return std::make_unique<nat::SharedPoolUsage>(setup);
   };
+  // Version 1 uses bits and tables that are empty in version 0, so no row needs a conversion.
+  type.state_version = 1;
+  type.migrate_state = [](const SavedFunctionState&) {};
   return type;
 }
 

@@ -17,6 +17,8 @@ struct IdleTimeouts {
   Duration tcp_established{};
   Duration tcp_transitory{};
   Duration icmp{};
+
+  friend bool operator==(const IdleTimeouts&, const IdleTimeouts&) = default;
 };
 
 struct NatConfig {

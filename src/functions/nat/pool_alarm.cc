@@ -30,7 +30,9 @@ struct ReportUsage {
   using Result = AlarmChange;
 
   std::uint64_t used_block_count = 0;
-  std::uint64_t pool_block_count = 0;
+  BlockCapacity capacity;
+  std::uint64_t pool_address_count = 0;
+  std::uint64_t blocks_per_empty_address = 0;
   std::uint32_t partition = 0;
   std::uint32_t alarm_percent = 0;
 
@@ -59,25 +61,25 @@ void emit_alarm_event(std::string_view scope, const AlarmChange& change, Context
 PoolAlarm::PoolAlarm(TableSetup& setup, const NatConfig& config, std::uint32_t partition)
     : config_(config), partition_(partition), state_(setup, "pool_alarm") {}
 
-void PoolAlarm::update_usage(std::uint64_t used_block_count, std::uint64_t total_block_count,
+void PoolAlarm::update_usage(std::uint64_t used_block_count, const BlockCapacity& capacity,
                              Context& context) {
+  const std::uint64_t total_block_count = capacity.block_count;
   State& state = *state_.find_or_insert(0);
   if (const auto change = update_alarm(state.is_raised, used_block_count, total_block_count,
                                        config_.pool_alarm_percent)) {
     emit_alarm_event("partition", *change, context);
   }
-  const std::uint64_t pool_block_count =
-      config_.usable_address_count * config_.get_blocks_per_address();
   const auto [lower_count, higher_count] =
       std::minmax(used_block_count, state.reported_used_block_count);
   if (higher_count - lower_count <= total_block_count / kReportStepDivisor &&
-      pool_block_count == state.reported_pool_block_count) {
+      total_block_count == state.reported_total_block_count) {
     return;
   }
   state.reported_used_block_count = used_block_count;
-  state.reported_pool_block_count = pool_block_count;
-  context.call(
-      ReportUsage{used_block_count, pool_block_count, partition_, config_.pool_alarm_percent});
+  state.reported_total_block_count = total_block_count;
+  context.call(ReportUsage{used_block_count, capacity, config_.usable_address_count,
+                           config_.get_blocks_per_address(), partition_,
+                           config_.pool_alarm_percent});
 }
 
 void PoolAlarm::emit_pool_events(std::span<const OperationResult> results, Context& context) {
@@ -90,7 +92,9 @@ void PoolAlarm::emit_pool_events(std::span<const OperationResult> results, Conte
 
 SharedPoolUsage::SharedPoolUsage(SharedSetup& setup)
     : partition_block_counts_(setup, "partition_usage", {.max_row_count = kMaxPartitionCount}),
-      total_(setup, "pool_usage") {
+      total_(setup, "pool_usage"),
+      partition_capacities_(setup, "partition_capacity"),
+      capacity_sum_(setup, "pool_capacity") {
   setup.add_operation<ReportUsage>(
       [this](const ReportUsage& report, Time) -> std::optional<AlarmChange> {
         const auto partition_count = partition_block_counts_.find_or_insert(report.partition);
@@ -98,8 +102,18 @@ SharedPoolUsage::SharedPoolUsage(SharedSetup& setup)
         Total& total = *total_.find_or_insert(0);
         total.used_block_count += report.used_block_count - *partition_count;
         *partition_count = report.used_block_count;
-        return update_alarm(total.is_raised, total.used_block_count, report.pool_block_count,
-                            report.alarm_percent);
+        BlockCapacity& capacity = *partition_capacities_.find_or_insert(report.partition);
+        BlockCapacity& sum = *capacity_sum_.find_or_insert(0);
+        sum.block_count += report.capacity.block_count - capacity.block_count;
+        sum.address_count += report.capacity.address_count - capacity.address_count;
+        capacity = report.capacity;
+        // An address that no partition has reported is empty.
+        const std::uint64_t unreported_address_count =
+            report.pool_address_count - std::min(sum.address_count, report.pool_address_count);
+        return update_alarm(
+            total.is_raised, total.used_block_count,
+            sum.block_count + unreported_address_count * report.blocks_per_empty_address,
+            report.alarm_percent);
       });
 }
 

@@ -10,17 +10,22 @@
 
 namespace chainkeeper::nat {
 
+struct BlockCapacity {
+  std::uint64_t block_count = 0;
+  std::uint64_t address_count = 0;
+};
+
 // Emits the `nat_pool` events of one partition, and reports its usage to SharedPoolUsage.
 class PoolAlarm {
  public:
   PoolAlarm(TableSetup& setup, const NatConfig& config, std::uint32_t partition);
 
   // Takes the partition's current block counts. Process phase.
-  void update_usage(std::uint64_t used_block_count, std::uint64_t total_block_count,
+  void update_usage(std::uint64_t used_block_count, const BlockCapacity& capacity,
                     Context& context);
 
   // Makes the next update_usage report to the shard, which needs a changed threshold too.
-  void force_report() { state_.find_or_insert(0)->reported_pool_block_count = UINT64_MAX; }
+  void force_report() { state_.find_or_insert(0)->reported_total_block_count = UINT64_MAX; }
 
   // Emits the pool-wide events among the results of update_usage's operations. Complete phase.
   static void emit_pool_events(std::span<const OperationResult> results, Context& context);
@@ -28,7 +33,7 @@ class PoolAlarm {
  private:
   struct State {
     std::uint64_t reported_used_block_count = 0;
-    std::uint64_t reported_pool_block_count = 0;
+    std::uint64_t reported_total_block_count = 0;
     std::uint64_t is_raised = 0;
   };
 
@@ -50,6 +55,8 @@ class SharedPoolUsage final : public SharedState {
 
   Table<std::uint32_t, std::uint64_t> partition_block_counts_;
   Table<std::uint8_t, Total> total_;  // One row, with key 0.
+  Table<std::uint32_t, BlockCapacity> partition_capacities_;
+  Table<std::uint8_t, BlockCapacity> capacity_sum_;  // One row, with key 0.
 };
 
 }  // namespace chainkeeper::nat

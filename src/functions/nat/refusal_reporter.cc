@@ -27,6 +27,11 @@ RefusalReporter::RefusalReporter(TableSetup& setup, const NatConfig& config,
       subscriber_episodes_(setup, "refusals",
                            {.max_row_count = config.max_subscribers_per_partition}),
       partition_episodes_(setup, "partition_refusals") {
+  subscriber_episodes_.set_expiry_handler([](const EpisodeTable::Row& episode, Context& context) {
+    if (episode->next_icmp_time <= context.get_time()) return;
+    episode->reasons = 0;
+    episode.set_deadline(episode->next_icmp_time);
+  });
   subscriber_episodes_.set_describer(
       [](std::uint32_t address, const Episode& episode, Time, Json& key, Json& value) {
         if (episode.reasons == 0) return;
@@ -70,8 +75,9 @@ void RefusalReporter::report_refusal(const Packet& packet, DropReason reason, Co
 
 // RFC 5508 REQ-8.
 void RefusalReporter::report_unsupported_protocol(const Packet& packet, Context& context) {
-  const auto episode =
-      continue_episode(subscriber_episodes_, packet.flow.local_address.to_ipv4(), packet.time);
+  // No limit has refused the packet, so it does not extend an episode.
+  const auto episode = subscriber_episodes_.find_or_insert(packet.flow.local_address.to_ipv4(),
+                                                           packet.time + kIcmpInterval);
   send_unreachable(packet, kIcmpAdministrativelyProhibited, episode, context);
 }
 

@@ -23,7 +23,7 @@ class RefusalReporter {
   void release_subscriber(std::uint32_t subscriber_address);
 
  private:
-  // Exists while refusals continue.
+  // Exists while refusals continue, and until next_icmp_time.
   struct Episode {
     Time next_icmp_time;
     std::uint64_t reasons = 0;  // Bit i is the DropReason with value i.

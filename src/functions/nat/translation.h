@@ -45,6 +45,14 @@ struct TransportAddress {
   std::uint8_t reserved = 0;
 };
 
+struct PublicFlowKey {
+  TransportAddress public_end;
+  std::uint32_t remote_address = 0;
+  std::uint32_t remote_port = 0;
+
+  PublicFlowKey get_peer_key() const { return {public_end, remote_address, 0}; }
+};
+
 // The new local end of a packet, or the reason to drop it.
 struct Translation {
   std::uint32_t address = 0;

@@ -8,12 +8,18 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
     : config_(config),
       pool_(setup, config, partition),
       subscribers_(setup, config, pool_, sessions_),
-      flows_(setup, config, subscribers_),
-      fragments_(setup, config),
+      flows_(setup, config, subscribers_, deliveries_, timeouts_),
+      fragments_(setup, config, datagram_queues_),
       refusal_reporter_(setup, config, pool_.get_first_address()),
-      reclaimer_(setup, config, flows_),
-      sessions_(setup, config) {
-  fragments_.declare_windows(setup);
+      reclaimer_(setup, config, flows_, deliveries_, timeouts_),
+      sessions_(setup, config),
+      fragment_windows_(setup, "fragment_windows"),
+      datagram_queues_(setup),
+      deliveries_(setup),
+      timeouts_(setup, config.timeouts) {
+  flows_.declare_moved_mappings(setup);
+  reclaimer_.declare_candidates(setup);
+  pool_.declare_capacity(setup);
   sessions_.declare_histories(setup,
                               std::bind_front(&SubscriberTable::emit_block_events, &subscribers_));
 }
@@ -79,17 +85,24 @@ Translation Translator::find_translation(const Packet& packet, Context& context)
     return Translation::from_drop(DropReason::kPrivateDestination);
   }
   if (packet.fragment_offset != 0) return fragments_.translate_later_fragment(packet, context);
+  const Translation translation = translate_flow(packet, context);
+  return packet.has_more_fragments ? fragments_.add_first_fragment(packet, translation, context)
+                                   : translation;
+}
+
+Translation Translator::translate_flow(const Packet& packet, Context& context) {
   if (packet.has_bad_icmp_checksum) return Translation::from_drop(DropReason::kBadIcmpChecksum);
   if (!packet.has_ports) return Translation::from_drop(DropReason::kUnsupportedProtocol);
 
   Translation translation = packet.is_outbound() ? flows_.translate_outbound(packet, context)
                                                  : flows_.translate_inbound(packet);
-  if (translation.is_refused_at_limit() &&
-      reclaimer_.reclaim_flows(packet, translation.drop_reason, context)) [[unlikely]] {
+  // The ended flows may have shared their ports with others, or another limit may apply.
+  while (translation.is_refused_at_limit() &&
+         reclaimer_.reclaim_flows(packet, translation.drop_reason, context)) [[unlikely]] {
     translation = flows_.translate_outbound(packet, context);
   }
-  if (translation.is_dropped() || !packet.has_more_fragments) return translation;
-  return fragments_.add_first_fragment(packet, translation, context);
+  if (!translation.is_dropped()) reclaimer_.observe_packet(packet, translation);
+  return translation;
 }
 
 void Translator::complete_packet(const Packet& /*packet*/, std::span<const OperationResult> results,
@@ -101,7 +114,10 @@ void Translator::complete_timer(std::span<const OperationResult> results, Contex
   PoolAlarm::emit_pool_events(results, context);
 }
 
-void Translator::process_reload(Context& context) { pool_.recount_usage(context); }
+void Translator::process_reload(Context& context) {
+  timeouts_.record_timeouts();
+  pool_.recount_usage(context);
+}
 
 void Translator::process_release(const IpAddress& subscriber, Context& context) {
   if (subscriber.is_ipv4()) release_translations(subscriber.to_ipv4(), context);

@@ -1,6 +1,7 @@
 // The NAT of one partition: decides which packets are translated, passed or dropped.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 
@@ -36,6 +37,7 @@ class Translator final : public Function {
   bool has_spoofed_source(const Packet& packet) const;
   bool is_bypassed(const Packet& packet) const;
   bool has_listed_local_end(const Packet& packet) const;
+  Translation translate_flow(const Packet& packet, Context& context);
   Translation find_translation(const Packet& packet, Context& context);
   void release_translations(std::uint32_t address, Context& context);
 
@@ -46,7 +48,12 @@ class Translator final : public Function {
   FragmentTable fragments_;
   RefusalReporter refusal_reporter_;
   FlowReclaimer reclaimer_;
-  SessionTable sessions_;  // Saved state requires new tables to come last.
+  SessionTable sessions_;
+  // Saved state requires every earlier table, and new ones to come last. This one is unused.
+  Table<std::array<std::uint32_t, 3>, DatagramKey> fragment_windows_;
+  DatagramQueues datagram_queues_;
+  DeliveryTable deliveries_;
+  TimeoutHistory timeouts_;
 };
 
 }  // namespace chainkeeper::nat

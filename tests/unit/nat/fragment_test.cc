@@ -148,5 +148,44 @@ TEST_F(NatTest, N9NeverExceedsThePartitionLimit) {
   }
 }
 
+TEST_F(NatTest, DisplacesCompleteDatagramsBeforeThoseThatAwaitAFragment) {
+  constexpr std::uint16_t kDelayedCount = 500;
+  for (std::uint16_t ip_id = 0; ip_id < 3000; ++ip_id) {
+    std::vector<PacketBytes> fragments = build_fragments(kClient, kServer, ip_id);
+    if (ip_id < kDelayedCount) fragments.pop_back();
+    for (const PacketBytes& fragment : fragments) ASSERT_TRUE(send_outbound(fragment).is_forwarded);
+  }
+  advance_time(1s);
+  for (std::uint16_t ip_id = 0; ip_id < kDelayedCount; ++ip_id) {
+    ASSERT_EQ(get_verdict(send_outbound(build_fragments(kClient, kServer, ip_id)[2])), kForwarded);
+  }
+}
+
+TEST_F(NatTest, DropsTheLaterFragmentsOfADroppedDatagramWithAReusedId) {
+  const Endpoint public_end = open_flow(kUdp);
+  ASSERT_TRUE(send_inbound(build_fragments(kServer, public_end, 7)[0]).is_forwarded);
+  const auto fragments = build_fragments(kServer, replace_port(public_end, 80), 7);
+  EXPECT_EQ(get_verdict(send_inbound(fragments[0])), "no_mapping");
+  EXPECT_EQ(get_verdict(send_inbound(fragments[1])), "unknown_fragment");
+}
+
+TEST_F(NatTest, DropsAFragmentThatDoesNotFitTheCompleteDatagramWithItsId) {
+  for (const PacketBytes& fragment : build_fragments(kServer, open_flow(kUdp), 7)) {
+    ASSERT_TRUE(send_inbound(fragment).is_forwarded);
+  }
+  const std::string payload(1500, 'y');
+  const auto fragments =
+      fragment_packet(build_packet({kServer, open_flow(kUdp, kNeighbor), kUdp, payload}), 1000, 7);
+  EXPECT_EQ(get_verdict(send_inbound(fragments[1])), "unknown_fragment");
+}
+
+TEST_F(NatTest, KeepsACompleteDatagramNoLongerAfterADuplicate) {
+  const auto fragments = build_fragments(kServer, open_flow(kUdp), 7);
+  for (const std::size_t index : {0, 1, 2, 2})
+    ASSERT_TRUE(send_inbound(fragments[index]).is_forwarded);
+  advance_time(101ms);
+  EXPECT_EQ(get_verdict(send_inbound(fragments[2])), "unknown_fragment");
+}
+
 }  // namespace
 }  // namespace chainkeeper::nat_test

@@ -32,6 +32,8 @@ PacketBytes build_message(Direction direction, std::uint8_t protocol, const Endp
                        .protocol = protocol,
                        .payload = "data",
                        .tcp_flags = tcp_flags,
+                       .tcp_sequence = 0U - 100,  // The peer's ACK of 0 covers the payload.
+
                        .icmp_type = static_cast<std::uint8_t>(is_outbound ? 8 : 0),
                        .icmp_rest = std::uint32_t{local.port} << 16U});
 }
@@ -117,10 +119,26 @@ void NatTest::expect_expiry_after(Duration timeout, std::uint8_t protocol,
 }
 
 void NatTest::expect_empty_tables() {
-  for (const std::string_view table :
-       {"flows", "mappings", "reverse_mappings", "peers", "subscribers", "blocks", "port_bitmaps",
-        "block_bitmaps", "addresses", "fragmented_datagrams", "fragmented_datagram_counts",
-        "ip_id_counters", "refusals", "partition_refusals", "reclaim_delays", "fragment_windows"}) {
+  for (const std::string_view table : {"flows",
+                                       "mappings",
+                                       "reverse_mappings",
+                                       "peers",
+                                       "subscribers",
+                                       "blocks",
+                                       "port_bitmaps",
+                                       "block_bitmaps",
+                                       "addresses",
+                                       "fragmented_datagrams",
+                                       "fragmented_datagram_counts",
+                                       "ip_id_counters",
+                                       "refusals",
+                                       "partition_refusals",
+                                       "reclaim_delays",
+                                       "fragment_queues",
+                                       "tcp_deliveries",
+                                       "moved_mappings",
+                                       "reclaim_candidates",
+                                       "pending_reclaim_candidates"}) {
     EXPECT_EQ(count_rows(table), 0U) << table;
   }
 }

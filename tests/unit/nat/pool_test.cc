@@ -222,6 +222,58 @@ TEST_F(NatDrainTest, N15KeepsAMappingOnADrainedAddressIfNoOtherHasABlock) {
   EXPECT_EQ(open_flow(kUdp, make_subscriber(127)).address, public_end.address);
 }
 
+TEST_F(NatDrainTest, CountsAMovedFlowOnce) {
+  const auto send_to_peers = [this] {
+    Endpoint public_end;
+    for (std::uint16_t port = 1000; port < 1000 + 8191; ++port) {
+      public_end = open_flow(kUdp, kClient, replace_port(kServer, port));
+    }
+    return public_end;
+  };
+  Endpoint public_end = send_to_peers();
+  open_connection();
+  for (int drain = 0; drain < 2; ++drain) {
+    drain_address(public_end.address);
+    const Endpoint old_end = std::exchange(public_end, send_to_peers());
+    EXPECT_NE(public_end.address, old_end.address);
+    EXPECT_EQ(send_inbound(kUdp, old_end, replace_port(kServer, 1000)), kForwarded);
+    EXPECT_EQ(send_outbound(kUdp, kClient, kOtherServer), "flow_quota");
+  }
+  advance_time(301s);
+  send_to_peers();
+  EXPECT_EQ(send_outbound(kUdp, kClient, kOtherServer), "flow_quota");
+  advance_time(3h);
+  expect_empty_tables();
+}
+
+TEST_F(NatDrainTest, KeepsAUdpFlowThatOnlyReceives) {
+  const Endpoint public_end = open_flow(kUdp);
+  drain_address(public_end.address);
+  for (int index = 0; index < 10; ++index) {
+    if (index == 5) open_flow(kUdp, kClient, kOtherServer);
+    advance_time(200s);
+    ASSERT_EQ(send_inbound(kUdp, public_end), kForwarded);
+  }
+}
+
+TEST_F(NatTest, AlarmsCountTheBlocksOfAnAddressAtItsOwnSize) {
+  const auto reload_block_size = [this](int size) {
+    harness_->reload(make_config({fmt::format("port_block_size = {}", size)}));
+    return get_actions(take_events("nat_pool"));
+  };
+  const auto add_subscribers = [this](std::uint32_t count) {
+    for (std::uint32_t index = 0; index < count; ++index) open_flow(kUdp, make_subscriber(index));
+    return get_actions(take_events("nat_pool"));
+  };
+  add_subscribers(50);
+  EXPECT_THAT(reload_block_size(4096), IsEmpty());
+  EXPECT_THAT(add_subscribers(101), ElementsAre("raise partition", "raise pool"));
+  EXPECT_THAT(reload_block_size(256), IsEmpty());
+  advance_time(1h);
+  EXPECT_THAT(add_subscribers(201), ElementsAre("clear partition", "clear pool"));
+  EXPECT_THAT(add_subscribers(202), ElementsAre("raise partition", "raise pool"));
+}
+
 TEST_F(NatTest, N15RaisesAndClearsTheAlarmsOfAPartitionAndThePool) {
   const std::string pool = R"("198.18.0.0/31")";
   start_chain({.public_prefixes = pool, .partition_count = 2});

@@ -155,5 +155,21 @@ TEST_F(NatTest, RejectsAnInvalidConfigurationAndNamesTheKey) {
   }
 }
 
+TEST_F(NatTest, PortlessPacketsExtendNoQuotaEpisodeAndKeepTheIcmpRate) {
+  start_chain({"max_flows_per_subscriber = 1"});
+  open_flow(kUdp);
+  for (int episode = 0; episode < 2; ++episode) {
+    EXPECT_EQ(send_outbound(kUdp, kClient, kOtherServer), "flow_quota");
+    EXPECT_EQ(take_events("nat_quota").size(), 1U);
+    std::size_t icmp_count = 0;
+    for (int index = 0; index < 6100; ++index) {
+      advance_time(10ms);
+      icmp_count += send_outbound(build_packet({kClient, kServer, /*protocol=*/50, "ESP data"}))
+                        .generated_packets.size();
+    }
+    EXPECT_EQ(icmp_count, 610U);
+  }
+}
+
 }  // namespace
 }  // namespace chainkeeper::nat_test
