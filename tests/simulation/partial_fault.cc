@@ -69,8 +69,10 @@ class PlacementSearch {
         shards_.push_back(group);
         continue;
       }
+      // The assignment also lists segments that are not in the partition's chain, at its end.
       const InstanceAssignment& assignment = report.partition->assignment;
-      for (std::size_t segment = 0; segment < assignment.size(); ++segment) {
+      for (std::size_t segment = 0; segment < std::min(assignment.size(), segment_count);
+           ++segment) {
         instance_sides_[group].push_back(list_instance_sides(assignment[segment], segment));
       }
     }
