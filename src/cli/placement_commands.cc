@@ -148,8 +148,12 @@ int run_drain(const PlacementOptions& options) {
     return print_result(options, {{"in_service", targets.names}},
                         fmt::format("Back in service: {}.", fmt::join(targets.names, ", ")));
   }
+  std::vector<std::string> domains = options.node_names;
+  std::erase_if(domains, [&](const std::string& name) {
+    return std::ranges::count(session.status.nodes, name, &NodeStatus::failure_domain) == 0;
+  });
   for (bool has_new_target = true; has_new_target;) {
-    session.client.send_request(DrainRequest{targets.ids});
+    session.client.send_request(DrainRequest{.nodes = targets.ids, .failure_domains = domains});
     const auto is_done = [&](const ClusterStatus& status) {
       targets.check_drain_continues(status);
       has_new_target = targets.add_nodes(status, options.node_names);

@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/operator_options.h"
+#include "runtime/event.h"
 
 namespace chainkeeper {
 namespace {
@@ -21,13 +22,19 @@ std::string describe_empty_restart(const GroupStatus& group) {
              : "restarts empty. It loses all its shared state, such as counters and blocks";
 }
 
+// Only the survivor's own time is certain: the group may have run on where no controller saw it.
 std::string describe_survivor(const GroupStatus& group) {
+  const std::string time =
+      format_time(std::chrono::floor<std::chrono::seconds>(group.survivor_time));
   if (group.survivor_lag >= 1s) {
-    return fmt::format("a replica that was silent for the group's last {} s",
-                       std::chrono::ceil<std::chrono::seconds>(group.survivor_lag).count());
+    return fmt::format("the state of {}, on a replica that was silent for the group's last {} s",
+                       time, std::chrono::ceil<std::chrono::seconds>(group.survivor_lag).count());
   }
-  return group.is_survivor_replaced ? "a replica that it had replaced, which can be of any age"
-                                    : "its most advanced surviving replica";
+  return fmt::format("the state of {}, on {}", time,
+                     group.is_survivor_replaced
+                         ? "a replica that it had replaced"
+                         : "its most advanced surviving replica, which may have been cut off or "
+                           "replaced long before the others failed");
 }
 
 std::string describe_loss(const GroupStatus& group, bool accepts_outdated_state) {
@@ -40,15 +47,11 @@ std::string describe_loss(const GroupStatus& group, bool accepts_outdated_state)
     return fmt::format("{}. With --accept-outdated-state it restarts instead from {}",
                        describe_empty_restart(group), describe_survivor(group));
   }
-  const bool is_outdated = group.is_survivor_replaced || group.survivor_lag >= 1s;
   return fmt::format(
-      "restarts from {}. {}", describe_survivor(group),
-      is_outdated ? "Every later change is undone, also those of operators' commands"
-      : group.group.is_partition()
-          ? "It loses what only the other replicas had: the last packets, their events, and their "
-            "state changes, such as NAT mappings that remote hosts have already seen"
-          : "It loses the last shared operations. Operations that depend on their results may "
-            "count twice");
+      "restarts from {}. Every later change is undone, also those of operators' commands{}",
+      describe_survivor(group),
+      group.group.is_partition() ? ", and NAT mappings that remote hosts have already seen"
+                                 : ". Operations that depend on their results may count twice");
 }
 
 bool has_restarted(const ClusterStatus& status, const RecoverRequest& request) {

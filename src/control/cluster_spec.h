@@ -64,6 +64,9 @@ struct ClusterSpec {
   std::uint32_t replica_count = 0;
   std::vector<SegmentSpec> segments;
   std::vector<NodeId> drained_nodes;
+  // The revision that drained each. It applies to every node that joined earlier, also to one that
+  // the controller did not know then.
+  std::map<std::string, std::uint64_t> drained_domains;
   // Store nodes that their groups replaced while they were silent. Their replicas can be of any
   // age.
   std::vector<NodeId> replaced_stores;

@@ -73,6 +73,7 @@ struct GroupStatus {
   // Only for a lost group: what `recover` would restart it from.
   bool has_survivor = false;
   bool is_survivor_replaced = false;  // See ClusterSpec::replaced_stores.
+  Time survivor_time;                 // Of the latest change that it has.
   Duration survivor_lag{};            // Zero unless the group is known to have run without it.
   std::set<NodeId> missing_peers;     // Traffic waits for them, and the leader cannot reach them.
 };

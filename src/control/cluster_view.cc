@@ -77,7 +77,13 @@ ClusterView::ClusterView(const ClusterSpec& cluster_spec, const NodeRegistry& no
   }
   for (GroupView& group : groups) find_leader(group);
   for (const auto& [id, node] : registry.get_nodes()) {
-    if (!node.is_alive || node.report.cluster_id != get_cluster_id()) continue;
+    if (node.report.cluster_id != get_cluster_id()) continue;
+    const auto drain = spec.drained_domains.find(node.report.failure_domain);
+    if (drain != spec.drained_domains.end() && node.report.join_revision < drain->second &&
+        node.report.role != NodeRole::kGateway && !is_drained(id)) {
+      drained_nodes.push_back(id);
+    }
+    if (!node.is_alive) continue;
     for (const StalledGroup& stall : node.report.stalled_groups) {
       if (!spec.layout.has_group(stall.group)) continue;
       GroupView& group = get_group(stall.group);
@@ -88,7 +94,7 @@ ClusterView::ClusterView(const ClusterSpec& cluster_spec, const NodeRegistry& no
 }
 
 bool ClusterView::is_drained(const NodeId& node) const {
-  return contains_node(spec.drained_nodes, node);
+  return contains_node(drained_nodes, node);
 }
 
 bool ClusterView::is_candidate(const NodeId& node) const {

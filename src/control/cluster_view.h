@@ -79,9 +79,10 @@ struct ClusterView {
   const ClusterSpec& spec;
   const NodeRegistry& registry;
   LinkView links{registry};
-  std::vector<const KnownNode*> stores;     // Live members, ordered by name.
-  std::vector<const KnownNode*> instances;  // Live members, ordered by name.
-  std::vector<GroupView> groups;            // In the order of ClusterLayout::list_groups.
+  std::vector<const KnownNode*> stores;                    // Live members, ordered by name.
+  std::vector<const KnownNode*> instances;                 // Live members, ordered by name.
+  std::vector<NodeId> drained_nodes = spec.drained_nodes;  // With those of spec.drained_domains.
+  std::vector<GroupView> groups;  // In the order of ClusterLayout::list_groups.
 };
 
 }  // namespace chainkeeper

@@ -93,8 +93,9 @@ bool join_new_nodes(const ClusterView& view, CommandSender& sender) {
   for (const auto& [id, node] : view.registry.get_nodes()) {
     if (!node.is_alive || node.report.cluster_id != 0) continue;
     if (is_running) {
-      sender.send_command(
-          id, JoinCluster{.layout = view.spec.layout, .table_layouts = view.spec.table_layouts});
+      sender.send_command(id, JoinCluster{.layout = view.spec.layout,
+                                          .table_layouts = view.spec.table_layouts,
+                                          .join_revision = view.spec.revision});
     }
     is_joined &= !node.report.join_error.empty();
   }

@@ -46,6 +46,7 @@ struct MoveRequest {
 struct DrainRequest {
   std::vector<NodeId> nodes;
   bool is_cancelled = false;
+  std::vector<std::string> failure_domains;  // Drained whole, with members that `nodes` lacks.
 };
 
 struct ReloadRequest {

@@ -1,6 +1,7 @@
 #include "control/fallback_replicas.h"
 
 #include <algorithm>
+#include <set>
 
 #include <spdlog/spdlog.h>
 
@@ -19,6 +20,44 @@ constexpr std::size_t kNodesPerSearchStep = 8;
 constexpr Duration kConfirmationDelay = 400ms;
 constexpr Duration kFallbackRetention = 2s;
 
+std::set<NodeId> list_stalled_clients(const ClusterView& view) {
+  std::set<NodeId> clients;
+  for (const GroupView& group : view.groups) {
+    for (const WaitingClient& client : group.waiting_clients) {
+      if (client.stall->duration >= kLocalRecoveryTimeout) clients.insert(client.node);
+    }
+  }
+  return clients;
+}
+
+// Returns the groups that a client of `group` needs. A batch uses its segment's shards in turn, so
+// an instance waits for only one at a time.
+std::vector<const GroupView*> list_needed_groups(const ClusterView& view, const GroupView& group) {
+  std::vector<const GroupView*> groups{&group};
+  // A shard without a failed link is only busy.
+  if (group.group.is_partition() || group.leader.report == nullptr ||
+      group.leader.report->missing_links.empty()) {
+    return groups;
+  }
+  for (const SegmentConfig& segment : view.spec.layout.segments) {
+    const std::vector<GroupId> shards = view.spec.layout.list_shards(segment);
+    if (std::ranges::count(shards, group.group) == 0) continue;
+    for (const GroupView& other :
+         std::span(view.groups).subspan(view.spec.layout.partition_count)) {
+      if (&other != &group && std::ranges::count(shards, other.group) > 0) groups.push_back(&other);
+    }
+  }
+  return groups;
+}
+
+bool needs_fallback(const GroupView& group, const std::set<NodeId>& stalled_clients) {
+  return group.leader.report != nullptr &&
+         std::ranges::any_of(group.leader.report->missing_links, [&](const PeerLink& link) {
+           return group.stall_duration >= kLocalRecoveryTimeout ||
+                  (!group.group.is_partition() && stalled_clients.contains(link.peer));
+         });
+}
+
 }  // namespace
 
 FallbackReplicas::FallbackReplicas(Transport& transport)
@@ -30,12 +69,11 @@ std::map<std::size_t, NodeId> FallbackReplicas::select_nodes(const ClusterView& 
     return !view.is_candidate(entry.second.node) ||
            now - entry.second.need_time > kFallbackRetention;
   });
+  const std::set<NodeId> stalled_clients = list_stalled_clients(view);
   std::map<std::size_t, NodeId> nodes;
   for (std::size_t position = 0; position < view.groups.size(); ++position) {
     const GroupView& group = view.groups[position];
-    const bool is_cut_off = group.leader.report != nullptr &&
-                            !group.leader.report->missing_links.empty() &&
-                            group.stall_duration >= kLocalRecoveryTimeout;
+    const bool is_cut_off = needs_fallback(group, stalled_clients);
     auto fallback = fallbacks_.find(group.group);
     if (is_cut_off && (fallback == fallbacks_.end() ||
                        contains_node(group.leader.report->voters, fallback->second.node))) {
@@ -106,8 +144,11 @@ void relay_waiting_clients(const ClusterView& view, CommandSender& sender) {
   for (const GroupView& group : view.groups) {
     for (const WaitingClient& client : group.waiting_clients) {
       if (client.stall->duration < kLocalRecoveryTimeout / 2) continue;
-      for (const ReplicaView& replica : group.replicas) {
-        sender.send_command(replica.node, RelayedClientWaiting{group.group, client.stall->client});
+      for (const GroupView* needed : list_needed_groups(view, group)) {
+        for (const ReplicaView& replica : needed->replicas) {
+          sender.send_command(replica.node,
+                              RelayedClientWaiting{needed->group, client.stall->client});
+        }
       }
     }
   }

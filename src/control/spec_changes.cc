@@ -56,11 +56,21 @@ class SpecEditor {
 
   void operator()(const DrainRequest& request) {
     std::vector<NodeId>& drained = next_.drained_nodes;
+    drained = view_.drained_nodes;
     view_.registry.erase_ended_nodes(drained);
     std::erase_if(drained, [&](const NodeId& node) {
       return request.is_cancelled && contains_node(request.nodes, node);
     });
-    if (request.is_cancelled) return;
+    if (request.is_cancelled) {
+      for (const auto& [id, node] : view_.registry.get_nodes()) {
+        if (contains_node(request.nodes, id))
+          next_.drained_domains.erase(node.report.failure_domain);
+      }
+      return;
+    }
+    for (const std::string& domain : request.failure_domains) {
+      next_.drained_domains[domain] = next_.revision + 1;
+    }
     for (const NodeId& node : request.nodes) {
       if (!contains_node(drained, node)) drained.push_back(node);
     }

@@ -74,6 +74,7 @@ GroupStatus describe_group(const ClusterView& view, const GroupView& group) {
   if (survivor) {
     status.has_survivor = true;
     status.is_survivor_replaced = contains_node(view.spec.replaced_stores, survivor->node);
+    status.survivor_time = survivor->report->state_time;
     status.survivor_lag = estimate_lag(view, group, *survivor);
   }
   if (const ReplicaReport* report = group.find_newest_report()) {
@@ -279,7 +280,7 @@ ClusterStatus build_status(const ClusterView& view, const Placement& placement) 
   status.layout = spec.layout;
   status.revision = spec.revision;
   status.replica_count = spec.replica_count;
-  status.drained_nodes = spec.drained_nodes;
+  status.drained_nodes = view.drained_nodes;
   status.config = spec.config;
   if (spec.pending_config) status.pending_version = spec.pending_config->version;
   status.reload_error = spec.reload_error;

@@ -57,6 +57,7 @@ NodeReport InstanceNode::make_report() const {
   }
   report.join_error = join_error_;
   report.controller = reports_.get_controller();
+  report.join_revision = join_revision_;
   report.version = options_.node.version;
   report.function_types = list_type_names(registry_);
   context_.loader.fill_report(report);
@@ -186,7 +187,10 @@ void InstanceNode::handle_control_message(const NodeId& from, ByteView message) 
   dispatch(
       message, [&](const RequestReport&) { context_.transport.send_message(from, make_report()); },
       [&](const StreamGroupLocation& answer) { handle_location(answer.location); },
-      [&](const JoinCluster& command) { join_cluster(command.layout); },
+      [&](const JoinCluster& command) {
+        if (!context_.locator) join_revision_ = command.join_revision;
+        join_cluster(command.layout);
+      },
       [&](const LimitReports& command) { reports_.set_min_interval(command.min_interval); },
       [&](const UpdateRoutes& command) {
         if (is_own_cluster(command.cluster_id)) update_routes(command);

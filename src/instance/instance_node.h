@@ -56,6 +56,7 @@ class InstanceNode final : public Node {
   std::map<std::uint16_t, PartitionCache> caches_;  // By partition.
   std::vector<GroupId> shards_;                     // Of its segment, as the last routes list them.
   std::uint64_t routes_revision_ = 0;
+  std::uint64_t join_revision_ = 0;
   std::string join_error_;
   bool has_leader_input_ = false;  // Since the last poll.
 };

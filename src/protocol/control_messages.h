@@ -91,6 +91,7 @@ struct ReplicaReport {
   std::vector<PeerLink> missing_links;   // The leader's failed links that traffic waits for.
   std::vector<PeerLink> client_links;    // Its other links to clients, if any link is missing.
   std::uint64_t loaded_piece_count = 0;  // Of the snapshot that it is fetching.
+  Time state_time;                       // The latest time that it has applied.
 };
 
 // Totals since the process started.
@@ -160,6 +161,7 @@ struct NodeReport {
   GatewayReport gateway;  // Only from a gateway.
 
   ProgramVersion version;
+  std::uint64_t join_revision = 0;  // From the JoinCluster that made it a member.
 };
 
 struct RequestReport {
@@ -180,7 +182,8 @@ struct JoinCluster {
   // If not 0, a store node that is a member already takes the functions of `layout`. It frees the
   // shards of all others.
   std::uint64_t spec_revision = 0;
-  TableLayouts table_layouts;  // A store node refuses to join if those of its shards differ.
+  TableLayouts table_layouts;       // A store node refuses to join if those of its shards differ.
+  std::uint64_t join_revision = 0;  // Of the spec, for a node that is no member yet.
 };
 
 // Makes a store node refuse the commands of earlier revisions.

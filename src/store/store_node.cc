@@ -28,6 +28,7 @@ NodeReport StoreNode::make_report() const {
                     .functions_hash = hash_functions(store_.layout),
                     .stored_versions = store_.bundles.list_versions(),
                     .version = store_.options.node.version};
+  report.join_revision = join_revision_;
   report.extended_layouts = extended_layouts_;
   replicas_.visit_replicas([&](const Replica& replica) {
     report.replicas.push_back(replica.make_report());
@@ -287,6 +288,7 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
 
 void StoreNode::join_cluster(const JoinCluster& command) {
   const ClusterLayout& layout = command.layout;
+  if (store_.layout.cluster_id == 0) join_revision_ = command.join_revision;
   const bool is_update = is_own_cluster(layout.cluster_id) && command.spec_revision != 0 &&
                          store_.admit_revision(command.spec_revision);
   if (store_.layout.cluster_id != 0 && !is_update) return;

@@ -55,6 +55,7 @@ class StoreNode final : public Node {
   std::map<GroupId, std::vector<NodeId>> routes_;
   std::uint64_t routes_revision_ = 0;
   ClusterDocument document_;
+  std::uint64_t join_revision_ = 0;
   std::string join_error_;
   TableLayouts extended_layouts_;  // As in NodeReport.
 };

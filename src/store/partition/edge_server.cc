@@ -305,10 +305,11 @@ bool EdgeServer::has_expired(const Edge& edge) {
   // Its stamps must be applied before it is forgotten, or a resend could be stamped twice.
   if (context_.state.get_stamped_byte_count() < edge.last_stamp_byte_count) return false;
   if (silence >= timeout) return true;
-  const bool has_active_edge = std::ranges::any_of(edges_, [&](const auto& other) {
-    return get_stall_duration(other.second) < kBlockingEdgeTimeout / 4;
+  const bool has_blocked_edge = std::ranges::any_of(edges_, [&](const auto& other) {
+    return other.second.is_window_full &&
+           get_stall_duration(other.second) < kBlockingEdgeTimeout / 4;
   });
-  if (!has_active_edge || !stamper_.is_window_half_full() || get_session(edge.id).frames.empty() ||
+  if (!has_blocked_edge || !stamper_.is_window_half_full() || get_session(edge.id).frames.empty() ||
       context_.store.now < next_blocking_check_time_) {
     return false;
   }

@@ -228,6 +228,7 @@ ReplicaReport Replica::make_report() const {
   if (state_) {
     report.pause_revision = state_->get_pause_revision();
     report.is_flushed = state_->is_flushed();
+    report.state_time = state_->get_time();
     state_->fill_report(report);
   }
   if (download_) report.loaded_piece_count = download_->loaded_piece_count;

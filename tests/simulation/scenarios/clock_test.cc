@@ -1,4 +1,6 @@
 // Stamp time against the hosts' wall clocks.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/planned_stop.h"
 #include "simulation/scenarios/scenario.h"
 #include "store/store_node.h"
@@ -153,6 +155,18 @@ TEST_P(FirstTimeTest, OneWrongClockHasNoEffectWhileAnotherIsUnmeasured) {
 
 INSTANTIATE_TEST_SUITE_P(Clocks, FirstTimeTest,
                          testing::Combine(testing::Values(0, 1), testing::Values(-3600, 3600)));
+
+using ClockKnownIssueTest = ClockTest;
+
+TEST_F(ClockKnownIssueTest, StampTimeReturnsAfterAllClocksWereAhead) {
+  Cluster& cluster = start_cluster();
+  cluster.step_wall_clock(10s);
+  cluster.run_for(HostClocks::kStepDelay + 2s);
+  cluster.step_wall_clock(-10s);
+  cluster.run_for(2 * HostClocks::kStepDelay);
+  const Duration offset = measure_offset(cluster);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(offset, 1s), "offset");
+}
 
 }  // namespace
 }  // namespace chainkeeper::simulation

@@ -1,6 +1,7 @@
 // Deposed controllers, an etcd that loses its disk, and nodes of other clusters. ControlOracle
 // checks every run; these force the orders that random faults reach rarely.
 #include "raft/membership.h"
+#include "simulation/progress_oracle.h"
 #include "simulation/scenarios/scenario.h"
 #include "store/store_node.h"
 
@@ -360,6 +361,41 @@ TEST_F(ControlPlaneTest, ForeignStoreThatReportsFirstDoesNotReplaceTheCluster) {
     cluster.run_for(500ms);
     ASSERT_EQ(fetch_status(cluster).layout->cluster_id, cluster.get_layout().cluster_id);
   }
+  cluster.finish();
+}
+
+TEST_F(ControlPlaneTest, DrainOfADomainIncludesANodeThatTheControllerDoesNotKnow) {
+  use_hosts(6, 3, 6);
+  Cluster& cluster = start_cluster();
+  const std::vector<NodeId> nodes = list_stores_of_domain(cluster, 0);
+  Process& silent = *cluster.get_network().find_process(nodes[0]);
+  silent.pause(8s);
+  restart_elected_controller(cluster);
+  const DrainRequest request{.nodes = {nodes[1]}, .failure_domains = {"host:0"}};
+  ASSERT_EQ(cluster.call_controller(request).code, ReplyCode::kAccepted);
+  ASSERT_EQ(fetch_status(cluster).find_node(nodes[0]), nullptr);
+  cluster.run_for(10s);
+  EXPECT_EQ(fetch_status(cluster).find_node(nodes[0])->state, NodeState::kDrained);
+
+  const NodeId restarted = cluster.start_store(get_store_index(silent)).get_id();
+  cluster.run_for(1s);
+  restart_elected_controller(cluster);
+  EXPECT_FALSE(contains_node(fetch_status(cluster).drained_nodes, restarted));
+  cluster.finish();
+}
+
+TEST_F(ControlPlaneTest, ShardsOfOneSegmentGetTheirFallbackReplicasTogether) {
+  settings.function_types = {"digest", "digest", "digest", "digest"};
+  settings.joined_functions = {1, 2, 3};
+  settings.partition_count = 1;
+  settings.store_count = 4;
+  Cluster& cluster = start_cluster();
+  PartialFault fault{.receivers = cluster.get_instances()};
+  for (const NodeId& voter : wait_for_leader(kFirstPartition).report.voters) {
+    fault.senders.push_back(cluster.get_network().find_process(voter));
+  }
+  EXPECT_EQ(check_progress(cluster, fault, /*kills_controllers=*/false).remedy,
+            Remedy::kController);
   cluster.finish();
 }
 

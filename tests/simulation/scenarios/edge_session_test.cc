@@ -73,5 +73,22 @@ TEST_F(EdgeSessionTest, EdgeThatOnlySendsDoesNotKeepTheWindowFull) {
   cluster.finish();
 }
 
+TEST_F(EdgeSessionTest, EdgeThatOnlySendsKeepsItsOutcomesWhileNoOtherIsRefused) {
+  settings.edge_count = 2;
+  settings.replica_count = settings.store_count = 1;
+  settings.max_burst_packet_count = 20;
+  settings.max_payload_byte_count = 1400;
+  Cluster& cluster = start_cluster();
+  cluster.run_for(2s);
+  cluster.get_network().cut(*cluster.get_stores()[0], *cluster.get_edges()[0], 20s);
+  cluster.wait_until("a window that is 60% full", [&] {
+    return get_partition_report(0).window_byte_count > cluster.get_layout().window_byte_count * 0.6;
+  });
+  cluster.get_edge(0).set_sending(false);
+  cluster.run_for(4s);
+  ASSERT_EQ(sum_counter(&NodeCounters::refused_record_count), 0);
+  cluster.finish();
+}
+
 }  // namespace
 }  // namespace chainkeeper::simulation

@@ -143,5 +143,26 @@ TEST_F(PartitionRecoveryTest, EdgeThatWasIdleLosesNoLaterPacket) {
   EXPECT_EQ(cluster.get_edge(0).get_client().get_counters().lost_record_count, 0);
 }
 
+using SurvivorTest = Scenario;
+
+TEST_F(SurvivorTest, NewControllerKnowsTheTimeOfItsState) {
+  settings.partition_count = 1;
+  settings.store_count = 3;
+  Cluster& cluster = start_cluster();
+  cluster.run_for(2s);
+  const Time cut_time = cluster.get_wall_time();
+  const std::vector<Process*> stores = cluster.get_stores();
+  for (const std::size_t index : {0, 1}) cluster.get_network().cut(*stores[index], *stores[2], 60s);
+  cluster.run_for(10s);
+  for (const std::size_t index : {0, 1}) cluster.get_network().kill(*stores[index]);
+  cluster.get_control_plane().start_controller(0);
+  GroupStatus group;
+  cluster.wait_for_status("a survivor", [&](const ClusterStatus& status) {
+    group = status.groups.at(0);
+    return group.has_survivor;
+  });
+  EXPECT_LT(abs(group.survivor_time - cut_time), 500ms);
+}
+
 }  // namespace
 }  // namespace chainkeeper::simulation

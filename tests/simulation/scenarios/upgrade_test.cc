@@ -1,4 +1,6 @@
 // Instances of two builds. The oracle requires that no batch reaches both.
+#include <gtest/gtest-spi.h>
+
 #include "instance/instance_node.h"
 #include "simulation/scenarios/scenario.h"
 #include "store/store_node.h"
@@ -144,6 +146,16 @@ TEST_F(UpgradeTest, RefusesNodesWithAnotherStateVersion) {
            }) == 2;
   });
   cluster.finish();
+}
+
+using UpgradeKnownIssueTest = UpgradeTest;
+
+TEST_F(UpgradeKnownIssueTest, ContinuesAfterTheLossOfABuildWithOtherOperations) {
+  Cluster& cluster = start_cluster();
+  lose_old_build(cluster);
+  cluster.run_for(10s);
+  const bool is_halted = get_partition_report(0).is_halted;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_halted), "is_halted");
 }
 
 }  // namespace
