@@ -305,14 +305,15 @@ bool EdgeServer::has_expired(const Edge& edge) {
   // Its stamps must be applied before it is forgotten, or a resend could be stamped twice.
   if (context_.state.get_stamped_byte_count() < edge.last_stamp_byte_count) return false;
   if (silence >= timeout) return true;
+  if (!stamper_.is_window_half_full() || get_session(edge.id).frames.empty() ||
+      context_.store.now < next_blocking_check_time_) {
+    return false;
+  }
   const bool has_blocked_edge = std::ranges::any_of(edges_, [&](const auto& other) {
     return other.second.is_window_full &&
            get_stall_duration(other.second) < kBlockingEdgeTimeout / 4;
   });
-  if (!has_blocked_edge || !stamper_.is_window_half_full() || get_session(edge.id).frames.empty() ||
-      context_.store.now < next_blocking_check_time_) {
-    return false;
-  }
+  if (!has_blocked_edge) return false;
   // If uncommitted batches fill the window, discarding outcomes would help no other edge.
   if (count_silent_edge_bytes() >= context_.store.layout.window_byte_count / 2) return true;
   next_blocking_check_time_ = context_.store.now + kBlockingCheckInterval;
