@@ -1,4 +1,5 @@
 // A shard executes the operations of a partition's backlog long after their stamps.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "functions/scan_detector/operations.h"
@@ -63,6 +64,14 @@ TEST_F(ScanBacklogTest, AnswersCountForTheFailuresInTheirWindow) {
   for (int index = 0; index < 50; ++index) record_answer(0s);
   for (int index = 0; index < 200; ++index) ASSERT_FALSE(record_failure(50s, 100s));
   EXPECT_TRUE(record_failure(50s, 100s));
+}
+
+using ScanBacklogKnownIssueTest = ScanBacklogTest;
+
+TEST_F(ScanBacklogKnownIssueTest, ScanThatWaitsForAWindowIsDetected) {
+  for (int index = 0; index < 99; ++index) ASSERT_FALSE(record_failure(0s, 61s));
+  const bool is_detected = record_failure(0s, 61s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected), "is_detected");
 }
 
 }  // namespace

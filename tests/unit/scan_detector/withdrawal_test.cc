@@ -1,5 +1,6 @@
 // Failures that turn out to be no evidence: late answers, queueing, outages and released addresses.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scan_chain.h"
 
@@ -128,6 +129,17 @@ TEST(ScanWithdrawalTest, StallWithoutStampsBlocksNobody) {
       EXPECT_THAT(chain.take_events(), IsEmpty());
     }
   }
+}
+
+TEST(ScanStallKnownIssueTest, StallOfOverTenTimeoutsReportsNobody) {
+  ScanChain chain;
+  chain.set_queueing_delay(0s);
+  chain.send_syns(kSubscriber, kServer, 120);
+  chain.advance_time(40s);
+  chain.set_queueing_delay(39s);
+  send_syn_acks(chain, 0, 120);
+  EXPECT_FALSE(chain.get_counters(kSubscriber).blocked);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.take_scan_events(), IsEmpty()), "is empty");
 }
 
 TEST(ScanWithdrawalTest, IdlePartitionReportsAScanAfterItsNextPacketOrTenTimeouts) {
