@@ -38,6 +38,17 @@ TEST(IdsLimitTest, I10InspectsOneMebibytePerDirection) {
   EXPECT_EQ(detector.count_expiring_rows(), 0);
 }
 
+TEST(IdsLimitTest, AResetFlowWithoutAMatchExpiresAfterTheClosedTimeout) {
+  Detector detector(make_evil_rule());
+  Connection connection = open_connection(detector);
+  connection.write(detector, kOut, "harmless bytes");
+  detector.send(connection.make_next_segment(kOut, "", kTcpRst));
+  detector.advance_time(std::chrono::seconds(9));
+  EXPECT_GT(detector.count_expiring_rows(), 0);
+  detector.advance_time(std::chrono::seconds(3));
+  EXPECT_EQ(detector.count_expiring_rows(), 0);
+}
+
 TEST(IdsLimitTest, I10DepthIsConfigurable) {
   Detector unlimited(make_evil_rule(), {.settings = "stream_depth = 0"});
   open_connection(unlimited).write(unlimited, kOut, std::string(2 << 20, '.') + "evil signature");

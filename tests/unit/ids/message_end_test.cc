@@ -163,20 +163,24 @@ TEST(IdsMessageEndTest, TheAlertAtAReplyNamesTheSender) {
 }
 
 TEST(IdsMessageEndTest, AResetOrTheFlowTimeoutEndsAMessage) {
-  Detector detector(R"(alert tcp any any -> any any (content:".exe"; endswith; sid:1;))"
-                    "\n" +
-                    make_rule("tcp",
-                              std::string(kSuffixOptions) +
-                                  "threshold:type limit, track by_flow, count 1, seconds 9;",
-                              2));
-  Connection reset = open_connection(detector, {kClient.address, 1});
-  reset.write(detector, kOut, "a.exe");
-  detector.send(reset.make_next_segment(kOut, "", kTcpRst));
-  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}}));
-  open_connection(detector).write(detector, kOut, "a.exe");
-  detector.advance_time(std::chrono::hours(3));
-  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}}));
-  EXPECT_EQ(detector.count_expiring_rows(), 0);
+  for (const std::string action : {"alert", "drop"}) {
+    SCOPED_TRACE(action);
+    Detector detector(action +
+                      R"( tcp any any -> any any (content:".exe"; endswith; sid:1;))"
+                      "\n" +
+                      make_rule("tcp",
+                                std::string(kSuffixOptions) +
+                                    "threshold:type limit, track by_flow, count 1, seconds 9;",
+                                2));
+    Connection reset = open_connection(detector, {kClient.address, 1});
+    reset.write(detector, kOut, "a.exe");
+    detector.send(reset.make_next_segment(kOut, "", kTcpRst));
+    EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}}));
+    open_connection(detector).write(detector, kOut, "a.exe");
+    detector.advance_time(std::chrono::hours(3));
+    EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}}));
+    EXPECT_EQ(detector.count_expiring_rows(), 0);
+  }
 }
 
 TEST(IdsMessageEndTest, I11AnAlertAtFlowExpiryHasThePublicEndpoint) {

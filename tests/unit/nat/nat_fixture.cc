@@ -134,6 +134,7 @@ void NatTest::expect_empty_tables() {
                                        "refusals",
                                        "partition_refusals",
                                        "reclaim_delays",
+                                       "fragment_windows",
                                        "fragment_queues",
                                        "tcp_deliveries",
                                        "moved_mappings",
