@@ -7,6 +7,11 @@
   ICMP error, or the reset after a reboot.
 - **Fix:** An instance whose host answers nothing for 300 ms is no longer a suspect. A pause of the process still looks
   like a hang, because its host answers; the suspension ends when it resumes.
-- **Test:** `FalseAlarmTest.ConnectionErrorsAfterACutAreNoCrashes`.
-- **Rerun:** The script passes.
+- **What failed:** With that fix alone, the script failed 2 of 3 runs. Without a route TCP transmits nothing, so it
+  counts nothing as unacknowledged, and that looked like a host that acknowledges for a hung process. Unsent output that
+  fits the peer's window now counts as unacknowledged.
+- **Test:** `FalseAlarmTest.ConnectionErrorsAfterACutAreNoCrashes` and
+  `StreamStatusTest.OutputThatTheOwnKernelHoldsIsNotAcknowledged`. `FalseAlarmKnownIssueTest.PauseOfBothInstancesIsNoCrash`
+  shows the pause.
+- **Rerun:** The script passes 10 of 10 runs.
 - **Cost:** A crash that coincides with a cut is not counted.

@@ -6,6 +6,10 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+#include <array>
+#include <cstddef>
+
 #include "net/file_descriptor.h"
 
 namespace chainkeeper {
@@ -18,8 +22,13 @@ struct ExtendedTcpInfo {
   std::uint64_t max_pacing_rate;
   std::uint64_t bytes_acked;
   std::uint64_t bytes_received;
+  std::uint32_t segs_out;
+  std::uint32_t segs_in;
+  std::uint32_t notsent_bytes;
+  std::array<std::uint32_t, 20> unused_fields;
+  std::uint32_t snd_wnd;  // Since Linux 5.4.
 };
-static_assert(sizeof(tcp_info) == 104);
+static_assert(sizeof(tcp_info) == 104 && offsetof(ExtendedTcpInfo, snd_wnd) == 228);
 
 ExtendedTcpInfo read_tcp_info(int descriptor) {
   ExtendedTcpInfo info{};
@@ -43,7 +52,12 @@ void add_socket_status(int descriptor, StreamStatus& status) {
   check_system_call(ioctl(descriptor, SIOCINQ, &unread_byte_count), "SIOCINQ");
   status.received_byte_count += info.bytes_received;
   status.has_unread_input |= unread_byte_count > 0;
-  status.is_acknowledged |= info.base.tcpi_state == TCP_ESTABLISHED && info.base.tcpi_unacked == 0;
+  // Output that fits the peer's window and is still unsent has no route. TCP does not count it as
+  // unacknowledged.
+  const bool is_held_locally = info.notsent_bytes > 0 &&
+                               info.snd_wnd >= std::min(info.notsent_bytes, info.base.tcpi_snd_mss);
+  status.is_acknowledged |=
+      info.base.tcpi_state == TCP_ESTABLISHED && info.base.tcpi_unacked == 0 && !is_held_locally;
 }
 
 }  // namespace chainkeeper

@@ -10,8 +10,8 @@ namespace chainkeeper {
 struct StreamStatus {
   std::uint64_t received_byte_count = 0;  // In order, whether or not they were read.
   bool has_unread_input = false;
-  // The peer's kernel has acknowledged all that was transmitted. It does so for a process that
-  // hangs, but not across a cut.
+  // The peer's kernel has acknowledged all output that fits its receive window. It does so for a
+  // process that hangs, but not across a cut or without a route.
   bool is_acknowledged = false;
 };
 

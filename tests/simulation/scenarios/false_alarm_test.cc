@@ -1,5 +1,6 @@
 // Faults that must be named as what they are.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "instance/instance_node.h"
 #include "simulation/scenarios/scenario.h"
@@ -67,6 +68,19 @@ TEST_F(FalseAlarmTest, LinkThatCarriesOnlySmallDatagramsOfAnEdgeHasFailed) {
   }
   EXPECT_NE(wait_for_leader(kFirstPartition).process, leader);
   cluster.finish();
+}
+
+using FalseAlarmKnownIssueTest = Scenario;
+
+// The kernel acknowledges for a stopped process as it does for one whose function hangs.
+TEST_F(FalseAlarmKnownIssueTest, PauseOfBothInstancesIsNoCrash) {
+  settings.partition_count = 1;
+  Cluster& cluster = start_cluster();
+  observe<ProcessBatch>(
+      [](const Envelope& envelope, const ProcessBatch&) { envelope.to->pause(5s); });
+  cluster.run_for(1s);
+  const std::string alarm = get_partition_report(0).alarm;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alarm, ""), "crashed or hung");
 }
 
 }  // namespace
