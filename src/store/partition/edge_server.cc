@@ -15,6 +15,9 @@ constexpr Duration kAcknowledgeDelay = 5ms;
 constexpr Duration kEdgeProbeInterval = 8ms;
 // Silent edges whose outcomes fill half of the window must not stop the other edges for long.
 constexpr Duration kBlockingEdgeTimeout = 2s;
+// A refused edge causes a discard only if it has not stalled for this long, within this long. After
+// a common fault, the other edges return a little later.
+constexpr Duration kWorkingEdgeInterval = 500ms;
 constexpr Duration kBlockingCheckInterval = 50ms;  // A check visits each of their frames.
 // A new leader announces itself to the edges that were active within this time.
 constexpr Duration kRecentSessionAge = 10s;
@@ -58,6 +61,7 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
   record_condition(
       edge, header,
       edge.max_datagram_byte_count == 0 ? Duration::max() : now - edge.last_frame_time);
+  if (get_stall_duration(edge) >= kWorkingEdgeInterval) edge.stall_end_time = now;
   edge.last_frame_time = now;
   if (header.generation != context_.generation || header.term != context_.term) {
     edge.feedback_deadline = now;
@@ -117,7 +121,7 @@ EdgeServer::Edge& EdgeServer::get_or_add_edge(EdgeId id, const SocketAddress& ad
     const EdgeSession& session = get_session(id);
     edge.id = id;
     edge.address = address;
-    edge.last_frame_time = edge.delivery_time = context_.store.now;
+    edge.last_frame_time = edge.delivery_time = edge.stall_end_time = context_.store.now;
     edge.accepted = session.stamped;
     edge.acknowledged = edge.proposed_acknowledged = session.acknowledged;
     edge.stream = DatagramStream(first_stream_offset_);
@@ -310,8 +314,8 @@ bool EdgeServer::has_expired(const Edge& edge) {
     return false;
   }
   const bool has_blocked_edge = std::ranges::any_of(edges_, [&](const auto& other) {
-    return other.second.is_window_full &&
-           get_stall_duration(other.second) < kBlockingEdgeTimeout / 4;
+    return other.second.is_window_full && get_stall_duration(other.second) < kWorkingEdgeInterval &&
+           context_.store.now - other.second.stall_end_time >= kWorkingEdgeInterval;
   });
   if (!has_blocked_edge) return false;
   // If uncommitted batches fill the window, discarding outcomes would help no other edge.

@@ -32,7 +32,8 @@ class EdgeServer {
     std::size_t max_datagram_byte_count = 0;  // 0 until the edge has addressed this leader.
     bool sends_commands = false;
     MonotonicTime last_frame_time;
-    Duration wait{};  // As in IngressHeader.
+    MonotonicTime stall_end_time;  // Of its last stall; initially the time of its first contact.
+    Duration wait{};               // As in IngressHeader.
     DatagramStream stream;
 
     EdgeSequence accepted = 0;

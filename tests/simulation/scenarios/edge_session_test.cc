@@ -90,5 +90,22 @@ TEST_F(EdgeSessionTest, EdgeThatOnlySendsKeepsItsOutcomesWhileNoOtherIsRefused) 
   cluster.finish();
 }
 
+TEST_F(EdgeSessionTest, FirstEdgeBackFromACutCostsTheOthersNoOutcomes) {
+  settings.edge_count = 3;
+  settings.replica_count = settings.store_count = 1;
+  settings.max_burst_packet_count = 10;
+  settings.max_payload_byte_count = 1400;
+  Cluster& cluster = start_cluster();
+  cluster.run_for(2s);
+  for (int index = 0; index < settings.edge_count; ++index) {
+    cluster.get_network().cut(*cluster.get_stores()[0], *cluster.get_edges()[index],
+                              index == 0 ? 4s : 4200ms);
+  }
+  cluster.run_for(4s);
+  ASSERT_GT(sum_counter(&NodeCounters::refused_record_count), 0);
+  cluster.run_for(1s);
+  cluster.finish();
+}
+
 }  // namespace
 }  // namespace chainkeeper::simulation
