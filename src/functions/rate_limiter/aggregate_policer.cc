@@ -10,13 +10,17 @@ constexpr std::uint32_t kMaxSubscriberBucketCount = 2'000'000;
 constexpr std::chrono::milliseconds kMinCreditedLag{15};
 constexpr std::chrono::seconds kSubscriberBucketRetention{60};
 
-// Returns the time until the partition's lower bound, which `operation` is charged to, is full.
-Duration get_refill_duration(const PolicePacket& operation) {
-  TokenBucket lower_bound = operation.lower_bound;
-  const Time stamp_time = std::clamp(operation.stamp_time, Time{}, kNever);
-  lower_bound.take_saturating(operation.byte_count, stamp_time);
-  return lower_bound.get_full_time(stamp_time) - stamp_time;
+// A lower bound that was charged for a dropped packet must not replace the shard's row until it is
+// full, which a reload that the shard learns of within `idle_duration` can delay.
+Time get_inexact_deadline(const TokenBucket& lower_bound, Time stamp_time, Duration idle_duration,
+                          Time now) {
+  stamp_time = std::clamp(stamp_time, Time{}, kNever);
+  return std::min(now + kSubscriberBucketRetention, kNever) +
+         std::max(lower_bound.get_full_time(stamp_time) - stamp_time, idle_duration);
 }
+
+// A partition's row is used or reaches its deadline within this time.
+constexpr Duration kMaxRowIdleDuration = 2 * kMaxIdleTimeout;
 
 }  // namespace
 
@@ -25,7 +29,22 @@ AggregatePolicer::AggregatePolicer(SharedSetup& setup)
       subscriber_buckets_(setup, "shared_subscriber_buckets",
                           {.max_row_count = kMaxSubscriberBucketCount}),
       aggregate_credit_(setup, "aggregate_backlog_debts", kDefaultMaxSharedRowCount),
-      recent_lag_(setup, "recent_lag") {
+      recent_lag_(setup, "recent_lag"),
+      expected_imports_(setup, "expected_imports", {.max_row_count = kMaxSubscriberBucketCount}) {
+  setup.add_operation<SetBucketLimit>([this](const SetBucketLimit& operation, Time now) {
+    set_bucket_limit(operation, now);
+    return std::nullopt;
+  });
+  setup.add_operation<ExportBucket>(
+      [this](const ExportBucket& operation, Time) { return export_bucket(operation); });
+  setup.add_operation<ExpectBucket>([this](const ExpectBucket& operation, Time now) {
+    expect_bucket(operation, now);
+    return std::nullopt;
+  });
+  setup.add_operation<ImportBucket>([this](const ImportBucket& operation, Time now) {
+    import_bucket(operation, now);
+    return std::nullopt;
+  });
   setup.add_operation<PolicePacket>(
       [this](const PolicePacket& operation, Time now) { return police_packet(operation, now); });
   setup.add_prefetcher<PolicePacket>([this](const PolicePacket& operation) {
@@ -37,7 +56,9 @@ Verdict AggregatePolicer::police_packet(const PolicePacket& operation, Time now)
   const SubscriberKey key{operation.subscriber, operation.direction};
   auto row = subscriber_buckets_.find(key);
   TokenBucket bucket = operation.lower_bound;
-  if (row && operation.replaces_bucket == 0) {
+  if (operation.replaces_bucket != 0) {
+    cancel_import(key);
+  } else if (row) {
     bucket = *row;
     if (const std::uint64_t count = operation.backlog.lent_token_count; count > 0)
       bucket.add_tokens(count, operation.stamp_time);
@@ -54,9 +75,12 @@ Verdict AggregatePolicer::police_packet(const PolicePacket& operation, Time now)
     bucket = charged_bucket;
   }
   Time deadline = now + kSubscriberBucketRetention;
-  // A lower bound that was charged for a dropped packet must not replace the row until it is full.
-  if (verdict != Verdict::kPass || !is_lower_bound_exact)
-    deadline = std::min(deadline, kNever) + get_refill_duration(operation);
+  if (verdict != Verdict::kPass || !is_lower_bound_exact) {
+    TokenBucket lower_bound = operation.lower_bound;
+    lower_bound.take_saturating(operation.byte_count, operation.stamp_time);
+    deadline = get_inexact_deadline(lower_bound, operation.stamp_time,
+                                    std::chrono::seconds{operation.idle_second_count}, now);
+  }
   if (!row) row = subscriber_buckets_.insert(key, deadline);
   if (row) {
     *row = bucket;
@@ -66,6 +90,7 @@ Verdict AggregatePolicer::police_packet(const PolicePacket& operation, Time now)
 }
 
 bool AggregatePolicer::take_aggregate_tokens(const PolicePacket& operation, Time now) {
+  if (operation.aggregate_limit == RateLimit{}) return true;
   const AggregateBuckets::Take take = operation.get_aggregate_operation();
   // The shard gets a partition's packets together after an instance's failover, or in a replay.
   const Duration lag = now - std::clamp(operation.stamp_time, Time{}, kNever);
@@ -75,6 +100,52 @@ bool AggregatePolicer::take_aggregate_tokens(const PolicePacket& operation, Time
     aggregate_credit_.lend_tokens(take.key, *bucket, take.byte_count, delay, now);
   }
   return aggregate_buckets_.take_tokens(take, now) == true;
+}
+
+void AggregatePolicer::set_bucket_limit(const SetBucketLimit& operation, Time now) {
+  const auto row = subscriber_buckets_.find(operation.key);
+  if (!row) return;
+  row->set_limit(operation.lower_bound.get_limit(), operation.stamp_time);
+  row.set_deadline(
+      get_inexact_deadline(operation.lower_bound, operation.stamp_time, kMaxRowIdleDuration, now));
+}
+
+std::optional<TokenBucket> AggregatePolicer::export_bucket(const ExportBucket& operation) {
+  cancel_import(operation.key);
+  const auto row = subscriber_buckets_.find(operation.key);
+  if (!row) return std::nullopt;
+  const TokenBucket bucket = *row;
+  row.erase();
+  return bucket;
+}
+
+void AggregatePolicer::expect_bucket(const ExpectBucket& operation, Time now) {
+  const Time deadline =
+      get_inexact_deadline(operation.lower_bound, operation.stamp_time, kMaxRowIdleDuration, now);
+  const auto row = subscriber_buckets_.find_or_insert(operation.key, deadline);
+  if (!row) return;
+  *row = operation.lower_bound;
+  row.set_deadline(deadline);
+  cancel_import(operation.key);
+  if (const auto expected = expected_imports_.insert(operation.key, deadline)) {
+    *expected = operation.stamp_time;
+  }
+}
+
+void AggregatePolicer::import_bucket(const ImportBucket& operation, Time now) {
+  const auto expected = expected_imports_.find(operation.key);
+  if (!expected || *expected != operation.stamp_time) return;
+  expected.erase();
+  const auto row = subscriber_buckets_.find(operation.key);
+  if (!row || row->get_limit() != operation.exported_bucket.get_limit()) return;
+  // The difference at `now` excludes the tokens for which the exported bucket has had no room.
+  const std::uint64_t exact_count = operation.exported_bucket.get_token_count(now);
+  const std::uint64_t lower_count = operation.lower_bound.get_token_count(now);
+  if (exact_count > lower_count) row->add_tokens(exact_count - lower_count, now);
+}
+
+void AggregatePolicer::cancel_import(const SubscriberKey& key) {
+  if (const auto expected = expected_imports_.find(key)) expected.erase();
 }
 
 }  // namespace chainkeeper::rate_limiter

@@ -1,8 +1,8 @@
-// The shared state of the rate limiter: the buckets of plans with an aggregate limit.
+// The shards' buckets: those of aggregates, and of the subscribers under them.
 #pragma once
 
-#include <array>
 #include <cstdint>
+#include <optional>
 
 #include "backlog_credit.h"
 #include "chainkeeper/common_operations.h"
@@ -11,6 +11,10 @@
 namespace chainkeeper::rate_limiter {
 
 using AggregateBuckets = SharedTokenBuckets<PlanKey>;
+
+inline std::uint64_t get_plan_shard_key(PlanId plan, Direction direction) {
+  return AggregateBuckets::Take{.key = {plan, direction}}.get_shard_key();
+}
 
 enum class Verdict : std::uint8_t { kPass, kOverSubscriberRate, kOverAggregateRate };
 
@@ -26,8 +30,9 @@ struct PolicePacket {
   static constexpr std::uint8_t kCode = 1;
   using Result = Verdict;
 
-  PlanId plan{};
-  RateLimit aggregate_limit;
+  PlanId plan{};              // Selects the shard and the aggregate.
+  PlanId current_plan{};      // The subscriber's. It differs from `plan` if it has no aggregate.
+  RateLimit aggregate_limit;  // Zero if no aggregate applies.
   HostId subscriber{};
   Time stamp_time;  // The subscriber's bucket runs on its partition's clock.
   // A bucket with at most the subscriber's tokens. It replaces the shard's bucket if
@@ -37,27 +42,59 @@ struct PolicePacket {
   std::uint16_t byte_count = 0;
   Direction direction = Direction::kOutbound;
   std::uint8_t replaces_bucket = 0;
-  std::array<std::uint8_t, 4> reserved{};
+  // The partition reports a reload's new limit within this time, even without packets.
+  std::uint32_t idle_second_count = 0;
 
   AggregateBuckets::Take get_aggregate_operation() const {
     return {{plan, direction}, aggregate_limit, byte_count};
   }
-  std::uint64_t get_shard_key() const { return get_aggregate_operation().get_shard_key(); }
+  std::uint64_t get_shard_key() const { return get_plan_shard_key(plan, direction); }
 };
 
-class AggregatePolicer final : public SharedState {
+// An operation on a subscriber's bucket in the shard of `plan`.
+template <std::uint8_t Code>
+struct BucketOperation {
+  static constexpr std::uint8_t kCode = Code;
+  using Result = TokenBucket;  // Only ExportBucket has one.
+
+  PlanId plan{};
+  SubscriberKey key;
+  Time stamp_time;
+  TokenBucket lower_bound;
+  PlanId next_plan{};           // Of ExportBucket.
+  TokenBucket exported_bucket;  // Of ImportBucket.
+
+  std::uint64_t get_shard_key() const { return get_plan_shard_key(plan, key.get_direction()); }
+};
+
+// Applies the limit of `lower_bound` at `stamp_time`.
+using SetBucketLimit = BucketOperation<2>;
+
+// These move a bucket between shards. Results reach only the complete phase, so the new shard
+// starts from the lower bound at ExpectBucket, and adds the remaining tokens at ImportBucket.
+using ExportBucket = BucketOperation<3>;
+using ExpectBucket = BucketOperation<4>;
+using ImportBucket = BucketOperation<5>;
+
+class AggregatePolicer {
  public:
   explicit AggregatePolicer(SharedSetup& setup);
 
  private:
   Verdict police_packet(const PolicePacket& operation, Time now);
   bool take_aggregate_tokens(const PolicePacket& operation, Time now);
+  void set_bucket_limit(const SetBucketLimit& operation, Time now);
+  std::optional<TokenBucket> export_bucket(const ExportBucket& operation);
+  void expect_bucket(const ExpectBucket& operation, Time now);
+  void import_bucket(const ImportBucket& operation, Time now);
+  void cancel_import(const SubscriberKey& key);
 
   AggregateBuckets aggregate_buckets_;
   // A row may be absent at any time, because PolicePacket::lower_bound replaces it.
   Table<SubscriberKey, TokenBucket> subscriber_buckets_;
   BacklogCredit<PlanKey> aggregate_credit_;
   RecentDelay recent_lag_;  // Of the operations' stamps behind the shard's time.
+  Table<SubscriberKey, Time> expected_imports_;  // The stamp time of ExpectBucket.
 };
 
 }  // namespace chainkeeper::rate_limiter

@@ -6,7 +6,8 @@ namespace chainkeeper::rate_limiter {
 
 ErrorPolicer::ErrorPolicer(TableSetup& setup, const Settings& settings)
     : settings_(settings),
-      buckets_(setup, "error_senders", {.max_row_count = settings.max_bucket_count}) {}
+      buckets_(setup, "error_buckets",
+               {.max_row_count = settings.max_bucket_count, .phase = Phase::kComplete}) {}
 
 bool ErrorPolicer::police_error(const Packet& packet, const Plan& plan, Time now) {
   const RateLimit share{

@@ -11,7 +11,8 @@ namespace chainkeeper::rate_limiter {
 
 // Such an error, as from a router on the inside, arrives in the partition of the quoted subscriber.
 // It must not take that subscriber's tokens, and its sender's bucket is in another partition. So
-// the sender has a bucket in each partition, with that partition's share of its plan.
+// the sender has a bucket in each partition, with that partition's share of its plan. Only a
+// shard knows the sender's assigned plan, so the buckets belong to the complete phase.
 class ErrorPolicer {
  public:
   ErrorPolicer(TableSetup& setup, const Settings& settings);

@@ -7,20 +7,22 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "assignment_directory.h"
+
 namespace chainkeeper::rate_limiter {
 
 PlanAssignments::PlanAssignments(TableSetup& setup, const Settings& settings,
                                  std::uint32_t partition)
     : settings_(settings),
       partition_(partition),
-      plans_(setup, "assigned_plans", {.max_row_count = settings.max_bucket_count}) {
+      plans_(setup, kTableName, {.max_row_count = settings.max_bucket_count}) {
   plans_.set_describer([this](HostId subscriber, PlanTag plan, Time, Json& key, Json& value) {
     key = to_string(subscriber);
     value = {{"plan", settings_.get_plan(subscriber, plan).name}};
   });
 }
 
-HostId PlanAssignments::execute_command(const Json& command) {
+HostId PlanAssignments::execute_command(const Json& command, Context& context) {
   const auto get_field = [&](const char* key) {
     const auto field = command.find(key);
     return field != command.end() && field->is_string() ? field->get<std::string>() : "";
@@ -33,7 +35,7 @@ HostId PlanAssignments::execute_command(const Json& command) {
     throw InputError(fmt::format("{} is not in partition {}", get_field("address"), partition_));
   }
   const HostId subscriber = get_host_id(address->address);
-  assign_plan(subscriber, get_field("plan"));
+  assign_plan(subscriber, get_field("plan"), context);
   return subscriber;
 }
 
@@ -45,7 +47,8 @@ const std::string& PlanAssignments::select_plan_name(const SessionReport& report
   return other == report.other_plans.end() || is_configured(report.plan) ? report.plan : *other;
 }
 
-void PlanAssignments::assign_plan(HostId subscriber, const std::string& plan_name) {
+void PlanAssignments::assign_plan(HostId subscriber, const std::string& plan_name,
+                                  Context& context) {
   const auto plan = std::ranges::find(settings_.plans, plan_name, &Plan::name);
   if (plan == settings_.plans.end()) {
     throw InputError(fmt::format("no plan is named \"{}\"", plan_name));
@@ -55,7 +58,9 @@ void PlanAssignments::assign_plan(HostId subscriber, const std::string& plan_nam
     throw InputError(fmt::format("the partition has {} assigned plans, the limit of max_buckets",
                                  plans_.get_row_count()));
   }
+  if (*row == get_plan_tag(plan->id)) return;
   *row = get_plan_tag(plan->id);
+  context.post(PublishAssignment{subscriber, *row});
 }
 
 PlanTag PlanAssignments::get_plan(HostId subscriber) const {
@@ -63,8 +68,11 @@ PlanTag PlanAssignments::get_plan(HostId subscriber) const {
   return plan != nullptr ? *plan : PlanTag::kNone;
 }
 
-void PlanAssignments::erase_assignment(HostId subscriber) {
-  if (const auto row = plans_.find(subscriber)) row.erase();
+void PlanAssignments::erase_assignment(HostId subscriber, Context& context) {
+  const auto row = plans_.find(subscriber);
+  if (!row) return;
+  row.erase();
+  context.post(PublishAssignment{subscriber, PlanTag::kNone});
 }
 
 }  // namespace chainkeeper::rate_limiter

@@ -1,30 +1,36 @@
 // The plans that an operator has given to single subscribers.
 #pragma once
 
+#include <string_view>
+
+#include "chainkeeper/context.h"
 #include "chainkeeper/session.h"
 #include "chainkeeper/table.h"
 #include "settings.h"
 
 namespace chainkeeper::rate_limiter {
 
-// An assignment lasts until the next one, or until the subscriber's release.
+// An assignment lasts until the next one, or until the subscriber's release. Each change is
+// posted to the AssignmentDirectory.
 class PlanAssignments {
  public:
+  static constexpr std::string_view kTableName = "assigned_plans";
+
   PlanAssignments(TableSetup& setup, const Settings& settings, std::uint32_t partition);
 
   // Executes {"action": "set_plan", "address": ..., "plan": NAME} and returns its subscriber.
   // Throws, and then changes nothing.
-  HostId execute_command(const Json& command);
+  HostId execute_command(const Json& command, Context& context);
 
   // Returns the first of the report's plans that is configured, or else `report.plan`.
   const std::string& select_plan_name(const SessionReport& report) const;
 
   // Throws InputError, and then changes nothing.
-  void assign_plan(HostId subscriber, const std::string& plan_name);
+  void assign_plan(HostId subscriber, const std::string& plan_name, Context& context);
 
   std::size_t get_assignment_count() const { return plans_.get_row_count(); }
   PlanTag get_plan(HostId subscriber) const;
-  void erase_assignment(HostId subscriber);
+  void erase_assignment(HostId subscriber, Context& context);
 
  private:
   const Settings& settings_;

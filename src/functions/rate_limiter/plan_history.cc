@@ -36,12 +36,13 @@ std::uint32_t PlanHistory::record_reload(const Settings& settings, Time now) {
   return generation;
 }
 
-void PlanHistory::apply_reload(std::uint32_t generation, HostId subscriber, PlanTag assigned_plan,
-                               const RateLimit& fallback, TokenBucket& bucket) const {
+std::optional<LimitChange> PlanHistory::find_limit_change(std::uint32_t generation,
+                                                          HostId subscriber, PlanTag assigned_plan,
+                                                          const RateLimit& fallback) const {
   const Reload* reload = reloads_.peek(generation);
-  if (reload == nullptr) return;
+  if (reload == nullptr) return std::nullopt;
   if (const RateLimit* limit = plan_limits_->peek({generation, assigned_plan})) {
-    return bucket.set_limit(*limit, reload->time);
+    return LimitChange{*limit, reload->time};
   }
   // Binary search for the last segment that starts at or before `subscriber`.
   RateLimit limit = fallback;
@@ -57,7 +58,7 @@ void PlanHistory::apply_reload(std::uint32_t generation, HostId subscriber, Plan
       end = middle;
     }
   }
-  bucket.set_limit(limit, reload->time);
+  return LimitChange{limit, reload->time};
 }
 
 }  // namespace chainkeeper::rate_limiter

@@ -9,22 +9,28 @@
 
 namespace chainkeeper::rate_limiter {
 
+struct LimitChange {
+  RateLimit limit;
+  Time time;
+};
+
 // A reload takes effect at one stamp, but cannot visit every bucket. Reload number n starts
 // generation n, and each bucket records the last generation that it has applied.
 class PlanHistory {
  public:
   explicit PlanHistory(TableSetup& setup);
 
-  // Must be called once. Saved state requires this table to follow that of ErrorPolicer.
+  // Must be called once. Saved state requires this table to follow the assignments.
   void declare_plan_limits(TableSetup& setup);
 
   // Returns the new generation.
   std::uint32_t record_reload(const Settings& settings, Time now);
 
-  // Applies to `bucket` the limit that `generation` gave `subscriber`, at the time of that reload.
-  // Uses `fallback` if the history was full.
-  void apply_reload(std::uint32_t generation, HostId subscriber, PlanTag assigned_plan,
-                    const RateLimit& fallback, TokenBucket& bucket) const;
+  // Returns the limit that `generation` gave `subscriber`, or `fallback` if the history was full.
+  // Returns nothing if that reload has expired.
+  std::optional<LimitChange> find_limit_change(std::uint32_t generation, HostId subscriber,
+                                               PlanTag assigned_plan,
+                                               const RateLimit& fallback) const;
 
  private:
   struct Reload {

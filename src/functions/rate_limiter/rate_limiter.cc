@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "aggregate_policer.h"
+#include "assignment_directory.h"
 #include "backlog_credit.h"
 #include "counters.h"
 #include "error_policer.h"
@@ -24,11 +25,24 @@ struct Subscriber {
   std::uint32_t generation = 0;
   PlanTag assigned_plan{};  // A copy from PlanAssignments, so that a packet reads no other row.
   // Under an aggregate plan the shard has the subscriber's bucket, and this one is charged for
-  // every packet, passed or not. It therefore never has more tokens than the shard's, and either
-  // side can continue from it without granting a burst.
+  // every packet, passed or not. It therefore never has more tokens than the shard's, and equals
+  // it once it is full. Until then the shard keeps the bucket, under any plan.
   TokenBucket bucket;
   Counters counters;
-  PlanId shared_plan{};  // The plan under which the shard's bucket is current, or 0.
+  PlanId shared_plan{};  // The plan whose shard has the bucket, or 0.
+
+  void leave_shard_if_full(Time now) {
+    if (bucket.get_token_count(now) == bucket.get_limit().burst_byte_count) shared_plan = {};
+  }
+};
+
+class LimiterShard final : public SharedState {
+ public:
+  explicit LimiterShard(SharedSetup& setup) : policer_(setup), assignments_(setup) {}
+
+ private:
+  AggregatePolicer policer_;
+  AssignmentDirectory assignments_;
 };
 
 class RateLimiter final : public Function {
@@ -40,14 +54,14 @@ class RateLimiter final : public Function {
         history_(setup),
         aggregate_subscribers_(setup, "aggregate_subscribers", {.phase = Phase::kComplete}),
         aggregate_plans_(setup, "aggregate_plans", Phase::kComplete, settings, partition),
-        error_policer_(setup, settings),
+        retired_error_buckets_(setup, "error_senders"),
         assignments_(setup, settings, partition) {
     history_.declare_plan_limits(setup);
     recent_delay_.emplace(setup, "recent_delay");
     credit_.emplace(setup, "backlog_debts", settings.max_bucket_count);
-    subscribers_.set_expiry_handler([this](SubscriberRow row, Context& context) {
-      expire_subscriber(row, context.get_time());
-    });
+    error_policer_.emplace(setup, settings);
+    subscribers_.set_expiry_handler(
+        [this](SubscriberRow row, Context& context) { expire_subscriber(row, context); });
     subscribers_.set_describer(
         [this](const SubscriberKey& row_key, const Subscriber& row, Time, Json& key, Json& value) {
           describe_subscriber(row_key, row.counters,
@@ -73,7 +87,7 @@ class RateLimiter final : public Function {
   void process_packet(const Packet& packet, Context& context) override {
     recent_delay_->record_delay(context.get_queueing_delay(), context.get_time());
     if (ErrorPolicer::applies_to(packet)) [[unlikely]] {
-      return process_foreign_error(packet, context);
+      return context.call(FindAssignment{get_host_id(packet.icmp_error_source)});
     }
     const Time now = context.get_time();
     const SubscriberKey key = get_subscriber_key(packet);
@@ -84,7 +98,11 @@ class RateLimiter final : public Function {
     }
     const Plan& plan = get_recent_plan(key.get_id(), row->assigned_plan);
     PlanTable::Value& plan_row = plans_.get_value({plan.id, key.get_direction()}, now);
-    apply_reloads(key.get_id(), *row, plan, plan_row.generation, now);
+    apply_reloads(key, *row, plan, plan_row.generation, context);
+    if (row->shared_plan != PlanId{} && (row->shared_plan != plan.id || !plan.aggregate_limit))
+        [[unlikely]] {
+      move_bucket(key, *row, plan, context);
+    }
     const Duration delay = recent_delay_->get_delay();
     const Backlog backlog{delay,
                           credit_->lend_tokens(key, row->bucket, packet.ip_byte_count, delay, now)};
@@ -93,14 +111,19 @@ class RateLimiter final : public Function {
 
   void complete_packet(const Packet& packet, std::span<const OperationResult> results,
                        Context& context) override {
+    const OperationResult& result = results.back();
+    if (result.is<FindAssignment>()) [[unlikely]] {
+      return police_foreign_error(packet, result.get_result<FindAssignment>().value(), context);
+    }
+    import_buckets(results.first(results.size() - 1), context);
     const Time now = context.get_time();
-    const Verdict verdict = results.front().get_result<PolicePacket>().value();
+    const Verdict verdict = result.get_result<PolicePacket>().value();
     const bool has_passed = verdict == Verdict::kPass;
     if (!has_passed) {
       context.drop(verdict == Verdict::kOverSubscriberRate ? DropReason::kOverSubscriberRate
                                                            : DropReason::kOverAggregateRate);
     }
-    const PlanId plan = results.front().get_operation<PolicePacket>().plan;
+    const PlanId plan = result.get_operation<PolicePacket>().current_plan;
     PlanTable::Value& plan_row = aggregate_plans_.get_value({plan, packet.direction}, now);
     plan_row.counters.add_packet(packet, has_passed);
     if (const auto row = find_or_add_row(aggregate_subscribers_, get_subscriber_key(packet), now,
@@ -109,6 +132,10 @@ class RateLimiter final : public Function {
     } else {
       ++plan_row.untracked_packet_count;
     }
+  }
+
+  void complete_timer(std::span<const OperationResult> results, Context& context) override {
+    import_buckets(results, context);
   }
 
   void process_reload(Context& context) override {
@@ -125,14 +152,14 @@ class RateLimiter final : public Function {
   }
 
   void process_command(const Json& command, Context& context) override {
-    apply_assignment(assignments_.execute_command(command), context.get_time());
+    apply_assignment(assignments_.execute_command(command, context), context);
   }
 
   void process_session(const SessionReport& report, Context& context) override {
     if (report.status == SessionStatus::kStop || report.plan.empty()) return;
     const HostId host = get_host_id(report.subscriber);
-    assignments_.assign_plan(host, assignments_.select_plan_name(report));
-    apply_assignment(host, context.get_time());
+    assignments_.assign_plan(host, assignments_.select_plan_name(report), context);
+    apply_assignment(host, context);
   }
 
   std::vector<ResourceUsage> get_usage() const override {
@@ -141,9 +168,9 @@ class RateLimiter final : public Function {
   }
 
   // The shard's bucket needs no operation: the first packet of a new row replaces it.
-  void process_release(const IpAddress& subscriber, Context& /*context*/) override {
+  void process_release(const IpAddress& subscriber, Context& context) override {
     erase_rows(subscribers_, subscriber);
-    assignments_.erase_assignment(get_host_id(subscriber));
+    assignments_.erase_assignment(get_host_id(subscriber), context);
     for (const Direction direction : kDirections)
       credit_->erase_debt({get_host_id(subscriber), direction});
   }
@@ -156,14 +183,15 @@ class RateLimiter final : public Function {
  private:
   using SubscriberRow = Table<SubscriberKey, Subscriber>::Row;
 
-  void apply_assignment(HostId host, Time now) {
+  void apply_assignment(HostId host, Context& context) {
     for (const Direction direction : kDirections) {
       const SubscriberRow row = subscribers_.find({host, direction});
       if (!row) continue;
       // The earlier reloads apply under the previous plan, and the new limit from now on.
-      update_limit(row, now);
+      update_limit(row, context);
       row->assigned_plan = assignments_.get_plan(host);
-      update_limit(row, now);
+      update_limit(row, context);
+      move_bucket(row.get_key(), *row, settings_.get_plan(host, row->assigned_plan), context);
     }
   }
 
@@ -202,11 +230,13 @@ class RateLimiter final : public Function {
     police_packet(packet, untracked, plan, plan_row, {recent_delay_->get_delay()}, context);
   }
 
-  [[gnu::noinline]] void process_foreign_error(const Packet& packet, Context& context) {
+  [[gnu::noinline]] void police_foreign_error(const Packet& packet, PlanTag assigned_plan,
+                                              Context& context) {
     const Time now = context.get_time();
-    const Plan& plan = settings_.get_plan(get_host_id(packet.icmp_error_source), PlanTag::kNone);
-    const bool has_passed = error_policer_.police_error(packet, plan, now);
-    plans_.get_value({plan.id, packet.direction}, now).counters.add_packet(packet, has_passed);
+    const Plan& plan = settings_.get_plan(get_host_id(packet.icmp_error_source), assigned_plan);
+    const bool has_passed = error_policer_->police_error(packet, plan, now);
+    aggregate_plans_.get_value({plan.id, packet.direction}, now)
+        .counters.add_packet(packet, has_passed);
     if (!has_passed) context.drop(DropReason::kOverSubscriberRate);
   }
 
@@ -247,63 +277,109 @@ class RateLimiter final : public Function {
             table.peek({key.get_id(), Direction::kOutbound}) != nullptr);
   }
 
-  void apply_reloads(HostId host, Subscriber& subscriber, const Plan& plan,
-                     std::uint64_t generation, Time now) const {
+  void apply_reloads(const SubscriberKey& key, Subscriber& subscriber, const Plan& plan,
+                     std::uint64_t generation, Context& context) const {
     if (subscriber.generation == generation && subscriber.bucket.get_limit() == plan.limit) return;
-    apply_new_limits(host, subscriber, plan, generation, now);
+    apply_new_limits(key, subscriber, plan, generation, context);
   }
 
-  [[gnu::noinline]] void apply_new_limits(HostId host, Subscriber& subscriber, const Plan& plan,
-                                          std::uint64_t generation, Time now) const {
+  [[gnu::noinline]] void apply_new_limits(const SubscriberKey& key, Subscriber& subscriber,
+                                          const Plan& plan, std::uint64_t generation,
+                                          Context& context) const {
     while (subscriber.generation < generation) {
-      const RateLimit previous_limit = subscriber.bucket.get_limit();
-      history_.apply_reload(++subscriber.generation, host, subscriber.assigned_plan, plan.limit,
-                            subscriber.bucket);
-      if (subscriber.bucket.get_limit() != previous_limit) subscriber.shared_plan = {};
+      if (const auto change = history_.find_limit_change(++subscriber.generation, key.get_id(),
+                                                         subscriber.assigned_plan, plan.limit)) {
+        apply_limit_change(key, subscriber, *change, context);
+      }
     }
     // The configuration can also change without a reload, when a cluster restores its state.
-    if (subscriber.bucket.get_limit() != plan.limit) subscriber.shared_plan = {};
-    subscriber.bucket.set_limit(plan.limit, now);
+    apply_limit_change(key, subscriber, {plan.limit, context.get_time()}, context);
   }
 
-  [[gnu::noinline]] static void police_in_shard(const Packet& packet, Subscriber& subscriber,
-                                                const Plan& plan, const Backlog& backlog,
-                                                Context& context) {
+  static void apply_limit_change(const SubscriberKey& key, Subscriber& subscriber,
+                                 const LimitChange& change, Context& context) {
+    if (subscriber.bucket.get_limit() == change.limit) return;
+    subscriber.leave_shard_if_full(change.time);
+    subscriber.bucket.set_limit(change.limit, change.time);
+    if (subscriber.shared_plan == PlanId{}) return;
+    context.post(SetBucketLimit{subscriber.shared_plan, key, change.time, subscriber.bucket});
+  }
+
+  // Prepares the bucket for `plan`, which may differ from the plan whose shard has it.
+  [[gnu::noinline]] static void move_bucket(const SubscriberKey& key, Subscriber& subscriber,
+                                            const Plan& plan, Context& context) {
     const Time now = context.get_time();
-    context.call(PolicePacket{.plan = plan.id,
-                              .aggregate_limit = *plan.aggregate_limit,
-                              .subscriber = get_subscriber_key(packet).get_id(),
-                              .stamp_time = now,
-                              .lower_bound = subscriber.bucket,
-                              .backlog = backlog,
-                              .byte_count = packet.ip_byte_count,
-                              .direction = packet.direction,
-                              .replaces_bucket = subscriber.shared_plan != plan.id});
-    subscriber.bucket.take_saturating(packet.ip_byte_count, now);
+    subscriber.leave_shard_if_full(now);
+    if (subscriber.shared_plan == PlanId{} || !plan.aggregate_limit) return;
+    const auto get_shard = [&](PlanId id) {
+      return get_plan_shard_key(id, key.get_direction()) % context.get_shard_count();
+    };
+    if (get_shard(subscriber.shared_plan) != get_shard(plan.id)) {
+      context.call(ExportBucket{subscriber.shared_plan, key, now, subscriber.bucket, plan.id});
+      context.post(ExpectBucket{plan.id, key, now, subscriber.bucket});
+    }
     subscriber.shared_plan = plan.id;
   }
 
-  [[gnu::always_inline]] static void police_packet(const Packet& packet, Subscriber& subscriber,
-                                                   const Plan& plan, PlanTable::Value& plan_row,
-                                                   const Backlog& backlog, Context& context) {
-    if (plan.aggregate_limit) return police_in_shard(packet, subscriber, plan, backlog, context);
+  static void import_buckets(std::span<const OperationResult> results, Context& context) {
+    for (const OperationResult& result : results) {
+      const auto move = result.get_operation<ExportBucket>();
+      context.post(ImportBucket{
+          .plan = move.next_plan,
+          .key = move.key,
+          .stamp_time = move.stamp_time,
+          .lower_bound = move.lower_bound,
+          .exported_bucket = result.get_result<ExportBucket>().value_or(move.lower_bound)});
+    }
+  }
+
+  [[gnu::noinline]] void police_in_shard(const Packet& packet, Subscriber& subscriber,
+                                         const Plan& plan, const Backlog& backlog,
+                                         Context& context) const {
+    const Time now = context.get_time();
+    const bool replaces_bucket = subscriber.shared_plan == PlanId{};
+    if (replaces_bucket) subscriber.shared_plan = plan.id;
+    const auto idle_duration =
+        std::chrono::ceil<std::chrono::seconds>(get_idle_deadline(now) - now);
+    context.call(
+        PolicePacket{.plan = subscriber.shared_plan,
+                     .current_plan = plan.id,
+                     .aggregate_limit = plan.aggregate_limit.value_or(RateLimit{}),
+                     .subscriber = get_subscriber_key(packet).get_id(),
+                     .stamp_time = now,
+                     .lower_bound = subscriber.bucket,
+                     .backlog = backlog,
+                     .byte_count = packet.ip_byte_count,
+                     .direction = packet.direction,
+                     .replaces_bucket = replaces_bucket,
+                     .idle_second_count = static_cast<std::uint32_t>(idle_duration.count())});
+    subscriber.bucket.take_saturating(packet.ip_byte_count, now);
+  }
+
+  [[gnu::always_inline]] void police_packet(const Packet& packet, Subscriber& subscriber,
+                                            const Plan& plan, PlanTable::Value& plan_row,
+                                            const Backlog& backlog, Context& context) const {
+    if (plan.aggregate_limit || subscriber.shared_plan != PlanId{}) {
+      return police_in_shard(packet, subscriber, plan, backlog, context);
+    }
     const bool has_passed = subscriber.bucket.try_take(packet.ip_byte_count, context.get_time());
-    subscriber.shared_plan = {};
     subscriber.counters.add_packet(packet, has_passed);
     plan_row.counters.add_packet(packet, has_passed);
     if (!has_passed) context.drop(DropReason::kOverSubscriberRate);
   }
 
-  void update_limit(SubscriberRow row, Time now) {
+  void update_limit(SubscriberRow row, Context& context) {
     const SubscriberKey key = row.get_key();
     const Plan& plan = settings_.get_plan(key.get_id(), row->assigned_plan);
-    apply_reloads(key.get_id(), *row, plan,
-                  plans_.get_value({plan.id, key.get_direction()}, now).generation, now);
+    apply_reloads(key, *row, plan,
+                  plans_.get_value({plan.id, key.get_direction()}, context.get_time()).generation,
+                  context);
   }
 
   // A new row starts full, so a row expires only once it is full under the current plan.
-  void expire_subscriber(SubscriberRow row, Time now) {
-    update_limit(row, now);
+  void expire_subscriber(SubscriberRow row, Context& context) {
+    const Time now = context.get_time();
+    update_limit(row, context);
     row.set_deadline(std::min<Time>(row->bucket.get_full_time(now), now + kMaxIdleTimeout));
   }
 
@@ -314,11 +390,12 @@ class RateLimiter final : public Function {
   // The verdicts of aggregate plans are known only in the complete phase, which counts them here.
   Table<SubscriberKey, Counters> aggregate_subscribers_;
   PlanTable aggregate_plans_;
-  ErrorPolicer error_policer_;
+  Table<HostId, TokenBucket> retired_error_buckets_;  // Only state version 0 has rows.
   PlanAssignments assignments_;
   // Saved state fixes the order of the tables, so the constructor's body declares these last.
   std::optional<RecentDelay> recent_delay_;
   std::optional<BacklogCredit<SubscriberKey>> credit_;
+  std::optional<ErrorPolicer> error_policer_;
   std::pair<HostId, PlanTag> recent_plan_key_;
   const Plan* recent_plan_ = &settings_.get_plan({}, {});
 };
@@ -334,12 +411,14 @@ FunctionFactory load_limiter(ConfigReader& config, const AddressPlan& plan) {
 }  // namespace rate_limiter
 
 FunctionType make_rate_limiter_type() {
-  return {.name = "rate_limiter",
-          .drop_reasons = {"over_subscriber_rate", "over_aggregate_rate"},
-          .load = rate_limiter::load_limiter,
-          .create_shared_state = [](SharedSetup& setup) {
-            return std::make_unique<rate_limiter::AggregatePolicer>(setup);
-          }};
+  return {
+      .name = "rate_limiter",
+      .drop_reasons = {"over_subscriber_rate", "over_aggregate_rate"},
+      .load = rate_limiter::load_limiter,
+      .create_shared_state =
+          [](SharedSetup& setup) { return std::make_unique<rate_limiter::LimiterShard>(setup); },
+      .state_version = 1,
+      .migrate_state = rate_limiter::publish_saved_assignments};
 }
 
 }  // namespace chainkeeper

@@ -4,6 +4,7 @@
 
 #include "chainkeeper/flow_key_table.h"
 #include "chainkeeper/program.h"
+#include "functions/rate_limiter/assignment_directory.h"
 #include "functions/scan_detector/attempt_tracker.h"
 #include "functions/scan_detector/source_tracker.h"
 
@@ -15,7 +16,12 @@ using testing::ThrowsMessage;
 
 class StateMigrationTest : public testing::Test {
  protected:
-  StateMigrationTest() {
+  explicit StateMigrationTest(const std::string& function_type = "scan_detector")
+      : chain(load_chain({"chain.toml", R"(cluster.partitions = 2
+            network.subscriber_prefixes = ["100.64.0.0/10"]
+            function = [{shards = 2, type = ")" +
+                                            function_type + "\"}]"},
+                         get_builtin_functions())) {
     for (auto& [owner, lines] : saved_layouts) lines.front() = "state version 0";
     for (const std::uint16_t index : {0, 1}) {
       snapshots[GroupId::for_partition(index)];
@@ -42,10 +48,7 @@ class StateMigrationTest : public testing::Test {
     return counts;
   }
 
-  LoadedChain chain = load_chain({"chain.toml", R"(cluster.partitions = 2
-      network.subscriber_prefixes = ["100.64.0.0/10"]
-      function = [{type = "scan_detector", shards = 2}])"},
-                                 get_builtin_functions());
+  LoadedChain chain;
   TableLayouts saved_layouts = describe_table_layouts(chain);
   std::map<GroupId, Snapshot> snapshots;
 };
@@ -100,6 +103,33 @@ TEST_F(StateMigrationTest, MovesOnlyTheScanStateOfSubscribersToTheirPartitions) 
     SourceTracker(*state.shards[1]).discard_attempt({1, partition});
   });
   EXPECT_THAT(count_rows("refused_attempts"), testing::ElementsAre(0, 0, 0));
+}
+
+class LimiterMigrationTest : public StateMigrationTest {
+ protected:
+  LimiterMigrationTest() : StateMigrationTest("rate_limiter") {}
+};
+
+TEST_F(LimiterMigrationTest, CopiesEachAssignedPlanToTheShardOfItsSubscriber) {
+  using rate_limiter::PlanTag;
+  constexpr std::uint32_t kSubscriberCount = 20;
+  access_snapshots([&](const SavedFunctionState& state) {
+    for (std::uint32_t index = 1; index <= kSubscriberCount; ++index) {
+      *Table<HostId, PlanTag>(*state.partitions[index % 2], "assigned_plans")
+           .insert(HostId{index}) = PlanTag{index};
+    }
+  });
+
+  migrate_snapshots(chain, saved_layouts, snapshots);
+
+  access_snapshots([&](const SavedFunctionState& state) {
+    for (std::uint32_t index = 1; index <= kSubscriberCount; ++index) {
+      const rate_limiter::FindAssignment lookup{HostId{index}};
+      const Table<HostId, PlanTag> plans(*state.shards[lookup.get_shard_key() % 2],
+                                         "published_plans");
+      EXPECT_THAT(plans.peek(lookup.subscriber), testing::Pointee(PlanTag{index}));
+    }
+  });
 }
 
 }  // namespace

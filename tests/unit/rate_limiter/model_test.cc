@@ -137,5 +137,18 @@ TEST_P(RateLimiterModelTest, R5MovesBetweenKindsOfPlanNeverAddTokens) {
   EXPECT_GT(passed_count, 500);
 }
 
+// An aggregate's own verdicts are taken as given. Each plan has one subscriber.
+TEST_P(RateLimiterModelTest, SubscriberBucketsAreExactAcrossMovesBetweenKindsOfPlan) {
+  LimiterChain chain = make_chain("");
+  for (int round = 0; round < 500 && !HasFailure(); ++round) {
+    if (draw_between(0, 4) == 0) chain.reload(make_config(draw_plans(true)));
+    run_round(chain, false, [&](ModelBucket& bucket, auto byte_count, const HarnessResult& result) {
+      EXPECT_EQ(result.drop_reason != "over_subscriber_rate", bucket.has_tokens(byte_count))
+          << "round " << round;
+      if (result.is_forwarded) bucket.take_tokens(byte_count);
+    });
+  }
+}
+
 }  // namespace
 }  // namespace chainkeeper::rate_limiter

@@ -14,6 +14,21 @@ std::string make_aggregate_plan(std::string_view aggregate_keys) {
   return std::string(kSlowLimit) + make_plan("100.64.0.0/16", aggregate_keys);
 }
 
+// Sends 100 ICMP errors of 100 bytes from 100.64.9.10 that quote a packet for kSubscriber.
+int count_passed_errors(LimiterChain& chain) {
+  const PacketBytes quote = make_input(kSubscriber, 72, Direction::kInbound).bytes;
+  const PacketBytes error = build_packet({.source = make_endpoint("100.64.9.10"),
+                                          .destination = make_endpoint("203.0.113.1"),
+                                          .protocol = kIcmp,
+                                          .payload = get_text(quote),
+                                          .icmp_type = 3});
+  int passed_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    passed_count += chain.send_packet(Direction::kOutbound, error).is_forwarded ? 1 : 0;
+  }
+  return passed_count;
+}
+
 TEST(RateLimiterTest, R1EachSubscriberAndDirectionHasAFullDefaultBucket) {
   LimiterChain chain;
   EXPECT_EQ(chain.drain_tokens(kSubscriber, Direction::kOutbound, 1000), 1'000'000U);
@@ -61,26 +76,29 @@ TEST(RateLimiterTest, R1FragmentsAndIcmpCountWithTheirHeaders) {
 
 TEST(RateLimiterTest, R1AnErrorThatQuotesAnotherSubscriberIsChargedToItsSender) {
   LimiterChain chain("rate = '32kbit/s'\nburst = 8000");
-  const PacketBytes quote = make_input(kSubscriber, 72, Direction::kInbound).bytes;
-  const PacketBytes error = build_packet({.source = make_endpoint("100.64.9.9"),
-                                          .destination = make_endpoint("203.0.113.1"),
-                                          .protocol = kIcmp,
-                                          .payload = get_text(quote),
-                                          .icmp_type = 3});
-  const auto count_passed_errors = [&] {
-    int passed_count = 0;
-    for (int index = 0; index < 100; ++index) {
-      passed_count += chain.send_packet(Direction::kOutbound, error).is_forwarded ? 1 : 0;
-    }
-    return passed_count;
-  };
   // Errors of 100 bytes, and the share of one of the four partitions.
-  EXPECT_EQ(count_passed_errors(), 20);
+  EXPECT_EQ(count_passed_errors(chain), 20);
   EXPECT_EQ(chain.drain_tokens(kSubscriber), 8000U);
   chain.advance_time(1s);
-  EXPECT_EQ(count_passed_errors(), 10);
+  EXPECT_EQ(count_passed_errors(chain), 10);
   chain.advance_time(2s);
-  EXPECT_EQ(chain.count_rows("rate_limiter", "error_senders"), 0U);
+  EXPECT_EQ(chain.count_rows("rate_limiter", "error_buckets"), 0U);
+}
+
+TEST(RateLimiterTest, AnErrorThatQuotesAnotherSubscriberHasItsSendersAssignedPlan) {
+  const IpAddress sender = make_endpoint("100.64.9.10").address;
+  const std::uint32_t partition = AddressPlan{4}.get_partition(sender);
+  ASSERT_NE(partition, AddressPlan{4}.get_partition(make_endpoint(kSubscriber).address));
+  LimiterChain chain("shards = 3\nplan = [{name = 'slow', rate = '8kbit/s', burst = 1500}]");
+  chain.send_command("rate_limiter",
+                     {{"action", "set_plan"}, {"address", "100.64.9.10"}, {"plan", "slow"}},
+                     partition);
+  EXPECT_EQ(count_passed_errors(chain), 15);
+  EXPECT_EQ(chain.sum_counter("aggregate_plans", "slow outbound", "dropped_packets"), 85U);
+  chain.release_subscriber(sender);
+  chain.advance_time(10s);
+  EXPECT_EQ(count_passed_errors(chain), 100);
+  EXPECT_EQ(chain.count_rows("rate_limiter", "published_plans"), 0U);
 }
 
 TEST(RateLimiterTest, R2OverloadReachesTheRateAndNeverExceedsIt) {
@@ -170,7 +188,7 @@ TEST(RateLimiterTest, R3AggregateDropsTakeNoTokensFromASubscriberThatThenIdles) 
     ASSERT_TRUE(chain.send(kSubscriber, 1000).is_forwarded);
     chain.advance_time(idle_duration);
     EXPECT_EQ(chain.drain_tokens(kSubscriber, Direction::kOutbound, 1000), 200000U);
-    chain.advance_time(261s);
+    chain.advance_time(436s);  // The idle timeout, a quarter of it, and the retention.
     EXPECT_EQ(chain.count_rows("rate_limiter", "shared_subscriber_buckets"), 0U);
   }
 }

@@ -1,0 +1,44 @@
+// The shards' copy of the plan assignments, for partitions other than the subscriber's.
+#pragma once
+
+#include <cstdint>
+
+#include "chainkeeper/migration.h"
+#include "chainkeeper/shared.h"
+#include "settings.h"
+
+namespace chainkeeper::rate_limiter {
+
+// PlanTag::kNone erases the assignment.
+struct PublishAssignment {
+  static constexpr std::uint8_t kCode = 6;
+  using Result = bool;
+
+  HostId subscriber{};
+  PlanTag plan{};
+  std::uint32_t reserved = 0;
+
+  std::uint64_t get_shard_key() const { return hash_value(subscriber); }
+};
+
+struct FindAssignment {
+  static constexpr std::uint8_t kCode = 7;
+  using Result = PlanTag;
+
+  HostId subscriber{};
+
+  std::uint64_t get_shard_key() const { return hash_value(subscriber); }
+};
+
+class AssignmentDirectory {
+ public:
+  explicit AssignmentDirectory(SharedSetup& setup);
+
+ private:
+  Table<HostId, PlanTag> plans_;  // The partitions' limit on assignments bounds it.
+};
+
+// Copies the assignments of state version 0, which only their partitions have, to the shards.
+void publish_saved_assignments(const SavedFunctionState& state);
+
+}  // namespace chainkeeper::rate_limiter
