@@ -8,8 +8,11 @@
 **Cause:** The aggregate's bucket runs on the shard's clock. Operations that a partition had stamped over seconds
 reached the shard at one time, and counted as one burst.
 
-**Fix:** The bucket borrows its rate times the larger of the gateway's queueing delay and the stamps' lag behind the
-shard. It repays with the tokens that it discards when full.
+**Fix:** The bucket borrows its rate times the larger of the gateway's queueing delay and the time by which a
+partition's stamps have caught up with the shard. It repays with the tokens that it discards when full.
+
+**On the way:** e02c7ef credited the lag itself. A partition whose clock was an hour behind then lifted the aggregate by
+an hour's tokens, which `StoreTrapTest.PartitionClockAheadDoesNotFreezeSharedBucket` showed.
 
 **Test:** `LimiterBacklogTest.AggregatePassesEvenStampsThatReachTheShardTogether`.
 

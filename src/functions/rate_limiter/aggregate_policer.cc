@@ -7,7 +7,6 @@ namespace chainkeeper::rate_limiter {
 namespace {
 
 constexpr std::uint32_t kMaxSubscriberBucketCount = 2'000'000;
-constexpr std::chrono::milliseconds kMinCreditedLag{15};
 constexpr std::chrono::seconds kSubscriberBucketRetention{60};
 
 // A lower bound that was charged for a dropped packet must not replace the shard's row until it is
@@ -30,6 +29,7 @@ AggregatePolicer::AggregatePolicer(SharedSetup& setup)
                           {.max_row_count = kMaxSubscriberBucketCount}),
       aggregate_credit_(setup, "aggregate_backlog_debts", kDefaultMaxSharedRowCount),
       recent_lag_(setup, "recent_lag"),
+      lags_(setup),
       expected_imports_(setup, "expected_imports", {.max_row_count = kMaxSubscriberBucketCount}) {
   setup.add_operation<SetBucketLimit>([this](const SetBucketLimit& operation, Time now) {
     set_bucket_limit(operation, now);
@@ -94,7 +94,7 @@ bool AggregatePolicer::take_aggregate_tokens(const PolicePacket& operation, Time
   const AggregateBuckets::Take take = operation.get_aggregate_operation();
   // The shard gets a partition's packets together after an instance's failover, or in a replay.
   const Duration lag = now - std::clamp(operation.stamp_time, Time{}, kNever);
-  if (lag >= kMinCreditedLag) recent_lag_.record_delay(lag, now);
+  recent_lag_.record_delay(lags_.record_lag(operation.partition, lag, now), now);
   const Duration delay = std::max(operation.backlog.delay, recent_lag_.get_delay());
   if (const auto bucket = aggregate_buckets_.get_table().find(take.key)) {
     aggregate_credit_.lend_tokens(take.key, *bucket, take.byte_count, delay, now);

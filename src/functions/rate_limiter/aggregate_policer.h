@@ -43,7 +43,8 @@ struct PolicePacket {
   Direction direction = Direction::kOutbound;
   std::uint8_t replaces_bucket = 0;
   // The partition reports a reload's new limit within this time, even without packets.
-  std::uint32_t idle_second_count = 0;
+  std::uint16_t idle_second_count = 0;
+  std::uint16_t partition = 0;
 
   AggregateBuckets::Take get_aggregate_operation() const {
     return {{plan, direction}, aggregate_limit, byte_count};
@@ -93,7 +94,8 @@ class AggregatePolicer {
   // A row may be absent at any time, because PolicePacket::lower_bound replaces it.
   Table<SubscriberKey, TokenBucket> subscriber_buckets_;
   BacklogCredit<PlanKey> aggregate_credit_;
-  RecentDelay recent_lag_;  // Of the operations' stamps behind the shard's time.
+  RecentDelay recent_lag_;  // Of the results of `lags_`.
+  PartitionLags lags_;
   Table<SubscriberKey, Time> expected_imports_;  // The stamp time of ExpectBucket.
 };
 

@@ -34,6 +34,37 @@ class RecentDelay {
   Table<bool, Duration> delay_;  // One row.
 };
 
+// How far each partition's stamps are behind a shard's time. A constant lag is an offset between
+// clocks. Only one that shrinks is a backlog, whose packets reach the shard closer than they were
+// stamped.
+class PartitionLags {
+ public:
+  explicit PartitionLags(TableSetup& setup) : ranges_(setup, "partition_lags") {}
+
+  // Returns by how much the lag has shrunk since its recent maximum, or zero below 15 ms.
+  Duration record_lag(std::uint16_t partition, Duration lag, Time now) {
+    const Range* known = ranges_.peek(partition);
+    Range range = known == nullptr || lag > known->maximum ? Range{lag, lag} : *known;
+    if (known == nullptr || lag > known->maximum || lag <= range.minimum - kMinStep) {
+      range.minimum = lag;
+      const auto row = ranges_.find_or_insert(partition);
+      *row = range;
+      row.set_deadline(now + std::chrono::seconds{1});
+    }
+    return lag <= range.maximum - kMinStep ? range.maximum - lag : Duration::zero();
+  }
+
+ private:
+  static constexpr std::chrono::milliseconds kMinStep{15};
+
+  struct Range {
+    Duration minimum{};  // Since the maximum.
+    Duration maximum{};
+  };
+
+  Table<std::uint16_t, Range> ranges_;  // A row expires when its range stops growing.
+};
+
 // Packets that are stamped within a time T have arrived within T + delay. A bucket that runs empty
 // may therefore borrow rate * delay. It repays with the tokens that it discards when it is full, so
 // a sender above the rate borrows only once.

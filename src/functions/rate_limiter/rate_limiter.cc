@@ -49,6 +49,7 @@ class RateLimiter final : public Function {
  public:
   RateLimiter(TableSetup& setup, const Settings& settings, std::uint32_t partition)
       : settings_(settings),
+        partition_(static_cast<std::uint16_t>(partition)),
         subscribers_(setup, "subscribers", {.max_row_count = settings.max_bucket_count}),
         plans_(setup, "plans", Phase::kProcess, settings, partition),
         history_(setup),
@@ -352,7 +353,8 @@ class RateLimiter final : public Function {
                      .byte_count = packet.ip_byte_count,
                      .direction = packet.direction,
                      .replaces_bucket = replaces_bucket,
-                     .idle_second_count = static_cast<std::uint32_t>(idle_duration.count())});
+                     .idle_second_count = static_cast<std::uint16_t>(idle_duration.count()),
+                     .partition = partition_});
     subscriber.bucket.take_saturating(packet.ip_byte_count, now);
   }
 
@@ -384,6 +386,7 @@ class RateLimiter final : public Function {
   }
 
   const Settings& settings_;
+  std::uint16_t partition_;
   Table<SubscriberKey, Subscriber> subscribers_;
   PlanTable plans_;
   PlanHistory history_;
