@@ -52,4 +52,27 @@ std::string format_json_line(const nlohmann::json& value) {
   return text;
 }
 
+std::string escape_terminal_controls(std::string_view text) {
+  std::string escaped;
+  escaped.reserve(text.size());
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    const auto get_byte = [&](std::size_t offset) -> unsigned {
+      return index + offset < text.size() ? static_cast<unsigned char>(text[index + offset]) : 0;
+    };
+    unsigned code_point = get_byte(0) < 0x80 ? get_byte(0) : 0;
+    if (get_byte(0) == 0xc2) code_point = get_byte(1);
+    if (get_byte(0) == 0xe2)
+      code_point = 0x2000U | (get_byte(1) & 0x3fU) << 6U | (get_byte(2) & 0x3fU);
+    if ((code_point >= 0x7f && code_point <= 0x9f) ||
+        (code_point >= 0x2028 && code_point <= 0x202e) ||
+        (code_point >= 0x2066 && code_point <= 0x2069)) {
+      escaped += fmt::format("\\u{:04x}", code_point);
+      if (code_point > 0x7f) index += code_point > 0xff ? 2 : 1;
+    } else {
+      escaped.push_back(text[index]);
+    }
+  }
+  return escaped;
+}
+
 }  // namespace chainkeeper

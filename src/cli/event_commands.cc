@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "base/json_text.h"
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -74,8 +75,8 @@ void print_lease(const PortLease& lease, const std::string& address, bool prints
                        {"end_missing", !lease.has_release && !lease.is_open}});
   }
   fmt::print("{}{} had {}:{}-{} from {} until {}{}\n", lease.subscriber,
-             lease.identity.empty() ? "" : " " + lease.identity, address, lease.first_port,
-             lease.last_port, format_time(lease.start), end,
+             lease.identity.empty() ? "" : " " + escape_terminal_controls(lease.identity), address,
+             lease.first_port, lease.last_port, format_time(lease.start), end,
              lease.has_release ? "" : " at least, with no release recorded");
 }
 
@@ -105,7 +106,7 @@ int print_events(const EventOptions& options) {
   bool has_match = false;
   visit_events(list_directories(options), options.filter, [&](std::string_view line) {
     has_match = true;
-    fmt::print("{}\n", line);
+    fmt::print("{}\n", escape_terminal_controls(line));
   });
   if (!has_match) fmt::print(stderr, "No event matches.\n");
   return kExitSuccess;

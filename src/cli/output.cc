@@ -11,7 +11,9 @@
 
 namespace chainkeeper {
 
-void print_json(const Json& value) { fmt::print("{}\n", format_json_line(value)); }
+void print_json(const Json& value) {
+  fmt::print("{}\n", escape_terminal_controls(format_json_line(value)));
+}
 
 void flush_standard_output() {
   errno = EIO;  // The cause of an earlier failure is no longer known.

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "base/json_text.h"
 #include "base/parallel.h"
 #include "cli/cluster_session.h"
 #include "cli/commands.h"
@@ -171,7 +172,9 @@ int run_state(const StateOptions& options, const FunctionRegistry& registry) {
   bool has_rows = false;
   OrderedPipeline<TextBlocks> pipeline([&](const TextBlocks& rows) {
     has_rows |= !rows.get_blocks().empty();
-    for (const std::string& block : rows.get_blocks()) fmt::print("{}", block);
+    for (const std::string& block : rows.get_blocks()) {
+      fmt::print("{}", escape_terminal_controls(block));
+    }
   });
   Time latest_time;
   read_snapshots(

@@ -41,11 +41,16 @@ Script = Generator[tuple[Session, int | None], ProbeResult, None]
 
 
 def encode_request(session: Session, status_type: int, token: int) -> bytes:
-    attributes = b"".join(bytes((number, len(value) + 2)) + value for number, value in (
+    return encode_attributes([
         (40, status_type.to_bytes(4)), (44, b"%x" % session.number),
         (1, b"%d" % session.number), (8, session.address.to_bytes(4)),
         (11, b"plan-%d" % session.plan), (55, session.start_seconds.to_bytes(4)),
-        (33, token.to_bytes(4))))
+        (33, token.to_bytes(4))], token)
+
+
+def encode_attributes(values: list[tuple[int, bytes]], token: int) -> bytes:
+    """Returns a signed Accounting-Request."""
+    attributes = b"".join(bytes((number, len(value) + 2)) + value for number, value in values)
     header = struct.pack("!BBH", 4, token % 256, 20 + len(attributes))
     return header + hashlib.md5(header + bytes(16) + attributes + SECRET).digest() + attributes
 

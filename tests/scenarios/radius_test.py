@@ -3,6 +3,7 @@
 CHAINKEEPER_SESSION_COUNT sets the number of addresses, which then all change hands once.
 """
 
+import json
 import os
 import random
 import subprocess
@@ -14,11 +15,11 @@ from socket import SOCK_DGRAM, socket
 from threading import Timer
 
 from ..blackbox.chain import FUNCTION_SETTINGS, Chain
-from ..blackbox.fixture import SEED, TIMEOUT_SECONDS
+from ..blackbox.fixture import SEED, TIMEOUT_SECONDS, ClusterTest, wait_until
 from ..blackbox.record import Json, parse_json_lines
 from ..monitoring.scrape import read_url, sum_samples
 from .access_network import (PROBE_BYTES, SECRET, START, STOP, AccessNetwork, Address, ProbeResult,
-                             Script, Session)
+                             Script, Session, encode_attributes)
 from .deployment import DeploymentTest
 
 SESSION_COUNT = int(os.environ.get("CHAINKEEPER_SESSION_COUNT", 400))
@@ -96,6 +97,61 @@ class RadclientTest(RadiusTest):
                     "bad_secret": 1, "malformed": 1}
         self.assertEqual({result: sum_samples(metrics, f'radius_requests_total{{result="{result}"')
                           for result in expected}, expected)
+
+
+class LocalListenerTest(ClusterTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.start_cluster(CHAIN, [])
+        secret_path = self.directory / "secret"
+        secret_path.touch(mode=0o600)
+        secret_path.write_bytes(SECRET)
+        self.addresses = [self.reserve_udp_address() for _ in range(2)]
+        self.listeners = [
+            self.start_command(f"radius-{index}", "radius", "--listen={}:{}".format(*address),
+                               "--secret-file", secret_path)
+            for index, address in enumerate(self.addresses)]
+        wait_until(lambda: all("listening on" in path.read_text()
+                               for path in self.directory.glob("radius-*.log")),
+                   "the listeners started")
+        self.client = self.enterContext(socket(type=SOCK_DGRAM))
+        self.client.settimeout(TIMEOUT_SECONDS)
+
+    def send_start(self, user_name: str, listener_index: int = 0) -> None:
+        """The request has Acct-Delay-Time, and no Event-Timestamp."""
+        attributes = [(40, START.to_bytes(4)), (44, user_name.encode()), (1, user_name.encode()),
+                      (8, FIRST_ADDRESS.to_bytes(4)), (41, bytes(4))]
+        self.client.sendto(encode_attributes(attributes, 0), self.addresses[listener_index])
+
+    def get_user_name(self) -> str:
+        row = json.loads(self.run_command("state", "--json", "--table=sessions"))
+        return str(row["value"]["identity"]["user_name"])
+
+    def test_start_that_waited_in_a_paused_listener_is_late(self) -> None:
+        self.listeners[0].send_signal(SIGSTOP)
+        os.waitid(os.P_PID, self.listeners[0].pid, os.WSTOPPED)
+        self.send_start("alice")
+        time.sleep(2)
+        self.send_start("bob", listener_index=1)
+        self.client.recv(4096)
+        self.listeners[0].send_signal(SIGCONT)
+        self.client.recv(4096)
+        self.assertEqual(self.get_user_name(), "bob")
+
+    def test_listener_exits_after_down_and_up(self) -> None:
+        self.run_command("down")
+        self.run_command("up", "--config", self.config_path)
+        self.assertEqual(self.listeners[0].wait(TIMEOUT_SECONDS), 1)
+        self.assertIn("start this process again", (self.directory / "radius-0.log").read_text())
+
+    def test_control_characters_of_an_identity_are_escaped(self) -> None:
+        user_name = "a\x1b\x7f\x9b\u202e\u00a9\u20ac"
+        self.send_start(user_name)
+        self.client.recv(4096)
+        self.assertEqual(self.get_user_name(), user_name)
+        wait_until(lambda: self.run_command("events", "--type=session"), "the event was collected")
+        for command in ("state", "events"):
+            self.assertIn(r"a\u001b\u007f\u009b\u202e" + "\u00a9\u20ac", self.run_command(command))
 
 
 class HandoverTest(RadiusTest):

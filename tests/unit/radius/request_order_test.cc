@@ -170,5 +170,20 @@ TEST_F(RequestOrderTest, AnyFilterIdCanNameThePlan) {
   EXPECT_EQ(get_plan(), "premium");
 }
 
+using RequestOrderKnownIssueTest = RequestOrderTest;
+
+TEST_F(RequestOrderKnownIssueTest, HolderGetsItsPlanBackAfterATie) {
+  send_request({kStart, "bob", 0, {}, {}, "", {"premium"}});
+  send_request({kStart, "alice", 0});
+  send_request({kStop, "alice", 0});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_plan(), "premium"), "premium");
+}
+
+TEST_F(RequestOrderKnownIssueTest, StopWithoutAnAddressEndsThePlan) {
+  send_request({kStart, "alice", 0, {}, {}, "", {"premium"}});
+  send_request({.status = kStop, .user = "alice", .timestamp = 0, .has_address = false});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_plan(), ""), "premium");
+}
+
 }  // namespace
 }  // namespace chainkeeper
