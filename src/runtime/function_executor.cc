@@ -108,8 +108,11 @@ void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& o
   reset_output(output);
   CallbackContext context(position_, Phase::kProcess, get_limiter(Phase::kProcess), output);
   const std::span<const ParsedRecord> records = batch.get_records();
-  if (!records.empty() && records.front().packet.sequence == 0) {
-    context.begin_callback(0, 0, records.front().packet.time, nullptr);
+  // Ticks take no sequence number, and a re-execution does not see them.
+  if (!records.empty() && records.front().packet.sequence == 0 && batch.get_next_sequence() > 0) {
+    const auto first = std::ranges::find_if(
+        records, [](const ParsedRecord& record) { return record.kind != RecordKind::kTick; });
+    context.begin_callback(0, 0, first->packet.time, nullptr);
     run_guarded(context, [&] { current_->function->process_partition_start(context); });
     context.end_callback(/*is_timer=*/true);
   }

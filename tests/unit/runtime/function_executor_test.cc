@@ -103,6 +103,27 @@ TEST(FunctionExecutorTest, ResultsDependOnNeitherBatchBoundariesNorFailovers) {
   EXPECT_GT(drop_count, 300);
 }
 
+class StartReporter : public Function {
+ public:
+  void process_partition_start(Context& context) override { context.emit_event("start", {}); }
+  void process_packet(const Packet& /*packet*/, Context& /*context*/) override {}
+};
+
+TEST(FunctionExecutorTest, PartitionStartsOnceAtItsFirstSequenceNumber) {
+  const FunctionType type{
+      .name = "start_reporter", .load = [](ConfigReader&, const AddressPlan&) -> FunctionFactory {
+        return [](TableSetup&, std::uint32_t) { return std::make_unique<StartReporter>(); };
+      }};
+  Harness harness({type},
+                  "[network]\nsubscriber_prefixes = ['100.64.0.0/10']\n[[function]]\ntype = "
+                  "'start_reporter'\n");
+  harness.advance_time(1ms);
+  EXPECT_EQ(harness.take_events().size(), 0);
+  harness.send_packet(Direction::kOutbound, make_packet(1));
+  harness.send_packet(Direction::kOutbound, make_packet(1));
+  EXPECT_EQ(harness.take_events().size(), 1);
+}
+
 TEST(FunctionExecutorTest, ExceptionDropsOnlyItsPacketAndIsReported) {
   Harness harness = make_harness();
   const auto results = harness.send_batch({{.bytes = make_packet(13)}, {.bytes = make_packet(1)}});
