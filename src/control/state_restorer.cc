@@ -17,6 +17,12 @@ SavedPartition read_saved_partition(const Snapshot& snapshot, Generation generat
   return {generation, summary.next_sequence, summary.time};
 }
 
+void set_config_version(Snapshot& snapshot, ConfigVersion version) {
+  auto summary = decode_from_bytes<PartitionSummary>(snapshot.front().bytes);
+  summary.config_version = version;
+  snapshot.front().bytes = encode_to_bytes(summary);
+}
+
 }  // namespace
 
 StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
@@ -46,6 +52,7 @@ StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
     try {
       restore_point_.partitions.push_back(
           read_saved_partition(snapshots_[group], manifest_.generations[group]));
+      set_config_version(snapshots_[group], initial_config_.version);
     } catch (const DecodeError& error) {
       throw InputError(fmt::format("{} of {} is damaged: {}", manifest_.layout.format_group(group),
                                    name, error.what()));

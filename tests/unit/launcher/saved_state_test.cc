@@ -351,6 +351,15 @@ TEST_F(SavedStateTest, RestoresASetWhoseChainFileNoLongerLoads) {
   bundle.text.insert(bundle.text.rfind('}'), ", key_of_an_earlier_build = 1");
   manifest.bundle = pack_bundle(bundle);
   state.write_manifest(manifest);
+  for (FunctionId id = 0; auto& function : manifest.layout.functions) function.id = id++;
+  for (const GroupId& group : manifest.layout.list_groups()) {
+    if (!group.is_partition()) continue;
+    Snapshot snapshot = state.read_snapshot(manifest, group);
+    auto summary = decode_from_bytes<PartitionSummary>(snapshot.front().bytes);
+    summary.config_version = ConfigVersion{1};  // Like that of `bundle`, no instance can load it.
+    snapshot.front().bytes = encode_to_bytes(summary);
+    state.write_snapshot(manifest, group, snapshot);
+  }
 
   write_config(R"("198.19.0.0/29")");
   expect_refusal(up, "only be appended");
