@@ -23,9 +23,11 @@ namespace {
 
 void reset_inherited_state() {
   // A file or socket must not get the descriptor of a standard stream that the parent has closed.
-  int descriptor = 0;
-  while (descriptor >= 0 && descriptor <= STDERR_FILENO) descriptor = open("/dev/null", O_RDWR);
-  close(descriptor);
+  // A closed standard output must still refuse writes, because the command's result is lost.
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) >= 0) continue;
+    open("/dev/null", descriptor == STDERR_FILENO ? O_WRONLY : O_RDONLY);
+  }
   // If the parent ignores SIGCHLD, no child's exit can be awaited.
   std::signal(SIGCHLD, SIG_DFL);
   // A write to a closed connection then fails with EPIPE.

@@ -30,6 +30,7 @@ namespace {
 // Bounds how long a scrape waits for an idle event loop.
 constexpr Duration kMaxNodeWait = 100ms;
 constexpr Duration kStatusTimeout = 1s;
+constexpr Duration kLibraryCheckTimeout = 60s;
 constexpr std::size_t kMaxWaitingBatchBytes = std::size_t{64} << 20U;
 
 struct ProcessOptions {
@@ -44,6 +45,7 @@ struct ProcessOptions {
   std::uint32_t prefault_mebibytes = 0;
   std::string function;
   std::filesystem::path crash_directory;
+  bool checks_libraries = false;
   bool holds_only_shards = false;
   ControllerOptions controller{.version = get_program_version()};
   bool keeps_even_counts = false;
@@ -201,8 +203,18 @@ int run_store(const ProcessOptions& options, const FunctionRegistry& registry) {
   serve_node(transport, node, etcd, options);
 }
 
+int run_library_check(const EtcdEndpoints& etcd, const FunctionRegistry& registry) {
+  const ClusterStatus status = ControllerClient(etcd, kLibraryCheckTimeout).fetch_status();
+  if (!status.layout) throw std::runtime_error("there is no cluster; run `init` first");
+  check_running_table_layouts(status.table_layouts,
+                              describe_libraries(status.layout->functions, registry));
+  fmt::print("This host has the cluster's libraries.\n");
+  return kExitSuccess;
+}
+
 int run_instance(const ProcessOptions& options, const FunctionRegistry& registry) {
   const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
+  if (options.checks_libraries) return run_library_check(etcd, registry);
   SocketTransport transport(check_listen_address(options.address), options.allows_fault_injection);
   const std::string role = options.function.empty() ? "instance" : options.function;
   InstanceNode node(transport, registry,
@@ -257,6 +269,9 @@ void add_node_commands(Command& program, const FunctionRegistry& registry) {
   instance.add_option(
       "--function NAME", instance_options.function,
       "Run only this segment, or that of this function (default: any that the controller assigns)");
+  instance.add_flag(
+      "--check-libraries", instance_options.checks_libraries,
+      "Only compare this host's libraries with the cluster's; exit with 2 if they differ");
   instance.set_action([&] { return run_instance(instance_options, registry); });
 
   Command& controller = program.add_subcommand("controller", "Run one controller");

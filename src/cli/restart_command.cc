@@ -142,6 +142,7 @@ int run_restart(const RestartOptions& options, const FunctionRegistry& registry)
     const ClusterStatus status = wait_until_healthy(
         client, local->supervisor,
         fmt::format("the cluster was healthy enough to restart {}; see `status`", name));
+    request_library_check(local->supervisor);
     if (!options.prints_json) fmt::print(stderr, "Restarting {}\n", name);
     const auto node = std::ranges::find(status.nodes, name, &NodeStatus::name);
     if (node == status.nodes.end()) {

@@ -1,6 +1,8 @@
 // `save` and `resume`.
 #include "cli/save_commands.h"
 
+#include <sys/stat.h>
+
 #include <atomic>
 
 #include <fmt/format.h>
@@ -61,9 +63,14 @@ Snapshot fetch_snapshot(ClusterSession& session, const GroupId& group, PauseRevi
   return std::move(*snapshot);
 }
 
-// A partition waits only for a collector that it knows, and one that `up` has just started may not
-// have reached it. The files would then lack this cluster, and no lease could be followed across
-// it.
+// A restored NAT can have leases although it has logged no event.
+bool may_have_restored_leases(const ClusterStatus& status) {
+  return status.layout->restored_cluster_id != 0 && !status.config.plan.public_prefixes.empty();
+}
+
+// A partition waits only for a collector that it knows, and one that starts after the restore may
+// not have reached it. The files would then lack this cluster, and no lease could be followed
+// across it.
 void wait_for_collector(ControllerClient& client) {
   const auto knows_collector = [](const GroupStatus& group) {
     return !group.group.is_partition() || (group.partition && group.partition->has_had_collector);
@@ -72,7 +79,7 @@ void wait_for_collector(ControllerClient& client) {
       [&](const ClusterStatus& status) {
         return std::ranges::all_of(status.groups, knows_collector);
       },
-      "the collector had started and every event was collected; see logs/collector.log");
+      "a collector had started and every event was collected; start one, or see its log");
 }
 
 SavedSetId write_set(const EtcdEndpoints& etcd, ControllerClient& client,
@@ -157,13 +164,24 @@ ClusterStatus end_consumed_pause(ControllerClient& client, ClusterStatus status,
                                to_string(get_set_id(status)), directory.get_path().string()));
 }
 
+// The files of a local cluster are private in any directory.
 StateDirectory get_state_directory(const SaveOptions& options) {
-  if (!options.state_directory.empty()) return StateDirectory(options.state_directory);
-  if (!find_local_endpoints(options.cluster))
-    throw InputError("--state-dir is required with --etcd");
-  const ClusterDirectory directory = get_cluster_directory(options.cluster);
-  directory.act_as_owner();
-  return StateDirectory(directory.get_state_directory());
+  if (!find_local_endpoints(options.cluster)) {
+    if (options.state_directory.empty()) throw InputError("--state-dir is required with --etcd");
+    return StateDirectory(options.state_directory);
+  }
+  const ClusterDirectory cluster = get_cluster_directory(options.cluster);
+  StateDirectory own(cluster.get_state_directory());
+  if (!options.state_directory.empty()) {
+    StateDirectory named(options.state_directory);
+    if (std::filesystem::weakly_canonical(named.get_path()) !=
+        std::filesystem::weakly_canonical(own.get_path())) {
+      umask(S_IRWXG | S_IRWXO);
+      return named;
+    }
+  }
+  cluster.act_as_owner();
+  return own;
 }
 
 int run_save(const SaveOptions& options) {
@@ -181,6 +199,7 @@ int run_save(const SaveOptions& options) {
 
 // `named` is the directory of --state-dir. With the same path, it stands for one that is lost.
 std::optional<StateDirectory> find_saved_directory(const StateLocation& location,
+                                                   const SavedSetId& id,
                                                    const std::optional<StateDirectory>& named) {
   if (named &&
       (named->find_directory_id() == location.directory_id || named->get_path() == location.path)) {
@@ -188,6 +207,11 @@ std::optional<StateDirectory> find_saved_directory(const StateLocation& location
   }
   const StateDirectory directory(location.path);
   if (directory.find_directory_id() == location.directory_id) return directory;
+  // A move to another file system changes the directory's ID.
+  if (named && named->find_set_id() == id && location.host_name == get_host_name() &&
+      !directory.has_files()) {
+    return named;
+  }
   return std::nullopt;
 }
 
@@ -205,7 +229,8 @@ void end_pause(OperatorSession& session, const std::optional<StateDirectory>& na
   if (named) locks[named->get_path()];
   ResumeRequest request{status.pause_revision};
   for (const StateLocation& location : status.state_directories) {
-    if (const std::optional<StateDirectory> directory = find_saved_directory(location, named)) {
+    if (const std::optional<StateDirectory> directory =
+            find_saved_directory(location, get_set_id(status), named)) {
       locks[directory->get_path()];
       request.marked_directories.insert(location);
     }
@@ -221,6 +246,26 @@ void end_pause(OperatorSession& session, const std::optional<StateDirectory>& na
                    "create its path here, and pass that as --state-dir");
 }
 
+// The controller confirms a request before the partitions have logged it.
+void wait_until_resumed(ControllerClient& client) {
+  const auto is_resumed = [](const ClusterStatus& status) {
+    if (is_paused(status.pause_revision)) {
+      throw std::runtime_error("the cluster is paused again, as by another `save` or `down`");
+    }
+    bool are_all_resumed = true;
+    for (const GroupStatus& group : status.groups) {
+      if (!group.group.is_partition() || group.pause_revision == status.pause_revision) continue;
+      are_all_resumed = false;
+      if (group.health != GroupHealth::kLost) continue;
+      throw std::runtime_error(
+          fmt::format("{} has lost its majority, and resumes once it runs again; see `status`",
+                      status.layout->format_group(group.group)));
+    }
+    return are_all_resumed;
+  };
+  client.wait_for_status(is_resumed, "every partition had resumed; see `status`");
+}
+
 int run_resume(const SaveOptions& options) {
   OperatorSession session(options);
   std::optional<StateDirectory> named;
@@ -230,6 +275,7 @@ int run_resume(const SaveOptions& options) {
   session.status = session.client.fetch_status();
   const bool was_paused = is_paused(session.status.pause_revision);
   if (was_paused) end_pause(session, named);
+  wait_until_resumed(session.client);
   return print_result(
       options, {{"resumed", was_paused}},
       was_paused ? "The cluster takes packets again." : "The cluster was not paused.");
@@ -243,13 +289,19 @@ SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory
   ClusterStatus before =
       ControllerClient(etcd, std::min(timeout, kControllerTimeout)).fetch_status();
   if (!before.layout) throw std::runtime_error("there is no cluster; run `init` first");
-  // Another save would replace that set's files, after `recover` even with less state.
-  if (directory.find_current_set(before.layout->cluster_id) == get_set_id(before)) {
-    return get_set_id(before);
-  }
-  check_can_save(before, directory);
   const StateLocation location{directory.create_directory_id(), get_host_name(),
                                directory.get_path()};
+  const std::optional<SavedSetId> old_id = directory.find_unconsumed_set(before.layout->cluster_id);
+  // Another save would replace that set's files, after `recover` even with less state.
+  const bool is_saved = old_id == get_set_id(before);
+  // An etcd that lost its disk leaves a pause without directories.
+  if (is_saved &&
+      (before.state_directories.empty() || before.state_directories.contains(location))) {
+    return *old_id;
+  }
+  // A copy has escaped its mark, and must not pass as current if this save fails.
+  if (old_id && old_id->pause_revision < before.pause_revision) directory.mark_consumed(*old_id);
+  check_can_save(before, directory);
   ControllerClient client(etcd, timeout, throw_if_interrupted);
   before = end_consumed_pause(client, std::move(before), directory, location);
   directory.check_can_mark_consumed();  // Otherwise `resume` could not end the pause.
@@ -259,7 +311,9 @@ SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory
   take_over_interrupts([](int) { is_save_interrupted = true; });
   try {
     client.send_request(PauseRequest{location});
-    if (expects_collector) wait_for_collector(client);
+    // The request has made `resume` responsible for this copy of the current set.
+    if (is_saved && get_set_id(client.fetch_status()) == old_id) return *old_id;
+    if (expects_collector || may_have_restored_leases(before)) wait_for_collector(client);
     return write_set(etcd, client, directory, deadline);
   } catch (const std::exception& error) {
     if (is_paused(before.pause_revision)) {

@@ -23,6 +23,8 @@
 namespace chainkeeper {
 namespace {
 
+constexpr Duration kControllerStartTimeout = 10s;
+
 struct UpOptions {
   ClusterOptions cluster;
   std::filesystem::path config_path;
@@ -102,14 +104,17 @@ int run_up(const UpOptions& options, const FunctionRegistry& registry) {
     check_system_call(pipe2(ends.data(), O_CLOEXEC), "pipe2");
     const FileDescriptor read_end(ends[0]);
     readiness = FileDescriptor(ends[1]);
+    const pid_t parent = getpid();
     if (const pid_t child = check_system_call(fork(), "fork"); child != 0) {
       readiness = {};
       return wait_for_supervisor(child, read_end);
     }
     setsid();
     prctl(PR_SET_PDEATHSIG, SIGTERM);
+    if (getppid() != parent) return kExitFailure;
   }
   umask(S_IRWXG | S_IRWXO);  // The logs and events have subscribers' addresses.
+  FileDescriptor start_lock = directory.acquire_start_lock();
   const FileDescriptor lock = directory.acquire_lock();
   start_background_log();
   const std::string log_path = directory.get_log_directory() / "supervisor.log";
@@ -128,7 +133,7 @@ int run_up(const UpOptions& options, const FunctionRegistry& registry) {
       .store_prefault_mebibytes = options.prefault_mebibytes,
       .instance_prefault_mebibytes = options.prefault_mebibytes,
       .restorer = restorer ? &*restorer : nullptr};
-  run_supervisor(chain, directory, cluster, [&](const SocketAddress& etcd) {
+  run_supervisor(chain, directory, cluster, start_lock, [&](const SocketAddress& etcd) {
     char exit_status = kExitSuccess;
     try {
       print_ready(options, chain, directory, etcd, restorer.has_value());
@@ -142,6 +147,7 @@ int run_up(const UpOptions& options, const FunctionRegistry& registry) {
     redirect_standard_streams(input, log);
     if (write(readiness.get(), &exit_status, 1) != 1) {
       spdlog::warn("`up` ended before the cluster was ready");
+      std::raise(SIGTERM);
     }
   });
   return kExitSuccess;
@@ -150,15 +156,23 @@ int run_up(const UpOptions& options, const FunctionRegistry& registry) {
 // Returns the lock of the saved state, which keeps `resume` from consuming it before the stop.
 FileDescriptor save_local_state(const ClusterDirectory& directory, pid_t supervisor,
                                 Duration timeout) {
+  const std::optional<LocalEndpoints> endpoints = directory.find_endpoints();
+  if (endpoints && endpoints->protocol_version != kProtocolVersion) {
+    throw InputError(fmt::format(
+        "the cluster uses another version of the Chainkeeper protocol than this program's {}, and "
+        "is still up; run `down` of the program that started it, or `kill -TERM {}`, which does "
+        "the same",
+        kProtocolVersion, supervisor));
+  }
   const StateDirectory state(directory.get_state_directory());
   try {
-    const std::optional<LocalEndpoints> endpoints = directory.find_endpoints();
     if (!endpoints) throw std::runtime_error("the cluster is still starting");
     FileDescriptor lock = state.acquire_lock();
-    if (!state.find_current_set(endpoints->cluster_id)) {
+    // The supervisor may notice the end of a process only after the first request.
+    ControllerClient({endpoints->etcd}, std::min(timeout, kControllerStartTimeout), [&] {
       request_control_plane(endpoints->supervisor);
-      save_state({endpoints->etcd}, state, timeout, /*expects_collector=*/true);
-    }
+    }).fetch_status();
+    save_state({endpoints->etcd}, state, timeout, /*expects_collector=*/true);
     return lock;
   } catch (const std::exception& error) {
     const std::string advice =

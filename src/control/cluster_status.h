@@ -64,6 +64,7 @@ struct GroupStatus {
   std::uint64_t shared_operation_count = 0;
   std::uint64_t suppressed_operation_count = 0;
   std::optional<PartitionReport> partition;
+  PauseRevision pause_revision = 0;  // The last one that it has logged.
   bool is_flushed =
       false;  // Its leader is at the cluster's pause revision, with nothing in flight.
   Duration stall_duration{};  // For which traffic has waited without any progress.

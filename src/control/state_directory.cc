@@ -141,7 +141,7 @@ std::optional<SavedSetId> StateDirectory::find_set_id() const {
   }
 }
 
-std::optional<SavedSetId> StateDirectory::find_current_set(std::uint64_t cluster_id) const {
+std::optional<SavedSetId> StateDirectory::find_unconsumed_set(std::uint64_t cluster_id) const {
   try {
     const Manifest manifest = read_manifest();
     if (manifest.id.cluster_id != cluster_id || is_consumed(manifest.id)) return std::nullopt;

@@ -56,9 +56,9 @@ class StateDirectory {
   // Returns nothing unless there is an intact manifest.
   std::optional<SavedSetId> find_set_id() const;
 
-  // Returns the ID of an intact set of that cluster, unless it is consumed. Such a set has the
-  // cluster's current state, because nothing ends a pause without consuming its sets.
-  std::optional<SavedSetId> find_current_set(std::uint64_t cluster_id) const;
+  // Returns the ID of an intact set of that cluster, unless it is consumed. It may still be an
+  // outdated copy, which only the cluster's pause revision tells.
+  std::optional<SavedSetId> find_unconsumed_set(std::uint64_t cluster_id) const;
 
   Manifest read_manifest() const;
   Snapshot read_snapshot(const Manifest& manifest, const GroupId& group) const;

@@ -87,6 +87,7 @@ GroupStatus describe_group(const ClusterView& view, const GroupView& group) {
     status.shared_operation_count = report->shared_operation_count;
     status.suppressed_operation_count = report->suppressed_operation_count;
     status.partition = report->partition;
+    status.pause_revision = report->pause_revision;
     status.is_flushed = group.is_flushed_at(view.spec.pause_revision);
   }
   return status;

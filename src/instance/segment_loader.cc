@@ -22,21 +22,30 @@ ConfigBundle unpack_command_bundle(const LoadSegment& command) {
   throw InputError("the configuration does not have the version that the controller named");
 }
 
-// The result has only the functions, types and factories. Throws InputError.
-LoadedChain load_functions_of_segment(const ConfigBundle& bundle, const FunctionRegistry& registry,
-                                      const LoadSegment& command) {
-  const ChainConfig config = parse_chain_config(bundle, registry);
-  LoadedChain chain;
-  const Chain own_chain = config.get_chain();
+// A version is loaded once, so it must have all that a later reload to it needs.
+std::vector<FunctionConfig> select_needed_functions(const ChainConfig& config,
+                                                    const LoadSegment& command) {
+  std::vector<FunctionConfig> functions;
+  const Chain chain = config.get_chain();
   for (std::size_t index = 0; index < config.functions.size(); ++index) {
-    // A version is loaded once, so it must have all that a later reload to it needs.
-    if (own_chain.get_segment_of(index).name != command.segment &&
-        std::ranges::count(command.function_names, config.functions[index].name) == 0) {
-      continue;
+    if (chain.get_segment_of(index).name == command.segment ||
+        std::ranges::count(command.function_names, config.functions[index].name) > 0) {
+      functions.push_back(config.functions[index]);
     }
-    chain.config.functions.push_back(config.functions[index]);
-    chain.types.push_back(get_function_type(registry, config.functions[index].type));
-    chain.factories.push_back(load_function(bundle, registry, index));
+  }
+  return functions;
+}
+
+// The result has only the functions, types and factories. Throws InputError.
+LoadedChain load_selected_functions(const ConfigBundle& bundle, const ChainConfig& config,
+                                    const std::vector<FunctionConfig>& functions,
+                                    const FunctionRegistry& registry) {
+  LoadedChain chain;
+  chain.config.functions = functions;
+  for (const FunctionConfig& function : functions) {
+    const auto found = std::ranges::find(config.functions, function.name, &FunctionConfig::name);
+    chain.types.push_back(get_function_type(registry, function.type));
+    chain.factories.push_back(load_function(bundle, registry, found - config.functions.begin()));
   }
   return chain;
 }
@@ -99,10 +108,17 @@ void SegmentLoader::start_load(const LoadSegment& command) {
   if (!extended_layouts_.empty()) return;
   auto load = [&registry = registry_, command] {
     const ConfigBundle bundle = unpack_command_bundle(command);
-    const LoadedChain chain = load_functions_of_segment(bundle, registry, command);
+    const ChainConfig config = parse_chain_config(bundle, registry);
+    const std::vector<FunctionConfig> functions = select_needed_functions(config, command);
+    // The load is repeated once the cluster has the libraries, so these precede its slow part.
+    const TableLayouts libraries = describe_libraries(functions, registry);
+    check_running_table_layouts(command.table_layouts, libraries);
+    LoadResult result{.extended_layouts = find_extended_layouts(command.table_layouts, libraries)};
+    if (!result.extended_layouts.empty()) return result;
+    const LoadedChain chain = load_selected_functions(bundle, config, functions, registry);
     const TableLayouts layouts = describe_table_layouts(chain);
     check_running_table_layouts(command.table_layouts, layouts);
-    LoadResult result{.extended_layouts = find_extended_layouts(command.table_layouts, layouts)};
+    result.extended_layouts = find_extended_layouts(command.table_layouts, layouts);
     for (std::size_t index = 0; index < chain.factories.size(); ++index) {
       result.factories[chain.config.functions[index].name] =
           std::make_shared<FunctionFactory>(chain.factories[index]);

@@ -3,11 +3,13 @@
 #include <fcntl.h>
 #include <grp.h>
 #include <pwd.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <fstream>
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "control/controller_client.h"
 #include "launcher/local_credentials.h"
@@ -20,6 +22,17 @@ constexpr const char* kLockFile = "lock";
 constexpr const char* kEndpointsFile = "endpoints";
 
 }  // namespace
+
+FileDescriptor ClusterDirectory::acquire_start_lock() const {
+  const std::string lock_path = get_log_directory();
+  std::filesystem::create_directories(lock_path);
+  FileDescriptor file(
+      check_system_call(open(lock_path.c_str(), O_RDONLY | O_CLOEXEC), "cannot open " + lock_path));
+  if (flock(file.get(), LOCK_EX | LOCK_NB) == 0) return file;
+  spdlog::info("waiting until an earlier `up` in {} has started or stopped", path_.string());
+  check_system_call(flock(file.get(), LOCK_EX), "cannot lock " + lock_path);
+  return file;
+}
 
 FileDescriptor ClusterDirectory::acquire_lock() const {
   std::filesystem::create_directories(get_log_directory());
@@ -65,14 +78,14 @@ std::optional<LocalEndpoints> ClusterDirectory::find_endpoints() const {
   std::string label;
   std::string etcd_text;
   std::string supervisor_text;
-  std::uint64_t cluster_id = 0;
+  std::uint16_t protocol_version = 0;
   std::ifstream(path_ / kEndpointsFile) >> label >> etcd_text >> label >> supervisor_text >>
-      label >> std::hex >> cluster_id;
+      label >> protocol_version;
   const std::optional<SocketAddress> etcd = resolve_socket_address(etcd_text);
   const std::optional<NodeId> supervisor = parse_node_id(supervisor_text);
   if (!etcd || !supervisor) return std::nullopt;
   return LocalEndpoints{adopt_credentials(get_credentials_directory(), *etcd), *supervisor,
-                        cluster_id};
+                        protocol_version};
 }
 
 void ClusterDirectory::write_endpoints(const LocalEndpoints& endpoints,
@@ -80,8 +93,8 @@ void ClusterDirectory::write_endpoints(const LocalEndpoints& endpoints,
   const std::filesystem::path next_path = path_ / fmt::format("{}.next", kEndpointsFile);
   write_file_atomically(
       next_path,
-      fmt::format("etcd {}\nsupervisor {}\ncluster {:016x}\n", to_string(endpoints.etcd.address),
-                  to_string(endpoints.supervisor), endpoints.cluster_id));
+      fmt::format("etcd {}\nsupervisor {}\nprotocol {}\n", to_string(endpoints.etcd.address),
+                  to_string(endpoints.supervisor), endpoints.protocol_version));
   prepare();
   std::filesystem::rename(next_path, path_ / kEndpointsFile);
 }

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/node_id.h"
+#include "base/protocol_version.h"
 #include "control/etcd_client.h"
 #include "net/file_descriptor.h"
 
@@ -14,8 +15,8 @@ namespace chainkeeper {
 
 struct LocalEndpoints {
   EtcdEndpoint etcd;
-  NodeId supervisor;  // Receives the requests of supervisor.h.
-  std::uint64_t cluster_id = 0;
+  NodeId supervisor;                                  // Receives the requests of supervisor.h.
+  std::uint16_t protocol_version = kProtocolVersion;  // 0 for any version before 3.
 };
 
 // The files of the long-running local cluster that `up` starts.
@@ -31,6 +32,10 @@ class ClusterDirectory {
   std::filesystem::path get_credentials_directory() const { return path_ / "credentials"; }
   std::filesystem::path get_processes_path() const { return path_ / "processes.json"; }
   std::filesystem::path get_restart_path() const { return path_ / "restart"; }
+
+  // Waits until no other supervisor is starting, or is stopping because its start was interrupted.
+  // The result must outlive that of acquire_lock, unless the cluster has started.
+  FileDescriptor acquire_start_lock() const;
 
   // Makes this process the supervisor until it ends or closes the result. Throws InputError if
   // there is one already.

@@ -99,6 +99,19 @@ void LocalCluster::set_executable(const std::filesystem::path& executable) {
   options_.executable = executable;
 }
 
+// This process still has the libraries with which it started, so only a new one can tell.
+void LocalCluster::check_libraries() {
+  const std::scoped_lock lock(start_mutex_);
+  ProcessSpec spec = make_process(ProcessKind::kInstance, "library-check", "instance").spec;
+  spec.arguments.emplace_back("--check-libraries");
+  const std::filesystem::path log_directory = create_log_directory(options_, directory_);
+  std::filesystem::remove(log_directory / (spec.name + ".log"));
+  ProcessGroup group(log_directory, {});
+  const StartedProcess process = group.start_process(spec);
+  while (group.is_running(process.pid)) std::this_thread::sleep_for(10ms);
+  if (!group.has_succeeded(process.pid)) throw std::runtime_error(group.get_crashes().at(0));
+}
+
 bool LocalCluster::restart_process(const std::string& name) {
   const std::scoped_lock lock(start_mutex_);
   for (LocalProcess& process : list_processes()) {

@@ -92,6 +92,9 @@ class LocalCluster {
   // Every process but etcd that starts from now on runs `executable`.
   void set_executable(const std::filesystem::path& executable);
 
+  // Throws std::runtime_error unless a process that starts now has the cluster's libraries.
+  void check_libraries();
+
   // Starts the process of this name again, empty, unless it is running. Returns whether it did.
   bool restart_process(const std::string& name);
 

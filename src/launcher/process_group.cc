@@ -139,6 +139,12 @@ bool ProcessGroup::is_running(pid_t pid) const {
       children_, [&](const Child& child) { return child.pid == pid && child.is_running(); });
 }
 
+bool ProcessGroup::has_succeeded(pid_t pid) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(
+      children_, [&](const Child& child) { return child.pid == pid && child.wait_status == 0; });
+}
+
 void ProcessGroup::wait_for_exit(pid_t pid) {
   const std::scoped_lock lock(mutex_);
   for (Child& child : children_) {

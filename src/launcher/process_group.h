@@ -57,6 +57,8 @@ class ProcessGroup {
   void resume_process(pid_t pid);
 
   bool is_running(pid_t pid) const;
+  // Returns whether the process has exited with status 0.
+  bool has_succeeded(pid_t pid) const;
   // Requires a process that has been killed or has exited.
   void wait_for_exit(pid_t pid);
 

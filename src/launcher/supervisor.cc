@@ -104,8 +104,10 @@ class DownProcess {
 
   void set_executable(const std::filesystem::path& executable) { spec_.program = executable; }
 
+  bool is_running() const { return group_.is_running(process_.pid); }
+
   void start_unless_running() {
-    if (group_.is_running(process_.pid)) return;
+    if (is_running()) return;
     spdlog::info("saving the state before the cluster stops; SIGQUIT (Ctrl-\\) stops it without");
     process_ = group_.start_process(spec_);
   }
@@ -153,7 +155,7 @@ void start_due_processes(LocalCluster& cluster, DownProcess& down, CollectorRest
 }
 
 void serve_until_stopped(LocalCluster& cluster, SocketTransport& transport, DownProcess& down,
-                         CollectorRestarter& collector) {
+                         CollectorRestarter& collector, FileDescriptor& start_lock) {
   std::vector<NodeId> replaced_ids;
   FileDescriptor executable;
   const auto set_executable = [&](const std::string& path) {
@@ -174,6 +176,7 @@ void serve_until_stopped(LocalCluster& cluster, SocketTransport& transport, Down
           [&](const RestartProcess& request) {
             reply = restart_process(cluster, request, replaced_ids);
           },
+          [&](const CheckLibraries&) { cluster.check_libraries(); },
           [&](const StartControlPlane&) { reply = start_control_plane(cluster); },
           [&](const ListEndedNodes&) { reply = list_ended_nodes(cluster, replaced_ids); });
       if (!is_request) return;
@@ -186,6 +189,7 @@ void serve_until_stopped(LocalCluster& cluster, SocketTransport& transport, Down
   std::size_t down_failure_count = 0;
   while (!is_stop_requested) {
     start_due_processes(cluster, down, collector);
+    if (!down.is_running() && !is_stop_requested) start_lock = {};
     transport.run_once(receiver, kCheckInterval);
     log_new_errors(cluster.get_crashes(), crash_count);
     log_new_errors(down.get_failures(), down_failure_count);
@@ -195,7 +199,7 @@ void serve_until_stopped(LocalCluster& cluster, SocketTransport& transport, Down
 }  // namespace
 
 void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
-                    LocalClusterOptions options,
+                    LocalClusterOptions options, FileDescriptor& start_lock,
                     const std::function<void(const SocketAddress& etcd)>& handle_ready) {
   const absl::Cleanup remove_files = [&] { directory.remove_runtime_files(); };
   const InterruptCleanup cleanup([&] { directory.remove_runtime_files(); });
@@ -210,15 +214,13 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
   // No edge or collector could find the cluster so far, so a failed start leaves the set valid.
   // After the mark, no failure may end the cluster.
   const SocketAddress etcd = cluster.get_etcd_endpoints().front().address;
-  directory.write_endpoints({etcd, transport.get_id(), cluster.get_access().layout.cluster_id},
-                            [&] {
-                              if (options.restorer != nullptr)
-                                options.restorer->mark_set_consumed();
-                            });
+  directory.write_endpoints({etcd, transport.get_id()}, [&] {
+    if (options.restorer != nullptr) options.restorer->mark_set_consumed();
+  });
   CollectorRestarter collector(directory.get_events_directory());
   start_due_processes(cluster, down, collector);
   handle_ready(etcd);
-  serve_until_stopped(cluster, transport, down, collector);
+  serve_until_stopped(cluster, transport, down, collector, start_lock);
 }
 
 void stop_supervisor(const ClusterDirectory& directory) {
@@ -246,6 +248,14 @@ NodeId request_restart(const NodeId& supervisor, const std::string& name) {
 
 std::vector<NodeId> request_stop(const NodeId& supervisor, const std::vector<NodeId>& ids) {
   return call_supervisor(supervisor, StopProcesses{ids});
+}
+
+void request_library_check(const NodeId& supervisor) {
+  try {
+    call_supervisor(supervisor, CheckLibraries{});
+  } catch (const std::runtime_error& error) {
+    throw InputError(fmt::format("a new instance could not join the cluster: {}", error.what()));
+  }
 }
 
 void request_control_plane(const NodeId& supervisor) {

@@ -14,8 +14,9 @@ namespace chainkeeper {
 // holds the lock of `directory`.
 //
 // SIGINT, SIGTERM and SIGHUP end the process while the cluster starts. Later they run `down`.
+// `start_lock` is closed once the cluster is ready, and no such `down` is due or running.
 void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
-                    LocalClusterOptions options,
+                    LocalClusterOptions options, FileDescriptor& start_lock,
                     const std::function<void(const SocketAddress& etcd)>& handle_ready);
 
 // Ends the supervisor of `directory` and its cluster without saving, and waits for that.
@@ -30,6 +31,9 @@ NodeId request_restart(const NodeId& supervisor, const std::string& name);
 
 // Makes the supervisor kill those of `ids` that it has started, and returns them.
 std::vector<NodeId> request_stop(const NodeId& supervisor, const std::vector<NodeId>& ids);
+
+// Throws InputError unless the supervisor can start an instance with the cluster's libraries.
+void request_library_check(const NodeId& supervisor);
 
 // Makes the supervisor start etcd and the controllers again, if they have exited.
 void request_control_plane(const NodeId& supervisor);

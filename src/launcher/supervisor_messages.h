@@ -33,6 +33,10 @@ struct ListEndedNodes {
   static constexpr MessageType kType = MessageType::kSetVoters;
 };
 
+struct CheckLibraries {
+  static constexpr MessageType kType = MessageType::kSetPauseRevision;
+};
+
 struct StopProcesses {
   static constexpr MessageType kType = MessageType::kNodeReport;
   std::vector<NodeId> ids;

@@ -73,11 +73,19 @@ TableLayouts describe_table_layouts(const LoadedChain& chain, const TableLayouts
         find_version_to_migrate(saved, chain, index).value_or(type.state_version);
     layouts[describe_partitions(function)] =
         describe_tables(version, make_empty_executor(chain, index)->get_tables());
-    if (type.describe_libraries) {
-      layouts[describe_library_owner(function)] = {type.describe_libraries()};
-    }
     if (function.shard_count == 0) continue;
     layouts[describe_shards(function)] = describe_tables(version, ShardExecutor(type).get_tables());
+  }
+  return layouts;
+}
+
+TableLayouts describe_libraries(std::span<const FunctionConfig> functions,
+                                const FunctionRegistry& registry) {
+  TableLayouts layouts;
+  for (const FunctionConfig& function : functions) {
+    const FunctionType& type = get_function_type(registry, function.type);
+    if (!type.describe_libraries) continue;
+    layouts[describe_library_owner(function)] = {type.describe_libraries()};
   }
   return layouts;
 }
@@ -97,7 +105,7 @@ void check_table_layouts(const TableLayouts& saved, const TableLayouts& current)
 TableLayouts find_extended_layouts(const TableLayouts& running, TableLayouts current) {
   std::erase_if(current, [&](const auto& entry) {
     const auto found = running.find(entry.first);
-    if (found == running.end()) return true;
+    if (found == running.end()) return !entry.first.starts_with(kLibrariesPrefix);
     const auto [running_line, line] = std::ranges::mismatch(found->second, entry.second);
     return running_line != found->second.end() || line == entry.second.end();
   });

@@ -26,6 +26,11 @@ std::unique_ptr<FunctionExecutor> make_empty_executor(const LoadedChain& chain,
 // A function that can migrate its state in `saved` is described with the version that it has there.
 TableLayouts describe_table_layouts(const LoadedChain& chain, const TableLayouts& saved = {});
 
+// Only an instance's own libraries affect results, so the first one that loads a function sets
+// them.
+TableLayouts describe_libraries(std::span<const FunctionConfig> functions,
+                                const FunctionRegistry& registry);
+
 // Returns the function's state version in `saved`, if it is a lower one that it can migrate.
 std::optional<std::uint32_t> find_version_to_migrate(const TableLayouts& saved,
                                                      const LoadedChain& chain,
@@ -34,7 +39,8 @@ std::optional<std::uint32_t> find_version_to_migrate(const TableLayouts& saved,
 // Throws InputError unless `current` equals `saved`, or only appends tables.
 void check_table_layouts(const TableLayouts& saved, const TableLayouts& current);
 
-// Returns those of `current` that append tables to their owner's layout in `running`.
+// Returns those of `current` that append tables to their owner's layout in `running`, and the
+// libraries that `running` lacks.
 TableLayouts find_extended_layouts(const TableLayouts& running, TableLayouts current);
 
 // Returns those of `layouts` that belong to one of `functions`.

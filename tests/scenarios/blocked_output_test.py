@@ -67,3 +67,8 @@ class BlockedOutputTest(DeploymentTest):
                                         stdout=output, stderr=subprocess.PIPE, text=True)
             self.assertEqual(result.returncode, 1, arguments)
             self.assertIn("cannot write", result.stderr, arguments)
+
+    def test_command_fails_if_standard_output_is_closed(self) -> None:
+        process = self.start_process("version", "sh", "-c", '"$0" --version >&-', self.program)
+        self.assertEqual(process.wait(), 1)
+        self.assertIn("cannot write", (self.directory / "version.log").read_text())

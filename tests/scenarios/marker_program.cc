@@ -1,6 +1,9 @@
 // Builds of one program, for upgrade_test.py and scripts/upgrade-demo. Its function writes
 // MARKER_BUILD in the IPv4 identification, and adds it to a sum in the partition and one in a
-// shard. Build 3 appends a table to each.
+// shard. Build 3 appends a table to each. The file $MARKER_LIBRARY_PATH has its library's version.
+#include <cstdlib>
+#include <fstream>
+
 #include <nlohmann/json.hpp>
 
 #include "chainkeeper/program.h"
@@ -68,6 +71,12 @@ std::unique_ptr<SharedState> create_marker_state(SharedSetup& setup) {
   return std::make_unique<MarkerSharedState>(setup);
 }
 
+std::string read_library_version() {
+  std::string version;
+  if (const char* path = std::getenv("MARKER_LIBRARY_PATH")) std::ifstream(path) >> version;
+  return version;
+}
+
 }  // namespace
 }  // namespace chainkeeper
 
@@ -75,6 +84,7 @@ int main(int argc, char** argv) {
   chainkeeper::FunctionRegistry registry = chainkeeper::get_builtin_functions();
   registry.push_back({.name = "marker",
                       .load = chainkeeper::load_marker,
-                      .create_shared_state = chainkeeper::create_marker_state});
+                      .create_shared_state = chainkeeper::create_marker_state,
+                      .describe_libraries = chainkeeper::read_library_version});
   return chainkeeper::run_cli(argc, argv, registry);
 }

@@ -29,13 +29,16 @@ TEST(TableLayoutsTest, RefusesAnyChangeButAnAppendedTable) {
 
 TEST(TableLayoutsTest, OtherLibrariesAreRefusedInARunningClusterButNotAtARestore) {
   LoadedChain chain = load_test_chain(/*partition_count=*/4, /*instance_count=*/2);
-  chain.types[0].describe_libraries = [] { return "zstd 1.5.4"; };
-  const TableLayouts running =
-      select_table_layouts(describe_table_layouts(chain), chain.config.functions);
-  EXPECT_NO_THROW(check_running_table_layouts(running, describe_table_layouts(chain)));
-  chain.types[0].describe_libraries = [] { return "zstd 1.5.7"; };
+  FunctionRegistry registry = chain.types;
+  const auto describe = [&] { return describe_libraries(chain.config.functions, registry); };
+  registry[0].describe_libraries = [] { return "zstd 1.5.4"; };
+  const TableLayouts running = select_table_layouts(
+      find_extended_layouts(describe_table_layouts(chain), describe()), chain.config.functions);
+  EXPECT_NO_THROW(check_running_table_layouts(running, describe()));
+  registry[0].describe_libraries = [] { return "zstd 1.5.7"; };
+  EXPECT_THAT(find_extended_layouts(running, describe()), testing::IsEmpty());
   EXPECT_NO_THROW(check_table_layouts(running, describe_table_layouts(chain)));
-  EXPECT_THAT([&] { check_running_table_layouts(running, describe_table_layouts(chain)); },
+  EXPECT_THAT([&] { check_running_table_layouts(running, describe()); },
               ThrowsMessage<InputError>(HasSubstr("1.5.4 in the cluster, and zstd 1.5.7 on this")));
 }
 

@@ -47,18 +47,18 @@ struct MessageList {
 
 using AllMessages = MessageList<
     ControlRequest, ControlReply, StartInstances, SupervisorReply, RestartProcess, StopProcesses,
-    SetExecutable, StartControlPlane, ListEndedNodes, InjectIsolation, NodeReport, RequestReport,
-    LimitReports, JoinCluster, AnnounceRevision, UpdateRoutes, BootstrapGroup, SetPauseRevision,
-    SetVoters, TransferLeadership, RemoveReplica, RecoverGroup, AssignInstances, LoadSegment,
-    UnloadSegment, ClearLoadError, ClusterDocument, RequestDocument, StoredBundle, RequestBundle,
-    WithholdCommits, ProbeInstance, InstancePosition, LoadState, FollowBatch, ProcessBatch,
-    BatchResult, DetachInstance, HaltPartition, ShardRecovered, ShardRequest, ShardReply,
-    IngressHeader, IngressContinuation, EgressHeader, ReadEvents, EventChunk, LocateGroup,
-    GroupLocation, StreamLocateGroup, StreamGroupLocation, ClientWaiting, RelayedClientWaiting,
-    Ping, Pong, StreamPing, StreamPong, StreamQuery, StreamReport, TunnelHeader, LinkQuery,
-    LinkAnswer, FetchPieces, Pieces, RequestSnapshot, SnapshotOffer, ClockQuery, ClockReply,
-    QueryDocumentRevision, DocumentRevision, StateDigest, DivergenceVerdict, RaftEnvelope,
-    RaftSnapshotOffer>;
+    SetExecutable, CheckLibraries, StartControlPlane, ListEndedNodes, InjectIsolation, NodeReport,
+    RequestReport, LimitReports, JoinCluster, AnnounceRevision, UpdateRoutes, BootstrapGroup,
+    SetPauseRevision, SetVoters, TransferLeadership, RemoveReplica, RecoverGroup, AssignInstances,
+    LoadSegment, UnloadSegment, ClearLoadError, ClusterDocument, RequestDocument, StoredBundle,
+    RequestBundle, WithholdCommits, ProbeInstance, InstancePosition, LoadState, FollowBatch,
+    ProcessBatch, BatchResult, DetachInstance, HaltPartition, ShardRecovered, ShardRequest,
+    ShardReply, IngressHeader, IngressContinuation, EgressHeader, ReadEvents, EventChunk,
+    LocateGroup, GroupLocation, StreamLocateGroup, StreamGroupLocation, ClientWaiting,
+    RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong, StreamQuery, StreamReport,
+    TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces, RequestSnapshot, SnapshotOffer,
+    ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision, StateDigest, DivergenceVerdict,
+    RaftEnvelope, RaftSnapshotOffer>;
 
 TEST(ProtocolFormatTest, MatchesItsVersion) {
   FormatDescription format;

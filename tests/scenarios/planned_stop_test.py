@@ -1,0 +1,108 @@
+"""`save`, `resume`, `down` and `up` with moved files, interrupts and missing processes."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+from contextlib import suppress
+
+from ..blackbox.chain import Chain
+from ..blackbox.fixture import wait_until
+from .deployment import DeploymentTest
+
+
+class PlannedStopTest(DeploymentTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.start_cluster(
+            Chain(("nat", "scan_detector"), 2, instance_count=1, has_live_clock=True), [])
+        self.run_command("block", "192.0.2.1")
+        self.state_path = self.cluster_directory / "state"
+        self.backup_path = self.directory / "backup"
+
+    def restore_blocks(self) -> str:
+        self.run_command("up", "--config", self.config_path)
+        return self.run_command("state", "--table=blocks")
+
+    def test_down_replaces_a_copy_of_an_earlier_set(self) -> None:
+        self.run_command("save", "--state-dir", self.backup_path)
+        shutil.copytree(self.backup_path, self.state_path)
+        self.run_command("resume")
+        self.run_command("block", "192.0.2.2")
+        self.run_command("down")
+        self.assertIn("192.0.2.2", self.restore_blocks())
+
+    def test_resume_marks_a_copy_that_save_has_confirmed(self) -> None:
+        self.run_command("save", "--state-dir", self.backup_path)
+        shutil.copytree(self.backup_path, self.state_path)
+        set_id = json.loads(self.run_command("save", "--json"))["set"]
+        self.run_command("resume")
+        self.assertIn(set_id, (self.state_path / "consumed").read_text())
+
+    def test_resume_accepts_a_directory_that_moved_to_another_file_system(self) -> None:
+        self.run_command("save", "--state-dir", self.backup_path)
+        moved_path = shutil.copytree(self.backup_path, self.directory / "moved")
+        shutil.rmtree(self.backup_path)
+        other_path = self.directory / "other"
+        other_path.mkdir()
+        self.run_command("resume", "--state-dir", other_path, expected_status=2)
+        self.run_command("resume", "--state-dir", moved_path)
+        self.run_command("block", "192.0.2.2")
+
+    def test_resume_returns_after_the_partitions_have_resumed(self) -> None:
+        self.run_command("save")
+        stores = [f"store:{index}" for index in range(3)]
+        self.pause_processes(*stores)
+        try:
+            for _ in range(2):
+                self.run_command("resume", "--timeout=1s", expected_status=1)
+        finally:
+            self.send_signal(signal.SIGCONT, *stores)
+        self.run_command("resume")
+        self.pause_processes("controller")
+        self.run_command("block", "192.0.2.2")
+
+    def test_save_in_another_directory_is_private(self) -> None:
+        self.addCleanup(os.umask, os.umask(0))
+        self.run_command("save", "--state-dir", self.backup_path)
+        for path in (self.backup_path, *self.backup_path.iterdir()):
+            self.assertEqual(path.stat().st_mode & 0o077, 0, path)
+
+    def test_up_is_repeated_after_an_interrupt_that_followed_the_mark(self) -> None:
+        self.run_command("down")
+        # A full pipe holds the supervisor between the mark and its report of readiness.
+        read_end, write_end = os.pipe2(os.O_NONBLOCK)
+        with suppress(BlockingIOError):
+            while True:
+                os.write(write_end, b"\n")
+        os.set_blocking(write_end, True)
+        with open(read_end, "rb") as reader, open(write_end, "wb") as writer:
+            first = subprocess.Popen([self.program, "up", "--config", self.config_path],
+                                     env=self.environment, stdout=writer)
+            wait_until((self.cluster_directory / "endpoints").exists, "the set was marked")
+            first.kill()
+            first.wait()
+            second = self.start_command("up", "up", "--config", self.config_path)
+            wait_until((self.directory / "up.log").read_text, "the second `up` found the first")
+            reader.read()
+        self.assertEqual(second.wait(), 0, (self.directory / "up.log").read_text())
+        self.assertIn("192.0.2.1", self.run_command("state", "--table=blocks"))
+
+    def test_down_names_another_protocol_version(self) -> None:
+        path = self.cluster_directory / "endpoints"
+        path.write_text("".join(path.read_text().splitlines(keepends=True)[:2]))  # As in version 2.
+        self.assertEqual(self.start_command("down", "down").wait(), 2)
+        self.assertRegex((self.directory / "down.log").read_text(), "protocol.*kill -TERM")
+
+    def test_save_of_a_restored_cluster_waits_for_a_collector(self) -> None:
+        self.run_command("down")
+        self.start_etcd(self.reserve_etcd_urls())
+        self.start_nodes(instance_count=2)
+        self.run_command("init", "--config", self.config_path, "--state-dir", self.state_path)
+        arguments = ["save", "--state-dir", str(self.backup_path)]
+        self.assertEqual(self.start_command("save", *arguments, "--timeout=3s").wait(), 1)
+        self.assertIn("collector", (self.directory / "save.log").read_text())
+        self.start_command("collector", "collector", "--events-dir",
+                           self.cluster_directory / "events")
+        self.run_command(*arguments)
