@@ -52,6 +52,25 @@ std::optional<PacketBytes> take_tcp_headers(ByteView& packet) {
   return headers;
 }
 
+// `segments` have the checksum of the segment that `headers` and `payload` formed. If that was
+// valid, they get valid ones. An unfinished one stays, because the flow's smaller segments have
+// such too.
+void repair_checksums(std::vector<PacketBytes>& segments, ByteView headers, ByteView payload) {
+  Packet first;
+  if (parse_packet(segments.front(), Direction::kOutbound, first) != ParseError::kNone) return;
+  const IpAddress source = first.get_source_address();
+  const IpAddress destination = first.get_destination_address();
+  const std::size_t tcp_offset = get_ip_header_byte_count(headers);
+  const ByteView tcp_header = headers.subspan(tcp_offset);
+  const std::uint64_t sum =
+      sum_pseudo_header(source, destination, kTcp, tcp_header.size() + payload.size()) +
+      sum_words(tcp_header) + sum_words(payload);
+  if (finish_checksum(sum) != 0) return;
+  for (PacketBytes& segment : segments) {
+    set_transport_checksum(source, destination, kTcp, MutableByteView(segment).subspan(tcp_offset));
+  }
+}
+
 }  // namespace
 
 std::optional<std::size_t> find_ip_length(ByteView packet) {
@@ -112,6 +131,7 @@ std::vector<PacketBytes> segment_packet(ByteView packet, std::size_t max_byte_co
                        load_big_endian32(header + tcp::kSequenceOffset) + offset);
     if (offset + step < packet.size()) header[tcp::kFlagsOffset] &= ~(kTcpFin | kTcpPsh);
   }
+  if (!segments.empty()) repair_checksums(segments, *headers, packet);
   return segments;
 }
 

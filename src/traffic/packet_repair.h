@@ -21,7 +21,7 @@ std::optional<PacketBytes> pad_packet(ByteView packet, std::size_t byte_count);
 
 // Returns packets of at most `max_byte_count` bytes, with correct length fields, that carry the
 // content of `packet`: several segments if it is larger, or none if it is larger and not TCP.
-// Transport checksums are unchanged, since an offloaded one is unfinished. Requires an IP header.
+// Their transport checksums are valid if that of `packet` is. Requires an IP header.
 std::vector<PacketBytes> segment_packet(ByteView packet, std::size_t max_byte_count);
 
 }  // namespace chainkeeper

@@ -255,6 +255,27 @@ TEST(CaptureTest, PadsASnappedPayloadAndSkipsASnappedHeader) {
   }
 }
 
+TEST(CaptureTest, SplitSegmentsHaveValidChecksumsOnlyIfTheWholeSegmentHad) {
+  const FileBuilder builder;
+  const std::string payload(65'450, 'x');
+  for (const char* address : {"10.0.0.1", "2001:db8::1"}) {
+    for (const bool is_valid : {true, false}) {
+      const Endpoint endpoint = make_endpoint(address, 1);
+      PacketBytes frame = build_packet({endpoint, endpoint, kTcp, payload, kTcpAck | kTcpPsh});
+      if (!is_valid) ++frame.back();
+      const Capture capture = parse_file(builder.make_pcap_header(kRawIp) +
+                                         builder.make_pcap_frame(std::string(get_text(frame))));
+      ASSERT_EQ(capture.packets.size(), 2);
+      for (const CapturedPacket& captured : capture.packets) {
+        Packet packet;
+        ASSERT_EQ(parse_packet(captured.get_bytes(), Direction::kOutbound, packet),
+                  ParseError::kNone);
+        EXPECT_EQ(has_valid_checksum(packet), is_valid) << address;
+      }
+    }
+  }
+}
+
 TEST(CaptureTest, RestoresOffloadedLengthsAndSplitsOversizedSegments) {
   const FileBuilder builder;
   for (const char* address : {"10.0.0.1", "2001:db8::1"}) {
