@@ -62,12 +62,16 @@ Forwarder::Forwarder(AddressPlan plan, Interfaces& interfaces, RecordSink submit
                fragment_limits) {}
 
 void Forwarder::set_plan(AddressPlan plan, MonotonicTime expiry) {
+  const bool has_changed =
+      !std::ranges::equal(plan.subscriber_prefixes, plan_.subscriber_prefixes) ||
+      plan.public_prefixes != plan_.public_prefixes;
   plan_ = std::move(plan);
   plan_expiry_ = expiry.time_since_epoch();
-  if (now_ >= plan_expiry_) return;
+  // Even an expired plan accepts the later packets of a flow, so the held ones must precede them.
+  if (now_ >= plan_expiry_ && !has_changed) return;
   held_byte_count_ = 0;
   for (const HeldPacket& held : std::exchange(held_packets_, {}))
-    accept_packet(held.side, held.bytes);
+    dispatch_packet(held.side, held.bytes);
 }
 
 void Forwarder::advance_time(MonotonicTime now) {
@@ -77,7 +81,22 @@ void Forwarder::advance_time(MonotonicTime now) {
 
 void Forwarder::handle_received_packet(Side side, ByteView bytes) {
   counters_.received[side].add_packet(bytes);
-  accept_packet(side, bytes);
+  dispatch_packet(side, bytes);
+}
+
+// The next plan may steer a held packet to another thread. So the thread that reads its flow holds
+// it, and hands it off before the flow's later packets.
+void Forwarder::dispatch_packet(Side side, ByteView bytes) {
+  if (!try_hand_off_ || must_hold_packet(side, bytes) || !try_hand_off_(side, bytes)) {
+    accept_packet(side, bytes);
+  }
+}
+
+bool Forwarder::must_hold_packet(Side side, ByteView bytes) const {
+  if (now_ < plan_expiry_) return false;
+  Packet packet;
+  return parse_packet(bytes, get_ingress_direction(side), packet) == ParseError::kNone &&
+         check_addresses(packet).has_value();
 }
 
 void Forwarder::accept_packet(Side side, ByteView bytes) {

@@ -16,19 +16,25 @@ class Forwarder {
  public:
   // Queues a record for the cluster. Returns false if the queue of `partition` is full.
   using RecordSink = std::function<bool(std::uint32_t partition, const Record& record)>;
+  // Returns true if another thread's forwarder gets the packet, through accept_packet.
+  using PacketHandoff = std::function<bool(Side side, ByteView bytes)>;
 
   Forwarder(AddressPlan plan, Interfaces& interfaces, RecordSink submit_record,
             GatewayCounters& counters, const FragmentLimits& fragment_limits = {});
   Forwarder(const Forwarder&) = delete;
   Forwarder& operator=(const Forwarder&) = delete;
 
-  // From `expiry` on, a reload may have replaced `plan`. A packet that it refuses is then held, and
-  // judged by the next plan that is current.
+  void set_handoff(PacketHandoff try_hand_off) { try_hand_off_ = std::move(try_hand_off); }
+
+  // From `expiry` on, a reload may have replaced `plan`. A packet that it refuses is then held,
+  // until a later plan accepts it or a current one refuses it.
   void set_plan(AddressPlan plan, MonotonicTime expiry);
   const AddressPlan& get_plan() const { return plan_; }
 
   void advance_time(MonotonicTime now);
   void handle_received_packet(Side side, ByteView bytes);
+  // For a packet that another forwarder has received and handed off.
+  void accept_packet(Side side, ByteView bytes);
   void handle_outcome(const Outcome& outcome);
   // handle_outcome includes this.
   void deliver_generated_packets(const Outcome& outcome);
@@ -45,7 +51,8 @@ class Forwarder {
     std::vector<std::uint8_t> bytes;
   };
 
-  void accept_packet(Side side, ByteView bytes);
+  void dispatch_packet(Side side, ByteView bytes);
+  bool must_hold_packet(Side side, ByteView bytes) const;
   void refuse_packet(Side side, ByteView bytes, GatewayDrop reason);
   bool is_local(const IpAddress& address) const;
   std::optional<GatewayDrop> check_addresses(const Packet& packet) const;
@@ -62,6 +69,7 @@ class Forwarder {
   Interfaces& interfaces_;
   BySide<std::size_t> mtus_;
   RecordSink submit_record_;
+  PacketHandoff try_hand_off_;
   GatewayCounters& counters_;
   FragmentOrderer orderer_;
   Duration now_{};

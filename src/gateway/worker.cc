@@ -41,6 +41,13 @@ GatewayWorker::GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues
                   .max_total_byte_count = FragmentLimits().max_total_byte_count / queues.size()}),
       functions_(access.layout.functions),
       handoffs_(queues.size()) {
+  if (queues.size() > 1) {
+    forwarder_.set_handoff([this](Side side, ByteView packet) {
+      const Direction direction = get_ingress_direction(side);
+      return try_hand_off(steer_packet(forwarder_.get_plan(), packet, direction),
+                          {get_record_kind(direction), Time(), packet});
+    });
+  }
   forwarder_.set_plan(plan, options.initial_plan_expiry);
   open_session(access);
 }
@@ -55,6 +62,7 @@ void GatewayWorker::update_cluster(const ClusterAccess& access, const AddressPla
   forget_removed_functions(access.layout.functions);
   forwarder_.advance_time(get_monotonic_time());
   if (is_receiving_) forwarder_.set_plan(plan, plan_expiry);
+  flush_handoffs();
 }
 
 // A later function may get the ID of a removed one.
@@ -74,6 +82,7 @@ void GatewayWorker::forget_removed_functions(const std::vector<FunctionConfig>& 
 void GatewayWorker::stop_receiving() {
   is_receiving_ = false;
   forwarder_.set_plan(forwarder_.get_plan(), MonotonicTime::max());  // Counts the held packets.
+  flush_handoffs();
 }
 
 void GatewayWorker::run_once(Duration max_wait) {
@@ -202,12 +211,7 @@ void GatewayWorker::receive_packets(int descriptor) {
   advance_time();
   interfaces_->receive_packets(descriptor, [this](Side side, ByteView packet) {
     ++load_packet_count_;
-    const Direction direction = get_ingress_direction(side);
-    if (handoffs_.size() == 1 ||
-        !try_hand_off(steer_packet(forwarder_.get_plan(), packet, direction),
-                      {get_record_kind(direction), Time(), packet})) {
-      forwarder_.handle_received_packet(side, packet);
-    }
+    forwarder_.handle_received_packet(side, packet);
   });
   flush_handoffs();
 }
@@ -225,8 +229,7 @@ void GatewayWorker::receive_handoffs() {
       if (record.kind == RecordKind::kHairpinPacket) {
         forwarder_.submit_packet(record.kind, record.body);
       } else {
-        forwarder_.handle_received_packet(get_ingress_side(get_direction(record.kind)),
-                                          record.body);
+        forwarder_.accept_packet(get_ingress_side(get_direction(record.kind)), record.body);
       }
     }
   });

@@ -206,6 +206,25 @@ TEST_F(ForwarderTest, HoldsWhatAnExpiredPlanRefusesUntilAPlanIsCurrent) {
   EXPECT_EQ(counters_.received.outside.packet_count, 3);
 }
 
+TEST_F(ForwarderTest, KeepsTheOrderOfAFlowWhenAnExpiredPlanAcceptsItsHeldPackets) {
+  const Endpoint destination = make_endpoint("198.19.0.5", 2000);
+  const PacketSpec first{kServer, destination, kUdp, "first"};
+  const PacketSpec second{kServer, destination, kUdp, "second"};
+  AddressPlan next_plan = plan_;
+  next_plan.public_prefixes.push_back(*parse_prefix("198.19.0.0/24"));
+  forwarder_.set_plan(plan_, MonotonicTime::min());
+  receive(Side::kOutside, first);
+  receive(Side::kOutside, {kServer, kServer});
+  forwarder_.set_plan(next_plan, MonotonicTime::min());
+  receive(Side::kOutside, second);
+  EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kUnknownDestination), 0);
+  forwarder_.set_plan(next_plan, MonotonicTime::max());
+
+  EXPECT_THAT(submitted_, ElementsAre(FieldsAre(5, kInboundPacket, build_packet(first)),
+                                      FieldsAre(5, kInboundPacket, build_packet(second))));
+  EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kUnknownDestination), 1);
+}
+
 TEST_F(ForwarderTest, BoundsThePacketsThatAwaitACurrentPlan) {
   forwarder_.set_plan(plan_, MonotonicTime::min());
   for (int index = 0; index < 12'000; ++index) {

@@ -1,13 +1,16 @@
 #include "gateway/worker.h"
 
+#include <sys/eventfd.h>
+
 #include <gtest/gtest.h>
 
 #include "runtime/action.h"
+#include "unit/packet/test_packets.h"
 
 namespace chainkeeper {
 namespace {
 
-struct IdleInterfaces final : Interfaces {
+struct IdleInterfaces : Interfaces {
   std::size_t get_mtu(Side /*side*/) const override { return 1500; }
   std::vector<int> get_descriptors() const override { return {}; }
   void receive_packets(int /*descriptor*/, const PacketHandler& /*handle_packet*/) override {}
@@ -40,6 +43,66 @@ TEST(GatewayWorkerTest, FunctionWithAReusedIdInheritsNoDrops) {
 
   ASSERT_EQ(counters->chain_drop_counts.size(), 1);
   EXPECT_EQ(counters->chain_drop_counts.begin()->first.first, to_stage(functions.front().id));
+}
+
+// Has one descriptor, which is always readable, and delivers `packets` on the outside.
+struct ScriptedInterfaces final : IdleInterfaces {
+  explicit ScriptedInterfaces(std::vector<PacketBytes>& queued_packets) : packets(queued_packets) {}
+
+  std::vector<int> get_descriptors() const override { return {event.get()}; }
+  void receive_packets(int /*descriptor*/, const PacketHandler& handle_packet) override {
+    for (const PacketBytes& packet : std::exchange(packets, {}))
+      handle_packet(Side::kOutside, packet);
+  }
+
+  std::vector<PacketBytes>& packets;
+  FileDescriptor event{eventfd(1, EFD_CLOEXEC)};
+};
+
+// Two threads have separate streams to a partition, which keep no common order.
+TEST(GatewayWorkerTest, HeldPacketsUseTheThreadOfTheLaterPacketsOfTheirFlow) {
+  std::array<std::vector<PacketBytes>, 2> inputs;
+  const auto interfaces = make_interface_set([&](const ThreadShare& share, GatewayCounters&) {
+    return std::make_unique<ScriptedInterfaces>(inputs.at(share.index));
+  });
+  SocketTransport silent_store({0x7f000001, 0});
+  const ClusterAccess access{{.cluster_id = 1, .partition_count = 2},
+                             {silent_store.get_id().address}};
+  const AddressPlan plan{2, {*parse_prefix("100.64.0.0/10")}, {*parse_prefix("198.18.0.0/24")}};
+  AddressPlan next_plan = plan;
+  next_plan.public_prefixes.push_back(*parse_prefix("198.19.0.0/24"));
+  std::deque<HandoffQueue> queues;
+  std::deque<GatewayWorker> workers;
+  while (queues.size() < inputs.size()) queues.emplace_back(1U << 20U);
+  while (workers.size() < inputs.size()) {
+    workers.emplace_back(workers.size(), queues, *interfaces, access, plan,
+                         WorkerOptions{.initial_plan_expiry = MonotonicTime::min()});
+  }
+  const auto run_workers = [&] {
+    for (GatewayWorker& worker : workers) worker.run_once(0s);
+  };
+  constexpr std::uint32_t kAddressCount = 32;
+  const auto receive_packets = [&] {
+    for (std::uint32_t index = 0; index < kAddressCount; ++index) {
+      inputs[0].push_back(
+          build_packet({kServer, {IpAddress::from_ipv4(0xc613'0000 + index), 2000}}));
+    }
+    run_workers();
+  };
+
+  receive_packets();
+  for (GatewayWorker& worker : workers) {
+    worker.update_cluster(access, next_plan, MonotonicTime::max());
+    run_workers();
+  }
+  receive_packets();
+
+  std::uint64_t received_count = 0;
+  for (std::uint32_t index = 0; index < workers.size(); ++index) {
+    EXPECT_EQ(workers[index].get_client().get_edge().get_pending_count(index), kAddressCount);
+    received_count += workers[index].get_counters().received.outside.packet_count;
+  }
+  EXPECT_EQ(received_count, 2 * kAddressCount);
 }
 
 }  // namespace
