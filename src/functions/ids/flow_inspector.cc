@@ -28,6 +28,19 @@ bool is_outside_window(const Packet& packet, const Flow& flow) {
                                 peer.get_next_position()) > kMaxUnseenBytes);
 }
 
+bool has_syn_flags(const Packet& packet, std::uint8_t flags) {
+  return (packet.tcp_flags & (kTcpSyn | kTcpAck | kTcpRst)) == flags;
+}
+
+// Returns false for each packet of an ordinary connection.
+bool may_replace_syn(const Packet& packet, const Flow& flow) {
+  if (flow.is_blocked) return false;
+  const bool has_syn = (packet.tcp_flags & kTcpSyn) != 0;
+  if (flow.has_rare_blobs && (has_syn || flow.is_opening)) return true;
+  return flow.get_stream(flow.client_direction).is_origin_disputed ||
+         (has_syn && (flow.is_established || flow.get_stream(packet.direction).has_sent));
+}
+
 }  // namespace
 
 FlowInspector::FlowInspector(TableSetup& setup, const Settings& settings, const RuleSet& rules,
@@ -55,9 +68,9 @@ void FlowInspector::inspect_packet(Inspection& inspection) {
   if (flow.is_blocked || flow.may_be_blocked) [[unlikely]] {
     review_block(inspection);
   }
-  if (flow.has_rare_blobs && (packet.tcp_flags & kTcpSyn) != 0 && (packet.tcp_flags & kTcpAck) != 0)
+  if (packet.protocol == kTcp && may_replace_syn(packet, flow) && inspection.has_row())
       [[unlikely]] {
-    apply_syn_ack(inspection);
+    update_handshake(inspection);
   } else {
     flows_.update_state(inspection);
   }
@@ -179,29 +192,70 @@ void FlowInspector::inspect_proposed_syn(Inspection& inspection) {
                                get_payload_sequence(packet) == stream.origin_sequence;
   inspect_alone(inspection, make_flow(packet));
   // The client then repeats its SYN without data.
-  if (!proposed_syns_.add_syn(inspection) && settings_.has_payload_drop_rules) {
+  if (!record_syn(inspection) && settings_.has_payload_drop_rules) {
     inspection.drop_packet(DropReason::kStreamOverlap);
   }
 }
 
-// Updates the connection's state. If that starts a new stream after the data of a proposed SYN, the
-// stream starts with that data instead.
-void FlowInspector::apply_syn_ack(Inspection& inspection) {
+bool FlowInspector::record_syn(const Inspection& inspection) {
   const Packet& packet = inspection.packet;
-  const Direction direction = reverse_direction(packet.direction);
-  const std::string_view bytes = proposed_syns_.find_accepted_bytes(inspection);
+  proposed_syns_.load_syns(inspection, packet.direction);
+  return proposed_syns_.add_syn({get_payload_sequence(packet), get_text(packet.payload)}) &&
+         proposed_syns_.store_syns(inspection);
+}
+
+// Updates the connection's state. Late packets of an earlier connection may restart the flow, so
+// the client's SYNs are kept until the handshake ends, and a SYN-ACK restores the one that it
+// answers.
+void FlowInspector::update_handshake(Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  Flow& flow = inspection.flow;
+  const bool is_syn = has_syn_flags(packet, kTcpSyn);
+  const bool is_syn_ack = has_syn_flags(packet, kTcpSyn | kTcpAck);
+  Direction direction = flow.client_direction;
+  if (!flow.is_opening && is_syn) direction = packet.direction;
+  if (!flow.is_opening && is_syn_ack) direction = reverse_direction(packet.direction);
+  const bool is_from_client = packet.direction == direction;
+  Stream& client = flow.get_stream(direction);
+  const bool was_opening = flow.is_opening;
+  const std::uint32_t earlier_origin = client.origin_sequence;
+  proposed_syns_.load_syns(inspection, direction);
+  auto answered = is_syn_ack && !is_from_client
+                      ? proposed_syns_.find_answered_syn(packet.tcp_acknowledgement)
+                      : std::nullopt;
+  if (answered && !flows_.accept_syn(inspection, answered->origin_sequence)) answered.reset();
   flows_.update_state(inspection);
-  Stream& stream = inspection.flow.get_stream(direction);
-  if (bytes.empty() || stream.has_sent || !stream.has_origin) return;
-  stream.origin_sequence -= bytes.size();
-  Packet segment = make_empty_segment(packet, direction, stream.origin_sequence);
-  segment.payload = get_text_bytes(bytes);
-  Inspection syn = inspection.derive(segment);
-  matcher_.start_packet(syn);
-  reassembler_.inspect_segment(syn);
+  if (answered && !answered->payload.empty()) inspect_accepted_syn(inspection, *answered);
+
+  bool is_recorded = true;
+  if (was_opening && client.origin_sequence != earlier_origin) {
+    is_recorded = proposed_syns_.add_syn({earlier_origin});
+  } else if (was_opening && !flow.is_opening && flow.has_server_syn && !client.is_reopening) {
+    proposed_syns_.clear();
+  }
+  if (is_syn && is_from_client && client.is_reopening) {
+    is_recorded &= proposed_syns_.add_syn({get_payload_sequence(packet)});
+  }
+  // Without its record, any SYN-ACK may be the answer to a SYN.
+  if (!proposed_syns_.store_syns(inspection) || !is_recorded) client.is_reopening = true;
+}
+
+// Starts the client's new stream with the data of `syn`, which has had its alerts.
+void FlowInspector::inspect_accepted_syn(Inspection& inspection, const ProposedSyn& syn) {
+  Packet segment = make_empty_segment(
+      inspection.packet, reverse_direction(inspection.packet.direction), syn.origin_sequence);
+  segment.payload = get_text_bytes(syn.payload);
+  Inspection data = inspection.derive(segment);
+  // The server may have refused the data, and would then accept other bytes.
+  if (settings_.has_payload_drop_rules &&
+      !unacknowledged_.add_segment(data, {kOrigin, kOrigin + settings_.stream_depth})) {
+    data.record_limit(&Counters::buffer_limit_hits);
+  }
+  matcher_.start_packet(data);
+  reassembler_.inspect_segment(data);
   for (Match& match : matcher_.get_matches()) match.repetition = Repetition::kReported;
-  apply_matches(syn);
-  inspection.is_over_limit |= syn.is_over_limit;
+  apply_matches(data);
+  inspection.is_over_limit |= data.is_over_limit;
 }
 
 // Returns false, having handled the segment, if its data must not join the stream.
@@ -231,6 +285,9 @@ bool FlowInspector::accept_payload(Inspection& inspection) {
       unacknowledged_.conflicts_with_segment(inspection, {0, kOrigin + settings_.stream_depth})) {
     drop_conflicting_segment(inspection);
     return false;
+  }
+  if (has_syn_flags(packet, kTcpSyn) && inspection.is_to_server()) [[unlikely]] {
+    record_syn(inspection);
   }
   if (flow.has_lost_buffers) [[unlikely]] {
     flow.has_lost_buffers = false;

@@ -55,7 +55,9 @@ class FlowInspector {
   };
 
   void review_block(Inspection& inspection);
-  void apply_syn_ack(Inspection& inspection);
+  void update_handshake(Inspection& inspection);
+  void inspect_accepted_syn(Inspection& inspection, const ProposedSyn& syn);
+  bool record_syn(const Inspection& inspection);
   void inspect_proposed_syn(Inspection& inspection);
   bool accept_segment(Inspection& inspection);
   bool accept_payload(Inspection& inspection);

@@ -53,6 +53,15 @@ bool repeats_syn(const Stream& stream, const Packet& packet) {
          stream.get_next_position() >= kOrigin;
 }
 
+// A client discards a SYN-ACK for any SYN but its own (RFC 9293 section 3.10.7.3). One for an
+// earlier SYN of the client has already been through FlowTable::accept_syn.
+bool answers_other_syn(const Inspection& inspection) {
+  const Stream& client = inspection.flow.get_stream(inspection.flow.client_direction);
+  return inspection.flow.is_opening && !inspection.is_to_server() && !client.is_reopening &&
+         has_flags(inspection.packet, kTcpSyn | kTcpAck) &&
+         !is_near_stream(client, inspection.packet.tcp_acknowledgement);
+}
+
 // The first segment seen of a stream may have overtaken earlier ones, so it is held like any other
 // out-of-order segment. One that starts a message is not: it must be parsed before it is forwarded.
 void join_stream(Stream& stream, const Packet& packet, bool is_to_server) {
@@ -283,6 +292,7 @@ void FlowTable::update_state(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   Flow& flow = inspection.flow;
   Stream& stream = inspection.get_stream();
+  if (answers_other_syn(inspection)) return;
   if (!flow.is_established) detect_checksum_offload(flow, packet);
   if (has_flags(packet, kTcpSyn)) {
     handle_syn(inspection);
@@ -305,7 +315,8 @@ void FlowTable::update_state(Inspection& inspection) {
   }
   const Stream& peer = flow.get_stream(reverse_direction(packet.direction));
   if (inspection.is_to_server() && (packet.tcp_flags & (kTcpSyn | kTcpRst | kTcpAck)) == kTcpAck &&
-      peer.has_origin && is_near_stream(peer, packet.tcp_acknowledgement)) {
+      peer.has_origin && is_near_stream(peer, packet.tcp_acknowledgement) &&
+      (flow.has_server_syn || is_near_stream(stream, packet.tcp_sequence))) {
     flow.is_opening = false;
   }
   stream.has_sent = true;
@@ -335,6 +346,26 @@ void FlowTable::skip_payload(Flow& flow, const Packet& packet) {
       std::max(stream.get_next_position(), stream.get_position(get_end_sequence(packet))));
 }
 
+void FlowTable::replace_connection(Inspection& inspection) {
+  Flow& flow = inspection.flow;
+  // A block is known by the flow's ID, and a flow without a row has none.
+  const bool needs_new_id = flow.is_established && !flow.may_be_blocked && flow.allocation.id != 0;
+  restart_flow(flow, inspection.packet);
+  if (needs_new_id) flow.allocation.id = allocate_flow_id(inspection.counters);
+}
+
+bool FlowTable::accept_syn(Inspection& inspection, std::uint32_t origin_sequence) {
+  Stream& client = inspection.flow.get_stream(reverse_direction(inspection.packet.direction));
+  if (client.has_origin && client.origin_sequence == origin_sequence &&
+      (!client.is_reopening || repeats_syn(inspection.get_stream(), inspection.packet))) {
+    return false;
+  }
+  replace_connection(inspection);
+  set_origin(client, origin_sequence);
+  inspection.flow.is_opening = true;
+  return true;
+}
+
 // Only a new connection changes the roles, so after a split handshake the sender of the first SYN
 // is still the client.
 void FlowTable::handle_syn(Inspection& inspection) {
@@ -349,7 +380,7 @@ void FlowTable::handle_syn(Inspection& inspection) {
   if (flow.is_opening && !inspection.is_to_server() && !accepts_reopening) {
     return handle_server_syn(inspection);
   }
-  const bool is_open = flow.is_established && !flow.is_closed();
+  const bool is_open = (flow.is_established || flow.has_server_syn) && !flow.is_closed();
   bool is_new = false;
   if (has_ack) {
     is_new = stream.has_origin ? !repeats_syn(stream, packet) : accepts_reopening;
@@ -367,11 +398,7 @@ void FlowTable::handle_syn(Inspection& inspection) {
       stream.is_reopening |= !has_ack;
       return;
     }
-    // A block is known by the flow's ID, and a flow without a row has none.
-    const bool needs_new_id =
-        flow.is_established && !flow.may_be_blocked && flow.allocation.id != 0;
-    if (flow.is_established || !has_ack) restart_flow(flow, packet);
-    if (needs_new_id) flow.allocation.id = allocate_flow_id(inspection.counters);
+    if (flow.is_established || !has_ack) replace_connection(inspection);
     inspection.is_first_in_direction = !stream.has_sent;
     restart_stream(flow, packet.flow, packet.direction, origin_sequence);
     stream.is_origin_disputed = true;

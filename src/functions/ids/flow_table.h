@@ -67,6 +67,10 @@ class FlowTable {
   // Applies the packet to the state of its connection, before its payload is inspected.
   void update_state(Inspection& inspection);
 
+  // Starts the connection of the client's SYN that the inspected SYN-ACK answers. Returns false if
+  // that is the current connection.
+  bool accept_syn(Inspection& inspection, std::uint32_t origin_sequence);
+
   // For a packet of a passed flow, which needs only the position that validates a RST.
   void skip_payload(Flow& flow, const Packet& packet);
 
@@ -81,6 +85,7 @@ class FlowTable {
   void release_flow(const FlowKey& key, Flow flow, Context& context);
   void update_connection(Inspection& inspection);
   bool follows_keepalive(const Inspection& inspection) const;
+  void replace_connection(Inspection& inspection);
   void handle_syn(Inspection& inspection);
   void handle_server_syn(Inspection& inspection);
   void resolve_disputed_origin(Flow& flow, const Packet& packet);

@@ -14,41 +14,63 @@ struct ProposedSynHeader {
   std::uint32_t byte_count = 0;
 };
 
-// Returns the first record that overlaps `range`. Positions are relative to `base_sequence`.
-Window find_proposed_syn(const std::vector<char>& records, std::uint32_t base_sequence,
-                         Range range) {
+template <typename Visit>
+void visit_proposed_syns(const std::vector<char>& records, Visit visit) {
   for (std::string_view rest(records.data(), records.size()); !rest.empty();) {
     const auto header = load_unaligned<ProposedSynHeader>(get_text_bytes(rest).data());
-    const Window syn{.bytes = rest.substr(sizeof(header), header.byte_count),
-                     .begin = static_cast<std::int32_t>(header.sequence - base_sequence)};
-    if (range.overlaps({syn.begin, syn.get_end()})) return syn;
+    visit(ProposedSyn{header.sequence, rest.substr(sizeof(header), header.byte_count)});
     rest.remove_prefix(sizeof(header) + header.byte_count);
   }
-  return {};
 }
 
 }  // namespace
 
-bool ProposedSyns::add_syn(const Inspection& inspection) {
-  const std::string_view payload = get_text(inspection.packet.payload);
-  const ProposedSynHeader header{get_payload_sequence(inspection.packet),
-                                 static_cast<std::uint32_t>(payload.size())};
-  buffers_.load(inspection.get_owner(), RareBlobKind::kProposedSyns, records_);
-  const Window earlier = find_proposed_syn(records_, header.sequence, {0, header.byte_count});
-  if (!earlier.bytes.empty()) return earlier.begin == 0 && earlier.bytes == payload;
-  if (records_.size() >= kMaxProposedBytes) return false;
-  std::ranges::copy(get_text(get_bytes(header)), std::back_inserter(records_));
-  std::ranges::copy(payload, std::back_inserter(records_));
-  inspection.flow.has_rare_blobs = true;
-  return buffers_.store(inspection.get_owner(), RareBlobKind::kProposedSyns, records_);
+void ProposedSyns::load_syns(const Inspection& inspection, Direction client_direction) {
+  client_direction_ = client_direction;
+  records_.clear();
+  if (!inspection.flow.has_rare_blobs) return;
+  buffers_.load(inspection.get_owner(client_direction), RareBlobKind::kProposedSyns, records_);
 }
 
-std::string_view ProposedSyns::find_accepted_bytes(const Inspection& inspection) {
-  const Packet& packet = inspection.packet;
-  buffers_.load(inspection.get_owner(reverse_direction(packet.direction)),
-                RareBlobKind::kProposedSyns, records_);
-  const Window syn = find_proposed_syn(records_, packet.tcp_acknowledgement, {-1, 0});
-  return syn.bytes.substr(0, -syn.begin);
+bool ProposedSyns::add_syn(const ProposedSyn& syn) {
+  bool is_known = false;
+  bool has_conflict = false;
+  visit_proposed_syns(records_, [&](const ProposedSyn& earlier) {
+    const Position begin = static_cast<std::int32_t>(earlier.origin_sequence - syn.origin_sequence);
+    if (begin == 0) {
+      is_known |= earlier.payload.starts_with(syn.payload);
+      has_conflict |=
+          !earlier.payload.starts_with(syn.payload) && !syn.payload.starts_with(earlier.payload);
+    } else if (!earlier.payload.empty() && !syn.payload.empty()) {
+      has_conflict |=
+          Range{begin, begin + std::ssize(earlier.payload)}.overlaps({0, std::ssize(syn.payload)});
+    }
+  });
+  if (has_conflict) return false;
+  if (is_known) return true;
+  if (records_.size() >= kMaxProposedBytes) return false;
+  const ProposedSynHeader header{syn.origin_sequence,
+                                 static_cast<std::uint32_t>(syn.payload.size())};
+  std::ranges::copy(get_text(get_bytes(header)), std::back_inserter(records_));
+  std::ranges::copy(syn.payload, std::back_inserter(records_));
+  return true;
+}
+
+std::optional<ProposedSyn> ProposedSyns::find_answered_syn(std::uint32_t acknowledgement) const {
+  std::optional<ProposedSyn> answered;
+  visit_proposed_syns(records_, [&](const ProposedSyn& syn) {
+    if (acknowledgement - syn.origin_sequence <= syn.payload.size() &&
+        (!answered || syn.payload.size() > answered->payload.size())) {
+      answered = syn;
+    }
+  });
+  return answered;
+}
+
+bool ProposedSyns::store_syns(const Inspection& inspection) {
+  inspection.flow.has_rare_blobs |= !records_.empty();
+  return !inspection.flow.has_rare_blobs || buffers_.store(inspection.get_owner(client_direction_),
+                                                           RareBlobKind::kProposedSyns, records_);
 }
 
 }  // namespace chainkeeper::ids

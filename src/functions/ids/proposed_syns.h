@@ -1,8 +1,10 @@
-// The data of SYNs that propose a new connection on the ports of an open one. It joins the new
-// stream if the server accepts it (RFC 7413).
+// A client's SYNs that the server may still accept: those that propose a new connection on the
+// ports of an open one, those that a later packet has displaced, and those with data (RFC 7413).
+// The SYN-ACK then selects the new stream's start.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -10,19 +12,33 @@
 
 namespace chainkeeper::ids {
 
+struct ProposedSyn {
+  std::uint32_t origin_sequence = 0;
+  std::string_view payload;
+};
+
+// The other methods use the SYNs of the latest call of load_syns.
 class ProposedSyns {
  public:
   explicit ProposedSyns(BufferStore& buffers) : buffers_(buffers) {}
 
-  // Keeps the inspected payload. Returns false if there is no room, or if an earlier SYN has
-  // proposed other bytes for its sequence numbers.
-  bool add_syn(const Inspection& inspection);
+  void load_syns(const Inspection& inspection, Direction client_direction);
 
-  // Returns the bytes that the inspected SYN-ACK acknowledges, valid until the next call.
-  std::string_view find_accepted_bytes(const Inspection& inspection);
+  // Returns false if there is no room, or if an earlier SYN has proposed other bytes for the same
+  // sequence numbers.
+  bool add_syn(const ProposedSyn& syn);
+
+  // Returns the longest SYN that `acknowledgement` can answer. It is valid until the next change.
+  std::optional<ProposedSyn> find_answered_syn(std::uint32_t acknowledgement) const;
+
+  void clear() { records_.clear(); }
+
+  // Returns false if the quota has no room.
+  bool store_syns(const Inspection& inspection);
 
  private:
   BufferStore& buffers_;
+  Direction client_direction_ = Direction::kOutbound;
   std::vector<char> records_;  // Each is a header and a payload.
 };
 

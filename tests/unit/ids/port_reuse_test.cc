@@ -1,0 +1,179 @@
+// A Fast Open connection on reused ports, among late segments of the earlier connection.
+#include <algorithm>
+#include <array>
+#include <regex>
+#include <string>
+#include <vector>
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "drop_fixture.h"
+
+namespace chainkeeper::ids_testing {
+namespace {
+
+constexpr std::uint8_t kSynAndAck = kTcpSyn | kTcpAck;
+constexpr std::uint8_t kFinAndAck = kTcpFin | kTcpAck;
+
+constexpr std::size_t kOpenSegmentCount = 7;
+constexpr std::size_t kEarlierSegmentCount = 11;
+constexpr std::size_t kNewSegmentCount = 6;
+
+enum class Ending : std::uint8_t { kOpen, kFin, kReset, kExpired };
+
+struct NamedSegment {
+  std::string name;
+  HarnessInput segment;
+};
+
+struct ReuseCase {
+  Ending ending = Ending::kOpen;
+  std::array<std::uint32_t, 2> sequence_distances{};  // From the earlier connection's.
+  bool accepts_syn_data = true;
+  std::size_t syn_byte_count = 0;
+  std::string request;
+  std::string response;
+  int alert_count = 0;
+};
+
+// The earlier connection's first segments, up to kOpenSegmentCount, leave it open.
+std::vector<NamedSegment> make_earlier_segments(Connection connection) {
+  std::vector<NamedSegment> segments{
+      {"SYN", connection.make_segment(kOut, -1, kGoodRequest.substr(0, 9), kTcpSyn)}};
+  segments.push_back(
+      {"SYN-ACK without Fast Open", connection.make_segment(kIn, -1, "", kSynAndAck)});
+  connection.sent_byte_counts[0] = 9;
+  segments.push_back({"SYN-ACK", connection.make_segment(kIn, -1, "", kSynAndAck)});
+  segments.push_back({"request", connection.make_next_segment(kOut, kGoodRequest.substr(9))});
+  segments.push_back({"server's ACK", connection.make_next_segment(kIn, "")});
+  segments.push_back({"response", connection.make_next_segment(kIn, kResponseHead)});
+  segments.push_back({"client's ACK", connection.make_next_segment(kOut, "")});
+  segments.push_back({"client's FIN", connection.make_next_segment(kOut, "", kFinAndAck)});
+  segments.push_back({"server's FIN", connection.make_next_segment(kIn, "", kFinAndAck)});
+  segments.push_back({"client's RST", connection.make_next_segment(kOut, "", kTcpRst)});
+  segments.push_back({"server's RST", connection.make_next_segment(kIn, "", kTcpRst | kTcpAck)});
+  return segments;
+}
+
+std::vector<HarnessInput> make_new_segments(Connection connection, const ReuseCase& reuse) {
+  for (const int side : {0, 1})
+    connection.initial_sequences[side] += reuse.sequence_distances[side];
+  std::vector<HarnessInput> segments{
+      connection.make_segment(kOut, -1, reuse.request.substr(0, reuse.syn_byte_count), kTcpSyn)};
+  const std::size_t accepted_count = reuse.accepts_syn_data ? reuse.syn_byte_count : 0;
+  connection.sent_byte_counts[0] = static_cast<std::int64_t>(accepted_count);
+  segments.push_back(connection.make_segment(kIn, -1, "", kSynAndAck));
+  const std::size_t ack_byte_count = std::max<std::size_t>(accepted_count, 8) - accepted_count;
+  segments.push_back(
+      connection.make_next_segment(kOut, reuse.request.substr(accepted_count, ack_byte_count)));
+  segments.push_back(
+      connection.make_next_segment(kOut, reuse.request.substr(connection.sent_byte_counts[0])));
+  const std::size_t cut = reuse.response.size() - 3;
+  segments.push_back(connection.make_next_segment(kIn, reuse.response.substr(0, cut)));
+  segments.push_back(connection.make_next_segment(kIn, reuse.response.substr(cut)));
+  return segments;
+}
+
+std::vector<ReuseCase> make_reuse_cases(std::array<std::uint32_t, 2> distances) {
+  const std::string good_response = kResponseHead + "harmless";
+  std::vector<ReuseCase> cases;
+  for (const Ending ending : {Ending::kOpen, Ending::kFin, Ending::kReset, Ending::kExpired}) {
+    for (const bool accepts : {true, false}) {
+      cases.push_back({ending, distances, accepts, 7, kGoodRequest, good_response, 0});
+      cases.push_back({ending, distances, accepts, 7, kGoodRequest, kResponseHead + "MALWARE", 1});
+      for (const std::size_t size : {std::size_t{0}, std::size_t{7}, kEvilRequest.size()}) {
+        cases.push_back({ending, distances, accepts, size, kEvilRequest, good_response, 1});
+      }
+    }
+  }
+  return cases;
+}
+
+struct LateSegment {
+  std::size_t earlier_index = 0;
+  std::size_t new_index = 0;  // It precedes this segment of the new connection.
+};
+
+// The parameter tells whether the rules drop.
+class IdsPortReuseTest : public testing::TestWithParam<bool> {
+ protected:
+  void expect_exact_result(const ReuseCase& reuse, const std::vector<LateSegment>& late_segments) {
+    if (reuse.ending != Ending::kExpired) {
+      for (std::size_t index = 0; index < kOpenSegmentCount; ++index) send_earlier(index);
+    }
+    if (reuse.ending == Ending::kFin) {
+      for (const std::size_t index : {7, 8}) send_earlier(index);
+    }
+    if (reuse.ending == Ending::kReset) send_earlier(9);
+    std::string description;
+    bool has_dropped = false;
+    const std::vector<HarnessInput> segments = make_new_segments({}, reuse);
+    for (std::size_t index = 0; index < segments.size(); ++index) {
+      for (const LateSegment& late : late_segments) {
+        if (late.new_index != index) continue;
+        send_earlier(late.earlier_index);
+        description += fmt::format(", {} before {}", earlier_[late.earlier_index].name, index);
+      }
+      has_dropped |= !detector_.send(segments[index]).is_forwarded;
+    }
+    const auto alert_count = std::ssize(detector_.take_events_of("alert"));
+    detector_.release_subscriber(kClient.address);
+    // A SYN that is dropped on open ports blocks no flow, so each copy of its data alerts.
+    const bool is_exact =
+        GetParam() ? has_dropped == (reuse.alert_count > 0) && has_dropped == (alert_count > 0)
+                   : !has_dropped && alert_count == reuse.alert_count;
+    EXPECT_TRUE(is_exact && detector_.take_alerts().empty()) << fmt::format(
+        "ending {}, distance {}, accepted {}, {} bytes in the SYN{}: {} of {} alerts",
+        static_cast<int>(reuse.ending), reuse.sequence_distances[0], reuse.accepts_syn_data,
+        reuse.syn_byte_count, description, alert_count, reuse.alert_count);
+  }
+
+ private:
+  void send_earlier(std::size_t index) { detector_.send(earlier_[index].segment); }
+
+  Detector detector_{
+      std::regex_replace(kDropRules, std::regex("drop"), GetParam() ? "drop" : "alert"),
+      {.partition_count = 1}};
+  std::vector<NamedSegment> earlier_ = make_earlier_segments({});
+};
+
+INSTANTIATE_TEST_SUITE_P(Actions, IdsPortReuseTest, testing::Bool());
+
+constexpr std::array<std::uint32_t, 2> kFarDistances{0x40000000, 0x90000000};
+
+TEST_P(IdsPortReuseTest, NoLateSegmentChangesTheResult) {
+  for (const auto& distances : {kFarDistances, {200'000, 300'000}, {20'000, 30'000}}) {
+    for (const ReuseCase& reuse : make_reuse_cases(distances)) {
+      expect_exact_result(reuse, {});
+      for (std::size_t earlier = 0; earlier < kEarlierSegmentCount; ++earlier) {
+        for (std::size_t index = 0; index < kNewSegmentCount && !HasFailure(); ++index) {
+          expect_exact_result(reuse, {{earlier, index}});
+        }
+      }
+    }
+  }
+}
+
+TEST_P(IdsPortReuseTest, NoTwoLateSegmentsBeforeTheSynAckChangeTheResult) {
+  for (const ReuseCase& reuse : make_reuse_cases(kFarDistances)) {
+    for (std::size_t first = 0; first < kEarlierSegmentCount; ++first) {
+      for (std::size_t second = 0; second < kEarlierSegmentCount && !HasFailure(); ++second) {
+        expect_exact_result(reuse, {{first, 1}, {second, 1}});
+      }
+    }
+  }
+}
+
+using IdsPortReuseKnownIssueTest = IdsPortReuseTest;
+
+INSTANTIATE_TEST_SUITE_P(Actions, IdsPortReuseKnownIssueTest, testing::Bool());
+
+// The two segments look like the start of a third connection.
+TEST_P(IdsPortReuseKnownIssueTest, ALateSynAndItsSynAckAfterTheHandshakeHideNothing) {
+  const ReuseCase reuse{Ending::kFin, kFarDistances, true, 7, kEvilRequest, kResponseHead, 1};
+  EXPECT_NONFATAL_FAILURE(expect_exact_result(reuse, {{0, 3}, {2, 3}}), "0 of 1 alerts");
+}
+
+}  // namespace
+}  // namespace chainkeeper::ids_testing
