@@ -91,12 +91,14 @@ class ProductTest(unittest.TestCase):
         self.config_path = chain.write_config(self.directory)
         write_capture(self.input_path, frames)
 
-    def run_command(self, *arguments: Argument, expected_status: int | None = 0) -> str:
+    def run_command(self, *arguments: Argument,
+                    expected_status: int | tuple[int, ...] | None = 0) -> str:
         process = subprocess.run([self.program, *map(str, arguments)], env=self.environment,
                                  text=True, capture_output=True, check=False)
         if expected_status is not None:
-            self.assertEqual(process.returncode, expected_status,
-                             f"{arguments}:\n{process.stdout}{process.stderr}")
+            statuses = (expected_status,) if isinstance(expected_status, int) else expected_status
+            self.assertIn(process.returncode, statuses,
+                          f"{arguments}:\n{process.stdout}{process.stderr}")
         return process.stdout
 
     def start_command(self, log_name: str, *arguments: Argument) -> subprocess.Popen[bytes]:

@@ -159,6 +159,8 @@ class HandoverTest(RadiusTest):
         self.random = random.Random(SEED)
         self.sessions: list[Session] = []
         self.results: dict[int, ProbeResult] = {}  # By session.
+        self.tied_session_numbers: set[int] = set()  # Their first lease has no identity.
+        self.late_stop_session_numbers: set[int] = set()
         listeners = [self.reserve_udp_address() for _ in range(2)]
         for index, address in enumerate(listeners):
             self.start_listener(f"radius:{index}", address)
@@ -190,11 +192,13 @@ class HandoverTest(RadiusTest):
                   "response p50, p99 and maximum in ms:",
                   *(f"{delays[int((len(delays) - 1) * rank)] * 1e3:.1f}" for rank in (.5, .99, 1)))
             network.response_seconds.clear()
+        anonymous_numbers = self.tied_session_numbers - self.late_stop_session_numbers
         self.assertEqual(
             {row["key"]: row["value"]["identity"] for row in self.list_rows("--table=sessions")},
             {str(IPv4Address(session.address)): {"user_name": str(session.number)}
-             for session in self.sessions})
-        self.check_lookups()
+             for session in self.sessions[SESSION_COUNT:]
+             if session.number not in anonymous_numbers})
+        self.check_lookups(anonymous_numbers)
 
     def generate_attaches(self, faults: list[Callable[[], None]]) -> Iterator[Script]:
         faults_by_index = {SESSION_COUNT * (rank + 1) // (len(faults) + 1): fault
@@ -211,8 +215,8 @@ class HandoverTest(RadiusTest):
         if has_predecessor and self.random.random() < 0.8:  # The other Stops are lost or late.
             yield first_holder, STOP
         elif has_predecessor and session.start_seconds == first_holder.start_seconds:
-            # Nothing orders two Starts of one second without a Stop, so they would name nobody.
-            session = session._replace(start_seconds=session.start_seconds + 1)
+            # Nothing orders two Starts of one second without a Stop, until that Stop arrives.
+            self.tied_session_numbers.add(session.number)
         yield session, START
         # The previous holder has emptied its bucket.
         result = self.results[session.number] = yield session, None
@@ -220,25 +224,31 @@ class HandoverTest(RadiusTest):
         if has_predecessor and self.random.random() < 0.1:
             for request in ((session, START), (first_holder, START), (first_holder, STOP)):
                 yield request
+            self.late_stop_session_numbers.add(session.number)
             self.assertEqual((yield session, None), result._replace(forwarded_count=0), session)
 
-    def check_lookups(self) -> None:
+    def check_lookups(self, anonymous_numbers: set[int]) -> None:
         """Checks every session against the events, and a sample against the look-up."""
         self.wait_for_events()
         events = parse_json_lines(self.run_command("events", "--type=nat_block"))
         allocations = {
             (event["public_ip"], event["first_port"], int(event["identity"]["user_name"])): event
             for event in events if event["action"] == "allocate" and "identity" in event}
-        self.assertEqual(len(allocations), len(self.sessions))
-        sample = set(self.random.sample(range(len(self.sessions)), 10))
+        self.assertEqual({number for _, _, number in allocations},
+                         set(self.results) - anonymous_numbers)
+        self.assertEqual(len(allocations), len(self.sessions) - len(anonymous_numbers))
+        # During a fault, packets of a tied session's first lease make its look-up exit with 3.
+        sample = set(self.random.sample(sorted(set(self.results) - self.tied_session_numbers), 10))
         for number, (_, address, port) in self.results.items():
+            if number in anonymous_numbers:
+                continue
             event = allocations[address, port - port % 128, number]
             queries: list[list[str]] = [[f"--port={port}"], []] if number in sample else []
             for flags in queries:
                 # During a fault, another block's last holder can have packets in the cluster.
                 leases = parse_json_lines(self.run_command(
                     "events", "--json", "--public-ip", address, "--at", event["timestamp"], *flags,
-                    expected_status=0 if flags else None))
+                    expected_status=0 if flags else (0, 3)))
                 self.assertEqual([lease["identity"] for lease in leases
                                   if flags or lease["first_port"] == event["first_port"]],
                                  [{"user_name": str(number)}])
