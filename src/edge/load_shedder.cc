@@ -31,6 +31,16 @@ float get_baseline_load(const SubscriberLoad& load, const OverloadController& co
   return load.baseline_cost / controller.get_baseline_seconds();
 }
 
+// Load that the partition has carried without congestion is not the cause of a later overload, even
+// if it is new. So the baseline is at least the average of the shorter period.
+void charge_without_congestion(SubscriberLoad& load, const OverloadController& controller,
+                               float cost) {
+  load.uncongested_cost += cost;
+  const float recent_load = load.uncongested_cost / to_seconds(SubscriberLoad::kRecentPeriod);
+  load.baseline_cost =
+      std::max(load.baseline_cost + cost, recent_load * controller.get_baseline_seconds());
+}
+
 void charge_in_episode(SubscriberLoad& load, const OverloadController& controller, float cost) {
   load.recent_cost += cost;
   // While packets are shed, traffic sustains a baseline but does not raise it.
@@ -46,7 +56,10 @@ bool LoadShedder::admit_packet(std::uint32_t partition, const Record& record, Mo
   float cost = to_microseconds(estimate_base_cost(record));
   Packet packet;
   if (parse_packet(record.body, get_direction(record.kind), packet) != ParseError::kNone) {
-    return controller.admit_packet(cost, /*subscriber_load=*/0, generate_random());
+    const bool is_admitted =
+        controller.admit_packet(cost, /*subscriber_load=*/0, generate_random());
+    if (is_admitted) controller.record_admission(cost);
+    return is_admitted;
   }
   Endpoint* endpoint = find_destination(packet);
   SubscriberLoad* load = loads_.find(identify_subscriber(packet, endpoint), now);
@@ -75,6 +88,7 @@ bool LoadShedder::admit_packet(std::uint32_t partition, const Record& record, Mo
     --endpoint->expected_reply_count;
     is_admitted = true;
   }
+  if (is_admitted) controller.record_admission(cost);
   // An admitted packet is charged with its outcome, which has its actual cost.
   if (!is_admitted && load != nullptr) charge_in_episode(*load, controller, cost);
   return is_admitted;
@@ -115,7 +129,7 @@ void LoadShedder::charge_sample(const OverloadController& controller, const Outc
     enter_episode(load, controller);
     charge_in_episode(load, controller, to_microseconds(cost));
   } else {
-    load.baseline_cost += to_microseconds(kMeanSampleInterval * cost);
+    charge_without_congestion(load, controller, to_microseconds(kMeanSampleInterval * cost));
   }
 }
 

@@ -46,6 +46,7 @@ constexpr double kMinBaselineFactor = 1.1;
 constexpr double kMinCapacityShare = 0.85;
 constexpr Duration kMinLoadDoublingTime = 100s;
 constexpr Duration kSheddingHoldTime = 1s;
+constexpr double kMaxCostRatio = 1.5;
 // Each bin is admitted with this fraction of the probability of the previous one.
 constexpr double kBinShareFactor = 0.25;
 
@@ -91,8 +92,9 @@ void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, b
   const Duration target_delay = get_target_delay();
   if (episode_) {
     Episode& episode = *episode_;
+    const double processed_cost = load * seconds;
     episode.queued_cost =
-        std::max(episode.queued_cost + episode.offered_cost - load * seconds, 0.0);
+        std::max(episode.queued_cost + episode.offered_cost - processed_cost, 0.0);
     // A stall must not lower the baseline.
     load = std::max(baseline_load_, processed_load_);
     const double factor = get_decay_factor(seconds, kHistogramPeriod);
@@ -118,11 +120,14 @@ void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, b
     }
     episode.offered_cost = 0;
     if (episode.is_shedding) {
-      select_shed_bins(episode, compute_allowed_load(episode, queueing_delay, now));
+      const double cost_ratio = update_cost_ratio(episode.estimates, processed_cost, seconds, now);
+      select_shed_bins(episode, compute_allowed_load(episode, queueing_delay, now) / cost_ratio);
       if (!episode.has_measured_capacity && episode.excess_cost == 0)
         episode.first_shed_bin = kBinCount;
       if (episode.first_shed_bin < kBinCount) episode.shed_time = now;
       episode.is_shedding = now - episode.shed_time < kSheddingHoldTime;
+    } else {
+      episode.estimates = {};
     }
     if (!episode.is_shedding && queueing_delay < target_delay * 3 / 4) episode_.reset();
   } else if (queueing_delay > target_delay) {
@@ -213,6 +218,27 @@ double OverloadController::compute_allowed_load(Episode& episode, Duration queue
   const double growth = to_seconds(now - episode.min_load_time) / to_seconds(kMinLoadDoublingTime);
   return std::max(processed_load_ * std::max(1 + (1 - delay_ratio) / 3, 0.5),
                   episode.min_load * (1 + growth));
+}
+
+// Returns the cost of recent outcomes over their estimate. The allowed load is in the former unit
+// and the histogram in the latter, which lacks the costs that a subscriber's earlier packets had
+// not.
+double OverloadController::update_cost_ratio(EstimateCheck& check, double processed_cost,
+                                             double seconds, MonotonicTime now) const {
+  auto& steps = check.queued_steps;
+  if (check.admitted_cost > 0) steps.emplace_back(now, std::exchange(check.admitted_cost, 0));
+  if (frame_delay_) {
+    for (; !steps.empty() && steps.front().first <= now - *frame_delay_; steps.pop_front()) {
+      check.estimated_cost += steps.front().second;
+    }
+    if (check.estimated_cost > 0) check.actual_cost += processed_cost;
+    const double factor = get_decay_factor(seconds, kBaselineLoadPeriod);
+    check.estimated_cost *= factor;
+    check.actual_cost *= factor;
+  }
+  return std::clamp(
+      (check.actual_cost + kSignificantCost) / (check.estimated_cost + kSignificantCost), 1.0,
+      kMaxCostRatio);
 }
 
 void OverloadController::select_shed_bins(Episode& episode, double allowed_load) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <optional>
 
 #include "base/monotonic_time.h"
@@ -35,6 +36,9 @@ class OverloadController {
   // Returns false if the packet must be shed. Those with the highest `subscriber_load` go first.
   bool admit_packet(float cost, float subscriber_load, std::uint32_t random_bits);
 
+  // For each packet that is finally admitted during congestion, with the `cost` of admit_packet.
+  void record_admission(float cost) { episode_->estimates.admitted_cost += cost; }
+
   void record_outcome(Duration cost) { total_cost_ += cost; }
   // `delay` lasted from the flush of a frame to its last outcome.
   void record_frame_delay(Duration delay) { frame_delay_ = delay; }
@@ -60,6 +64,16 @@ class OverloadController {
     bool has_filled_queue = false;
   };
 
+  // Compares the costs that were estimated at admission with those of the same packets' outcomes.
+  struct EstimateCheck {
+    double admitted_cost = 0;  // Since the last step.
+    // The time and `admitted_cost` of each step with shedding whose packets are still queued.
+    std::deque<std::pair<MonotonicTime, double>> queued_steps;
+    // Both are decayed.
+    double estimated_cost = 0;
+    double actual_cost = 0;
+  };
+
   struct Episode {
     double start_load = 0;  // The peak load before it.
     float recent_seconds = 0.003F;
@@ -78,6 +92,7 @@ class OverloadController {
     MonotonicTime shed_time;
     double min_load = 0;  // This much is admitted whatever the delay.
     MonotonicTime min_load_time;
+    EstimateCheck estimates;
     std::size_t first_shed_bin = kBinCount;
     double admitted_share = 1;  // Of that bin.
   };
@@ -91,6 +106,8 @@ class OverloadController {
                                          MonotonicTime now) const;
   static void start_shedding(Episode& episode, double min_load, MonotonicTime now);
   double compute_allowed_load(Episode& episode, Duration queueing_delay, MonotonicTime now) const;
+  double update_cost_ratio(EstimateCheck& check, double processed_cost, double seconds,
+                           MonotonicTime now) const;
   static void select_shed_bins(Episode& episode, double allowed_load);
   Duration get_target_delay() const;
 

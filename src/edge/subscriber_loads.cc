@@ -19,6 +19,7 @@ void decay_costs(SubscriberLoad& load, MonotonicTime now) {
   };
   load.baseline_cost *= get_factor(SubscriberLoad::kBaselinePeriod);
   const float recent_factor = get_factor(SubscriberLoad::kRecentPeriod);
+  load.uncongested_cost *= recent_factor;
   load.recent_cost *= recent_factor;
   for (float& cost : load.sparse_costs) cost *= recent_factor;
 }

@@ -13,13 +13,14 @@ using SubscriberHash = std::uint32_t;
 
 // A cost is an estimate of the cluster's CPU time in microseconds, and a load is a cost per second.
 struct SubscriberLoad {
-  // The two sums decay exponentially with these time constants.
+  // `baseline_cost` decays exponentially with the first time constant, the others with the second.
   static constexpr Duration kBaselinePeriod = 10s;
   static constexpr Duration kRecentPeriod = 2s;
 
   SubscriberHash subscriber = 0;
   std::uint32_t update_tick = 0;
   float baseline_cost = 0;               // Of its traffic before any shedding.
+  float uncongested_cost = 0;            // Of its traffic outside any episode.
   float recent_cost = 0;                 // Of the packets that were processed or shed in `episode`.
   std::array<float, 2> sparse_costs{};   // The part that sparse flows offered, by direction.
   std::uint16_t episode = 0;             // See OverloadController::get_episode.

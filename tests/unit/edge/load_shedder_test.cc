@@ -225,6 +225,32 @@ TEST_F(LoadShedderTest, ShedsCostlyPayloadFromItsSubscribers) {
   EXPECT_NEAR(causers.get_shed_share(), 1 / 1.3, 0.03);
 }
 
+TEST_F(LoadShedderTest, KeepsDownloadsThatThePartitionCarriedShortlyBeforeAFlood) {
+  downloaders.packets_per_second = 0;
+  run_for(8s);
+  downloaders.packets_per_second = 0.2 * kCapacity;
+  run_for(2s);
+  reset_counters();
+  causers.packets_per_second = 1.3 * kCapacity;
+  run_for(2s);
+
+  EXPECT_GT(causers.get_shed_share(), 0.7);
+  EXPECT_LT(downloaders.get_shed_share(), 0.001);
+  EXPECT_LT(browsers.get_shed_share(), 0.001);
+}
+
+TEST_F(LoadShedderTest, DrainsTheBacklogAlthoughTheBystandersCostsAreUnderestimated) {
+  // A subscriber's estimate has whole microseconds, so it never includes this.
+  browsers.reported_cost = downloaders.reported_cost = std::chrono::nanoseconds(400);
+  run_for(2s);
+  causers.packets_per_second = 1.3 * kCapacity;
+  run_for(2s);
+  reset_counters();
+  run_for(500ms);
+
+  expect_protected_bystanders();
+}
+
 TEST_F(LoadShedderTest, ShedsAFloodOfUnmappedPortsWithoutTheSubscribersOfThatAddress) {
   causers = {causers.first_subscriber, 4, 1.3 * kCapacity, /*outbound_share=*/0};
   causers.has_mappings = false;
