@@ -6,8 +6,10 @@
 
 **Cause.** The replayer assumed that a mapping lasts for the shortest timeout, but the NAT reclaims finished flows earlier.
 
-**Fix.** After a SYN or a DNS query, the reply waits for that packet's translation.
+**Fix.** After a SYN, a DNS query, or any packet of a flow that has ended, the reply waits for that packet's translation.
+The first attempt missed the last case, although the NAT picks up a connection in mid-stream; a second test found it.
 
-**Test.** `ReplayerTest.UsesTheNewMappingAfterAFinishedFlowWasReclaimed`.
+**Test.** `ReplayerTest.UsesTheNewMappingAfterAFinishedFlowWasReclaimed` and
+`ReplayerTest.UsesTheNewMappingOfASegmentAfterItsConnectionEnded`.
 
 **Cost.** One more round trip of the partition for each repeated lookup or connection of a socket.

@@ -21,9 +21,23 @@ FlowKey get_datagram_key(const Packet& fragment) {
           fragment.is_ipv4() ? fragment.protocol : std::uint8_t{0}};
 }
 
-// The NAT can reclaim the mapping of a closed connection or an answered DNS lookup at any time.
-bool can_follow_finished_flow(const Packet& packet) {
+constexpr std::uint8_t kOutboundEnd = 1;
+constexpr std::uint8_t kInboundEnd = 2;
+constexpr std::uint8_t kBothEnds = kOutboundEnd | kInboundEnd;
+
+// Returns the directions of its flow that `packet` ends.
+std::uint8_t get_ended_directions(const Packet& packet) {
+  if (packet.is_icmp_error) return kBothEnds;
+  if (packet.protocol != kTcp) return 0;
+  if ((packet.tcp_flags & kTcpRst) != 0) return kBothEnds;
+  if ((packet.tcp_flags & kTcpFin) == 0) return 0;
+  return packet.is_outbound() ? kOutboundEnd : kInboundEnd;
+}
+
+// The NAT can reclaim the mapping of an ended flow or an answered DNS lookup at any time.
+bool can_follow_finished_flow(const Packet& packet, std::uint8_t ended_directions) {
   constexpr std::uint16_t kDnsPort = 53;
+  if (ended_directions == kBothEnds) return true;
   if (packet.protocol == kTcp) return (packet.tcp_flags & kTcpSyn) != 0;
   return packet.protocol == kUdp && packet.flow.remote_port == kDnsPort;
 }
@@ -47,13 +61,20 @@ ReplyTable::FlowReference ReplyTable::resolve_packet(ByteView bytes, Direction d
   if (parse_packet(bytes, direction, packet) != ParseError::kNone) return {};
   if (direction == Direction::kOutbound) {
     if (packet.is_icmp_error || packet.fragment_offset != 0) return {};
-    return {.binding_index = resolve_outbound_flow(packet.flow),
-            .can_renew_mapping = can_follow_finished_flow(packet)};
+    const std::uint32_t index = resolve_outbound_flow(packet.flow);
+    if (index == kNoBinding) return {};
+    std::uint8_t& ended_directions = bindings_[index].ended_directions;
+    const bool can_renew_mapping = can_follow_finished_flow(packet, ended_directions);
+    ended_directions |= get_ended_directions(packet);
+    return {.binding_index = index, .can_renew_mapping = can_renew_mapping};
   }
   if (!plan_.is_subscriber(packet.flow.local_address)) return {};
   FlowReference flow;
   if (packet.fragment_offset == 0) {
     flow = resolve_inbound_flow(packet.flow);
+    if (flow.binding_index != kNoBinding) {
+      bindings_[flow.binding_index].ended_directions |= get_ended_directions(packet);
+    }
   } else if (is_behind_nat(packet.flow)) {
     flow.action = ReplyAction::kLeaveUnsent;  // Unless its first fragment has a decision.
   }

@@ -68,6 +68,7 @@ class ReplyTable {
     std::uint16_t port = 0;
     bool has_left_chain = false;
     bool is_current = false;  // The mapping cannot have changed since `address` was learned.
+    std::uint8_t ended_directions = 0;          // Of the packets that have been resolved.
     std::uint32_t endpoint_index = kNoBinding;  // Of a flow behind a NAT.
   };
 

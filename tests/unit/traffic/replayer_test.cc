@@ -253,6 +253,26 @@ TEST(ReplayerTest, UsesTheNewMappingAfterAFinishedFlowWasReclaimed) {
   }
 }
 
+TEST(ReplayerTest, UsesTheNewMappingOfASegmentAfterItsConnectionEnded) {
+  for (const std::uint8_t end_flags : {std::uint8_t{kTcpFin | kTcpAck}, std::uint8_t{kTcpRst}}) {
+    ReplayFixture fixture(
+        R"({type = "nat", public_prefixes = ["198.18.0.0/28"], max_flows_per_subscriber = 1},)");
+    Duration offset{};
+    const auto add_exchange = [&](std::uint16_t port, std::uint8_t flags, std::uint8_t reply) {
+      const Endpoint socket = make_subscriber(0, port);
+      fixture.add_packet(offset += 1ms, build_packet({socket, make_server(), kTcp, "", flags}));
+      fixture.add_packet(offset += 1ms, build_packet({make_server(), socket, kTcp, "", reply}));
+    };
+    for (const std::uint16_t port : {2000, 2001}) {
+      add_exchange(port, kTcpSyn, kTcpSyn | kTcpAck);
+      add_exchange(port, end_flags == kTcpRst ? kTcpAck : end_flags, end_flags);
+      offset += 3s;
+    }
+    add_exchange(2000, kTcpAck, kTcpAck);
+    EXPECT_THAT(fixture.run(), testing::Each(Status::kForwarded)) << int{end_flags};
+  }
+}
+
 TEST(ReplayerTest, MovesOnlyTheFirstFragmentAhead) {
   const std::vector<PacketBytes> fragments = fragment_packet(
       build_packet({make_server(), make_subscriber(0), kUdp, std::string(200, 'x')}), 80, 7);
