@@ -217,6 +217,17 @@ class ClusterTest(ProductTest):
         self.replay.send_signal(signal.SIGINT)
         self.replay.wait()
 
+    def finish_replay_across_recovery(self) -> Record:
+        """`replay` must fail exactly if the recovery has lost packets."""
+        exit_status = self.replay.wait()
+        record = self.read_record()
+        lost_count = sum(row.verdict.verdict == "lost" for row in record.rows)
+        summary = json.loads((self.output_directory / "summary.json").read_text())
+        self.assertEqual((exit_status, summary.get("error")),
+                         (1, f"the cluster lost {lost_count} packets") if lost_count else (0, None))
+        self.assertEqual(summary["packets"]["lost"], lost_count)
+        return record
+
     def finish_replay(self) -> Record:
         self.assertEqual(self.replay.wait(), 0, (self.directory / "replay.log").read_text())
         record = self.check_record()

@@ -1,6 +1,5 @@
 """What `recover` keeps, from each of the three replicas. replica_test.py explains their roles."""
 
-import json
 import time
 from collections import Counter
 from dataclasses import replace
@@ -88,13 +87,7 @@ class RecoverTest(ClusterTest):
         self.start_replay(PACKETS_PER_SECOND, "--no-record")
         self.wait_for_egress()
         self.recover_without(*killed_names)
-        exit_status = self.replay.wait()
-        record = self.read_record()
-        lost_count = sum(row.verdict.verdict == "lost" for row in record.rows)
-        summary = json.loads((self.output_directory / "summary.json").read_text())
-        self.assertEqual((exit_status, summary.get("error")),
-                         (1, f"the cluster lost {lost_count} packets") if lost_count else (0, None))
-        self.assertEqual(summary["packets"]["lost"], lost_count)
+        record = self.finish_replay_across_recovery()
         record.state = parse_json_lines(self.run_command("state", "--json"))
         self.assertEqual(list(Checker(record).check_delivery()), [])
         self.assertEqual(len({frame.data for frame in record.egress}), len(record.egress))

@@ -108,9 +108,8 @@ class LiveClusterTest(ClusterTest):
         self.assertIsNone(self.replay.poll(), "the replay ended before `recover`")
         self.run_command("recover", "--accept-data-loss")
         self.wait_for_status(lambda status: status["redundant"], "every group had three replicas")
-        self.assertEqual(self.replay.wait(), 0)
+        record = self.finish_replay_across_recovery()
         self.assertGreater(self.get_egress_byte_count(), egress_byte_count)
-        record = self.read_record()
         self.assertEqual({row.partition for row in record.rows[-5000:] if row.verdict == FORWARD},
                          set(range(chain.partition_count)))
         # Packets in flight may be lost across `recover`, but none may leave twice.
