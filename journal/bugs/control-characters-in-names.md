@@ -6,7 +6,8 @@
 
 **Cause.** The options took any text.
 
-**Fix.** `--name` and `--failure-domain` refuse ASCII control characters.
+**Fix.** `--name`, `--failure-domain` and an instance's `--function` refuse control characters. The first attempt missed
+the last option, and the controls beyond ASCII.
 
 **Test.** `BadInputTest.RejectsAControlCharacterInAName`.
 

@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 #include <CLI/CLI.hpp>
 
+#include "base/json_text.h"
 #include "chainkeeper/config.h"
 #include "cli/output.h"
 
@@ -31,7 +32,8 @@ void Command::add_name_option(const std::string& name, std::string& value,
                               const std::string& help) {
   add_parser(name, help, /*is_required=*/false, kIsVector<std::string>,
              [&value](const std::string& text) {
-               if (std::ranges::any_of(text, absl::ascii_iscntrl))
+               if (std::ranges::any_of(text, absl::ascii_iscntrl) ||
+                   escape_terminal_controls(text) != text)
                  throw InputError("the name has a control character");
                value = text;
              });

@@ -266,7 +266,7 @@ void add_node_commands(Command& program, const FunctionRegistry& registry) {
 
   Command& instance = program.add_subcommand("instance", "Run one function instance");
   ProcessOptions& instance_options = add_node_options(instance);
-  instance.add_option(
+  instance.add_name_option(
       "--function NAME", instance_options.function,
       "Run only this segment, or that of this function (default: any that the controller assigns)");
   instance.add_flag(

@@ -258,13 +258,16 @@ TEST_F(BadInputTest, RejectsABadFaultSchedule) {
 TEST_F(BadInputTest, RejectsAControlCharacterInAName) {
   for (const auto& [command, option] : {std::pair{"store", "--name"},
                                         {"instance", "--failure-domain"},
+                                        {"instance", "--function"},
                                         {"host", "--name"},
                                         {"host", "--failure-domain"},
                                         {"gateway", "--name"}}) {
-    const ProgramResult result =
-        run_program({command, option, "a\x1b[2J", "--cluster-dir", get_path("absent")});
-    EXPECT_EQ(result.exit_status, 2);
-    EXPECT_THAT(result.standard_error, HasSubstr("control character"));
+    for (const char* name : {"a\x1b[2J", "a\xc2\x9b"}) {
+      const ProgramResult result =
+          run_program({command, option, name, "--cluster-dir", get_path("absent")});
+      EXPECT_EQ(result.exit_status, 2);
+      EXPECT_THAT(result.standard_error, HasSubstr("control character"));
+    }
   }
 }
 
