@@ -13,8 +13,8 @@ namespace {
 using CheckList = std::vector<PayloadCheck>;
 
 // A stage that runs from the start of the stream and has an unbounded search is undecided in every
-// flow, and all of them would retain their first bytes.
-constexpr Position kUndecidedStartBytes = 64;
+// flow, and all of them retain their first bytes.
+constexpr Position kUndecidedStartBytes = 8 << 10;
 
 const NumberField* find_number_field(const PayloadCheck& check) {
   if (const auto* test = check.get_if<ByteTest>()) return &test->field;
@@ -177,6 +177,24 @@ void choose_triggers(Stage& stage) {
   }
 }
 
+// Returns a size that no matching buffer reaches, or kUnbounded. Rules test a length field at the
+// start with a jump that no data may follow.
+Position find_size_limit(const CheckList& checks) {
+  for (std::size_t index = 1; index < checks.size(); ++index) {
+    const PayloadCheck& test = checks[index];
+    if (!jumps_from(checks[index - 1], ByteJump::Base::kBeginning) ||
+        test.get_if<DataAt>() == nullptr || !test.is_negated || test.offset.variable_index) {
+      continue;
+    }
+    const ByteJump& jump = *checks[index - 1].get_if<ByteJump>();
+    const NumberField& field = jump.field;
+    if (field.byte_count.constant != 1 || field.byte_count.variable_index) continue;
+    return Position{UINT8_MAX} * field.multiplier + field.alignment +
+           std::max<Position>(jump.post_offset, 0) + std::max<Position>(test.offset.constant, 0);
+  }
+  return kUnbounded;
+}
+
 // `is_whole_rule` makes one stage, which runs from the start of the buffer.
 Chain make_chain(CheckList checks, bool is_whole_rule, bool can_split) {
   Chain chain;
@@ -188,14 +206,17 @@ Chain make_chain(CheckList checks, bool is_whole_rule, bool can_split) {
   chain.stages.push_back({.is_at_start = is_whole_rule || !lead.is_search() ||
                                          (regex != nullptr && regex->is_anchored())});
   for (PayloadCheck& check : checks) {
-    if (can_split && &check != &lead && can_start_stage(check)) chain.stages.emplace_back();
+    if (can_split && &check != &lead && can_start_stage(check) &&
+        chain.stages.size() < kMaxStageCount) {
+      chain.stages.emplace_back();
+    }
     can_split &= !binds_later_checks(check);
     chain.stages.back().checks.push_back(std::move(check));
   }
   for (Stage& stage : chain.stages) {
     measure_stage(stage);
     if (is_whole_rule && std::ranges::any_of(stage.checks, is_unbounded_search)) {
-      stage.decision_limit = kUndecidedStartBytes;
+      stage.decision_limit = std::min(kUndecidedStartBytes, find_size_limit(stage.checks));
     }
   }
   return chain;

@@ -24,6 +24,9 @@ inline constexpr std::size_t kMaxTriggerBytes = 32;
 // Shorter literals occur too often by chance to be a useful prefilter.
 inline constexpr std::size_t kMinSelectiveBytes = 4;
 
+// Of a chain. A stage index has 8 bits, with values for a complete and for a growing chain.
+inline constexpr std::size_t kMaxStageCount = 254;
+
 struct Stage {
   std::vector<PayloadCheck> checks;
   // Every match starts with one of these. Empty if the stage must be tried on each segment.

@@ -52,6 +52,12 @@ void prefetch_plan(const Rule& rule) {
   }
 }
 
+std::optional<std::uint32_t> find_polled_rule(const RuleSet& rules, const PartialMatch& item) {
+  return item.stage_index == ChainCursor::kGrowingStage
+             ? rules.find_stream_rule(item.rule_key)
+             : rules.find_polled_rule(item.rule_key, item.chain_index, item.stage_index);
+}
+
 auto find_partial_matches(const std::vector<PartialMatch>& partial_matches,
                           std::uint64_t rule_key) {
   return std::ranges::equal_range(
@@ -141,8 +147,7 @@ void Matcher::select_stream_rules(const std::vector<PartialMatch>& partial_match
   std::ranges::sort(selection_.stages, {}, &StageTrigger::rule_index);
   for (const StageTrigger& stage : selection_.stages) stream_rules_.push_back(stage.rule_index);
   for (const PartialMatch& item : partial_matches) {
-    const auto index = rules_.find_polled_rule(item.rule_key, item.chain_index, item.stage_index);
-    if (index) stream_rules_.push_back(*index);
+    if (const auto index = find_polled_rule(rules_, item)) stream_rules_.push_back(*index);
   }
   filter_rules(stream_rules_);
 }
@@ -179,8 +184,7 @@ bool Matcher::prune_partial_matches(std::vector<PartialMatch>& partial_matches,
     return item.stage_index == 0 && item.position <= next_window_begin;
   });
   return std::ranges::any_of(partial_matches, [&](const PartialMatch& item) {
-    return item.stage_index == 0 ||
-           rules_.find_polled_rule(item.rule_key, item.chain_index, item.stage_index);
+    return item.stage_index == 0 || find_polled_rule(rules_, item);
   });
 }
 
@@ -414,7 +418,7 @@ Position Matcher::advance_rule(std::uint32_t rule_index, const Window& window,
     const ChainCursor& cursor = cursors_[index];
     if (cursor.position == 0) continue;
     const std::uint64_t min_end_offset =
-        std::clamp<Position>(cursor.min_end - cursor.position, 0, PartialMatch::kMaxEndOffset);
+        std::clamp<Position>(cursor.min_end - cursor.position, 0, ChainCursor::kMaxEndOffset);
     next = partial_matches.insert(
         next, {rule_key, index, cursor.stage_index, cursor.position, min_end_offset});
   }

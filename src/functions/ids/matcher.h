@@ -33,8 +33,6 @@ struct Match {
 
 // The stored form of a ChainCursor. A list of these is sorted by rule_key.
 struct PartialMatch {
-  static constexpr Position kMaxEndOffset = (1 << 15) - 1;
-
   std::uint64_t rule_key : 48 = 0;
   std::uint64_t chain_index : 8 = 0;
   std::uint64_t stage_index : 8 = 0;

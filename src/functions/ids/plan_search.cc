@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace chainkeeper::ids {
+namespace {
+
+// Returns the distance from a cursor to the first position at which `stage` can match.
+Position get_lead_distance(const Stage& stage) {
+  const PayloadCheck& lead = stage.checks.front();
+  return lead.is_relative ? lead.offset.constant : 0;
+}
+
+}  // namespace
 
 Outcome PlanSearch::advance_chain(const Chain& chain, ChainCursor& cursor) {
   if (cursor.is_idle) return Outcome::kIncomplete;
@@ -21,6 +30,10 @@ Outcome PlanSearch::advance_chain(const Chain& chain, ChainCursor& cursor) {
     const bool is_last_stage = cursor.stage_index + 1 == chain.stages.size();
     cursor.position = std::max(result.match->end, is_last_stage ? cursor.min_end : 0);
     occurrence_.begin = std::min(occurrence_.begin, result.match->begin);
+    if (is_last_stage && result.may_grow && !chain.is_negated) {
+      growing_chain_ = &chain;
+      growing_match_ = *result.match;
+    }
   }
   if (!chain.is_negated) occurrence_.end = std::max(occurrence_.end, cursor.position);
   return Outcome::kMatch;
@@ -64,7 +77,34 @@ bool PlanSearch::skip_refuted_bytes(std::size_t chain_index, std::vector<ChainCu
   return true;
 }
 
+// An occurrence counts as soon as it is complete, but the next one starts only after its final end.
+// Returns whether that is still unknown.
+bool PlanSearch::grow_occurrence(std::vector<ChainCursor>& cursors) {
+  const auto growing =
+      std::ranges::find(cursors, ChainCursor::kGrowingStage, &ChainCursor::stage_index);
+  if (growing == cursors.end()) return false;
+  const Stage& stage = plan_.chains[growing - cursors.begin()].stages.back();
+  const Position begin = growing->position + get_lead_distance(stage);
+  const StageResult result = search_stage(stage, window_, growing->position, state_);
+  const bool is_same_match = result.match && result.match->begin == begin;
+  if (is_same_match) growing->min_end = std::max(growing->min_end, result.match->end);
+  const Position first_needed = begin - std::max(stage.retained_lookbehind, plan_.get_lookbehind());
+  if (is_same_match && result.may_grow &&
+      window_.get_end() - std::min(first_needed, growing->position) <
+          std::min(window_.match_span, ChainCursor::kMaxEndOffset)) {
+    resume_position_ = first_needed;
+    awaits_message_end_ = true;
+    return true;
+  }
+  const Position end = std::max(growing->min_end, growing->position);
+  for (std::size_t index = 0; index < cursors.size(); ++index) {
+    if (!plan_.chains[index].is_negated) cursors[index] = {.position = end};
+  }
+  return false;
+}
+
 std::optional<Range> PlanSearch::find_in_stream(std::vector<ChainCursor>& cursors) {
+  if (grow_occurrence(cursors)) return std::nullopt;
   restart_position_ = cursors.front().stage_index == 0 ? cursors.front().position : 0;
   while (true) {
     bool must_restart = false;
@@ -77,6 +117,7 @@ std::optional<Range> PlanSearch::advance_chains(std::vector<ChainCursor>& cursor
                                                 bool& must_restart) {
   resume_position_ = kUnbounded;
   occurrence_ = {kUnbounded, 0};
+  growing_chain_ = nullptr;
   bool is_complete = true;
   bool can_be_refuted = false;
   for (std::size_t index = 0; index < cursors.size(); ++index) {
@@ -106,6 +147,12 @@ std::optional<Range> PlanSearch::advance_chains(std::vector<ChainCursor>& cursor
   }
   for (std::size_t index = 0; index < cursors.size(); ++index) {
     if (!plan_.chains[index].is_negated) cursors[index] = {.position = occurrence_.end};
+  }
+  if (growing_chain_ != nullptr) {
+    cursors[growing_chain_ - plan_.chains.data()] = {
+        .position = growing_match_.begin - get_lead_distance(growing_chain_->stages.back()),
+        .stage_index = ChainCursor::kGrowingStage,
+        .min_end = occurrence_.end};
   }
   return occurrence_;
 }

@@ -11,6 +11,11 @@ namespace chainkeeper::ids {
 
 // How far one chain has matched.
 struct ChainCursor {
+  // The chain has ended the previous occurrence at `min_end`, and later bytes may lengthen that.
+  // `position` is the cursor of its last stage.
+  static constexpr std::size_t kGrowingStage = kMaxStageCount + 1;
+  static constexpr Position kMaxEndOffset = (1 << 15) - 1;  // Of a stored `min_end`.
+
   Position position = 0;  // The end of the previous stage, or of the rule's previous occurrence.
   std::size_t stage_index = 0;
   Position min_end = 0;  // The chain does not end before this position.
@@ -39,6 +44,7 @@ class PlanSearch {
  private:
   Outcome advance_chain(const Chain& chain, ChainCursor& cursor);
   Position get_decision_position() const;
+  bool grow_occurrence(std::vector<ChainCursor>& cursors);
   std::optional<Range> advance_chains(std::vector<ChainCursor>& cursors, bool& must_restart);
   bool skip_refuted_bytes(std::size_t chain_index, std::vector<ChainCursor>& cursors);
 
@@ -49,6 +55,8 @@ class PlanSearch {
   Position restart_position_ = 0;  // No occurrence starts before it.
   Range occurrence_{kUnbounded, 0};
   bool awaits_message_end_ = false;
+  const Chain* growing_chain_ = nullptr;  // Its match is growing_match_.
+  Range growing_match_;
 };
 
 }  // namespace chainkeeper::ids

@@ -36,7 +36,7 @@ class StageSearch {
     undecided_start_ = stage_.is_at_start ? window_.origin : window_.get_end();
     const Outcome outcome = run_checks(0, stage_.is_at_start ? window_.origin : cursor);
     if (state_.step_budget < 0) return {.resume_position = window_.get_end()};
-    if (outcome == Outcome::kMatch) return {.match = match_};
+    if (outcome == Outcome::kMatch) return {.match = match_, .may_grow = may_grow_};
     if (outcome == Outcome::kMismatch ||
         (!awaits_message_end_ && window_.get_end() - window_.origin >= stage_.decision_limit)) {
       return {};
@@ -189,6 +189,13 @@ class StageSearch {
     return result.range.begin;
   }
 
+  // An exhausted budget must not cancel the match at `start_offset`.
+  bool can_lengthen(const Regex& regex, const Regex::Subject& subject, Position start_offset) {
+    const bool is_partial = find_partial_regex(regex, subject, start_offset) == start_offset;
+    state_.step_budget = std::max<std::int64_t>(state_.step_budget, 0);
+    return is_partial;
+  }
+
   Outcome run_negated_regex(const Regex& regex, std::size_t index, Position cursor,
                             Position start) {
     const bool is_at_limit = get_negation_limit() <= window_.get_end();
@@ -225,7 +232,12 @@ class StageSearch {
         return Outcome::kIncomplete;
       }
       outcome = std::max(outcome, continue_after(index, found));
-      if (outcome == Outcome::kMatch) break;
+      if (outcome == Outcome::kMatch) {
+        may_grow_ |= index + 1 == stage_.checks.size() && !stage_.is_at_start && window_.is_open &&
+                     window_.match_span != kUnbounded &&
+                     can_lengthen(regex, subject, result.range.begin);
+        break;
+      }
       // More bytes may lengthen the match, or let a longer alternative succeed.
       if (found.end == end) {
         record_undecided(index, found.begin);
@@ -331,6 +343,7 @@ class StageSearch {
   Position undecided_start_ = 0;
   Range match_;
   bool awaits_message_end_ = false;
+  bool may_grow_ = false;
 };
 
 }  // namespace

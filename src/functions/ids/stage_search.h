@@ -35,6 +35,7 @@ struct StageResult {
   // Without a match: the first position that a later search needs, or nothing if none can match.
   std::optional<Position> resume_position;
   bool awaits_message_end = false;  // There may be a match if no more bytes follow.
+  bool may_grow = false;            // `match` ends with a `pcre` that later bytes may lengthen.
 };
 
 // Searches for a match that starts at or after `cursor`.

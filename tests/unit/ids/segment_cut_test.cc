@@ -1,4 +1,5 @@
 // Rules with negative distances or patterns of variable length, in whole and in cut streams.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -62,6 +63,65 @@ TEST(IdsSegmentCutTest, I7APartialRegexMatchContinuesAfterTheEndOfAMessage) {
   connection.write(detector, kIn, "-");
   connection.write(detector, kOut, "xe -enc");
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}}));
+}
+
+TEST(IdsSegmentCutTest, ARegexMatchThatLaterBytesLengthenAlertsOnce) {
+  const std::string run(60, 'A');
+  check_all_cuts(R"(pcre:"/A{20,}/";)", run);
+  check_all_cuts(R"(pcre:"/A{20,}/";)", run + "-" + run + "-", 2);
+  check_all_cuts(R"(content:"AAAA"; pcre:"/A{20,}/";)", run + "-" + run, 2);
+  check_all_cuts(R"(content:"id="; pcre:"/^[^&]+/R";)", "id=1,id=2,id=3&id=4", 2);
+  check_all_cuts(R"(content:"GET "; pcre:"/(GET )+/R";)", "GET - GET GET GET GET GET .");
+  // The second occurrence is in the bytes that might have lengthened the first.
+  check_all_cuts(R"(pcre:"/key(-key-end)?/";)", "key-key-enD", 2);
+  check_all_cuts(R"(pcre:"/key(-key-end)?/";)", "key-key-end");
+}
+
+TEST(IdsSegmentCutTest, AGrowingMatchEndsWithItsMessageAndSurvivesAFailover) {
+  Detector detector(make_rule("tcp", R"(pcre:"/login.*/s";)"));
+  Connection connection = open_connection(detector);
+  for (int message_index = 0; message_index < 2; ++message_index) {
+    connection.write(detector, kOut, "login a");
+    EXPECT_EQ(detector.take_alerts(), kOneAlert);
+    detector.fail_over();
+    connection.write(detector, kOut, "login b");
+    connection.write(detector, kIn, "-");
+    EXPECT_EQ(detector.take_alerts(), AlertCounts{});
+  }
+}
+
+// The same bytes, as two messages with a reply between them, must give these alerts.
+TEST(IdsCutKnownIssueTest, DataOfThePeerAtACutChangesNoAlert) {
+  Detector detector(make_rule("tcp", R"(content:".exe"; endswith;)") +
+                    make_rule("tcp", R"(pcre:"/A{20,}/";)", 2));
+  Connection connection = open_connection(detector);
+  for (const std::string& part :
+       {std::string("a.exe"), std::string(20, 'A'), std::string(20, 'A')}) {
+    connection.write(detector, kOut, part);
+    connection.write(detector, kIn, "tick");
+  }
+  const AlertCounts alerts = detector.take_alerts();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alerts, (AlertCounts{{2, 1}})), "{ (1, 1), (2, 2) }");
+}
+
+TEST(IdsCutKnownIssueTest, ARegexMatchThatIsLengthenedOutOfOrderAlertsOnce) {
+  Detector detector(make_rule("tcp", R"(pcre:"/A{20,}/";)"));
+  const Connection connection = open_connection(detector);
+  for (const int offset : {0, 40, 20}) {
+    detector.send(connection.make_segment(kOut, offset, std::string(20, 'A')));
+  }
+  const AlertCounts alerts = detector.take_alerts();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alerts, kOneAlert), "{ (1, 2) }");
+}
+
+TEST(IdsSegmentCutTest, AJumpFromTheBeginningFollowsAnUnboundedSearch) {
+  const std::string options = R"(content:"LEN"; byte_jump:1,0,relative,from_beginning;)"
+                              R"(content:"EVIL"; within:4;)";
+  const std::string padding(96, '.');
+  check_all_cuts(options, padding + "....LEN\xc8" + padding + "EVIL");
+  check_all_cuts(options, padding + "EVIL" + padding + "LEN\x60");
+  check_all_cuts(R"(content:"END"; byte_jump:1,0,from_beginning; isdataat:!3,relative;)",
+                 "\xff" + std::string(253, '.') + "END");
 }
 
 TEST(IdsSegmentCutTest, I7ALaterStageReadsBytesBeforeAnEarlierOne) {

@@ -34,6 +34,24 @@ AlertCounts count_alerts_for_any_cut(const std::string& rules, const Conversatio
 const std::string kFileRule = make_rule("http", R"(file.data; content:"MALWARE";)");
 const std::string kMalwareResponse = make_http_message(kSuccessLine, "a MALWARE body");
 
+TEST(IdsUnusualMessageTest, PayloadKeywordsBesideABufferAlsoSeeTheChunkFraming) {
+  std::string rules;
+  int signature_id = 0;
+  for (const std::string_view content :
+       {R"("7|0d 0a|PAYLOAD")", R"("PAYLOADsplit")", R"("PAYLOAD")", R"("split|0d 0a|0|0d 0a|")",
+        R"("chunked")", R"("9|0d 0a|")", R"("PAYLOAD"; content:!"ADsp")"}) {
+    rules +=
+        make_rule("http", fmt::format(R"(content:{}; http.stat_code; content:"200";)", content),
+                  ++signature_id);
+  }
+  const std::string rest =
+      "Transfer-Encoding: chunked\r\n\r\n7\r\nPAYLOAD\r\n5\r\nsplit\r\n0\r\n\r\n";
+  EXPECT_EQ(count_alerts_for_any_cut(
+                rules, {kPlainRequest, kSuccessLine + rest, kPlainRequest,
+                        "HTTP/1.1 404 No\r\n" + rest, kPlainRequest, kSuccessLine + rest}),
+            (AlertCounts{{1, 2}, {2, 2}, {3, 2}, {4, 2}, {5, 2}}));
+}
+
 TEST(IdsUnusualMessageTest, BytesBeforeAStatusLineAreSkipped) {
   const std::string long_response =
       make_http_message(kSuccessLine, "he") + "llo, see http://a\r\n\r\nHT";

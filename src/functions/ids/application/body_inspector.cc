@@ -31,31 +31,55 @@ ContentCoding get_body_coding(const HeaderList& headers) {
 void BodyInspector::start_body(std::uint32_t stream_id, HttpMessage& message,
                                const BodyPart& part) {
   if (!transactions_.get_rules(Application::kHttp).needs_progress(Progress::kBody)) return;
-  Log log{.index = kFirstBodyLogIndex};
-  while (std::ranges::any_of(stream_.bodies,
-                             [&](const BodyState& body) { return body.log.index == log.index; })) {
-    ++log.index;
+  const BodyState body{.stream_id = stream_id,
+                       .head_size = static_cast<std::uint32_t>(message.get_head().size()),
+                       .coding = get_body_coding(message.get_headers()),
+                       .is_multipart = message.is_multipart_request()};
+  if (!add_body(body, part.is_last)) return;
+  if (stream_id == 0 && (message.is_chunked() || body.coding != ContentCoding::kIdentity) &&
+      transactions_.get_rules(Application::kHttp).has_raw_body_rules) {
+    add_body({.head_size = body.head_size, .is_raw = true}, part.is_last);
   }
-  if (log.index == Log::kIndexCount && !part.is_last) {
-    return stream_.get_counters().record_message_limit(stream_.get_inspection());
-  }
-  body_ = &stream_.bodies.emplace_back(
-      BodyState{.stream_id = stream_id,
-                .log = log,
-                .head_size = static_cast<std::uint32_t>(message.get_head().size()),
-                .coding = get_body_coding(message.get_headers()),
-                .is_multipart = message.is_multipart_request()});
-  message_ = &message;
-  inspect_part(part);
+  inspect_texts(stream_id, &message, part);
 }
 
 void BodyInspector::continue_body(std::uint32_t stream_id, const BodyPart& part) {
-  const auto body = std::ranges::find(stream_.bodies, stream_id, &BodyState::stream_id);
-  if (body == stream_.bodies.end() || (part.bytes.empty() && !part.is_last)) return;
-  body_ = &*body;
-  message_ = nullptr;
   transactions_.clear_candidates();
-  inspect_part(part);
+  inspect_texts(stream_id, nullptr, part);
+}
+
+BodyState* BodyInspector::find_body(std::uint32_t stream_id, bool is_raw) {
+  const auto body = std::ranges::find_if(stream_.bodies, [&](const BodyState& item) {
+    return item.stream_id == stream_id && item.is_raw == is_raw;
+  });
+  return body == stream_.bodies.end() ? nullptr : &*body;
+}
+
+// Returns false if `body` needs a log and none is free.
+bool BodyInspector::add_body(BodyState body, bool is_complete) {
+  body.log = {.index = kFirstBodyLogIndex};
+  while (std::ranges::any_of(
+      stream_.bodies, [&](const BodyState& other) { return other.log.index == body.log.index; })) {
+    ++body.log.index;
+  }
+  if (body.log.index == Log::kIndexCount && !is_complete) {
+    stream_.get_counters().record_message_limit(stream_.get_inspection());
+    return false;
+  }
+  stream_.bodies.push_back(body);
+  return true;
+}
+
+// `message` is null unless `part` is the first.
+void BodyInspector::inspect_texts(std::uint32_t stream_id, HttpMessage* message,
+                                  const BodyPart& part) {
+  for (const bool is_raw : {false, true}) {
+    const std::string_view bytes = is_raw ? part.raw_bytes : part.bytes;
+    body_ = find_body(stream_id, is_raw);
+    if (body_ == nullptr || (message == nullptr && bytes.empty() && !part.is_last)) continue;
+    message_ = message;
+    inspect_part({bytes, part.is_last, part.range});
+  }
 }
 
 void BodyInspector::inspect_part(BodyPart part) {
@@ -63,15 +87,18 @@ void BodyInspector::inspect_part(BodyPart part) {
   const std::int64_t step_count =
       kStepsPerBodyPart + kStepsPerPendingRule * std::ssize(stream_.pending_rules);
   if (!stream_.charge_steps(step_count) || !decode_part(part)) return;
-  is_last_ = part.is_last || is_truncated_;
+  const bool ends_text = part.is_last || is_truncated_;
+  // Only the decoded text decides what is absent from a message.
+  is_last_ = ends_text && !body_->is_raw;
   range_ = part.range;
   has_whole_text_ = false;
   select_rules();
   const auto is_own = [&](const PendingRule& rule) { return rule.log_index == body_->log.index; };
-  for (PendingRule& pending : stream_.pending_rules) {
-    if (is_own(pending)) advance_rule(pending);
+  for (std::size_t index = 0; index < stream_.pending_rules.size(); ++index) {
+    PendingRule& pending = stream_.pending_rules[index];
+    if (is_own(pending) && advance_rule(pending)) skip_in_other_text(PendingRule(pending));
   }
-  if (is_last_) {
+  if (ends_text) {
     std::erase_if(stream_.pending_rules, is_own);
     stream_.erase_log(body_->log);
     stream_.bodies.erase(stream_.bodies.begin() + (body_ - stream_.bodies.data()));
@@ -81,12 +108,27 @@ void BodyInspector::inspect_part(BodyPart part) {
   stream_.append_log(body_->log, part.bytes);
 }
 
+// A rule alerts once per message.
+void BodyInspector::skip_in_other_text(const PendingRule& matched) {
+  const BodyState* other = find_body(body_->stream_id, !body_->is_raw);
+  if (other == nullptr) return;
+  std::vector<PendingRule>& list = stream_.pending_rules;
+  auto pending = std::ranges::find_if(list, [&](const PendingRule& listed) {
+    return listed.rule_key == matched.rule_key && listed.log_index == other->log.index;
+  });
+  if (pending == list.end()) {
+    pending = list.insert(pending, {.rule_key = matched.rule_key, .log_index = other->log.index});
+  }
+  pending->status = PendingRule::kDecided;
+}
+
 // Extends the text, and sets text_suffix_. The body ends early at its limit or a decoding error.
 bool BodyInspector::decode_part(BodyPart& part) {
   const Range stored{body_->head_size, std::max<Position>(body_->log.size, body_->head_size)};
   // A reload may have lowered the limit.
-  const std::size_t limit =
-      std::max({settings_.body_depth, stored.get_size(), Position{body_->decoded_size}});
+  const Position depth =
+      body_->is_raw ? std::min(settings_.match_span, settings_.body_depth) : settings_.body_depth;
+  const std::size_t limit = std::max({depth, stored.get_size(), Position{body_->decoded_size}});
   part.bytes = part.bytes.substr(0, limit - stored.get_size());
   is_truncated_ = stored.get_size() + part.bytes.size() == limit;
   if (body_->coding == ContentCoding::kIdentity) {
@@ -133,7 +175,7 @@ void BodyInspector::select_rules() {
     const Rule& rule = rules_.get_rule(rule_index);
     const PendingRule added{.rule_key = rule.text_hash & kRuleKeyMask,
                             .log_index = body_->log.index};
-    if (rule.progress < Progress::kBody ||
+    if (rule.progress < Progress::kBody || (body_->is_raw && !matches_raw_body(rule)) ||
         std::any_of(list.begin(), list.begin() + old_count, [&](const PendingRule& listed) {
           return listed.rule_key == added.rule_key && listed.log_index == added.log_index;
         })) {
@@ -147,19 +189,20 @@ void BodyInspector::select_rules() {
   }
 }
 
-void BodyInspector::advance_rule(PendingRule& pending) {
+// Returns whether the rule has matched.
+bool BodyInspector::advance_rule(PendingRule& pending) {
   if (pending.status == PendingRule::kAwaitingEnd && is_last_) {
     pending.status = PendingRule::kUntried;
   }
-  if (pending.status > PendingRule::kSearching) return;
+  if (pending.status > PendingRule::kSearching) return false;
   // A reload may have removed the rule.
   const std::optional<std::uint32_t> rule_index = rules_.find_stream_rule(pending.rule_key);
-  if (!rule_index) return;
+  if (!rule_index) return false;
   const Rule& rule = rules_.get_rule(*rule_index);
   if (pending.status == PendingRule::kSearching) resume_rule(rule, pending);
-  if (pending.status == PendingRule::kUntried && try_rule(rule, pending)) {
-    transactions_.add_match(*rule_index, *message_, range_);
-  }
+  if (pending.status != PendingRule::kUntried || !try_rule(rule, pending)) return false;
+  transactions_.add_match(*rule_index, *message_, range_);
+  return true;
 }
 
 // Continues the undecided chain. If its outcome allows a match, the rule is to be tried again.

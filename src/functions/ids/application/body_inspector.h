@@ -20,10 +20,12 @@ namespace chainkeeper::ids {
 struct BodyPart {
   std::string_view bytes;  // Without the transfer coding.
   bool is_last = false;
-  Range range;  // Its stream positions.
+  Range range;                 // Its stream positions.
+  std::string_view raw_bytes;  // In HTTP/1: those at `range`.
 };
 
-// Offsets count in the *text* of a message: its head, followed by its decoded body.
+// Offsets count in the *text* of a message: its head, followed by its decoded body. If an HTTP/1
+// body has a coding, its first `match_span` bytes also form a *raw* text, for payload keywords.
 class BodyInspector {
  public:
   BodyInspector(const Settings& settings, const RuleSet& rules, Matcher& matcher,
@@ -41,10 +43,14 @@ class BodyInspector {
   void continue_body(std::uint32_t stream_id, const BodyPart& part);
 
  private:
+  BodyState* find_body(std::uint32_t stream_id, bool is_raw);
+  bool add_body(BodyState body, bool is_complete);
+  void inspect_texts(std::uint32_t stream_id, HttpMessage* message, const BodyPart& part);
   void inspect_part(BodyPart part);
+  void skip_in_other_text(const PendingRule& matched);
   bool decode_part(BodyPart& part);
   void select_rules();
-  void advance_rule(PendingRule& pending);
+  bool advance_rule(PendingRule& pending);
   void resume_rule(const Rule& rule, PendingRule& pending);
   bool try_rule(const Rule& rule, PendingRule& pending);
   bool try_open_sections(const Rule& rule, PendingRule& pending);

@@ -49,6 +49,13 @@ void add_message_rule(const std::optional<BufferLiteral>& choice, std::uint32_t 
 
 }  // namespace
 
+bool matches_raw_body(const Rule& rule) {
+  return rule.sections.back().buffer == Buffer::kPayload &&
+         std::ranges::all_of(rule.sections, [](const BufferSection& section) {
+           return get_progress(section.buffer) < Progress::kBody;
+         });
+}
+
 void BufferPrefilter::add_rule(Literal literal, std::uint32_t rule_index) {
   literal.bytes.erase(0, literal.bytes.size() - std::min(literal.bytes.size(), kMaxLiteralBytes));
   pending_literals_[std::move(literal)].push_back(rule_index);
@@ -90,6 +97,7 @@ void BufferIndex::add_rule(const Rule& rule, std::uint32_t rule_index) {
       if (rule.is_to_server == !is_to_server) continue;
       MessageRules& rules = rules_[index][is_to_server];
       rules.last_progress = std::max(rules.last_progress, std::optional(rule.progress));
+      rules.has_raw_body_rules |= matches_raw_body(rule);
       add_message_rule(choice, rule_index, is_http, rules);
     }
   }

@@ -31,12 +31,17 @@ class BufferPrefilter {
   std::vector<std::vector<std::uint32_t>> rule_indexes_;  // By literal index.
 };
 
+// Returns whether an HTTP rule has payload keywords, and otherwise only buffers of the head. Those
+// keywords also see the body with its codings.
+bool matches_raw_body(const Rule& rule);
+
 // The rules for the messages of one protocol in one direction.
 struct MessageRules {
   std::map<Buffer, BufferPrefilter> prefilters;
   BufferPrefilter body_prefilter;  // For all buffers that are parts of an HTTP body.
   std::vector<std::uint32_t> unfiltered_rules;
   std::optional<Progress> last_progress;  // The latest that a rule needs. Nothing without rules.
+  bool has_raw_body_rules = false;
 
   bool needs_progress(Progress progress) const { return last_progress >= progress; }
 };

@@ -178,7 +178,7 @@ void HttpParser::choose_framing(const HttpMessage& message, Position position) {
 
 // Consumes `bytes` up to the end of the message.
 BodyPart HttpParser::read_body(std::string_view& bytes) {
-  BodyPart part{.range = {stream_.get_position(bytes)}};
+  BodyPart part{.range = {stream_.get_position(bytes)}, .raw_bytes = bytes};
   const auto take_content = [&](Phase next_phase) {
     const std::string_view content =
         take_bytes(bytes, state_.end_position - stream_.get_position(bytes));
@@ -200,6 +200,7 @@ BodyPart HttpParser::read_body(std::string_view& bytes) {
   }
   part.is_last = state_.phase == kStartLine || is_chunk_malformed_;
   part.range.end = stream_.get_position(bytes);
+  part.raw_bytes.remove_suffix(bytes.size());
   return part;
 }
 

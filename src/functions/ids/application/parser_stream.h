@@ -64,7 +64,7 @@ struct BodyState {
   ContentCoding coding = ContentCoding::kIdentity;
   bool is_multipart = false;
   bool has_unlisted_rules = false;  // The list of pending rules had no room for some.
-  std::uint8_t reserved = 0;
+  bool is_raw = false;  // The text has the body as it was sent. Another state decodes it.
 };
 
 // A rule whose prefilter literal has occurred in a message that has not ended.
