@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "edge/subscriber_loads.h"
@@ -33,6 +34,8 @@ constexpr Duration kBurstDuration = 20ms;
 // A partition with less load has shown no capacity, so any traffic is a surge. It is shed only from
 // a delay that scheduling and repairs do not reach.
 constexpr double kMinProvenLoad = 100'000;
+// One thread runs a partition's function, so no partition processes the load of this many CPUs.
+constexpr double kUnreachableLoad = 4'000'000;
 
 constexpr double kGapLoadFactor = 0.85;
 constexpr double kDeficitMargin = 1.5;
@@ -114,9 +117,7 @@ void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, b
       start_shedding(episode, kMinCapacityShare * *capacity, now);
       episode.has_measured_capacity = true;
     } else if (!episode.is_shedding && detect_surge(episode)) {
-      episode.has_measured_capacity = false;
-      start_shedding(episode,
-                     std::max(kMinBaselineFactor * episode.start_load, processed_load_ / 2), now);
+      start_surge_shedding(episode, now);
     }
     episode.offered_cost = 0;
     if (episode.is_shedding) {
@@ -131,7 +132,8 @@ void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, b
     }
     if (!episode.is_shedding && queueing_delay < target_delay * 3 / 4) episode_.reset();
   } else if (queueing_delay > target_delay) {
-    episode_ = Episode{.start_load = peak_load_};
+    episode_ =
+        Episode{.start_load = peak_load_, .start_time = now, .start_total_cost = total_cost_};
     ++episode_count_;
   }
   if (!is_shedding()) {
@@ -161,6 +163,19 @@ double OverloadController::get_significant_excess() const {
 }
 
 bool OverloadController::detect_surge(Episode& episode) const {
+  const bool has_grown = record_delay_growth(episode);
+  // Otherwise most of the backlog comes from a slow cluster, and not from the load.
+  const bool explains_backlog = episode.excess_cost >= episode.queued_cost / 2;
+  if (!explains_backlog || episode.excess_cost < get_significant_excess()) return false;
+  if (has_grown) return episode.queued_cost >= kSignificantCost;
+  // Each further outcome of such a load can take seconds.
+  return episode.queued_cost >= to_microseconds(kMaxTargetDelay) &&
+         std::reduce(episode.histogram.begin(), episode.histogram.end()) >=
+             kUnreachableLoad * episode.histogram_seconds;
+}
+
+// Returns whether the outcomes of this step show that the delay keeps growing.
+bool OverloadController::record_delay_growth(Episode& episode) const {
   if (!frame_delay_) return false;
   if (*frame_delay_ > episode.max_frame_delay) {
     episode.max_frame_delay = *frame_delay_;
@@ -168,11 +183,8 @@ bool OverloadController::detect_surge(Episode& episode) const {
   } else if (*frame_delay_ < episode.max_frame_delay - kMinTargetDelay) {
     episode.growth_count = 0;
   }
-  if (episode.start_load < kMinProvenLoad && *frame_delay_ < kMaxTargetDelay) return false;
-  // Otherwise most of the backlog comes from a slow cluster, and not from the load.
-  const bool explains_backlog = episode.excess_cost >= episode.queued_cost / 2;
-  return episode.growth_count == kSurgeGrowthCount && explains_backlog &&
-         episode.excess_cost >= get_significant_excess() && episode.queued_cost >= kSignificantCost;
+  return episode.growth_count == kSurgeGrowthCount &&
+         (episode.start_load >= kMinProvenLoad || *frame_delay_ >= kMaxTargetDelay);
 }
 
 // Returns the load that the partition processed while its backlog grew for too long.
@@ -181,7 +193,10 @@ std::optional<double> OverloadController::measure_capacity(Episode& episode, boo
   std::optional<Backlog>& backlog = episode.backlog;
   if (backlog) backlog->has_filled_queue |= is_queue_full;
   if (!frame_delay_) return std::nullopt;
-  if (*frame_delay_ < kBacklogDelay) {
+  // The delay of packets that were queued before `min_load` was set says nothing about it.
+  const bool precedes_shedding =
+      episode.is_shedding && now - *frame_delay_ < episode.shedding_start_time;
+  if (*frame_delay_ < kBacklogDelay || precedes_shedding) {
     backlog.reset();
     return std::nullopt;
   }
@@ -205,8 +220,21 @@ std::optional<double> OverloadController::measure_capacity(Episode& episode, boo
 void OverloadController::start_shedding(Episode& episode, double min_load, MonotonicTime now) {
   episode.is_shedding = true;
   episode.min_load = min_load;
-  episode.shed_time = episode.min_load_time = now;
+  episode.shedding_start_time = episode.shed_time = episode.min_load_time = now;
   episode.backlog.reset();
+}
+
+// The outcomes of a long batch arrive at once, so the averages of the processed load can exceed the
+// capacity.
+void OverloadController::start_surge_shedding(Episode& episode, MonotonicTime now) {
+  const double mean_load = to_microseconds(total_cost_ - episode.start_total_cost) /
+                           to_seconds(now - episode.start_time);
+  const double min_load =
+      std::max(kMinBaselineFactor * episode.start_load, std::min(processed_load_, mean_load) / 2);
+  episode.has_measured_capacity = false;
+  start_shedding(episode, min_load, now);
+  baseline_load_ = std::min(baseline_load_, min_load);
+  peak_load_ = std::min(peak_load_, min_load);
 }
 
 double OverloadController::compute_allowed_load(Episode& episode, Duration queueing_delay,

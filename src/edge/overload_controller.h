@@ -13,8 +13,9 @@ namespace chainkeeper {
 // shed. A cost is an estimate of CPU time in microseconds, and a load is a cost per second.
 //
 // A failover also delays packets, but its backlog shrinks once outcomes arrive again. A slow node
-// loses its work within seconds. So shedding starts only if the delay grows while outcomes arrive
-// and a rise of the offered load explains the backlog, or if the backlog has grown for seconds.
+// loses its work within seconds. So shedding starts only if a rise of the offered load explains the
+// backlog, and either the delay grows while outcomes arrive or no partition could carry that load;
+// or if the backlog has grown for seconds.
 // While the leader reports the backlog of a fault, only a full queue starts it.
 class OverloadController {
  public:
@@ -76,6 +77,8 @@ class OverloadController {
 
   struct Episode {
     double start_load = 0;  // The peak load before it.
+    MonotonicTime start_time;
+    Duration start_total_cost{};
     float recent_seconds = 0.003F;
     double offered_cost = 0;                   // Since the last step.
     std::array<float, kBinCount> histogram{};  // The offered costs, decayed.
@@ -89,6 +92,7 @@ class OverloadController {
 
     bool is_shedding = false;
     bool has_measured_capacity = false;  // Otherwise shedding lasts only as long as the surge.
+    MonotonicTime shedding_start_time;   // When `min_load` was set.
     MonotonicTime shed_time;
     double min_load = 0;  // This much is admitted whatever the delay.
     MonotonicTime min_load_time;
@@ -101,10 +105,12 @@ class OverloadController {
                 MonotonicTime now);
   double settle_deficit(double cost, double seconds);
   bool detect_surge(Episode& episode) const;
+  bool record_delay_growth(Episode& episode) const;
   double get_significant_excess() const;
   std::optional<double> measure_capacity(Episode& episode, bool is_queue_full,
                                          MonotonicTime now) const;
   static void start_shedding(Episode& episode, double min_load, MonotonicTime now);
+  void start_surge_shedding(Episode& episode, MonotonicTime now);
   double compute_allowed_load(Episode& episode, Duration queueing_delay, MonotonicTime now) const;
   double update_cost_ratio(EstimateCheck& check, double processed_cost, double seconds,
                            MonotonicTime now) const;

@@ -4,6 +4,7 @@
 #include <random>
 #include <string>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "chainkeeper/packet_builder.h"
@@ -67,6 +68,17 @@ class LoadShedderTest : public testing::Test {
     }
   }
 
+  // Four subscribers offer 20 times the capacity to a nearly idle partition.
+  void run_costly_flood() {
+    max_batch_count = 1000;
+    browsers.packets_per_second = 3000;
+    downloaders.packets_per_second = 0;
+    run_for(10s);
+    reset_counters();
+    causers = {causers.first_subscriber, 4, 20'000, /*outbound_share=*/1, /*reported_cost=*/1ms};
+    run_for(3s);
+  }
+
   void reset_counters() { browsers.counters = downloaders.counters = causers.counters = {}; }
 
   void expect_protected_bystanders() {
@@ -89,6 +101,9 @@ class LoadShedderTest : public testing::Test {
   bool is_catching_up = false;
   std::size_t max_queued_count = SIZE_MAX;
   Duration path_delay = 1ms;
+  // Above 1, the partition takes up to this many packets at once, and releases their outcomes
+  // together.
+  std::size_t max_batch_count = 1;
 
  private:
   struct QueuedPacket {
@@ -148,10 +163,18 @@ class LoadShedderTest : public testing::Test {
   void process_packets() {
     cpu_time_ =
         std::min(cpu_time_, Duration{}) + std::chrono::duration_cast<Duration>(speed * kTick);
-    for (; !queue_.empty() && cpu_time_ > 0s && now_ - queue_.front().time >= path_delay;
-         queue_.pop_front()) {
-      cpu_time_ -= kPacketCost + queue_.front().group->reported_cost;
+    while (cpu_time_ > 0s) {
+      for (; batch_count_ > 0; --batch_count_, queue_.pop_front()) finish_packet(queue_.front());
+      for (; batch_count_ < std::min(max_batch_count, queue_.size()) &&
+             now_ - queue_[batch_count_].time >= path_delay;
+           ++batch_count_) {
+        cpu_time_ -= kPacketCost + queue_[batch_count_].group->reported_cost;
+      }
+      if (batch_count_ == 0) return;
+      if (max_batch_count > 1) continue;
       finish_packet(queue_.front());
+      queue_.pop_front();
+      batch_count_ = 0;
     }
   }
 
@@ -186,6 +209,7 @@ class LoadShedderTest : public testing::Test {
   std::uint16_t last_remote_port_ = 1024;
   Duration cpu_time_{};  // What the current tick has left.
   std::deque<QueuedPacket> queue_;
+  std::size_t batch_count_ = 0;  // The packets at the front of `queue_` that are being processed.
   std::deque<QueuedPacket> replies_;
 };
 
@@ -214,6 +238,26 @@ TEST_F(LoadShedderTest, ShedsCostlyPacketsOfASubscriberWhoSendsFew) {
   EXPECT_LT(browsers.get_shed_share(), 0.001);
   EXPECT_LT(downloaders.get_shed_share(), 0.001);
   EXPECT_LT(browsers.counters.max_delay, 100ms);
+}
+
+TEST_F(LoadShedderTest, ShedsASuddenFloodOfVeryCostlyPacketsAfterItsFirstBatch) {
+  run_costly_flood();
+
+  EXPECT_LT(browsers.counters.max_delay, 1s);
+  EXPECT_LT(browsers.get_shed_share(), 0.001);
+  reset_counters();
+  run_for(500ms);
+  EXPECT_LT(browsers.counters.max_delay, 100ms);
+}
+
+// The packets that are queued before the first outcomes show their cost cannot be shed.
+using LoadShedderKnownIssueTest = LoadShedderTest;
+
+TEST_F(LoadShedderKnownIssueTest,
+       SuddenFloodOfVeryCostlyPacketsKeepsTheDelayBelowTheHighestTarget) {
+  run_costly_flood();
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(browsers.counters.max_delay, 250ms), "max_delay");
 }
 
 TEST_F(LoadShedderTest, ShedsCostlyPayloadFromItsSubscribers) {
