@@ -1,4 +1,5 @@
 // Bytes that a receiver does not read must hide no signature.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -311,6 +312,27 @@ TEST(IdsDiscardedBytesTest, TimedDecoyFragmentsHideNoSignature) {
     EXPECT_EQ(trace_packets(detector, fragments), action == "drop" ? ".dD" : "..a");
     expect_no_rows_after_expiry(detector);
   }
+}
+
+// Each decoy is lost behind the detector.
+TEST(IdsDecoyKnownIssueTest, WithoutADropRuleADecoySegmentHidesNoAlert) {
+  Detector detector(make_evil_rule());
+  const Connection connection = open_connection(detector);
+  detector.send(connection.make_segment(kOut, 0, "harmless bytes"));
+  detector.send(connection.make_segment(kOut, 0, "evil signature"));
+  const AlertCounts alerts = detector.take_alerts();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alerts, kOneAlert), "Which is: {}");
+}
+
+TEST(IdsDecoyKnownIssueTest, ADecoyThatCompletesADatagramHidesNoSignature) {
+  Detector detector(R"(drop ip any any -> any any (content:"evil signature"; sid:1;))");
+  const std::vector<PacketBytes> fragments =
+      make_fragments(std::string(3000, '.') + "evil signature", 7);
+  detector.send_packet(kOut, fragments[0]);
+  detector.send_packet(kOut, fragments[1]);
+  detector.send_packet(kOut, make_fragments("", 7)[2]);
+  const bool has_passed = detector.send_packet(kOut, fragments[2]).is_forwarded;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_passed), "has_passed");
 }
 
 TEST(IdsDiscardedBytesTest, SlowFragmentsAreStillReassembled) {

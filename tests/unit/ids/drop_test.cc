@@ -89,6 +89,42 @@ TEST(IdsDropTest, TheNextFlowIsInspectedAfterAnyMixOfDeadOnes) {
   }
 }
 
+// Each round's flows exceed the subscriber's ports and its buffer quota.
+TEST(IdsDropTest, BehindANatTheNextFlowGetsAPortAndIsInspectedAfterAnyMixOfDeadOnes) {
+  const std::string nat =
+      std::string(kNatFunction) + "port_block_size = 32\nmax_blocks_per_subscriber = 1\n";
+  for (unsigned seed = 0; seed < 8; ++seed) {
+    std::mt19937 random(seed);
+    Detector detector(kDropRules + R"(reject tcp any any -> any any (content:"REFUSED"; sid:4;))",
+                      {"max_buffer_bytes_per_host = '256KiB'", nat});
+    std::uint16_t port = 0;
+    // Returns the drop reason of the last packet.
+    const auto run_download = [&](std::string_view last_bytes, std::uint8_t client_flags) {
+      Connection inside{{kClient.address, ++port}};
+      const HarnessResult syn = detector.send(inside.make_segment(kOut, -1, "", kTcpSyn));
+      if (!syn.is_forwarded) return syn.drop_reason;
+      Connection outside{read_source(syn.bytes)};
+      detector.send(outside.make_segment(kIn, -1, "", kTcpSyn | kTcpAck));
+      inside.write(detector, kOut, kGoodRequest);
+      outside.sent_byte_counts = inside.sent_byte_counts;
+      outside.write(detector, kIn, kResponseHead + std::string(20000, 'x') + "MAL");
+      const HarnessResult last = detector.send(outside.make_next_segment(kIn, last_bytes));
+      if (client_flags != 0) detector.send(inside.make_next_segment(kOut, "", client_flags));
+      return last.drop_reason;
+    };
+    for (int round = 0; round < 3; ++round) {
+      for (int index = 0; index < 40; ++index) {
+        // Blocked, rejected, reset or abandoned. The first seeds have one kind each.
+        const unsigned ending = seed < 4 ? seed : random() % 4;
+        run_download(std::array{"WARE", "REFUSED", "-", "-"}[ending], ending == 2 ? kTcpRst : 0);
+      }
+      detector.advance_time(32s);
+      detector.fail_over();
+      EXPECT_EQ(run_download("WARE", 0), "drop_rule") << "seed " << seed << ", round " << round;
+    }
+  }
+}
+
 TEST(IdsDropTest, AFlowThatHasLostItsBuffersIsAtALimit) {
   Detector detector(kDropRules, {"max_buffer_bytes_per_host = '256KiB'\nlimit_action = 'drop'"});
   std::vector<Connection> connections;
