@@ -8,7 +8,7 @@ from dataclasses import replace
 from signal import SIGCONT
 
 from ..blackbox.chain import DEFAULT_PLAN_RANGE, Chain, format_address
-from ..blackbox.fixture import SEED, ClusterTest, read_pids
+from ..blackbox.fixture import SEED, ClusterTest, read_pids, wait_until
 from ..blackbox.packets import (ACK, NANOSECONDS_PER_SECOND, SYN, UDP, Frame, Packet, encode_packet,
                                 write_capture)
 from ..blackbox.record import Json
@@ -75,6 +75,33 @@ class ScanDetectorTest(ClusterTest):
         self.run_command("verify", self.output_directory)
         self.assertEqual(self.get_counters("100.64.0.7"), {
             "attempts": 200, "answered": 200, "failed": 0, "refused": 0, "blocked": False})
+
+    def test_answers_that_a_planned_stop_loses_block_nobody(self) -> None:
+        innocent, scanner = "100.64.0.7", "100.64.0.8"
+        (self.directory / "chain.toml").write_text(LIVE_CONFIG)
+        self.start_chain()
+        traffic = Traffic(SEED)
+
+        def replay_packets(packets: list[Packet], packets_per_second: int) -> None:
+            write_capture(self.input_path, make_frames(packets, 1))
+            self.start_replay(packets_per_second)
+            self.assertEqual(self.replay.wait(), 0, (self.directory / "replay.log").read_text())
+
+        def make_attempts(source: str) -> list[Packet]:
+            return [traffic.make_connection(source, ("192.0.2.1", port)).make_segment(0, SYN)
+                    for port in range(1000, 1100)]
+
+        def is_blocked_after_other_traffic(source: str) -> object:
+            connection = traffic.make_connection("100.64.0.9")
+            replay_packets([connection.make_segment(0, ACK) for _ in range(80)], 20)
+            return self.get_counters(source)["blocked"]
+
+        replay_packets(make_attempts(innocent), 1_000_000)
+        self.run_command("down")
+        self.run_command("up", "--config", self.directory / "chain.toml")
+        self.assertFalse(is_blocked_after_other_traffic(innocent))
+        replay_packets(make_attempts(scanner), 1_000_000)
+        wait_until(lambda: is_blocked_after_other_traffic(scanner), "the scanner was blocked")
 
     def test_added_detector_spares_older_udp_flows(self) -> None:
         streamer, scanner = "100.64.0.7", "100.64.0.8"

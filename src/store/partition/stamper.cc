@@ -59,7 +59,12 @@ Stamper::Stamper(LeaderContext& context)
       next_sequence_(context.state.get_stamped().next_sequence),
       reload_end_sequence_(context.state.get_reload_end_sequence()),
       config_version_(context.state.get_stamped().config_version),
-      pause_revision_(context.state.get_pause_revision()) {}
+      pause_revision_(context.state.get_pause_revision()) {
+  awaits_packet_after_restore_ =
+      context.store.layout.restored_cluster_id != 0 &&
+      std::ranges::none_of(context.state.get_sessions(),
+                           [](const auto& entry) { return entry.second.has_packets; });
+}
 
 bool Stamper::has_capacity() const {
   return get_window_byte_count() < context_.store.layout.window_byte_count &&
@@ -117,6 +122,7 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
   last_run.record_byte_count += records.size();
   last_run.end_time = time_;
   last_run.has_packets |= has_packets;
+  awaits_packet_after_restore_ &= !has_packets;
   open_header_.record_count += record_count;
   open_header_.sequence_count += next_sequence_ - first_sequence;
   // A reload may change the chain, and ReloadStamp gives it the time of its batch's end.
@@ -205,7 +211,8 @@ void Stamper::open_run(const RecordRun& run, std::size_t expected_byte_count) {
     if (open_entry_.empty()) report_clock_offset();
     const Duration delay = std::max(get_queueing_delay(context_.state, run.edge, time_),
                                     std::exchange(edge_wait_, {}));
-    time_ = detail::encode_stamp_delay(time_, delay, std::exchange(has_edge_loss_, false));
+    const bool has_loss = std::exchange(has_edge_loss_, false) || awaits_packet_after_restore_;
+    time_ = detail::encode_stamp_delay(time_, delay, has_loss);
   }
   open_header_.runs.push_back(run);
   accepted_byte_count_ += kRunOverheadBytes;

@@ -57,6 +57,8 @@ class Stamper {
   bool awaits_more_ = false;
   Duration edge_wait_{};
   bool has_edge_loss_ = false;
+  // No edge can report the packets that a planned stop has lost.
+  bool awaits_packet_after_restore_ = false;
   Time time_;
   Time clock_report_time_;
   Duration reported_clock_offset_{};
