@@ -72,9 +72,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} loses packets to overload or to a failure."
       - alert: ChainkeeperFrequentFailovers
-        expr: |
-          sum(changes(chainkeeper_store_leader_failovers_total[15m]))
-            + sum(changes(chainkeeper_store_instance_failovers_total[15m])) > 20
+        expr: sum(increase(chainkeeper_store_peer_failures_total[15m])) > 20
         labels: {severity: warning}
         annotations:
           summary: Failovers repeat. Look for a crashing node, a lossy link or an overloaded host.

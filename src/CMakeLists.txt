@@ -67,7 +67,7 @@ chainkeeper_add_module(verify verify chainkeeper_edge)
 
 chainkeeper_add_module(traffic traffic chainkeeper_edge chainkeeper_verify PkgConfig::pcap)
 
-chainkeeper_add_module(launcher launcher chainkeeper_control OpenSSL::Crypto)
+chainkeeper_add_module(launcher launcher chainkeeper_control chainkeeper_monitoring OpenSSL::Crypto)
 if(CHAINKEEPER_SANITIZE)
   target_compile_definitions(chainkeeper_launcher PRIVATE CHAINKEEPER_SANITIZE)
 else()

@@ -55,7 +55,7 @@ void check_reload_not_abandoned(const ClusterStatus& status, ConfigVersion versi
 bool is_reload_complete(const ClusterStatus& status, ConfigVersion version) {
   if (status.pending_version == version) return false;
   check_reload_not_abandoned(status, version);
-  return status.is_active_in_all_partitions(version) &&
+  return status.is_config_settled && status.is_active_in_all_partitions(version) &&
          status.layout->functions == status.config.chain.functions;
 }
 

@@ -5,36 +5,20 @@
 
 #include <cstdlib>
 
-#include <absl/strings/str_replace.h>
 #include <spdlog/spdlog.h>
-#include <nlohmann/json.hpp>
 
-#include "base/json_text.h"
 #include "chainkeeper/config.h"
 #include "monitoring/background_log.h"
 #include "monitoring/json_log.h"
-#include "net/atomic_file.h"
+#include "monitoring/target_file.h"
 
 namespace chainkeeper {
 namespace {
 
-// The processes of a local cluster inherit it.
-constexpr const char* kDirectoryVariable = "CHAINKEEPER_METRICS_DIR";
-
 std::filesystem::path get_target_directory(const MonitoringOptions& options) {
-  const char* variable = std::getenv(kDirectoryVariable);
+  const char* variable = std::getenv(kTargetDirectoryVariable);
   if (options.target_directory.empty() && variable != nullptr) return variable;
   return options.target_directory;
-}
-
-// Writes a file for Prometheus's file-based service discovery, which must never read half of one.
-void write_target_file(const std::filesystem::path& directory, const std::string& node_name,
-                       const SocketAddress& address) {
-  using Json = nlohmann::json;
-  const Json target{{"targets", {to_string(address)}}, {"labels", {{"instance", node_name}}}};
-  const std::string stem = directory / absl::StrReplaceAll(node_name, {{"/", "_"}});
-  std::filesystem::create_directories(directory);
-  write_file_atomically(stem + ".json", format_json_line(Json::array({target})) + '\n');
 }
 
 }  // namespace
@@ -53,7 +37,7 @@ void add_monitoring_options(Command& command, MonitoringOptions& options) {
   command.add_option("--metrics-dir DIR", options.target_directory,
                      fmt::format("Serve metrics, by default on a free loopback port, and write a "
                                  "Prometheus target file here (default: ${})",
-                                 kDirectoryVariable));
+                                 kTargetDirectoryVariable));
 }
 
 ReservedName reserve_node_name(const MonitoringOptions& options, std::string_view role) {

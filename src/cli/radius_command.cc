@@ -16,6 +16,7 @@ namespace chainkeeper {
 namespace {
 
 constexpr std::size_t kMaxRequestsPerFlush = 256;
+constexpr Duration kMinReportedSocketWait = 50ms;
 
 struct RadiusCommandOptions {
   ClusterOptions cluster;
@@ -54,7 +55,7 @@ void add_radius_metrics(const AccountingCounters& counters, MetricSet& metrics) 
 }
 
 // The arrival time is the kernel's, so a stall of this process does not make a request look newer.
-void receive_requests(const FileDescriptor& socket, AccountingServer& server) {
+void receive_requests(const FileDescriptor& socket, AccountingServer& server, EdgeClient& edge) {
   std::array<std::uint8_t, kMaxRadiusPacketBytes> buffer;
   for (std::size_t count = 0; count < kMaxRequestsPerFlush; ++count) {
     sockaddr_in client{};
@@ -68,12 +69,17 @@ void receive_requests(const FileDescriptor& socket, AccountingServer& server) {
                    .msg_controllen = control.size()};
     const ssize_t byte_count = recvmsg(socket.get(), &message, 0);
     if (byte_count < 0) return;
-    Time arrival_time = std::chrono::system_clock::now();
+    const Time read_time = std::chrono::system_clock::now();
+    Time arrival_time = read_time;
     if (const cmsghdr* header = CMSG_FIRSTHDR(&message);
         header && header->cmsg_type == SCM_TIMESTAMP) {
       const auto time = load_unaligned<timeval>(CMSG_DATA(header));
       arrival_time =
           Time(std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec));
+    }
+    // Packets of the next holder may have overtaken this request, which a look-up must know.
+    if (const Duration wait = read_time - arrival_time; wait >= kMinReportedSocketWait) {
+      edge.record_input_delay(wait, get_monotonic_time());
     }
     server.handle_request(from_sockaddr(client), ByteView(buffer).first(byte_count), arrival_time,
                           get_monotonic_time());
@@ -108,7 +114,7 @@ int run_radius(const RadiusCommandOptions& options) {
   watcher.wait_for_confirmation(1s);
   apply_update();
   session.transport.watch_descriptor(socket.get(), [&] {
-    receive_requests(socket, server);
+    receive_requests(socket, server, edge);
     edge.flush();
   });
   spdlog::info("listening on {}", to_string(get_local_address(socket)));

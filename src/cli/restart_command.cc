@@ -115,12 +115,11 @@ int run_restart(const RestartOptions& options, const FunctionRegistry& registry)
   const ClusterDirectory directory = get_cluster_directory(options.cluster);
   const RestartLock lock(directory);
   OperatorSession session(options);
-  const ClusterStatus& initial = session.status;
   cancel_drains(session.client, lock);
   // The supervisor answers only after any restart that an interrupted command has left it.
   request_ended_nodes(local->supervisor);
   // An interrupted `reload` leaves the instances of a removed segment running.
-  session.client.wait_for_status(
+  const ClusterStatus initial = session.client.wait_for_status(
       [](const ClusterStatus& status) {
         return !status.pending_version && status.layout->functions == status.config.chain.functions;
       },
@@ -134,7 +133,7 @@ int run_restart(const RestartOptions& options, const FunctionRegistry& registry)
       if (node.role == NodeRole::kInstance) std::erase(names, node.name);
     }
   }
-  if (!is_healthy(initial)) {
+  if (!is_healthy(session.status)) {
     print_warnings({"waiting until the cluster is healthy; `status` shows why it is not"});
   }
   for (const std::string& name : names) {

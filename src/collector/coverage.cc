@@ -28,10 +28,12 @@ std::string format_coverage(const Coverage& coverage) {
                           {"from", format_position(range.start)},
                           {"until", format_position(range.end)}});
   }
-  const Json document{{"collector_id", coverage.collector_id},
-                      {"file", coverage.file_number},
-                      {"bytes", coverage.byte_count},
-                      {"partitions", std::move(partitions)}};
+  Json document{{"collector_id", coverage.collector_id},
+                {"file", coverage.file_number},
+                {"bytes", coverage.byte_count},
+                {"partitions", std::move(partitions)}};
+  if (!coverage.first_line_hash.empty()) document["first_line_hash"] = coverage.first_line_hash;
+  if (!coverage.tail_hash.empty()) document["tail_hash"] = coverage.tail_hash;
   return document.dump() + '\n';
 }
 
@@ -45,6 +47,8 @@ Coverage read_coverage(const std::filesystem::path& path) {
       coverage.ranges[range.at("partition")] = {parse_position(range.at("from")),
                                                 parse_position(range.at("until"))};
     }
+    coverage.first_line_hash = document.value("first_line_hash", "");
+    coverage.tail_hash = document.value("tail_hash", "");
     return coverage;
   } catch (const std::exception& error) {
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));

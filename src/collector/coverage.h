@@ -18,6 +18,9 @@ struct Coverage {
   std::uint32_t file_number = 0;
   std::uint64_t byte_count = 0;  // Of the event file.
   PartitionRanges ranges;
+  // Of the event file; see file_fingerprint.h. Commit 2b51db1 left them empty.
+  std::string first_line_hash;
+  std::string tail_hash;
 };
 
 std::string format_coverage(const Coverage& coverage);

@@ -11,6 +11,7 @@
 #include <fmt/format.h>
 
 #include "collector/event_line.h"
+#include "collector/file_fingerprint.h"
 #include "net/durable_file.h"
 
 namespace chainkeeper {
@@ -202,15 +203,21 @@ void EventArchive::save_checkpoint() const {
   replace_file_durably(directory_ / kCheckpointFile, content.get_view());
 }
 
-void EventArchive::write_files() const {
+void EventArchive::write_files() {
+  const std::filesystem::path path = kEventFiles.get_path(directory_, checkpoint_.file_number);
   if (!checkpoint_.lines.empty()) {
-    write_durably(kEventFiles.get_path(directory_, checkpoint_.file_number), 0, checkpoint_.offset,
-                  get_text_bytes(checkpoint_.lines));
+    write_durably(path, 0, checkpoint_.offset, get_text_bytes(checkpoint_.lines));
     if (checkpoint_.offset == 0) sync_directory(directory_);
   }
+  const std::uint64_t byte_count = checkpoint_.offset + checkpoint_.lines.size();
+  tail_hash_ = hash_file_tail(path, byte_count);
   if (progress_.file_ranges.empty()) return;
-  const Coverage coverage{fmt::format("{:016x}", progress_.collector_id), checkpoint_.file_number,
-                          checkpoint_.offset + checkpoint_.lines.size(), progress_.file_ranges};
+  const Coverage coverage{fmt::format("{:016x}", progress_.collector_id),
+                          checkpoint_.file_number,
+                          byte_count,
+                          progress_.file_ranges,
+                          hash_first_line(path),
+                          tail_hash_};
   replace_file_durably(kCoverageFiles.get_path(directory_, checkpoint_.file_number),
                        get_text_bytes(format_coverage(coverage)));
 }
@@ -258,10 +265,11 @@ void EventArchive::start_continuation(Time now, bool follows_gap) {
   for (const auto& [partition, range] : added_ranges_) {
     generations[partition] = range.start.generation;
   }
-  checkpoint_.lines =
-      format_header(kFileStartEvent, now,
-                    fmt::format(R"(,"generations":[{}],"follows_gap":{},"previous_bytes":{})",
-                                fmt::join(generations, ","), follows_gap, previous_byte_count));
+  checkpoint_.lines = format_header(
+      kFileStartEvent, now,
+      fmt::format(R"(,"generations":[{}],"follows_gap":{},"previous_bytes":{},)"
+                  R"("previous_tail_hash":"{}")",
+                  fmt::join(generations, ","), follows_gap, previous_byte_count, tail_hash_));
 }
 
 }  // namespace chainkeeper

@@ -74,7 +74,7 @@ class EventArchive {
  private:
   bool load_checkpoint(Time now);
   void save_checkpoint() const;
-  void write_files() const;
+  void write_files();
   std::uint64_t get_file_size() const;
   void start_next_file();
   std::string format_header(std::string_view event_type, Time time, std::string_view fields) const;
@@ -85,6 +85,8 @@ class EventArchive {
   FileDescriptor directory_descriptor_;
   Checkpoint checkpoint_;
   Progress progress_;
+  std::string
+      tail_hash_;  // Of the current file; empty if it was moved before this process started.
   RepeatFilter repeats_;
   std::string added_lines_;
   PartitionRanges added_ranges_;

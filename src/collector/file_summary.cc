@@ -8,6 +8,7 @@
 #include "collector/event_archive.h"
 #include "collector/event_query.h"
 #include "collector/event_scanner.h"
+#include "collector/file_fingerprint.h"
 
 namespace chainkeeper {
 namespace {
@@ -27,17 +28,31 @@ class CoverageIndex {
     }
   }
 
-  // Of several copies it returns the one that describes most of a file of `byte_count` bytes.
+  // Of several copies it returns the one that describes most of the file, which has `byte_count`
+  // bytes. One without hashes could be that of another file with the same number.
   const Coverage* find_coverage(const FileSummaries::key_type& key,
+                                const std::filesystem::path& path,
                                 const std::filesystem::path& directory,
                                 std::uint64_t byte_count) const {
     const auto copies = coverages_.find(key);
     if (copies == coverages_.end()) return nullptr;
-    return &std::ranges::max_element(copies->second, {}, [&](const auto& copy) {
-              const std::uint64_t described_count = copy.second.byte_count;
-              return std::pair(described_count <= byte_count ? described_count : 0,
-                               copy.first == directory);
-            })->second;
+    const Coverage* best = nullptr;
+    std::tuple<bool, std::uint64_t, bool> best_rank;
+    for (const auto& [copy_directory, coverage] : copies->second) {
+      const bool is_whole = coverage.byte_count <= byte_count;
+      const bool has_hashes = !coverage.tail_hash.empty();
+      if (has_hashes &&
+          (coverage.first_line_hash != hash_first_line(path) ||
+           (is_whole && coverage.tail_hash != hash_file_tail(path, coverage.byte_count)))) {
+        continue;
+      }
+      const std::tuple rank(is_whole && has_hashes, is_whole ? coverage.byte_count : 0,
+                            copy_directory == directory);
+      if (best != nullptr && rank <= best_rank) continue;
+      best = &coverage;
+      best_rank = rank;
+    }
+    return best;
   }
 
  private:
@@ -171,7 +186,10 @@ bool is_continued_by(const FileSummary& previous, const FileSummary& file) {
   if (file.header.at("event_type") != kFileStartEvent || file.header.value("follows_gap", false))
     return false;
   if (!file.header.contains("previous_bytes")) return previous.is_format_1();
-  return previous.byte_count >= file.header.at("previous_bytes").get<std::uint64_t>();
+  const std::uint64_t byte_count = file.header.at("previous_bytes");
+  const std::string tail_hash = file.header.value("previous_tail_hash", "");
+  return previous.byte_count >= byte_count &&
+         (tail_hash.empty() || tail_hash == hash_file_tail(previous.path, byte_count));
 }
 
 void link_files(FileSummaries& files) {
@@ -180,9 +198,10 @@ void link_files(FileSummaries& files) {
     const auto [first, end] = files.equal_range({key.first, key.second - 1});
     file.follows_missing_file = file.number > 1 && first == end;
     if (first == end) continue;
-    FileSummary& previous = std::ranges::max_element(first, end, {}, [](const auto& copy) {
-                              return copy.second.byte_count;
-                            })->second;
+    const auto get_rank = [&successor = file](const auto& copy) {
+      return std::pair(is_continued_by(copy.second, successor), copy.second.byte_count);
+    };
+    FileSummary& previous = std::ranges::max_element(first, end, {}, get_rank)->second;
     previous.next = &file;
     if (is_continued_by(previous, file)) file.first_of_series = previous.first_of_series;
   }
@@ -202,14 +221,14 @@ FileSummaries summarize_files(const std::vector<std::filesystem::path>& director
     const std::vector<std::filesystem::path> paths = list_event_files(directory);
     for (auto path = paths.rbegin(); path != paths.rend(); ++path) {
       read_unless_removed(*path, [&] {
-        FileSummary file{.header = read_header(*path)};
+        FileSummary file{.header = read_header(*path), .path = *path};
         if (file.header.is_null()) return;
         file.number = file.header.at("file");
         file.collector_id = collector_id = file.header.value("collector_id", collector_id);
         const FileSummaries::key_type key{collector_id, file.number};
         const std::uint64_t size = file_size(*path);
-        read_segments(*path, index.find_coverage(key, directory, size), size, address_field, port,
-                      file);
+        read_segments(*path, index.find_coverage(key, *path, directory, size), size, address_field,
+                      port, file);
         files.emplace(key, std::move(file));
       });
     }

@@ -37,6 +37,7 @@ struct LogSegment {
 
 struct FileSummary {
   Json header;
+  std::filesystem::path path;
   std::string collector_id;
   std::uint32_t number = 0;
   std::uint64_t byte_count = 0;                  // Of its whole lines.

@@ -22,12 +22,12 @@ class HandoverCheck {
   void mark_handovers(PortHistory& history);
 
  private:
-  void read_stop_times(const std::vector<TimeInterval>& waits);
+  void read_change_times(const std::vector<TimeInterval>& waits);
 
   const std::vector<std::filesystem::path>& directories_;
   TimeInterval range_;
   // By subscriber address. It takes another pass over the files, so it is read only when needed.
-  std::optional<std::multimap<std::string, Time>> stop_times_;
+  std::optional<std::multimap<std::string, Time>> change_times_;
 };
 
 }  // namespace chainkeeper

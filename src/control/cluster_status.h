@@ -103,6 +103,8 @@ struct ClusterStatus {
   bool is_converged = false;  // The controller has nothing left to do with the nodes that it has.
   // The accepted changes would outlast etcd's disk, and no leader obeys an earlier command.
   bool is_spec_published = false;
+  // No partition or edge uses another configuration than `config`, or is about to.
+  bool is_config_settled = false;
   PauseRevision pause_revision = 0;
   std::set<StateLocation> state_directories;
   TableLayouts table_layouts;

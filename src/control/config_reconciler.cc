@@ -62,6 +62,17 @@ bool ConfigReconciler::reconcile_config(const ClusterView& view, const Placement
   if (is_spec_published) unload_removed_segments(view, sender);
   is_loaded_ = load_segments(view, placement, sender);
   is_active_ = activate_config(view, is_spec_published, now);
+  // A report can be older than the outcome of a reload that has since been rolled back.
+  const bool are_reports_current = std::ranges::all_of(reload_ends_, [&](const auto& entry) {
+    const GroupView& group = view.groups[entry.first];
+    const PartitionReport* report = group.find_partition_report();
+    return group.generation != entry.second.first ||
+           (report != nullptr && report->committed_record_count >= entry.second.second);
+  });
+  settled_version_.reset();
+  if (is_active_ && are_reports_current && now >= activation_time_) {
+    settled_version_ = view.spec.config.version;
+  }
   if (is_loaded_) load_messages_.clear();
   return is_replicated && is_loaded_ && is_active_ && !view.spec.pending_config;
 }
@@ -193,6 +204,9 @@ bool ConfigReconciler::activate_config(const ClusterView& view, bool is_spec_pub
     if (edge_ == nullptr) {
       edge_ = std::make_unique<ClusterClient>(transport_, ClusterAccess{view.spec.layout},
                                               EdgeOptions{.sends_commands = true});
+      edge_->get_edge().set_outcome_handler([this](std::uint32_t index, const Outcome& outcome) {
+        if (outcome.verdict != Verdict::kLost) reload_ends_[index].second = outcome.sequence + 1;
+      });
       next_submit_times_.resize(view.spec.layout.partition_count);
     }
     edge_->get_locator().add_routes({{group.group, group.leader.report->voters}});
@@ -201,6 +215,7 @@ bool ConfigReconciler::activate_config(const ClusterView& view, bool is_spec_pub
     } else if (now >= next_submit_times_[partition]) {
       const SharedBytes reload = encode_to_bytes(ConditionalReload{
           version, report->committed_record_count, view.spec.revision, view.spec.config.chain});
+      reload_ends_[partition] = {group.generation, 0};
       edge_->get_edge().submit_record(partition, {RecordKind::kReload, {}, reload.get_view()});
       next_submit_times_[partition] = now + kResubmitDelay;
     }

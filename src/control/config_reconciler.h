@@ -29,6 +29,10 @@ class ConfigReconciler {
   // no longer in use.
   std::optional<ClusterSpec> advance_reload(const ClusterView& view) const;
 
+  // Returns whether every partition uses `version`, no other reload is in flight, and the edges'
+  // leases on any other address plan have ended.
+  bool is_settled(ConfigVersion version) const { return settled_version_ == version; }
+
   void handle_layout_change() { load_messages_.clear(); }
 
   // Throws DecodeError.
@@ -52,10 +56,13 @@ class ConfigReconciler {
   MonotonicTime activation_time_;
   bool is_loaded_ = false;
   bool is_active_ = false;
+  std::optional<ConfigVersion> settled_version_;
 
   // Kept once created, because partitions remember the sequence numbers of this incarnation.
   std::unique_ptr<ClusterClient> edge_;
   std::vector<MonotonicTime> next_submit_times_;  // By partition.
+  // By partition: the generation of the last record, and the sequence number after its stamp.
+  std::map<std::uint32_t, std::pair<Generation, std::uint64_t>> reload_ends_;
 };
 
 }  // namespace chainkeeper

@@ -562,6 +562,8 @@ ClusterStatus Controller::describe_cluster(const ClusterView* view) const {
   ClusterStatus status = build_status(*view, planner_->get_placement());
   status.controller_version = options_.version;
   status.is_spec_published = is_spec_published_;
+  status.is_config_settled =
+      is_spec_published_ && config_reconciler_->is_settled(status.config.version);
   status.is_converged = convergence_.is_store_converged && is_spec_published_ && !unsaved_spec_ &&
                         std::ranges::all_of(convergence_.is_segment_converged, std::identity{});
   for (std::size_t index = 0; index < status.segments.size(); ++index) {

@@ -198,7 +198,8 @@ bool ClusterStatus::is_redundant() const {
 bool ClusterStatus::is_active_in_all_partitions(ConfigVersion version) const {
   return std::ranges::all_of(groups, [&](const GroupStatus& group) {
     return !group.group.is_partition() ||
-           (group.partition && group.partition->config_version == version);
+           (group.partition && group.partition->config_version == version &&
+            group.partition->stamped_config_version == version);
   });
 }
 

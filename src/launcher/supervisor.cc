@@ -12,6 +12,7 @@
 
 #include "control/controller_client.h"
 #include "launcher/supervisor_messages.h"
+#include "monitoring/target_file.h"
 
 namespace chainkeeper {
 namespace {
@@ -36,7 +37,10 @@ SupervisorReply stop_processes(LocalCluster& cluster, const StopProcesses& reque
   });
   cluster.kill_processes(processes);
   SupervisorReply reply;
-  for (const LocalProcess& process : processes) reply.ids.push_back(process.id);
+  for (const LocalProcess& process : processes) {
+    remove_inherited_target_file(process.spec.name);
+    reply.ids.push_back(process.id);
+  }
   return reply;
 }
 
@@ -221,6 +225,10 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
   start_due_processes(cluster, down, collector);
   handle_ready(etcd);
   serve_until_stopped(cluster, transport, down, collector, start_lock);
+  // The next cluster may have fewer instances. It replaces the files of the other processes.
+  for (const LocalProcess& process : cluster.list_processes()) {
+    if (process.kind == ProcessKind::kInstance) remove_inherited_target_file(process.spec.name);
+  }
 }
 
 void stop_supervisor(const ClusterDirectory& directory) {

@@ -27,6 +27,9 @@ void add_store_metrics(const NodeReport& report, MetricSet& metrics) {
                      counters.slow_node_switch_count);
   metrics.add_sample("store_leader_failovers_total", "Elections won after a leader failed.",
                      counters.leader_failover_count);
+  metrics.add_sample("store_peer_failures_total",
+                     "Failovers of either kind, with those within 500 ms counted once.",
+                     counters.peer_failure_count);
   metrics.add_sample("store_divergences_total",
                      "Comparisons in which the replicas of a group differed.",
                      counters.divergence_count);

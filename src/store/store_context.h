@@ -18,6 +18,7 @@
 namespace chainkeeper {
 
 inline constexpr Duration kMinDeferralInterval = 4ms;
+inline constexpr Duration kMinFailureInterval = 500ms;
 
 struct StoreOptions {
   NodeOptions node;
@@ -47,6 +48,13 @@ struct StoreContext {
     return revision == spec_revision;
   }
 
+  // Call it for each failover. One failure causes those of many groups at about the same time.
+  void count_peer_failure() {
+    if (now < next_failure_time) return;
+    ++counters.peer_failure_count;
+    next_failure_time = now + kMinFailureInterval;
+  }
+
   Transport& transport;
   StoreOptions options;
   PeerMonitor peers;
@@ -63,6 +71,7 @@ struct StoreContext {
   std::uint64_t spec_revision = 0;
 
   NodeCounters counters;
+  MonotonicTime next_failure_time;  // An earlier failover belongs to the last counted failure.
 
   MonotonicTime now;       // Without this node's long pauses; for all timeouts.
   MonotonicTime host_now;  // With them; for `clocks`, and the time of groups.

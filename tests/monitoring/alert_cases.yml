@@ -23,7 +23,7 @@ tests:
       - {series: 'chainkeeper_gateway_dropped_packets_total{reason="queue_full"}', values: 0+0x10 9+9x30}
       - {series: 'chainkeeper_gateway_dropped_packets_total{reason="malformed"}', values: 0+9x40}
       - {series: chainkeeper_store_leader_failovers_total, values: 0+0x5 64+0x4 65+1x30}
-      - {series: chainkeeper_store_instance_failovers_total, values: 0+0x10 1+1x30}
+      - {series: chainkeeper_store_peer_failures_total, values: 0+0x5 1+0x4 3+2x30}
       - {series: chainkeeper_store_divergences_total, values: 0+0x10 1+0x30}
       - {series: 'chainkeeper_function_usage{resource="port_blocks"}', values: 70+0x10 85+0x30}
       - {series: 'chainkeeper_function_limit{resource="port_blocks"}', values: 100+0x40}
@@ -58,4 +58,12 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertname="ChainkeeperPartitionsStopped", alertstate="firing"})
         eval_time: 3m
+        exp_samples: [{labels: '{}', value: 1}]
+  # 25 failures within two scrapes.
+  - interval: 1m
+    input_series:
+      - {series: chainkeeper_store_peer_failures_total, values: 0+0x15 12 25+0x5}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="ChainkeeperFrequentFailovers", alertstate="firing"})
+        eval_time: 19m
         exp_samples: [{labels: '{}', value: 1}]

@@ -167,6 +167,29 @@ class MetricsTest(ClusterTest):
         self.start_gateway()
         self.assertEqual(len(self.scrape_targets("gateway*")), 2)
 
+    def test_failure_of_one_instance_counts_less_often_than_its_failovers(self) -> None:
+        self.environment["CHAINKEEPER_METRICS_DIR"] = str(self.directory / "targets")
+        self.start_cluster(Chain(("nat",), 32, instance_count=2), [])
+        self.send_signal(signal.SIGKILL, "nat:0")
+
+        def is_counted() -> bool:
+            text = "".join(self.scrape_targets("store*"))
+            return 0 < sum_samples(text, "store_peer_failures_total") < sum(
+                sum_samples(text, f"store_{kind}_failovers_total")
+                for kind in ("instance", "leader"))
+
+        wait_until(is_counted, "the store nodes counted the failure")
+
+    def test_planned_stops_remove_target_files(self) -> None:
+        self.environment["CHAINKEEPER_METRICS_DIR"] = str(self.directory / "targets")
+        self.start_cluster(Chain(("nat", "rate_limiter"), 1, has_live_clock=True), [])
+        self.assertTrue(self.scrape_targets("rate_limiter*"))
+        self.write_input(Chain(("nat",), 1, has_live_clock=True), [])
+        self.run_command("reload", "--config", self.config_path)
+        self.assertEqual(list(self.directory.glob("targets/rate_limiter*")), [])
+        self.run_command("down")
+        self.assertEqual(list(self.directory.glob("targets/nat*")), [])
+
     def test_alert_rules_fire(self) -> None:
         self.run_promtool("check", "rules", "--lint-fatal", "monitoring/alerts.yml")
         self.run_promtool("test", "rules", "tests/monitoring/alert_cases.yml")

@@ -1,7 +1,9 @@
 """Gateways and RADIUS listeners follow a reload's address plan without etcd."""
 
+import re
 import socket
 import time
+from contextlib import suppress
 from dataclasses import replace
 from ipaddress import IPv4Address
 
@@ -42,6 +44,31 @@ class AddressPlanTest(DeploymentTest):
     def cut_etcd_proxy(self) -> None:
         self.pause_processes("proxy")
         self.environment["CHAINKEEPER_ETCD"] = self.etcd_url
+
+    def test_rollback_returns_after_the_gateway_has_the_old_plan(self) -> None:
+        self.start_gateway()
+        self.router.settimeout(10)
+        packet = Packet(UDP, ("100.64.0.1", 5000), SERVER)
+        expected = self.forward_packet(packet)
+        old_path = CHAIN.write_config(self.directory)
+        new_path = old_path.with_name("new.toml")
+        new_path.write_text(old_path.read_text().replace("100.64.0.0/10", "10.0.0.0/8"))
+        first = self.start_command("reload", "reload", "--config", new_path)
+        self.router.setblocking(False)
+
+        def is_dropping() -> bool:
+            self.send_packet(packet)
+            return bool(re.search(r'"not_from_subscriber":[1-9]',
+                                  (self.directory / "gateway.log").read_text()))
+
+        wait_until(is_dropping, "the gateway had the new plan")
+        first.kill()
+        self.run_command("reload", "--config", old_path)
+        with suppress(BlockingIOError):
+            while True:
+                self.router.recv(65536)
+        self.router.settimeout(10)
+        self.assertEqual(self.forward_packet(packet).destination, expected.destination)
 
     def test_gateway_without_etcd_accepts_replies_to_a_new_pool(self) -> None:
         self.use_etcd_proxy()

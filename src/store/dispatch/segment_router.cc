@@ -199,6 +199,7 @@ void SegmentRouter::penalize_link(InstanceLink& link) {
 
 void SegmentRouter::record_failover(const InstanceLink& replacement, std::string_view cause) {
   ++context_.store.counters.instance_failover_count;
+  context_.store.count_peer_failure();
   log_switch(replacement, cause);
 }
 

@@ -24,7 +24,7 @@ bool DelayReporter::is_needed() {
 void DelayReporter::record_oldest_stamp(Time oldest_time) {
   // A packet that was acknowledged since the previous call may have left just now.
   const Time since = std::min(std::exchange(oldest_time_, oldest_time), oldest_time);
-  const Time now = context_.clock.get_time(context_.store.now);
+  const Time now = context_.clock.get_time(context_.store.host_now);
   if (now - since > kMaxUnreportedDelay)
     unreported_ = {unreported_ ? unreported_->since : since, now};
   // The margin keeps a delay near the limit from ending, and being reported, with every batch.
@@ -39,7 +39,7 @@ void DelayReporter::record_oldest_stamp(Time oldest_time) {
 // The margins let one report cover the following frames, and the departure of their packets.
 void DelayReporter::record_edge_wait(Duration wait, const EdgeSession& session) {
   if (wait <= kMaxUnreportedDelay || !is_needed()) return;
-  const Time now = context_.clock.get_time(context_.store.now);
+  const Time now = context_.clock.get_time(context_.store.host_now);
   const bool is_reporting = now < reported_wait_.until;
   if (!is_reporting && wait < kMinReportedEdgeWait) return;
   Time since = now - wait;

@@ -303,6 +303,7 @@ void Replica::update_role() {
   leading_term_ = raft_.get_term();
   if (!previous_leader_.is_empty() && !is_peer_alive(previous_leader_)) {
     ++store_.counters.leader_failover_count;
+    store_.count_peer_failure();
     spdlog::info("leading {} in term {}, after {} failed", store_.layout.format_group(group_),
                  leading_term_, to_string(previous_leader_));
   } else if (!previous_leader_.is_empty()) {

@@ -105,5 +105,22 @@ TEST_F(EventLogTest, ReportsPacketsThatWaitForTheirStamps) {
   cluster.finish();
 }
 
+TEST_F(EventLogTest, ReportsDelaysInStampTimeAfterEveryStoreNodeWasPaused) {
+  settings.function_types = {"nat"};
+  Cluster& cluster = start_cluster();
+  const auto waits = record_events("packets_delayed", /*is_before_stamp=*/true);
+  for (Process* store : cluster.get_stores()) {
+    store->pause(1500ms);
+    cluster.run_for(3s);
+  }
+  waits->clear();
+  const Time start = cluster.get_wall_time();
+  cluster.get_network().isolate(*cluster.get_edges().front(), 1s);
+  cluster.run_for(3s);
+  ASSERT_FALSE(waits->empty());
+  EXPECT_GE(waits->rbegin()->second.at("until"), format_time(start + 1s));
+  cluster.finish();
+}
+
 }  // namespace
 }  // namespace chainkeeper::simulation

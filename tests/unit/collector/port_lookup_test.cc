@@ -107,6 +107,35 @@ TEST_F(PortLookupTest, BackupOfAGrowingFileDoesNotReachTheNextFile) {
   }
 }
 
+// The collector restarts on a backup, and writes a file whose number a newer copy has too.
+TEST_F(PortLookupTest, FileOfARestoredDirectoryIsNotTakenForAnotherWithItsNumber) {
+  const auto collect_file = [&](const std::string& name, int first_second, int last_second,
+                                const std::string& lines) {
+    collect_lines(
+        name, {make_position(first_second, first_second), make_position(last_second, last_second)},
+        lines, /*max_file_byte_count=*/0);
+  };
+  collect_lines("copy", {make_cluster_start(1), make_position(10, 10)},
+                format_block(5, 5, "allocate", "alice"));
+  fs::copy(get_path("copy"), get_path("live"));
+  collect_file("copy", 10, 20, format_block(15, 15, "allocate", "carol", 2048));
+  collect_file("copy", 20, 30, format_block(25, 25, "allocate", "carol", 4096));
+  // Bob gets the block between 30 and 40, which only the lost disk had.
+  collect_file("live", 40, 50,
+               format_block(45, 45, "allocate", "dave", 8192) +
+                   format_block(46, 46, "allocate", "dave", 9216));
+  EXPECT_EQ(find_holder(25), "alice");
+  EXPECT_EQ(find_holder(35), "unknown");
+  EXPECT_EQ(find_holder(45), "unknown");
+
+  // The other file's coverage would move the start of this one to second 10.
+  for (const char* name : {"live/coverage-00000002.json", "copy/events-00000003.jsonl"}) {
+    fs::remove(get_path(name));
+  }
+  fs::remove(get_path("copy/events-00000002.jsonl"));
+  EXPECT_EQ(find_holder(15), "unknown");
+}
+
 TEST_F(PortLookupTest, FileThatIsCutWithinABatchDoesNotCoverThatBatch) {
   const std::string last_line = format_block(12, 1, "release", "alice");
   collect_lines("events", {make_cluster_start(1), make_position(20, 1)},
@@ -192,6 +221,19 @@ TEST_F(PortLookupTest, HandoverDuringAWaitInAnEdgeLeavesTheHolderUnknown) {
   EXPECT_EQ(find_holder(10), "unknown");
   EXPECT_EQ(find_holder(12), "100.64.0.7");
   EXPECT_EQ(find_holder(30), "100.64.0.7");
+}
+
+// The earlier holder had no identity, so no event shows that session's stop.
+TEST_F(PortLookupTest, SessionStartDuringAWaitInAnEdgeLeavesTheHolderUnknown) {
+  collect_lines(
+      "events", {make_cluster_start(1), make_position(50, 9)},
+      format_line(7, "session", 0, {{"action", "start"}, {"subscriber_ip", "100.64.0.7"}}) +
+          format_line(
+              10, "packets_delayed", 1,
+              {{"since", format_second(5)}, {"until", format_second(11)}, {"before_stamp", true}}) +
+          format_block(10, 1, "allocate", "100.64.0.7"));
+  EXPECT_EQ(find_holder(10), "unknown");
+  EXPECT_EQ(find_holder(12), "100.64.0.7");
 }
 
 TEST_F(PortLookupTest, RestoredClusterStartsAtItsFirstStamp) {

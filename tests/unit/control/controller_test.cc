@@ -382,6 +382,17 @@ TEST_F(ControllerTest, ReloadReachesEveryPartitionAcrossAControllerChange) {
               IsRejectedWith("another reload"));
 }
 
+TEST_F(ControllerTest, ConfigIsNotActiveWhileAPartitionStampsAnother) {
+  ASSERT_TRUE(start_cluster(3).is_active_in_all_partitions(chain.version));
+  cluster.edit_report = [](const NodeId&, NodeReport& report) {
+    for (ReplicaReport& replica : report.replicas) {
+      if (replica.partition) replica.partition->stamped_config_version = ConfigVersion{1};
+    }
+  };
+  cluster.run_for(500ms);
+  EXPECT_FALSE(cluster.fetch_status().is_active_in_all_partitions(chain.version));
+}
+
 TEST_F(ControllerTest, ShardWithAReusedIdIgnoresTheReplicaOfANodeThatMissedItsRemoval) {
   const GroupId shard = start_cluster(4).groups.back().group;
   const NodeId stale_node = cluster.fetch_status().groups.back().leader;
