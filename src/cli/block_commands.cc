@@ -26,7 +26,7 @@ int run_block_command(const BlockOptions& options, const std::string& action) {
       select_function(session.cluster.chain, "scan_detector", options.function);
   const Json command = {{"action", action}, {"address", address}};
   auto [result, events] =
-      execute_function_command(session, source, detector, command, options.timeout);
+      execute_function_command(session, source, detector, command, options.get_timeout());
   result.update(command);
   for (const Json& event : events.value_or(std::vector<Json>())) {
     if (event.at("event_type") != "scan_command") continue;

@@ -80,10 +80,10 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
       make_init_request(chain, options.uses_capture_time ? ClockMode::kCapture : ClockMode::kLive,
                         generate_random_id(), generate_random_id());
   request.uses_all_instances = options.uses_all_instances;
-  ControllerClient client(get_etcd_endpoints(options.cluster), options.timeout);
+  ControllerClient client(get_etcd_endpoints(options.cluster), options.get_timeout());
   // A script may start the nodes and `init` together.
   const MonotonicTime deadline =
-      get_monotonic_time() + std::min(options.timeout / 2, kNodeStartTime);
+      get_monotonic_time() + std::min(options.get_timeout() / 2, kNodeStartTime);
   const auto has_stores = [&](const ClusterStatus& status) {
     const std::size_t count = std::ranges::count(status.nodes, NodeRole::kStore, &NodeStatus::role);
     return count >= request.replica_count || get_monotonic_time() >= deadline;

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kConnectTimeout = 6s;
 
 ClusterStatus fetch_initialized_status(const EtcdEndpoints& etcd, Duration timeout) {
-  ClusterStatus status = ControllerClient(etcd, std::min(timeout, kConnectTimeout)).fetch_status();
+  ClusterStatus status = ControllerClient(etcd, timeout).fetch_status();
   if (!status.layout) throw std::runtime_error("there is no cluster; run `init` first");
   return status;
 }
@@ -28,9 +28,9 @@ std::string resolve_instance_name(const ClusterLayout& layout, const std::string
 
 void add_operator_options(Command& command, OperatorOptions& options,
                           std::chrono::seconds default_timeout, const std::string& notes) {
-  options.timeout = default_timeout;
+  options.default_timeout = default_timeout;
   add_cluster_options(command, options.cluster);
-  command.add_option("--timeout TIME", options.timeout,
+  command.add_option("--timeout TIME", options.explicit_timeout,
                      fmt::format("How long to wait (default: {}s)", default_timeout.count()));
   command.add_flag("--json", options.prints_json, "Print the result as JSON");
   command.set_footer(notes +
@@ -40,8 +40,8 @@ void add_operator_options(Command& command, OperatorOptions& options,
 
 OperatorSession::OperatorSession(const OperatorOptions& options)
     : etcd(get_etcd_endpoints(options.cluster)),
-      status(fetch_initialized_status(etcd, options.timeout)),
-      client(etcd, options.timeout) {}
+      status(fetch_initialized_status(etcd, options.explicit_timeout.value_or(kConnectTimeout))),
+      client(etcd, options.get_timeout()) {}
 
 int print_result(const OperatorOptions& options, const Json& json, const std::string& text) {
   if (options.prints_json) {
@@ -91,6 +91,16 @@ void start_local_instances(ControllerClient& client, const NodeId& supervisor,
     return std::ranges::all_of(started, [&](const NodeId& id) { return status.find_node(id); });
   };
   client.wait_for_status(have_reported, "the new instances reported to the controller");
+}
+
+void start_pending_segments(ControllerClient& client, const NodeId& supervisor) {
+  const ClusterStatus status = client.fetch_status();
+  if (!status.pending_version) return;
+  for (const SegmentConfig& segment : status.layout->segments) {
+    if (find_segment(status.config.chain.segments, segment.name)) continue;
+    start_local_instances(client, supervisor, segment.name,
+                          std::max(segment.instance_count, segment.scaling.max_instance_count));
+  }
 }
 
 std::vector<NodeStatus> list_segment_instances(const ClusterStatus& status,

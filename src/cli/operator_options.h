@@ -11,8 +11,11 @@ namespace chainkeeper {
 
 struct OperatorOptions {
   ClusterOptions cluster;
-  Duration timeout{};
+  std::optional<Duration> explicit_timeout;
+  Duration default_timeout{};
   bool prints_json = false;
+
+  Duration get_timeout() const { return explicit_timeout.value_or(default_timeout); }
 };
 
 // Adds the cluster options, --timeout and --json, and a footer with `notes` and the exit statuses.
@@ -24,7 +27,7 @@ struct OperatorSession {
   explicit OperatorSession(const OperatorOptions& options);
 
   EtcdEndpoints etcd;
-  // Read with a short timeout, so that a missing controller is reported at once.
+  // Without --timeout, a missing controller is reported within seconds.
   ClusterStatus status;
   ControllerClient client;
 };
@@ -46,6 +49,9 @@ std::string format_version(ConfigVersion version);
 // Makes a local cluster run `count` instances of `segment`, and waits until the new ones report.
 void start_local_instances(ControllerClient& client, const NodeId& supervisor,
                            const std::string& segment, std::uint32_t count);
+
+// Starts the instances of the segments that an interrupted `reload` adds, for which that waits.
+void start_pending_segments(ControllerClient& client, const NodeId& supervisor);
 
 // Returns the live instances that run `segment`, or were started for it.
 std::vector<NodeStatus> list_segment_instances(const ClusterStatus& status,

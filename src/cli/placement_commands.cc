@@ -145,6 +145,8 @@ int run_drain(const PlacementOptions& options) {
   targets.add_nodes(session.status, options.node_names);
   if (options.is_cancelled) {
     session.client.send_request(DrainRequest{targets.ids, /*is_cancelled=*/true});
+    session.client.wait_for_status(&ClusterStatus::is_spec_published,
+                                   "the store nodes had the cancellation; it continues");
     return print_result(options, {{"in_service", targets.names}},
                         fmt::format("Back in service: {}.", fmt::join(targets.names, ", ")));
   }

@@ -118,6 +118,7 @@ int run_restart(const RestartOptions& options, const FunctionRegistry& registry)
   cancel_drains(session.client, lock);
   // The supervisor answers only after any restart that an interrupted command has left it.
   request_ended_nodes(local->supervisor);
+  start_pending_segments(session.client, local->supervisor);
   // An interrupted `reload` leaves the instances of a removed segment running.
   const ClusterStatus initial = session.client.wait_for_status(
       [](const ClusterStatus& status) {
@@ -137,7 +138,7 @@ int run_restart(const RestartOptions& options, const FunctionRegistry& registry)
     print_warnings({"waiting until the cluster is healthy; `status` shows why it is not"});
   }
   for (const std::string& name : names) {
-    ControllerClient client({local->etcd}, options.timeout);
+    ControllerClient client({local->etcd}, options.get_timeout());
     const ClusterStatus status = wait_until_healthy(
         client, local->supervisor,
         fmt::format("the cluster was healthy enough to restart {}; see `status`", name));
@@ -153,12 +154,12 @@ int run_restart(const RestartOptions& options, const FunctionRegistry& registry)
   for (const SegmentConfig& segment : initial.config.chain.segments) {
     if (!options.upgrades) break;
     if (!options.prints_json) fmt::print(stderr, "Replacing the instances of {}\n", segment.name);
-    ControllerClient client({local->etcd}, options.timeout);
+    ControllerClient client({local->etcd}, options.get_timeout());
     std::ranges::move(replace_instances(client, lock, local->supervisor, segment.name),
                       std::back_inserter(names));
   }
   lock.write_drained_nodes({});
-  ControllerClient client({local->etcd}, options.timeout);
+  ControllerClient client({local->etcd}, options.get_timeout());
   wait_until_healthy(client, local->supervisor, "the cluster was healthy");
   return print_result(options, {{"restarted", names}},
                       fmt::format("Restarted {} processes.", names.size()));

@@ -188,7 +188,7 @@ int run_save(const SaveOptions& options) {
   const StateDirectory directory = get_state_directory(options);
   const FileDescriptor lock = directory.acquire_lock();
   const std::string id = to_string(
-      save_state(get_etcd_endpoints(options.cluster), directory, options.timeout,
+      save_state(get_etcd_endpoints(options.cluster), directory, options.get_timeout(),
                  /*expects_collector=*/find_local_endpoints(options.cluster).has_value()));
   const std::string path = directory.get_path();
   return print_result(
@@ -307,7 +307,7 @@ SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory
   directory.check_can_mark_consumed();  // Otherwise `resume` could not end the pause.
   // A reload needs a stamp in every partition.
   client.wait_for_status(has_one_config,
-                         "every partition had a leader and the current configuration");
+                         "every partition had a leader, and no reload was pending; see `status`");
   take_over_interrupts([](int) { is_save_interrupted = true; });
   try {
     client.send_request(PauseRequest{location});

@@ -178,7 +178,7 @@ int run_state(const StateOptions& options, const FunctionRegistry& registry) {
   });
   Time latest_time;
   read_snapshots(
-      session, etcd, groups, options.timeout, [&](const GroupId& group, Snapshot&& snapshot) {
+      session, etcd, groups, options.get_timeout(), [&](const GroupId& group, Snapshot&& snapshot) {
         if (group.is_partition()) {
           latest_time = std::max(latest_time, read_summary<PartitionSummary>(snapshot).time);
         }

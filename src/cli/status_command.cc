@@ -195,7 +195,7 @@ int report_address(const StatusOptions& options, const FunctionRegistry& registr
 int run_status(const StatusOptions& options, const FunctionRegistry& registry) {
   if (options.address) return report_address(options, registry);
   const ClusterStatus status =
-      ControllerClient(get_etcd_endpoints(options.cluster), options.timeout)
+      ControllerClient(get_etcd_endpoints(options.cluster), options.get_timeout())
           .fetch_status_of_acting_controller();
   const Json json = make_status_json(status, registry);
   if (options.prints_json) {

@@ -29,7 +29,7 @@ int run_release(const AddressOptions& options) {
   require_subscriber(session, address);
   Json result =
       execute_control_record(session, subscriber, {RecordKind::kRelease, {}, get_bytes(subscriber)},
-                             options.timeout)
+                             options.get_timeout())
           .stamp;
   result.update({{"action", "release"}, {"address", format_host_key(subscriber)}});
   return print_result(options, result, fmt::format("{} is released.", format_host_key(subscriber)));
@@ -44,7 +44,8 @@ int run_set_plan(const AddressOptions& options) {
       select_function(session.cluster.chain, "rate_limiter", options.function);
   const Json command = {
       {"action", "set_plan"}, {"address", subscriber}, {"plan", options.argument}};
-  Json result = execute_function_command(session, address, limiter, command, options.timeout).stamp;
+  Json result =
+      execute_function_command(session, address, limiter, command, options.get_timeout()).stamp;
   result.update(command);
   return print_result(options, result,
                       fmt::format("{} has the plan {}.", subscriber, options.argument));
@@ -71,7 +72,7 @@ int run_function_command(const AddressOptions& options) {
   ClusterSession session(get_etcd_endpoints(options.cluster));
   const std::size_t function = select_function(session.cluster.chain, "", options.function);
   auto [result, events] =
-      execute_function_command(session, address, function, command, options.timeout);
+      execute_function_command(session, address, function, command, options.get_timeout());
   result["function"] = options.function;
   result["events"] = events ? Json(*events) : Json();
   std::string text = fmt::format("{} has executed the command.", options.function);

@@ -14,6 +14,7 @@
 
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
+#include "cli/operator_options.h"
 #include "cli/output.h"
 #include "cli/save_commands.h"
 #include "launcher/supervisor.h"
@@ -172,6 +173,8 @@ FileDescriptor save_local_state(const ClusterDirectory& directory, pid_t supervi
     ControllerClient({endpoints->etcd}, std::min(timeout, kControllerStartTimeout), [&] {
       request_control_plane(endpoints->supervisor);
     }).fetch_status();
+    ControllerClient client({endpoints->etcd}, timeout);
+    start_pending_segments(client, endpoints->supervisor);
     save_state({endpoints->etcd}, state, timeout, /*expects_collector=*/true);
     return lock;
   } catch (const std::exception& error) {

@@ -34,6 +34,7 @@ std::string format_coverage(const Coverage& coverage) {
                 {"partitions", std::move(partitions)}};
   if (!coverage.first_line_hash.empty()) document["first_line_hash"] = coverage.first_line_hash;
   if (!coverage.tail_hash.empty()) document["tail_hash"] = coverage.tail_hash;
+  if (coverage.line_checksum) document["line_checksum"] = *coverage.line_checksum;
   return document.dump() + '\n';
 }
 
@@ -49,6 +50,8 @@ Coverage read_coverage(const std::filesystem::path& path) {
     }
     coverage.first_line_hash = document.value("first_line_hash", "");
     coverage.tail_hash = document.value("tail_hash", "");
+    if (document.contains("line_checksum"))
+      coverage.line_checksum = document.at("line_checksum").get<std::uint64_t>();
     return coverage;
   } catch (const std::exception& error) {
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));

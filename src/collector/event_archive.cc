@@ -102,7 +102,10 @@ EventArchive::EventArchive(std::filesystem::path directory, const ClusterLayout&
     throw InputError(fmt::format("another collector is writing to {}", directory_.string()));
   }
   progress_.collector_id = generate_collector_id();
-  if (load_checkpoint(now)) write_files();
+  if (load_checkpoint(now)) {
+    load_checksum();
+    write_files();
+  }
   progress_.cursors.resize(layout.partition_count);
   const std::uint64_t previous_id = std::exchange(checkpoint_.cluster_id, layout.cluster_id);
   if (previous_id == layout.cluster_id) return;
@@ -203,6 +206,17 @@ void EventArchive::save_checkpoint() const {
   replace_file_durably(directory_ / kCheckpointFile, content.get_view());
 }
 
+// The event file is no source for it, because that may have been damaged since.
+void EventArchive::load_checksum() {
+  try {
+    const Coverage coverage =
+        read_coverage(kCoverageFiles.get_path(directory_, checkpoint_.file_number));
+    if (coverage.line_checksum) checksum_ = {coverage.byte_count, *coverage.line_checksum};
+  } catch (const InputError&) {
+    checksum_ = {};  // write_files replaces a missing or damaged coverage file.
+  }
+}
+
 void EventArchive::write_files() {
   const std::filesystem::path path = kEventFiles.get_path(directory_, checkpoint_.file_number);
   if (!checkpoint_.lines.empty()) {
@@ -210,14 +224,16 @@ void EventArchive::write_files() {
     if (checkpoint_.offset == 0) sync_directory(directory_);
   }
   const std::uint64_t byte_count = checkpoint_.offset + checkpoint_.lines.size();
+  if (checksum_.byte_count == checkpoint_.offset) checksum_.add_lines(checkpoint_.lines);
   tail_hash_ = hash_file_tail(path, byte_count);
   if (progress_.file_ranges.empty()) return;
-  const Coverage coverage{fmt::format("{:016x}", progress_.collector_id),
-                          checkpoint_.file_number,
-                          byte_count,
-                          progress_.file_ranges,
-                          hash_first_line(path),
-                          tail_hash_};
+  Coverage coverage{fmt::format("{:016x}", progress_.collector_id),
+                    checkpoint_.file_number,
+                    byte_count,
+                    progress_.file_ranges,
+                    hash_first_line(path),
+                    tail_hash_};
+  if (checksum_.byte_count == byte_count) coverage.line_checksum = checksum_.sum;
   replace_file_durably(kCoverageFiles.get_path(directory_, checkpoint_.file_number),
                        get_text_bytes(format_coverage(coverage)));
 }
@@ -238,6 +254,7 @@ void EventArchive::start_next_file() {
   }
   ++checkpoint_.file_number;
   progress_.file_ranges.clear();
+  checksum_ = {};
   checkpoint_.offset = 0;
   checkpoint_.lines.clear();
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "collector/coverage.h"
+#include "collector/event_scanner.h"
 #include "collector/repeat_filter.h"
 #include "edge/event_reader.h"
 #include "net/file_descriptor.h"
@@ -74,6 +75,7 @@ class EventArchive {
  private:
   bool load_checkpoint(Time now);
   void save_checkpoint() const;
+  void load_checksum();
   void write_files();
   std::uint64_t get_file_size() const;
   void start_next_file();
@@ -87,6 +89,8 @@ class EventArchive {
   Progress progress_;
   std::string
       tail_hash_;  // Of the current file; empty if it was moved before this process started.
+  // Of the current file, unless it covers fewer bytes, as for a file that commit 2b51db1 started.
+  LineChecksum checksum_;
   RepeatFilter repeats_;
   std::string added_lines_;
   PartitionRanges added_ranges_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <set>
 
 #include <fmt/core.h>
 
@@ -129,13 +130,51 @@ class SegmentBounds {
   Stamp last_block_;
 };
 
+// Commit 2b51db1 did not log which functions a reload removed. It kept the NAT if that later
+// releases a block that it has not allocated since. One file has no gap that could hide this.
+class KeptNatDetector {
+ public:
+  // `segment` has the lines before `event`.
+  void add_event(const Json& event, LogSegment& segment) {
+    const Json& type = event.at("event_type");
+    is_recovered_ |= type == kPartitionRecoveredEvent;  // Its repeated events may be left out.
+    if (is_recovered_) return;
+    if (type == kChainChangedEvent && !event.contains("removed_types")) {
+      changes_.push_back({segment.lines.size(), event});
+    }
+    if (type != kBlockEvent) return;
+    const std::uint16_t first_port = event.at("first_port");
+    for (Change& change : changes_) {
+      if (event.at("action") != "release") change.allocated_ports.insert(first_port);
+      if (change.event.contains("removed_types") || change.allocated_ports.contains(first_port) ||
+          event.at("sequence") <= change.event.at("first_sequence")) {
+        continue;
+      }
+      change.event["removed_types"] = Json::array();
+      segment.lines[change.line_index].text = change.event.dump();
+    }
+  }
+
+ private:
+  struct Change {
+    std::size_t line_index = 0;
+    Json event;
+    std::set<std::uint16_t> allocated_ports;
+  };
+
+  std::vector<Change> changes_;
+  bool is_recovered_ = false;
+};
+
 void add_port_line(std::string_view line, const EventPrefix& prefix,
-                   std::optional<std::uint16_t> port, FileSummary& file) {
+                   std::optional<std::uint16_t> port, KeptNatDetector& detector,
+                   FileSummary& file) {
   LogLine log_line{std::string(line)};
   if (prefix.is_repeated_block()) {
     log_line.text.erase(prefix.event_type.data() - line.data(), kRepeatPrefix.size());
   }
   const Json event = Json::parse(log_line.text);
+  detector.add_event(event, file.segments[prefix.partition]);
   if (event.at("event_type") == kBlockEvent) {
     file.address_partition = prefix.partition;
     log_line.first_port = event.at("first_port");
@@ -163,11 +202,18 @@ void read_segments(const std::filesystem::path& path, const Coverage* coverage, 
     return false;
   };
   std::map<std::uint32_t, SegmentBounds> bounds;  // By partition.
-  file.byte_count = scan_event_lines(path, is_selected, [&](std::string_view line) {
+  std::map<std::uint32_t, KeptNatDetector> detectors;
+  const auto add_line = [&](std::string_view line) {
     const EventPrefix prefix = *peek_prefix(line);
     bounds[prefix.partition].add_event(prefix);
-    if (is_relevant(line, prefix)) add_port_line(line, prefix, port, file);
-  });
+    if (is_relevant(line, prefix))
+      add_port_line(line, prefix, port, detectors[prefix.partition], file);
+  };
+  LineChecksum checksum;
+  if (coverage != nullptr && coverage->line_checksum) {
+    checksum = {coverage->byte_count, *coverage->line_checksum};
+  }
+  file.byte_count = scan_event_lines(path, is_selected, add_line, checksum);
   const bool is_truncated = file.byte_count < (coverage != nullptr ? coverage->byte_count : size);
   if (coverage != nullptr) {
     for (const auto& [partition, range] : coverage->ranges) {

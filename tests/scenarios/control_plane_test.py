@@ -32,7 +32,8 @@ class ControlPlaneTest(DeploymentTest):
         drain = self.start_command("drain", "drain", "store:0")
         self.wait_for_status(lambda status: get_state(status, "store:0") == "draining",
                              "the drain started")
-        self.run_command("drain", "--cancel", "store:0")
+        # No majority of the store nodes can keep the cancellation, so it is not confirmed.
+        self.run_command("drain", "--cancel", "store:0", "--timeout=5s", expected_status=1)
         self.assertEqual(drain.wait(30), 1)
         self.wait_for_log("drain", "was cancelled")
 

@@ -63,6 +63,14 @@ class PlannedStopTest(DeploymentTest):
         self.pause_processes("controller")
         self.run_command("block", "192.0.2.2")
 
+    def test_explicit_timeout_covers_the_wait_for_a_controller(self) -> None:
+        self.pause_processes("controller")
+        process = self.start_command("resume", "resume", "--timeout=100s")
+        wait_until(lambda: "still trying" in (self.directory / "resume.log").read_text()
+                   or process.poll() is not None, "the command had waited 8 s")
+        self.send_signal(signal.SIGCONT, "controller")
+        self.assertEqual(process.wait(), 0)
+
     def test_save_in_another_directory_is_private(self) -> None:
         self.addCleanup(os.umask, os.umask(0))
         self.run_command("save", "--state-dir", self.backup_path)

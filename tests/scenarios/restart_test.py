@@ -53,18 +53,27 @@ class RestartTest(ClusterTest):
         self.run_command("restart", "--timeout=60s")
         self.run_command("unblock", "192.0.2.1")
 
-    def test_upgrade_uses_the_chain_of_a_reload_that_it_waited_for(self) -> None:
+    def leave_reload_pending(self) -> None:
+        """With --etcd, `reload` starts no instance for the added segment."""
         self.write_input(replace(self.chain, functions=("scan_detector", "rate_limiter")), [])
-        # With --etcd it starts no instance, so the reload stays pending.
         etcd = (self.cluster_directory / "endpoints").read_text().split()[1]
-        self.start_command("reload", "reload", "--config", self.config_path, "--etcd", etcd)
+        process = self.start_command("reload", "reload", "--config", self.config_path,
+                                     "--etcd", etcd)
         self.wait_for_status(lambda status: "pending_config_version" in status, "it was pending")
-        process = self.start_command("restart", "restart", "--upgrade")
-        time.sleep(0.5)  # The command reads the status while the reload is pending.
-        self.run_command("reload", "--config", self.config_path)
+        process.kill()
+
+    def test_upgrade_uses_the_chain_of_a_reload_that_it_waited_for(self) -> None:
+        self.leave_reload_pending()
+        process = self.start_command("restart", "restart", "--upgrade", "--timeout=60s")
         self.assertEqual(process.wait(), 0)
         self.assertIn("Replacing the instances of rate_limiter",
                       (self.directory / "restart.log").read_text())
+
+    def test_down_completes_a_reload_that_has_not_started_its_instances(self) -> None:
+        self.leave_reload_pending()
+        self.run_command("down", "--timeout=60s")
+        self.run_command("up", "--config", self.config_path)
+        self.run_command("unblock", "192.0.2.1")
 
     def test_restart_needs_no_path_of_the_upgraded_program(self) -> None:
         self.program = shutil.copy(PROGRAM, self.directory / "download")

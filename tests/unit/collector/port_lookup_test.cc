@@ -2,6 +2,7 @@
 #include "collector/port_lookup.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <fstream>
 
@@ -154,6 +155,29 @@ TEST_F(PortLookupTest, DamagedLineIsAnError) {
   EXPECT_THROW(find_holder(15), InputError);
 }
 
+TEST_F(PortLookupTest, DamageThatKeepsTheSizeIsAnError) {
+  const std::string other_line = format_line(11, "alert", 1, {{"text", std::string(2000, 'x')}});
+  const std::string release = format_block(12, 1, "release", "alice");
+  collect_lines("events", {make_cluster_start(1), make_position(10, 1)},
+                format_block(5, 0, "allocate", "alice"));
+  collect_lines("events", {make_position(10, 1), make_position(20, 2)},
+                other_line + release + other_line);
+  const fs::path path = get_path("events/events-00000001.jsonl");
+  const auto overwrite_bytes = [&](std::size_t offset_in_release, const std::string& bytes) {
+    std::fstream(path, std::ios::in | std::ios::out | std::ios::binary)
+            .seekp(file_size(path) - other_line.size() - release.size() + offset_in_release)
+        << bytes;
+  };
+  EXPECT_EQ(find_holder(15), "nobody");
+  overwrite_bytes(release.find("198.18"), "199");
+  EXPECT_THROW(find_holder(15), InputError);
+
+  // Zeros join the lines. That shows without a checksum too.
+  fs::remove(get_path("events/coverage-00000001.json"));
+  overwrite_bytes(-5, std::string(release.size(), '\0'));
+  EXPECT_THROW(find_holder(10), InputError);
+}
+
 TEST_F(PortLookupTest, RemovalOfTheNatEndsItsLeases) {
   const auto format_change = [](int second, int sequence, const char* type) {
     return format_line(second, "chain_changed", sequence,
@@ -180,6 +204,31 @@ TEST_F(PortLookupTest, ChainChangeWithoutRemovedTypesKeepsOnlyALeaseThatIsReleas
   EXPECT_EQ(find_holder(15), "alice");
   EXPECT_EQ(find_holder(35), "bob");
   EXPECT_EQ(find_holder(45), "unknown");
+}
+
+TEST_F(PortLookupTest, ReleaseOfAnotherOlderBlockShowsThatAChainChangeKeptTheNat) {
+  collect_lines("events", {make_cluster_start(1), make_position(50, 9)},
+                format_block(5, 0, "allocate", "alice") +
+                    format_block(6, 0, "allocate", "bob", 2048) +
+                    format_line(10, "chain_changed", 1, {{"first_sequence", 2}}) +
+                    format_block(20, 3, "release", "bob", 2048) +
+                    format_line(30, "chain_changed", 4, {{"first_sequence", 5}}) +
+                    format_block(35, 6, "allocate", "carol", 2048) +
+                    format_block(40, 7, "release", "carol", 2048));
+  EXPECT_EQ(find_holder(25), "alice");
+  EXPECT_EQ(find_holder(45), "unknown");
+}
+
+class PortLookupKnownIssueTest : public PortLookupTest {};
+
+// Commit 2b51db1 logged the same events whether that reload kept the NAT or replaced it.
+TEST_F(PortLookupKnownIssueTest, LeaseSpansAnOldChainChangeThatNoReleaseFollows) {
+  collect_lines("events", {make_cluster_start(1), make_position(20, 3)},
+                format_block(5, 0, "allocate", "alice") +
+                    format_line(10, "chain_changed", 1,
+                                {{"first_sequence", 2}, {"functions", {"nat", "rate_limiter"}}}));
+  ASSERT_EQ(find_holder(7), "alice");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_holder(15), "alice"), "unknown");
 }
 
 TEST_F(PortLookupTest, DelayedPacketMayBeAnEarlierHolders) {
