@@ -5,7 +5,11 @@
 - **Cause:** Timers ran before the first packet that reported the wait. Stamping the edges' waits alone did not help.
 - **Fix:** A provisional block starts only when the partition's last packet, less its delay, is later than the grace
   period. A loss that is reported until then cancels it. Ticks cannot carry the delay, because the verifier sees none.
-- **Test:** `ScanWithdrawalTest.StallWithoutStampsBlocksNobody` and the traffic model `StoreStall`.
+  A first version waited for at most ten timeouts, so a longer stall still blocked. No bound can be right: until its
+  next packet, an idle partition and a stalled one have the same records. A delay that outlasts the flows' rows counts
+  as a loss, because its answers withdraw nothing.
+- **Test:** `ScanWithdrawalTest.StallWithoutStampsBlocksNobody`, `ScanWithdrawalTest.StallOfAnyLengthReportsNobody`, and
+  the traffic models `StoreStall` and `LongStoreStall`.
 - **Rerun:** The script passes.
-- **Cost:** With a live clock, a scan in a partition without further packets is reported up to 30 s later. A longer
-  stall can still block a source until its answers arrive.
+- **Cost:** With a live clock, a scan is reported only after its partition's next packet. Six traffic models ended with
+  a burst into an idle partition, so each source of a model now sends a last ACK.

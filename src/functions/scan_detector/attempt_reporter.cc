@@ -108,6 +108,12 @@ void AttemptReporter::discard_attempt(const FlowKey& flow, std::uint32_t sequenc
   context.defer_operation(DiscardAttempt{{get_source(flow)}, {sequence, partition_}});
 }
 
+void AttemptReporter::resume_reviews(Time now) {
+  if (reviews_.get_row_count() == 0) return;
+  reviews_.visit_rows_if([](Time) { return true; },
+                         [&](ReviewTable::Row review) { review.set_deadline(now); });
+}
+
 HostId AttemptReporter::get_source(const FlowKey& flow) const {
   return get_host_id(has_subscriber_sources() ? flow.local_address : flow.remote_address);
 }
@@ -155,7 +161,8 @@ void AttemptReporter::review_source(ReviewTable::Row review, Context& context) c
   if (now < grace_end) {
     review.set_deadline(grace_end);
   } else if (watermark < grace_end) {
-    review.set_deadline(now + settings_.get_grace_period());
+    review.set_deadline(
+        now + (queueing_delay_.is_idle(now) ? kMaxReviewInterval : settings_.get_grace_period()));
   } else if (has_subscriber_sources()) {
     review.set_deadline(*review + settings_.attempt_timeout);
   }

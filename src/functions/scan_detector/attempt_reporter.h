@@ -41,6 +41,8 @@ class AttemptReporter {
   void report_failure(const FlowKey& flow, std::uint32_t sequence, Time attempt_time,
                       FailureCause cause, Context& context);
   void discard_attempt(const FlowKey& flow, std::uint32_t sequence, Context& context) const;
+  // Call it for the packet that ends the partition's idle time.
+  void resume_reviews(Time now);
 
  private:
   // The value is the time of the last failure.

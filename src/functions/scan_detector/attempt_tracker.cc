@@ -72,15 +72,18 @@ bool AttemptTracker::update_flow(const Packet& packet, PacketKind kind, Context&
   return true;
 }
 
-void AttemptTracker::start_flow(const Packet& packet, bool may_be_reply, Context& context) {
+void AttemptTracker::start_flow(const Packet& packet, ReplyMatch match, Context& context) {
   const Time now = context.get_time();
   const bool is_dropped = packet.drop_state != DropState::kNone;
-  const bool is_counted = !may_be_reply && is_attempt(packet);
+  const bool is_counted = match == ReplyMatch::kNone && is_attempt(packet);
   // The row of an uncounted flow keeps its first UDP reply from counting as an attempt.
   if (!is_counted && (is_dropped || packet.protocol != kUdp)) return;
   if (direction_ == Direction::kOutbound) dependencies_.late_replies.record_flow(packet);
   const FlowRow flow = insert_flow(packet, now);
-  if (!is_counted) {
+  if (match == ReplyMatch::kServer && is_attempt(packet)) {
+    if (flow) set_state(flow, State::kUnanswered, now);
+    dependencies_.reporter.report_attempt(packet, /*is_tracked=*/false, context);
+  } else if (!is_counted) {
     if (flow) set_state(flow, State::kAnswered, now);
   } else if (is_dropped) {
     if (flow) set_state(flow, State::kDropped, now);

@@ -52,9 +52,8 @@ class AttemptTracker {
   // Returns false if `packet` belongs to no flow of this tracker.
   bool update_flow(const Packet& packet, PacketKind kind, Context& context);
 
-  // Requires a packet of kind kOpen in this tracker's direction that belongs to no flow. It is not
-  // an attempt if it `may_be_reply`.
-  void start_flow(const Packet& packet, bool may_be_reply, Context& context);
+  // Requires a packet of kind kOpen in this tracker's direction that belongs to no flow.
+  void start_flow(const Packet& packet, ReplyMatch match, Context& context);
 
   // Returns whether `packet` may belong to a UDP flow for which the table had no capacity.
   bool may_have_untracked_flow(const Packet& packet) const;

@@ -12,6 +12,13 @@
 
 namespace chainkeeper::scan_detector {
 
+// Why the first packet of a flow may be a reply, and therefore no attempt.
+enum class ReplyMatch : std::uint8_t {
+  kNone,
+  kServer,  // Only a lossy summary matches, so a block of its sender applies.
+  kFlow,
+};
+
 // Remembers the public side of each translated UDP flow that a subscriber started, for `window`
 // longer than the flow itself. A lossy summary of the answered ones lasts much longer.
 class LateReplyFilter {
@@ -45,12 +52,15 @@ class LateReplyFilter {
     }
   }
 
-  // Returns whether `packet`, which belongs to no tracked flow, may be such a reply.
-  bool match_reply(const Packet& packet) {
-    if (packet.protocol != kUdp || packet.is_outbound() || !packet.is_ipv4()) return false;
+  // Requires a packet that belongs to no tracked flow.
+  ReplyMatch match_reply(const Packet& packet) {
+    if (packet.protocol != kUdp || packet.is_outbound() || !packet.is_ipv4()) {
+      return ReplyMatch::kNone;
+    }
     const auto flow = flows_.find(get_key(packet));
     if (flow) flow.set_deadline(get_deadline(packet));
-    return flow || flows_.is_full() || has_server_answered(get_key(packet));
+    if (flow || flows_.is_full()) return ReplyMatch::kFlow;
+    return has_server_answered(get_key(packet)) ? ReplyMatch::kServer : ReplyMatch::kNone;
   }
 
  private:

@@ -24,6 +24,9 @@ inline constexpr std::uint16_t kMaxTargetsPerSource = 65535;
 
 inline constexpr std::size_t kSampleTargetCount = 5;
 
+// A provisional block gets a ReviewBlock at least this often.
+inline constexpr Duration kMaxReviewInterval = std::chrono::hours(1);
+
 // In order of precedence: a block replaces only a block of a lower kind.
 enum class BlockKind : std::uint8_t {
   kNone,

@@ -17,6 +17,12 @@ class QueueingDelay {
         loss_time_(setup, "edge_loss"),
         packet_time_(setup, "last_packet") {}
 
+  // Returns whether the partition has had no packet for so long that polling for one is wasteful.
+  bool is_idle(Time now) const {
+    const Time* packet_time = packet_time_.peek({});
+    return packet_time != nullptr && now >= *packet_time + kMinIdleTime;
+  }
+
   // Requires the context of a packet.
   void record_delay(const Context& context) {
     if (!context.has_live_clock()) return;
@@ -30,6 +36,10 @@ class QueueingDelay {
     const Duration delay = context.get_queueing_delay();
     if (delay <= kMaxIgnoredDelay) [[likely]]
       return;
+    // Such a late answer finds neither its flow nor its target, so it has the effect of a lost one.
+    if (delay >= std::min<Duration>(settings_.window, settings_.short_flow_timeout)) {
+      *loss_time_.find_or_insert({}) = context.get_time();
+    }
     const Time deadline = std::chrono::ceil<std::chrono::seconds>(context.get_time() + 2 * delay +
                                                                   settings_.attempt_timeout);
     const auto round_trip = round_trip_.find_or_insert({}, deadline);
@@ -53,15 +63,13 @@ class QueueingDelay {
   // report a delay, so a partition without packets may be stalled instead of idle.
   Time get_watermark(Time now) const {
     const Time* packet_time = packet_time_.peek({});
-    if (packet_time == nullptr) return now - get_round_trip();
-    return std::max<Time>(*packet_time, now - kMaxStallTimeoutCount * settings_.attempt_timeout) -
-           get_round_trip();
+    return (packet_time == nullptr ? now : *packet_time) - get_round_trip();
   }
 
  private:
   static constexpr std::chrono::milliseconds kMaxIgnoredDelay{250};
   static constexpr std::chrono::milliseconds kPacketTimeResolution{50};
-  static constexpr int kMaxStallTimeoutCount = 10;
+  static constexpr std::chrono::seconds kMinIdleTime{30};
 
   const Settings& settings_;
   Table<bool, Duration> round_trip_;  // One row.

@@ -56,6 +56,10 @@ class ScanDetector final : public Function {
   }
 
   void process_packet(const Packet& packet, Context& context) override {
+    if (queueing_delay_.is_idle(context.get_time())) [[unlikely]] {
+      subscriber_reporter_.resume_reviews(context.get_time());
+      remote_reporter_.resume_reviews(context.get_time());
+    }
     queueing_delay_.record_delay(context);
     reloads_.record_packet(packet.time);
     // Only the complete phase knows the refused flows. Its table is small, so a lookup there costs
@@ -74,9 +78,10 @@ class ScanDetector final : public Function {
     AttemptTracker& tracker = packet.is_outbound() ? subscriber_attempts_ : remote_attempts_;
     const AttemptTracker& opposite = packet.is_outbound() ? remote_attempts_ : subscriber_attempts_;
     // Counting the replies of untracked flows would let a flood get its victims blocked.
-    const bool may_be_reply =
-        opposite.may_have_untracked_flow(packet) || late_replies_.match_reply(packet);
-    tracker.start_flow(packet, may_be_reply, context);
+    const ReplyMatch match = opposite.may_have_untracked_flow(packet)
+                                 ? ReplyMatch::kFlow
+                                 : late_replies_.match_reply(packet);
+    tracker.start_flow(packet, match, context);
   }
 
   // A packet calls at most one operation, after any TakeBlock.

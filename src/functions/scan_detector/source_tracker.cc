@@ -193,8 +193,12 @@ std::optional<Detection> SourceTracker::execute(const ReviewBlock& operation, Ti
   if (is_excused_by_loss || std::ranges::any_of(operation.outages, has_caused_block)) {
     return withdraw_detection(recent, EventKind::kWithdrawnByOutage, now);
   }
-  if (operation.watermark < recent->report_time) return std::nullopt;
-  return report_detection(recent, now);
+  if (operation.watermark >= recent->report_time) return report_detection(recent, now);
+  // The event may have to wait for longer than the block lasts.
+  if (recent->detection.event_kind != EventKind::kNone) {
+    recent.set_deadline(std::max(recent.get_deadline(), now + 2 * kMaxReviewInterval));
+  }
+  return std::nullopt;
 }
 
 std::optional<bool> SourceTracker::execute(const ImportBlock& operation, Time now) {

@@ -66,6 +66,15 @@ TEST_F(ScanBacklogTest, AnswersCountForTheFailuresInTheirWindow) {
   EXPECT_TRUE(record_failure(50s, 100s));
 }
 
+TEST_F(ScanBacklogTest, NinetyFailuresPerWindowAreNoScanAfterALongBacklog) {
+  for (Duration time{}; time < 150s; time += 667ms) ASSERT_FALSE(record_failure(time, 300s));
+}
+
+TEST_F(ScanBacklogTest, FailuresThatOutlastTheirAnswersAreNoScan) {
+  for (int index = 0; index < 1000; ++index) record_answer(0s);
+  for (int index = 0; index < 200; ++index) ASSERT_FALSE(record_failure(0s, 130s));
+}
+
 using ScanBacklogKnownIssueTest = ScanBacklogTest;
 
 TEST_F(ScanBacklogKnownIssueTest, ScanThatWaitsForAWindowIsDetected) {

@@ -7,6 +7,8 @@
 #include <random>
 #include <set>
 
+#include "chainkeeper/host_id.h"
+
 namespace chainkeeper::scan_detector {
 namespace {
 
@@ -58,6 +60,11 @@ class ModelRun {
       }
       chain_.advance_time(kStepDuration);
     }
+    // A partition without packets may be stalled, so it reports nobody until its next packet.
+    for (const auto& [source, attempt] : last_attempts_) {
+      chain_.send(make_segment(attempt.source, offset_endpoint(attempt.target, 0, 1), kTcpAck));
+    }
+    chain_.advance_time(1s);
     return count_blocks();
   }
 
@@ -98,6 +105,7 @@ class ModelRun {
 
   void send_attempt(const Attempt& attempt) {
     const HostGroup& group = *attempt.group;
+    last_attempts_[get_host_id(attempt.source.address)] = attempt;
     const HarnessResult result =
         chain_.send(group.protocol == kIcmp ? make_icmp_message(attempt.source, attempt.target, 8)
                                             : build_packet({.source = attempt.source,
@@ -169,6 +177,7 @@ class ModelRun {
   Duration now_{};
   std::map<int, int> source_port_counts_;  // By host.
   std::multimap<Duration, Attempt> attempts_;
+  std::map<HostId, Attempt> last_attempts_;  // By source.
   std::multimap<Duration, PacketBytes> replies_;
   std::optional<IpAddress> first_public_address_;
   std::set<std::string> scanners_;

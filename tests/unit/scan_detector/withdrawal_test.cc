@@ -1,6 +1,5 @@
 // Failures that turn out to be no evidence: late answers, queueing, outages and released addresses.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "scan_chain.h"
 
@@ -131,28 +130,70 @@ TEST(ScanWithdrawalTest, StallWithoutStampsBlocksNobody) {
   }
 }
 
-TEST(ScanStallKnownIssueTest, StallOfOverTenTimeoutsReportsNobody) {
-  ScanChain chain;
-  chain.set_queueing_delay(0s);
-  chain.send_syns(kSubscriber, kServer, 120);
-  chain.advance_time(40s);
-  chain.set_queueing_delay(39s);
-  send_syn_acks(chain, 0, 120);
-  EXPECT_FALSE(chain.get_counters(kSubscriber).blocked);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(chain.take_scan_events(), IsEmpty()), "is empty");
+TEST(ScanWithdrawalTest, StallOfAnyLengthReportsNobody) {
+  for (const auto& [source, target] : {std::pair{kSubscriber, kServer}, {kServer, kSubscriber}}) {
+    for (const auto stall : {40s, 59s, 70s, 400s, 10'000s}) {
+      ScanChain chain({.partition_count = 1});
+      chain.set_queueing_delay(0s);
+      chain.send_syns(source, target, 120);
+      chain.advance_time(stall);
+      chain.set_queueing_delay(stall - 1s);
+      for (int index = 0; index < 120; ++index) {
+        chain.send(make_segment(offset_endpoint(target, index), source, kTcpSyn | kTcpAck));
+      }
+      chain.advance_time(1s);
+      chain.set_queueing_delay(0s);
+      for (int index = 0; index < 4; ++index) {
+        EXPECT_EQ(chain.send_syns(source, offset_endpoint(target, 120 + index), 1), 1);
+        chain.advance_time(2 * stall);
+      }
+      EXPECT_THAT(chain.take_events(), IsEmpty()) << stall.count();
+    }
+  }
 }
 
-TEST(ScanWithdrawalTest, IdlePartitionReportsAScanAfterItsNextPacketOrTenTimeouts) {
-  for (const bool sends_packet : {false, true}) {
-    ScanChain chain;
-    chain.set_queueing_delay(0s);
-    chain.send_syns(kSubscriber, kServer, 100);
-    chain.advance_time(5s);
-    if (sends_packet) chain.send(make_segment(kSubscriber, kUnusedServer, kTcpAck));
-    chain.advance_time(sends_packet ? 1s : 30s);
-    EXPECT_THAT(chain.take_scan_events(), SizeIs(1));
-    EXPECT_TRUE(chain.get_counters(kSubscriber).blocked);
+TEST(ScanWithdrawalTest, IdlePartitionReportsAScanAfterItsNextPacket) {
+  for (const auto& [source, target] : {std::pair{kSubscriber, kServer}, {kServer, kSubscriber}}) {
+    for (const auto idle_time : {5s, 35s, 10'000s}) {
+      ScanChain chain({.partition_count = 1});
+      chain.set_queueing_delay(0s);
+      chain.send_syns(source, target, 100);
+      chain.advance_time(idle_time);
+      EXPECT_THAT(chain.take_scan_events(), IsEmpty());
+      chain.send(make_segment(kSubscriber, kUnusedServer, kTcpAck));
+      chain.advance_time(1s);
+      EXPECT_THAT(chain.take_scan_events(), SizeIs(1)) << idle_time.count();
+      EXPECT_EQ(chain.get_counters(source).blocked, idle_time < 300s);
+    }
   }
+}
+
+TEST(ScanWithdrawalTest, BlockOfAServerCoversTheNewFlowsThatMatchItsSummary) {
+  ScanChain chain({.earlier_functions = make_nat_config(), .partition_count = 1});
+  const auto open_mapping = [&](int index, const Endpoint& server) {
+    return get_source_endpoint(
+        chain.send(make_datagram(offset_endpoint(kSubscriber, index), server)).bytes);
+  };
+  const Endpoint older_mapping = open_mapping(0, kServer);
+  for (int index = 0; index < 1000; ++index) {
+    chain.send(make_datagram(kServer, open_mapping(index, kServer)));
+  }
+  chain.run_command("block", to_string(kServer.address));
+  std::vector<Endpoint> mappings;
+  for (int index = 1000; index < 1040; ++index) {
+    mappings.push_back(open_mapping(index, kUnusedServer));
+  }
+  const auto count_forwarded = [&] {
+    return std::ranges::count_if(mappings, [&](const Endpoint& mapping) {
+      return chain.is_forwarded(make_datagram(kServer, mapping));
+    });
+  };
+  EXPECT_EQ(count_forwarded(), 0);
+  EXPECT_EQ(count_forwarded(), 0);
+  EXPECT_TRUE(chain.is_forwarded(make_datagram(kServer, older_mapping)));
+  chain.run_command("unblock", to_string(kServer.address));
+  chain.advance_time(1s);
+  EXPECT_EQ(count_forwarded(), 40);
 }
 
 TEST(ScanWithdrawalTest, RepliesAfterHoursAreNoAttemptsButOtherProbesOfTheirServerAre) {
