@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <stdexcept>
 #include <string_view>
 
 #include "chainkeeper/detail/stamp_delay.h"
 #include "chainkeeper/packet.h"
+#include "chainkeeper/session.h"
 #include "chainkeeper/shared.h"
 #include "chainkeeper/table.h"
 #include "chainkeeper/time.h"
@@ -109,6 +111,13 @@ class Context {
   // overload, the subscribers with the highest cost are shed first. Compute it from counts of work,
   // never from a clock. Calls add up, to at most 1 s. It has no effect in capture time.
   virtual void report_cost(Duration /*cost*/) {}
+
+  // Only in process_session and process_withheld_session, for an address of this partition. If the
+  // listener fails, the client repeats its request, so the function must then ask again. The
+  // follow-ups of one report may total 1,500 bytes: 20 each, and 4 more than each plan's length.
+  virtual void request_follow_up(const SessionFollowUp& /*follow_up*/) {
+    throw std::logic_error("Context::request_follow_up requires a session");
+  }
 
  protected:
   enum class Delivery : std::uint8_t { kCall, kPost, kDefer };

@@ -54,6 +54,9 @@ struct SessionReport {
   SessionClient client;
   std::optional<Time> listener_time;  // The arrival at the listener, minus Acct-Delay-Time.
   std::uint64_t request_hash = 0;     // Of the attributes that a retransmission does not change.
+  std::uint64_t datagram_hash = 0;    // Also of the Identifier and of Acct-Delay-Time.
+  // If set, this kInterim stems from a SessionFollowUp, and has only `subscriber` and the plans.
+  bool restores_plan = false;
   bool has_timestamp = true;
   bool has_delay = false;
   bool has_session_time = true;
@@ -61,6 +64,13 @@ struct SessionReport {
   Duration get_session_time() const {
     return std::chrono::seconds(has_session_time ? revision : 0);
   }
+};
+
+// A further report that the listener submits before it responds; see Context::request_follow_up.
+struct SessionFollowUp {
+  IpAddress subscriber;
+  // The plans to restore. Without any, the current report is repeated for `subscriber`.
+  std::vector<std::string> plans;
 };
 
 enum class SessionEffect : std::uint8_t {

@@ -4,8 +4,9 @@
 - **Symptom:** Both requests were answered. The plan was not set, and the identity stayed.
 - **Cause:** Only the first Filter-Id was read, and only an address selected a partition.
 - **Fix:** The first value that names a plan counts. Such a Stop goes to every partition, which finds the session in an
-  index and ends its identity.
-- **Test:** `RequestOrderTest.AnyFilterIdCanNameThePlan`, `RequestOrderTest.StopWithoutAnAddressEndsTheIdentity`.
+  index and returns its address. The listener then submits an ordinary Stop, and responds after that one. The first
+  step changes nothing, so a repeated request continues after a listener's crash.
+- **Test:** `RequestOrderTest.AnyFilterIdCanNameThePlan`, `RequestOrderTest.StopWithoutAnAddressEndsThePlanAndTheFlows`.
 - **Rerun:** There is no script.
-- **Cost:** One record per partition for such a Stop. The other functions learn no address from it, so flows and the
-  plan last until the next holder.
+- **Cost:** One record per partition for such a Stop, and a second commit. Beyond 64 addresses of one session in one
+  partition, only the identity ends.

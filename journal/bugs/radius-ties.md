@@ -11,4 +11,5 @@
 - **Rerun:** The script cannot pass: its Accounting-On has the client and the timestamp of all three sessions, and it
   expects two to survive. It passes if its third case has a client of its own.
 - **Cost:** Accounting-On reads every session while the partition's packets wait. `HandoverTest` expected an identity
-  after two Starts in one second without a Stop; it now expects none until that Stop arrives.
+  after two Starts in one second without a Stop; it now expects none until that Stop arrives. Its look-ups may exit with 3 only
+  during a `packets_delayed`.

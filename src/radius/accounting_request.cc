@@ -244,8 +244,12 @@ std::optional<AccountingRequest> parse_accounting_request(ByteView datagram,
   const ByteView packet = datagram.first(length);
   if (!is_authentic(packet, options.secret)) return std::nullopt;
   const AttributeList attributes(packet.subspan(kHeaderBytes));
-  return AccountingRequest{make_reports(attributes, options.plan_attribute, arrival_time),
-                           make_response(header, attributes, options.secret)};
+  AccountingRequest request{make_reports(attributes, options.plan_attribute, arrival_time),
+                            make_response(header, attributes, options.secret)};
+  for (SessionReport& report : request.reports) {
+    report.datagram_hash = load_unaligned<std::uint64_t>(&header[kAuthenticatorOffset]);
+  }
+  return request;
 }
 
 void sign_radius_packet(MutableByteView packet, std::string_view secret) {

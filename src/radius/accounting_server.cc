@@ -69,35 +69,51 @@ void AccountingServer::submit_request(const SocketAddress& client, AccountingReq
   }
   // One stopped partition must not keep a report without an address from the others.
   const bool is_broadcast = result == AccountingResult::kApplied;
-  if (std::erase_if(records, [&](const auto& record) {
-        return pending_requests_[record.first].size() >= kMaxPendingRecordCount ||
-               !edge_.has_capacity(record.first);
-      }) > 0) {
+  if (std::erase_if(records, [&](const auto& record) { return !has_capacity(record.first); }) > 0) {
     result = AccountingResult::kOverloaded;
     if (!is_broadcast) records.clear();
   }
   const auto pending =
       std::make_shared<PendingRequest>(client, std::move(request.response), records.size(), result);
+  if (is_broadcast) pending->broadcast_report = std::move(request.reports.front());
   if (records.empty()) finish_request(*pending);
-  for (const auto& [partition, body] : records) {
-    std::ranges::copy(
-        body.get_view(),
-        edge_.append_record(partition, RecordKind::kSession, {}, body.size()).begin());
-    pending_requests_[partition].push_back(pending);
-  }
+  for (const auto& [partition, body] : records) append_report(partition, body, pending);
+}
+
+bool AccountingServer::has_capacity(std::uint32_t partition) const {
+  return pending_requests_[partition].size() < kMaxPendingRecordCount &&
+         edge_.has_capacity(partition);
+}
+
+void AccountingServer::append_report(std::uint32_t partition, const SharedBytes& body,
+                                     const std::shared_ptr<PendingRequest>& request) {
+  std::ranges::copy(body.get_view(),
+                    edge_.append_record(partition, RecordKind::kSession, {}, body.size()).begin());
+  pending_requests_[partition].push_back(request);
 }
 
 void AccountingServer::handle_outcome(std::uint32_t partition, const Outcome& outcome) {
   auto& queue = pending_requests_[partition];
   CHECK_INVARIANT(!queue.empty(), "partition {} has an outcome without a request", partition);
-  PendingRequest& request = *queue.front();
-  request.result = std::max(request.result, get_result(outcome));
-  if (--request.record_count == 0) {
-    finish_request(request, outcome.verdict == Verdict::kLost
-                                ? "its outcome was lost"
-                                : "see `events --type function_error`");
-  }
+  const std::shared_ptr<PendingRequest> request = std::move(queue.front());
   queue.pop_front();
+  request->result = std::max(request->result, get_result(outcome));
+  visit_generated_packets(outcome, [&](Direction, ByteView follow_up) {
+    if (!has_capacity(partition)) {
+      request->result = AccountingResult::kOverloaded;
+      return;
+    }
+    append_report(partition,
+                  encode_to_bytes(make_follow_up_report(request->broadcast_report, follow_up)),
+                  request);
+    ++request->record_count;
+  });
+  if (!outcome.generated.empty()) edge_.flush_partition(partition);
+  if (--request->record_count == 0) {
+    finish_request(*request, outcome.verdict == Verdict::kLost
+                                 ? "its outcome was lost"
+                                 : "see `events --type function_error`");
+  }
 }
 
 void AccountingServer::finish_request(const PendingRequest& request, std::string_view cause) {

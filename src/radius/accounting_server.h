@@ -63,9 +63,13 @@ class AccountingServer {
     std::vector<std::uint8_t> response;
     std::size_t record_count = 0;  // Without an outcome.
     AccountingResult result = AccountingResult::kNoSubscriber;
+    SessionReport broadcast_report;  // Its follow-ups repeat it with an address.
   };
 
   void submit_request(const SocketAddress& client, AccountingRequest request, MonotonicTime now);
+  bool has_capacity(std::uint32_t partition) const;
+  void append_report(std::uint32_t partition, const SharedBytes& body,
+                     const std::shared_ptr<PendingRequest>& request);
   void handle_outcome(std::uint32_t partition, const Outcome& outcome);
   void finish_request(const PendingRequest& request, std::string_view cause = "");
 

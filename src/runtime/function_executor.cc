@@ -34,6 +34,7 @@ void process_session_record(const ParsedRecord& record, Function& function,
                             CallbackContext& context) {
   if (record.session_effect == SessionEffect::kNone) return;
   const SessionReport report = decode_session_report(record.packet.bytes);
+  context.mark_session();
   SessionEffect effect = SessionEffect::kNone;
   run_for_sender(context, [&] {
     effect = std::min(record.session_effect, function.admit_session(report));

@@ -34,6 +34,21 @@ SessionReport decode_session_report(ByteView body) {
   return decode<SessionReport>(reader);
 }
 
+SessionReport make_follow_up_report(SessionReport cause, ByteView encoded) {
+  ByteReader reader(encoded);
+  const auto [subscriber, plans] = decode<SessionFollowUp>(reader);
+  if (plans.empty()) {
+    cause.subscriber = subscriber;
+    cause.scope = SessionScope::kAddress;
+    return cause;
+  }
+  return {.subscriber = subscriber,
+          .status = SessionStatus::kInterim,
+          .plan = plans.front(),
+          .other_plans = {plans.begin() + 1, plans.end()},
+          .restores_plan = true};
+}
+
 std::optional<Chain> find_next_chain(ByteView body) {
   if (body.size() == sizeof(ConfigVersion)) return std::nullopt;
   ByteReader reader(body);

@@ -126,14 +126,27 @@ class Harness::Implementation {
     return results;
   }
 
-  void run_control_record(std::size_t partition, RecordKind kind, ByteView body) {
+  HarnessResult run_control_record(std::size_t partition, RecordKind kind, ByteView body) {
     ByteWriter records;
     write_record(records, {kind, time, body});
-    run_batch(partition, records);
+    return std::move(run_batch(partition, records).front());
   }
 
-  // Requires that the last batch was one session record.
-  SessionEffect get_session_effect() const { return full_batch_.get_records()[0].session_effect; }
+  // Returns the greatest effect of `report` and its follow-ups.
+  SessionEffect run_session_records(std::size_t partition, const SessionReport& report) {
+    SessionEffect effect = SessionEffect::kNone;
+    for (std::vector reports{report}; !reports.empty();) {
+      const SessionReport cause = std::move(reports.back());
+      reports.pop_back();
+      const HarnessResult result =
+          run_control_record(partition, RecordKind::kSession, encode_to_bytes(cause).get_view());
+      effect = std::max(effect, full_batch_.get_records()[0].session_effect);
+      for (const GeneratedPacket& follow_up : result.generated_packets) {
+        reports.push_back(make_follow_up_report(cause, follow_up.bytes));
+      }
+    }
+    return effect;
+  }
 
   // Calls `visit(function_index, TableSet&)` for every partition and shard.
   template <typename Visitor>
@@ -302,10 +315,15 @@ void Harness::release_subscriber(const IpAddress& address) {
 }
 
 SessionEffect Harness::report_session(const SessionReport& report) {
-  implementation_->run_control_record(
-      implementation_->chain.config.plan.get_partition(report.subscriber), RecordKind::kSession,
-      encode_to_bytes(report).get_view());
-  return implementation_->get_session_effect();
+  if (report.scope == SessionScope::kAddress) {
+    return implementation_->run_session_records(
+        implementation_->chain.config.plan.get_partition(report.subscriber), report);
+  }
+  SessionEffect effect = SessionEffect::kNone;
+  for (std::size_t partition = 0; partition < implementation_->partitions.size(); ++partition) {
+    effect = std::max(effect, implementation_->run_session_records(partition, report));
+  }
+  return effect;
 }
 
 void Harness::finish_capture() {

@@ -9,6 +9,7 @@ import random
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from datetime import datetime
 from ipaddress import IPv4Address
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from socket import SOCK_DGRAM, socket
@@ -31,6 +32,10 @@ CHAIN = Chain(
               "rate_limiter": 'rate = "1Gbit/s"\nidle_timeout = "3600s"\n' + "".join(
                   f'[[function.plan]]\nname = "plan-{plan}"\nrate = "8bit/s"\n'
                   f'burst = {plan * PROBE_BYTES + 100}\n' for plan in (1, 2, 3))})
+
+
+def parse_seconds(timestamp: str) -> float:
+    return datetime.fromisoformat(timestamp).timestamp()
 
 
 class RadiusTest(DeploymentTest):
@@ -138,6 +143,25 @@ class LocalListenerTest(ClusterTest):
         self.client.recv(4096)
         self.assertEqual(self.get_user_name(), "bob")
 
+    def test_stop_without_an_address_returns_the_plan_to_a_tied_session(self) -> None:
+        timestamp = int(time.time()).to_bytes(4)
+
+        def send_request(status: int, user_name: bytes, *others: tuple[int, bytes]) -> list[str]:
+            """Returns the assigned plans after the response."""
+            attributes = [(40, status.to_bytes(4)), (44, user_name), (1, user_name),
+                          (55, timestamp), *others]
+            self.client.sendto(encode_attributes(attributes, 0), self.addresses[0])
+            self.client.recv(4096)
+            rows = self.run_command("state", "--json", "--table=assigned_plans")
+            return [row["value"]["plan"] for row in parse_json_lines(rows)]
+
+        address = (8, FIRST_ADDRESS.to_bytes(4))
+        self.assertEqual(send_request(START, b"bob", address, (11, b"plan-2")), ["plan-2"])
+        self.assertEqual(send_request(START, b"alice", address, (11, b"plan-1")), ["plan-1"])
+        self.assertEqual(send_request(STOP, b"alice"), ["plan-2"])
+        self.assertEqual(self.get_user_name(), "bob")
+        self.assertEqual(send_request(STOP, b"bob"), [])
+
     def test_listener_exits_after_down_and_up(self) -> None:
         self.run_command("down")
         self.run_command("up", "--config", self.config_path)
@@ -237,18 +261,39 @@ class HandoverTest(RadiusTest):
         self.assertEqual({number for _, _, number in allocations},
                          set(self.results) - anonymous_numbers)
         self.assertEqual(len(allocations), len(self.sessions) - len(anonymous_numbers))
-        # During a fault, packets of a tied session's first lease make its look-up exit with 3.
+        delays = [(parse_seconds(event["since"]), parse_seconds(event["until"])) for event in
+                  parse_json_lines(self.run_command("events", "--type=packets_delayed"))]
+
+        def check_lookup(event: Json, identity: Json | None, flags: list[str],
+                         is_tied: bool) -> None:
+            """Only waiting packets excuse the status 3: another block's, or those of a tie."""
+            seconds = parse_seconds(event["timestamp"])
+            is_delayed = any(since - 0.5 <= seconds <= until + 0.5 for since, until in delays)
+            leases = parse_json_lines(self.run_command(
+                "events", "--json", "--public-ip", event["public_ip"], "--at", event["timestamp"],
+                *flags, expected_status=(0, 3) if is_delayed and (is_tied or not flags) else 0))
+            self.assertIn([lease["identity"] for lease in leases
+                           if flags or lease["first_port"] == event["first_port"]],
+                          [[identity], []] if is_delayed and is_tied else [[identity]])
+
+        anonymous_allocations = {
+            (event["public_ip"], event["first_port"], event["subscriber_ip"]): event
+            for event in events if event["action"] == "allocate" and "identity" not in event}
+        self.assertEqual(len(anonymous_allocations), len(self.tied_session_numbers))
         sample = set(self.random.sample(sorted(set(self.results) - self.tied_session_numbers), 10))
+        tied_sample = sorted(anonymous_numbers)[:3] + sorted(
+            self.tied_session_numbers - anonymous_numbers)[:3]
         for number, (_, address, port) in self.results.items():
+            block, flags = (address, port - port % 128), [f"--port={port}"]
+            if number in self.tied_session_numbers:
+                subscriber = str(IPv4Address(self.sessions[number].address))
+                event = anonymous_allocations[*block, subscriber]
+                if number in anonymous_numbers and number in tied_sample:
+                    check_lookup(event, None, flags, is_tied=True)
             if number in anonymous_numbers:
                 continue
-            event = allocations[address, port - port % 128, number]
-            queries: list[list[str]] = [[f"--port={port}"], []] if number in sample else []
-            for flags in queries:
-                # During a fault, another block's last holder can have packets in the cluster.
-                leases = parse_json_lines(self.run_command(
-                    "events", "--json", "--public-ip", address, "--at", event["timestamp"], *flags,
-                    expected_status=0 if flags else (0, 3)))
-                self.assertEqual([lease["identity"] for lease in leases
-                                  if flags or lease["first_port"] == event["first_port"]],
-                                 [{"user_name": str(number)}])
+            event = allocations[*block, number]
+            identity = {"user_name": str(number)}
+            if number in sample or number in tied_sample:
+                check_lookup(event, identity, flags, is_tied=number in tied_sample)
+                check_lookup(event, identity, [], is_tied=number in tied_sample)

@@ -75,9 +75,14 @@ bool ReportRevision::supersedes(const ReportRevision& other, bool is_known) cons
   return lead > -kMaxDelayError;
 }
 
+Time get_earliest_repeated_time(const SessionReport& report) {
+  const EventTime time = get_event_time(report);
+  return report.has_timestamp ? time.earliest : time.latest - kMaxUnstatedDelay;
+}
+
 Time get_proven_time(const SessionReport& report, const EventTime& time, Time start_time) {
   if (report.has_timestamp) return time.earliest;
-  const Time arrival_bound = get_event_time(report).latest - kMaxUnstatedDelay;
+  const Time arrival_bound = get_earliest_repeated_time(report);
   if (report.status != SessionStatus::kStart && !report.has_session_time) return arrival_bound;
   const Time session_bound = std::min(time.earliest, start_time + report.get_session_time());
   return report.has_delay ? std::max(session_bound, arrival_bound) : session_bound;

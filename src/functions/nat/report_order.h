@@ -51,6 +51,9 @@ class ReportRevision {
   bool has_delay_ = false;
 };
 
+// Returns the earliest time of a report's event if its client repeats requests unchanged.
+Time get_earliest_repeated_time(const SessionReport& report);
+
 // Returns the earliest time of a report that may be a repetition. `start_time` is the earliest time
 // of its session's start.
 Time get_proven_time(const SessionReport& report, const EventTime& time, Time start_time);

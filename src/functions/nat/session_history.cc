@@ -12,6 +12,20 @@ namespace {
 constexpr std::size_t kMinRetainedSessionCount = 3;
 constexpr std::size_t kMaxRetainedSessionCount = 64;
 constexpr Duration kTimestampResolution = std::chrono::seconds(1);
+constexpr std::size_t kMaxPlanBytes = 1024;  // So that they fit a SessionFollowUp.
+constexpr std::array kIdentityKeys{"imsi", "calling_station_id", "user_name"};
+
+// Returns the first values of the plan attribute. Each one's length fits a byte.
+std::vector<std::string> list_plans(const SessionReport& report) {
+  std::vector<std::string> plans{report.plan};
+  std::ranges::copy(report.other_plans, std::back_inserter(plans));
+  std::size_t byte_count = 0;
+  std::erase_if(plans, [&](const std::string& plan) {
+    byte_count += sizeof(std::uint32_t) + plan.size();
+    return plan.empty() || plan.size() > UINT8_MAX || byte_count > kMaxPlanBytes;
+  });
+  return plans;
+}
 
 // Returns whether the report's event provably precedes the one of `boundary`.
 bool is_report_before(const SessionReport& report, const HoldingEvidence& boundary) {
@@ -28,13 +42,17 @@ bool has_clock_conflict(const SessionReport& report, const HoldingEvidence& evid
 
 }  // namespace
 
-// Each entry is a StoredEntry, its identity and a zero byte.
+// Each entry is a StoredEntry, its identity, a zero byte, each plan after its length, and a zero.
 SessionHistory::SessionHistory(ByteView encoded) {
   while (!encoded.empty()) {
     const std::string_view text = get_text(encoded.subspan(sizeof(StoredEntry)));
     entries_.push_back({load_unaligned<StoredEntry>(encoded.data()),
                         std::string(text.substr(0, text.find('\0')))});
     encoded = encoded.subspan(sizeof(StoredEntry) + entries_.back().identity.size() + 1);
+    for (; encoded.front() != 0; encoded = encoded.subspan(1 + encoded.front())) {
+      entries_.back().plans.emplace_back(get_text(encoded.subspan(1, encoded.front())));
+    }
+    encoded = encoded.subspan(1);
   }
 }
 
@@ -43,6 +61,12 @@ std::vector<std::uint8_t> SessionHistory::encode_entries() const {
   for (const Entry& entry : entries_) {
     std::ranges::copy(get_bytes<StoredEntry>(entry), std::back_inserter(encoded));
     if (entry.is_candidate()) std::ranges::copy(entry.identity, std::back_inserter(encoded));
+    encoded.push_back(0);
+    for (const std::string& plan : entry.plans) {
+      if (!entry.is_candidate()) break;
+      encoded.push_back(plan.size());
+      std::ranges::copy(plan, std::back_inserter(encoded));
+    }
     encoded.push_back(0);
   }
   return encoded;
@@ -61,16 +85,26 @@ void SessionHistory::import_session(std::uint64_t id, Time start_time, Time last
                       .revision = static_cast<std::uint32_t>(age.count())});
   entry.is_owner = !identity.empty();
   entry.state = entry.is_owner ? State::kCandidate : State::kDisplaced;
-  if (entry.is_owner) entry.identity_hashes = hash_identity(identity);
+  if (entry.is_owner) {
+    // Such state has U+FFFD for the bytes that were not UTF-8, so those values match any report.
+    auto fields = nlohmann::json::parse(identity);
+    for (const char* key : kIdentityKeys) {
+      if (fields.contains(key) && fields[key].dump().find("\ufffd") != std::string::npos) {
+        fields.erase(key);
+      }
+    }
+    entry.identity_hashes = hash_identity(fields.dump());
+  }
   entry.identity = std::move(identity);
 }
 
 SessionHistory::IdentityHashes SessionHistory::hash_identity(const std::string& identity) {
   const auto fields = nlohmann::json::parse(identity);
-  const auto hash_field = [&](const char* key) -> std::uint32_t {
+  IdentityHashes hashes{};
+  std::ranges::transform(kIdentityKeys, hashes.begin(), [&](const char* key) -> std::uint32_t {
     return fields.contains(key) ? hash_bytes(get_text_bytes(fields[key].dump())) | 1U : 0;
-  };
-  return {hash_field("imsi"), hash_field("calling_station_id"), hash_field("user_name")};
+  });
+  return hashes;
 }
 
 // Clients reuse IDs, so the identity is part of a session's key.
@@ -114,6 +148,25 @@ bool SessionHistory::Entry::is_reused_by(const SessionReport& report, Time prove
          (state != State::kStopped || proven_time + kTimestampResolution > end_time);
 }
 
+// Returns whether only Acct-Delay-Time shows such a reuse. A client that does not increase that
+// attribute repeats the same datagram (RFC 5080 section 2.2.1), except to another listener.
+bool SessionHistory::Entry::may_be_reused_by(const SessionReport& report,
+                                             const EventTime& time) const {
+  return report.status == SessionStatus::kStart && report.has_delay &&
+         report.datagram_hash != start_datagram_hash &&
+         time.earliest > std::max(evidence.first_time, evidence.last_time) &&
+         (state == State::kDisplaced || (state == State::kStopped && time.latest >= end_time));
+}
+
+// Returns whether the report belongs to an earlier session with the same ID. If it may precede this
+// session's first report, its Acct-Session-Time decides.
+bool SessionHistory::Entry::is_of_previous_session(const SessionReport& report,
+                                                   const EventTime& time) const {
+  if (time.latest < reuse_time) return true;
+  return reuse_time != Time{} && get_earliest_repeated_time(report) <= evidence.first_time &&
+         time.latest - report.get_session_time() + kTimestampResolution < reuse_time;
+}
+
 bool SessionHistory::Entry::is_resumed_by(const SessionReport& report, Time proven_time) const {
   if (report.status != SessionStatus::kInterim) return false;
   if (state == State::kDisplaced) return proven_time > evidence.last_time;
@@ -125,11 +178,15 @@ bool SessionHistory::Entry::is_resumed_by(const SessionReport& report, Time prov
 void SessionHistory::Entry::merge_identity(const SessionReport& report) {
   if (identity == report.identity) return;
   auto fields = nlohmann::json::parse(report.identity);
-  if (!identity.empty()) fields.merge_patch(nlohmann::json::parse(identity));
+  auto known_fields = nlohmann::json::parse(identity.empty() ? "{}" : identity);
+  const IdentityHashes hashes = hash_identity(report.identity);
+  for (std::size_t index = 0; index < hashes.size(); ++index) {
+    if (identity_hashes[index] != 0 || hashes[index] == 0) continue;
+    identity_hashes[index] = hashes[index];
+    known_fields.erase(kIdentityKeys[index]);  // An imported value that has lost bytes.
+  }
+  fields.merge_patch(known_fields);
   identity = fields.dump();
-  std::ranges::transform(
-      identity_hashes, hash_identity(identity), identity_hashes.begin(),
-      [](std::uint32_t known, std::uint32_t hash) { return known ? known : hash; });
 }
 
 bool SessionHistory::Entry::advance_revision(const SessionReport& report) {
@@ -145,7 +202,10 @@ bool SessionHistory::Entry::advance_revision(const SessionReport& report) {
       !is_last && !report.plan.empty() && next.supersedes(plan_revision, is_known);
   if (!(report.plan.empty() ? is_newest : has_newest_plan)) return false;
   if (is_newest) revision = next;
-  if (has_newest_plan) plan_revision = next;
+  if (has_newest_plan) {
+    plan_revision = next;
+    plans = list_plans(report);
+  }
   std::shift_right(request_hashes.begin(), request_hashes.end(), 1);
   request_hashes.front() = hash;
   return true;
@@ -156,18 +216,22 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
   EventTime time = get_reconciled_time(report);
   Entry* entry = find_entry(report);
   bool is_new = entry == nullptr;
+  bool may_be_repeated = false;
   if (is_new) {
     entry = &entries_.emplace_back();
   } else {
-    if (time.latest < entry->reuse_time) return SessionEffect::kNone;
+    if (entry->is_of_previous_session(report, time)) return SessionEffect::kNone;
     const Time proven_time = get_proven_time(report, time, entry->start_time);
-    is_new = entry->is_reused_by(report, proven_time);
+    const bool is_reused = entry->is_reused_by(report, proven_time);
+    may_be_repeated = !is_reused && !report.has_timestamp && entry->may_be_reused_by(report, time);
+    is_new = is_reused || may_be_repeated;
     if (is_new) {
       // An entry without an ID keeps the ownership, so that the new session inherits nothing.
       entry->id = 0;
       entry->state = State::kStopped;
       entry = &entries_.emplace_back();
-      entry->reuse_time = proven_time - report.get_session_time();
+      entry->reuse_time = may_be_repeated ? time.earliest : proven_time - report.get_session_time();
+      if (may_be_repeated) time.earliest = proven_time;  // So it displaces no recent session.
     } else {
       if (entry->is_resumed_by(report, proven_time)) entry->state = State::kCandidate;
       // A Start that its Stop has overtaken is the first evidence of the session's time.
@@ -182,6 +246,9 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
   }
   if (is_new || entry->is_candidate()) entry->merge_identity(report);
   if (report.status == SessionStatus::kStop) return stop_session(*entry, report, time);
+  const bool is_start = report.status == SessionStatus::kStart;
+  if (is_start && entry->start_datagram_hash == 0)
+    entry->start_datagram_hash = report.datagram_hash;
 
   if (time.earliest > entry->evidence.last_time) {
     entry->update_time = entry->dispute_time = Time{};
@@ -199,7 +266,9 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
   entry->start_time = std::min(entry->start_time, time.earliest - report.get_session_time());
   entry->evidence.add_report(report, time);
   displace_candidates();
-  return entry->is_candidate() ? update_owner(*entry, report, is_new) : SessionEffect::kNone;
+  if (!entry->is_candidate()) return SessionEffect::kNone;
+  return update_owner(*entry, report,
+                      is_new && is_start && (!may_be_repeated || count_candidates() == 1));
 }
 
 // Ends a new session whose report was overtaken by a release command or by its client's reset.
@@ -272,27 +341,54 @@ SessionEffect SessionHistory::stop_session(Entry& entry, const SessionReport& re
 }
 
 // Among several candidates, the last Start to arrive gets the flows and the plan.
-SessionEffect SessionHistory::update_owner(Entry& entry, const SessionReport& report, bool is_new) {
+SessionEffect SessionHistory::update_owner(Entry& entry, const SessionReport& report,
+                                           bool is_new_start) {
   const bool is_newest = entry.advance_revision(report);
-  if (entry.is_owner) return is_newest ? SessionEffect::kUpdate : SessionEffect::kNone;
-  const bool is_new_start = is_new && report.status == SessionStatus::kStart;
+  if (entry.is_owner) {
+    if (is_newest && !report.plan.empty()) entry.is_plan_applied = true;
+    return is_newest ? SessionEffect::kUpdate : SessionEffect::kNone;
+  }
   if (!is_new_start && count_candidates() > 1) return SessionEffect::kNone;
   const bool has_owner = std::ranges::any_of(entries_, &Entry::is_owner);
   for (Entry& other : entries_) other.is_owner = &other == &entry;
+  entry.is_plan_applied = entry.plans == list_plans(report);
   // A session whose start was never reported already has state of its own.
   return is_new_start || has_owner ? SessionEffect::kHandover : SessionEffect::kUpdate;
 }
 
+SessionHistory::Entry* SessionHistory::find_entry_with_lost_plan() {
+  const auto owner = std::ranges::find_if(entries_, &Entry::is_owner);
+  if (owner != entries_.end()) {
+    return owner->is_candidate() && !owner->is_plan_applied ? &*owner : nullptr;
+  }
+  return count_candidates() == 1 ? &*std::ranges::find_if(entries_, &Entry::is_candidate) : nullptr;
+}
+
+std::vector<std::string> SessionHistory::list_lost_plans() {
+  const Entry* entry = find_entry_with_lost_plan();
+  return entry != nullptr ? entry->plans : std::vector<std::string>{};
+}
+
+bool SessionHistory::restore_plan(const SessionReport& report) {
+  Entry* entry = find_entry_with_lost_plan();
+  if (entry == nullptr || entry->plans != list_plans(report)) return false;
+  entry->is_owner = entry->is_plan_applied = true;
+  return true;
+}
+
+bool SessionHistory::has_stopped_candidate(const SessionReport& report) {
+  const Entry* entry = find_entry(report);
+  const EventTime time = get_reconciled_time(report);
+  return entry != nullptr && entry->is_candidate() && time.latest >= entry->evidence.last_time &&
+         !entry->is_of_previous_session(report, time) && !entry->client.differs_from(report.client);
+}
+
 bool SessionHistory::end_sessions(const SessionReport& report) {
   if (report.scope == SessionScope::kSession) {
+    if (!has_stopped_candidate(report)) return false;
     Entry* entry = find_entry(report);
-    const EventTime time = get_reconciled_time(report);
-    if (entry == nullptr || !entry->is_candidate() || time.latest < entry->evidence.last_time ||
-        entry->client.differs_from(report.client)) {
-      return false;
-    }
     entry->state = State::kStopped;
-    entry->end_time = time.latest;
+    entry->end_time = get_reconciled_time(report).latest;
     return true;
   }
   const auto is_of_client = [&](const Entry& entry) {

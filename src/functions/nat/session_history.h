@@ -30,6 +30,14 @@ class SessionHistory {
   // Accounting-Off of the report's client, or null.
   SessionEffect add_report(const SessionReport& report, const HoldingEvidence* client_reset);
 
+  // Returns the plans of the session that has regained the address, until restore_plan.
+  std::vector<std::string> list_lost_plans();
+  // Returns false if `report` does not have exactly those plans.
+  bool restore_plan(const SessionReport& report);
+
+  // Returns whether a Stop without an address names a candidate.
+  bool has_stopped_candidate(const SessionReport& report);
+
   // Ends the sessions that a report without an address names. Returns false if there are none.
   bool end_sessions(const SessionReport& report);
 
@@ -56,6 +64,7 @@ class SessionHistory {
     Time reuse_time;           // Earlier reports belong to a previous session with this ID.
     Time dispute_time;         // Set if another candidate has appeared since its last report.
     Time update_time;          // A stamp's. Zero until evict_entries.
+    std::uint64_t start_datagram_hash = 0;
     ReportRevision revision;
     ReportRevision plan_revision;                   // Of the reports that name a plan.
     std::array<std::uint32_t, 4> request_hashes{};  // Newest first.
@@ -64,14 +73,17 @@ class SessionHistory {
     State state = State::kCandidate;
     bool is_owner = false;  // The address has its flows and its plan.
     bool has_client = false;
-    std::uint8_t reserved = 0;
+    bool is_plan_applied = false;  // Only of an owner.
   };
 
   struct Entry : StoredEntry {
-    std::string identity;  // Only of a candidate.
+    std::string identity;  // These two are stored only for a candidate.
+    std::vector<std::string> plans;
 
     bool is_candidate() const { return state == State::kCandidate; }
     bool is_reused_by(const SessionReport& report, Time proven_time) const;
+    bool may_be_reused_by(const SessionReport& report, const EventTime& time) const;
+    bool is_of_previous_session(const SessionReport& report, const EventTime& time) const;
     bool is_resumed_by(const SessionReport& report, Time proven_time) const;
     void merge_identity(const SessionReport& report);
     // Returns false for a repeated or late report.
@@ -80,12 +92,13 @@ class SessionHistory {
 
   static IdentityHashes hash_identity(const std::string& identity);
   Entry* find_entry(const SessionReport& report);
+  Entry* find_entry_with_lost_plan();
   EventTime get_reconciled_time(const SessionReport& report) const;
   void apply_earlier_ends(Entry& entry, const SessionReport& report,
                           const HoldingEvidence* client_reset);
   void displace_candidates();
   SessionEffect stop_session(Entry& entry, const SessionReport& report, const EventTime& time);
-  SessionEffect update_owner(Entry& entry, const SessionReport& report, bool is_new);
+  SessionEffect update_owner(Entry& entry, const SessionReport& report, bool is_new_start);
   std::size_t count_candidates() const;
 
   std::vector<Entry> entries_;  // In the order of their first arrival.

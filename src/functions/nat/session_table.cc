@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::uint8_t kHistoryCountKey = 1;
 constexpr std::uint32_t kMaxClientResetCount = 4096;
+constexpr std::size_t kMaxFollowUpCount = 64;  // The further addresses lose only their identity.
 
 void emit_session_event(std::string_view action, HostId subscriber, const std::string& identity,
                         Context& context) {
@@ -52,6 +53,12 @@ SessionEffect SessionTable::admit_report(const SessionReport& report) {
   if (!Json::accept(report.identity)) throw InputError("the session's identity is not JSON");
   if (report.scope != SessionScope::kAddress) return SessionEffect::kNone;
   const HostId subscriber = get_host_id(report.subscriber);
+  if (report.restores_plan) {
+    SessionHistory history = read_history(subscriber);
+    if (!history.restore_plan(report)) return SessionEffect::kNone;
+    admitted_history_ = std::move(history);
+    return SessionEffect::kUpdate;
+  }
   if (sessions_.peek(subscriber) == nullptr && sessions_.is_full()) {
     throw InputError(
         fmt::format("the partition has {} sessions, the limit of max_sessions_per_partition",
@@ -65,6 +72,10 @@ SessionEffect SessionTable::admit_report(const SessionReport& report) {
 
 void SessionTable::apply_report(const SessionReport& report, Context& context) {
   if (report.scope != SessionScope::kAddress) return apply_report_without_address(report, context);
+  if (!admitted_history_) return;
+  if (auto plans = admitted_history_->list_lost_plans(); !plans.empty()) {
+    context.request_follow_up({report.subscriber, std::move(plans)});
+  }
   const HostId subscriber = get_host_id(report.subscriber);
   const CandidateKey key{report.session_id, subscriber};
   const bool was_candidate = candidates_->peek(key) != nullptr;
@@ -75,8 +86,15 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
 }
 
 void SessionTable::apply_report_without_address(const SessionReport& report, Context& context) {
+  std::size_t follow_up_count = 0;
   const auto end_sessions = [&](HostId subscriber) {
     SessionHistory history = read_history(subscriber);
+    // The other functions need the address. Until the follow-up nothing changes, so a repeated
+    // request finds the session again.
+    if (report.scope == SessionScope::kSession && history.has_stopped_candidate(report) &&
+        ++follow_up_count <= kMaxFollowUpCount) {
+      return context.request_follow_up({get_host_key(subscriber)});
+    }
     if (history.end_sessions(report)) write_history(subscriber, std::move(history), context);
   };
   const auto visit_row = [&](Table<HostId, Session>::Row row) { end_sessions(row.get_key()); };

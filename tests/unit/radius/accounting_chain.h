@@ -26,6 +26,7 @@ struct RequestFields {
   std::vector<std::string> plans;
   std::string client = "gateway";
   bool has_address = true;
+  std::uint8_t identifier = 0;  // Of the RADIUS header.
 };
 
 class AccountingChain {
@@ -50,8 +51,9 @@ class AccountingChain {
     }
     if (fields.session_time) attributes.emplace_back(46, encode_integer(*fields.session_time));
     if (fields.delay) attributes.emplace_back(41, encode_integer(*fields.delay));
-    const auto request = parse_accounting_request(encode_request(attributes), {"secret"},
-                                                  harness.get_time() - to_duration(queued_seconds));
+    const auto request =
+        parse_accounting_request(encode_request(attributes, fields.identifier), {"secret"},
+                                 harness.get_time() - to_duration(queued_seconds));
     return harness.report_session(request.value().reports.at(0));
   }
 

@@ -1,6 +1,7 @@
 // Compares the recorded identity with a model's holders, under seeded faults of the requests.
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <random>
 
 #include <fmt/format.h>
@@ -171,6 +172,49 @@ TEST(IdentityPropertyTest, IdentityIsTheLastReportedHoldersAndIsKnownIfTheReques
     }
   }
   EXPECT_GT(decided_count, kSeedCount * 5);
+}
+
+// Each request arrives at once, and may be repeated up to 25 s later. Half of the seeds have no
+// Event-Timestamp.
+TEST(IdentityPropertyTest, ReconnectsWithOneIdKeepTheirIdentityAndPlanUnderRepetitions) {
+  for (int seed = 0; seed < kSeedCount; ++seed) {
+    std::mt19937 random(seed);
+    std::multimap<double, RequestFields> deliveries;
+    std::uint8_t identifier = 0;
+    int second = 0;
+    const auto add_request = [&](RequestFields fields) {
+      if (seed % 2 == 0) fields.timestamp = second;
+      for (const int delay : {0, static_cast<int>(random() % 25) + 1}) {
+        fields.delay = delay;
+        fields.identifier = ++identifier;
+        deliveries.emplace(second + delay + (fields.status == StatusType::kStop ? 0.1 : 0.3),
+                           fields);
+      }
+    };
+    for (int index = 0; index < kHolderCount; ++index) {
+      add_request({.user = "alice", .plans = {index % 2 == 0 ? "basic" : "premium"}});
+      const int session_time = 4 + static_cast<int>(random() % 20);
+      second += session_time;
+      add_request({.status = StatusType::kStop,
+                   .user = "alice",
+                   .session_time = session_time,
+                   .has_address = random() % 4 != 0});
+      second += std::array{0, 1, 5, 40}[random() % 4];
+    }
+    AccountingChain chain;
+    std::string expected_plan;
+    for (const auto& [time, fields] : deliveries) {
+      SCOPED_TRACE(fmt::format("seed {}: status {} at {} with delay {}", seed,
+                               static_cast<int>(fields.status), time, fields.delay.value_or(0)));
+      chain.advance_to(time);
+      const SessionEffect effect = chain.send_request(fields);
+      const bool is_repeated = fields.delay != 0;
+      if (!is_repeated) expected_plan = fields.plans.empty() ? "" : fields.plans.front();
+      ASSERT_EQ(effect, is_repeated ? SessionEffect::kNone : SessionEffect::kHandover);
+      ASSERT_EQ(chain.get_plan(), expected_plan);
+      ASSERT_EQ(chain.look_up_user(), expected_plan.empty() ? "" : "alice");
+    }
+  }
 }
 
 }  // namespace

@@ -24,8 +24,9 @@ inline Bytes sign_request(Bytes packet) {
   return packet;
 }
 
-inline Bytes encode_request(const Attributes& attributes) {
+inline Bytes encode_request(const Attributes& attributes, std::uint8_t identifier = 4) {
   Bytes packet(20, 4);
+  packet[1] = identifier;
   for (const auto& [type, value] : attributes) {
     packet.insert(packet.end(), {type, static_cast<std::uint8_t>(value.size() + 2)});
     packet.insert(packet.end(), value.begin(), value.end());

@@ -1,5 +1,4 @@
 // Which identity and plan an address has after requests in an unusual order.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/radius/accounting_chain.h"
@@ -170,19 +169,94 @@ TEST_F(RequestOrderTest, AnyFilterIdCanNameThePlan) {
   EXPECT_EQ(get_plan(), "premium");
 }
 
-using RequestOrderKnownIssueTest = RequestOrderTest;
-
-TEST_F(RequestOrderKnownIssueTest, HolderGetsItsPlanBackAfterATie) {
-  send_request({kStart, "bob", 0, {}, {}, "", {"premium"}});
-  send_request({kStart, "alice", 0});
+TEST_F(RequestOrderTest, HolderGetsItsPlanBackAfterATie) {
+  send_request({kStart, "bob", 0, {}, {}, "", {"access-list", "premium"}});
+  send_request({kStart, "alice", 0, {}, {}, "", {"basic"}});
+  harness.fail_over();
   send_request({kStop, "alice", 0});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_plan(), "premium"), "premium");
+  EXPECT_EQ(get_plan(), "premium");
+  advance_to(5);
+  EXPECT_EQ(send_request({kStop, "bob", 5}), kHandover);
+  EXPECT_EQ(get_plan(), "");
 }
 
-TEST_F(RequestOrderKnownIssueTest, StopWithoutAnAddressEndsThePlan) {
+TEST_F(RequestOrderTest, UpdateWithoutAPlanThatDecidesATieRestoresThePlan) {
+  send_request({kStart, "bob", 0, {}, {}, "", {"premium"}});
+  send_request({kStart, "alice", 0, {}, {}, "", {"basic"}});
+  advance_to(60);
+  send_request({kInterim, "bob", 60, 60});
+  EXPECT_EQ(get_plan(), "premium");
+}
+
+TEST_F(RequestOrderTest, UpdateAfterAReleaseDoesNotRestoreThePlan) {
+  send_request({kStart, "bob", 0, {}, {}, "", {"premium"}});
+  advance_to(30);
+  release_address();
+  advance_to(60);
+  send_request({kInterim, "bob", 60, 60});
+  EXPECT_EQ(look_up_user(), "bob");
+  EXPECT_EQ(get_plan(), "");
+}
+
+TEST_F(RequestOrderTest, StopWithoutAnAddressEndsThePlanAndTheFlows) {
   send_request({kStart, "alice", 0, {}, {}, "", {"premium"}});
-  send_request({.status = kStop, .user = "alice", .timestamp = 0, .has_address = false});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_plan(), ""), "premium");
+  look_up_user();
+  const RequestFields stop{.status = kStop, .user = "alice", .timestamp = 0, .has_address = false};
+  send_request(stop);
+  EXPECT_EQ(get_plan(), "");
+  EXPECT_EQ(harness.count_rows("nat", "flows"), 0);
+  send_request({kStart, "bob", 0, {}, {}, "", {"basic"}});
+  send_request(stop);
+  EXPECT_EQ(look_up_user(), "bob");
+  EXPECT_EQ(get_plan(), "basic");
+}
+
+TEST_F(RequestOrderTest, ReconnectWithTheSameIdAndOnlyADelayIsANewSession) {
+  RequestFields start{kStart, "alice", {}, {}, 0, "", {"premium"}};
+  send_request(start);
+  advance_to(3);
+  send_request({kStop, "alice", {}, 3, 0});
+  advance_to(8);
+  EXPECT_EQ(send_request(start), kNone);  // The same datagram.
+  EXPECT_EQ(look_up_user(), "");
+  start.identifier = 1;
+  EXPECT_EQ(send_request(start), kHandover);
+  advance_to(9);
+  EXPECT_EQ(send_request({kStop, "alice", {}, 3, 6}), kNone);
+  EXPECT_EQ(look_up_user(), "alice");
+  EXPECT_EQ(get_plan(), "premium");
+}
+
+TEST_F(RequestOrderTest, StartThatMayBeARepetitionDisputesTheIdentityAndKeepsTheFlows) {
+  RequestFields start{kStart, "alice", {}, {}, 0};
+  send_request(start);
+  advance_to(3);
+  send_request({kStart, "bob", {}, {}, 0});
+  advance_to(8);
+  start.identifier = 1;
+  EXPECT_EQ(send_request(start), kNone);
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(RequestOrderTest, RepeatedStopDoesNotEndTheNextSessionWithItsId) {
+  for (const bool has_timestamp : {true, false}) {
+    const int base = has_timestamp ? 0 : 100;
+    const auto send_event = [&](StatusType status, int second, std::optional<int> age, int delay) {
+      advance_to(base + second + delay + (status == kStop ? 0.1 : 0.3));
+      return send_request({.status = status,
+                           .user = "alice",
+                           .timestamp = has_timestamp ? std::optional(base + second) : std::nullopt,
+                           .session_time = age,
+                           .delay = delay,
+                           .identifier = static_cast<std::uint8_t>(second + delay)});
+    };
+    send_event(kStart, 0, {}, 0);
+    send_event(kStop, 4, 4, 0);
+    EXPECT_EQ(send_event(kStart, 4, {}, 0), kHandover);
+    EXPECT_EQ(send_event(kStop, 4, 4, 2), kNone);
+    EXPECT_EQ(look_up_user(), "alice");
+    EXPECT_EQ(send_event(kStop, 8, 4, 0), kHandover);
+  }
 }
 
 }  // namespace

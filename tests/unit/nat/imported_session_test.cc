@@ -1,0 +1,59 @@
+// Sessions of saved state that has no histories.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "functions/nat/session_history.h"
+
+namespace chainkeeper::nat {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ImportedSessionTest : public testing::Test {
+ protected:
+  static constexpr Time kStartTime{1000h};
+  static constexpr const char* kAliceIdentity = R"({"user_name":"alice"})";
+
+  SessionEffect send_update(const std::string& identity) {
+    return history_.add_report({.status = SessionStatus::kInterim,
+                                .start_time = kStartTime,
+                                .revision = 60,
+                                .identity = identity},
+                               nullptr);
+  }
+
+  void reset_client() {
+    history_.end_sessions({.status = SessionStatus::kStop,
+                           .start_time = kStartTime + 30s,
+                           .scope = SessionScope::kClient,
+                           .client = {.name_hash = 1}});
+  }
+
+  SessionHistory history_;
+};
+
+TEST_F(ImportedSessionTest, UpdateCorrectsAnIdentityWithAReplacementCharacter) {
+  history_.import_session(1, kStartTime, kStartTime, R"({"user_name":"j\ufffd"})");
+  const std::string identity = R"({"user_name":"j\\xfc","user_name_hex":"6afc"})";
+  EXPECT_EQ(send_update(identity), SessionEffect::kUpdate);
+  EXPECT_EQ(history_.get_identity(), identity);
+}
+
+TEST_F(ImportedSessionTest, UpdateAfterAnAccountingOnRestoresTheIdentityAndKeepsTheFlows) {
+  history_.import_session(1, kStartTime, kStartTime, kAliceIdentity);
+  reset_client();
+  EXPECT_EQ(send_update(kAliceIdentity), SessionEffect::kUpdate);
+  EXPECT_EQ(history_.get_identity(), kAliceIdentity);
+}
+
+using ImportedSessionKnownIssueTest = ImportedSessionTest;
+
+// The saved row does not name its client.
+TEST_F(ImportedSessionKnownIssueTest, AccountingOnOfAnotherClientKeepsTheIdentity) {
+  history_.import_session(1, kStartTime, kStartTime, kAliceIdentity);
+  reset_client();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(history_.get_identity(), kAliceIdentity), "alice");
+}
+
+}  // namespace
+}  // namespace chainkeeper::nat
