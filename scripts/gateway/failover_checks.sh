@@ -118,15 +118,20 @@ change_port_rules() {
   for port in $3; do ip -n "$1" rule "$2" to 127.0.0.1 ipproto udp dport "$port" blackhole; done
 }
 
+# Sets status_value.
 # shellcheck disable=SC2016  # A variable of jq.
+query_replica_ports() {
+  wait_until "the status has the replicas of partition 0" query_status \
+    '[(.partitions[0].voters as $names | .nodes[] | select(.name | IN($names[]))).address | split(":")[1]] | join(" ")'
+}
+
 check_cut_host() {
   ip -n host0 route add blackhole 127.0.0.0/9
   wait_for_next_hops 11
   ip -n host0 route delete blackhole 127.0.0.0/9
   wait_for_next_hops "10 11"
-  wait_until "the status has the replicas of partition 0" query_status \
-    '[(.partitions[0].voters as $names | .nodes[] | select(.name | IN($names[]))).address | split(":")[1]] | join(" ")'
-  signal_node STOP controller # It would move the partition to a store node that the hosts reach.
+  query_replica_ports
+  signal_node STOP controller # It would move the partition; check_moved_partition covers that.
   change_port_rules host0 add "$status_value"
   wait_for_next_hops 11
   # Both hosts stay in use when neither reaches that partition.
@@ -142,4 +147,24 @@ check_cut_host() {
   set_switch_ports 3 host1-2
   wait_for_next_hops "10 11"
   report cuts "neither router uses a host that is cut off from the cluster, a partition or the other router"
+}
+
+# shellcheck disable=SC2016  # A variable of jq.
+cut_host_until_partition_moves() {
+  local ports
+  query_replica_ports
+  ports=$status_value
+  change_port_rules host0 add "$ports"
+  wait_until "partition 0 has a leader that host 0 reaches" query_status \
+    '.partitions[0].leader as $name | .nodes[] | select(.name == $name).address | split(":")[1] | tonumber |
+      select(IN('"${ports// /,}"') | not)'
+  wait_for_next_hops "10 11"
+  change_port_rules host0 delete "$ports"
+}
+
+check_moved_partition() {
+  wait_until "the cluster is healthy" query_status '.health == "healthy"'
+  measure_loss_during cut_host_until_partition_moves
+  ((lossy_flow_count == 0)) || fail "with a host that is cut off from a partition, $(describe_loss)"
+  report move "the controller moved a partition that one host did not reach, and no flow lost a packet"
 }
