@@ -11,9 +11,6 @@ namespace {
 constexpr Duration kSampleInterval = 5s;
 constexpr std::size_t kMinSampleCountPerThird = 5;
 constexpr double kMaxGrowthShare = 0.05;
-// A node's heap never shrinks, so its resident size is the peak since its last restart.
-constexpr double kMaxResidentGrowthShare = 0.25;
-constexpr std::string_view kResidentPrefix = "resident/";
 constexpr std::uint64_t kMaxGrowthBytes = 16'000'000;  // In addition to the share.
 
 MemorySample take_sample(LocalCluster& cluster, Duration offset) {
@@ -23,7 +20,7 @@ MemorySample take_sample(LocalCluster& cluster, Duration offset) {
     sample.byte_counts["heap/" + get_role(node)] += node.heap_byte_count;
   }
   for (const auto& [role, byte_count] : cluster.get_resident_byte_counts()) {
-    sample.byte_counts[std::string(kResidentPrefix) + role] = byte_count;
+    sample.byte_counts["resident/" + role] = byte_count;
   }
   return sample;
 }
@@ -53,9 +50,8 @@ std::map<std::string, MemoryTrend> compute_memory_trends(const std::vector<Memor
   for (auto& [name, trend] : trends) {
     trend.early_byte_count = get_median(steady.first(third), name);
     trend.late_byte_count = get_median(steady.last(third), name);
-    const double share =
-        name.starts_with(kResidentPrefix) ? kMaxResidentGrowthShare : kMaxGrowthShare;
-    trend.is_flat = trend.late_byte_count <= (1 + share) * trend.early_byte_count + kMaxGrowthBytes;
+    trend.is_flat =
+        trend.late_byte_count <= (1 + kMaxGrowthShare) * trend.early_byte_count + kMaxGrowthBytes;
   }
   return trends;
 }

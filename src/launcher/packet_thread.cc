@@ -106,13 +106,15 @@ unsigned create_prefaulted_arena() {
   heap_range.end =
       (reinterpret_cast<std::uintptr_t>(range) + byte_count) / kHugePageBytes * kHugePageBytes;
 
-  // A hook returns false for success. Without the other hooks, jemalloc keeps what is freed.
+  // A hook returns false for success. Without the other hooks, jemalloc keeps freed pages.
   static extent_hooks_t hooks{.alloc = allocate_extent,
                               .split = [](auto...) { return false; },
                               .merge = [](auto...) { return false; }};
   unsigned arena = 0;
   control_allocator("arenas.create", &hooks, &arena);
-  control_allocator(fmt::format("arena.{}.dirty_decay_ms", arena), ssize_t{-1});
+  // The pages stay resident. But only the decay merges small free extents, and lets small
+  // allocations split large ones; without it, each range of sizes keeps its own peak.
+  control_allocator(fmt::format("arena.{}.dirty_decay_ms", arena), ssize_t{1000});
   control_allocator(fmt::format("arena.{}.retain_grow_limit", arena), kHugePageBytes);
   std::thread(prefault_pages).detach();
   return arena;

@@ -43,6 +43,15 @@ TEST(SoakTest, RejectsALeakOfAHundredKilobytesPerSecond) {
   EXPECT_THAT(check_samples(samples), ElementsAre(HasSubstr("heap/store grew from")));
 }
 
+TEST(SoakTest, RejectsResidentGrowthOfATenth) {
+  auto samples = make_samples([](Duration) { return kGigabyte; });
+  for (MemorySample& sample : samples) {
+    sample.byte_counts["resident/store"] = kGigabyte + 100'000 * (sample.offset / 1s);
+  }
+
+  EXPECT_THAT(check_samples(samples), ElementsAre(HasSubstr("resident/store grew from")));
+}
+
 TEST(SoakTest, DoesNotJudgeARunThatEndsSoonAfterTheWarmUp) {
   auto samples = make_samples([](Duration) { return kGigabyte; });
   samples.resize((kMemoryWarmUpDuration + 30s) / 5s);
