@@ -1,10 +1,9 @@
-# One case for each mechanism. The tolerance suits two slow cores, and each limit with it is still
-# shorter than what the fault costs without that mechanism.
+# One case for each mechanism. Each has the promised time limits, so no other test runs beside it.
 function(chainkeeper_add_fault_cases duration_seconds)
   foreach(case IN LISTS ARGN)
     add_test(NAME FaultMatrix.${case} COMMAND ${PROJECT_SOURCE_DIR}/scripts/fault-matrix ${case}
-      --program $<TARGET_FILE:chainkeeper> --duration ${duration_seconds} --tolerance 3)
-    set_tests_properties(FaultMatrix.${case} PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 8 TIMEOUT 900
+      --program $<TARGET_FILE:chainkeeper> --duration ${duration_seconds})
+    set_tests_properties(FaultMatrix.${case} PROPERTIES SKIP_RETURN_CODE 77 RUN_SERIAL ON TIMEOUT 900
       LABELS cluster)
   endforeach()
 endfunction()
