@@ -69,7 +69,7 @@ class SharedSetup : public TableSetup {
   // safe for any bytes in `Operation`. `now` is the shard's time.
   template <SharedOperation Operation, typename Handler>
   void add_operation(Handler handler) {
-    add_raw_operation(Operation::kCode, sizeof(Operation),
+    add_raw_operation(Operation::kCode, sizeof(Operation), sizeof(typename Operation::Result),
                       [handler](const std::uint8_t* operation, Time now, std::uint8_t* result) {
                         const std::optional<typename Operation::Result> value =
                             handler(load_unaligned<Operation>(operation), now);
@@ -95,7 +95,7 @@ class SharedSetup : public TableSetup {
   using RawPrefetcher = std::function<void(const std::uint8_t* operation)>;
 
   virtual void add_raw_operation(std::uint8_t code, std::size_t operation_byte_count,
-                                 RawHandler handler) = 0;
+                                 std::size_t result_byte_count, RawHandler handler) = 0;
   virtual void add_raw_prefetcher(std::uint8_t code, RawPrefetcher prefetcher) = 0;
 };
 

@@ -83,6 +83,17 @@ void ShardExecutor::describe_rows(const RowVisitor& visit, std::string_view tabl
   tables_.describe_rows(declarations_, time_, visit, table_name);
 }
 
+std::map<std::size_t, std::string> ShardExecutor::describe_operations() const {
+  std::map<std::size_t, std::string> descriptions;
+  for (std::size_t code = 0; code < handlers_.size(); ++code) {
+    const Handler& handler = handlers_[code];
+    if (!handler.execute) continue;
+    descriptions[code] = fmt::format("{} bytes and a {}-byte result", handler.operation_byte_count,
+                                     handler.result_byte_count);
+  }
+  return descriptions;
+}
+
 void ShardExecutor::execute_operation(const EncodedOperation& operation, ByteWriter& results) {
   const std::size_t offset = results.size();
   std::uint8_t* output = results.extend(1 + kMaxOperationBytes);
@@ -90,6 +101,10 @@ void ShardExecutor::execute_operation(const EncodedOperation& operation, ByteWri
   if (const Handler* handler = find_handler(operation)) {
     // After an exception the caller sees an empty result.
     run_handler([&] { output[0] = handler->execute(operation.bytes.data(), time_, output + 1); });
+  } else if (errors_.count++ == 0) {
+    errors_.first_message =
+        fmt::format("the store node has no handler for operation {} with {} bytes", operation.code,
+                    operation.bytes.size());
   }
   results.truncate(operation.needs_result ? offset + 1 + output[0] : offset);
 }
@@ -109,10 +124,11 @@ TableSetup::Declaration& ShardExecutor::declare_table(std::string_view name,
 }
 
 void ShardExecutor::add_raw_operation(std::uint8_t code, std::size_t operation_byte_count,
-                                      RawHandler handler) {
+                                      std::size_t result_byte_count, RawHandler handler) {
   Handler& entry = get_or_add_handler(code);
   if (entry.execute) throw std::logic_error(fmt::format("two operations have the code {}", code));
   entry.operation_byte_count = operation_byte_count;
+  entry.result_byte_count = result_byte_count;
   entry.execute = std::move(handler);
 }
 

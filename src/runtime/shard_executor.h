@@ -1,8 +1,10 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "chainkeeper/function.h"
 #include "runtime/event.h"
@@ -19,7 +21,8 @@ class ShardExecutor : private SharedSetup {
 
   // Appends the results to `results`. Before each operation the shard's time advances to
   // `logged_time` or, without one, to the operation's stamp time. An unknown operation, or one
-  // whose handler throws, has an empty result. Throws DecodeError if `operations` is truncated.
+  // whose handler throws, has an empty result and counts as an error. Throws DecodeError if
+  // `operations` is truncated.
   void execute_operations(ByteView operations, std::optional<Time> logged_time,
                           ByteWriter& results);
 
@@ -31,12 +34,15 @@ class ShardExecutor : private SharedSetup {
   ShardErrors& get_errors() { return errors_; }
 
   void describe_rows(const RowVisitor& visit, std::string_view table_name = {}) const;
+  // Returns the sizes of each operation and of its result, by code.
+  std::map<std::size_t, std::string> describe_operations() const;
   TableSet& get_tables() { return tables_; }
   const TableSet& get_tables() const { return tables_; }
 
  private:
   struct Handler {
     std::size_t operation_byte_count = 0;
+    std::size_t result_byte_count = 0;
     RawHandler execute;
     RawPrefetcher prefetch;
   };
@@ -44,7 +50,7 @@ class ShardExecutor : private SharedSetup {
   Declaration& declare_table(std::string_view name, std::size_t key_byte_count,
                              std::size_t value_byte_count, Phase phase) override;
   void add_raw_operation(std::uint8_t code, std::size_t operation_byte_count,
-                         RawHandler handler) override;
+                         std::size_t result_byte_count, RawHandler handler) override;
   void add_raw_prefetcher(std::uint8_t code, RawPrefetcher prefetcher) override;
 
   Handler& get_or_add_handler(std::uint8_t code);

@@ -28,6 +28,12 @@ std::string describe_library_owner(const FunctionConfig& function) {
   return std::string(kLibrariesPrefix) + function.name;
 }
 
+constexpr std::string_view kOperationPrefix = "shared operation ";
+
+std::string describe_operation_owner(const FunctionConfig& function, std::size_t code) {
+  return fmt::format("{}{} of {}", kOperationPrefix, code, function.name);
+}
+
 std::vector<std::string> describe_tables(std::uint32_t version, const TableSet& tables) {
   std::vector<std::string> lines{describe_version(version)};
   for (const TableSet::Entry& entry : tables.get_entries()) {
@@ -36,6 +42,16 @@ std::vector<std::string> describe_tables(std::uint32_t version, const TableSet& 
                                 entry.table->get_row_byte_count()));
   }
   return lines;
+}
+
+// Each operation is an owner, so a build may add and remove operations.
+void add_shard_layouts(const FunctionConfig& function, const FunctionType& type,
+                       std::uint32_t version, TableLayouts& layouts) {
+  const ShardExecutor executor(type);
+  layouts[describe_shards(function)] = describe_tables(version, executor.get_tables());
+  for (const auto& [code, sizes] : executor.describe_operations()) {
+    layouts[describe_operation_owner(function, code)] = {sizes};
+  }
 }
 
 }  // namespace
@@ -73,8 +89,7 @@ TableLayouts describe_table_layouts(const LoadedChain& chain, const TableLayouts
         find_version_to_migrate(saved, chain, index).value_or(type.state_version);
     layouts[describe_partitions(function)] =
         describe_tables(version, make_empty_executor(chain, index)->get_tables());
-    if (function.shard_count == 0) continue;
-    layouts[describe_shards(function)] = describe_tables(version, ShardExecutor(type).get_tables());
+    if (function.shard_count > 0) add_shard_layouts(function, type, version, layouts);
   }
   return layouts;
 }
@@ -92,7 +107,7 @@ TableLayouts describe_libraries(std::span<const FunctionConfig> functions,
 
 void check_table_layouts(const TableLayouts& saved, const TableLayouts& current) {
   for (const auto& [owner, saved_lines] : saved) {
-    if (owner.starts_with(kLibrariesPrefix)) continue;
+    if (owner.starts_with(kLibrariesPrefix) || owner.starts_with(kOperationPrefix)) continue;
     const auto found = current.find(owner);
     const auto lines = found == current.end() ? std::vector<std::string>() : found->second;
     const auto [saved_line, line] = std::ranges::mismatch(saved_lines, lines);
@@ -118,6 +133,9 @@ TableLayouts select_table_layouts(TableLayouts layouts, std::span<const Function
     selected.insert(layouts.extract(describe_partitions(function)));
     selected.insert(layouts.extract(describe_shards(function)));
     selected.insert(layouts.extract(describe_library_owner(function)));
+    for (std::size_t code = 0; code <= UINT8_MAX; ++code) {
+      selected.insert(layouts.extract(describe_operation_owner(function, code)));
+    }
   }
   return selected;
 }
@@ -125,7 +143,13 @@ TableLayouts select_table_layouts(TableLayouts layouts, std::span<const Function
 void check_running_table_layouts(TableLayouts running, const TableLayouts& current) {
   std::erase_if(running, [&](const auto& entry) { return !current.contains(entry.first); });
   for (const auto& [owner, lines] : running) {
-    if (!owner.starts_with(kLibrariesPrefix) || lines == current.at(owner)) continue;
+    if (lines == current.at(owner)) continue;
+    if (owner.starts_with(kOperationPrefix)) {
+      throw InputError(fmt::format(
+          "this build needs a planned stop: {} has {} in the cluster, and {} in this program",
+          owner, fmt::join(lines, ""), fmt::join(current.at(owner), "")));
+    }
+    if (!owner.starts_with(kLibrariesPrefix)) continue;
     throw InputError(fmt::format(
         "{} are {} in the cluster, and {} on this host; install the same, or use a planned stop",
         owner, fmt::join(lines, ""), fmt::join(current.at(owner), "")));
@@ -143,8 +167,7 @@ TableLayouts describe_shard_layouts(std::span<const FunctionConfig> functions,
   for (const FunctionConfig& function : functions) {
     if (function.shard_count == 0) continue;
     const FunctionType& type = get_function_type(registry, function.type);
-    layouts[describe_shards(function)] =
-        describe_tables(type.state_version, ShardExecutor(type).get_tables());
+    add_shard_layouts(function, type, type.state_version, layouts);
   }
   return layouts;
 }

@@ -16,6 +16,7 @@ class FunctionExecutor;
 
 // By owner, such as "the partitions of nat": its state version, then one line for each table.
 // An owner such as "the libraries of ids" has the text of FunctionType::describe_libraries.
+// One such as "shared operation 1 of nat" has the sizes of that operation and of its result.
 using TableLayouts = std::map<std::string, std::vector<std::string>>;
 
 // Returns an executor that only declares the partition tables of a function. `chain` must outlive
@@ -47,7 +48,7 @@ TableLayouts find_extended_layouts(const TableLayouts& running, TableLayouts cur
 TableLayouts select_table_layouts(TableLayouts layouts, std::span<const FunctionConfig> functions);
 
 // The same for a node that joins a running cluster, and only for the owners in `current`.
-// Their libraries must be equal too.
+// Their libraries and operations must be equal too.
 void check_running_table_layouts(TableLayouts running, const TableLayouts& current);
 
 TableLayouts describe_shard_layouts(std::span<const FunctionConfig> functions,

@@ -34,7 +34,8 @@ class OperationCatalog final : public SharedSetup {
                              std::size_t value_byte_count, Phase phase) override {
     return tables_.declare_table(declarations_, name, key_byte_count, value_byte_count, phase);
   }
-  void add_raw_operation(std::uint8_t code, std::size_t byte_count, RawHandler) override {
+  void add_raw_operation(std::uint8_t code, std::size_t byte_count, std::size_t,
+                         RawHandler) override {
     operations.emplace_back(code, byte_count);
   }
   void add_raw_prefetcher(std::uint8_t, RawPrefetcher) override {}

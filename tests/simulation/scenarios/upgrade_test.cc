@@ -1,6 +1,7 @@
 // Instances of two builds. The oracle requires that no batch reaches both.
 #include <gtest/gtest-spi.h>
 
+#include "chainkeeper/shared.h"
 #include "instance/instance_node.h"
 #include "simulation/scenarios/scenario.h"
 #include "store/store_node.h"
@@ -9,6 +10,39 @@ namespace chainkeeper::simulation {
 namespace {
 
 constexpr BuildId kNewBuild{2};
+
+struct Increment {
+  static constexpr std::uint8_t kCode = 1;
+  using Result = int;
+  int amount = 1;
+
+  std::uint64_t get_shard_key() const { return 0; }
+};
+
+class IncrementingFunction final : public Function {
+ public:
+  void process_packet(const Packet& /*packet*/, Context& context) override {
+    context.call(Increment{});
+  }
+};
+
+// Its shard multiplies each amount by `factor`. Without one it has no handler.
+FunctionType make_incrementing_type(std::optional<int> factor) {
+  return {
+      .name = "incrementing",
+      .load = [](ConfigReader&, const AddressPlan&) -> FunctionFactory {
+        return [](TableSetup&, std::uint32_t) { return std::make_unique<IncrementingFunction>(); };
+      },
+      .create_shared_state =
+          [factor](SharedSetup& setup) {
+            if (factor) {
+              setup.add_operation<Increment>([value = *factor](const Increment& operation, Time) {
+                return value * operation.amount;
+              });
+            }
+            return std::make_unique<SharedState>();
+          }};
+}
 
 class UpgradeTest : public Scenario {
  protected:
@@ -43,6 +77,22 @@ class UpgradeTest : public Scenario {
     cluster.run_for(100ms);
     for (const std::size_t index : {0, 1}) cluster.start_instance_of_build(index, kNewBuild);
     cluster.start_store(get_store_index(*wait_for_leader(kFirstPartition).process));
+  }
+
+  Cluster& start_incrementing_chain(std::optional<int> factor) {
+    settings.build_count = 1;
+    settings.registry.push_back(make_incrementing_type(factor));
+    settings.function_types = {"incrementing"};
+    return start_cluster();
+  }
+
+  static Process& start_new_store(Cluster& cluster, const FunctionRegistry& registry) {
+    Process& store = cluster.get_network().add_process("store:new");
+    store.start<StoreNode>(
+        store, registry,
+        StoreOptions{.node = {.name = store.get_name()}, .read_wall_clock = [] { return Time(); }});
+    cluster.get_control_plane().register_node<StoreNode>(store);
+    return store;
   }
 
   void wait_for_new_build(Cluster& cluster) {
@@ -128,11 +178,7 @@ TEST_F(UpgradeTest, RefusesNodesWithAnotherStateVersion) {
   Cluster& cluster = start_cluster();
   static FunctionRegistry registry = settings.registry;
   registry.back().state_version = 1;
-  Process& store = cluster.get_network().add_process("store:new");
-  store.start<StoreNode>(
-      store, registry,
-      StoreOptions{.node = {.name = store.get_name()}, .read_wall_clock = [] { return Time(); }});
-  cluster.get_control_plane().register_node<StoreNode>(store);
+  start_new_store(cluster, registry);
   Process& instance = cluster.get_network().add_process("instance:new");
   instance.start<InstanceNode>(
       instance, registry,
@@ -148,7 +194,24 @@ TEST_F(UpgradeTest, RefusesNodesWithAnotherStateVersion) {
   cluster.finish();
 }
 
+TEST_F(UpgradeTest, OperationWithoutAHandlerIsReported) {
+  Cluster& cluster = start_incrementing_chain(/*factor=*/std::nullopt);
+  cluster.run_for(100ms);
+  cluster.finish();
+  EXPECT_GT(count_events("no handler for operation 1 with 4 bytes"), 0);
+}
+
 using UpgradeKnownIssueTest = UpgradeTest;
+
+TEST_F(UpgradeKnownIssueTest, RefusesAStoreNodeWithAnotherHandler) {
+  Cluster& cluster = start_incrementing_chain(/*factor=*/1);
+  static FunctionRegistry registry = settings.registry;
+  registry.back() = make_incrementing_type(/*factor=*/2);
+  const Process& store = start_new_store(cluster, registry);
+  cluster.run_for(1s);
+  const NodeReport report = store.get_node<StoreNode>().make_report();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.cluster_id, 0), "cluster_id");
+}
 
 TEST_F(UpgradeKnownIssueTest, ContinuesAfterTheLossOfABuildWithOtherOperations) {
   Cluster& cluster = start_cluster();

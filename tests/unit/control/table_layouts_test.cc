@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "chainkeeper/shared.h"
 #include "memory_cluster.h"
 
 namespace chainkeeper {
@@ -40,6 +41,44 @@ TEST(TableLayoutsTest, OtherLibrariesAreRefusedInARunningClusterButNotAtARestore
   EXPECT_NO_THROW(check_table_layouts(running, describe_table_layouts(chain)));
   EXPECT_THAT([&] { check_running_table_layouts(running, describe()); },
               ThrowsMessage<InputError>(HasSubstr("1.5.4 in the cluster, and zstd 1.5.7 on this")));
+}
+
+template <typename Argument, typename ResultType>
+struct Charge {
+  static constexpr std::uint8_t kCode = 1;
+  using Result = ResultType;
+  Argument amount{};
+
+  std::uint64_t get_shard_key() const { return 0; }
+};
+
+// Describes a chain whose function with shards has only `Operation`.
+template <typename Operation>
+TableLayouts describe_chain_with_operation() {
+  LoadedChain chain = load_test_chain(/*partition_count=*/4, /*instance_count=*/2);
+  for (FunctionType& type : chain.types) {
+    if (!type.create_shared_state) continue;
+    type.create_shared_state = [](SharedSetup& setup) {
+      setup.add_operation<Operation>(
+          [](const Operation&, Time) { return typename Operation::Result{}; });
+      return std::make_unique<SharedState>();
+    };
+  }
+  return select_table_layouts(describe_table_layouts(chain), chain.config.functions);
+}
+
+TEST(TableLayoutsTest, OperationOfAnotherSizeIsRefusedInARunningClusterButNotAtARestore) {
+  const TableLayouts running =
+      describe_chain_with_operation<Charge<std::uint32_t, std::uint32_t>>();
+  EXPECT_NO_THROW(check_running_table_layouts(running, running));
+  for (const TableLayouts& current :
+       {describe_chain_with_operation<Charge<std::uint64_t, std::uint32_t>>(),
+        describe_chain_with_operation<Charge<std::uint32_t, std::uint64_t>>()}) {
+    EXPECT_NO_THROW(check_table_layouts(running, current));
+    EXPECT_THAT(
+        [&] { check_running_table_layouts(running, current); },
+        ThrowsMessage<InputError>(HasSubstr("has 4 bytes and a 4-byte result in the cluster")));
+  }
 }
 
 }  // namespace
