@@ -27,6 +27,10 @@ Its uncommitted batches cannot be replayed, and their shared operations cannot b
 | Start a recovery epoch | Never stops, but shards would execute different operations in addition |
 | **Discard caches and results, and keep the shards' epoch** | Exact if the new build repeats the operations. Otherwise the determinism check halts the partition, and `recover` continues it |
 
+No option is both exact and available. Other partitions have seen the old operations, and their packets have left, so a
+shard cannot undo them; and only the lost build can compute the rest of those batches. Dropping their packets would leave
+their shared operations applied without their other changes.
+
 That check has its old limit: if the new build issues no operation where the old one did, the halt comes only with
 the next operation. All caches of the partition are loaded again, so the leader first waits 1 s. To make the case rare, the
 controller assigns a standby of the same build, and `restart --upgrade` starts the new instances before it drains the old.

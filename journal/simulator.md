@@ -102,6 +102,15 @@ Early dispatch needs a stamp that reaches an instance but no follower, and then 
 the batch differently. At 2e24fc7 about one seed in 70 found it. Now 25 of 300 do, 10 of them by the
 comparison of dispatched records. The restarted voter is the hardest, at 4 of 300.
 
+At f1d1579, two fixes were taken out in the same way, and the 100 seeds from 200,000,000 were run. All pass without an edit.
+
+| Edit | Failed seeds | First seed | Message |
+| --- | --- | --- | --- |
+| `FailureRisk` ignores hosts ([bug](bugs/two-replicas-on-one-host.md)) | 4 | 200000037 | A controller moves a majority onto one host |
+| A deposed controller keeps its description, and none starts an epoch ([bug](bugs/standby-controller-restores-fork.md)) | 5 | 200000012 | K2: a published revision undoes an earlier one |
+| Only the epochs are missing | 2 | 200000031 | The same |
+| Only the description is kept | 0 | | |
+
 ## The planned stop
 
 A restored cluster continues the sequences, batch indexes and shard positions of the saved one, so I

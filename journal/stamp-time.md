@@ -45,3 +45,9 @@ differ by an hour each now agree on the middle one.
 
 If most hosts are ahead for over a minute, stamp time follows, and returns at only 1%. With one replica,
 its host is that majority.
+
+No rate of return is right. Time cannot go back, because functions keep times in their rows. So to lose an hour within
+T, every interval must shrink by an hour divided by T, and the rate limiter passes that much less for all subscribers.
+At chrony's 8.3% an hour would take 12 hours instead of 100, with that loss of bandwidth; this was not built. A complete
+fix needs two times in each stamp: one for durations that never follows a step, and a wall time for events.
+`ClockKnownIssueTest.StampTimeReturnsAfterAllClocksWereAhead` shows the offset.

@@ -99,6 +99,12 @@ void RepairMonitor::check_repairs(const ClusterView& view, const ReplicaPlacemen
         has_alternative(view, placement, node, *repair.group) ? now + kExclusionDuration : now);
   }
   check_restarts(view, placement, registry, now);
+  // The alternative to an excluded node may have failed since.
+  const auto is_candidate = [&](const KnownNode* store) { return view.is_candidate(store->id); };
+  if (std::ranges::count_if(view.stores, is_candidate) >= view.spec.replica_count) return;
+  for (const KnownNode* store : view.stores) {
+    registry.record_stalled_repair(store->id, store->repair_error, now);
+  }
 }
 
 void RepairMonitor::check_restarts(const ClusterView& view, const ReplicaPlacement& placement,

@@ -68,6 +68,16 @@ NodeReport InstanceNode::make_report() const {
 
 void InstanceNode::handle_message(const NodeId& from, ByteView message, MonotonicTime now) {
   context_.now = pauses_.filter_time(now);
+  // A partition's leader sends a full-size probe to all its instances once an edge waits. Standbys
+  // and later segments would otherwise find their failed links only when the batches reach them.
+  dispatch(message, [&](const StreamPing& ping) {
+    const auto is_led_by_sender = [&](const auto& cache) {
+      return cache.second.get_leader() == from;
+    };
+    if (!ping.padding.empty() && std::ranges::any_of(caches_, is_led_by_sender)) {
+      context_.shard_links->check_all_links(context_.now);
+    }
+  });
   if (!handle_data_message(from, message) &&
       !context_.peers.handle_message(from, message, context_.now)) {
     handle_control_message(from, message);

@@ -24,8 +24,8 @@ PartialFault draw_partial_fault(Cluster& cluster, Random& random);
 
 // What it takes to carry all traffic during a fault.
 enum class Remedy : std::uint8_t {
-  kFailover,    // Other leaders among the voters, or other instances among the assigned ones.
-  kController,  // Another instance, or a replica on another store node.
+  kFailover,    // Other leaders among the voters, or assigned instances of the same build.
+  kController,  // Another instance or build, or a replica on another store node.
   kNone,
 };
 

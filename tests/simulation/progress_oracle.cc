@@ -1,15 +1,11 @@
 #include "simulation/progress_oracle.h"
 
 #include <algorithm>
-#include <memory>
-#include <set>
-#include <utility>
 
 #include <spdlog/spdlog.h>
 
 #include "simulation/require.h"
 #include "simulation/state_description.h"
-#include "store/store_node.h"
 
 namespace chainkeeper::simulation {
 namespace {
@@ -39,24 +35,6 @@ class ProgressOracle {
         if (!fault_.is_one_way) network.block(*receiver, *sender, fault_.packets, duration);
       }
     }
-    network.add_observer([fault = fault_, uses = group_uses_,
-                          &scheduler = cluster_.get_scheduler()](const Envelope& envelope) {
-      const auto is_cut = [&](const Process* from, const Process* to) {
-        return std::ranges::count(fault.senders, from) > 0 &&
-               std::ranges::count(fault.receivers, to) > 0;
-      };
-      const auto record_use = [&](const GroupId& group) {
-        if ((is_cut(envelope.from, envelope.to) || is_cut(envelope.to, envelope.from)) &&
-            uses->pairs.emplace(envelope.from, group).second) {
-          uses->failover_end = scheduler.get_time() + kMaxFailoverDelay;
-        }
-      };
-      envelope.visit<ShardRequest>(
-          [&](const ShardRequest& request) { record_use(request.id.shard); });
-      envelope.visit<IngressHeader>([&](const IngressHeader& header) {
-        record_use(GroupId::for_partition(header.partition));
-      });
-    });
   }
 
   void run_for(Duration duration, Duration max_delay, std::string_view phase) {
@@ -64,26 +42,12 @@ class ProgressOracle {
       cluster_.run_for(kProgressCheckInterval);
       const Duration delay = get_current_delay();
       longest_delay_ = std::max(longest_delay_, delay);
-      const bool is_first_use = cluster_.get_scheduler().get_time() < group_uses_->failover_end;
-      if (delay > max_delay && !(is_first_use && delay <= kMaxFailoverDelay)) {
+      if (delay > max_delay) {
         report_violation(fmt::format("a record waited for over {} ms {}", max_delay / 1ms, phase));
       }
       if (cluster_.get_saved_batch_count() != saved_batch_count_) {
         report_violation("a partition is suspended");
       }
-    }
-  }
-
-  // While windows are full, their size and the load decide how fast a backlog can shrink. This
-  // waits for as long as that is so, and the backlog does shrink.
-  void drain_full_windows() {
-    for (Duration delay = get_current_delay(); delay > kMaxFailoverDelay;) {
-      const std::uint64_t refused_count = count_refused_records();
-      run_for(1s, Duration::max(), "");
-      if (count_refused_records() == refused_count || get_current_delay() >= delay) {
-        report_violation(fmt::format("a record waited for {} ms after the heal", delay / 1ms));
-      }
-      delay = get_current_delay();
     }
   }
 
@@ -103,26 +67,12 @@ class ProgressOracle {
   }
 
  private:
-  // A client that rarely uses a group meets the fault late. That failover is its first too.
-  struct GroupUses {
-    std::set<std::pair<const Process*, GroupId>> pairs;  // That have used a failed link.
-    Duration failover_end{};
-  };
-
   Duration get_current_delay() const {
     Duration delay{};
     for (const Process* edge : cluster_.get_edges()) {
       delay = std::max(delay, edge->get_node<TrafficEdge>().get_longest_wait());
     }
     return delay;
-  }
-
-  std::uint64_t count_refused_records() const {
-    std::uint64_t count = 0;
-    for (const Process* store : cluster_.get_stores()) {
-      count += store->get_node<StoreNode>().make_report().counters.refused_record_count;
-    }
-    return count;
   }
 
   [[noreturn]] void report_violation(std::string_view description) const {
@@ -133,7 +83,6 @@ class ProgressOracle {
   Cluster& cluster_;
   const PartialFault& fault_;
   std::uint64_t saved_batch_count_ = cluster_.get_saved_batch_count();
-  std::shared_ptr<GroupUses> group_uses_ = std::make_shared<GroupUses>();
   Duration longest_delay_{};
   ClusterStatus status_;
 };
@@ -173,7 +122,7 @@ ProgressResult check_progress(Cluster& cluster, const PartialFault& fault, bool 
   const ProgressResult result{remedy, oracle.get_longest_delay()};
   oracle.run_for(is_avoidable ? 1s : kMaxHealingDelay, is_avoidable ? max_delay : Duration::max(),
                  "after the heal");
-  oracle.drain_full_windows();
+  oracle.run_for(kProgressCheckInterval, kMaxFailoverDelay, "after the heal");
   return result;
 }
 

@@ -74,8 +74,6 @@ Settings draw_settings(std::uint64_t seed, int time_scale, Random& random) {
   for (std::size_t index = 1; index < settings.function_types.size(); ++index) {
     if (segment_random.draw_chance(0.6)) settings.joined_functions.insert(index);
   }
-  // The limits of partial faults do not hold for a failover to another build.
-  if (seed >= kFirstCombinedSeed) settings.build_count = 1;
   settings.shares_hosts = seed % 2 == 0;
   if (seed >= kFirstTopologySeed && seed < kFirstCombinedSeed)
     draw_topology(settings, segment_random);

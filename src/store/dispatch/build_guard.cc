@@ -18,18 +18,23 @@ bool BuildGuard::can_activate(const InstanceLink& link, BatchIndex dispatched_ba
 
 void BuildGuard::poll(const InstanceLink* active,
                       std::span<const std::unique_ptr<InstanceLink>> links) {
-  const auto may_have_logged_build = [&](const auto& link) {
-    return (has_logged_build(*link) || link->get_build() == BuildId{}) &&
-           context_.store.peers.is_alive(link->get_id());
-  };
-  if (active != nullptr || std::ranges::any_of(links, may_have_logged_build)) {
+  if (active != nullptr && !has_logged_build(*active)) {
     loss_time_.reset();
-    if (active == nullptr || has_logged_build(*active)) return;
     return propose_build(active->get_build(), /*is_previous_lost=*/false);
   }
+  // If no instance reaches the shard, another build would not help.
+  const auto successor = std::ranges::find_if(links, [&](const auto& link) {
+    return !has_logged_build(*link) && link->is_warm() && !link->is_cut_from_shard();
+  });
+  const bool has_alternative = successor != links.end();
+  const auto may_serve_logged_build = [&](const auto& link) {
+    return (has_logged_build(*link) || link->get_build() == BuildId{}) &&
+           context_.store.peers.is_alive(link->get_id()) &&
+           !(has_alternative && link->is_cut_from_shard());
+  };
+  if (std::ranges::any_of(links, may_serve_logged_build)) return loss_time_.reset();
   loss_time_ = loss_time_.value_or(context_.store.now);
-  const auto successor = std::ranges::find_if(links, &InstanceLink::is_warm);
-  if (successor == links.end() || context_.store.now - *loss_time_ < kBuildLossTimeout) return;
+  if (!has_alternative || context_.store.now - *loss_time_ < kBuildLossTimeout) return;
   propose_build((*successor)->get_build(), /*is_previous_lost=*/true);
 }
 

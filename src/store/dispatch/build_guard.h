@@ -22,8 +22,8 @@ class BuildGuard {
   // `dispatched_batch` is the last one that any instance of the segment may have received.
   bool can_activate(const InstanceLink& link, BatchIndex dispatched_batch) const;
 
-  // Logs the build of `active`. If that is null because the logged build has had no live instance
-  // for some time, it logs the build of a warm one of `links`.
+  // Logs the build of `active`, which may be null. If the logged build has had no instance with
+  // working links for some time, it logs the build of a warm one of `links`.
   void poll(const InstanceLink* active, std::span<const std::unique_ptr<InstanceLink>> links);
 
  private:

@@ -108,6 +108,13 @@ std::optional<AlarmEntry> Dispatcher::find_alarm() const {
   return std::nullopt;
 }
 
+InstanceAssignment Dispatcher::list_eligible_instances() const {
+  InstanceAssignment instances;
+  for (const SegmentRouter& router : routers_)
+    instances.push_back(router.list_eligible_instances());
+  return instances;
+}
+
 void Dispatcher::fill_report(PartitionReport& report) const {
   for (const SegmentRouter& router : routers_) router.fill_report(report.segments.emplace_back());
 }

@@ -25,6 +25,7 @@ class Dispatcher {
 
   // Returns why the partition is halted or suspended, if it is.
   std::optional<AlarmEntry> find_alarm() const;
+  InstanceAssignment list_eligible_instances() const;
   void fill_report(PartitionReport& report) const;
 
  private:

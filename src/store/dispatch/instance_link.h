@@ -48,6 +48,7 @@ class InstanceLink {
   void dispatch(ProcessBatch& message);
   bool is_paused() const { return pauses_.is_paused(); }
   bool is_stalled() const;
+  bool is_cut_from_shard() const { return health_.is_cut_from_shard(); }
   bool has_unfinished_batches() const { return !window_.is_empty(); }
 
  private:

@@ -87,6 +87,17 @@ void SegmentRouter::fill_report(SegmentReport& report) const {
   report.pending_record_count = count_uncommitted_records();
 }
 
+std::vector<NodeId> SegmentRouter::list_eligible_instances() const {
+  const std::vector<NodeId>& assigned_ids = context_.state.get_assignment()[segment_index_];
+  std::vector<NodeId> ids = assigned_ids;
+  std::erase_if(ids, [&](const NodeId& id) {
+    const InstanceLink* link = find_link(id);
+    return link != nullptr && link->get_build() != BuildId{} &&
+           !builds_.can_activate(*link, dispatched_batch_);
+  });
+  return ids.empty() ? assigned_ids : ids;
+}
+
 InstanceLink* SegmentRouter::find_link(const NodeId& id) const {
   const auto found = std::ranges::find(links_, id, &InstanceLink::get_id);
   return found == links_.end() ? nullptr : found->get();

@@ -1,6 +1,7 @@
 #include "store/replica/leader_selector.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -23,11 +24,6 @@ constexpr Duration kMinClientRetention = 4s;
 constexpr Duration kHandoverDelay = 100ms;
 // Added to the usual timeout, since a slow leader may pause between any two steps of a transfer.
 constexpr Duration kSlowTransferTimeout = 400ms;
-
-const InstanceAssignment& get_assigned_instances(const PartitionState* partition) {
-  static const InstanceAssignment empty_assignment;
-  return partition != nullptr ? partition->get_assignment() : empty_assignment;
-}
 
 }  // namespace
 
@@ -52,7 +48,7 @@ void LeaderSelector::set_transfer_request(const NodeId& target) {
   transfer_request_->deadline = store_.now + kRequestLifetime;
 }
 
-void LeaderSelector::poll(const PartitionState* partition) {
+void LeaderSelector::poll(PartitionLeader* leader) {
   const std::uint64_t heartbeat_count = store_.peers.get_heartbeat_count();
   const MonotonicTime now = store_.now;
   if (std::exchange(term_, raft_.get_term()) != raft_.get_term()) {
@@ -62,7 +58,12 @@ void LeaderSelector::poll(const PartitionState* partition) {
     return;
   }
   heartbeat_count_ = heartbeat_count;
-  missing_links_ = list_missing_links(partition);
+  const PartitionState* partition = leader != nullptr ? &leader->get_state() : nullptr;
+  if (leader != nullptr) {
+    verify_instance_links(partition->get_assignment());
+    eligible_instances_ = leader->get_dispatcher().list_eligible_instances();
+  }
+  missing_links_ = list_missing_links();
   if (transfer_request_ && now >= transfer_request_->deadline) transfer_request_.reset();
 
   const std::optional<NodeId> successor = find_better_leader(partition);
@@ -133,16 +134,23 @@ std::set<PeerLink> LeaderSelector::list_clients(const PartitionState* partition)
   return links;
 }
 
+// A standby's link would otherwise carry its first full-size segment only after a failover. On a
+// slow network a client always waits, so a further failed link has the same effect as a new wait.
+void LeaderSelector::verify_instance_links(const InstanceAssignment& assignment) {
+  int failed_count = 0;
+  for (const NodeId& instance : std::views::join(assignment)) {
+    failed_count += store_.peers.is_alive(instance) ? 0 : 1;
+  }
+  const bool has_new_failure = failed_count > std::exchange(failed_instance_count_, failed_count);
+  if (!std::exchange(has_new_wait_, false) && !has_new_failure) return;
+  for (const NodeId& instance : std::views::join(assignment)) store_.peers.verify({instance});
+}
+
 // Returns the failed links that traffic waits for.
-std::vector<PeerLink> LeaderSelector::list_missing_links(const PartitionState* partition) {
+std::vector<PeerLink> LeaderSelector::list_missing_links() {
   std::vector<PeerLink> links;
-  const bool has_new_wait = std::exchange(has_new_wait_, false);
-  const auto is_alive = [&](const NodeId& instance) {
-    // A standby's link would otherwise carry its first full-size segment only after a failover.
-    if (has_new_wait) store_.peers.verify({instance});
-    return store_.peers.is_alive(instance);
-  };
-  for (const std::vector<NodeId>& instances : get_assigned_instances(partition)) {
+  const auto is_alive = [&](const NodeId& instance) { return store_.peers.is_alive(instance); };
+  for (const std::vector<NodeId>& instances : eligible_instances_) {
     if (std::ranges::count_if(instances, is_alive) > 0) continue;
     for (const NodeId& instance : instances) links.push_back({instance});
   }
@@ -157,7 +165,7 @@ LeaderSelector::Coverage LeaderSelector::compute_coverage(const PartitionState* 
                                                           const LinkPredicate& has_link) const {
   const auto has_stream = [&](const NodeId& peer) { return has_link({peer}); };
   Coverage coverage{.can_commit = raft_.get_membership().has_quorum(has_stream)};
-  for (const std::vector<NodeId>& instances : get_assigned_instances(partition)) {
+  for (const std::vector<NodeId>& instances : eligible_instances_) {
     coverage.can_commit &= std::ranges::count_if(instances, has_stream) > 0;
   }
   for (const PeerLink& link : list_clients(partition)) {

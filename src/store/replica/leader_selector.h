@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "raft/raft.h"
-#include "store/partition/partition_state.h"
+#include "store/partition/partition_leader.h"
 #include "store/store_context.h"
 
 namespace chainkeeper {
@@ -27,8 +27,8 @@ class LeaderSelector {
   void record_waiting_client(const PeerLink& link);
   void request_transfer(const NodeId& target);
 
-  // These two are for the ready leader. `partition` is null for a shard.
-  void poll(const PartitionState* partition);
+  // These two are for the ready leader. `leader` and `partition` are null for a shard.
+  void poll(PartitionLeader* leader);
   void fill_report(const PartitionState* partition, ReplicaReport& report) const;
 
  private:
@@ -57,7 +57,8 @@ class LeaderSelector {
   // Returns null if `link` is not in the sample of clients, and the sample is full.
   Client* find_or_add_client(const PeerLink& link, bool is_waiting);
   std::set<PeerLink> list_clients(const PartitionState* partition) const;
-  std::vector<PeerLink> list_missing_links(const PartitionState* partition);
+  void verify_instance_links(const InstanceAssignment& assignment);
+  std::vector<PeerLink> list_missing_links();
   Coverage compute_coverage(const PartitionState* partition, const LinkPredicate& has_link) const;
   std::optional<NodeId> find_better_leader(const PartitionState* partition);
   std::optional<NodeId> find_faster_leader() const;
@@ -71,8 +72,10 @@ class LeaderSelector {
   // knows the client that it took over for.
   std::map<PeerLink, Client> clients_;
   Term term_ = 0;
-  bool has_new_wait_ = false;          // Since the last poll.
-  std::uint64_t heartbeat_count_ = 0;  // At the last poll.
+  bool has_new_wait_ = false;              // Since the last poll.
+  std::uint64_t heartbeat_count_ = 0;      // At the last poll.
+  int failed_instance_count_ = 0;          // At the last poll.
+  InstanceAssignment eligible_instances_;  // By segment.
   std::vector<PeerLink> missing_links_;
   MonotonicTime best_time_;  // When no follower was last better.
   std::optional<TransferRequest> transfer_request_;

@@ -145,7 +145,7 @@ void Replica::handle_disconnect(const NodeId& peer) {
 
 MonotonicTime Replica::poll() {
   if (is_leading()) {
-    leader_selector_.poll(partition_leader_ ? &partition_leader_->get_state() : nullptr);
+    leader_selector_.poll(partition_leader_ ? &*partition_leader_ : nullptr);
   }
   std::erase_if(offers_, [&](const auto& offer) {
     return !store_.snapshots.is_offered(offer.second.message.snapshot);

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/progress_oracle.h"
 #include "simulation/scenarios/scenario.h"
@@ -101,6 +102,21 @@ TEST_P(PartialFaultTest, LeadersOfAPartitionAndOfSeveralShardsCutFromAllInstance
   check_cut(cluster, std::move(leaders), cluster.get_instances(), Remedy::kFailover);
 }
 
+TEST_P(PartialFaultTest, ShardLeadersOfSeveralSegmentsCutFromAllInstances) {
+  settings.function_types = {"digest", "digest", "digest"};
+  settings.partition_count = 1;
+  Cluster& cluster = start_cluster();
+  Processes leaders = cluster.get_stores();
+  std::erase(leaders, wait_for_leader(kFirstPartition).process);
+  int cut_shard_count = 0;
+  for (const int function_id : {0, 1, 2}) {
+    const Process* leader = wait_for_leader(GroupId::for_shard(function_id, 0)).process;
+    cut_shard_count += std::ranges::count(leaders, leader);
+  }
+  ASSERT_GE(cut_shard_count, 2);
+  check_cut(cluster, std::move(leaders), cluster.get_instances(), Remedy::kFailover);
+}
+
 TEST_P(PartialFaultTest, ActiveInstanceCutFromEveryReplicaOfItsShard) {
   settings.store_count = 6;
   settings.partition_count = 3;
@@ -179,6 +195,22 @@ TEST_F(LinkHealthTest, RepairLeavesASpareThatIsCutOffAndStatusSaysWhy) {
   cluster.finish();
 }
 
+TEST_F(LinkHealthTest, ExcludedSpareIsUsedOnceNoOtherIsLeft) {
+  settings.store_count = 5;
+  Cluster& cluster = start_cluster();
+  const std::vector<Process*> stores = cluster.get_stores();
+  for (const Process* member : {stores[1], stores[2]}) {
+    cluster.get_network().block(*member, *stores[3], PacketClass::kTcp, 5s);
+  }
+  cluster.get_network().kill(*stores[0]);
+  cluster.run_for(6s);
+  ASSERT_NE(cluster.call_controller(StatusRequest{}).status->find_node(stores[3]->get_id())->error,
+            "");
+  cluster.get_network().kill(*stores[4]);
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.is_fully_redundant());
+}
+
 TEST_F(LinkHealthTest, GroupsAreNotLostWhileOnlyTheControllerIsCutOff) {
   Cluster& cluster = start_cluster();
   for (const Process* store : cluster.get_stores()) {
@@ -248,6 +280,48 @@ TEST_F(LinkHealthTest, PausedEdgeMovesNoLeader) {
   }
   EXPECT_EQ(wait_for_leader(kFirstPartition).report.term, term);
   cluster.finish();
+}
+
+using PartialFaultKnownIssueTest = Scenario;
+
+// The partition and then a shard hand over, and each link shows its fault only when it is used.
+TEST_F(PartialFaultKnownIssueTest, LossOfLargePacketsOnASlowNetworkCostsAtMostOneSecond) {
+  Duration longest_delay{};
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Cluster cluster({.seed = seed,
+                     .function_types = {"digest", "digest", "digest"},
+                     .partition_count = 3,
+                     .shard_count = 1,
+                     .network = {.latency = 1ms, .jitter = 15ms},
+                     .mean_burst_interval = 10ms});
+    cluster.start();
+    cluster.run_for(1s);
+    for (const Process* instance : cluster.get_instances()) {
+      cluster.get_network().block(*cluster.get_stores()[seed % 3], *instance, PacketClass::kLarge,
+                                  3s);
+    }
+    for (int step = 0; step < 100; ++step) {
+      cluster.run_for(20ms);
+      longest_delay = std::max(longest_delay, cluster.get_edge(0).get_longest_wait());
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_delay, 1s), "longest_delay");
+}
+
+using BacklogKnownIssueTest = Scenario;
+
+// A backlog drains only at the rate that the load leaves free.
+TEST_F(BacklogKnownIssueTest, BacklogNearFullLoadIsGoneWithinThreeSeconds) {
+  settings.partition_count = 1;
+  settings.network = {.latency = 1ms, .jitter = 6ms};
+  settings.max_burst_packet_count = 60;
+  settings.max_payload_byte_count = 1400;
+  settings.mean_burst_interval = 1300us;
+  Cluster& cluster = start_cluster();
+  cluster.run_for(1s);
+  ASSERT_LT(cluster.get_edge(0).get_longest_wait(), 200ms);
+  const PartialFault fault{cluster.get_stores(), cluster.get_instances()};
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(check_progress(cluster, fault, true)), "after the heal");
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 // Packets do not wait for a node that runs only part of the time, or for TCP on a lossy link.
 #include <algorithm>
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 #include "store/replica/replica.h"
 
@@ -182,6 +184,23 @@ TEST_F(DelayTest, MessagesAvoidTcpWhileLinksLosePackets) {
   EXPECT_LE(measure_longest_delay(cluster, 500ms), kMaxNormalDelay);
   EXPECT_EQ(datagram_count, 0);
   cluster.finish();
+}
+
+using SlowNodeKnownIssueTest = DelayTest;
+
+// With more busy processes than CPUs, whichever instance has the work is descheduled.
+TEST_F(SlowNodeKnownIssueTest, WorkStaysIfItMakesEveryInstanceSlow) {
+  settings.mean_burst_interval = 20ms;
+  Cluster& cluster = start_cluster();
+  const Process* active = &get_active_instance(0);
+  int move_count = 0;
+  for (Duration elapsed{}; elapsed < 40s; elapsed += 10ms) {
+    Process& instance = get_active_instance(0);
+    move_count += std::exchange(active, &instance) != &instance ? 1 : 0;
+    instance.pause(5ms);
+    cluster.run_for(10ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(move_count, 2), "move_count");
 }
 
 }  // namespace

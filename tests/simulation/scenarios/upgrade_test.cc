@@ -95,6 +95,33 @@ class UpgradeTest : public Scenario {
     return store;
   }
 
+  // The one segment has an active instance of the old build, and a standby of the new one.
+  Cluster& start_with_standby_of_new_build() {
+    settings.function_types = {"digest"};
+    settings.builds_change_operations = false;
+    Cluster& cluster = start_cluster();
+    const bool is_first_active = &get_active_instance(0) == cluster.get_instances()[0];
+    cluster.start_instance_of_build(is_first_active ? 1 : 0, kNewBuild);
+    cluster.run_for(100ms);
+    cluster.wait_for_convergence();
+    cluster.get_network().kill(*cluster.get_control_plane().find_elected_controller());
+    return cluster;
+  }
+
+  // Cuts the active instance off from `stores`, and returns the longest delay in the next 4 s.
+  Duration cut_active_instance(Cluster& cluster, const std::vector<Process*>& stores) {
+    const Process& instance = get_active_instance(0);
+    for (const Process* store : stores) {
+      cluster.get_network().block(*store, instance, PacketClass::kAll, 4s);
+    }
+    Duration delay{};
+    for (int step = 0; step < 200; ++step) {
+      cluster.run_for(20ms);
+      delay = std::max(delay, cluster.get_edge(0).get_longest_wait());
+    }
+    return delay;
+  }
+
   void wait_for_new_build(Cluster& cluster) {
     cluster.wait_until("the new build",
                        [&] { return get_partition_report(0).segments[0].build == kNewBuild; });
@@ -173,6 +200,38 @@ TEST_F(UpgradeTest, HaltsUntilRecoverAfterTheLossOfABuildWithOtherOperations) {
   cluster.require_progress();
 }
 
+TEST_F(UpgradeTest, LeaderCutFromTheOnlyInstanceOfItsBuildHandsOver) {
+  Cluster& cluster = start_with_standby_of_new_build();
+  EXPECT_LT(cut_active_instance(cluster, {wait_for_leader(kFirstPartition).process}), 1s);
+  cluster.finish();
+  EXPECT_EQ(count_events(R"("previous_lost":true)"), 0);
+}
+
+TEST_F(UpgradeTest, BuildIsLostIfItsOnlyInstanceReachesNoReplicaOfItsShard) {
+  settings.store_count = 6;
+  settings.partition_count = 3;
+  Cluster& cluster = start_with_standby_of_new_build();
+  std::vector<Process*> voters;
+  for (const NodeId& voter : wait_for_leader(kFirstShard).report.voters) {
+    voters.push_back(cluster.get_network().find_process(voter));
+  }
+  ASSERT_EQ(std::ranges::count(voters, wait_for_leader(kFirstPartition).process), 0);
+  EXPECT_LT(cut_active_instance(cluster, voters), 2s);
+  cluster.finish();
+}
+
+TEST_F(UpgradeTest, OutageOfAShardLosesNoBuild) {
+  settings.store_count = 6;
+  settings.partition_count = 3;
+  Cluster& cluster = start_with_standby_of_new_build();
+  for (const NodeId& voter : wait_for_leader(kFirstShard).report.voters) {
+    cluster.get_network().find_process(voter)->pause(3s);
+  }
+  cluster.run_for(5s);
+  cluster.finish();
+  EXPECT_EQ(count_events(R"("previous_lost":true)"), 0);
+}
+
 TEST_F(UpgradeTest, RefusesNodesWithAnotherStateVersion) {
   settings.build_count = 1;
   Cluster& cluster = start_cluster();
@@ -196,12 +255,22 @@ TEST_F(UpgradeTest, RefusesNodesWithAnotherStateVersion) {
 
 TEST_F(UpgradeTest, OperationWithoutAHandlerIsReported) {
   Cluster& cluster = start_incrementing_chain(/*factor=*/std::nullopt);
+  std::string message;
+  observe<ShardReply>(
+      [&](const Envelope&, const ShardReply& reply) { message = reply.errors.first_message; });
   cluster.run_for(100ms);
+  EXPECT_EQ(message, "the store node has no handler for operation 1 with 4 bytes");
   cluster.finish();
-  EXPECT_GT(count_events("no handler for operation 1 with 4 bytes"), 0);
 }
 
 using UpgradeKnownIssueTest = UpgradeTest;
+
+TEST_F(UpgradeKnownIssueTest, FailoverToAnotherBuildTakesAtMostOneSecond) {
+  Cluster& cluster = start_with_standby_of_new_build();
+  const Duration delay = cut_active_instance(cluster, cluster.get_stores());
+  ASSERT_LT(delay, 2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay, 1s), "delay");
+}
 
 TEST_F(UpgradeKnownIssueTest, RefusesAStoreNodeWithAnotherHandler) {
   Cluster& cluster = start_incrementing_chain(/*factor=*/1);

@@ -1,0 +1,22 @@
+# A partial fault in an upgrade loses a live build, or stops a partition
+
+**Found by** an independent model-run review of changed tests: ddf54f8 had limited the combined seeds to one build, and 7 of
+1,000 failed without that limit.
+
+**Symptom.** A leader that was cut off from the only old instance declared its build lost, which can halt the partition.
+If that instance was cut off from its shard instead, packets waited for the whole cut.
+
+**Cause.** The leader counted a standby of another build as a working instance, so it did not hand over. And it counted an
+instance without its shard as a working instance of its build.
+
+**Fix.** A leader counts only instances that may repeat its uncommitted batches. A build is also lost if its instances reach
+no shard for 1 s, while an instance of another build does.
+
+**Not fixed.** If no replica reaches the old instance, the failover takes that 1 s plus the detection. A shorter wait would
+turn more pauses into lost builds. The oracle allows 5 s for it.
+
+**Test.** `UpgradeTest.LeaderCutFromTheOnlyInstanceOfItsBuildHandsOver`, `BuildIsLostIfItsOnlyInstanceReachesNoReplicaOfItsShard`
+and `OutageOfAShardLosesNoBuild`; `UpgradeKnownIssueTest.FailoverToAnotherBuildTakesAtMostOneSecond`. The combined seeds have up
+to three builds. None of this was run on real processes.
+
+**Cost.** With builds whose operations differ, a cut from the shard now halts the partition, as a cut from the leader does.
