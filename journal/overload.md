@@ -72,6 +72,10 @@ Before the overload, p99 was 0.6 ms. No run had a failover or a further scan eve
 At commit 768f200, beside 300,000 packets/s and on a machine that ran other work, `packets` (73% shed) cost the others 0.006% with a
 p99 of 21.6 ms, and `text` (76% shed) 0.053% with 48 ms. Whether the noise or the later remedies raised the delay is not known.
 
+The later changes and their measurements are in `bugs/`: [restarts](bugs/store-restart-sheds.md),
+[bystanders](bugs/overload-sheds-bystanders.md), [costly floods](bugs/costly-flood-delays-bystanders.md),
+[replies](bugs/shed-replies-block-innocents.md) and [cuts](bugs/shed-after-cut.md).
+
 ## Limits
 
 - An overload without a surge, such as a lost instance at peak load, queues for 3 s first. With 15% too little capacity

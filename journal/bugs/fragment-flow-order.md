@@ -8,9 +8,11 @@
 
 **Fix:** An eBPF program selects the TUN queue by addresses. Without `CAP_BPF`, one thread reads. VXLAN and AF_XDP are
 not fixed: the router's outer source port or the adapter selects their queue, and a socket program would misdirect
-datagrams of several flows that the kernel has joined.
+datagrams of several flows that the kernel has joined. Selecting by the outer source address would leave one reading
+thread per router, and the network and the adapter's queues could still reorder two outer flows.
 
 **Test:** `TunInterfacesTest.OneThreadReadsTheWholePacketsAndTheFragmentsOfAFlow`, which needs root.
+`VxlanInterfacesKnownIssueTest` shows the rest.
 
 **Rerun:** The reproducer passes.
 

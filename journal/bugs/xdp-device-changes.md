@@ -9,4 +9,9 @@
 **Fix:** It follows the MAC address. With more queues than sockets, it reports the link as faulty, which withdraws its
 routes. It still needs a restart to read the new queues.
 
-**Test:** None yet.
+**Test:** `XdpInterfacesTest.FollowsTheMacAddressAndReportsUnreadQueues`, on veth devices. It needs root, and fails without
+the fix.
+
+**Cost:** Two more device queries per side at each check of the links, and one atomic load per sent frame. Speed not
+measured. Frames for the new address are lost until that check. A gateway with unread queues carries no traffic, where it
+used to carry a part.

@@ -260,6 +260,18 @@ TEST_F(LoadShedderKnownIssueTest,
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(browsers.counters.max_delay, 250ms), "max_delay");
 }
 
+// An edge learns the NAT's mappings only from outcomes.
+TEST_F(LoadShedderKnownIssueTest, FloodOfNewFlowsToUnmappedPortsSparesTheFlowsOfThatAddress) {
+  causers = {causers.first_subscriber, 1, 1.3 * kCapacity};
+  causers.attempt_share = 1;
+  causers.has_mappings = false;
+  run_for(1s);
+
+  EXPECT_GT(causers.get_shed_share(), 0.7);
+  EXPECT_LT(browsers.get_shed_share(), 0.01);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(browsers.counters.shed_count, 0), "shed_count");
+}
+
 TEST_F(LoadShedderTest, ShedsCostlyPayloadFromItsSubscribers) {
   causers.reported_cost = 9 * kPacketCost;
   causers.packets_per_second = 0.13 * kCapacity;
