@@ -16,6 +16,7 @@
 the baseline come from the episode's mean. Only packets that were admitted after shedding began can show a loss of capacity.
 
 **Test:** `LoadShedderTest.ShedsASuddenFloodOfVeryCostlyPacketsAfterItsFirstBatch` has a delay of 2.7 s without the fix.
+`OverloadControllerTest` has the baseline and the loss of capacity.
 
 **Rerun:** Four subscribers sent 20,000 packets/s for 8 s through a real gateway, beside 1,000 packets/s of 56 bystanders, on three
 CPUs of a busy machine. No run lost a bystander's packet. `bench --overload zeros` on two CPUs did not show the fault at either
@@ -23,7 +24,7 @@ commit: the longest delays were 62 ms at 2b51db1 and 40 ms at 07158e2.
 
 | Commit | Longest delay with 40 rules | With 200 rules | Seconds with a delay above 0.6 s |
 | --- | --- | --- | --- |
-| 2b51db1 | 1.6 s | 7.4 s | 4 and 11 |
+| 2b51db1 | 1.6 s | 7.4 s | 5 and 11 |
 | 07158e2, before this fix | 1.4, 4.1 s | 4.9, 3.6 s | 5 to 11 |
 | fc1c1fc | 1.5, 0.8 s | 0.7 s | 1 to 3 |
 

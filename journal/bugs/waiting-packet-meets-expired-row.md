@@ -8,8 +8,9 @@ After 18 s, a DNS reply was dropped as `no_mapping` too. Both had reached the ga
 **Cause:** Rows expire by stamp time, after `fragment_timeout` and `dns_timeout`. A partition learns of the wait only when
 the gateway returns.
 
-**Open:** The partition cannot tell a cut-off gateway from a dead or idle one, so a fix must keep every such row for the 30 s of
-the longest cut. That triples the time for which a DNS lookup holds a port, and multiplies the rows of incomplete datagrams by
-16, against quotas that then refuse new ones. It was not built. Raising both timeouts has the same effect.
+**Open:** The partition cannot tell a cut-off gateway from a dead or idle one, so a fix must keep such rows for the 30 s of
+the longest cut. A DNS lookup would hold its port three times as long. Incomplete datagrams would have 16 times as many rows, and
+need a table outside their quotas that a subscriber's release also clears. Neither was built. Raising both timeouts by 30 s
+avoids the loss at those costs.
 
 **Test:** `NatWaitingPacketKnownIssueTest`, expected to fail.

@@ -1,0 +1,64 @@
+// A flood of costly packets reaches an idle partition, whose first batch takes 1.5 s.
+#include "edge/overload_controller.h"
+
+#include <gtest/gtest.h>
+
+namespace chainkeeper {
+namespace {
+
+class OverloadControllerTest : public testing::Test {
+ protected:
+  static constexpr Duration kStep = 4ms;
+  static constexpr int kStepPacketCount = 80;
+
+  OverloadControllerTest() {
+    for (int index = 0; index < 1000; ++index) {
+      controller_.record_frame_delay(1ms);
+      controller_.poll(0s, /*is_queue_full=*/false, /*is_catching_up=*/false, now_ += kStep);
+    }
+    flood_start_ = now_;
+    run_flood(1500ms, /*packet_cost=*/1us, /*step_cost=*/0s);
+    run_flood(kStep, /*packet_cost=*/1us, /*step_cost=*/400ms);
+    run_flood(200ms, /*packet_cost=*/50us, /*step_cost=*/2ms);
+  }
+
+  // Every step has outcomes of `step_cost`, from the flood's first packets. Returns the share of
+  // the packets that is admitted.
+  double run_flood(Duration duration, Duration packet_cost, Duration step_cost) {
+    int admitted_count = 0;
+    for (const MonotonicTime end = now_ + duration; now_ < end;) {
+      now_ += kStep;
+      for (int index = 0; index < kStepPacketCount && controller_.is_congested(); ++index) {
+        admitted_count += controller_.admit_packet(to_microseconds(packet_cost),
+                                                   /*subscriber_load=*/1e5F,
+                                                   index * (UINT32_MAX / kStepPacketCount));
+      }
+      if (step_cost > 0s) {
+        controller_.record_outcome(step_cost);
+        controller_.record_frame_delay(now_ - flood_start_);
+      }
+      controller_.poll(now_ - flood_start_, /*is_queue_full=*/false, /*is_catching_up=*/false,
+                       now_);
+    }
+    return 1.0 * admitted_count / kStepPacketCount / (duration / kStep);
+  }
+
+  OverloadController controller_;
+  MonotonicTime now_{1000s};
+  MonotonicTime flood_start_;
+};
+
+TEST_F(OverloadControllerTest, OutcomesOfALongBatchDoNotRaiseTheBaselineToTheFlood) {
+  // The flood offers 0.7 CPUs, and the partition processes 0.5.
+  EXPECT_LT(run_flood(800ms, /*packet_cost=*/35us, /*step_cost=*/2ms), 0.5);
+}
+
+TEST_F(OverloadControllerTest, DelayOfTheEarlierBacklogIsNoLossOfCapacity) {
+  run_flood(2s, /*packet_cost=*/50us, /*step_cost=*/2ms);
+
+  EXPECT_TRUE(controller_.is_shedding());
+  EXPECT_FALSE(controller_.has_measured_capacity());
+}
+
+}  // namespace
+}  // namespace chainkeeper
