@@ -11,8 +11,7 @@
 namespace chainkeeper {
 
 // What the failure of one host or one domain would cost. Lower is better, and earlier fields take
-// precedence. Each is convex in the counts per host and domain, so adding the best node one at a
-// time gives the best placement.
+// precedence. Each is convex in the counts per host and domain, which complete_replicas requires.
 struct FailureRisk {
   // The replicas beyond those that a majority can spare, summed over the hosts and the domains.
   std::uint32_t host_excess_count = 0;
@@ -34,7 +33,8 @@ FailureRisk compute_risk(std::span<const Candidate> replicas, const Candidate& a
 // Returns `replicas` without the one at `index`.
 std::vector<Candidate> remove_replica(std::vector<Candidate> replicas, std::size_t index);
 
-// Adds the best of `stores` to `replicas` until there are `replica_count`, or none is left.
+// Appends those of `stores` that give the least risk, until there are `replica_count` replicas or
+// no store is left. Earlier stores are preferred.
 std::vector<Candidate> complete_replicas(std::vector<Candidate> replicas,
                                          std::span<const Candidate> stores,
                                          std::uint32_t replica_count);

@@ -1,6 +1,7 @@
 #include "control/replica_placement.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -17,9 +18,11 @@ namespace chainkeeper {
 namespace {
 
 using ReplicaSet = std::vector<NodeId>;
+using MembersBySet = std::map<std::size_t, std::vector<Candidate>>;
 
-// Keeps every set part of a placement with the least FailureRisk that the store nodes allow. A
-// position that no spare can fill in that way stays open for a substitute.
+// Keeps every set part of a placement with the least FailureRisk that the store nodes allow, and
+// makes as many sets as possible uniform: complete, and of one kind of node, ordinary or only for
+// shards. A position that no spare can fill at that risk stays open for a substitute.
 class SetBuilder {
  public:
   SetBuilder(ReplicaPlacement& placement, const ReplicaConstraints& constraints)
@@ -28,13 +31,10 @@ class SetBuilder {
         constraints_(constraints),
         set_size_(constraints.replica_count),
         best_replicas_(complete_replicas({}, constraints.stores, set_size_)) {
-    absl::flat_hash_set<NodeId> members;
-    for (const ReplicaSet& set : sets_) members.insert(set.begin(), set.end());
     absl::flat_hash_set<std::uint64_t> domains;
     for (const Candidate& store : constraints.stores) {
       stores_[store.id] = store;
       domains.insert(store.domain);
-      if (!members.contains(store.id)) spares_.push_back(store);
     }
     domain_count_ = domains.size();
   }
@@ -42,10 +42,11 @@ class SetBuilder {
   // Earlier steps take precedence: separate hosts and domains, then redundancy, then capacity.
   void build() {
     for (ReplicaSet& set : sets_) release_misplaced_members(set);
-    while (replace_absent_members() || separate_kinds() || dissolve_set() ||
-           add_set(/*is_for_shards=*/false) || add_set(/*is_for_shards=*/true) ||
-           (sets_.empty() && add_set(/*is_for_shards=*/std::nullopt))) {
-    }
+    do {
+      update_available_stores();
+    } while (make_sets_uniform() || replace_absent_members() || dissolve_set() ||
+             add_uniform_set(/*is_for_shards=*/false) || add_uniform_set(/*is_for_shards=*/true) ||
+             add_first_set());
     choose_substitutes();
   }
 
@@ -67,21 +68,46 @@ class SetBuilder {
     return std::ranges::any_of(members, &Candidate::holds_only_shards);
   }
 
+  static bool is_mostly_for_shards(const std::vector<Candidate>& members) {
+    return !members.empty() &&
+           2 * std::ranges::count_if(members, &Candidate::holds_only_shards) >= std::ssize(members);
+  }
+
+  static std::vector<Candidate> select_kind(std::vector<Candidate> stores, bool is_for_shards) {
+    std::erase_if(stores,
+                  [&](const Candidate& store) { return store.holds_only_shards != is_for_shards; });
+    return stores;
+  }
+
+  static bool is_mixed(const std::vector<Candidate>& members) {
+    return holds_only_shards(members) &&
+           !std::ranges::all_of(members, &Candidate::holds_only_shards);
+  }
+
+  FailureRisk compute_completed_risk(const std::vector<Candidate>& members) const {
+    return compute_risk(complete_replicas(members, constraints_.stores, set_size_), set_size_);
+  }
+
   // Returns whether `members` are part of a placement with the least risk.
   bool is_optimal(const std::vector<Candidate>& members) const {
-    const auto best_subset = std::span(best_replicas_).first(members.size());
-    return compute_risk(members, set_size_) <= compute_risk(best_subset, set_size_) ||
-           compute_risk(complete_replicas(members, constraints_.stores, set_size_), set_size_) <=
-               compute_risk(best_replicas_, set_size_);
+    return compute_completed_risk(members) <= compute_risk(best_replicas_, set_size_);
   }
 
-  void release_member(const NodeId& member) {
-    const auto found = stores_.find(member);
-    if (found != stores_.end()) spares_.push_back(found->second);
+  bool can_add_member(std::vector<Candidate> members, const Candidate& store) const {
+    members.push_back(store);
+    return is_optimal(members);
   }
 
-  void vacate_position(ReplicaSet& set, const NodeId& member) {
-    release_member(std::exchange(*std::ranges::find(set, member), NodeId{}));
+  void update_available_stores() {
+    const std::vector<NodeId> slot_nodes = placement_.list_slot_nodes();
+    const absl::flat_hash_set<NodeId> member_ids(slot_nodes.begin(), slot_nodes.end());
+    spares_ = constraints_.stores;
+    std::erase_if(spares_, [&](const Candidate& store) { return member_ids.contains(store.id); });
+    available_stores_ = spares_;
+    for (const ReplicaSet& set : sets_) {
+      const std::vector<Candidate> members = list_live_members(set);
+      if (is_mixed(members)) std::ranges::copy(members, std::back_inserter(available_stores_));
+    }
   }
 
   // The groups keep such a member until its replacement has caught up.
@@ -89,25 +115,135 @@ class SetBuilder {
     for (auto members = list_live_members(set); !is_optimal(members);
          members = list_live_members(set)) {
       const std::uint32_t worst = find_cheapest(members.size(), [&](std::uint32_t index) {
-        return compute_risk(remove_replica(members, index), set_size_);
+        const std::vector<Candidate> others = remove_replica(members, index);
+        return std::pair(compute_completed_risk(others), compute_risk(others, set_size_));
       });
-      vacate_position(set, members[worst].id);
+      std::ranges::replace(set, members[worst].id, NodeId{});
     }
   }
 
-  // Takes the spare that suits `members` best among those for which `is_allowed` holds, unless a
-  // member of another set would give a lower risk.
-  std::optional<NodeId> take_spare_for(std::vector<Candidate> members, const auto& is_allowed) {
+  // Adds a member to the set at `set_index`, with the fewest exchanges: one of `available` joins
+  // it, or replaces a member of some set, which then does the same. This is the augmenting path of
+  // a matroid partition. The first `fixed_count` members stay. Returns the node of `available` that
+  // it used, or nullopt if there is no path.
+  std::optional<Candidate> extend_set(MembersBySet& sets, std::size_t set_index,
+                                      std::size_t fixed_count,
+                                      const std::vector<Candidate>& available) const {
+    struct ExchangePath {
+      Candidate first_store;
+      Candidate unplaced_store;
+      MembersBySet changed_sets;
+    };
+    std::deque<ExchangePath> paths;
+    absl::flat_hash_set<std::pair<HostIp, std::uint64_t>> visited_locations;
+    const auto get_location = [](const Candidate& store) {
+      return std::pair(store.id.get_host(), store.domain);
+    };
+    const auto start_path = [&](const Candidate& store) {
+      if (visited_locations.insert(get_location(store)).second) paths.push_back({store, store});
+    };
+    start_path(complete_replicas(sets[set_index], available, set_size_)[sets[set_index].size()]);
+    std::ranges::for_each(available, start_path);
+    for (; !paths.empty(); paths.pop_front()) {
+      const ExchangePath& path = paths.front();
+      const auto get_members = [&](std::size_t index) -> const std::vector<Candidate>& {
+        return (path.changed_sets.contains(index) ? path.changed_sets : sets).at(index);
+      };
+      if (can_add_member(get_members(set_index), path.unplaced_store)) {
+        for (const auto& [index, members] : path.changed_sets) sets[index] = members;
+        sets[set_index].push_back(path.unplaced_store);
+        return path.first_store;
+      }
+      for (const auto& [index, original_members] : sets) {
+        const std::vector<Candidate>& members = get_members(index);
+        for (std::size_t position = index == set_index ? fixed_count : 0; position < members.size();
+             ++position) {
+          if (visited_locations.contains(get_location(members[position])) ||
+              !can_add_member(remove_replica(members, position), path.unplaced_store)) {
+            continue;
+          }
+          visited_locations.insert(get_location(members[position]));
+          ExchangePath& next = paths.emplace_back(path);
+          std::swap((next.changed_sets[index] = members)[position], next.unplaced_store);
+        }
+      }
+    }
+    return std::nullopt;
+  }
+
+  // Those of `members` that `set` has keep their positions, and so their leaderships.
+  static void assign_members(ReplicaSet& set, std::vector<Candidate> members) {
+    std::vector<NodeId*> open_positions;
+    for (NodeId& id : set) {
+      if (std::erase_if(members, [&](const Candidate& member) { return member.id == id; }) == 0) {
+        open_positions.push_back(&id);
+      }
+    }
+    for (std::size_t index = 0; index < members.size(); ++index) {
+      *open_positions[index] = members[index].id;
+    }
+  }
+
+  // Fills the set at `set_index` with nodes of one kind: those of `available`, in their order, or
+  // else those that uniform sets can exchange for them. Changes nothing unless that completes it.
+  bool make_set_uniform(std::size_t set_index, bool is_for_shards,
+                        std::vector<Candidate> available) {
+    const auto list_members = [&](std::size_t index) {
+      return select_kind(list_live_members(sets_[index]), is_for_shards);
+    };
+    std::erase_if(available, [&](const Candidate& store) {
+      return store.holds_only_shards != is_for_shards || contains_node(sets_[set_index], store.id);
+    });
+    const std::size_t fixed_count = list_members(set_index).size();
+    if (fixed_count + available.size() < set_size_) return false;
+    MembersBySet sets;
+    for (std::size_t index = 0; index < sets_.size(); ++index) {
+      std::vector<Candidate> members = list_members(index);
+      if (index == set_index || members.size() == set_size_) sets[index] = std::move(members);
+    }
+    std::vector<NodeId> used_ids;
+    while (sets[set_index].size() < set_size_) {
+      const std::optional<Candidate> store = extend_set(sets, set_index, fixed_count, available);
+      if (!store) return false;
+      std::erase(available, *store);
+      used_ids.push_back(store->id);
+    }
+    for (ReplicaSet& set : sets_) {
+      for (const NodeId& id : used_ids) std::ranges::replace(set, id, NodeId{});
+    }
+    for (const auto& [index, members] : sets) assign_members(sets_[index], members);
+    update_available_stores();
+    return true;
+  }
+
+  // A set that is mostly for shards keeps that kind, because its absent members may return.
+  bool make_sets_uniform() {
+    bool has_changed = false;
+    for (std::size_t index = 0; index < sets_.size(); ++index) {
+      const std::vector<Candidate> members = list_live_members(sets_[index]);
+      if (members.size() == set_size_ && !is_mixed(members)) continue;
+      has_changed |= (!is_mostly_for_shards(members) &&
+                      make_set_uniform(index, /*is_for_shards=*/false, available_stores_)) ||
+                     (holds_only_shards(members) &&
+                      make_set_uniform(index, /*is_for_shards=*/true, available_stores_));
+    }
+    return has_changed;
+  }
+
+  // Takes the spare that suits `members` best, unless a member of another set would give a lower
+  // risk. A node for shards joins only a set that is mostly of its kind.
+  std::optional<NodeId> take_spare_for(const std::vector<Candidate>& members) {
     if (spares_.empty()) return std::nullopt;
-    const auto spare = spares_.begin() + find_cheapest(spares_.size(), [&](std::uint32_t index) {
-                         return std::tuple(!is_allowed(spares_[index]),
-                                           compute_risk(members, spares_[index], set_size_),
-                                           !spares_[index].holds_only_shards);
-                       });
-    members.push_back(*spare);
-    if (!is_allowed(*spare) || !is_optimal(members)) return std::nullopt;
-    spares_.erase(spare);
-    return members.back().id;
+    const auto is_allowed = [&](const Candidate& store) {
+      return !store.holds_only_shards || is_mostly_for_shards(members);
+    };
+    const Candidate spare = std::ranges::min(spares_, {}, [&](const Candidate& store) {
+      return std::tuple(!is_allowed(store), compute_risk(members, store, set_size_),
+                        !store.holds_only_shards);
+    });
+    if (!is_allowed(spare) || !can_add_member(members, spare)) return std::nullopt;
+    std::erase(spares_, spare);
+    return spare.id;
   }
 
   // Three replicas in two domains survive more failures than two replicas do, so a spare in a
@@ -117,51 +253,13 @@ class SetBuilder {
     for (ReplicaSet& set : sets_) {
       for (NodeId& member : set) {
         if (stores_.contains(member)) continue;
-        const std::vector<Candidate> members = list_live_members(set);
-        const auto spare = take_spare_for(members, [&](const Candidate& store) {
-          return !store.holds_only_shards || is_mostly_for_shards(members);
-        });
+        const auto spare = take_spare_for(list_live_members(set));
         if (!spare) continue;
         member = *spare;
         has_changed = true;
       }
     }
     return has_changed;
-  }
-
-  // Exchanges a member whose kind, ordinary or only for shards, is the rarer one in its set. A set
-  // without that spare gives the member up if a set of the other kind has a position for it.
-  bool separate_kinds() {
-    for (ReplicaSet& set : sets_) {
-      const std::vector<Candidate> members = list_live_members(set);
-      const bool is_for_shards = is_mostly_for_shards(members);
-      for (std::size_t index = 0; index < members.size(); ++index) {
-        if (members[index].holds_only_shards == is_for_shards) continue;
-        const auto spare = take_spare_for(remove_replica(members, index), [&](const auto& store) {
-          return store.holds_only_shards == is_for_shards;
-        });
-        if (!spare && (is_for_shards || !is_needed_for_shards(members[index]))) continue;
-        release_member(
-            std::exchange(*std::ranges::find(set, members[index].id), spare.value_or(NodeId{})));
-        return true;
-      }
-    }
-    return false;
-  }
-
-  static bool is_mostly_for_shards(const std::vector<Candidate>& members) {
-    return !members.empty() &&
-           2 * std::ranges::count_if(members, &Candidate::holds_only_shards) >= std::ssize(members);
-  }
-
-  bool is_needed_for_shards(const Candidate& store) const {
-    return std::ranges::any_of(sets_, [&](const ReplicaSet& set) {
-      std::vector<Candidate> members = list_live_members(set);
-      if (!is_mostly_for_shards(members)) return false;
-      std::erase_if(members, [](const Candidate& member) { return !member.holds_only_shards; });
-      members.push_back(store);
-      return members.size() <= set_size_ && is_optimal(members);
-    });
   }
 
   // Returns whether substitutes can complete the set so that it survives any domain's failure. That
@@ -174,6 +272,7 @@ class SetBuilder {
 
   bool should_dissolve(const ReplicaSet& set, std::size_t complete_set_count) const {
     if (is_complete(set) || can_use_substitutes(set)) return false;
+    if (std::ranges::all_of(set, &NodeId::is_empty)) return true;
     const auto is_drained = [&](const NodeId& id) {
       return contains_node(constraints_.drained_nodes, id);
     };
@@ -194,7 +293,6 @@ class SetBuilder {
     const auto set = std::ranges::find_if(
         sets_, [&](const ReplicaSet& members) { return should_dissolve(members, complete_count); });
     if (set == sets_.end()) return false;
-    for (const NodeId& member : *set) release_member(member);
     const std::uint32_t first_slot = (set - sets_.begin()) * constraints_.replica_count;
     for (auto* slots : {&placement_.leader_slots, &placement_.successor_slots}) {
       for (std::uint32_t& slot : *slots) {
@@ -207,38 +305,38 @@ class SetBuilder {
     return true;
   }
 
-  // Taking from the domains with the most spares leaves the most sets possible, or from such hosts
-  // if there are too few domains. Without `is_for_shards`, it mixes both kinds of node, and
-  // requires that all are spares.
-  bool add_set(std::optional<bool> is_for_shards) {
-    std::vector<Candidate> spares = spares_;
-    std::erase_if(spares, [&](const Candidate& spare) {
-      return is_for_shards && spare.holds_only_shards != *is_for_shards;
-    });
+  // Taking from the domains with the most spares, or from such hosts if there are too few domains,
+  // leaves the later sets the fewest exchanges.
+  bool add_uniform_set(bool is_for_shards) {
+    std::vector<Candidate> available = select_kind(available_stores_, is_for_shards);
     const std::size_t set_count = std::ranges::count_if(sets_, [&](const ReplicaSet& set) {
       return holds_only_shards(list_live_members(set)) == is_for_shards;
     });
     const std::size_t group_count =
-        is_for_shards.value_or(false) ? constraints_.shard_count : placement_.leader_slots.size();
-    if (spares.size() < set_size_ || set_count * set_size_ >= group_count) return false;
+        is_for_shards ? constraints_.shard_count : placement_.leader_slots.size();
+    if (set_count * set_size_ >= group_count) return false;
     absl::flat_hash_map<std::uint64_t, int> domain_counts;
     absl::flat_hash_map<HostIp, int> host_counts;
-    for (const Candidate& spare : spares) {
-      ++domain_counts[spare.domain];
-      if (domain_count_ < set_size_) ++host_counts[spare.id.get_host()];
+    for (const Candidate& store : available) {
+      ++domain_counts[store.domain];
+      if (domain_count_ < set_size_) ++host_counts[store.id.get_host()];
     }
-    std::ranges::stable_sort(spares, std::greater{}, [&](const Candidate& spare) {
-      return std::pair(domain_counts[spare.domain], host_counts[spare.id.get_host()]);
+    std::ranges::stable_sort(available, std::greater{}, [&](const Candidate& store) {
+      return std::pair(domain_counts[store.domain], host_counts[store.id.get_host()]);
     });
-    const std::vector<Candidate> members =
-        is_for_shards ? complete_replicas({}, spares, set_size_) : best_replicas_;
-    if (!is_optimal(members)) return false;
+    sets_.emplace_back(set_size_);
+    const bool is_added = make_set_uniform(sets_.size() - 1, is_for_shards, std::move(available));
+    if (!is_added) sets_.pop_back();
+    placement_.substitutes.resize(sets_.size());
+    return is_added;
+  }
+
+  // Mixes both kinds of node, because the groups have no other set.
+  bool add_first_set() {
+    if (!sets_.empty() || best_replicas_.size() < set_size_) return false;
     ReplicaSet& set = sets_.emplace_back();
+    for (const Candidate& member : best_replicas_) set.push_back(member.id);
     placement_.substitutes.emplace_back();
-    for (const Candidate& member : members) {
-      set.push_back(member.id);
-      std::erase(spares_, member);
-    }
     return true;
   }
 
@@ -256,16 +354,19 @@ class SetBuilder {
       // A set still gets one in place of a spare or of a member that would give a higher risk.
       const bool may_share_domain = !spares_.empty() || contains_node(sets_[index], NodeId{});
       while (!voters.empty() && voters.size() < best_replicas_.size()) {
-        const auto get_cost = [&](const Candidate& store) {
-          return std::tuple(std::ranges::count(voters, store),
-                            compute_risk(voters, store, set_size_), store.holds_only_shards,
-                            std::ranges::find(previous, store.id), set_counts[store.id]);
+        std::vector<Candidate> stores = constraints_.stores;
+        std::erase_if(stores, [&](auto& store) { return std::ranges::count(voters, store) > 0; });
+        const auto take_cheapest_store = [&] {
+          const Candidate cheapest = std::ranges::min(stores, {}, [&](const Candidate& store) {
+            return std::tuple(compute_risk(voters, store, set_size_), store.holds_only_shards,
+                              std::ranges::find(previous, store.id), set_counts[store.id]);
+          });
+          std::erase(stores, cheapest);
+          return cheapest;
         };
-        const Candidate& store =
-            constraints_
-                .stores[find_cheapest(constraints_.stores.size(), [&](std::uint32_t store_index) {
-                  return get_cost(constraints_.stores[store_index]);
-                })];
+        // One suits, because the voters are part of a placement with the least risk.
+        Candidate store = take_cheapest_store();
+        while (!can_add_member(voters, store)) store = take_cheapest_store();
         if (!may_share_domain && compute_risk(voters, store, set_size_).domain_excess_count >
                                      compute_risk(voters, set_size_).domain_excess_count) {
           break;
@@ -281,9 +382,10 @@ class SetBuilder {
   std::vector<ReplicaSet>& sets_;
   const ReplicaConstraints& constraints_;
   std::uint32_t set_size_;
-  std::vector<Candidate> best_replicas_;  // Each prefix has the least risk of its size.
+  std::vector<Candidate> best_replicas_;  // One of the placements with the least risk.
   absl::flat_hash_map<NodeId, Candidate> stores_;
   std::vector<Candidate> spares_;
+  std::vector<Candidate> available_stores_;  // The spares, and then the members of mixed sets.
   std::size_t domain_count_ = 0;
 };
 

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include <bit>
 #include <map>
 #include <random>
 
@@ -54,6 +55,107 @@ class HostPlacementTest : public testing::Test {
       std::map<std::uint64_t, std::size_t> counts;
       for (const Candidate& voter : list_voters(set))
         EXPECT_LE(++counts[get_key(voter)], minority_count);
+    }
+  }
+
+  // Replaces the placement by the one that a new controller infers.
+  void restart_controller() {
+    std::vector<ObservedGroup> groups;
+    for (const std::uint32_t slot : placement.leader_slots) {
+      ObservedGroup& group = groups.emplace_back();
+      if (slot == kUnplaced) continue;
+      group.leader = placement.list_slot_nodes()[slot];
+      for (const Candidate& voter : list_voters(slot / constraints.replica_count)) {
+        group.voters.push_back(voter.id);
+      }
+    }
+    placement = place_replicas(infer_replica_placement(groups, constraints), constraints);
+  }
+
+  std::vector<Candidate> select_stores(std::uint32_t mask) const {
+    std::vector<Candidate> stores;
+    for (; mask != 0; mask &= mask - 1) {
+      stores.push_back(constraints.stores[std::countr_zero(mask)]);
+    }
+    return stores;
+  }
+
+  // Searches all subsets of the stores. Returns the bit masks of those with the least risk.
+  std::vector<std::uint32_t> list_optimal_masks() const {
+    std::map<FailureRisk, std::vector<std::uint32_t>> masks;
+    for (std::uint32_t mask = 0; mask < 1U << constraints.stores.size(); ++mask) {
+      if (std::cmp_not_equal(std::popcount(mask), constraints.replica_count)) continue;
+      masks[compute_risk(select_stores(mask), constraints.replica_count)].push_back(mask);
+    }
+    return masks.begin()->second;
+  }
+
+  // Returns the highest number of disjoint sets of one kind that have the least risk.
+  int count_possible_sets(bool is_for_shards) const {
+    std::vector<std::uint32_t> masks = list_optimal_masks();
+    std::erase_if(masks, [&](std::uint32_t mask) {
+      return std::ranges::count(select_stores(mask), !is_for_shards,
+                                &Candidate::holds_only_shards) > 0;
+    });
+    std::vector<int> counts(1U << constraints.stores.size());  // By the mask of the usable stores.
+    for (std::uint32_t usable = 0; usable < counts.size(); ++usable) {
+      for (const std::uint32_t mask : masks) {
+        if ((usable & mask) != mask) continue;
+        counts[usable] = std::max(counts[usable], counts[usable ^ mask] + 1);
+      }
+    }
+    return counts.back();
+  }
+
+  // Counts the sets whose members are all alive and of one kind.
+  int count_uniform_sets(bool is_for_shards) const {
+    return std::ranges::count_if(placement.replica_sets, [&](const std::vector<NodeId>& set) {
+      return std::ranges::all_of(set, [&](const NodeId& id) {
+        const auto store = std::ranges::find(constraints.stores, id, &Candidate::id);
+        return store != constraints.stores.end() && store->holds_only_shards == is_for_shards;
+      });
+    });
+  }
+
+  // Stops, drains and restarts nodes and domains, and the controller. In the end all nodes run.
+  void apply_random_faults(std::mt19937& random) {
+    std::vector<Candidate> stopped;
+    const auto restart_store = [&] {
+      std::swap(stopped[random() % stopped.size()], stopped.back());
+      stopped.back().id.incarnation = ++last_incarnation_;
+      constraints.stores.push_back(stopped.back());
+      stopped.pop_back();
+    };
+    for (int step = 0; step < 12 || !stopped.empty(); ++step) {
+      constraints.dissolves_degraded_sets = random() % 2 == 0;
+      if (!stopped.empty() && (step >= 12 || constraints.stores.empty() || random() % 2 == 0)) {
+        for (std::size_t count = 1 + random() % stopped.size(); count > 0; --count) restart_store();
+      } else {
+        const Candidate victim = constraints.stores[random() % constraints.stores.size()];
+        const bool stops_domain = random() % 3 == 0;
+        const bool is_drained = random() % 2 == 0;
+        std::erase_if(constraints.stores, [&](const Candidate& store) {
+          if (stops_domain ? store.domain != victim.domain : store != victim) return false;
+          if (is_drained) constraints.drained_nodes.push_back(store.id);
+          stopped.push_back(store);
+          return true;
+        });
+      }
+      place_groups();
+      if (random() % 4 == 0) restart_controller();
+      ASSERT_EQ(place_replicas(placement, constraints), placement);
+    }
+    constraints.dissolves_degraded_sets = true;
+    place_groups();
+  }
+
+  void expect_least_risk() const {
+    const std::uint32_t size = constraints.replica_count;
+    const FailureRisk least_risk = compute_risk(select_stores(list_optimal_masks().front()), size);
+    EXPECT_FALSE(placement.replica_sets.empty());
+    for (std::size_t set = 0; set < placement.replica_sets.size(); ++set) {
+      if (list_voters(set).size() < size) continue;
+      EXPECT_EQ(compute_risk(list_voters(set), size), least_risk);
     }
   }
 
@@ -112,6 +214,81 @@ TEST_F(HostPlacementTest, FormsASetAlthoughAHostIsInSeveralDomains) {
     EXPECT_FALSE(placement.replica_sets.empty());
     EXPECT_EQ(place_replicas(placement, constraints), placement);
   }
+}
+
+TEST_F(HostPlacementTest, EverySetHasTheLeastRiskAlthoughHostsAreInSeveralDomains) {
+  for (int seed = 0; seed < 400 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    constraints = {.replica_count = random() % 2 == 0 ? 3U : 5U, .shard_count = 2};
+    placement = {};
+    const bool has_both_kinds = random() % 3 == 0;
+    for (std::uint32_t count = constraints.replica_count + random() % 6; count > 0; --count) {
+      const bool holds_only_shards = has_both_kinds && random() % 2 == 0;
+      constraints.stores.push_back(
+          make_node(0, random() % (constraints.replica_count + 1), holds_only_shards));
+      constraints.stores.back().domain = random() % constraints.replica_count;
+      place_groups();
+    }
+    expect_least_risk();
+    apply_random_faults(random);
+    expect_least_risk();
+  }
+}
+
+TEST_F(HostPlacementTest, EachKindOfNodeFormsTheMostSetsPossibleAfterAnyFaults) {
+  for (int seed = 0; seed < 400 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    constraints = {.replica_count = random() % 4 == 0 ? 5U : 3U, .shard_count = 2};
+    placement = {};
+    const std::uint32_t domain_count = 2 + random() % 4;
+    const std::uint32_t shard_node_count = random() % 2 * constraints.replica_count;
+    const std::uint32_t node_count = 6 + random() % 6;
+    for (std::uint32_t index = 0; index < node_count; ++index) {
+      const bool is_for_shards = index < shard_node_count;
+      const std::uint32_t domain = (is_for_shards ? index : random()) % domain_count;
+      constraints.stores.push_back(make_node(domain, random() % 4, is_for_shards));
+    }
+    place_groups();
+    apply_random_faults(random);
+    expect_least_risk();
+    for (const bool is_for_shards : {false, true}) {
+      EXPECT_EQ(count_uniform_sets(is_for_shards), count_possible_sets(is_for_shards))
+          << "is_for_shards: " << is_for_shards;
+    }
+  }
+}
+
+TEST_F(HostPlacementTest, NodesForShardsReturnToASetThatOrdinarySparesHaveRepaired) {
+  constraints.shard_count = 1;
+  for (std::uint32_t index = 0; index < 8; ++index) {
+    constraints.stores.push_back(make_node(index % 3, index, /*holds_only_shards=*/index >= 5));
+  }
+  place_groups();
+  for (const int index : {7, 6}) {
+    constraints.stores.erase(constraints.stores.begin() + index);
+    place_groups();
+  }
+  for (const std::uint32_t domain : {0, 1}) {
+    constraints.stores.push_back(make_node(domain, 9, /*holds_only_shards=*/true));
+  }
+  place_groups();
+  EXPECT_THAT(list_voters(placement.leader_slots.back() / 3),
+              testing::ElementsAreArray(std::span(constraints.stores).last(3)));
+}
+
+TEST_F(HostPlacementTest, SetExchangesOneMemberSoThatTheSparesFormAnother) {
+  for (const std::uint32_t domain : {1, 2, 3}) constraints.stores.push_back(make_node(domain, 0));
+  place_groups();
+  const std::vector<NodeId> first_set = placement.replica_sets[0];
+  for (const std::uint32_t domain : {0, 0, 1}) {
+    constraints.stores.push_back(make_node(domain, constraints.stores.size()));
+  }
+  place_groups();
+  EXPECT_EQ(count_uniform_sets(/*is_for_shards=*/false), 2);
+  EXPECT_THAT(placement.replica_sets[0],
+              testing::Contains(testing::AnyOfArray(first_set)).Times(2));
 }
 
 TEST_F(HostPlacementTest, FiveReplicasReturnToTwoTwoOneAfterEachRackRestarts) {
