@@ -74,35 +74,23 @@ std::pair<std::size_t, FailureRisk> find_best_exchange(
   return {best, get_risk(best)};
 }
 
-// A group never shrinks: current voters, even dead ones, fill the positions that the plan cannot.
-// Nor does it trade a caught-up voter for a higher risk. The plan lacks such a voter if only the
-// controller is cut off from it.
-std::vector<NodeId> get_target_voters(const ClusterView& view, const GroupView& group,
-                                      std::vector<NodeId> target) {
-  const ReplicaReport& leader = *group.leader.report;
-  std::vector<NodeId> current = leader.voters;
-  std::ranges::stable_sort(current, {}, [&](const NodeId& voter) {
-    return std::tuple(!view.is_candidate(voter), !contains_node(leader.caught_up_voters, voter),
-                      view.is_drained(voter), view.registry.find_live_node(voter) == nullptr);
-  });
-  for (const NodeId& voter : current) {
-    if (target.size() < view.spec.replica_count && !contains_node(target, voter)) {
-      target.push_back(voter);
+// A group that moves to an incomplete set keeps a live voter for the open position, which may share
+// a host with a member. Returns the store node with the least risk beside `target`, preferably one
+// of the `current` voters. Requires that one of those is a candidate and not in `target`.
+NodeId choose_additional_voter(const ClusterView& view, const std::vector<NodeId>& target,
+                               const std::vector<NodeId>& current) {
+  std::vector<Candidate> stores;
+  for (const KnownNode* store : view.stores) {
+    if (view.is_candidate(store->id) && !contains_node(target, store->id)) {
+      stores.push_back(store->make_candidate());
     }
   }
-  const auto is_working = [&](const NodeId& id) {
-    return contains_node(leader.caught_up_voters, id) && !view.is_drained(id);
+  const std::vector<Candidate> replicas = list_candidates(view, target);
+  const auto get_cost = [&](const Candidate& store) {
+    return std::tuple(compute_risk(replicas, store, view.spec.replica_count),
+                      std::ranges::find(current, store.id), store.holds_only_shards);
   };
-  for (const NodeId& voter : current) {
-    if (contains_node(target, voter) || !is_working(voter)) continue;
-    const auto [index, risk] = find_best_exchange(view, target, voter, is_working);
-    if (!is_working(target[index]) &&
-        risk < compute_risk(list_candidates(view, target), view.spec.replica_count)) {
-      target.erase(target.begin() + index);
-      target.push_back(voter);
-    }
-  }
-  return target;
+  return std::ranges::min(stores, {}, get_cost).id;
 }
 
 // Requires that the group has the `planned` members, and that the first of those leads it.
@@ -198,6 +186,38 @@ std::vector<NodeId> get_planned_members(const ClusterView& view, const ReplicaPl
   if (fallback != placement.fallback_nodes.end())
     add_fallback_node(view, fallback->second, members);
   return members;
+}
+
+// A group never shrinks: current voters, even dead ones, fill the positions that the plan cannot.
+// Nor does it trade a caught-up voter for a higher risk. The plan lacks such a voter if only the
+// controller is cut off from it.
+std::vector<NodeId> get_target_voters(const ClusterView& view, const GroupView& group,
+                                      std::vector<NodeId> target) {
+  const ReplicaReport& leader = *group.leader.report;
+  std::vector<NodeId> current = leader.voters;
+  std::ranges::stable_sort(current, {}, [&](const NodeId& voter) {
+    return std::tuple(!view.is_candidate(voter), !contains_node(leader.caught_up_voters, voter),
+                      view.is_drained(voter), view.registry.find_live_node(voter) == nullptr);
+  });
+  for (const NodeId& voter : current) {
+    while (target.size() < view.spec.replica_count && !contains_node(target, voter)) {
+      target.push_back(view.is_candidate(voter) ? choose_additional_voter(view, target, current)
+                                                : voter);
+    }
+  }
+  const auto is_working = [&](const NodeId& id) {
+    return contains_node(leader.caught_up_voters, id) && !view.is_drained(id);
+  };
+  for (const NodeId& voter : current) {
+    if (contains_node(target, voter) || !is_working(voter)) continue;
+    const auto [index, risk] = find_best_exchange(view, target, voter, is_working);
+    if (!is_working(target[index]) &&
+        risk < compute_risk(list_candidates(view, target), view.spec.replica_count)) {
+      target.erase(target.begin() + index);
+      target.push_back(voter);
+    }
+  }
+  return target;
 }
 
 bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placement,

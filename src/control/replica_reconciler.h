@@ -13,6 +13,10 @@ namespace chainkeeper {
 std::vector<NodeId> get_planned_members(const ClusterView& view, const ReplicaPlacement& placement,
                                         std::size_t position);
 
+// Returns the voters that `group`, which has a leader, should get if `target` is planned.
+std::vector<NodeId> get_target_voters(const ClusterView& view, const GroupView& group,
+                                      std::vector<NodeId> target);
+
 // Issues the commands that start groups, and that bring their voters and leaders to `placement`.
 // Returns whether none was needed.
 bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placement,
