@@ -3,7 +3,12 @@ groups:
   - name: chainkeeper
     rules:
       - alert: ChainkeeperPartitionsStopped
-        expr: max(chainkeeper_cluster_stopped_partitions) > 0 or max(chainkeeper_partition_alarm) > 0
+        # The controller's metrics need etcd, which can fail together with the store nodes.
+        expr: |
+          max(chainkeeper_cluster_stopped_partitions) > 0
+            or max(chainkeeper_partition_alarm) > 0
+            or (max(chainkeeper_gateway_stall_seconds) >= 1
+                  unless max(chainkeeper_cluster_status_available) == 1)
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -19,7 +24,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: etcd or every controller is down. Traffic continues, but nothing is repaired.
+          summary: etcd or every controller is down. That alone stops no traffic, but nothing is repaired.
       - alert: ChainkeeperProcessDown
         expr: up{job="chainkeeper"} == 0
         for: 2m

@@ -20,6 +20,7 @@ constexpr std::size_t kMaxListedLinkCount = 8;
 // Every failover that needs no controller ends sooner.
 constexpr Duration kMinOutageDuration = 1s;
 constexpr Duration kMinReportedStallDuration = 300ms;
+constexpr Duration kMinEdgeSilence = 2s;
 
 bool has_no_instance(const GroupStatus& group, std::size_t segment) {
   return group.partition && segment < group.partition->segments.size() &&
@@ -30,6 +31,21 @@ bool has_no_instance(const GroupStatus& group, std::size_t segment) {
 bool is_lost(const GroupStatus& group) { return group.health == GroupHealth::kLost; }
 
 bool is_stalled(const GroupStatus& group) { return group.stall_duration >= kMinOutageDuration; }
+
+// A gateway that has stopped has closed its connection, and is not silent. One that is cut off only
+// from the controller still sends packets to the partitions.
+bool are_gateways_cut_off(const ClusterStatus& status) {
+  bool has_silent_gateway = false;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.role != NodeRole::kGateway) continue;
+    if (node.state == NodeState::kInUse) return false;
+    has_silent_gateway |= node.is_silent;
+  }
+  return has_silent_gateway && std::ranges::all_of(status.groups, [](const GroupStatus& group) {
+           return !group.group.is_partition() ||
+                  (group.partition && group.partition->edge_silence >= kMinEdgeSilence);
+         });
+}
 
 class ProblemList {
  public:
@@ -43,6 +59,9 @@ class ProblemList {
     add_group_problem(is_lost,
                       "stopped, because a majority of the replicas is dead or cut off. If those "
                       "nodes will not return, `chainkeeper recover` says what a restart loses");
+    if (are_gateways_cut_off(status_)) {
+      problems_.emplace_back("no packets arrive, and every gateway is cut off or down");
+    }
     add_alarms();
     if (!is_paused(status_.pause_revision)) add_stalls();
     for (std::size_t segment = 0; segment < status_.segments.size(); ++segment) {
@@ -226,11 +245,13 @@ std::vector<std::uint32_t> list_stopped_partitions(const ClusterStatus& status) 
   const bool has_lost_shard = std::ranges::any_of(status.groups, [](const GroupStatus& group) {
     return !group.group.is_partition() && is_lost(group);
   });
+  const bool are_all_stopped =
+      has_lost_shard || is_paused(status.pause_revision) || are_gateways_cut_off(status);
   std::vector<std::uint32_t> partitions;
   for (const GroupStatus& group : status.groups) {
     if (!group.group.is_partition()) continue;
     const bool is_stopped =
-        has_lost_shard || is_paused(status.pause_revision) || is_stalled(group) || is_lost(group) ||
+        are_all_stopped || is_stalled(group) || is_lost(group) ||
         (group.outage_duration >= kMinOutageDuration && group.health != GroupHealth::kUnreported) ||
         (group.partition && !group.partition->alarm.empty());
     if (is_stopped) partitions.push_back(group.group.index);

@@ -10,7 +10,7 @@
 namespace chainkeeper {
 
 // Returns the partitions that cannot carry traffic. Every partition may use every shard, so a lost
-// shard affects all of them.
+// shard affects all of them, as does the loss of every gateway.
 std::vector<std::uint32_t> list_stopped_partitions(const ClusterStatus& status);
 
 // Returns one sentence for each kind of problem, the most serious first.

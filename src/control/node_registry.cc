@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kDisconnectTimeout = 300ms;
 constexpr Duration kDeadNodeRetention = 3600s;
-// A silent gateway counts as a problem for this long.
+// A silent gateway counts as a problem for this long, if another gateway runs.
 constexpr Duration kDeadGatewayRetention = 300s;
 constexpr Duration kRateInterval = 1s;
 
@@ -124,13 +124,16 @@ void NodeRegistry::expire_nodes(MonotonicTime now) {
     spdlog::warn("{} at {} is down", node.report.name, to_string(id));
   }
   if (dead_names.empty()) return;
+  bool has_live_gateway = false;
   for (const auto& [id, node] : nodes_) {
     if (node.is_alive) dead_names.erase(node.report.name);
+    has_live_gateway |= node.is_alive && node.report.role == NodeRole::kGateway;
   }
   std::erase_if(nodes_, [&](const auto& entry) {
     const KnownNode& node = entry.second;
-    const Duration retention =
-        node.report.role == NodeRole::kGateway ? kDeadGatewayRetention : kDeadNodeRetention;
+    const bool is_obsolete_gateway =
+        node.report.role == NodeRole::kGateway && (has_live_gateway || node.is_disconnected);
+    const Duration retention = is_obsolete_gateway ? kDeadGatewayRetention : kDeadNodeRetention;
     return !node.is_alive &&
            (!dead_names.contains(node.report.name) || now >= node.expiry_time + retention);
   });

@@ -165,7 +165,12 @@ void Gateway::drain(Duration timeout) {
 
 Json Gateway::build_report(const FunctionRegistry& registry) {
   std::vector<WorkerCounters> workers;
+  Duration stall_duration{};
   visit_workers([&](GatewayWorker& worker) {
+    for (const StalledGroup& stall :
+         worker.get_client().get_locator().list_stalled_groups(get_monotonic_time())) {
+      stall_duration = std::max(stall_duration, stall.duration);
+    }
     const EdgeClient& edge = worker.get_client().get_edge();
     workers.push_back({worker.get_counters(), worker.get_fragment_counters(), edge.get_counters(),
                        edge.get_pending_count()});
@@ -173,6 +178,7 @@ Json Gateway::build_report(const FunctionRegistry& registry) {
   Json report;
   for (const WorkerCounters& worker : workers)
     add_report(report, to_json(worker, layout_, registry));
+  report["stall_ms"] = stall_duration / 1ms;
   return report;
 }
 

@@ -194,6 +194,9 @@ void add_gateway_metrics(const Json& report, MetricSet& metrics) {
   }
   metrics.add_sample("gateway_in_flight_packets", "Packets that await their outcome.",
                      report.at("in_flight"));
+  metrics.add_sample("gateway_stall_seconds",
+                     "The longest time that packets have waited for a partition without progress.",
+                     report.at("stall_ms").get<double>() / 1000);
   metrics.add_sample("gateway_resent_packets_total", "Packets sent to a leader again.",
                      report.at("resent"));
   metrics.add_sample("gateway_bypassed_bytes_total", "Payload that stayed at the gateway.",

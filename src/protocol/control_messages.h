@@ -63,6 +63,8 @@ struct PartitionReport {
   // Of `assignment` and `segments`. A controller puts all three in the order of its layout.
   std::vector<std::string> segment_names;
   bool is_halted = false;
+  // Since it last exchanged packets with any edge. RADIUS listeners and commands do not count.
+  Duration edge_silence{};
 };
 
 struct ReplicaReport {

@@ -59,6 +59,18 @@ tests:
       - expr: count(ALERTS{alertname="ChainkeeperPartitionsStopped", alertstate="firing"})
         eval_time: 3m
         exp_samples: [{labels: '{}', value: 1}]
+  # etcd fails at minute 4. Before that, the controller knows that another gateway takes the traffic.
+  - interval: 1m
+    input_series:
+      - {series: chainkeeper_cluster_status_available, values: 1+0x3 0+0x10}
+      - {series: 'chainkeeper_gateway_stall_seconds{instance="a"}', values: 5+60x3 0+0x3 5+60x6}
+      - {series: 'chainkeeper_gateway_stall_seconds{instance="b"}', values: 0+0x14}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="ChainkeeperPartitionsStopped"}', eval_time: 3m, exp_samples: []}
+      - {expr: 'ALERTS{alertname="ChainkeeperPartitionsStopped"}', eval_time: 7m, exp_samples: []}
+      - expr: count(ALERTS{alertname="ChainkeeperPartitionsStopped", alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{labels: '{}', value: 1}]
   # 25 failures within two scrapes.
   - interval: 1m
     input_series:

@@ -156,6 +156,20 @@ class MetricsTest(ClusterTest):
         self.send_signal(signal.SIGKILL, "etcd")
         self.wait_for_sum("controller*", "cluster_status_available", 0)
 
+    def test_gateway_shows_a_stall_without_etcd(self) -> None:
+        self.environment["CHAINKEEPER_METRICS_DIR"] = str(self.directory / "targets")
+        self.start_cluster(Chain(("nat",), 4, has_live_clock=True), [])
+        send_datagram = self.start_gateway()
+        self.wait_for_sum("gateway*", "gateway_stall_seconds", 0)
+        self.send_signal(signal.SIGKILL, "store:0", "store:1", "etcd")
+
+        def is_stalled() -> bool:
+            send_datagram(UNMAPPED_DATAGRAM)
+            text = "".join(self.scrape_targets("gateway*"))
+            return sum_samples(text, "gateway_stall_seconds") >= 1
+
+        wait_until(is_stalled, "gateway_stall_seconds was at least 1")
+
     def test_restarted_gateway_replaces_the_target_file_of_its_predecessor(self) -> None:
         self.environment["CHAINKEEPER_METRICS_DIR"] = str(self.directory / "targets")
         self.start_cluster(Chain(("nat",), 4, has_live_clock=True), [])

@@ -70,7 +70,7 @@ class GatewayTest(DeploymentTest):
         self.wait_for_gateway_status("healthy", "in_use", 2)
 
         self.pause_processes("gateway")
-        self.wait_for_gateway_status("degraded", "dead", 2)
+        self.wait_for_gateway_status("unavailable", "dead", 2)
         self.gateway.kill()
         self.gateway.wait()
         self.wait_for_gateway_status("healthy", "dead", 2)

@@ -279,6 +279,14 @@ Duration EdgeServer::get_stall_duration(const Edge& edge) const {
   return context_.store.now - std::min(edge.last_frame_time, edge.delivery_time);
 }
 
+Duration EdgeServer::compute_edge_silence() const {
+  Duration silence = context_.store.options.node.timeouts.edge_timeout;
+  for (const auto& [id, edge] : edges_) {
+    if (!edge.sends_commands) silence = std::min(silence, get_stall_duration(edge));
+  }
+  return silence;
+}
+
 // The caller erases `edge`. It forfeits the outcomes that it lacks.
 void EdgeServer::close_edge(const Edge& edge) {
   const EdgeSession& session = get_session(edge.id);

@@ -24,6 +24,8 @@ class EdgeServer {
 
   MonotonicTime poll();
   Stamper& get_stamper() { return stamper_; }
+  // See PartitionReport::edge_silence. At most the edge timeout.
+  Duration compute_edge_silence() const;
 
  private:
   struct Edge {

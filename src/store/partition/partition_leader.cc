@@ -93,6 +93,7 @@ void PartitionLeader::fill_report(PartitionReport& report) {
         "stopped: the event log is full of records, because no collector acknowledges it";
   }
   if (stall_start_) report.stall_duration = context_.store.now - *stall_start_;
+  report.edge_silence = edges_.compute_edge_silence();
   get_dispatcher().fill_report(report);
   const std::optional<AlarmEntry> own_alarm = get_dispatcher().find_alarm();
   if (const AlarmEntry* alarm = own_alarm ? &*own_alarm : context_.state.find_alarm()) {

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/status_problems.h"
 #include "runtime/action.h"
 
 namespace chainkeeper {
@@ -42,6 +43,30 @@ TEST(StatusJsonTest, PartitionWithoutAReportedLeaderIsUnavailableOnlyAfterASecon
   };
   EXPECT_EQ(get_health(30ms), "degraded");
   EXPECT_EQ(get_health(1s), "unavailable");
+}
+
+TEST(StatusJsonTest, SilentGatewaysAreAnOutageOnlyIfNoneRunsAndNoPacketsArrive) {
+  const NodeStatus silent{.role = NodeRole::kGateway, .state = NodeState::kDead, .is_silent = true};
+  const NodeStatus stopped{.role = NodeRole::kGateway, .state = NodeState::kDead};
+  const NodeStatus running{.role = NodeRole::kGateway, .state = NodeState::kInUse};
+  const auto count_affected = [](std::vector<NodeStatus> gateways,
+                                 std::optional<PartitionReport> report) {
+    const ClusterStatus status{.nodes = std::move(gateways),
+                               .layout = ClusterLayout{.partition_count = 1},
+                               .config = {.plan = {.partition_count = 1}},
+                               .groups = {{.group = GroupId::for_partition(0),
+                                           .health = GroupHealth::kRedundant,
+                                           .partition = std::move(report)}}};
+    return list_stopped_partitions(status).size();
+  };
+  const PartitionReport idle{.edge_silence = 2s};
+  EXPECT_EQ(count_affected({silent}, idle), 1);
+  EXPECT_EQ(count_affected({silent, stopped}, idle), 1);
+  EXPECT_EQ(count_affected({silent, running}, idle), 0);
+  EXPECT_EQ(count_affected({stopped}, idle), 0);
+  EXPECT_EQ(count_affected({}, idle), 0);
+  EXPECT_EQ(count_affected({silent}, PartitionReport{.edge_silence = 10ms}), 0);
+  EXPECT_EQ(count_affected({silent}, std::nullopt), 0);
 }
 
 }  // namespace

@@ -28,5 +28,18 @@ TEST(NodeRegistryTest, ANodeThatReportsRarelyGetsNoExtraTimeIfItIsAlsoSilentToAP
   EXPECT_FALSE(is_alive_at(unreported, 4s));
 }
 
+TEST(NodeRegistryTest, KeepsASilentGatewayBeyondFiveMinutesUntilAnotherRuns) {
+  const NodeId silent{1, {1, 1}};
+  const MonotonicTime start{100s};
+  NodeRegistry registry(/*node_timeout=*/2s);
+  registry.record_report(silent, {.role = NodeRole::kGateway, .name = "a"}, start);
+  registry.expire_nodes(start + 600s);
+  EXPECT_TRUE(registry.get_nodes().contains(silent));
+
+  registry.record_report({2, {2, 1}}, {.role = NodeRole::kGateway, .name = "b"}, start + 600s);
+  registry.expire_nodes(start + 600s);
+  EXPECT_FALSE(registry.get_nodes().contains(silent));
+}
+
 }  // namespace
 }  // namespace chainkeeper
