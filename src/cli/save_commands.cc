@@ -310,7 +310,7 @@ SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory
                          "every partition had a leader, and no reload was pending; see `status`");
   take_over_interrupts([](int) { is_save_interrupted = true; });
   try {
-    client.send_request(PauseRequest{location});
+    client.send_request(PauseRequest{location, before.pause_revision});
     // The request has made `resume` responsible for this copy of the current set.
     if (is_saved && get_set_id(client.fetch_status()) == old_id) return *old_id;
     if (expects_collector || may_have_restored_leases(before)) wait_for_collector(client);

@@ -63,6 +63,8 @@ struct RecoverRequest {
 
 struct PauseRequest {
   StateLocation state_directory;  // Where the sender will save the state.
+  // As the sender last saw it. A delayed repeat must not start a pause after the end of its own.
+  PauseRevision observed_revision = 0;
 };
 
 // The pause ends once all of its directories have been named.

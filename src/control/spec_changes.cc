@@ -122,6 +122,10 @@ class SpecEditor {
   }
 
   void operator()(const PauseRequest& request) {
+    if (next_.pause_revision >
+        request.observed_revision + (is_paused(request.observed_revision) ? 0 : 1)) {
+      throw InputError("another command resumed the cluster meanwhile; repeat this one");
+    }
     if (!is_paused(next_.pause_revision)) ++next_.pause_revision;
     next_.state_directories.insert(request.state_directory);
   }

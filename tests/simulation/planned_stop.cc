@@ -38,7 +38,8 @@ ConfigVersion get_config_version(const Snapshot& partition) {
 PlannedStop::PlannedStop(Cluster& cluster) : cluster_(cluster) {
   cluster.wait_for_status("the pause", [&](const ClusterStatus& status) {
     pause_revision_ = status.pause_revision;
-    if (!is_paused(pause_revision_)) cluster.call_controller(PauseRequest{});
+    if (!is_paused(pause_revision_))
+      cluster.call_controller(PauseRequest{.observed_revision = pause_revision_});
     return is_paused(pause_revision_);
   });
   reader_ = &cluster.get_network().add_process("save");

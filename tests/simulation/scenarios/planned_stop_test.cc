@@ -39,6 +39,16 @@ TEST_F(PlannedStopTest, PauseOutlastsItsLeadersAndResumeLosesNoRecord) {
   cluster.finish();
 }
 
+TEST_F(PlannedStopTest, DelayedRepeatOfAPauseRequestStartsNoSecondPause) {
+  Cluster& cluster = start_cluster();
+  PlannedStop stop(cluster);
+  ASSERT_TRUE(stop.finish_save());
+  stop.resume();
+  EXPECT_EQ(cluster.call_controller(PauseRequest{}).code, ReplyCode::kRejected);
+  wait_for_commits(0);
+  cluster.finish();
+}
+
 // Seed 420529: the partitions stayed paused under a spec that had lost the pause.
 TEST_F(PlannedStopTest, PauseWaitsUntilTheStoreNodesHaveTheSpec) {
   Cluster& cluster = start_cluster();
