@@ -8,8 +8,9 @@
 
 **Fix.** After a SYN, a DNS query, or any packet of a flow that has ended, the reply waits for that packet's translation.
 The first attempt missed the last case, although the NAT picks up a connection in mid-stream; a second test found it.
+A third found that a socket's new flow can renew the mapping that other remote hosts use, so they wait for it too.
 
-**Test.** `ReplayerTest.UsesTheNewMappingAfterAFinishedFlowWasReclaimed` and
-`ReplayerTest.UsesTheNewMappingOfASegmentAfterItsConnectionEnded`.
+**Test.** `ReplayerTest.UsesTheNewMappingAfterAFinishedFlowWasReclaimed`,
+`UsesTheNewMappingOfASegmentAfterItsConnectionEnded` and `UsesTheMappingOfASocketsNewFlowForAnotherRemoteHost`.
 
 **Cost.** One more round trip of the partition for each repeated lookup or connection of a socket.

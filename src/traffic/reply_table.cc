@@ -88,15 +88,18 @@ void ReplyTable::finish_resolving() {
 }
 
 void ReplyTable::add_outbound_packet(const FlowReference& flow, Time time) {
+  bool can_renew_mapping = flow.can_renew_mapping;
   for (std::uint32_t index = flow.binding_index; index != kNoBinding;
        index = bindings_[index].endpoint_index) {
     Binding& binding = bindings_[index];
-    if (flow.can_renew_mapping || time - binding.last_send_time >= mapping_timeout_) {
+    if (can_renew_mapping || time - binding.last_send_time >= mapping_timeout_) {
       binding.is_current = false;
       binding.outdated_count = binding.pending_count;
     }
     binding.last_send_time = time;
     ++binding.pending_count;
+    // A flow whose mapping is unknown can give its endpoint a new one.
+    can_renew_mapping = !binding.is_current;
   }
 }
 

@@ -273,6 +273,23 @@ TEST(ReplayerTest, UsesTheNewMappingOfASegmentAfterItsConnectionEnded) {
   }
 }
 
+TEST(ReplayerTest, UsesTheMappingOfASocketsNewFlowForAnotherRemoteHost) {
+  ReplayFixture fixture(
+      R"({type = "nat", public_prefixes = ["198.18.0.0/28"], max_flows_per_subscriber = 1},)");
+  const Endpoint resolver{make_server().address, 53};
+  const Endpoint socket = make_subscriber(0, 2000);
+  Duration offset{};
+  for (const Endpoint& client : {socket, make_subscriber(0, 2001)}) {
+    fixture.add_udp(offset += 1ms, client, resolver);
+    fixture.add_udp(offset += 1ms, resolver, client);
+    offset += 3s;
+  }
+  fixture.add_udp(offset += 1ms, socket, {resolver.address, 4000});
+  fixture.add_udp(offset += 1ms, {resolver.address, 4001}, socket);
+
+  EXPECT_THAT(fixture.run(), testing::Each(Status::kForwarded));
+}
+
 TEST(ReplayerTest, MovesOnlyTheFirstFragmentAhead) {
   const std::vector<PacketBytes> fragments = fragment_packet(
       build_packet({make_server(), make_subscriber(0), kUdp, std::string(200, 'x')}), 80, 7);
