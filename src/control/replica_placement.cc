@@ -278,7 +278,10 @@ class SetBuilder {
     };
     const bool is_lost = !has_majority(set, [&](const NodeId& id) { return stores_.contains(id); });
     if (std::ranges::any_of(set, is_drained) || (is_lost && constraints_.is_recovering)) {
-      return sets_.size() > 1;
+      // A set without a live member gets no substitutes, so add_first_set must replace the only
+      // one.
+      return sets_.size() > 1 ||
+             (list_live_members(set).empty() && best_replicas_.size() == set_size_);
     }
     // The loss of a whole domain degrades most sets. Unless enough domains remain, regrouping would
     // copy most of the state onto fewer nodes, and gain no tolerance of the next domain failure.

@@ -117,6 +117,15 @@ class HostPlacementTest : public testing::Test {
     });
   }
 
+  void expect_drained_members_replaced() const {
+    if (constraints.stores.size() < constraints.replica_count) return;
+    for (std::size_t set = 0; set < placement.replica_sets.size(); ++set) {
+      const std::vector<NodeId>& members = placement.replica_sets[set];
+      if (std::ranges::find_first_of(members, constraints.drained_nodes) == members.end()) continue;
+      EXPECT_EQ(list_voters(set).size(), constraints.replica_count);
+    }
+  }
+
   // Stops, drains and restarts nodes and domains, and the controller. In the end all nodes run.
   void apply_random_faults(std::mt19937& random) {
     std::vector<Candidate> stopped;
@@ -142,6 +151,7 @@ class HostPlacementTest : public testing::Test {
         });
       }
       place_groups();
+      expect_drained_members_replaced();
       if (random() % 4 == 0) restart_controller();
       ASSERT_EQ(place_replicas(placement, constraints), placement);
     }
@@ -289,6 +299,16 @@ TEST_F(HostPlacementTest, SetExchangesOneMemberSoThatTheSparesFormAnother) {
   EXPECT_EQ(count_uniform_sets(/*is_for_shards=*/false), 2);
   EXPECT_THAT(placement.replica_sets[0],
               testing::Contains(testing::AnyOfArray(first_set)).Times(2));
+}
+
+TEST_F(HostPlacementTest, DrainOfEveryOrdinaryNodeMovesThePartitionsToTheNodesForShards) {
+  for (std::uint32_t host = 0; host < 3; ++host) constraints.stores.push_back(make_node(0, host));
+  place_groups();
+  for (std::uint32_t host = 3; host < 6; ++host) {
+    constraints.stores.push_back(make_node(1, host, /*holds_only_shards=*/true));
+  }
+  remove_domain(0, /*is_drained=*/true);
+  EXPECT_EQ(list_voters(placement.leader_slots[0] / 3), constraints.stores);
 }
 
 TEST_F(HostPlacementTest, FiveReplicasReturnToTwoTwoOneAfterEachRackRestarts) {
