@@ -57,6 +57,9 @@ struct SessionReport {
   std::uint64_t datagram_hash = 0;    // Also of the Identifier and of Acct-Delay-Time.
   // If set, this kInterim stems from a SessionFollowUp, and has only `subscriber` and the plans.
   bool restores_plan = false;
+  // The address is outside subscriber_prefixes, so the report counts only if it still has sessions.
+  bool is_foreign = false;
+  bool has_zero_delay = false;
   bool has_timestamp = true;
   bool has_delay = false;
   bool has_session_time = true;

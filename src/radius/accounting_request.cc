@@ -179,6 +179,7 @@ std::vector<SessionReport> make_reports(const AttributeList& attributes,
       .identity = format_identity(attributes),
       .client = identify_client(attributes),
       .listener_time = std::max(arrival_time - Seconds(delay.value_or(0)), Time{}),
+      .has_zero_delay = delay == 0U,
       .has_timestamp = attributes.find_integer(kEventTimestamp).has_value(),
       .has_delay = delay.has_value(),
       .has_session_time = age.has_value()};

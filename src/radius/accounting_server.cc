@@ -45,10 +45,13 @@ void AccountingServer::handle_request(const SocketAddress& client, ByteView data
 
 void AccountingServer::submit_request(const SocketAddress& client, AccountingRequest request,
                                       MonotonicTime now) {
-  const std::size_t foreign_count =
-      std::erase_if(request.reports, [&](const SessionReport& report) {
-        return report.scope == SessionScope::kAddress && !plan_.is_subscriber(report.subscriber);
-      });
+  // A reload may have removed the address's prefix, and another may restore it.
+  std::size_t foreign_count = 0;
+  for (SessionReport& report : request.reports) {
+    report.is_foreign =
+        report.scope == SessionScope::kAddress && !plan_.is_subscriber(report.subscriber);
+    foreign_count += report.is_foreign ? 1 : 0;
+  }
   if (foreign_count > 0 && now >= plan_expiry_) {
     return finish_request(
         {.client = client, .result = AccountingResult::kFailed},
@@ -75,6 +78,7 @@ void AccountingServer::submit_request(const SocketAddress& client, AccountingReq
   }
   const auto pending =
       std::make_shared<PendingRequest>(client, std::move(request.response), records.size(), result);
+  pending->is_foreign = foreign_count == request.reports.size();
   if (is_broadcast) pending->broadcast_report = std::move(request.reports.front());
   if (records.empty()) finish_request(*pending);
   for (const auto& [partition, body] : records) append_report(partition, body, pending);
@@ -97,7 +101,10 @@ void AccountingServer::handle_outcome(std::uint32_t partition, const Outcome& ou
   CHECK_INVARIANT(!queue.empty(), "partition {} has an outcome without a request", partition);
   const std::shared_ptr<PendingRequest> request = std::move(queue.front());
   queue.pop_front();
-  request->result = std::max(request->result, get_result(outcome));
+  const AccountingResult result = get_result(outcome);
+  if (result != AccountingResult::kUnchanged || !request->is_foreign) {
+    request->result = std::max(request->result, result);
+  }
   visit_generated_packets(outcome, [&](Direction, ByteView follow_up) {
     if (!has_capacity(partition)) {
       request->result = AccountingResult::kOverloaded;

@@ -122,10 +122,11 @@ class LocalListenerTest(ClusterTest):
         self.client = self.enterContext(socket(type=SOCK_DGRAM))
         self.client.settimeout(TIMEOUT_SECONDS)
 
-    def send_start(self, user_name: str, listener_index: int = 0) -> None:
+    def send_start(self, user_name: str, listener_index: int = 0,
+                   address: int = FIRST_ADDRESS) -> None:
         """The request has Acct-Delay-Time, and no Event-Timestamp."""
         attributes = [(40, START.to_bytes(4)), (44, user_name.encode()), (1, user_name.encode()),
-                      (8, FIRST_ADDRESS.to_bytes(4)), (41, bytes(4))]
+                      (8, address.to_bytes(4)), (41, bytes(4))]
         self.client.sendto(encode_attributes(attributes, 0), self.addresses[listener_index])
 
     def get_user_name(self) -> str:
@@ -161,6 +162,19 @@ class LocalListenerTest(ClusterTest):
         self.assertEqual(send_request(STOP, b"alice"), ["plan-2"])
         self.assertEqual(self.get_user_name(), "bob")
         self.assertEqual(send_request(STOP, b"bob"), [])
+
+    def test_session_follows_its_requests_while_its_prefix_is_removed(self) -> None:
+        self.send_start("alice")
+        self.client.recv(4096)
+        config = self.config_path.read_text()
+        self.config_path.write_text(config.replace("100.64.0.0/10", "100.64.0.0/16"))
+        self.assertNotEqual(self.config_path.read_text(), config)
+        self.run_command("reload", "--config", self.config_path)
+        self.send_start("bob")
+        self.client.recv(4096)
+        self.send_start("carol", address=FIRST_ADDRESS + 1)
+        self.client.recv(4096)
+        self.assertEqual(self.get_user_name(), "bob")
 
     def test_listener_exits_after_down_and_up(self) -> None:
         self.run_command("down")

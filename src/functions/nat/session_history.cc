@@ -194,7 +194,12 @@ bool SessionHistory::Entry::advance_revision(const SessionReport& report) {
       static_cast<std::uint64_t>(report.status),
       static_cast<std::uint64_t>(report.get_session_time().count()), report.request_hash};
   const std::uint32_t hash = hash_bytes(get_text_bytes(report.plan), hash_value(fields)) | 1U;
-  const bool is_known = std::ranges::count(request_hashes, hash) != 0;
+  // A plan that returns within one second has the attributes of an earlier request. A repetition
+  // would have a delay, or else be the same datagram.
+  const auto datagram_hash = static_cast<std::uint32_t>(report.datagram_hash);
+  const bool is_original = report.has_zero_delay && report.listener_time > request_time &&
+                           std::ranges::count(datagram_hashes, datagram_hash) == 0;
+  const bool is_known = !is_original && std::ranges::count(request_hashes, hash) != 0;
   const bool is_last = request_hashes.front() == hash;
   const ReportRevision next(report);
   const bool is_newest = !is_last && next.supersedes(revision, is_known);
@@ -208,6 +213,9 @@ bool SessionHistory::Entry::advance_revision(const SessionReport& report) {
   }
   std::shift_right(request_hashes.begin(), request_hashes.end(), 1);
   request_hashes.front() = hash;
+  std::shift_right(datagram_hashes.begin(), datagram_hashes.end(), 1);
+  datagram_hashes.front() = datagram_hash;
+  request_time = report.listener_time.value_or(Time{});
   return true;
 }
 

@@ -64,10 +64,12 @@ class SessionHistory {
     Time reuse_time;           // Earlier reports belong to a previous session with this ID.
     Time dispute_time;         // Set if another candidate has appeared since its last report.
     Time update_time;          // A stamp's. Zero until evict_entries.
+    Time request_time;         // The listener_time of the first of request_hashes.
     std::uint64_t start_datagram_hash = 0;
     ReportRevision revision;
-    ReportRevision plan_revision;                   // Of the reports that name a plan.
-    std::array<std::uint32_t, 4> request_hashes{};  // Newest first.
+    ReportRevision plan_revision;                    // Of the reports that name a plan.
+    std::array<std::uint32_t, 4> request_hashes{};   // Newest first.
+    std::array<std::uint32_t, 4> datagram_hashes{};  // Of the same requests.
     IdentityHashes identity_hashes{};
     SessionClient client;
     State state = State::kCandidate;

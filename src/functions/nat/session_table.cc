@@ -53,6 +53,7 @@ SessionEffect SessionTable::admit_report(const SessionReport& report) {
   if (!Json::accept(report.identity)) throw InputError("the session's identity is not JSON");
   if (report.scope != SessionScope::kAddress) return SessionEffect::kNone;
   const HostId subscriber = get_host_id(report.subscriber);
+  if (report.is_foreign && sessions_.peek(subscriber) == nullptr) return SessionEffect::kNone;
   if (report.restores_plan) {
     SessionHistory history = read_history(subscriber);
     if (!history.restore_plan(report)) return SessionEffect::kNone;

@@ -164,6 +164,23 @@ TEST_F(RequestOrderTest, EachNewerUpdateSetsThePlanAndNoRepetitionDoes) {
   }
 }
 
+TEST_F(RequestOrderTest, PlanReturnsWithinOneSecondOnlyByANewRequest) {
+  send_request({kStart, "alice", 0});
+  const auto send_update = [&](double seconds, const char* plan, std::uint8_t identifier,
+                               int delay = 0, double queued_seconds = 0) {
+    advance_to(seconds);
+    send_request({kInterim, "alice", 2, 2, delay, "", {plan}, "gateway", true, identifier},
+                 queued_seconds);
+    return get_plan();
+  };
+  send_update(2.1, "premium", 1);
+  send_update(2.2, "basic", 2);
+  EXPECT_EQ(send_update(2.3, "premium", 1), "basic");
+  EXPECT_EQ(send_update(2.4, "premium", 3), "premium");
+  EXPECT_EQ(send_update(4.9, "basic", 4, /*delay=*/2), "premium");
+  EXPECT_EQ(send_update(5, "basic", 5, /*delay=*/0, /*queued_seconds=*/2.8), "premium");
+}
+
 TEST_F(RequestOrderTest, AnyFilterIdCanNameThePlan) {
   send_request({.user = "alice", .plans = {"access-list", "premium", "basic"}});
   EXPECT_EQ(get_plan(), "premium");
