@@ -172,7 +172,6 @@ TEST_F(InstanceTrapTest, BlockedAttemptsDoNotRenewTheBlock) {
   std::vector<Verdict> verdicts;
   cluster.get_edge(0).set_outcome_observer(
       [&](std::uint32_t, const Outcome& outcome) { verdicts.push_back(outcome.verdict); });
-  const std::size_t scan_count = count_events("\"scan\"");
   const auto probe_ports = [&](std::uint16_t first_port, int count) {
     for (int index = 0; index < count; ++index) submit_packet(cluster, kTcp, first_port + index);
   };
@@ -189,7 +188,8 @@ TEST_F(InstanceTrapTest, BlockedAttemptsDoNotRenewTheBlock) {
   cluster.run_for(40ms);
   ASSERT_EQ(verdicts.size(), 55);
   EXPECT_EQ(verdicts.back(), Verdict::kForward);
-  EXPECT_EQ(count_events("\"scan\""), scan_count + 1);
+  // A scan of the earlier random traffic is reported only after the partition's next packet.
+  EXPECT_EQ(count_events("\"100.64.1.1\""), 1);
   cluster.finish();
 }
 

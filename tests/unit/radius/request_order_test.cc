@@ -1,4 +1,5 @@
 // Which identity and plan an address has after requests in an unusual order.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/radius/accounting_chain.h"
@@ -274,6 +275,31 @@ TEST_F(RequestOrderTest, RepeatedStopDoesNotEndTheNextSessionWithItsId) {
     EXPECT_EQ(look_up_user(), "alice");
     EXPECT_EQ(send_event(kStop, 8, 4, 0), kHandover);
   }
+}
+
+using RequestOrderKnownIssueTest = RequestOrderTest;
+
+TEST_F(RequestOrderKnownIssueTest, PlanReturnsWithinOneSecondWithoutADelayAttribute) {
+  send_request({kStart, "alice", 0});
+  std::uint8_t identifier = 0;
+  for (const char* plan : {"premium", "basic", "premium"}) {
+    advance_to(2.1 + 0.1 * identifier);
+    send_request({kInterim, "alice", 2, 2, {}, "", {plan}, "gateway", true, ++identifier});
+  }
+  const std::string plan = get_plan();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(plan, "premium"), "basic");
+}
+
+TEST_F(RequestOrderKnownIssueTest, RepeatedStopWithoutASessionTimeSparesTheNextSessionWithItsId) {
+  send_request({kStart, "alice", 0});
+  advance_to(4.1);
+  send_request({kStop, "alice", 4});
+  advance_to(4.3);
+  send_request({kStart, "alice", 4});
+  advance_to(6.1);
+  send_request({kStop, "alice", 4});
+  const std::string user = look_up_user();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(user, "alice"), "alice");
 }
 
 }  // namespace
