@@ -8,7 +8,6 @@
   one that it answers, and is ignored if it answers none. A SYN only proposes to replace an answered handshake.
 - **On the way:** ignoring all packets that fit neither stream would let a RST and a SYN with a low TTL hide an open
   connection. Letting the client's ACK choose among SYNs would let such an ACK choose the wrong one.
-- **Remaining:** A late SYN together with its SYN-ACK, the latter after the new one, looks like a further connection,
-  and replaces the true one. `IdsPortReuseKnownIssueTest` shows it.
+- **See also:** [A late SYN together with its SYN-ACK](ids-late-handshake-replaces-connection.md).
 - **Test:** `IdsPortReuseTest`. Its first variants also pass with `chainkeeper run`.
 - **Cost:** The data of a Fast Open SYN is stored until the client's ACK, and such a flow looks up its rare blobs.

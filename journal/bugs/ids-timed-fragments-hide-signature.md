@@ -5,8 +5,6 @@
   won.
 - **Fix:** A conflict starts a third version in which the last bytes win. With a drop rule the conflicting
   fragment is also dropped, since the receiver could combine the fragments in further ways.
-- **Remaining:** A decoy that completes a datagram, and is lost behind the detector, hides its replacement;
-  `IdsDecoyKnownIssueTest` shows it. Keeping complete datagrams for the receiver's timeout would fill the fragment quota
-  with ordinary traffic, and take each reused identification for a conflict.
+- **See also:** [A decoy that completes a datagram](ids-completing-decoy-defeats-drop.md).
 - **Test:** `IdsDiscardedBytesTest.TimedDecoyFragmentsHideNoSignature`. Its script passes on real processes.
 - **Cost:** A datagram with a conflict takes up to three times its size.

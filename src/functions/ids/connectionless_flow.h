@@ -25,7 +25,8 @@ struct ConnectionlessFlow {
   std::uint64_t may_be_blocked : 1 = 0;
   std::uint64_t is_passed : 1 = 0;
   std::uint64_t has_passed_packet : 1 = 0;
-  std::uint64_t reserved : 6 = 0;
+  std::uint64_t is_nfs : 1 = 0;
+  std::uint64_t reserved : 5 = 0;
   std::uint64_t is_quic : 1 = 0;
   std::uint64_t has_parser_state : 1 = 0;
 
@@ -40,8 +41,14 @@ struct ConnectionlessFlow {
             .may_be_blocked = flow.may_be_blocked,
             .is_passed = flow.is_passed,
             .has_passed_packet = flow.has_passed_packet,
+            .is_nfs = flow.application == Application::kNfs,
             .is_quic = flow.application == Application::kQuic,
             .has_parser_state = (flow.allocation.blob_mask >> kParserSlot) & 1U};
+  }
+
+  Application get_application() const {
+    if (is_quic) return Application::kQuic;
+    return is_nfs ? Application::kNfs : Application::kUnknown;
   }
 
   Flow to_flow() const {
@@ -50,7 +57,7 @@ struct ConnectionlessFlow {
                              .blob_mask = (std::uint64_t{has_flowbits} << kFlowbitsSlot) |
                                           (std::uint64_t{has_parser_state} << kParserSlot)},
               .client_direction = is_client_remote ? Direction::kInbound : Direction::kOutbound,
-              .application = is_quic ? Application::kQuic : Application::kUnknown,
+              .application = get_application(),
               .is_blocked = is_blocked != 0,
               .is_passed = is_passed != 0,
               .may_be_blocked = may_be_blocked != 0,

@@ -34,8 +34,9 @@ Defragmenter::Defragmenter(TableSetup& setup, const Settings& settings, QuotaTab
       buffers_(buffers),
       handle_conflict_(std::move(handle_conflict)),
       datagrams_(setup, "datagrams") {
-  datagrams_.set_group_function(
-      [](const DatagramKey& key) { return get_group(key.flow.local_address, key.direction); });
+  datagrams_.set_group_function([](const DatagramKey& key) {
+    return get_datagram_group(key.flow.local_address, key.direction);
+  });
   datagrams_.set_expiry_handler([this, &counters](Row row, Context& /*context*/) {
     if (!row->is_later_version && !row->was_complete) ++counters.get_counters().fragment_timeouts;
     erase_datagram(row);
@@ -43,13 +44,10 @@ Defragmenter::Defragmenter(TableSetup& setup, const Settings& settings, QuotaTab
 }
 
 // A fragment that finds only stale ones is reassembled both with and without them.
-void Defragmenter::add_fragment(const Arrival& arrival, const DatagramHandler& inspect) {
+void Defragmenter::add_fragment(const Arrival& arrival, FragmentHistory& history,
+                                const DatagramHandler& inspect) {
   const Packet& fragment = arrival.fragment;
-  DatagramKey key{.flow = {.local_address = fragment.flow.local_address,
-                           .remote_address = fragment.flow.remote_address,
-                           .protocol = fragment.is_ipv4() ? fragment.protocol : std::uint8_t{0}},
-                  .ip_id = fragment.ip_id,
-                  .direction = fragment.direction};
+  DatagramKey key = make_datagram_key(fragment);
   Row newer = datagrams_.find(key);
   key.version = 1;
   Row older = datagrams_.find(key);
@@ -75,6 +73,9 @@ void Defragmenter::add_fragment(const Arrival& arrival, const DatagramHandler& i
   inspected_data_.clear();
   std::array rows{newer, older, last_bytes};
   bool may_be_dropped = false;
+  const bool is_blocked = arrival.block_reason || std::ranges::any_of(rows, [](const Row& row) {
+                            return row && row->is_blocked;
+                          });
   for (Row& row : rows) {
     if (!row || !join_fragment(row, arrival)) {
       row = {};
@@ -87,11 +88,13 @@ void Defragmenter::add_fragment(const Arrival& arrival, const DatagramHandler& i
                                             has_bad_checksum(*datagram)))) {
       continue;
     }
-    const ByteView message = get_text_bytes(data_).subspan(transport_offset_);
-    may_be_dropped |= inspect(*datagram, {find_headers(fragment).network,
-                                          message.first(datagram->payload.data() - message.data()),
-                                          /*is_reassembled=*/true, has_route_});
-    if (older || last_bytes) inspected_data_.push_back(data_);
+    may_be_dropped |= inspect(*datagram, get_headers(*datagram, fragment));
+    if (older || last_bytes || settings_.has_drop_rules) inspected_data_.push_back(data_);
+  }
+  if (settings_.has_drop_rules && !is_blocked) {
+    const bool completes_datagram =
+        std::ranges::any_of(rows, [](const Row& row) { return static_cast<bool>(row); });
+    inspect_history(arrival, history, completes_datagram, may_be_dropped, inspect);
   }
   // If the completing fragment is dropped, the receiver keeps the others, and another copy of it
   // would complete them. So the row stays too, unless those were dropped as well.
@@ -104,6 +107,38 @@ void Defragmenter::add_fragment(const Arrival& arrival, const DatagramHandler& i
       erase_datagram(row);
     }
   }
+}
+
+void Defragmenter::inspect_history(const Arrival& arrival, FragmentHistory& history,
+                                   bool completes_datagram, bool may_be_dropped,
+                                   const DatagramHandler& inspect) {
+  const Packet& fragment = arrival.fragment;
+  const auto inspect_combination = [&](const FragmentHistory::Record& first,
+                                       const std::string& data) {
+    if (std::ranges::count(inspected_data_, data) != 0) return may_be_dropped;
+    data_ = data;
+    const std::optional<Packet> datagram =
+        parse_datagram({.local_port = first.local_port,
+                        .public_port = first.public_port,
+                        .transport_offset = first.transport_offset,
+                        .protocol = first.protocol},
+                       fragment);
+    if (!datagram || has_bad_checksum(*datagram)) return false;
+    PacketHeaders headers = get_headers(*datagram, fragment);
+    // A TCP stream inspects each position once, so it must raise its alerts now.
+    headers.is_speculative = datagram->protocol != kTcp;
+    return inspect(*datagram, headers);
+  };
+  if (!history.add_fragment(fragment, arrival.pool, completes_datagram, inspect_combination)) {
+    handle_conflict_(fragment, arrival.context);
+    arrival.context.drop(DropReason::kFragmentOverlap);
+  }
+}
+
+PacketHeaders Defragmenter::get_headers(const Packet& datagram, const Packet& fragment) const {
+  const ByteView message = get_text_bytes(data_).subspan(transport_offset_);
+  return {find_headers(fragment).network, message.first(datagram.payload.data() - message.data()),
+          /*is_reassembled=*/true, has_route_};
 }
 
 bool Defragmenter::conflicts_with_row(const Row& row, const Packet& fragment) {
@@ -182,8 +217,13 @@ std::optional<Packet> Defragmenter::assemble_datagram(const Row& row, const Pack
   data_.resize(joined.byte_count);
   const DatagramKey key = row.get_key();
   if (key.version == kLastBytesVersion) held_.remove(get_range(fragment));
-  has_route_ = joined.transport_offset != 0 || has_source_route(find_headers(fragment).network);
   buffers_.copy_held(get_owner(key, *row), held_, {0, joined.byte_count}, data_.data());
+  return parse_datagram(joined, fragment);
+}
+
+// Parses data_ with the fields that `joined` has from its first fragment.
+std::optional<Packet> Defragmenter::parse_datagram(const Datagram& joined, const Packet& fragment) {
+  has_route_ = joined.transport_offset != 0 || has_source_route(find_headers(fragment).network);
   transport_offset_ = joined.transport_offset;
   Packet first_fragment = fragment;
   first_fragment.flow.local_port = joined.local_port;
@@ -221,18 +261,17 @@ bool Defragmenter::allocate_or_evict(const DatagramKey& key, const Arrival& arri
     return false;
   }
   evictable_rows_.clear();
-  datagrams_.visit_group(get_group(key.flow.local_address, key.direction), [&](const Row& row) {
-    const DatagramKey other = row.get_key();
-    if (other.flow != key.flow || other.ip_id != key.ip_id) evictable_rows_.push_back(row);
-  });
+  datagrams_.visit_group(get_datagram_group(key.flow.local_address, key.direction),
+                         [&](const Row& row) {
+                           const DatagramKey other = row.get_key();
+                           if (other.flow != key.flow || other.ip_id != key.ip_id)
+                             evictable_rows_.push_back(row);
+                         });
   std::ranges::sort(evictable_rows_, {}, [](const Row& row) {
     return std::pair<Time, std::uint64_t>(row.get_deadline(), +row->allocation.id);
   });
-  for (std::span rows(evictable_rows_); !rows.empty(); rows = rows.last(rows.size() / 2)) {
-    for (const Row& row : rows.first(rows.size() - rows.size() / 2)) erase_datagram(row);
-    if (allocate()) return true;
-  }
-  return false;
+  return evict_halves(std::span(evictable_rows_),
+                      std::bind_front(&Defragmenter::erase_datagram, this), allocate);
 }
 
 // Returns false if the fragment was dropped.
@@ -259,7 +298,7 @@ bool Defragmenter::check_overlap(const Arrival& arrival, const BufferOwner& owne
 
 void Defragmenter::release_subscriber(const IpAddress& subscriber) {
   for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
-    datagrams_.visit_group(get_group(subscriber, direction),
+    datagrams_.visit_group(get_datagram_group(subscriber, direction),
                            [&](const Row& row) { erase_datagram(row); });
   }
 }
@@ -270,10 +309,6 @@ void Defragmenter::erase_datagram(const Row& row) {
   buffers_.erase_all(owner);
   quotas_.charge(key.flow, row->allocation.get_pool(), owner.resource, -kDatagramRowBytes);
   row.erase();
-}
-
-std::uint64_t Defragmenter::get_group(const IpAddress& subscriber, Direction direction) {
-  return hash_value(get_host_id(subscriber), static_cast<std::uint64_t>(direction));
 }
 
 BufferOwner Defragmenter::get_owner(const DatagramKey& key, Datagram& datagram) {

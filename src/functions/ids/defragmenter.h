@@ -13,6 +13,7 @@
 #include "chainkeeper/context.h"
 #include "counters.h"
 #include "flow.h"
+#include "fragment_history.h"
 #include "settings.h"
 
 namespace chainkeeper::ids {
@@ -36,8 +37,10 @@ class Defragmenter {
   Defragmenter(TableSetup& setup, const Settings& settings, QuotaTable& quotas,
                BufferStore& buffers, CounterTable& counters, ConflictHandler handle_conflict);
 
-  // Calls `inspect` for each datagram that the fragment completes.
-  void add_fragment(const Arrival& arrival, const DatagramHandler& inspect);
+  // Calls `inspect` for each datagram that the fragment completes. With drop rules, these
+  // include its combinations with the fragments in `history`.
+  void add_fragment(const Arrival& arrival, FragmentHistory& history,
+                    const DatagramHandler& inspect);
 
   // `datagram` is being passed to a DatagramHandler. A checksum that is absent, or that covers the
   // final destination of a source route, is not bad.
@@ -46,16 +49,6 @@ class Defragmenter {
   void release_subscriber(const IpAddress& subscriber);
 
  private:
-  // RFC 791 section 3.2 and RFC 8200 section 4.5. The ports of `flow` are zero.
-  struct DatagramKey {
-    FlowKey flow;
-    std::uint32_t ip_id = 0;
-    Direction direction = Direction::kOutbound;
-    // 0 and 1 are reassemblies that began at different times. See also kLastBytesVersion.
-    std::uint8_t version = 0;
-    std::array<std::uint8_t, 2> reserved{};
-  };
-
   struct Datagram {
     Allocation allocation;
     std::uint32_t byte_count = 0;  // 0 until the last fragment arrives.
@@ -75,7 +68,6 @@ class Defragmenter {
 
   using Row = Table<DatagramKey, Datagram>::Row;
 
-  static std::uint64_t get_group(const IpAddress& subscriber, Direction direction);
   static BufferOwner get_owner(const DatagramKey& key, Datagram& datagram);
   bool is_stale(const Row& row, Time now) const;
   Row create_row(const DatagramKey& key, const Row& older, const Arrival& arrival);
@@ -83,6 +75,10 @@ class Defragmenter {
   bool conflicts_with_row(const Row& row, const Packet& fragment);
   bool join_fragment(const Row& row, const Arrival& arrival);
   std::optional<Packet> assemble_datagram(const Row& row, const Packet& fragment);
+  std::optional<Packet> parse_datagram(const Datagram& joined, const Packet& fragment);
+  PacketHeaders get_headers(const Packet& datagram, const Packet& fragment) const;
+  void inspect_history(const Arrival& arrival, FragmentHistory& history, bool completes_datagram,
+                       bool may_be_dropped, const DatagramHandler& inspect);
   static void record_fragment(Datagram& datagram, const Packet& fragment, bool is_first);
   bool check_overlap(const Arrival& arrival, const BufferOwner& owner, Datagram& datagram);
   template <typename Allocate>
@@ -93,6 +89,7 @@ class Defragmenter {
   QuotaTable& quotas_;
   BufferStore& buffers_;
   ConflictHandler handle_conflict_;
+  // Versions 0 and 1 are reassemblies that began at different times. See also kLastBytesVersion.
   Table<DatagramKey, Datagram> datagrams_;
   std::vector<Row> evictable_rows_;
   RangeSet held_;

@@ -109,7 +109,8 @@ struct Flow {
   std::uint8_t unused : 1 = 0;          // Saved state has either value.
   // A payload rule has matched in this or an earlier connection of the row.
   std::uint8_t has_payload_match : 1 = 0;
-  std::uint8_t reserved : 1 = 0;
+  // A handshake has replaced a connection that may still be open. FlowTable usually has its state.
+  std::uint8_t has_displaced_connection : 1 = 0;
 
   Stream& get_stream(Direction direction) { return streams[static_cast<int>(direction)]; }
   const Stream& get_stream(Direction direction) const {
@@ -125,7 +126,8 @@ struct Flow {
   }
 
   bool has_buffers() const {
-    return allocation.blob_mask != 0 || has_rare_blobs || unacknowledged_mask != 0;
+    return allocation.blob_mask != 0 || has_rare_blobs || unacknowledged_mask != 0 ||
+           has_displaced_connection;
   }
 
   bool may_match_at_expiry() const {

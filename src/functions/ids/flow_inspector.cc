@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdlib>
 
+#include "application/parser_stream.h"
 #include "message_end.h"
 
 namespace chainkeeper::ids {
@@ -26,6 +27,10 @@ bool is_outside_window(const Packet& packet, const Flow& flow) {
   return begin < 0 || (begin > stream.get_next_position() + kMaxUnseenBytes && peer.has_origin &&
                        std::abs(peer.get_position(packet.tcp_acknowledgement) -
                                 peer.get_next_position()) > kMaxUnseenBytes);
+}
+
+bool has_unconfirmed_close(const Stream& stream) {
+  return static_cast<Parser>(stream.parser) == Parser::kClosed;
 }
 
 bool has_syn_flags(const Packet& packet, std::uint8_t flags) {
@@ -76,7 +81,8 @@ void FlowInspector::inspect_packet(Inspection& inspection) {
   }
   if (flow.unacknowledged_mask != 0) unacknowledged_.release_acknowledged(inspection);
   if (packet.protocol == kTcp &&
-      (flow.has_rare_blobs || flow.is_undecided(reverse_direction(packet.direction)))) {
+      (flow.has_rare_blobs || flow.is_undecided(reverse_direction(packet.direction)) ||
+       has_unconfirmed_close(flow.get_stream(reverse_direction(packet.direction))))) {
     inspect_acknowledgement(inspection);
   }
   inspection.may_be_dropped |= flow.is_blocked;
@@ -268,13 +274,21 @@ bool FlowInspector::accept_payload(Inspection& inspection) {
     return false;
   }
   if (is_outside_window(packet, flow)) [[unlikely]] {
-    if (stream.get_position(packet.tcp_sequence) - kOrigin >= settings_.stream_depth) return true;
+    const Position position = stream.get_position(packet.tcp_sequence);
+    if (position - kOrigin >= settings_.stream_depth && !flow.has_displaced_connection) return true;
     inspection.may_be_repeated = flow.has_payload_match;
     inspect_alone(inspection, flow);
-    // A receiver with a larger window, which ignores the acknowledgement, could keep the bytes.
-    if (settings_.has_payload_drop_rules && stream.get_position(packet.tcp_sequence) > 0) {
+    // A receiver with a larger window, which ignores the acknowledgement, could keep the bytes. So
+    // could one whose connection was displaced, and whose state is lost.
+    if (settings_.has_payload_drop_rules && (position > 0 || flow.has_displaced_connection)) {
       inspection.drop_packet(DropReason::kStreamOverlap);
     }
+    return false;
+  }
+  // The close was lost behind the detector, and the parser cannot continue the message.
+  if (has_unconfirmed_close(stream) && settings_.has_payload_drop_rules &&
+      stream.get_position(get_end_sequence(packet)) > stream.get_next_position()) [[unlikely]] {
+    drop_conflicting_segment(inspection);
     return false;
   }
   // If only one direction passes here, a keepalive's garbage byte meets a copy.
@@ -373,15 +387,21 @@ void FlowInspector::apply_matches(Inspection& inspection) {
 void FlowInspector::inspect_acknowledgement(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   const Direction direction = reverse_direction(packet.direction);
-  const Stream& peer = inspection.flow.get_stream(direction);
+  Stream& peer = inspection.flow.get_stream(direction);
   if (inspection.flow.has_rare_blobs && (packet.tcp_flags & kTcpAck) != 0) {
     const Position end = peer.get_position(packet.tcp_acknowledgement);
     if (end > peer.get_next_position() + peer.has_fin) confirm_bytes(inspection, direction, end);
   }
   reassembler_.record_acknowledgement(inspection);
-  if (!inspection.flow.is_undecided(direction)) return;
-  if (const auto sequence = find_replied_sequence(packet, peer)) {
-    finish_message(inspection, direction, *sequence, peer.has_fin);
+  if (inspection.flow.is_undecided(direction)) {
+    if (const auto sequence = find_replied_sequence(packet, peer)) {
+      finish_message(inspection, direction, *sequence, peer.has_fin);
+    }
+  }
+  // A keepalive may follow an acknowledged FIN, with a garbage byte at its position.
+  if (has_unconfirmed_close(peer) && peer.has_fin && (packet.tcp_flags & kTcpAck) != 0 &&
+      peer.get_position(packet.tcp_acknowledgement) > peer.get_next_position()) {
+    peer.parser = static_cast<std::uint8_t>(Parser::kNone);
   }
 }
 

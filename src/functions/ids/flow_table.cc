@@ -1,6 +1,7 @@
 #include "flow_table.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <utility>
 
 #include "application/application_inspector.h"
@@ -100,6 +101,25 @@ void detect_checksum_offload(Flow& flow, const Packet& packet) {
                                   packet.tcp_acknowledgement == peer.origin_sequence;
 }
 
+// Returns how far `sequence` is from the latest bytes of `stream`.
+Position measure_distance(const Stream& stream, std::uint32_t sequence) {
+  if (!stream.has_origin) return kMaxUnseenBytes;
+  const Position next = std::max(stream.get_next_position(), kOrigin);
+  const Position position = stream.get_position(sequence);
+  return std::abs(position - std::clamp(position, std::max(kOrigin, next - kMaxUnseenBytes),
+                                        next + stream.has_fin));
+}
+
+Position measure_distance(const Flow& flow, const Packet& packet) {
+  const Stream& peer = flow.get_stream(reverse_direction(packet.direction));
+  return measure_distance(flow.get_stream(packet.direction), get_payload_sequence(packet)) +
+         (has_flags(packet, kTcpAck) ? measure_distance(peer, packet.tcp_acknowledgement) : 0);
+}
+
+bool have_same_origin(const Stream& left, const Stream& right) {
+  return left.has_origin && right.has_origin && left.origin_sequence == right.origin_sequence;
+}
+
 std::uint64_t allocate_flow_id(Counters& counters) { return ++counters.flows + counters.datagrams; }
 
 Flow make_tracked_flow(const Packet& packet, Counters& counters) {
@@ -133,6 +153,14 @@ FlowTable::FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& qu
   });
   connectionless_flows_.set_expiry_prefetcher([this](const FlowKey& key, ConnectionlessFlow flow) {
     quotas_.prefetch_accounts(key, flow.to_flow().allocation.get_pool());
+  });
+}
+
+void FlowTable::declare_displaced_table(TableSetup& setup) {
+  displaced_flows_.emplace(setup, "displaced_flows");
+  displaced_flows_->set_expiry_handler([this](const TcpRow& row, Context& context) {
+    tcp_flows_.find(row.get_key())->has_displaced_connection = false;
+    release_flow(row.get_key(), *row, context);
   });
 }
 
@@ -191,8 +219,10 @@ void FlowTable::release_subscriber(const IpAddress& subscriber, Context& context
 }
 
 void FlowTable::visit_undecided_flows(const std::function<void(const FlowKey&, Flow&)>& visit) {
-  tcp_flows_.visit_rows_if([](const Flow& flow) { return flow.may_match_at_expiry(); },
-                           [&](const TcpRow& row) { visit(row.get_key(), *row); });
+  for (FlowKeyTable<Flow>* table : {&*displaced_flows_, &tcp_flows_}) {
+    table->visit_rows_if([](const Flow& flow) { return flow.may_match_at_expiry(); },
+                         [&](const TcpRow& row) { visit(row.get_key(), *row); });
+  }
 }
 
 void FlowTable::visit_buffered_flows(
@@ -210,6 +240,8 @@ void FlowTable::visit_buffered_flows(
 bool FlowTable::free_buffers(const FlowKey& key, Resource resource) {
   Flow& flow = *tcp_flows_.find(key);
   const Flow old_flow = flow;
+  const TcpRow displaced = displaced_flows_->find(key);
+  if (displaced) erase_displaced_row(displaced);
   for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
     if (resource == Resource::kUnacknowledgedBytes) {
       unacknowledged_.erase_stream(key, flow, direction);
@@ -230,7 +262,7 @@ bool FlowTable::free_buffers(const FlowKey& key, Resource resource) {
                          flow.has_rare_blobs != old_flow.has_rare_blobs ||
                          flow.unacknowledged_mask != old_flow.unacknowledged_mask;
   flow.has_lost_buffers |= has_freed;
-  return has_freed;
+  return has_freed || displaced;
 }
 
 FlowTable::TcpRow FlowTable::find_or_create_tcp_row(const Packet& packet, Counters& counters) {
@@ -252,6 +284,12 @@ FlowTable::ConnectionlessRow FlowTable::find_or_create_connectionless_row(const 
 }
 
 void FlowTable::release_flow(const FlowKey& key, Flow flow, Context& context) {
+  if (flow.has_displaced_connection) [[unlikely]] {
+    if (const TcpRow displaced = displaced_flows_->find(key)) {
+      handle_expiry_(key, *displaced, context);
+      erase_displaced_row(displaced);
+    }
+  }
   handle_expiry_(key, flow, context);
   erase_buffers(key, flow);
   quotas_.charge(key, flow.allocation.get_pool(), Resource::kFlows, -1);
@@ -349,9 +387,75 @@ void FlowTable::skip_payload(Flow& flow, const Packet& packet) {
 void FlowTable::replace_connection(Inspection& inspection) {
   Flow& flow = inspection.flow;
   // A block is known by the flow's ID, and a flow without a row has none.
-  const bool needs_new_id = flow.is_established && !flow.may_be_blocked && flow.allocation.id != 0;
+  const bool needs_new_id = inspection.has_row() && (displace_connection(flow, inspection.packet) ||
+                                                     (flow.is_established && !flow.may_be_blocked));
   restart_flow(flow, inspection.packet);
   if (needs_new_id) flow.allocation.id = allocate_flow_id(inspection.counters);
+}
+
+// Moves the state and the buffers of `flow` to displaced_flows_, if its endpoints may still use the
+// connection. Returns whether it did.
+bool FlowTable::displace_connection(Flow& flow, const Packet& packet) {
+  const auto& [outbound, inbound] = flow.streams;
+  if (!(flow.is_established || flow.has_server_syn) || !outbound.has_origin ||
+      !inbound.has_origin || (outbound.has_fin && inbound.has_fin)) {
+    return false;
+  }
+  flow.has_displaced_connection = true;
+  if (flow.may_be_blocked) return false;
+  if (const TcpRow earlier = displaced_flows_->find(packet.flow)) {
+    if (flow.is_reset && !earlier->is_closed()) return false;
+    erase_displaced_row(earlier);
+  }
+  if (!quotas_.charge(packet.flow, flow.allocation.get_pool(), Resource::kFlows, 1)) return false;
+  const TcpRow row =
+      displaced_flows_->insert(packet.flow, packet.time + get_timeout(flow, packet.flow));
+  *row = flow;
+  row->has_timestamp_row = row->has_displaced_connection = false;
+  flow.allocation.blob_mask = flow.unacknowledged_mask = flow.has_rare_blobs = 0;
+  return true;
+}
+
+bool FlowTable::belongs_to_displaced_connection(const Flow& flow, const Packet& packet) const {
+  if (!flow.has_displaced_connection || flow.is_blocked || flow.may_be_blocked) return false;
+  const Flow* displaced = displaced_flows_->peek(packet.flow);
+  if (displaced == nullptr) return false;
+  // Some endpoints repeat their initial sequence numbers.
+  const bool repeats_outbound = have_same_origin(flow.streams[0], displaced->streams[0]);
+  const bool repeats_inbound = have_same_origin(flow.streams[1], displaced->streams[1]);
+  if (repeats_outbound && repeats_inbound) return false;
+  const bool is_nearer = measure_distance(*displaced, packet) <
+                         std::min(measure_distance(flow, packet), kMaxUnseenBytes);
+  if (!has_flags(packet, kTcpSyn)) return is_nearer;
+  // A late segment may have interrupted the handshake.
+  return (displaced->is_opening && !displaced->has_server_syn) ||
+         (is_nearer && has_flags(packet, kTcpAck) && !repeats_outbound && !repeats_inbound &&
+          repeats_syn(displaced->get_stream(packet.direction), packet));
+}
+
+void FlowTable::swap_connections(Flow& flow, const Packet& packet) {
+  const TcpRow row = displaced_flows_->find(packet.flow);
+  std::swap(flow, *row);
+  flow.has_displaced_connection = true;
+  flow.has_timestamp_row = row->has_timestamp_row;
+  flow.obsolete_timestamp_mask = flow.has_timestamp_row ? 3 : 0;
+  row->has_timestamp_row = row->has_displaced_connection = false;
+  row.set_deadline(packet.time + get_timeout(*row, packet.flow));
+}
+
+void FlowTable::discard_older_connection(Flow& flow, const FlowKey& key) {
+  if (const TcpRow row = displaced_flows_->find(key)) {
+    if (row->allocation.id > flow.allocation.id && !flow.is_blocked) return;
+    erase_displaced_row(row);
+  }
+  flow.has_displaced_connection = false;
+}
+
+void FlowTable::erase_displaced_row(const TcpRow& row) {
+  const FlowKey key = row.get_key();
+  erase_buffers(key, *row);
+  quotas_.charge(key, row->allocation.get_pool(), Resource::kFlows, -1);
+  row.erase();
 }
 
 bool FlowTable::accept_syn(Inspection& inspection, std::uint32_t origin_sequence) {
@@ -430,7 +534,7 @@ void FlowTable::handle_server_syn(Inspection& inspection) {
   if (!inspection.has_overlap_conflict) {
     restart_stream(flow, packet.flow, packet.direction, packet.tcp_sequence + 1);
   }
-  stream.is_origin_disputed = true;
+  stream.is_origin_disputed = !is_first;
 }
 
 // The receiver's acknowledgement tells which of several SYNs it accepted. One without a SYN may be
@@ -439,7 +543,13 @@ void FlowTable::resolve_disputed_origin(Flow& flow, const Packet& packet) {
   const Direction direction = reverse_direction(packet.direction);
   Stream& stream = flow.get_stream(direction);
   const bool has_syn = has_flags(packet, kTcpSyn);
-  if (!is_near_stream(stream, packet.tcp_acknowledgement)) {
+  // Before the server's first data, the acknowledgement is that of the accepted SYN-ACK.
+  const bool answers_other_syn_ack =
+      flow.is_opening && direction != flow.client_direction && !stream.has_fin &&
+      stream.get_next_position() == kOrigin &&
+      !BufferOwner{packet.flow, flow.allocation, direction}.has_blob(BlobKind::kHeldRanges) &&
+      packet.tcp_acknowledgement != stream.origin_sequence;
+  if (answers_other_syn_ack || !is_near_stream(stream, packet.tcp_acknowledgement)) {
     restart_stream(flow, packet.flow, direction, packet.tcp_acknowledgement);
     stream.is_reopening |= !has_syn && direction == flow.client_direction;
   }
@@ -466,6 +576,7 @@ void FlowTable::restart_flow(Flow& flow, const Packet& packet) {
   new_flow.allocation = flow.allocation;
   new_flow.may_be_blocked = flow.may_be_blocked;
   new_flow.has_payload_match = flow.has_payload_match;
+  new_flow.has_displaced_connection = flow.has_displaced_connection;
   new_flow.has_timestamp_row = flow.has_timestamp_row;
   new_flow.obsolete_timestamp_mask = flow.has_timestamp_row ? 3 : 0;
   for (std::size_t index = 0; index < flow.streams.size(); ++index) {

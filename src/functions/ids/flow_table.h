@@ -20,9 +20,20 @@ class FlowTable {
   FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& quotas, BufferStore& buffers,
             ExpiryHandler handle_expiry);
 
+  // Completes the construction. The order of the tables is part of the saved state.
+  void declare_displaced_table(TableSetup& setup);
+
   bool prefetch_rows(const Packet& packet, int round);
   std::optional<Flow> read_flow(const FlowKey& key) const;
   Flow* find_tcp_flow(const FlowKey& key);
+
+  // Returns whether `packet` fits the connection that `flow` has displaced better than `flow`.
+  bool belongs_to_displaced_connection(const Flow& flow, const Packet& packet) const;
+
+  // For a flow whose inspection has ended, and which is therefore no stray handshake. Forgets its
+  // displaced connection, unless that began later.
+  void discard_older_connection(Flow& flow, const FlowKey& key);
+
   void release_subscriber(const IpAddress& subscriber, Context& context);
 
   // Calls `visit` for each flow that may match at its expiry. Reads the whole table.
@@ -47,6 +58,10 @@ class FlowTable {
     if (packet.flow.protocol == kTcp) {
       const TcpRow row = find_or_create_tcp_row(packet, counters);
       if (!row) return false;
+      if (row->has_displaced_connection && belongs_to_displaced_connection(*row, packet))
+          [[unlikely]] {
+        swap_connections(*row, packet);
+      }
       inspect(*row);
       finish_packet(row, *row, packet);
       return true;
@@ -86,6 +101,9 @@ class FlowTable {
   void update_connection(Inspection& inspection);
   bool follows_keepalive(const Inspection& inspection) const;
   void replace_connection(Inspection& inspection);
+  bool displace_connection(Flow& flow, const Packet& packet);
+  void swap_connections(Flow& flow, const Packet& packet);
+  void erase_displaced_row(const TcpRow& row);
   void handle_syn(Inspection& inspection);
   void handle_server_syn(Inspection& inspection);
   void resolve_disputed_origin(Flow& flow, const Packet& packet);
@@ -101,6 +119,9 @@ class FlowTable {
   ExpiryHandler handle_expiry_;
   FlowKeyTable<Flow> tcp_flows_;
   FlowKeyTable<ConnectionlessFlow> connectionless_flows_;
+  // A handshake may consist of late or forged segments, so the connection that it replaces is kept.
+  // Each segment goes to the connection that it fits, which then has the row in tcp_flows_.
+  std::optional<FlowKeyTable<Flow>> displaced_flows_;
 };
 
 // Returns the state of a flow whose first packet is `packet`, before that packet is applied.

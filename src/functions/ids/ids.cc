@@ -43,7 +43,10 @@ class IntrusionDetector : public Function {
                       std::bind_front(&IntrusionDetector::report_fragment_overlap, this)),
         matcher_(setup, rules),
         reporter_(setup, settings_, rules),
-        inspector_(setup, settings_, rules, quotas_, buffers_, flows_, matcher_, reporter_) {}
+        inspector_(setup, settings_, rules, quotas_, buffers_, flows_, matcher_, reporter_),
+        fragment_history_(setup, settings_, quotas_) {
+    flows_.declare_displaced_table(setup);
+  }
 
   bool prefetch_rows(const Packet& packet, int round) override {
     if (round == 0) inspector_.prefetch_rows(packet);
@@ -52,7 +55,8 @@ class IntrusionDetector : public Function {
 
   bool accepts_omitted_payload(const Packet& packet) const override {
     const std::optional<Flow> flow = flows_.read_flow(packet.flow);
-    return flow && inspector_.ignores_payload(packet, *flow);
+    return flow && inspector_.ignores_payload(packet, *flow) &&
+           !flows_.belongs_to_displaced_connection(*flow, packet);
   }
 
   void process_packet(const Packet& packet, Context& context) override {
@@ -71,6 +75,7 @@ class IntrusionDetector : public Function {
   void process_release(const IpAddress& subscriber, Context& context) override {
     flows_.release_subscriber(subscriber, context);
     defragmenter_.release_subscriber(subscriber);
+    fragment_history_.release_subscriber(subscriber);
     matcher_.release_subscriber(subscriber);
     reporter_.process_release(get_host_id(subscriber), context);
   }
@@ -120,7 +125,7 @@ class IntrusionDetector : public Function {
     }
     const Direction pool =
         flow && !fragment.is_outbound() ? flow->allocation.get_pool() : fragment.direction;
-    defragmenter_.add_fragment({fragment, context, counters, pool, block_reason},
+    defragmenter_.add_fragment({fragment, context, counters, pool, block_reason}, fragment_history_,
                                [&](const Packet& datagram, const PacketHeaders& headers) {
                                  return process_datagram(datagram, headers, context, counters) ||
                                         may_be_dropped;
@@ -154,8 +159,12 @@ class IntrusionDetector : public Function {
       inspector_.inspect_packet(inspection);
       const bool has_skipped_bytes =
           flow.is_passed || flow.is_blocked || counters.beyond_depth_bytes != beyond_depth_bytes;
-      if (has_skipped_bytes && !packet.is_payload_omitted &&
-          inspector_.ignores_payload(packet, flow)) {
+      if (!has_skipped_bytes || (packet.is_payload_omitted && !flow.has_displaced_connection) ||
+          !inspector_.ignores_payload(packet, flow)) {
+        return;
+      }
+      if (flow.has_displaced_connection) flows_.discard_older_connection(flow, packet.flow);
+      if (!packet.is_payload_omitted && !flow.has_displaced_connection) {
         context.waive_payload(get_waiver_lifetime(settings_));
       }
     };
@@ -209,6 +218,7 @@ class IntrusionDetector : public Function {
   Matcher matcher_;
   Reporter reporter_;
   FlowInspector inspector_;
+  FragmentHistory fragment_history_;
 };
 
 // Other rules' payload keywords may set the variables that the rule tests.

@@ -17,6 +17,8 @@ struct PacketHeaders {
   ByteView transport;  // Empty for a fragment, and for a protocol other than TCP, UDP and ICMP.
   bool is_reassembled = false;
   bool has_unknown_checksum = false;  // It may be bad or cover a source route's destination.
+  // The datagram may join fragments of several. Only drop rules act on it.
+  bool is_speculative = false;
 };
 
 // Requires `packet.bytes`.

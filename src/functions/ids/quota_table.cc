@@ -71,7 +71,9 @@ std::uint32_t QuotaTable::get_limit(const AccountKey& account, Resource resource
   if (account.scope == Scope::kPartition) return is_inbound ? quarter : limit.per_partition;
   // A popular server sends to many subscribers at once.
   if (account.scope == Scope::kRemote && !is_inbound) return quarter;
-  if (resource != Resource::kFragmentBytes) return limit.per_host;
+  if (resource != Resource::kFragmentBytes && resource != Resource::kFragmentHistoryBytes) {
+    return limit.per_host;
+  }
   const AccountKey pool{{}, Scope::kPartition, account.pool, account.resource_index};
   const Usage* usage = accounts_.peek(pool);
   const std::uint32_t pool_limit = get_limit(pool, resource);

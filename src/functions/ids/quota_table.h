@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 
 #include "chainkeeper/host_id.h"
 #include "chainkeeper/packet.h"
@@ -11,7 +12,13 @@
 
 namespace chainkeeper::ids {
 
-enum class Resource : std::uint8_t { kFlows, kBufferBytes, kFragmentBytes, kUnacknowledgedBytes };
+enum class Resource : std::uint8_t {
+  kFlows,
+  kBufferBytes,
+  kFragmentBytes,
+  kUnacknowledgedBytes,
+  kFragmentHistoryBytes
+};
 
 // State that an inbound packet creates comes from a separate pool, a quarter of the size of the
 // outbound one. Forged packets therefore cannot displace the flows that subscribers take part in.
@@ -50,5 +57,16 @@ class QuotaTable {
   const Settings& settings_;
   Table<AccountKey, Usage> accounts_;
 };
+
+// Calls `erase` for the first half of the remaining `rows` until `allocate` returns true. Returns
+// false if it never does.
+template <typename Row, typename Erase, typename Allocate>
+bool evict_halves(std::span<Row> rows, Erase erase, Allocate allocate) {
+  for (; !rows.empty(); rows = rows.last(rows.size() / 2)) {
+    for (const Row& row : rows.first(rows.size() - rows.size() / 2)) erase(row);
+    if (allocate()) return true;
+  }
+  return false;
+}
 
 }  // namespace chainkeeper::ids

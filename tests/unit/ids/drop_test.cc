@@ -52,6 +52,28 @@ TEST(IdsDropTest, HonestRetransmissionsPassAndAcknowledgementsFreeTheCopies) {
   }
 }
 
+// The RST or FIN is lost behind the detector.
+TEST(IdsDropTest, NoDataFollowsACloseThatEndedAMessage) {
+  for (const std::uint8_t flags : std::array<std::uint8_t, 2>{kTcpRst, kTcpFin | kTcpAck}) {
+    Detector detector(kDropRules);
+    Connection connection = open_connection(detector);
+    const HarnessInput start = connection.make_next_segment(kOut, kEvilRequest.substr(0, 7));
+    EXPECT_EQ(trace_packets(detector, {start, connection.make_next_segment(kOut, "", flags), start,
+                                       connection.make_next_segment(kIn, ""),
+                                       connection.make_next_segment(kOut, kEvilRequest.substr(7))}),
+              "....d");
+  }
+}
+
+TEST(IdsDropTest, AKeepaliveFollowsAnAcknowledgedFinThatEndedAMessage) {
+  Detector detector(kDropRules);
+  Connection connection = open_connection(detector);
+  connection.write(detector, kOut, kGoodRequest.substr(0, 7));
+  detector.send(connection.make_next_segment(kOut, "", kTcpFin | kTcpAck));
+  const HarnessInput keepalive = connection.make_next_segment(kOut, "?");
+  EXPECT_EQ(trace_packets(detector, {connection.make_next_segment(kIn, ""), keepalive}), "..");
+}
+
 TEST(IdsDropTest, BlockedFlowsKeepNoBuffers) {
   Detector detector(kDropRules);
   Connection connection = open_connection(detector);

@@ -1,4 +1,6 @@
 // Protocol detection, and the files in SMTP, SMB and NFS.
+#include <gtest/gtest-spi.h>
+
 #include "protocol_expectations.h"
 
 namespace chainkeeper::ids_testing {
@@ -78,6 +80,45 @@ TEST(IdsFileProtocolTest, MatchesTheDataOfNfsReadsAndWrites) {
                          make_message(reply, {0, 1, 10, 0})},
                     /*segment_size=*/7, /*port=*/2049);
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 4}}));
+}
+
+TEST(IdsFileProtocolTest, MatchesTheDataOfNfsReadsAndWritesOverUdp) {
+  const auto make_message = [](const std::vector<std::uint32_t>& words) {
+    return decode_hex(fmt::format("{:08x}", fmt::join(words, ""))) + add_length(4, "evil!") + "pad";
+  };
+  const std::string write = make_message({9, 0, 2, 100003, 3, 7, 0, 0, 0, 0, 4, 1, 0, 0, 5, 0});
+  const std::string read_reply = make_message({9, 1, 0, 0, 0, 0, 0, 0, 5, 1});
+  Detector detector(make_rule("nfs", R"(file.data; content:"evil!"; bsize:5;)") +
+                    make_rule("nfs", R"(content:"pad";)", 2));
+  detector.send_udp(read_reply, kServer, {kClient.address, 1}, kIn);
+  EXPECT_EQ(detector.take_alerts(), AlertCounts{});
+  detector.send_udp(write);
+  detector.fail_over();
+  detector.send_udp(read_reply, kServer, kClient, kIn);
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 2}, {2, 2}}));
+}
+
+TEST(IdsFileRangeKnownIssueTest, ASignatureAcrossTwoRangesOfAFileAlerts) {
+  const auto count_alerts = [](const std::vector<std::string>& parts) {
+    Detector detector(make_rule("http", R"(flow:to_client; file.data; content:"evil signature";)"));
+    Connection connection = open_connection(detector);
+    std::size_t offset = 0;
+    for (const std::string& part : parts) {
+      const std::string range = fmt::format("{}-{}", offset, offset + part.size() - 1);
+      connection.write(
+          detector, kOut,
+          fmt::format("GET /file HTTP/1.1\r\nHost: a\r\nRange: bytes={}\r\n\r\n", range));
+      connection.write(detector, kIn,
+                       fmt::format("HTTP/1.1 206 Partial Content\r\nContent-Range: bytes {}/14\r\n"
+                                   "Content-Length: {}\r\n\r\n{}",
+                                   range, part.size(), part));
+      offset += part.size();
+    }
+    return detector.take_alerts();
+  };
+  EXPECT_EQ(count_alerts({"evil signature"}), kOneAlert);
+  const AlertCounts alerts = count_alerts({"evil sig", "nature"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alerts, kOneAlert), "Which is: {}");
 }
 
 }  // namespace

@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "drop_fixture.h"
@@ -165,14 +164,84 @@ TEST_P(IdsPortReuseTest, NoTwoLateSegmentsBeforeTheSynAckChangeTheResult) {
   }
 }
 
-using IdsPortReuseKnownIssueTest = IdsPortReuseTest;
+// A late SYN and its SYN-ACK look like a third connection. A late response before the SYN-ACK looks
+// like the start of the server's stream.
+TEST_P(IdsPortReuseTest, NoSegmentAfterALateSynOrResponseChangesTheResult) {
+  constexpr std::size_t kSynIndex = 0;
+  constexpr std::size_t kResponseIndex = 5;
+  for (const auto& distances : {kFarDistances, {20'000, 30'000}}) {
+    for (const ReuseCase& reuse : make_reuse_cases(distances)) {
+      for (const LateSegment first : {LateSegment{kSynIndex, 1},
+                                      {kSynIndex, 2},
+                                      {kSynIndex, 3},
+                                      {kSynIndex, 5},
+                                      {kResponseIndex, 1}}) {
+        for (std::size_t second = 0; second < kEarlierSegmentCount; ++second) {
+          for (std::size_t index = first.new_index; index < kNewSegmentCount && !HasFailure();
+               ++index) {
+            expect_exact_result(reuse, {first, {second, index}});
+          }
+        }
+      }
+    }
+  }
+}
 
-INSTANTIATE_TEST_SUITE_P(Actions, IdsPortReuseKnownIssueTest, testing::Bool());
+// The client's RST and SYN are lost behind the detector.
+TEST(IdsDisplacedConnectionTest, AResetAndASynWithinASignatureHideNothing) {
+  for (const std::int64_t syn_offset : {-1, 6, 5000, 0x40000000}) {
+    Detector detector(kDropRules);
+    Connection connection = open_connection(detector);
+    EXPECT_EQ(trace_packets(detector, {connection.make_next_segment(kOut, "ATT"),
+                                       connection.make_next_segment(kOut, "", kTcpRst),
+                                       connection.make_segment(kOut, syn_offset, "", kTcpSyn),
+                                       connection.make_next_segment(kOut, "ACK")}),
+              "...D")
+        << syn_offset;
+    detector.advance_time(std::chrono::hours(3));
+    EXPECT_EQ(detector.count_expiring_rows() + detector.count_rows("ids", "displaced_flows"), 0);
+  }
+}
 
-// The two segments look like the start of a third connection.
-TEST_P(IdsPortReuseKnownIssueTest, ALateSynAndItsSynAckAfterTheHandshakeHideNothing) {
-  const ReuseCase reuse{Ending::kFin, kFarDistances, true, 7, kEvilRequest, kResponseHead, 1};
-  EXPECT_NONFATAL_FAILURE(expect_exact_result(reuse, {{0, 3}, {2, 3}}), "0 of 1 alerts");
+TEST(IdsDisplacedConnectionTest, BytesOfAConnectionWithoutStateAreDropped) {
+  for (const std::uint32_t sequence : {0x40000000U, 0xc0000000U}) {
+    Detector detector(kDropRules);
+    Connection connection = open_connection(detector);
+    connection.write(detector, kOut, "ATT");
+    Connection{.initial_sequences = {sequence, sequence}}.open(detector);
+    Connection latest{.initial_sequences = {sequence + 0x10000000, sequence + 0x10000000}};
+    latest.open(detector);
+    EXPECT_EQ(trace_packets(detector, {connection.make_next_segment(kOut, "ACK"),
+                                       latest.make_next_segment(kOut, "ACK")}),
+              "d.");
+    detector.release_subscriber(kClient.address);
+    EXPECT_EQ(detector.count_expiring_rows() + detector.count_rows("ids", "displaced_flows"), 0);
+  }
+}
+
+TEST(IdsDisplacedConnectionTest, ALateSegmentBeyondTheDepthErasesNoNewerConnection) {
+  Detector detector(kDropRules, {"stream_depth = 100"});
+  Connection earlier = open_connection(detector);
+  earlier.write(detector, kOut, std::string(200, '.'));
+  Connection connection{.initial_sequences = kFarDistances};
+  connection.open(detector);
+  EXPECT_EQ(trace_packets(detector, {connection.make_next_segment(kOut, "ATT"),
+                                     earlier.make_next_segment(kOut, std::string(200, '.')),
+                                     connection.make_next_segment(kOut, "ACK")}),
+            "..D");
+}
+
+// The second SYN-ACK is lost behind the detector.
+TEST(IdsDisplacedConnectionTest, ASynAckWithANearbySequenceNumberHidesNoResponse) {
+  for (const std::int64_t offset : {-1000, -2, 0, 1000}) {
+    Detector detector(kDropRules);
+    Connection connection;
+    detector.send(connection.make_segment(kOut, -1, "", kTcpSyn));
+    detector.send(connection.make_segment(kIn, -1, "", kSynAndAck));
+    detector.send(connection.make_segment(kIn, offset, "", kSynAndAck));
+    detector.send(connection.make_segment(kOut, 0, ""));
+    EXPECT_EQ(download_malware(detector, connection), "drop_rule") << offset;
+  }
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "file_transfer_parser.h"
 #include "http2_parser.h"
 #include "http_parser.h"
+#include "nfs_data.h"
 #include "protocol_detection.h"
 #include "protocol_text.h"
 #include "quic_parser.h"
@@ -71,8 +72,8 @@ struct ApplicationInspector::Parsers {
         dns(matcher, transactions, counters),
         quic(buffers, matcher, transactions, counters),
         smtp(settings, stream, transactions),
-        smb(Application::kSmb, settings, stream, transactions),
-        nfs(Application::kNfs, settings, stream, transactions) {}
+        smb(Application::kSmb, settings, matcher, stream, transactions),
+        nfs(Application::kNfs, settings, matcher, stream, transactions) {}
 
   StreamParser* find_stream_parser() {
     const std::array<StreamParser*, 10> by_parser{nullptr, nullptr, nullptr, &tls, &http,
@@ -118,6 +119,12 @@ void ApplicationInspector::inspect_datagram(Inspection& inspection) {
     parsers_->dns.inspect_message(get_text(packet.payload), {});
   }
   parsers_->quic.inspect_datagram(inspection, get_text(packet.payload));
+  Application& application = inspection.flow.application;
+  if (application == Application::kUnknown && !inspection.is_dns() &&
+      is_nfs_call(get_text(packet.payload))) {
+    application = Application::kNfs;
+  }
+  if (application == Application::kNfs) parsers_->nfs.inspect_datagram(get_text(packet.payload));
 }
 
 void ApplicationInspector::parse_stream(Inspection& inspection, std::string_view bytes) {
@@ -236,6 +243,7 @@ void ApplicationInspector::detect_protocol(std::string_view& bytes) {
 
 void ApplicationInspector::close_stream(Inspection& inspection) {
   stop_parsers(inspection, /*is_closed=*/true);
+  inspection.get_stream().parser = static_cast<std::uint8_t>(Parser::kClosed);
 }
 
 void ApplicationInspector::interrupt_stream(Inspection& inspection) {

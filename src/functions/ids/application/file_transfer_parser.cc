@@ -7,6 +7,11 @@
 #include "smb_data.h"
 
 namespace chainkeeper::ids {
+namespace {
+
+constexpr std::int64_t kStepsPerTransfer = 100;
+
+}  // namespace
 
 // Each message follows a byte of flags and its length (RFC 1002 section 4.3.1, RFC 5531 section
 // 11).
@@ -33,17 +38,30 @@ void FileTransferParser::parse_bytes(std::string_view& bytes) {
 }
 
 void FileTransferParser::inspect_message(std::string_view message, Position end) {
-  constexpr std::int64_t kStepsPerTransfer = 100;
   const auto list_data =
       transfer_.get_application() == Application::kNfs ? list_nfs_data : list_smb_data;
   data_.clear();
   if (!list_data(message, stream_.is_to_server(), data_)) return stream_.stop_at_malformed_data();
   for (const std::string_view data : data_) {
     if (data.empty() || !stream_.charge_steps(kStepsPerTransfer)) continue;
-    transfer_.start_message(message);
-    transfer_.add_value(Buffer::kFileData, data);
-    transactions_.match_transaction(transfer_, {end - std::ssize(message), end});
+    match_transfer(message, data, {end - std::ssize(message), end});
   }
+}
+
+void FileTransferParser::inspect_datagram(std::string_view message) {
+  data_.clear();
+  list_nfs_data(message, is_nfs_call(message), data_);
+  for (const std::string_view data : data_) {
+    if (!data.empty() && matcher_.charge_steps(kStepsPerTransfer))
+      match_transfer(message, data, {});
+  }
+}
+
+void FileTransferParser::match_transfer(std::string_view message, std::string_view data,
+                                        Range range) {
+  transfer_.start_message(message);
+  transfer_.add_value(Buffer::kFileData, data);
+  transactions_.match_transaction(transfer_, range);
 }
 
 }  // namespace chainkeeper::ids

@@ -15,16 +15,25 @@ namespace chainkeeper::ids {
 // messages. The message ends at `end_position`.
 class FileTransferParser : public StreamParser {
  public:
-  FileTransferParser(Application application, const Settings& settings, ParserStream& stream,
-                     TransactionMatcher& transactions)
-      : settings_(settings), stream_(stream), transactions_(transactions), transfer_(application) {}
+  FileTransferParser(Application application, const Settings& settings, Matcher& matcher,
+                     ParserStream& stream, TransactionMatcher& transactions)
+      : settings_(settings),
+        matcher_(matcher),
+        stream_(stream),
+        transactions_(transactions),
+        transfer_(application) {}
 
   void parse_bytes(std::string_view& bytes) override;
 
+  // For NFS over UDP, in which each datagram is one message.
+  void inspect_datagram(std::string_view message);
+
  private:
   void inspect_message(std::string_view message, Position end);
+  void match_transfer(std::string_view message, std::string_view data, Range range);
 
   const Settings& settings_;
+  Matcher& matcher_;
   ParserStream& stream_;
   TransactionMatcher& transactions_;
   ListedTransaction transfer_;

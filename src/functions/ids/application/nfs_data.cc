@@ -111,6 +111,12 @@ class NfsReader : public FieldReader {
 
 }  // namespace
 
+bool is_nfs_call(std::string_view message) {
+  constexpr std::string_view kTypeVersionAndProgram("\0\0\0\0\0\0\0\2\0\1\x86\xa3", 12);
+  return message.size() > kXdrWordBytes &&
+         message.substr(kXdrWordBytes).starts_with(kTypeVersionAndProgram);
+}
+
 bool list_nfs_data(std::string_view message, bool is_request, std::vector<std::string_view>& data) {
   FieldReader header(message);
   header.read_bytes(kXdrWordBytes);

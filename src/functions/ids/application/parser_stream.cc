@@ -42,6 +42,7 @@ void ParserStream::load_state(Inspection& inspection, Direction direction,
   const Stream& stream = inspection.flow.get_stream(direction);
   end_position_ = stream.get_next_position() + static_cast<Position>(new_byte_count);
   parser_ = static_cast<Parser>(stream.parser);
+  if (parser_ == Parser::kClosed) parser_ = Parser::kNone;
   buffers_.load(get_owner(), BlobKind::kParserState, loaded_blob_);
   decode_state();
   if (parser_ == Parser::kNone && !stream.is_unparsed) {

@@ -27,7 +27,9 @@ enum class Parser : std::uint8_t {
   kSsh,
   kSmtp,
   kSmb,
-  kNfs
+  kNfs,
+  // Like kNone. A RST or FIN, which the receiver has not acknowledged, has cut a message short.
+  kClosed
 };
 
 // Each parser defines the meaning of the fields without a comment.

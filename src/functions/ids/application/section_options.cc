@@ -145,7 +145,9 @@ bool parse_application(std::string_view name, Rule& rule) {
   const ApplicationSet applications = find_named_applications(name);
   if (applications == 0) return false;
   rule.applications = applications;
-  if (name != "dns") rule.protocol = name == "quic" ? RuleProtocol::kUdp : RuleProtocol::kTcp;
+  if (name != "dns" && name != "nfs") {
+    rule.protocol = name == "quic" ? RuleProtocol::kUdp : RuleProtocol::kTcp;
+  }
   return true;
 }
 

@@ -1,0 +1,161 @@
+// Fragments that are lost behind the detector, and identifications that a sender reuses.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include <chrono>
+#include <random>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "flow_fixture.h"
+
+namespace chainkeeper::ids_testing {
+namespace {
+
+using Fragments = std::vector<PacketBytes>;
+
+constexpr std::size_t kFragmentBytes = 64;
+constexpr std::size_t kUdpHeaderBytes = 8;
+
+const std::string kDropRule = R"(drop ip any any -> any any (content:"evil signature"; sid:1;))"
+                              "\n";
+
+// A signature in the payload straddles the last two fragments.
+Fragments make_fragments(std::size_t count, char filler, const std::string& signature = "",
+                         bool is_ipv6 = false) {
+  std::string payload(count * kFragmentBytes - kUdpHeaderBytes, filler);
+  payload.replace(payload.size() - kFragmentBytes - 5, signature.size(), signature);
+  const HarnessInput datagram =
+      is_ipv6 ? make_datagram(payload, kOut, kClientV6, kServerV6) : make_datagram(payload);
+  return fragment_packet(datagram.bytes, kFragmentBytes, 7);
+}
+
+// Replaces the TTL of an IPv4 packet, and adjusts the header checksum (RFC 1624).
+PacketBytes replace_ttl(PacketBytes bytes, std::uint8_t ttl) {
+  const std::uint32_t sum =
+      load_big_endian16(&bytes[10]) + (bytes[8] << 8U) + (0xffff - (ttl << 8U));
+  store_big_endian16(&bytes[10], sum % 0xffff);
+  bytes[8] = ttl;
+  return bytes;
+}
+
+std::size_t count_dropped(Detector& detector, const Fragments& fragments) {
+  std::size_t count = 0;
+  for (const PacketBytes& bytes : fragments) {
+    count += detector.send_packet(kOut, bytes).is_forwarded ? 0 : 1;
+  }
+  return count;
+}
+
+std::size_t count_history_rows(const Detector& detector) {
+  return detector.count_rows("ids", "fragment_histories") +
+         detector.count_rows("ids", "fragment_history_blobs") + detector.count_expiring_rows();
+}
+
+// Each of two datagrams has the real fragments that the other lacks, and decoys that are lost.
+TEST(IdsFragmentHistoryTest, NoMixOfDecoysInTwoDatagramsHidesASignature) {
+  for (const bool is_ipv6 : {false, true}) {
+    const Fragments real = make_fragments(4, '.', "evil signature", is_ipv6);
+    for (unsigned mask = 1; mask < 15; ++mask) {
+      SCOPED_TRACE(fmt::format("is_ipv6 {}, mask {}", is_ipv6, mask));
+      Detector detector(kDropRule);
+      Fragments dropped;
+      for (const unsigned round : {0, 1}) {
+        const Fragments decoys = make_fragments(4, round == 0 ? 'x' : 'y', "", is_ipv6);
+        for (std::size_t index = 0; index < real.size(); ++index) {
+          const bool is_real = ((mask >> index) & 1U) == round;
+          if (count_dropped(detector, {is_real ? real[index] : decoys[index]}) != 0 && is_real) {
+            dropped.push_back(real[index]);
+          }
+          detector.fail_over();
+        }
+        detector.advance_time(std::chrono::seconds(10));
+      }
+      ASSERT_FALSE(dropped.empty());
+      EXPECT_NE(count_dropped(detector, dropped), 0);
+      EXPECT_TRUE(detector.take_alerts().contains(1));
+      detector.advance_time(std::chrono::hours(1));
+      EXPECT_EQ(count_history_rows(detector), 0);
+    }
+  }
+}
+
+TEST(IdsFragmentHistoryTest, ADecoyThatCompletesADatagramHidesNoSignature) {
+  for (const std::size_t count : {2, 3, 100}) {
+    Detector detector(kDropRule);
+    Fragments fragments = make_fragments(count, '.', "evil signature");
+    const PacketBytes last = std::exchange(fragments.back(), make_fragments(count, '.').back());
+    EXPECT_EQ(count_dropped(detector, fragments), 0);
+    EXPECT_EQ(count_dropped(detector, {last, last}), 2) << count;
+    EXPECT_TRUE(detector.take_alerts().contains(1));
+    detector.release_subscriber(kClient.address);
+    EXPECT_EQ(count_history_rows(detector), 0);
+  }
+}
+
+// The receiver joins the even fragments of one datagram with the odd ones of another. Returns the
+// number of real fragments that are dropped.
+std::size_t send_interleaved_decoys(std::uint8_t decoy_ttl) {
+  constexpr std::size_t kCount = 20;
+  Detector detector(kDropRule);
+  const Fragments real = make_fragments(kCount, '.', "evil signature");
+  std::size_t dropped_count = 0;
+  for (const std::size_t round : {0, 1}) {
+    const Fragments decoys = make_fragments(kCount, round == 0 ? 'x' : 'y');
+    for (std::size_t index = 0; index < kCount; ++index) {
+      if (index % 2 == round) {
+        dropped_count += count_dropped(detector, {replace_ttl(real[index], 64)});
+      } else {
+        detector.send_packet(kOut, replace_ttl(decoys[index], decoy_ttl));
+      }
+    }
+  }
+  return dropped_count;
+}
+
+TEST(IdsFragmentHistoryTest, DecoysWithALowTtlHideNoSignatureInAnyNumberOfCombinations) {
+  EXPECT_NE(send_interleaved_decoys(1), 0);
+}
+
+TEST(IdsDecoyKnownIssueTest, DecoysWithEqualTtlsHideNoSignatureInAnyNumberOfCombinations) {
+  const std::size_t dropped_count = send_interleaved_decoys(64);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(dropped_count, 0), "dropped_count");
+}
+
+TEST(IdsFragmentHistoryTest, ReusedIdentificationsAndAFullQuotaDropNothingAndAlertOnce) {
+  constexpr int kDatagramCount = 600;
+  for (const bool has_checksums : {true, false}) {
+    Detector detector(
+        kDropRule + make_rule("udp", R"(content:"marker";)", 2),
+        {kUnlimitedAlerts + "limit_action = 'drop'\nmax_buffer_bytes_per_host = '32KiB'"});
+    std::mt19937 random(has_checksums ? 1 : 2);
+    for (int index = 0; index < kDatagramCount; ++index) {
+      std::string payload = "marker" + std::string(100 + random() % 600, '.');
+      payload[6 + random() % 100] = static_cast<char>('0' + random() % 3);
+      PacketBytes bytes = make_datagram(payload).bytes;
+      if (!has_checksums) store_big_endian16(&bytes[26], 0);
+      Fragments fragments = fragment_packet(bytes, kFragmentBytes, index < 300 ? 1 : random() % 40);
+      // The route changes between datagrams.
+      for (PacketBytes& fragment : fragments) fragment = replace_ttl(fragment, 50 + index % 3);
+      ASSERT_EQ(count_dropped(detector, fragments), 0) << index;
+    }
+    EXPECT_EQ(detector.take_alerts(), (AlertCounts{{2, kDatagramCount}}));
+    EXPECT_EQ(detector.sum_counter("overlap_conflicts"), 0);
+    detector.advance_time(std::chrono::hours(1));
+    EXPECT_EQ(count_history_rows(detector), 0);
+  }
+}
+
+TEST(IdsFragmentHistoryTest, UnequalTtlsDropNothingWithoutAReusedIdentification) {
+  Detector detector(kDropRule);
+  for (const char filler : {'x', 'y'}) {
+    Fragments fragments = make_fragments(200, filler);
+    fragments[0] = replace_ttl(fragments[0], 50);
+    EXPECT_EQ(count_dropped(detector, fragments), 0);
+    detector.advance_time(std::chrono::seconds(61));
+  }
+}
+
+}  // namespace
+}  // namespace chainkeeper::ids_testing
