@@ -28,7 +28,12 @@ commit: the longest delays were 62 ms at 2b51db1 and 40 ms at 07158e2.
 | 07158e2, before this fix | 1.4, 4.1 s | 4.9, 3.6 s | 5 to 11 |
 | fc1c1fc | 1.5, 0.8 s | 0.7 s | 1 to 3 |
 
+**On the way:** With the earlier shedding, `test_default_shedding_spares_bystanders_and_replies` lost four replies in one run. A reply
+was estimated at the cost of its subscriber's flood, 6 ms. Sparse flows now have their own estimate, and that test passed 20 of 20 runs on
+shared CPUs. `LoadShedderTest.AdmitsRepliesBesideAFloodOfFewCostlyPackets` loses 31 replies without it.
+
 **Open:** Nothing shows a packet's cost before its first outcomes, and what is queued by then is stamped and cannot be shed.
 `LoadShedderKnownIssueTest` shows that delay.
 
-**Cost:** A loss of capacity during a surge is noticed one backlog later.
+**Cost:** A loss of capacity during a surge is noticed one backlog later. The second estimate adds 4 MiB per gateway
+thread, and learns the cost of a flood of new flows only from packets that arrive during congestion.

@@ -28,4 +28,7 @@ alternated on one machine.
 | fc1c1fc | 0.034, 0.026, 0.027% | 105, 69, 84 ms | 181, 167, 165 ms | 21, 24, 20 ms |
 
 **Cost:** The first second has a longer delay than at 2b51db1. The causers got 19 to 24% of their packets through, instead of 24
-to 31%. One who raises its load over several seconds ranks with the other heavy subscribers. The table of loads has not grown.
+to 31%. One who raises its load over several seconds ranks with the other heavy subscribers.
+
+**Limit:** In the model, `--overload flows` at 1,500 packets/s per causer still costs the others 1.3%, down from 11.7%. Half of that
+is HTTP. A transfer that starts during an overload and is as heavy as a causer ranks with the causers.

@@ -19,6 +19,11 @@ constexpr float kBaselineFactor = 2;
 constexpr float kBaselineWeight = 1.0F / 32;
 
 std::uint32_t get_endpoint_tag(std::uint64_t hash) { return hash >> 36U; }
+std::uint16_t get_flow_tag(std::uint64_t hash) { return hash >> 49U; }
+
+void update_mean_cost(std::uint16_t& mean_microseconds, Duration cost) {
+  mean_microseconds = std::min<std::int64_t>((mean_microseconds + cost / 1us) / 2, UINT16_MAX);
+}
 
 void enter_episode(SubscriberLoad& load, const OverloadController& controller) {
   if (std::exchange(load.episode, controller.get_episode()) != controller.get_episode()) {
@@ -68,7 +73,8 @@ bool LoadShedder::admit_packet(std::uint32_t partition, const Record& record, Mo
   float usual_load = 0;
   if (load != nullptr) {
     enter_episode(*load, controller);
-    cost += static_cast<float>(load->mean_reported_cost);
+    cost +=
+        static_cast<float>(is_sparse ? load->mean_sparse_reported_cost : load->mean_reported_cost);
     float recent_cost = load->recent_cost;
     // Connection attempts and their replies do not pay for their subscriber's downloads, whichever
     // edge has carried the attempt.
@@ -96,12 +102,24 @@ bool LoadShedder::admit_packet(std::uint32_t partition, const Record& record, Mo
 
 // Records the packet, and returns whether its flow was sparse in its direction.
 bool LoadShedder::visit_sparse_flow(const Packet& packet, MonotonicTime now) {
-  const std::uint64_t hash =
-      hash_value(packet.flow, seed_ + static_cast<std::uint64_t>(packet.direction));
-  const FlowVisit visit{static_cast<std::uint16_t>(hash >> 48U),
-                        static_cast<std::uint16_t>(now.time_since_epoch() / kFlowTickDuration)};
-  const FlowVisit last = std::exchange(flow_visits_[hash % kFlowVisitCount], visit);
-  return last.tag != visit.tag || static_cast<std::uint16_t>(visit.tick - last.tick) > 1;
+  const std::uint64_t hash = hash_directed_flow(packet);
+  const auto tick = static_cast<std::uint16_t>(now.time_since_epoch() / kFlowTickDuration);
+  FlowVisit& visit = flow_visits_[hash % kFlowVisitCount];
+  const bool is_sparse =
+      visit.tag != get_flow_tag(hash) || static_cast<std::uint16_t>(tick - visit.tick) > 1;
+  visit = {get_flow_tag(hash), is_sparse, tick};
+  return is_sparse;
+}
+
+// Returns the result of the last visit_sparse_flow for that flow, or false if it is unknown.
+bool LoadShedder::was_flow_sparse(const Packet& packet) const {
+  const std::uint64_t hash = hash_directed_flow(packet);
+  const FlowVisit& visit = flow_visits_[hash % kFlowVisitCount];
+  return visit.tag == get_flow_tag(hash) && visit.is_sparse;
+}
+
+std::uint64_t LoadShedder::hash_directed_flow(const Packet& packet) const {
+  return hash_value(packet.flow, seed_ + static_cast<std::uint64_t>(packet.direction));
 }
 
 // Returns whether `record` is a valid packet.
@@ -123,9 +141,10 @@ void LoadShedder::charge_sample(const OverloadController& controller, const Outc
       loads_.find_or_insert(is_forwarded ? learn_endpoint(sample_, forwarded)
                                          : identify_subscriber(sample_, find_destination(sample_)),
                             now);
-  load.mean_reported_cost = std::min<std::int64_t>(
-      (load.mean_reported_cost + outcome.reported_cost / 1us) / 2, UINT16_MAX);
+  update_mean_cost(load.mean_reported_cost, outcome.reported_cost);
   if (controller.is_congested()) {
+    if (was_flow_sparse(sample_))
+      update_mean_cost(load.mean_sparse_reported_cost, outcome.reported_cost);
     enter_episode(load, controller);
     charge_in_episode(load, controller, to_microseconds(cost));
   } else {

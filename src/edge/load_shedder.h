@@ -49,7 +49,8 @@ class LoadShedder {
 
   // The last packet of one direction of a flow, while its partition was congested.
   struct FlowVisit {
-    std::uint16_t tag = 0;
+    std::uint16_t tag : 15 = 0;
+    bool is_sparse : 1 = false;
     std::uint16_t tick = 0;
   };
 
@@ -61,6 +62,8 @@ class LoadShedder {
   }
 
   bool visit_sparse_flow(const Packet& packet, MonotonicTime now);
+  bool was_flow_sparse(const Packet& packet) const;
+  std::uint64_t hash_directed_flow(const Packet& packet) const;
   bool begin_sample(const Record& record);
   void charge_sample(const OverloadController& controller, const Outcome& outcome, Duration cost,
                      MonotonicTime now);

@@ -25,6 +25,7 @@ struct SubscriberLoad {
   std::array<float, 2> sparse_costs{};   // The part that sparse flows offered, by direction.
   std::uint16_t episode = 0;             // See OverloadController::get_episode.
   std::uint16_t mean_reported_cost = 0;  // Of the last few packets; see Context::report_cost.
+  std::uint16_t mean_sparse_reported_cost = 0;  // The same for its sparse flows, in congestion.
 };
 
 // A set-associative table of fixed size. A new subscriber evicts the least loaded one of its set.

@@ -115,6 +115,9 @@ class LoadShedderTest : public testing::Test {
     std::uint16_t remote_port = 443;
     PacketBytes bytes;
 
+    // The replies of `attempt_share` have other remote ports, and report no cost.
+    Duration get_reported_cost() const { return remote_port == 443 ? group->reported_cost : 0s; }
+
     Endpoint get_endpoint(bool is_public) const {
       if (!is_public)
         return {IpAddress::from_ipv4(kFirstSubscriberAddress + subscriber), port_offset};
@@ -168,7 +171,7 @@ class LoadShedderTest : public testing::Test {
       for (; batch_count_ < std::min(max_batch_count, queue_.size()) &&
              now_ - queue_[batch_count_].time >= path_delay;
            ++batch_count_) {
-        cpu_time_ -= kPacketCost + queue_[batch_count_].group->reported_cost;
+        cpu_time_ -= kPacketCost + queue_[batch_count_].get_reported_cost();
       }
       if (batch_count_ == 0) return;
       if (max_batch_count > 1) continue;
@@ -181,8 +184,9 @@ class LoadShedderTest : public testing::Test {
   void finish_packet(QueuedPacket& packet) {
     Group& group = *packet.group;
     const Record record{get_record_kind(packet.direction), {}, packet.bytes};
-    Outcome outcome{
-        .kind = record.kind, .verdict = Verdict::kDrop, .reported_cost = group.reported_cost};
+    Outcome outcome{.kind = record.kind,
+                    .verdict = Verdict::kDrop,
+                    .reported_cost = packet.get_reported_cost()};
     const bool is_sampled = shedder_.sample_record(0, record);
     const bool is_outbound = packet.direction == Direction::kOutbound;
     if (group.has_mappings) {
@@ -333,6 +337,27 @@ TEST_F(LoadShedderTest, AdmitsRepliesThatShareThePortOfAShedDownloadAndPassedAno
   EXPECT_GT(causers.get_shed_share(), 0.7);
   EXPECT_GT(causers.counters.reply_count, 400);
   EXPECT_EQ(causers.counters.shed_reply_count, 0);
+}
+
+TEST_F(LoadShedderTest, AdmitsRepliesBesideAFloodOfFewCostlyPackets) {
+  causers = {causers.first_subscriber, 1, 400, /*outbound_share=*/0, /*reported_cost=*/5ms};
+  causers.attempt_share = 0.3;
+  run_for(2s);
+
+  EXPECT_GT(causers.get_shed_share(), 0.4);
+  EXPECT_GT(causers.counters.reply_count, 200);
+  EXPECT_EQ(causers.counters.shed_reply_count, 0);
+}
+
+TEST_F(LoadShedderTest, ShedsCostlyPacketsOfSparseFlows) {
+  causers = {causers.first_subscriber, 4, 1300, /*outbound_share=*/1, /*reported_cost=*/500us};
+  causers.gets_replies = true;  // Each packet has one of 510 ports.
+  run_for(2s);
+  reset_counters();
+  run_for(1s);
+
+  EXPECT_GT(causers.get_shed_share(), 0.5);
+  expect_protected_bystanders();
 }
 
 TEST_F(LoadShedderTest, ShedsNothingOfABurstWhileARepairSlowsThePartition) {
