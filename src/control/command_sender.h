@@ -19,8 +19,12 @@ class CommandSender {
 
   void start_round(MonotonicTime now) {
     now_ = now;
+    is_suspended_ = false;
     absl::erase_if(repeat_times_, [&](const auto& entry) { return entry.second <= now; });
   }
+
+  // Discards the remaining commands of this round.
+  void suspend_round() { is_suspended_ = true; }
 
   template <typename Command>
   void send_command(const NodeId& to, const Command& command) {
@@ -32,7 +36,7 @@ class CommandSender {
   void send_encoded_command(const NodeId& to, std::uint64_t key, const SharedBytes& message) {
     // A repeat waits until the previous copy could have arrived at 2 MB/s.
     const Duration interval = kRepeatInterval + message.size() * Duration(500);
-    if (!repeat_times_.try_emplace({to, key}, now_ + interval).second) return;
+    if (is_suspended_ || !repeat_times_.try_emplace({to, key}, now_ + interval).second) return;
     MessageBuffer buffer;
     buffer.write_shared_bytes(message);
     transport_.send_encoded_message(to, buffer);
@@ -49,6 +53,7 @@ class CommandSender {
  private:
   Transport& transport_;
   MonotonicTime now_;
+  bool is_suspended_ = false;
   absl::flat_hash_map<std::pair<NodeId, std::uint64_t>, MonotonicTime> repeat_times_;
 };
 

@@ -258,6 +258,10 @@ void Controller::run_round(MonotonicTime now) {
   poll_unreported_nodes(view);
   add_group_histories(view, now);
   if (!confirm_spec(view, now)) return answer_requests(nullptr, /*is_ready=*/false);
+  if (is_spec_only_for_recovery_) {
+    is_spec_confirmed_ = false;
+    sender_.suspend_round();
+  }
   reconcile(view, now);
   repair_monitor_.check_repairs(view, planner_->get_placement().replicas, registry_, now);
   if (is_spec_confirmed_) advance_spec(view, now);
@@ -317,8 +321,9 @@ void Controller::poll_unreported_nodes(const ClusterView& view) {
 
 // Returns false while the store nodes show that spec_ is not the one to act on.
 bool Controller::review_spec(MonotonicTime now) {
-  const auto [is_current, replacement] =
+  const auto [is_current, replacement, is_only_for_recovery] =
       spec_recovery_.review_spec(spec_, registry_, now >= settling_end_, sender_, now);
+  is_spec_only_for_recovery_ = is_only_for_recovery;
   if (replacement != nullptr && !unsaved_spec_) {
     spdlog::warn("etcd lacks revision {} of cluster {:016x}; restoring it from the store nodes",
                  format_revision(replacement->revision), replacement->layout.cluster_id);
@@ -359,7 +364,9 @@ bool Controller::confirm_spec(const ClusterView& view, MonotonicTime now) {
     }
     if (has_quorum_in_epoch(view, view.groups.front())) base_revision_.reset();
   }
-  const bool has_timed_out = confirmation_deadline_ && now >= *confirmation_deadline_;
+  // Without that quorum a newer spec may exist, whose revision the changes to this one could pass.
+  const bool has_timed_out =
+      confirmation_deadline_ && now >= *confirmation_deadline_ && view.groups.front().has_quorum();
   if (has_timed_out) base_revision_.reset();
   is_spec_confirmed_ |= has_timed_out || (has_started_epoch_ && !base_revision_);
   return true;

@@ -107,6 +107,7 @@ class Controller final : public Node {
   // before that could give an old spec a revision that hides the newer one.
   bool is_spec_confirmed_ = false;
   bool has_started_epoch_ = false;
+  bool is_spec_only_for_recovery_ = false;  // As in SpecRecovery::Decision.
   // The revision that its epoch started from, until a quorum refuses the commands of that one.
   std::optional<std::uint64_t> base_revision_;
   bool is_spec_published_ = false;

@@ -67,6 +67,13 @@ SpecRecovery::Decision SpecRecovery::review_spec(const std::optional<ClusterSpec
   doubt_time_ = doubt_time_.value_or(now);
   if (!is_settled || (!rival.is_proven && now < *doubt_time_ + timeout_)) return {false};
   if (rival.spec != nullptr) return {false, rival.spec};
+  // A published spec is on a quorum of the first partition, which may only be cut off.
+  const GroupId first_partition = GroupId::for_partition(0);
+  const bool is_recovering =
+      spec->origins.contains(first_partition) && spec->get_generation(first_partition) > 0;
+  if (!is_recovering && !ClusterView(*spec, registry).groups.front().has_quorum()) {
+    return {.is_only_for_recovery = true};
+  }
   // The revision that a node knows of was lost with etcd's disk before any node stored it.
   const std::uint64_t revision = get_first_revision(get_epoch(highest_revision) + 1);
   if (!renumbered_spec_ || renumbered_spec_->revision != revision) renumbered_spec_ = spec;

@@ -14,8 +14,10 @@ namespace chainkeeper {
 class SpecRecovery {
  public:
   struct Decision {
-    bool is_spec_current = true;               // Otherwise the controller must not act.
+    bool is_spec_current = true;               // Otherwise the controller must not use it.
     const ClusterSpec* replacement = nullptr;  // Valid until the next call.
+    // The spec is outdated, and its successor out of reach. It serves only `status` and `recover`.
+    bool is_only_for_recovery = false;
   };
 
   // `timeout` is how long it waits for evidence that may never come.

@@ -49,6 +49,24 @@ class ControlPlaneTest : public Scenario {
     ASSERT_NE(control_plane.find_elected_controller(), &former);
   }
 
+  // Completes a reload, which etcd then loses. The controller that starts next hears only the first
+  // `heard_count` spares for 5 s. Returns the reloaded version.
+  ConfigVersion lose_reload_behind_cut(Cluster& cluster, int heard_count) {
+    ControlPlane& control_plane = cluster.get_control_plane();
+    const std::size_t write_count = control_plane.get_etcd_write_count();
+    const ConfigVersion version = start_reload();
+    cluster.wait_for_convergence();
+    const std::vector<NodeId> voters = wait_for_leader(kFirstPartition).report.voters;
+    const Process& controller = control_plane.start_controller(0);
+    control_plane.roll_back_etcd(write_count);
+    for (const Process* store : cluster.get_stores()) {
+      if (!contains_node(voters, store->get_id()) && heard_count-- > 0) continue;
+      cluster.get_network().cut(controller, *store, 5s);
+      cluster.get_network().cut(*store, controller, 5s);
+    }
+    return version;
+  }
+
   static std::vector<OperatorRequest> make_scale_requests() {
     std::vector<OperatorRequest> requests;
     for (std::uint32_t count = 0; count < 10; ++count) {
@@ -160,6 +178,45 @@ TEST_F(ControlPlaneTest, ChangeThatIsPublishedWhileTheSuccessorStartsItsEpochSta
   ASSERT_TRUE(is_delivered);
   EXPECT_EQ(fetch_status(cluster).segments[0].instance_count, 1);
   cluster.finish();
+}
+
+// The spare knows the newest revision, and has no copy of it.
+TEST_F(ControlPlaneTest, OldEtcdUndoesNoReloadWhileTheControllerHearsOnlyASpare) {
+  settings.controller_count = 1;
+  settings.store_count = 4;
+  Cluster& cluster = start_cluster();
+  const ConfigVersion version = lose_reload_behind_cut(cluster, /*heard_count=*/1);
+  cluster.run_for(7s);
+  cluster.finish();
+  EXPECT_EQ(get_partition_report(0).config_version, version);
+}
+
+TEST_F(ControlPlaneTest, ChangesToAnOldSpecDoNotOvertakeTheOneBehindACut) {
+  settings.controller_count = 1;
+  Cluster& cluster = start_cluster();
+  const ConfigVersion version = lose_reload_behind_cut(cluster, /*heard_count=*/0);
+  const Process& new_store = cluster.start_store(3);
+  cluster.run_for(2s);
+  ASSERT_NE(fetch_status(cluster).find_node(new_store.get_id()), nullptr);
+  for (const OperatorRequest& request : make_scale_requests()) cluster.call_controller(request);
+  cluster.run_for(5s);
+  cluster.finish();
+  EXPECT_EQ(get_partition_report(0).config_version, version);
+}
+
+TEST_F(ControlPlaneTest, RecoverWorksAfterTheLossOfEveryCopyOfTheNewestSpec) {
+  settings.controller_count = 1;
+  settings.store_count = 4;
+  Cluster& cluster = start_cluster();
+  lose_reload_behind_cut(cluster, /*heard_count=*/1);
+  cluster.record_data_loss();
+  const std::vector<NodeId> voters = wait_for_leader(kFirstPartition).report.voters;
+  for (const NodeId& voter : voters) {
+    cluster.start_store(get_store_index(*cluster.get_network().find_process(voter)));
+  }
+  cluster.run_for(8s);
+  cluster.order_recovery();
+  cluster.require_progress();
 }
 
 TEST_F(ControlPlaneTest, PauseOfAFormerControllerNeverReturns) {
