@@ -7,10 +7,8 @@
 **Cause.** The zeros joined many lines into one whose start was intact and irrelevant. The coverage file had only a
 size.
 
-**Fix.** A NUL byte is an error in any file. A coverage file also has the sum of its lines' hashes, which the
-collector extends and the look-up's threads compute in parts. A CRC was rejected, since it is slower than the scan.
+**Fix.** A NUL byte is an error in any file. [Line hashes](damaged-event-file-unnoticed.md) find other damage.
 
 **Test.** `PortLookupTest.DamageThatKeepsTheSizeIsAnError`.
 
-**Cost.** One hash per line in both. Other damage goes unnoticed in a file of 2b51db1, in one without its coverage
-file, and in the first line or the last KiB, where it makes the coverage file look like another file's.
+**Cost.** One more search of each line without a hash.

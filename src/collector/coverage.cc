@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "collector/event_query.h"
+#include "collector/line_hash.h"
 #include "net/file_descriptor.h"
 
 namespace chainkeeper {
@@ -34,15 +35,20 @@ std::string format_coverage(const Coverage& coverage) {
                 {"partitions", std::move(partitions)}};
   if (!coverage.first_line_hash.empty()) document["first_line_hash"] = coverage.first_line_hash;
   if (!coverage.tail_hash.empty()) document["tail_hash"] = coverage.tail_hash;
-  if (coverage.line_checksum) document["line_checksum"] = *coverage.line_checksum;
-  return document.dump() + '\n';
+  return add_line_hashes(document.dump() + '\n', /*offset=*/0);
 }
 
 Coverage read_coverage(const std::filesystem::path& path) {
   try {
     std::ifstream file(path);
     check_system_call(file ? 0 : -1, "cannot read the file");
-    const Json document = Json::parse(file);
+    const std::string text(std::istreambuf_iterator<char>(file), {});
+    const Json document = Json::parse(text);
+    // Commit 2b51db1 wrote neither field.
+    if ((document.contains("line_hash") || document.contains("first_line_hash")) &&
+        !is_line_hash_valid(text.substr(0, text.find('\n')), /*offset=*/0)) {
+      throw InputError("the file is damaged: it does not match its line_hash");
+    }
     Coverage coverage{document.at("collector_id"), document.at("file"), document.at("bytes")};
     for (const Json& range : document.at("partitions")) {
       coverage.ranges[range.at("partition")] = {parse_position(range.at("from")),
@@ -50,8 +56,6 @@ Coverage read_coverage(const std::filesystem::path& path) {
     }
     coverage.first_line_hash = document.value("first_line_hash", "");
     coverage.tail_hash = document.value("tail_hash", "");
-    if (document.contains("line_checksum"))
-      coverage.line_checksum = document.at("line_checksum").get<std::uint64_t>();
     return coverage;
   } catch (const std::exception& error) {
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));

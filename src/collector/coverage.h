@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
-#include <optional>
 #include <string>
 
 #include "protocol/event_messages.h"
@@ -22,7 +21,6 @@ struct Coverage {
   // Of the event file; see file_fingerprint.h. Commit 2b51db1 left them empty.
   std::string first_line_hash;
   std::string tail_hash;
-  std::optional<std::uint64_t> line_checksum;  // LineChecksum::sum of those `byte_count` bytes.
 };
 
 std::string format_coverage(const Coverage& coverage);

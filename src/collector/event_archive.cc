@@ -12,6 +12,7 @@
 
 #include "collector/event_line.h"
 #include "collector/file_fingerprint.h"
+#include "collector/line_hash.h"
 #include "net/durable_file.h"
 
 namespace chainkeeper {
@@ -103,8 +104,8 @@ EventArchive::EventArchive(std::filesystem::path directory, const ClusterLayout&
   }
   progress_.collector_id = generate_collector_id();
   if (load_checkpoint(now)) {
-    load_checksum();
     write_files();
+    is_unhashed_file_ = !is_hashed_file(kEventFiles.get_path(directory_, checkpoint_.file_number));
   }
   progress_.cursors.resize(layout.partition_count);
   const std::uint64_t previous_id = std::exchange(checkpoint_.cluster_id, layout.cluster_id);
@@ -114,8 +115,8 @@ EventArchive::EventArchive(std::filesystem::path directory, const ClusterLayout&
   progress_.cursors.assign(layout.partition_count, std::nullopt);
   const std::string previous_field =
       previous_id == 0 ? "" : fmt::format(R"(,"previous_cluster_id":"{:016x}")", previous_id);
-  checkpoint_.lines =
-      format_header(kClusterStartEvent, now, previous_field + format_restore_fields(layout));
+  append_lines(
+      format_header(kClusterStartEvent, now, previous_field + format_restore_fields(layout)));
   save_checkpoint();
   write_files();
 }
@@ -145,8 +146,8 @@ void EventArchive::commit_events(Time now) {
   checkpoint_.offset += checkpoint_.lines.size();
   checkpoint_.lines.clear();
   // An operator may have moved or truncated the file.
-  bool needs_file =
-      get_file_size() != checkpoint_.offset || checkpoint_.offset >= max_file_byte_count_;
+  bool needs_file = get_file_size() != checkpoint_.offset ||
+                    checkpoint_.offset >= max_file_byte_count_ || is_unhashed_file_;
   bool follows_gap = false;
   for (const auto& [partition, range] : added_ranges_) {
     const EventReader::Cursor& cursor = progress_.cursors.at(partition);
@@ -156,7 +157,7 @@ void EventArchive::commit_events(Time now) {
   if (needs_file) {
     start_continuation(now, follows_gap);
   }
-  checkpoint_.lines += std::exchange(added_lines_, {});
+  append_lines(std::exchange(added_lines_, {}));
   for (const auto& [partition, range] : std::exchange(added_ranges_, {})) {
     progress_.cursors[partition] = range.end;
     progress_.file_ranges.try_emplace(partition, range).first->second.end = range.end;
@@ -181,17 +182,18 @@ bool EventArchive::load_checkpoint(Time now) {
   checkpoint_ = decode<Checkpoint>(reader);
   checkpoint_.format_1_cursors.clear();
   if (!reader.is_at_end()) {
-    if (const auto version = ByteReader(reader).read<std::uint32_t>(); version != kFormatVersion) {
+    if (const auto version = ByteReader(reader).read<std::uint32_t>(); version > kFormatVersion) {
       throw InputError(fmt::format("{} has format version {}, and this program reads 1 to {}",
                                    path.string(), version, kFormatVersion));
     }
     progress_ = decode<Progress>(reader);
+    progress_.format_version = kFormatVersion;
   }
   // If an operator has moved the file, the last lines may be repeated, but are never lost.
   if (get_file_size() < checkpoint_.offset) {
-    const std::string lines = std::move(checkpoint_.lines);
+    const std::string lines = remove_line_hashes(std::move(checkpoint_.lines), checkpoint_.offset);
     start_continuation(now, /*follows_gap=*/false);
-    checkpoint_.lines += lines;
+    append_lines(lines);
     save_checkpoint();
   }
   return true;
@@ -206,15 +208,8 @@ void EventArchive::save_checkpoint() const {
   replace_file_durably(directory_ / kCheckpointFile, content.get_view());
 }
 
-// The event file is no source for it, because that may have been damaged since.
-void EventArchive::load_checksum() {
-  try {
-    const Coverage coverage =
-        read_coverage(kCoverageFiles.get_path(directory_, checkpoint_.file_number));
-    if (coverage.line_checksum) checksum_ = {coverage.byte_count, *coverage.line_checksum};
-  } catch (const InputError&) {
-    checksum_ = {};  // write_files replaces a missing or damaged coverage file.
-  }
+void EventArchive::append_lines(std::string_view lines) {
+  checkpoint_.lines += add_line_hashes(lines, checkpoint_.offset + checkpoint_.lines.size());
 }
 
 void EventArchive::write_files() {
@@ -224,16 +219,14 @@ void EventArchive::write_files() {
     if (checkpoint_.offset == 0) sync_directory(directory_);
   }
   const std::uint64_t byte_count = checkpoint_.offset + checkpoint_.lines.size();
-  if (checksum_.byte_count == checkpoint_.offset) checksum_.add_lines(checkpoint_.lines);
   tail_hash_ = hash_file_tail(path, byte_count);
   if (progress_.file_ranges.empty()) return;
-  Coverage coverage{fmt::format("{:016x}", progress_.collector_id),
-                    checkpoint_.file_number,
-                    byte_count,
-                    progress_.file_ranges,
-                    hash_first_line(path),
-                    tail_hash_};
-  if (checksum_.byte_count == byte_count) coverage.line_checksum = checksum_.sum;
+  const Coverage coverage{fmt::format("{:016x}", progress_.collector_id),
+                          checkpoint_.file_number,
+                          byte_count,
+                          progress_.file_ranges,
+                          hash_first_line(path),
+                          tail_hash_};
   replace_file_durably(kCoverageFiles.get_path(directory_, checkpoint_.file_number),
                        get_text_bytes(format_coverage(coverage)));
 }
@@ -254,7 +247,7 @@ void EventArchive::start_next_file() {
   }
   ++checkpoint_.file_number;
   progress_.file_ranges.clear();
-  checksum_ = {};
+  is_unhashed_file_ = false;
   checkpoint_.offset = 0;
   checkpoint_.lines.clear();
 }
@@ -282,11 +275,11 @@ void EventArchive::start_continuation(Time now, bool follows_gap) {
   for (const auto& [partition, range] : added_ranges_) {
     generations[partition] = range.start.generation;
   }
-  checkpoint_.lines = format_header(
+  append_lines(format_header(
       kFileStartEvent, now,
       fmt::format(R"(,"generations":[{}],"follows_gap":{},"previous_bytes":{},)"
                   R"("previous_tail_hash":"{}")",
-                  fmt::join(generations, ","), follows_gap, previous_byte_count, tail_hash_));
+                  fmt::join(generations, ","), follows_gap, previous_byte_count, tail_hash_)));
 }
 
 }  // namespace chainkeeper

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "collector/coverage.h"
-#include "collector/event_scanner.h"
 #include "collector/repeat_filter.h"
 #include "edge/event_reader.h"
 #include "net/file_descriptor.h"
@@ -52,8 +51,8 @@ class EventArchive {
   // Returns once the added events are durable.
   void commit_events(Time now);
 
-  // Covers the checkpoint and coverage files.
-  static constexpr std::uint32_t kFormatVersion = 2;
+  // Covers the checkpoint and coverage files. Version 3 adds line hashes.
+  static constexpr std::uint32_t kFormatVersion = 3;
 
   struct Checkpoint {
     std::uint64_t cluster_id = 0;
@@ -75,7 +74,7 @@ class EventArchive {
  private:
   bool load_checkpoint(Time now);
   void save_checkpoint() const;
-  void load_checksum();
+  void append_lines(std::string_view lines);
   void write_files();
   std::uint64_t get_file_size() const;
   void start_next_file();
@@ -89,8 +88,8 @@ class EventArchive {
   Progress progress_;
   std::string
       tail_hash_;  // Of the current file; empty if it was moved before this process started.
-  // Of the current file, unless it covers fewer bytes, as for a file that commit 2b51db1 started.
-  LineChecksum checksum_;
+  // Whether the current file has no line hashes. A file has them in all lines or in none.
+  bool is_unhashed_file_ = false;
   RepeatFilter repeats_;
   std::string added_lines_;
   PartitionRanges added_ranges_;

@@ -4,10 +4,10 @@
 #include <fstream>
 
 #include <fmt/core.h>
-#include <xxhash.h>
 
 #include "base/parallel.h"
 #include "chainkeeper/config.h"
+#include "collector/line_hash.h"
 #include "net/file_descriptor.h"
 
 namespace chainkeeper {
@@ -25,22 +25,33 @@ struct LineBlock {
   std::vector<char> bytes;
   std::size_t line_count = 0;
   std::vector<Line> selected_lines;
-  LineChecksum checksum;
   std::exception_ptr error;  // Of the line after the first `line_count`.
 };
 
-LineBlock select_lines(std::vector<char> bytes, std::size_t checked_byte_count,
+// Returns the line, which is at `offset` of its file, without its hash.
+std::string_view verify_line(std::span<char> bytes, std::uint64_t offset, bool is_hashed) {
+  const std::string_view line(bytes.data(), bytes.size());
+  if (is_line_hash_valid(line, offset) != is_hashed) {
+    throw InputError(is_hashed ? "the file is damaged: the line does not match its line_hash"
+                               : "the file is damaged: its first line has no line_hash");
+  }
+  if (is_hashed) return remove_line_hash(bytes);
+  // A zeroed disk block joins many lines into one whose start is intact.
+  if (line.find('\0') != std::string_view::npos) throw InputError("the line has a NUL byte");
+  return line;
+}
+
+LineBlock select_lines(std::vector<char> bytes, std::uint64_t offset, bool is_hashed,
                        const std::function<bool(std::string_view)>& is_selected) {
   LineBlock block{std::move(bytes)};
-  block.checksum.add_lines({block.bytes.data(), checked_byte_count});
   try {
-    for (std::string_view rest(block.bytes.data(), block.bytes.size()); !rest.empty();
-         ++block.line_count) {
-      const std::string_view line = rest.substr(0, rest.find('\n'));
-      // A zeroed disk block joins many lines into one whose start is intact.
-      if (line.find('\0') != std::string_view::npos) throw InputError("the line has a NUL byte");
+    const std::string_view text(block.bytes.data(), block.bytes.size());
+    for (std::size_t start = 0; start < text.size(); ++block.line_count) {
+      const std::size_t end = text.find('\n', start);
+      const std::string_view line =
+          verify_line({&block.bytes[start], end - start}, offset + start, is_hashed);
       if (is_selected(line)) block.selected_lines.push_back({block.line_count, line});
-      rest.remove_prefix(line.size() + 1);
+      start = end + 1;
     }
   } catch (const std::exception&) {
     block.error = std::current_exception();
@@ -66,20 +77,9 @@ std::vector<char> read_lines(std::istream& file, std::vector<char>& partial_line
 
 }  // namespace
 
-void LineChecksum::add_lines(std::string_view lines) {
-  byte_count += lines.size();
-  while (!lines.empty()) {
-    const std::size_t line_byte_count = std::min(lines.find('\n'), lines.size() - 1) + 1;
-    sum += XXH3_64bits(lines.data(), line_byte_count);
-    lines.remove_prefix(line_byte_count);
-  }
-}
-
 std::uint64_t scan_event_lines(const std::filesystem::path& path,
                                const std::function<bool(std::string_view)>& is_selected,
-                               const std::function<void(std::string_view)>& visit,
-                               const LineChecksum& expected) {
-  std::uint64_t sum = 0;
+                               const std::function<void(std::string_view)>& visit) {
   std::size_t first_number = 1;
   OrderedPipeline<LineBlock> pipeline([&](const LineBlock& block) {
     std::size_t index = 0;
@@ -96,27 +96,22 @@ std::uint64_t scan_event_lines(const std::filesystem::path& path,
       throw InputError(fmt::format("{}:{}: {}", path.string(), first_number + index, error.what()));
     }
     first_number += block.line_count;
-    sum += block.checksum.sum;
   });
   std::ifstream file(path);
   check_system_call(file ? 0 : -1, "cannot read " + path.string());
   std::vector<char> partial_line;
   std::uint64_t byte_count = 0;
+  bool is_hashed = false;
   for (std::vector<char> bytes; !(bytes = read_lines(file, partial_line)).empty();) {
-    const std::size_t checked_byte_count = std::min<std::uint64_t>(
-        bytes.size(), expected.byte_count - std::min(expected.byte_count, byte_count));
-    byte_count += bytes.size();
+    const std::uint64_t offset = std::exchange(byte_count, byte_count + bytes.size());
+    if (offset == 0) is_hashed = has_line_hash({bytes.begin(), std::ranges::find(bytes, '\n')});
     pipeline.submit_task(
-        [&is_selected, checked_byte_count, lines = std::exchange(bytes, {})]() mutable {
-          return select_lines(std::move(lines), checked_byte_count, is_selected);
+        [&is_selected, offset, is_hashed, lines = std::exchange(bytes, {})]() mutable {
+          return select_lines(std::move(lines), offset, is_hashed, is_selected);
         });
   }
   check_system_call(file.bad() ? -1 : 0, "cannot read " + path.string());
   pipeline.drain_results();
-  if (byte_count >= expected.byte_count && sum != expected.sum) {
-    throw InputError(fmt::format(
-        "{} is damaged: its checksum differs from that in its coverage file", path.string()));
-  }
   return byte_count;
 }
 

@@ -10,6 +10,7 @@
 #include "collector/event_query.h"
 #include "collector/event_scanner.h"
 #include "collector/file_fingerprint.h"
+#include "collector/line_hash.h"
 
 namespace chainkeeper {
 namespace {
@@ -186,6 +187,16 @@ void add_port_line(std::string_view line, const EventPrefix& prefix,
   file.segments[prefix.partition].lines.push_back(std::move(log_line));
 }
 
+// For a line without a hash, only its syntax can show damage.
+void check_line_syntax(std::string_view line, const EventPrefix& prefix) {
+  if (!Json::accept(line)) throw InputError("the file is damaged: the line is not valid JSON");
+  if (prefix.event_type != kBlockEvent) return;
+  if (!contains_text(line, R"("public_ip":")") || (!contains_text(line, R"("action":"allocate")") &&
+                                                   !contains_text(line, R"("action":"release")"))) {
+    throw InputError("the file is damaged: the event lacks public_ip or a valid action");
+  }
+}
+
 void read_segments(const std::filesystem::path& path, const Coverage* coverage, std::uint64_t size,
                    const std::string& address_field, std::optional<std::uint16_t> port,
                    FileSummary& file) {
@@ -194,8 +205,10 @@ void read_segments(const std::filesystem::path& path, const Coverage* coverage, 
            (prefix.event_type.ends_with(kBlockEvent) && contains_text(line, address_field));
   };
   const bool needs_every_line = coverage == nullptr || size < coverage->byte_count;
+  const bool is_hashed = is_hashed_file(path);
   const auto is_selected = [&](std::string_view line) {
     const std::optional<EventPrefix> prefix = peek_prefix(line);
+    if (prefix && !is_hashed) check_line_syntax(line, *prefix);
     if (prefix) return needs_every_line || is_relevant(line, *prefix);
     // A damaged line could have been an event of the port.
     if (!Json::parse(line).contains("cluster_id")) throw InputError("the line is not an event");
@@ -209,11 +222,7 @@ void read_segments(const std::filesystem::path& path, const Coverage* coverage, 
     if (is_relevant(line, prefix))
       add_port_line(line, prefix, port, detectors[prefix.partition], file);
   };
-  LineChecksum checksum;
-  if (coverage != nullptr && coverage->line_checksum) {
-    checksum = {coverage->byte_count, *coverage->line_checksum};
-  }
-  file.byte_count = scan_event_lines(path, is_selected, add_line, checksum);
+  file.byte_count = scan_event_lines(path, is_selected, add_line);
   const bool is_truncated = file.byte_count < (coverage != nullptr ? coverage->byte_count : size);
   if (coverage != nullptr) {
     for (const auto& [partition, range] : coverage->ranges) {

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "collector/event_query.h"
+#include "collector/line_hash.h"
 #include "collector/port_lookup.h"
 #include "launcher/interrupt.h"
 
@@ -79,7 +80,7 @@ TEST_F(EventArchiveTest, CompletesAWriteThatACrashCutAtAnyPoint) {
     commit_lines(open_archive(), lines, round + 1);
     expected += lines;
     const std::filesystem::path last_file = list_event_files(path).back();
-    resize_file(last_file, file_size(last_file) - lines.size() * round / 39);
+    resize_file(last_file, file_size(last_file) - (lines.size() + 2 * kLineHashBytes) * round / 39);
 
     EXPECT_EQ(open_archive().get_cursors().at(1)->batch, round + 1);
     ASSERT_EQ(read_events(), expected);
@@ -202,6 +203,17 @@ TEST_F(EventArchiveTest, Format1AnswersOnlyBetweenConsistentEventsAndUpToASave) 
   for (const Duration time : {11s, 17s, 30s}) {
     EXPECT_THAT(find_subscribers(1024, time), ElementsAre("100.64.0.4"));
   }
+}
+
+TEST_F(EventArchiveTest, AppendsNoHashedLineToAFileWithoutHashes) {
+  const SharedBytes checkpoint = encode_to_bytes(EventArchive::Checkpoint{
+      .cluster_id = kClusterId, .file_number = 1, .lines = kFormat1Header});
+  const std::uint64_t hash = hash_bytes(checkpoint.get_view());
+  std::ofstream(path / "checkpoint")
+      << get_text(get_bytes(hash)) << get_text(checkpoint.get_view());
+  commit_lines(open_archive(), make_block_event(2, "allocate", "100.64.0.1"), 3);
+  EXPECT_EQ(read_events(), make_block_event(2, "allocate", "100.64.0.1"));
+  EXPECT_EQ(list_event_files(path).size(), 2);
 }
 
 TEST_F(EventArchiveTest, ContinuesTheLeasesOfRestoredState) {

@@ -10,6 +10,7 @@
 
 #include "collector/event_archive.h"
 #include "collector/event_query.h"
+#include "collector/line_hash.h"
 #include "launcher/interrupt.h"
 
 namespace chainkeeper {
@@ -41,6 +42,16 @@ EventPosition make_position(int second, int next_sequence, Generation generation
 
 EventPosition make_cluster_start(int second) { return {.time = Time(second * 1s)}; }
 
+std::string read_text(const fs::path& path) {
+  std::ifstream file(path);
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
+void replace_text(const fs::path& path, std::string_view original, std::string_view replacement) {
+  std::string text = read_text(path);
+  std::ofstream(path) << text.replace(text.find(original), original.size(), replacement);
+}
+
 class PortLookupTest : public testing::Test {
  protected:
   fs::path get_path(const std::string& name) const { return root_.get_path() / name; }
@@ -64,6 +75,20 @@ class PortLookupTest : public testing::Test {
     fs::create_directories(get_path(name));
     std::ofstream(get_path(name) / fmt::format("events-{:08}.jsonl", number)) << header << '\n'
                                                                               << lines;
+  }
+
+  // Writes `lines` for the seconds 1 to 20 as commit 2b51db1 did. Returns the event file.
+  fs::path write_unhashed_file(const std::string& lines) {
+    collect_lines("events", {make_cluster_start(1), make_position(20, 2)}, lines);
+    fs::path path = get_path("events/events-00000001.jsonl");
+    const std::string text = remove_line_hashes(read_text(path), /*offset=*/0);
+    std::ofstream(path) << text;
+    const fs::path coverage_path = get_path("events/coverage-00000001.json");
+    Json coverage = Json::parse(read_text(coverage_path));
+    for (const char* key : {"first_line_hash", "tail_hash", "line_hash"}) coverage.erase(key);
+    coverage["bytes"] = text.size();
+    std::ofstream(coverage_path) << coverage << '\n';
+    return path;
   }
 
   std::vector<fs::path> list_directories() const {
@@ -143,7 +168,7 @@ TEST_F(PortLookupTest, FileThatIsCutWithinABatchDoesNotCoverThatBatch) {
                 format_block(5, 0, "allocate", "alice") + format_line(20, "build_changed", 1, {}) +
                     last_line);
   const fs::path path = get_path("events/events-00000001.jsonl");
-  resize_file(path, file_size(path) - last_line.size());
+  resize_file(path, file_size(path) - last_line.size() - kLineHashBytes);
   EXPECT_EQ(find_holder(15), "unknown");
 }
 
@@ -163,19 +188,77 @@ TEST_F(PortLookupTest, DamageThatKeepsTheSizeIsAnError) {
   collect_lines("events", {make_position(10, 1), make_position(20, 2)},
                 other_line + release + other_line);
   const fs::path path = get_path("events/events-00000001.jsonl");
+  const std::size_t release_offset = read_text(path).find(release.substr(0, release.size() - 2));
   const auto overwrite_bytes = [&](std::size_t offset_in_release, const std::string& bytes) {
     std::fstream(path, std::ios::in | std::ios::out | std::ios::binary)
-            .seekp(file_size(path) - other_line.size() - release.size() + offset_in_release)
+            .seekp(release_offset + offset_in_release)
         << bytes;
   };
   EXPECT_EQ(find_holder(15), "nobody");
   overwrite_bytes(release.find("198.18"), "199");
   EXPECT_THROW(find_holder(15), InputError);
 
-  // Zeros join the lines. That shows without a checksum too.
+  // Zeros join the lines. That shows without a coverage file too.
   fs::remove(get_path("events/coverage-00000001.json"));
   overwrite_bytes(-5, std::string(release.size(), '\0'));
   EXPECT_THROW(find_holder(10), InputError);
+}
+
+TEST_F(PortLookupTest, EveryChangedByteIsAnError) {
+  collect_lines("events", {make_cluster_start(1), make_position(20, 2)},
+                format_block(5, 0, "allocate", "alice") + format_block(12, 1, "release", "alice"));
+  const auto change_each_byte = [&](const fs::path& path) {
+    const std::string original = read_text(path);
+    // Without its last newline, a file looks like one that the collector is writing.
+    for (std::size_t offset = 0; offset + 1 < original.size(); ++offset) {
+      std::string damaged = original;
+      damaged[offset] ^= 1;
+      std::ofstream(path) << damaged;
+      ASSERT_THROW(find_holder(10), InputError) << damaged;
+    }
+    std::ofstream(path) << original;
+    EXPECT_EQ(find_holder(10), "alice");
+  };
+  change_each_byte(get_path("events/events-00000001.jsonl"));
+  change_each_byte(get_path("events/coverage-00000001.json"));
+  fs::remove(get_path("events/coverage-00000001.json"));
+  change_each_byte(get_path("events/events-00000001.jsonl"));
+}
+
+TEST_F(PortLookupTest, RemovedLineIsAnError) {
+  const std::string allocation = format_block(5, 0, "allocate", "alice");
+  collect_lines("events", {make_cluster_start(1), make_position(20, 2)},
+                allocation + format_block(15, 1, "allocate", "bob", 2048));
+  const fs::path path = get_path("events/events-00000001.jsonl");
+  std::string text = read_text(path);
+  const std::size_t start = text.find('\n') + 1;
+  std::ofstream(path) << text.erase(start, text.find('\n', start) + 1 - start);
+  EXPECT_THROW(find_holder(10), InputError);
+}
+
+TEST_F(PortLookupTest, DamagedSyntaxInAFileWithoutHashesIsAnError) {
+  const fs::path path = write_unhashed_file(format_block(5, 0, "allocate", "alice") +
+                                            format_line(11, "alert", 1, {{"text", "end"}}) +
+                                            format_block(12, 1, "release", "alice"));
+  for (const auto& [original, damaged] :
+       {std::pair("\"end\"}\n", "\"end\"}x"), {"release", "releasf"}, {"public_ip", "public_iq"}}) {
+    EXPECT_EQ(find_holder(15), "nobody");
+    replace_text(path, original, damaged);
+    EXPECT_THROW(find_holder(15), InputError) << damaged;
+    replace_text(path, damaged, original);
+  }
+}
+
+TEST_F(PortLookupTest, LastLinesOfAMovedFileGetNewHashes) {
+  collect_lines("events", {make_cluster_start(1), make_position(20, 2)},
+                format_block(5, 0, "allocate", "alice") + format_block(12, 1, "release", "alice"));
+  fs::remove(get_path("events/events-00000001.jsonl"));
+  collect_lines("events", {make_position(20, 2), make_position(30, 3)}, "");
+  std::string lines;
+  visit_events(list_directories(), {.event_type = "nat_block"},
+               [&](std::string_view line) { lines.append(line).push_back('\n'); });
+  EXPECT_EQ(lines,
+            format_block(5, 0, "allocate", "alice") + format_block(12, 1, "release", "alice"));
 }
 
 TEST_F(PortLookupTest, RemovalOfTheNatEndsItsLeases) {
@@ -220,6 +303,14 @@ TEST_F(PortLookupTest, ReleaseOfAnotherOlderBlockShowsThatAChainChangeKeptTheNat
 }
 
 class PortLookupKnownIssueTest : public PortLookupTest {};
+
+// Such a file is byte for byte the one that another history would have left.
+TEST_F(PortLookupKnownIssueTest, ChangedValueInAFileWithoutHashesIsAnError) {
+  const fs::path path = write_unhashed_file(format_block(5, 0, "allocate", "100.64.0.2"));
+  ASSERT_EQ(find_holder(10), "100.64.0.2");
+  replace_text(path, "100.64.0.2", "100.64.0.3");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(find_holder(10), InputError), "throws nothing");
+}
 
 // Commit 2b51db1 logged the same events whether that reload kept the NAT or replaced it.
 TEST_F(PortLookupKnownIssueTest, LeaseSpansAnOldChainChangeThatNoReleaseFollows) {
