@@ -31,6 +31,7 @@ struct SavedFunctionState {
   AddressPlan plan;
   std::vector<SavedTables*> partitions;
   std::vector<SavedTables*> shards;
+  Time save_time;  // The latest stamp time of any partition.
 };
 
 }  // namespace chainkeeper

@@ -7,11 +7,14 @@
 **Cause.** Those events name the new functions only, so a reload that kept the NAT looks like one that renamed it
 and dropped its blocks.
 
-**Fix.** In part. The release of any older block of the address in the same file now proves that the NAT was kept.
-The function names prove nothing, since the files lack the earlier chain. An address without such a release still
-gives 3; the NAT would have to log its blocks at a restore.
+**Fix.** The migration of the NAT's state sets a timer for each block, which logs a `restored_nat_block` in the first
+batch. That event, or the lease's release, proves every chain change since the allocation, also in earlier clusters,
+unless the log has a gap between them. So does the release of an older block of the address in the same file. The
+function names prove nothing, since the files lack the earlier chain. A reload callback could not log the blocks,
+because a restore with an unchanged chain runs none. Without any proof, as after a reload that did replace the NAT,
+the status stays 3.
 
-**Test.** `PortLookupTest.ReleaseOfAnotherOlderBlockShowsThatAChainChangeKeptTheNat`. `PortLookupKnownIssueTest`
-shows the rest.
+**Test.** `OldChainChangeTest`, `NatMigrationTest`, `released_data_test.test_logs_the_restored_blocks_of_8ec9552` and
+`PortLookupTest.ReleaseOfAnotherOlderBlockShowsThatAChainChangeKeptTheNat`.
 
-**Cost.** None.
+**Cost.** One record per active block, once, at the upgrade. `SavedFunctionState` has `save_time`.

@@ -14,6 +14,8 @@ inline constexpr Duration kTimestampResolution = std::chrono::microseconds(1);
 
 // The event_type of the start and the end of a lease.
 inline constexpr std::string_view kBlockEvent = "nat_block";
+// The event_type of a lease that restored state holds. It neither starts nor ends one.
+inline constexpr std::string_view kRestoredBlockEvent = "restored_nat_block";
 // Precedes kBlockEvent in the event_type of a line that repeats one after a `recover`. It is no new
 // event, but a look-up needs it, because the recovery undid the first one.
 inline constexpr std::string_view kRepeatPrefix = "repeated_";

@@ -56,16 +56,15 @@ LeaseHistory::LeaseHistory(const GenerationLog& log, const SavedPartition& origi
 }
 
 void LeaseHistory::handle_run(const LogRun& run) {
-  for (std::span events(run.events); !events.empty(); events = events.subspan(1)) {
-    const Json& event = events.front();
+  for (const Json& event : run.events) {
     const Json& type = event.at("event_type");
     if (type == kBlockEvent) {
       handle_block(event);
+    } else if (type == kRestoredBlockEvent) {
+      confirm_lease(parse_holder(event));
     } else if (type == kChainChangedEvent) {
       // The rest of its batch precedes it, and the file may end within that.
-      if (parse_time_field(event, "timestamp") <= run.end.time) {
-        handle_chain_change(event, events.subspan(1));
-      }
+      if (parse_time_field(event, "timestamp") <= run.end.time) handle_chain_change(event);
     } else if (type == kPacketsDelayedEvent) {
       handle_delay(event, run.end.time);
     } else {
@@ -81,6 +80,7 @@ void LeaseHistory::handle_block(const Json& event) {
                                 parse_time_field(event, "timestamp")};
   const bool is_release = event.at("action") == "release";
   const PortHolder named = parse_holder(event);
+  if (is_release) confirm_lease(named);
   HolderInterval& previous = intervals_.back();
   if (previous.holder.is_known() &&
       !previous.holder.is_same_holder(is_release ? named : PortHolder{})) {
@@ -95,7 +95,7 @@ void LeaseHistory::handle_block(const Json& event) {
 }
 
 // The blocks end with their function's tables.
-void LeaseHistory::handle_chain_change(const Json& event, std::span<const Json> later_events) {
+void LeaseHistory::handle_chain_change(const Json& event) {
   const SavedPartition position{position_.generation, event.at("first_sequence"),
                                 parse_time_field(event, "timestamp")};
   PortHolder holder;
@@ -103,18 +103,20 @@ void LeaseHistory::handle_chain_change(const Json& event, std::span<const Json> 
     if (std::ranges::find(*types, Json(kLeaseFunctionType)) == types->end()) return;
     intervals_.back().has_release = true;
   } else {
-    // Commit 2b51db1 did not name the removed functions. A release shows that the NAT was kept.
-    const auto next = std::ranges::find_if(
-        later_events, [](const Json& later) { return later.at("event_type") == kBlockEvent; });
-    const PortHolder& current = intervals_.back().holder;
-    if (current.subscriber.empty() ||
-        (next != later_events.end() && next->at("action") == "release" &&
-         parse_holder(*next).is_same_holder(current))) {
-      return;
-    }
+    // Commit 2b51db1 did not name the removed functions.
+    holder = intervals_.back().holder;
+    if (holder.subscriber.empty()) return;
+    holder.survival_flags.push_back(std::make_shared<bool>(false));
     holder.unknown_cause = "a reload may have replaced the NAT";
   }
   apply_change({ChangeKind::kChainChange, position, holder}, position.time);
+}
+
+// The NAT still has the lease of `named`, so no chain change since its allocation has replaced it.
+void LeaseHistory::confirm_lease(const PortHolder& named) {
+  const PortHolder& holder = intervals_.back().holder;
+  if (!holder.is_same_holder(named)) return;
+  for (const std::shared_ptr<bool>& flag : holder.survival_flags) *flag = true;
 }
 
 void LeaseHistory::handle_delay(const Json& event, Time run_end_time) {
@@ -130,7 +132,8 @@ void LeaseHistory::handle_delay(const Json& event, Time run_end_time) {
 
 // Events after the current position are missing.
 void LeaseHistory::handle_gap(const std::string& cause) {
-  if (!intervals_.back().holder.is_known()) return;
+  const PortHolder& holder = intervals_.back().holder;
+  if (!holder.is_known() && holder.survival_flags.empty()) return;
   apply_change({ChangeKind::kGap, position_, {.unknown_cause = cause}},
                position_.time + kTimestampResolution);
 }

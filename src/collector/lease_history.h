@@ -2,8 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -19,8 +19,13 @@ struct PortHolder {
   std::uint16_t last_port = 0;
   std::string identity;  // As in PortLease.
   std::string unknown_cause;
+  // One flag for each chain change that may have ended this lease, oldest first. An event of the
+  // lease sets them. That may be in a later generation or cluster, so all copies share them.
+  std::vector<std::shared_ptr<bool>> survival_flags;
 
-  bool is_known() const { return unknown_cause.empty(); }
+  bool is_known() const {
+    return unknown_cause.empty() || (!survival_flags.empty() && *survival_flags.back());
+  }
   bool is_same_holder(const PortHolder& other) const {
     return subscriber == other.subscriber && identity == other.identity;
   }
@@ -65,7 +70,8 @@ class LeaseHistory {
 
   void handle_run(const LogRun& run);
   void handle_block(const Json& event);
-  void handle_chain_change(const Json& event, std::span<const Json> later_events);
+  void handle_chain_change(const Json& event);
+  void confirm_lease(const PortHolder& named);
   void handle_delay(const Json& event, Time run_end_time);
   void handle_gap(const std::string& cause);
   void apply_change(Change change, Time time);

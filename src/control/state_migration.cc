@@ -109,9 +109,11 @@ class SnapshotTables final : public SavedTables {
 };
 
 void migrate_function(const LoadedChain& chain, std::uint32_t function_index,
-                      std::uint32_t saved_version, std::map<GroupId, Snapshot>& snapshots) {
+                      std::uint32_t saved_version, Time save_time,
+                      std::map<GroupId, Snapshot>& snapshots) {
   const FunctionType& type = chain.types[function_index];
-  SavedFunctionState state{saved_version, chain.config.plan};
+  SavedFunctionState state{
+      .state_version = saved_version, .plan = chain.config.plan, .save_time = save_time};
   std::deque<SnapshotTables> groups;
   const auto executor = make_empty_executor(chain, function_index);
   for (auto& [group, snapshot] : snapshots) {
@@ -130,10 +132,10 @@ void migrate_function(const LoadedChain& chain, std::uint32_t function_index,
 }  // namespace
 
 void migrate_snapshots(const LoadedChain& chain, const TableLayouts& saved_layouts,
-                       std::map<GroupId, Snapshot>& snapshots) {
+                       std::map<GroupId, Snapshot>& snapshots, Time save_time) {
   for (std::uint32_t index = 0; index < chain.types.size(); ++index) {
     if (const auto version = find_version_to_migrate(saved_layouts, chain, index)) {
-      migrate_function(chain, index, *version, snapshots);
+      migrate_function(chain, index, *version, save_time, snapshots);
     }
   }
 }

@@ -11,6 +11,6 @@ namespace chainkeeper {
 // `chain` has the saved configuration, and `snapshots` has each of its groups. Requires that
 // check_table_layouts has accepted `saved_layouts`. Throws DecodeError.
 void migrate_snapshots(const LoadedChain& chain, const TableLayouts& saved_layouts,
-                       std::map<GroupId, Snapshot>& snapshots);
+                       std::map<GroupId, Snapshot>& snapshots, Time save_time = {});
 
 }  // namespace chainkeeper

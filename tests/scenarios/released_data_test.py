@@ -7,9 +7,11 @@ import unittest
 from collections import defaultdict
 
 from ..blackbox.fixture import ProductTest
+from ..blackbox.packets import UDP, Frame, Packet, encode_packet, write_capture
 from ..blackbox.record import Json
 
 RELEASED_DIRECTORY = os.environ.get("CHAINKEEPER_RELEASED")
+AFTER_SAVE_SECONDS = 1_767_225_600 + 20
 
 
 def parse_lines(text: str) -> list[Json]:
@@ -57,3 +59,23 @@ class ReleasedDataTest(ProductTest):
                 "events", "--json", "--public-ip", block["public_ip"], "--port",
                 block["first_port"], "--at", max(event["timestamp"] for event in events[1:])))
             self.assertEqual(lease["subscriber_ip"], block["subscriber_ip"])
+
+    def test_logs_the_restored_blocks_of_8ec9552(self) -> None:
+        shutil.unpack_archive(f"{RELEASED_DIRECTORY}/8ec9552.tar.gz", self.directory)
+        rows = parse_lines((self.directory / "rows.jsonl").read_text())
+        expected = [(row["key"], row["value"]["subscriber_ip"]) for row in rows
+                    if (row["function"], row["table"]) == ("nat", "blocks")]
+        self.assertTrue(expected)
+        self.addCleanup(self.run_command, "down", "--discard-state")
+        self.run_command("up", "--config", self.directory / "chain.toml", "--capture-time")
+        # Capture time advances only with a packet. This one is later than the save.
+        time_ns = AFTER_SAVE_SECONDS * 10**9
+        packet = Packet(UDP, ("100.64.0.1", 5000), ("192.0.2.1", 4000))
+        write_capture(self.input_path, [Frame(time_ns, encode_packet(packet))])
+        self.run_command("replay", "--input", self.input_path,
+                         "--output-dir", self.directory / "output")
+        self.run_command("down")
+        events = parse_lines(self.run_command("events", "--json", "--type", "restored_nat_block"))
+        self.assertCountEqual(
+            [("{public_ip}:{first_port}-{last_port}".format(**event), event["subscriber_ip"])
+             for event in events], expected)

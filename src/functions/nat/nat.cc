@@ -4,6 +4,7 @@
 
 #include "nat_config.h"
 #include "pool_alarm.h"
+#include "restored_block_log.h"
 #include "translation.h"
 #include "translator.h"
 
@@ -25,7 +26,7 @@ FunctionType make_nat_type() {
   };
   // Version 1 uses bits and tables that are empty in version 0, so no row needs a conversion.
   type.state_version = 1;
-  type.migrate_state = [](const SavedFunctionState&) {};
+  type.migrate_state = nat::RestoredBlockLog::schedule_blocks;
   return type;
 }
 

@@ -20,7 +20,7 @@ SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config, Add
       pool_(pool),
       sessions_(sessions),
       subscribers_(setup, "subscribers", {.max_row_count = config.max_subscribers_per_partition}),
-      blocks_(setup, "blocks"),
+      blocks_(setup, kBlockTableName),
       ports_(setup, "port_bitmaps") {
   blocks_.set_expiry_handler(
       [this](const BlockRow& row, Context& context) { return_block_to_pool(row, context); });
@@ -146,17 +146,28 @@ std::vector<PortBlock> SubscriberTable::list_blocks(std::uint32_t subscriber_add
 }
 
 // RFC 6888 REQ-12: the record has no destination.
-void SubscriberTable::emit_block_event(std::string_view action, const PortBlock& block,
-                                       std::uint32_t subscriber_address, Context& context) const {
+Json SubscriberTable::format_lease(const PortBlock& block, std::uint32_t subscriber_address) const {
   // An initializer list would allocate a temporary array for each field.
   Json fields;
-  fields["action"] = action;
   fields["subscriber_ip"] = format_ipv4(subscriber_address);
   fields["public_ip"] = format_ipv4(block.address);
   fields["first_port"] = block.first_port;
   fields["last_port"] = block.get_last_port();
   sessions_.add_identity(get_host_id(IpAddress::from_ipv4(subscriber_address)), fields);
+  return fields;
+}
+
+void SubscriberTable::emit_block_event(std::string_view action, const PortBlock& block,
+                                       std::uint32_t subscriber_address, Context& context) const {
+  Json fields = format_lease(block, subscriber_address);
+  fields["action"] = action;
   context.emit_record("nat_block", fields);
+}
+
+void SubscriberTable::emit_restored_block(const PortBlock& block, Context& context) const {
+  const BlockOwner* owner = blocks_.peek(block);
+  if (owner == nullptr || owner->mapping_count == 0) return;
+  context.emit_record("restored_nat_block", format_lease(block, owner->subscriber_address));
 }
 
 void SubscriberTable::emit_block_events(std::string_view action, std::uint32_t subscriber_address,

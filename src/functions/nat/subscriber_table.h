@@ -19,6 +19,8 @@ namespace chainkeeper::nat {
 // subscriber has a row while its list is not empty.
 class SubscriberTable {
  public:
+  static constexpr std::string_view kBlockTableName = "blocks";
+
   // `sessions` may be constructed later.
   SubscriberTable(TableSetup& setup, const NatConfig& config, AddressPool& pool,
                   const SessionTable& sessions);
@@ -33,6 +35,9 @@ class SubscriberTable {
   // Emits a nat_block event for each active block of the subscriber, and changes nothing.
   void emit_block_events(std::string_view action, std::uint32_t subscriber_address,
                          Context& context) const;
+
+  // Emits a restored_nat_block event if `block` is active.
+  void emit_restored_block(const PortBlock& block, Context& context) const;
 
   // Leaves the subscriber's blocks in no list for the rest of their delay, so that the next holder
   // of its address cannot take them. Requires that it has no flow.
@@ -72,6 +77,7 @@ class SubscriberTable {
                                    Context& context);
   Translation allocate_from_block(const BlockRow& row, std::uint8_t protocol, Context& context);
   void return_block_to_pool(const BlockRow& row, Context& context);
+  Json format_lease(const PortBlock& block, std::uint32_t subscriber_address) const;
   void emit_block_event(std::string_view action, const PortBlock& block,
                         std::uint32_t subscriber_address, Context& context) const;
 

@@ -22,6 +22,7 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
   pool_.declare_capacity(setup);
   sessions_.declare_histories(setup,
                               std::bind_front(&SubscriberTable::emit_block_events, &subscribers_));
+  restored_blocks_.emplace(setup, subscribers_);
 }
 
 void Translator::process_packet(const Packet& packet, Context& context) {

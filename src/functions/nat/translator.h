@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "address_pool.h"
@@ -12,6 +13,7 @@
 #include "fragment_table.h"
 #include "nat_config.h"
 #include "refusal_reporter.h"
+#include "restored_block_log.h"
 #include "subscriber_table.h"
 #include "translation.h"
 
@@ -54,6 +56,8 @@ class Translator final : public Function {
   DatagramQueues datagram_queues_;
   DeliveryTable deliveries_;
   TimeoutHistory timeouts_;
+  // Its table follows those that the body of the constructor declares.
+  std::optional<RestoredBlockLog> restored_blocks_;
 };
 
 }  // namespace chainkeeper::nat

@@ -302,6 +302,68 @@ TEST_F(PortLookupTest, ReleaseOfAnotherOlderBlockShowsThatAChainChangeKeptTheNat
   EXPECT_EQ(find_holder(45), "unknown");
 }
 
+// Alice's lease spans a chain change of commit 2b51db1 at second 10.
+class OldChainChangeTest : public PortLookupTest {
+ protected:
+  OldChainChangeTest() {
+    collect_lines("events", {make_cluster_start(1), make_position(20, 3)},
+                  format_block(5, 0, "allocate", "alice") + format_change(10, 1));
+  }
+
+  static std::string format_change(int second, int sequence) {
+    return format_line(second, "chain_changed", sequence, {{"first_sequence", sequence + 1}});
+  }
+
+  static std::string format_restored_block(const char* subscriber) {
+    return format_line(20, "restored_nat_block", 3,
+                       {{"first_port", 1024},
+                        {"last_port", 1535},
+                        {"public_ip", "198.18.0.1"},
+                        {"subscriber_ip", subscriber}});
+  }
+
+  // Restores the state of `saved_second` at second 50.
+  void collect_restored_lines(const std::string& lines, int saved_second = 20,
+                              bool is_outdated = false) {
+    restore_cluster({0, 3, Time(saved_second * 1s)}, is_outdated, 50);
+    collect_lines("events", {make_cluster_start(50), make_position(60, 4)}, lines);
+  }
+};
+
+TEST_F(OldChainChangeTest, RestoredBlockProvesTheWholeLease) {
+  EXPECT_EQ(find_holder(15), "unknown");
+  collect_restored_lines(format_restored_block("alice"));
+  for (const int second : {7, 15, 30, 55}) EXPECT_EQ(find_holder(second), "alice") << second;
+  EXPECT_EQ(
+      find_port_history(list_directories(), {*parse_address("198.18.0.1"), 1024}).leases.size(), 1);
+}
+
+TEST_F(OldChainChangeTest, ReleaseAfterARestoreProvesTheWholeLease) {
+  collect_restored_lines(format_block(52, 3, "release", "alice"));
+  EXPECT_EQ(find_holder(15), "alice");
+  EXPECT_EQ(find_holder(55), "nobody");
+}
+
+TEST_F(OldChainChangeTest, RestoredBlockOfAnotherHolderProvesNothing) {
+  collect_restored_lines(format_restored_block("bob"));
+  EXPECT_EQ(find_holder(15), "unknown");
+}
+
+TEST_F(OldChainChangeTest, RestoredBlockProvesNothingAcrossAGap) {
+  // A new NAT may have given Alice the block again between the seconds 20 and 30.
+  collect_lines("events", {make_position(30, 3), make_position(40, 3)}, "");
+  collect_restored_lines(format_restored_block("alice"), /*saved_second=*/40);
+  EXPECT_EQ(find_holder(15), "unknown");
+}
+
+TEST_F(OldChainChangeTest, RestoredBlockProvesNothingAboutAChangeAfterTheSave) {
+  collect_lines("events", {make_position(20, 3), make_position(40, 9)}, format_change(30, 5));
+  collect_restored_lines(format_restored_block("alice"), /*saved_second=*/20, /*is_outdated=*/true);
+  EXPECT_EQ(find_holder(25), "alice");
+  EXPECT_EQ(find_holder(35), "unknown");
+  EXPECT_EQ(find_holder(55), "alice");
+}
+
 class PortLookupKnownIssueTest : public PortLookupTest {};
 
 // Such a file is byte for byte the one that another history would have left.
@@ -310,16 +372,6 @@ TEST_F(PortLookupKnownIssueTest, ChangedValueInAFileWithoutHashesIsAnError) {
   ASSERT_EQ(find_holder(10), "100.64.0.2");
   replace_text(path, "100.64.0.2", "100.64.0.3");
   EXPECT_NONFATAL_FAILURE(EXPECT_THROW(find_holder(10), InputError), "throws nothing");
-}
-
-// Commit 2b51db1 logged the same events whether that reload kept the NAT or replaced it.
-TEST_F(PortLookupKnownIssueTest, LeaseSpansAnOldChainChangeThatNoReleaseFollows) {
-  collect_lines("events", {make_cluster_start(1), make_position(20, 3)},
-                format_block(5, 0, "allocate", "alice") +
-                    format_line(10, "chain_changed", 1,
-                                {{"first_sequence", 2}, {"functions", {"nat", "rate_limiter"}}}));
-  ASSERT_EQ(find_holder(7), "alice");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_holder(15), "alice"), "unknown");
 }
 
 TEST_F(PortLookupTest, DelayedPacketMayBeAnEarlierHolders) {

@@ -4,6 +4,7 @@
 
 #include "chainkeeper/flow_key_table.h"
 #include "chainkeeper/program.h"
+#include "functions/nat/address_pool.h"
 #include "functions/rate_limiter/assignment_directory.h"
 #include "functions/scan_detector/attempt_tracker.h"
 #include "functions/scan_detector/source_tracker.h"
@@ -16,10 +17,11 @@ using testing::ThrowsMessage;
 
 class StateMigrationTest : public testing::Test {
  protected:
-  explicit StateMigrationTest(const std::string& function_type = "scan_detector")
+  explicit StateMigrationTest(const std::string& function_type = "scan_detector",
+                              const std::string& settings = "shards = 2")
       : chain(load_chain({"chain.toml", R"(cluster.partitions = 2
             network.subscriber_prefixes = ["100.64.0.0/10"]
-            function = [{shards = 2, type = ")" +
+            function = [{)" + settings + ", type = \"" +
                                             function_type + "\"}]"},
                          get_builtin_functions())) {
     for (auto& [owner, lines] : saved_layouts) lines.front() = "state version 0";
@@ -129,6 +131,30 @@ TEST_F(LimiterMigrationTest, CopiesEachAssignedPlanToTheShardOfItsSubscriber) {
                                          "published_plans");
       EXPECT_THAT(plans.peek(lookup.subscriber), testing::Pointee(PlanTag{index}));
     }
+  });
+}
+
+class NatMigrationTest : public StateMigrationTest {
+ protected:
+  NatMigrationTest() : StateMigrationTest("nat", R"(public_prefixes = ["198.18.0.0/31"])") {}
+};
+
+TEST_F(NatMigrationTest, SetsATimerForEachSavedBlock) {
+  const nat::PortBlock block{.address = 1, .first_port = 1024, .port_count = 512};
+  const Time save_time{std::chrono::hours{1}};
+  access_snapshots([&](const SavedFunctionState& state) {
+    Table<nat::PortBlock, std::array<std::uint32_t, 4>>(*state.partitions[1], "blocks")
+        .insert(block);
+  });
+
+  migrate_snapshots(chain, saved_layouts, snapshots, save_time);
+
+  access_snapshots([&](const SavedFunctionState& state) {
+    using TimerTable = Table<nat::PortBlock, std::uint8_t>;
+    EXPECT_EQ(TimerTable(*state.partitions[0], "restored_blocks").get_row_count(), 0);
+    TimerTable timers(*state.partitions[1], "restored_blocks");
+    ASSERT_TRUE(timers.find(block));
+    EXPECT_EQ(timers.find(block).get_deadline(), save_time);
   });
 }
 
