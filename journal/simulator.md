@@ -55,6 +55,9 @@ cancelled left too few nodes (164, 5796).
 | 972b897 | 400,001 to 500,000 | 99,999 passed, with the checks of dispatched bytes and released stamps; 420529 is in the table above. 5.7 million faults, 66 million verified records, 92 CPU minutes |
 | 0935fee | 400,001 to 500,000 | 99,998 passed; 464159 is in the table above, and 482051 had the same symptom |
 | ea38c05 | 400,001 to 500,000 | All passed. 5.7 million faults, 66 million verified records. The runs of the three failed seeds had changed with the code, so the scenarios in `planned_stop_test.cc` are the evidence for the fixes: each fails without its fix |
+| f1d1579 | 46,851 from 310,000,000 | 10 failed: two [delayed pauses](bugs/delayed-pause-request-pauses-again.md), one [excluded spare](bugs/excluded-spare-delays-repair.md), two delays above 1 s, and five above 200 ms on networks with a latency of at least 1 ms |
+| 154cae1 | 22,186 from 330,000,000 | 5 failed: one [undone description](bugs/old-spec-overtakes-behind-cut.md), and four delays above 200 ms |
+| 040129f | 6,000 from 250,000,000, and 5,000 from 350,000,000 | 350002799 exceeded the controller's 5 s |
 
 Seed 197887 was a halt after `recover` of a shard. [Recovery epochs](recovery-epochs.md) has the story.
 
