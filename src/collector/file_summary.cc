@@ -187,6 +187,17 @@ void add_port_line(std::string_view line, const EventPrefix& prefix,
   file.segments[prefix.partition].lines.push_back(std::move(log_line));
 }
 
+bool is_late_session_end(const EventPrefix& prefix) {
+  return prefix.event_type == kSessionEvent && contains_text(prefix.fields, R"("late_since":")");
+}
+
+LateSessionEnd parse_late_session_end(std::string_view line) {
+  const Json event = Json::parse(line);
+  return {{parse_time_field(event, "late_since"), parse_time_field(event, "timestamp")},
+          event.at("subscriber_ip"),
+          event.at("identity").dump()};
+}
+
 // For a line without a hash, only its syntax can show damage.
 void check_line_syntax(std::string_view line, const EventPrefix& prefix) {
   if (!Json::accept(line)) throw InputError("the file is damaged: the line is not valid JSON");
@@ -209,7 +220,8 @@ void read_segments(const std::filesystem::path& path, const Coverage* coverage, 
   const auto is_selected = [&](std::string_view line) {
     const std::optional<EventPrefix> prefix = peek_prefix(line);
     if (prefix && !is_hashed) check_line_syntax(line, *prefix);
-    if (prefix) return needs_every_line || is_relevant(line, *prefix);
+    if (prefix)
+      return needs_every_line || is_relevant(line, *prefix) || is_late_session_end(*prefix);
     // A damaged line could have been an event of the port.
     if (!Json::parse(line).contains("cluster_id")) throw InputError("the line is not an event");
     return false;
@@ -219,6 +231,7 @@ void read_segments(const std::filesystem::path& path, const Coverage* coverage, 
   const auto add_line = [&](std::string_view line) {
     const EventPrefix prefix = *peek_prefix(line);
     bounds[prefix.partition].add_event(prefix);
+    if (is_late_session_end(prefix)) file.late_session_ends.push_back(parse_late_session_end(line));
     if (is_relevant(line, prefix))
       add_port_line(line, prefix, port, detectors[prefix.partition], file);
   };

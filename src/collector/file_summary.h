@@ -11,6 +11,7 @@
 #include <nlohmann/json.hpp>
 
 #include "collector/event_line.h"
+#include "collector/port_history.h"
 #include "protocol/event_messages.h"
 
 namespace chainkeeper {
@@ -35,6 +36,12 @@ struct LogSegment {
   std::vector<LogLine> lines;
 };
 
+// A session that ended at some time of the interval, whose end is the stamp of its report.
+struct LateSessionEnd : TimeInterval {
+  std::string subscriber;
+  std::string identity;  // As in PortLease.
+};
+
 struct FileSummary {
   Json header;
   std::filesystem::path path;
@@ -42,6 +49,7 @@ struct FileSummary {
   std::uint32_t number = 0;
   std::uint64_t byte_count = 0;                  // Of its whole lines.
   std::map<std::uint32_t, LogSegment> segments;  // By partition.
+  std::vector<LateSessionEnd> late_session_ends;
   std::optional<std::uint32_t> address_partition;
   bool follows_missing_file = false;
   // The first of the collector's files from which every partition's events continue into this one.

@@ -1,12 +1,34 @@
 #include "collector/handover_check.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include <nlohmann/json.hpp>
 
 #include "collector/event_query.h"
 
 namespace chainkeeper {
+
+HandoverCheck::HandoverCheck(const std::vector<std::filesystem::path>& directories,
+                             const FileSummaries& files, const TimeInterval& range)
+    : directories_(directories), range_(range) {
+  for (const auto& [key, file] : files) {
+    for (const LateSessionEnd& end : file.late_session_ends)
+      late_ends_.emplace(end.subscriber, &end);
+  }
+}
+
+void HandoverCheck::mark_late_session_ends(PortHistory& history) const {
+  for (const PortLease& lease : history.leases) {
+    const auto [first, last] = late_ends_.equal_range(lease.subscriber);
+    for (const auto& [subscriber, end] : std::ranges::subrange(first, last)) {
+      if (end->identity != lease.identity || !lease.overlaps(*end)) continue;
+      history.unknown_intervals.push_back(
+          {{std::max(end->start, lease.start), std::min(end->end, lease.end)},
+           "the session may have ended, since the report of its end arrived late"});
+    }
+  }
+}
 
 void HandoverCheck::mark_handovers(PortHistory& history) {
   // A packet that leaves in the range may have been stamped at the start of a delay.
@@ -35,11 +57,12 @@ void HandoverCheck::mark_handovers(PortHistory& history) {
     }
   }
   std::ranges::move(intervals, std::back_inserter(history.unknown_intervals));
+  mark_late_session_ends(history);
 }
 
 // A start counts too, because the stop of a holder without an identity has no event.
 void HandoverCheck::read_change_times(const std::vector<TimeInterval>& waits) {
-  const EventFilter filter{.event_type = "session",
+  const EventFilter filter{.event_type = std::string(kSessionEvent),
                            .since = std::ranges::min(waits, {}, &TimeInterval::start).start,
                            .until = std::ranges::max(waits, {}, &TimeInterval::end).end};
   change_times_.emplace();

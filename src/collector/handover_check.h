@@ -1,4 +1,5 @@
-// Finds the leases whose subscriber address changed hands while records waited in an edge.
+// Finds the leases whose subscriber address changed hands while records waited in an edge, or
+// before a late report said so.
 #pragma once
 
 #include <filesystem>
@@ -7,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "collector/file_summary.h"
 #include "collector/port_history.h"
 
 namespace chainkeeper {
@@ -15,17 +17,19 @@ namespace chainkeeper {
 // packet, or be overtaken by the next holder's, and the packet then gets the other's lease.
 class HandoverCheck {
  public:
-  HandoverCheck(const std::vector<std::filesystem::path>& directories, const TimeInterval& range)
-      : directories_(directories), range_(range) {}
+  HandoverCheck(const std::vector<std::filesystem::path>& directories, const FileSummaries& files,
+                const TimeInterval& range);
 
   // Adds the unknown intervals that concern the range. The histories must be of one public address.
   void mark_handovers(PortHistory& history);
 
  private:
+  void mark_late_session_ends(PortHistory& history) const;
   void read_change_times(const std::vector<TimeInterval>& waits);
 
   const std::vector<std::filesystem::path>& directories_;
   TimeInterval range_;
+  std::multimap<std::string, const LateSessionEnd*> late_ends_;  // By subscriber address.
   // By subscriber address. It takes another pass over the files, so it is read only when needed.
   std::optional<std::multimap<std::string, Time>> change_times_;
 };

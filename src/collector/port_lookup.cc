@@ -78,7 +78,8 @@ PortHistory answer_query(const std::vector<std::filesystem::path>& directories,
                          const PortQuery& query) {
   const FileSummaries files = summarize_files(directories, query.public_address, query.port);
   HandoverCheck handovers(
-      directories, query.time ? TimeInterval{*query.time, *query.time + Duration{1}} : query.range);
+      directories, files,
+      query.time ? TimeInterval{*query.time, *query.time + Duration{1}} : query.range);
   const std::vector<ArchivedClusters> clusters = select_clusters(files);
   PortHistory answer;
   for (const std::uint16_t port : query.port ? std::set{*query.port} : list_range_starts(files)) {

@@ -13,6 +13,8 @@ constexpr Duration kMaxDelayError = std::chrono::milliseconds(1100);
 constexpr Duration kMaxUnstatedDelay = std::chrono::seconds(30);
 // A timestamp that is older on arrival may come from a clock that was set back.
 constexpr Duration kMaxTimestampLag = std::chrono::seconds(300);
+// A failover causes shorter delays.
+constexpr Duration kMinReportedLateness = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -23,6 +25,22 @@ EventTime get_event_time(const SessionReport& report) {
   }
   const Time time = report.start_time + report.get_session_time();
   return {time, time + std::chrono::seconds(1) - Duration(1)};
+}
+
+std::optional<Time> find_late_event_time(const SessionReport& report, Time now) {
+  if (!report.listener_time) return std::nullopt;
+  EventTime time = get_event_time(report);
+  if (report.has_delay && !report.has_zero_delay) {
+    // The delay does not depend on the client's clock.
+    time = {*report.listener_time - kMaxDelayError, *report.listener_time};
+  } else if (*report.listener_time < time.latest) {
+    time = {std::min(time.earliest, *report.listener_time - kMaxDelayError), *report.listener_time};
+  }
+  // A client that leaves the delay at 0 repeats a request for a limited time.
+  if (report.has_zero_delay)
+    time.earliest = std::max(time.earliest, *report.listener_time - kMaxUnstatedDelay);
+  if (now - time.latest <= kMinReportedLateness) return std::nullopt;
+  return time.earliest;
 }
 
 void HoldingEvidence::add_report(const SessionReport& report, const EventTime& time) {

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "chainkeeper/session.h"
 
@@ -15,6 +16,10 @@ struct EventTime {
 };
 
 EventTime get_event_time(const SessionReport& report);
+
+// Returns the earliest time of a report's event, if that was provably over 500 ms before `now`, the
+// time of its stamp. Packets of the next holder may have overtaken such a report.
+std::optional<Time> find_late_event_time(const SessionReport& report, Time now);
 
 // Proves that a session had its address at or before `first_time`, and at or after `last_time`.
 struct HoldingEvidence {

@@ -384,6 +384,11 @@ bool SessionHistory::restore_plan(const SessionReport& report) {
   return true;
 }
 
+bool SessionHistory::is_displaced(const SessionReport& report) {
+  const Entry* entry = find_entry(report);
+  return entry != nullptr && entry->state == State::kDisplaced;
+}
+
 bool SessionHistory::has_stopped_candidate(const SessionReport& report) {
   const Entry* entry = find_entry(report);
   const EventTime time = get_reconciled_time(report);

@@ -38,6 +38,9 @@ class SessionHistory {
   // Returns whether a Stop without an address names a candidate.
   bool has_stopped_candidate(const SessionReport& report);
 
+  // Returns whether the report's session has lost the address to another, and has not stopped.
+  bool is_displaced(const SessionReport& report);
+
   // Ends the sessions that a report without an address names. Returns false if there are none.
   bool end_sessions(const SessionReport& report);
 

@@ -16,10 +16,12 @@ constexpr std::uint32_t kMaxClientResetCount = 4096;
 constexpr std::size_t kMaxFollowUpCount = 64;  // The further addresses lose only their identity.
 
 void emit_session_event(std::string_view action, HostId subscriber, const std::string& identity,
-                        Context& context) {
-  context.emit_record("session", {{"action", action},
-                                  {"subscriber_ip", to_string(subscriber)},
-                                  {"identity", Json::parse(identity)}});
+                        Context& context, std::optional<Time> late_since = {}) {
+  Json fields{{"action", action},
+              {"subscriber_ip", to_string(subscriber)},
+              {"identity", Json::parse(identity)}};
+  if (late_since) fields["late_since"] = format_time(std::max(*late_since, Time{}));
+  context.emit_record("session", fields);
 }
 
 }  // namespace
@@ -58,6 +60,7 @@ SessionEffect SessionTable::admit_report(const SessionReport& report) {
     SessionHistory history = read_history(subscriber);
     if (!history.restore_plan(report)) return SessionEffect::kNone;
     admitted_history_ = std::move(history);
+    admitted_report_ = report;
     return SessionEffect::kUpdate;
   }
   if (sessions_.peek(subscriber) == nullptr && sessions_.is_full()) {
@@ -68,6 +71,7 @@ SessionEffect SessionTable::admit_report(const SessionReport& report) {
   SessionHistory history = read_history(subscriber);
   const SessionEffect effect = history.add_report(report, client_resets_->peek(report.client));
   admitted_history_ = std::move(history);
+  admitted_report_ = report;
   return effect;
 }
 
@@ -78,11 +82,23 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
     context.request_follow_up({report.subscriber, std::move(plans)});
   }
   const HostId subscriber = get_host_id(report.subscriber);
+  report_overtaken_stop(report, context);
   const CandidateKey key{report.session_id, subscriber};
   const bool was_candidate = candidates_->peek(key) != nullptr;
-  write_history(subscriber, std::exchange(admitted_history_, {}).value(), context);
+  write_history(subscriber, std::exchange(admitted_history_, {}).value(),
+                find_late_change_time(report, /*is_handover=*/false, context.get_time()), context);
   if (!was_candidate && candidates_->peek(key) != nullptr && !is_active(subscriber)) {
     emit_session_event("conflict", subscriber, report.identity, context);
+  }
+}
+
+// A successor's report has ended the identity, but this Stop may date its end earlier.
+void SessionTable::report_overtaken_stop(const SessionReport& report, Context& context) const {
+  if (report.status != SessionStatus::kStop) return;
+  const HostId subscriber = get_host_id(report.subscriber);
+  const std::optional<Time> since = find_late_event_time(report, context.get_time());
+  if (since && read_history(subscriber).is_displaced(report)) {
+    emit_session_event("late_stop", subscriber, report.identity, context, since);
   }
 }
 
@@ -96,7 +112,9 @@ void SessionTable::apply_report_without_address(const SessionReport& report, Con
         ++follow_up_count <= kMaxFollowUpCount) {
       return context.request_follow_up({get_host_key(subscriber)});
     }
-    if (history.end_sessions(report)) write_history(subscriber, std::move(history), context);
+    if (!history.end_sessions(report)) return;
+    write_history(subscriber, std::move(history), find_late_event_time(report, context.get_time()),
+                  context);
   };
   const auto visit_row = [&](Table<HostId, Session>::Row row) { end_sessions(row.get_key()); };
   if (report.scope == SessionScope::kClient) {
@@ -124,11 +142,31 @@ void SessionTable::apply_report_without_address(const SessionReport& report, Con
 }
 
 void SessionTable::end_session(HostId subscriber, Context& context) {
-  set_identity(subscriber, "", context);
+  set_identity(subscriber, "",
+               admitted_history_ ? find_late_change_time(admitted_report_, /*is_handover=*/true,
+                                                         context.get_time())
+                                 : std::nullopt,
+               context);
   if (admitted_history_ || (sessions_.peek(subscriber) == nullptr && sessions_.is_full())) return;
   SessionHistory history = read_history(subscriber);
   history.release_address(context.get_time());
-  write_history(subscriber, std::move(history), context);
+  write_history(subscriber, std::move(history), /*late_since=*/std::nullopt, context);
+}
+
+// Returns the earliest time at which the current identity may have lost the address to `report`.
+std::optional<Time> SessionTable::find_late_change_time(const SessionReport& report,
+                                                        bool is_handover, Time now) const {
+  if (report.restores_plan) return std::nullopt;
+  const std::vector<std::uint64_t> ids =
+      read_history(get_host_id(report.subscriber)).list_candidate_ids();
+  if (std::ranges::count(ids, report.session_id) != 0) {
+    if (report.status != SessionStatus::kInterim) return find_late_event_time(report, now);
+    if (!is_handover) return std::nullopt;  // It can only complete the holder's identity.
+  }
+  // Another session has had the address since its start, whose request may be lost.
+  const Duration session_time = report.get_session_time();
+  const std::optional<Time> time = find_late_event_time(report, now + session_time);
+  return time ? std::optional(*time - session_time) : std::nullopt;
 }
 
 SessionHistory SessionTable::read_history(HostId subscriber) const {
@@ -149,7 +187,8 @@ SessionHistory SessionTable::read_history(HostId subscriber) const {
   return history;
 }
 
-void SessionTable::write_history(HostId subscriber, SessionHistory history, Context& context) {
+void SessionTable::write_history(HostId subscriber, SessionHistory history,
+                                 std::optional<Time> late_since, Context& context) {
   history.evict_entries(context.get_time());
   const std::vector<std::uint64_t> ids = history.list_candidate_ids();
   for (const std::uint64_t id : read_history(subscriber).list_candidate_ids()) {
@@ -163,11 +202,12 @@ void SessionTable::write_history(HostId subscriber, SessionHistory history, Cont
   const auto session = sessions_.find_or_insert(subscriber);
   *session = {};
   session.set_deadline(ids.empty() ? context.get_time() + SessionHistory::kRetention : kNever);
-  set_identity(subscriber, history.get_identity(), context);
+  set_identity(subscriber, history.get_identity(), late_since, context);
 }
 
 // A lease has one identity. So a change starts a new lease of each of the subscriber's blocks.
-void SessionTable::set_identity(HostId subscriber, const std::string& identity, Context& context) {
+void SessionTable::set_identity(HostId subscriber, const std::string& identity,
+                                std::optional<Time> late_since, Context& context) {
   const std::string previous = read_identity(subscriber);
   if (identity == previous) return;
   const IpAddress address = get_host_key(subscriber);
@@ -175,7 +215,7 @@ void SessionTable::set_identity(HostId subscriber, const std::string& identity, 
   identities_.write(subscriber, get_text_bytes(identity));
   if (!previous.empty()) {
     --*active_count_.find(0);
-    emit_session_event("stop", subscriber, previous, context);
+    emit_session_event("stop", subscriber, previous, context, late_since);
   }
   if (!identity.empty()) {
     ++*active_count_.find_or_insert(0);

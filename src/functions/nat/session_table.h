@@ -60,10 +60,16 @@ class SessionTable {
     HostId subscriber{};
   };
 
+  std::optional<Time> find_late_change_time(const SessionReport& report, bool is_handover,
+                                            Time now) const;
+  void report_overtaken_stop(const SessionReport& report, Context& context) const;
   std::string read_identity(HostId subscriber) const;
   SessionHistory read_history(HostId subscriber) const;
-  void write_history(HostId subscriber, SessionHistory history, Context& context);
-  void set_identity(HostId subscriber, const std::string& identity, Context& context);
+  // These two take the result of find_late_event_time as `late_since`.
+  void write_history(HostId subscriber, SessionHistory history, std::optional<Time> late_since,
+                     Context& context);
+  void set_identity(HostId subscriber, const std::string& identity, std::optional<Time> late_since,
+                    Context& context);
   void apply_report_without_address(const SessionReport& report, Context& context);
 
   Table<HostId, Session> sessions_;
@@ -74,6 +80,7 @@ class SessionTable {
   std::optional<Table<SessionClient, HoldingEvidence>> client_resets_;
   BlockEventEmitter emit_block_events_;
   std::optional<SessionHistory> admitted_history_;  // Empty between two records.
+  SessionReport admitted_report_;                   // Valid with admitted_history_.
 };
 
 }  // namespace chainkeeper::nat

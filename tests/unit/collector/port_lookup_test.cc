@@ -428,6 +428,30 @@ TEST_F(PortLookupTest, SessionStartDuringAWaitInAnEdgeLeavesTheHolderUnknown) {
   EXPECT_EQ(find_holder(12), "100.64.0.7");
 }
 
+TEST_F(PortLookupTest, LateReportLeavesTheIdentityUnknownSinceItsEvent) {
+  const auto format_lease = [](int second, int sequence, const char* action, const char* name) {
+    Json fields = Json::parse(format_block(second, sequence, action, "100.64.0.7"));
+    for (const char* key : {"timestamp", "event_type", "partition", "sequence"}) fields.erase(key);
+    fields["identity"] = {{"user_name", name}};
+    return format_line(second, "nat_block", sequence, fields);
+  };
+  const auto format_stop = [](const char* address, int since_second) {
+    return format_line(20, "session", 1,
+                       {{"action", "stop"},
+                        {"subscriber_ip", address},
+                        {"identity", {{"user_name", "alice"}}},
+                        {"late_since", format_second(since_second)}});
+  };
+  collect_lines("events", {make_cluster_start(1), make_position(50, 9)},
+                format_lease(5, 0, "allocate", "alice") + format_lease(20, 1, "release", "alice") +
+                    format_stop("100.64.0.7", 15) + format_stop("100.64.0.8", 7) +
+                    format_lease(21, 2, "allocate", "bob"));
+  EXPECT_EQ(find_holder(14), "100.64.0.7");
+  EXPECT_EQ(find_holder(15), "unknown");
+  EXPECT_EQ(find_holder(19), "unknown");
+  EXPECT_EQ(find_holder(21), "100.64.0.7");
+}
+
 TEST_F(PortLookupTest, RestoredClusterStartsAtItsFirstStamp) {
   collect_lines("events", {make_cluster_start(1), make_position(10, 1)},
                 format_block(5, 0, "allocate", "alice"));
