@@ -6,9 +6,11 @@
 - **Fix:** A provisional block starts only when the partition's last packet, less its delay, is later than the grace
   period. A loss that is reported until then cancels it. Ticks cannot carry the delay, because the verifier sees none.
   A first version waited for at most ten timeouts, so a longer stall still blocked. No bound can be right: until its
-  next packet, an idle partition and a stalled one have the same records. A delay that outlasts the flows' rows counts
-  as a loss, because its answers withdraw nothing.
-- **Test:** `ScanWithdrawalTest.StallWithoutStampsBlocksNobody`, `ScanWithdrawalTest.StallOfAnyLengthReportsNobody`, and
+  next packet, an idle partition and a stalled one have the same records. A delay of `attempt_timeout` counts
+  as a loss, because its answers may withdraw nothing. With a bound of 60 s, a second test found a block after 20 s,
+  when the NAT's DNS mappings had expired. It also found a waiting event that outlived its address's release.
+- **Test:** `ScanWithdrawalTest.StallWithoutStampsBlocksNobody`, `ScanWithdrawalTest.StallOfAnyLengthReportsNobody`,
+  `StallThatOutlastsTheNatsMappingsReportsNobody`, `ReleaseDiscardsAnEventThatWaitsInAnIdlePartition`, and
   the traffic models `StoreStall` and `LongStoreStall`.
 - **Rerun:** The script passes.
 - **Cost:** With a live clock, a scan is reported only after its partition's next packet. Six traffic models ended with

@@ -36,8 +36,10 @@ class QueueingDelay {
     const Duration delay = context.get_queueing_delay();
     if (delay <= kMaxIgnoredDelay) [[likely]]
       return;
-    // Such a late answer finds neither its flow nor its target, so it has the effect of a lost one.
-    if (delay >= std::min<Duration>(settings_.window, settings_.short_flow_timeout)) {
+    // Such a late answer may find neither its target nor its mapping in an earlier NAT, so it has
+    // the effect of a lost one.
+    if (delay >= std::min<Duration>(
+                     {settings_.window, settings_.short_flow_timeout, settings_.attempt_timeout})) {
       *loss_time_.find_or_insert({}) = context.get_time();
     }
     const Time deadline = std::chrono::ceil<std::chrono::seconds>(context.get_time() + 2 * delay +

@@ -222,6 +222,8 @@ std::optional<ImportBlock> SourceTracker::execute(const TakeBlock& operation, Ti
 }
 
 void SourceTracker::forget_source(HostId host, Time now) {
+  // An event that waits for the partition's next packet can outlast its source's row.
+  if (const DetectionRow recent = recent_detections_.find(host)) recent.erase();
   const SourceRow source = sources_.find(host);
   if (!source) return;
   end_block(source, now);

@@ -152,6 +152,38 @@ TEST(ScanWithdrawalTest, StallOfAnyLengthReportsNobody) {
   }
 }
 
+TEST(ScanWithdrawalTest, StallThatOutlastsTheNatsMappingsReportsNobody) {
+  ScanChain chain({.earlier_functions = make_nat_config(), .partition_count = 1});
+  chain.set_queueing_delay(0s);
+  std::vector<PacketBytes> answers;
+  for (int index = 0; index < 120; ++index) {
+    const Endpoint server = offset_endpoint(make_endpoint("203.0.113.1", 53), index);
+    const HarnessResult query =
+        chain.send(make_datagram(offset_endpoint(kSubscriber, 0, index), server));
+    answers.push_back(make_datagram(server, get_source_endpoint(query.bytes)));
+  }
+  chain.advance_time(20s);
+  chain.set_queueing_delay(19s);
+  for (const PacketBytes& answer : answers) ASSERT_FALSE(chain.is_forwarded(answer));
+  chain.set_queueing_delay(0s);
+  for (int second = 0; second < 80; ++second) {
+    chain.advance_time(1s);
+    chain.send(make_segment(offset_endpoint(kSubscriber, 1), kUnusedServer, kTcpAck));
+  }
+  EXPECT_THAT(chain.take_scan_events(), IsEmpty());
+}
+
+TEST(ScanWithdrawalTest, ReleaseDiscardsAnEventThatWaitsInAnIdlePartition) {
+  ScanChain chain({.partition_count = 1});
+  chain.set_queueing_delay(0s);
+  chain.send_syns(kSubscriber, kServer, 100);
+  chain.advance_time(10'000s);
+  chain.release_subscriber(kSubscriber.address);
+  chain.send(make_segment(kSubscriber, kUnusedServer, kTcpAck));
+  chain.advance_time(1s);
+  EXPECT_THAT(chain.take_scan_events(), IsEmpty());
+}
+
 TEST(ScanWithdrawalTest, IdlePartitionReportsAScanAfterItsNextPacket) {
   for (const auto& [source, target] : {std::pair{kSubscriber, kServer}, {kServer, kSubscriber}}) {
     for (const auto idle_time : {5s, 35s, 10'000s}) {
