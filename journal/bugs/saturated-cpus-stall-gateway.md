@@ -10,4 +10,4 @@ the traffic ended. The processes sent about 120,000 datagrams per second instead
 
 **Fix.** None was tried.
 
-**Test.** None: the simulator has no model of CPU time, and the real run takes over a minute.
+**Test.** `SaturationKnownIssueTest`, on real processes, because the simulator has no model of CPU time.

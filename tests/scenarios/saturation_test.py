@@ -1,0 +1,52 @@
+"""A cluster with far more processes than CPUs."""
+
+import os
+import select
+import time
+import unittest
+
+from ..blackbox.packets import UDP, Packet
+from .deployment import DeploymentTest
+
+CONFIG = """cluster = {partitions = 816, store_nodes = 48}
+network.subscriber_prefixes = ["100.64.0.0/10"]
+function = [{type = "rate_limiter", instances = 24}, {type = "scan_detector", instances = 24}]
+"""
+PACKETS_PER_SECOND = 500
+PACKET_COUNT = 20_000
+DRAIN_SECONDS = 20
+
+
+class SaturationKnownIssueTest(DeploymentTest):
+    def setUp(self) -> None:
+        super().setUp()
+        cpus = os.sched_getaffinity(0)
+        os.sched_setaffinity(0, sorted(cpus)[-2:])
+        self.addCleanup(os.sched_setaffinity, 0, cpus)
+        config_path = self.directory / "chain.toml"
+        config_path.write_text(CONFIG)
+        self.addCleanup(self.run_command, "down", "--discard-state", expected_status=None)
+        if not self.run_command("up", "--json", "--config", config_path, expected_status=None):
+            self.skipTest("the cluster did not start on two CPUs")
+        self.start_gateway("--threads=1")
+        os.sched_setaffinity(0, cpus)
+
+    def count_packets_until(self, deadline: float) -> int:
+        count = 0
+        while select.select([self.router], [], [], max(deadline - time.monotonic(), 0))[0]:
+            self.router.recv(65536)
+            count += 1
+        return count
+
+    @unittest.expectedFailure
+    def test_gateway_forwards_a_low_rate_to_816_partitions_on_two_cpus(self) -> None:
+        start_time = time.monotonic()
+        count = 0
+        for index in range(PACKET_COUNT):
+            source = f"100.64.{index % 20}.{index // 20 % 250 + 1}"
+            self.send_packet(Packet(UDP, (source, 5000), ("192.0.2.1", 4000)))
+            count += self.count_packets_until(start_time + index / PACKETS_PER_SECOND)
+        count += self.count_packets_until(time.monotonic() + DRAIN_SECONDS)
+        if count == PACKET_COUNT:
+            self.skipTest("the two CPUs were not saturated")
+        self.assertEqual(count, PACKET_COUNT)
