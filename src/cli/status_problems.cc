@@ -33,13 +33,17 @@ bool is_lost(const GroupStatus& group) { return group.health == GroupHealth::kLo
 bool is_stalled(const GroupStatus& group) { return group.stall_duration >= kMinOutageDuration; }
 
 // A gateway that has stopped has closed its connection, and is not silent. One that is cut off only
-// from the controller still sends packets to the partitions.
+// from the controller still sends packets to the partitions. One with a partial cut can close that
+// connection too, but some of its datagrams still arrive.
 bool are_gateways_cut_off(const ClusterStatus& status) {
+  const bool has_edge_contact = std::ranges::any_of(status.groups, [](const GroupStatus& group) {
+    return group.partition && group.partition->has_edge_contact;
+  });
   bool has_silent_gateway = false;
   for (const NodeStatus& node : status.nodes) {
     if (node.role != NodeRole::kGateway) continue;
     if (node.state == NodeState::kInUse) return false;
-    has_silent_gateway |= node.is_silent;
+    has_silent_gateway |= node.is_silent || has_edge_contact;
   }
   return has_silent_gateway && std::ranges::all_of(status.groups, [](const GroupStatus& group) {
            return !group.group.is_partition() ||

@@ -103,6 +103,13 @@ void EdgeClient::record_loss() {
 void EdgeClient::record_input_delay(Duration duration, MonotonicTime now) {
   input_delay_ = std::max(duration, now < input_delay_end_ ? input_delay_ : 0s);
   input_delay_end_ = std::max(input_delay_end_, now + duration);
+  // A poll can come between the end of the delay and this call.
+  for (Stream& stream : streams_) {
+    for (auto frame = stream.frames.rbegin();
+         frame != stream.frames.rend() && frame->time.value_or(now) > now - duration; ++frame) {
+      frame->input_delay = std::max(frame->input_delay, duration);
+    }
+  }
 }
 
 void EdgeClient::flush() {
@@ -168,6 +175,7 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
       for (auto frame = stream.frames.rbegin(); frame != stream.frames.rend() && !frame->time;
            ++frame) {
         frame->time = now;
+        frame->input_delay = get_input_delay();
       }
       send_frames(stream);
       stream.progress_time = std::max(stream.progress_time, *stream.frames.front().time);
@@ -282,11 +290,12 @@ StreamOutput& EdgeClient::prepare_output(Stream& stream) {
   return output_;
 }
 
-std::uint16_t EdgeClient::get_wait_milliseconds(const Stream& stream) const {
+std::uint32_t EdgeClient::get_wait_milliseconds(const Stream& stream) const {
   if (stream.stamped_frame_count == stream.frames.size()) return 0;
-  const Duration wait = now_ - stream.frames[stream.stamped_frame_count].time.value_or(now_) +
-                        (now_ < input_delay_end_ ? input_delay_ : 0s);
-  return std::clamp<std::int64_t>(wait / 1ms, 0, UINT16_MAX);
+  const Frame& frame = stream.frames[stream.stamped_frame_count];
+  const Duration wait =
+      now_ - frame.time.value_or(now_) + std::max(frame.input_delay, get_input_delay());
+  return std::clamp<std::int64_t>(wait / 1ms, 0, UINT32_MAX);
 }
 
 // Returns false if a newer leader is known.

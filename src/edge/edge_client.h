@@ -122,6 +122,7 @@ class EdgeClient {
     SharedBytes bytes;                  // Starts with room for the header.
     std::optional<MonotonicTime> time;  // Of the first poll after it was closed.
     SharedBytes sent_bytes;  // The same without the waived payloads, from the first transmission.
+    Duration input_delay{};  // For how long its records may have waited before `time`.
   };
 
   struct Stream {
@@ -165,7 +166,8 @@ class EdgeClient {
   void send_frames(Stream& stream);
   void send_frame(Stream& stream, Frame& frame);
   StreamOutput& prepare_output(Stream& stream);
-  std::uint16_t get_wait_milliseconds(const Stream& stream) const;
+  Duration get_input_delay() const { return now_ < input_delay_end_ ? input_delay_ : 0s; }
+  std::uint32_t get_wait_milliseconds(const Stream& stream) const;
   bool adopt_leader(Stream& stream, Generation generation, std::uint64_t term,
                     const SocketAddress& leader);
   static void record_stamped_frames(Stream& stream, EdgeSequence stamped);

@@ -65,6 +65,7 @@ struct PartitionReport {
   bool is_halted = false;
   // Since it last exchanged packets with any edge. RADIUS listeners and commands do not count.
   Duration edge_silence{};
+  bool has_edge_contact = false;  // Such an edge has sent a datagram in the last second.
 };
 
 struct ReplicaReport {

@@ -30,7 +30,7 @@ struct IngressHeader {
   EdgeSequence received = 0;                  // It has the outcomes before this one.
   // The datagrams of both directions are authenticated whole. Only then may they hold commands.
   bool sends_commands = false;
-  std::uint16_t wait_milliseconds = 0;  // Of the oldest record that is not stamped.
+  std::uint32_t wait_milliseconds = 0;  // Of the oldest record that is not stamped.
   bool has_recent_loss = false;         // As in Context::has_recent_edge_loss.
 };
 
@@ -83,7 +83,7 @@ struct EgressFrameHeader {
 };
 
 // What precedes the segment in a datagram.
-inline constexpr std::size_t kIngressHeaderBytes = 83;
+inline constexpr std::size_t kIngressHeaderBytes = 85;
 inline constexpr std::size_t kIngressContinuationBytes = 24;
 inline constexpr std::size_t kEgressHeaderBytes = 79;
 static_assert(kIngressContinuationBytes <= kAuthenticatedContinuationBytes);

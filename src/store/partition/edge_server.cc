@@ -282,9 +282,16 @@ Duration EdgeServer::get_stall_duration(const Edge& edge) const {
 Duration EdgeServer::compute_edge_silence() const {
   Duration silence = context_.store.options.node.timeouts.edge_timeout;
   for (const auto& [id, edge] : edges_) {
-    if (!edge.sends_commands) silence = std::min(silence, get_stall_duration(edge));
+    if (!edge.sends_commands)
+      silence = std::min(silence, std::max(get_stall_duration(edge), edge.wait));
   }
   return silence;
+}
+
+bool EdgeServer::has_edge_contact() const {
+  return std::ranges::any_of(edges_, [&](const auto& entry) {
+    return !entry.second.sends_commands && context_.store.now - entry.second.last_frame_time < 1s;
+  });
 }
 
 // The caller erases `edge`. It forfeits the outcomes that it lacks.

@@ -26,6 +26,8 @@ class EdgeServer {
   Stamper& get_stamper() { return stamper_; }
   // See PartitionReport::edge_silence. At most the edge timeout.
   Duration compute_edge_silence() const;
+  // As in PartitionReport.
+  bool has_edge_contact() const;
 
  private:
   struct Edge {

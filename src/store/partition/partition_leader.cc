@@ -94,6 +94,7 @@ void PartitionLeader::fill_report(PartitionReport& report) {
   }
   if (stall_start_) report.stall_duration = context_.store.now - *stall_start_;
   report.edge_silence = edges_.compute_edge_silence();
+  report.has_edge_contact = edges_.has_edge_contact();
   get_dispatcher().fill_report(report);
   const std::optional<AlarmEntry> own_alarm = get_dispatcher().find_alarm();
   if (const AlarmEntry* alarm = own_alarm ? &*own_alarm : context_.state.find_alarm()) {

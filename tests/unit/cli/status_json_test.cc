@@ -67,6 +67,9 @@ TEST(StatusJsonTest, SilentGatewaysAreAnOutageOnlyIfNoneRunsAndNoPacketsArrive) 
   EXPECT_EQ(count_affected({}, idle), 0);
   EXPECT_EQ(count_affected({silent}, PartitionReport{.edge_silence = 10ms}), 0);
   EXPECT_EQ(count_affected({silent}, std::nullopt), 0);
+  const PartitionReport partly_cut{.edge_silence = 2s, .has_edge_contact = true};
+  EXPECT_EQ(count_affected({stopped}, partly_cut), 1);
+  EXPECT_EQ(count_affected({stopped, running}, partly_cut), 0);
 }
 
 }  // namespace
