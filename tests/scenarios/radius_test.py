@@ -250,8 +250,10 @@ class HandoverTest(RadiusTest):
 
     def attach_subscriber(self, session: Session, first_holder: Session) -> Script:
         has_predecessor = session is not first_holder
+        # The Event-Timestamp of its Stop is that of the handover.
+        stopped_holder = first_holder._replace(start_seconds=session.start_seconds)
         if has_predecessor and self.random.random() < 0.8:  # The other Stops are lost or late.
-            yield first_holder, STOP
+            yield stopped_holder, STOP
         elif has_predecessor and session.start_seconds == first_holder.start_seconds:
             # Nothing orders two Starts of one second without a Stop, until that Stop arrives.
             self.tied_session_numbers.add(session.number)
@@ -260,7 +262,7 @@ class HandoverTest(RadiusTest):
         result = self.results[session.number] = yield session, None
         self.assertEqual(result.forwarded_count, session.plan, session)
         if has_predecessor and self.random.random() < 0.1:
-            for request in ((session, START), (first_holder, START), (first_holder, STOP)):
+            for request in ((session, START), (first_holder, START), (stopped_holder, STOP)):
                 yield request
             self.late_stop_session_numbers.add(session.number)
             self.assertEqual((yield session, None), result._replace(forwarded_count=0), session)
@@ -277,18 +279,29 @@ class HandoverTest(RadiusTest):
         self.assertEqual(len(allocations), len(self.sessions) - len(anonymous_numbers))
         delays = [(parse_seconds(event["since"]), parse_seconds(event["until"])) for event in
                   parse_json_lines(self.run_command("events", "--type=packets_delayed"))]
+        late_ends = [(parse_seconds(event["late_since"]), parse_seconds(event["timestamp"]),
+                      int(event["identity"]["user_name"]))
+                     for event in parse_json_lines(self.run_command("events", "--type=session"))
+                     if "late_since" in event]
+        for since, _, number in late_ends:
+            self.assertGreater(since, self.sessions[number + SESSION_COUNT].start_seconds - 1.2)
 
         def check_lookup(event: Json, identity: Json | None, flags: list[str],
                          is_tied: bool) -> None:
-            """Only waiting packets excuse the status 3: another block's, or those of a tie."""
+            """Only waiting packets excuse the status 3: another block's, or those of a tie. So does
+            a late report of a handover from that time."""
             seconds = parse_seconds(event["timestamp"])
             is_delayed = any(since - 0.5 <= seconds <= until + 0.5 for since, until in delays)
+            late_identities = [{"user_name": str(number)} for since, until, number in late_ends
+                               if since <= seconds <= until]
+            is_uncertain = (is_delayed and is_tied) or identity in late_identities
+            allows_unknown = is_uncertain or (not flags and (is_delayed or bool(late_identities)))
             leases = parse_json_lines(self.run_command(
                 "events", "--json", "--public-ip", event["public_ip"], "--at", event["timestamp"],
-                *flags, expected_status=(0, 3) if is_delayed and (is_tied or not flags) else 0))
+                *flags, expected_status=(0, 3) if allows_unknown else 0))
             self.assertIn([lease["identity"] for lease in leases
                            if flags or lease["first_port"] == event["first_port"]],
-                          [[identity], []] if is_delayed and is_tied else [[identity]])
+                          [[identity], []] if is_uncertain else [[identity]])
 
         anonymous_allocations = {
             (event["public_ip"], event["first_port"], event["subscriber_ip"]): event
