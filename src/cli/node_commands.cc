@@ -188,6 +188,7 @@ int run_store(const ProcessOptions& options, const FunctionRegistry& registry) {
   StoreOptions store{complete_node_options(options.node, "store", transport.get_id()),
                      options.allows_fault_injection,
                      [] { return Time(std::chrono::system_clock::now()); }};
+  store.read_monotonic_clock = get_monotonic_time;
   store.holds_only_shards = options.holds_only_shards;
   if (!options.crash_directory.empty()) {
     store.save_suspended_batch = [&options, writer = std::make_shared<BackgroundWriter>(

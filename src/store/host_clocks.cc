@@ -62,8 +62,12 @@ void HostClocks::poll(MonotonicTime now) {
   }
 }
 
+// The wall clock is read first, so a descheduling can only lower the offset. A higher one would let
+// a packet leave before the time of its stamp, and so before its lease.
 void HostClocks::measure_own_clock() {
-  const Duration offset = read_wall_clock_().time_since_epoch() - now_.time_since_epoch();
+  const Time wall_time = read_wall_clock_();
+  const MonotonicTime time = read_monotonic_clock_ ? read_monotonic_clock_() : now_;
+  const Duration offset = wall_time.time_since_epoch() - time.time_since_epoch();
   if (!own_clock_) own_clock_ = {offset, offset};
   if (!step_time_ || abs(offset - own_clock_->wall_offset) >= 1s) step_time_ = now_;
   own_clock_->wall_offset = offset;

@@ -22,8 +22,12 @@ class HostClocks {
   // A node ignores a step of its wall clock until the step has lasted this long.
   static constexpr Duration kStepDelay = 60s;
 
-  HostClocks(Transport& transport, std::function<Time()> read_wall_clock)
-      : transport_(transport), read_wall_clock_(std::move(read_wall_clock)) {}
+  // `read_monotonic_clock` may be empty if no time passes during a poll, as in a simulation.
+  HostClocks(Transport& transport, std::function<Time()> read_wall_clock,
+             std::function<MonotonicTime()> read_monotonic_clock)
+      : transport_(transport),
+        read_wall_clock_(std::move(read_wall_clock)),
+        read_monotonic_clock_(std::move(read_monotonic_clock)) {}
 
   // Returns nothing until `node` has answered; after its death, its last measurement. Also keeps
   // `node` measured for some seconds.
@@ -52,6 +56,7 @@ class HostClocks {
 
   Transport& transport_;
   std::function<Time()> read_wall_clock_;
+  std::function<MonotonicTime()> read_monotonic_clock_;
   std::optional<HostClock> own_clock_;
   std::optional<MonotonicTime> step_time_;  // Of the step that own_clock_ is ignoring.
   std::map<std::uint64_t, Peer> peers_;     // By incarnation.

@@ -30,6 +30,7 @@ struct StoreOptions {
   bool holds_only_shards = false;  // A request to the controller.
   // Of the applied entries that all replicas together keep for lagging ones on other nodes.
   std::uint64_t max_retained_log_byte_count = 256 << 20;
+  std::function<MonotonicTime()> read_monotonic_clock;  // Optional; see HostClocks.
 };
 
 // What the replicas of one store node share.
@@ -38,7 +39,7 @@ struct StoreContext {
       : transport(node_transport),
         options(std::move(node_options)),
         peers(transport, options.node.timeouts),
-        clocks(transport, options.read_wall_clock),
+        clocks(transport, options.read_wall_clock, options.read_monotonic_clock),
         snapshots(transport),
         reports(options.node.report_interval) {}
 
