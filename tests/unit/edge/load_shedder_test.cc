@@ -276,6 +276,19 @@ TEST_F(LoadShedderKnownIssueTest, FloodOfNewFlowsToUnmappedPortsSparesTheFlowsOf
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(browsers.counters.shed_count, 0), "shed_count");
 }
 
+TEST_F(LoadShedderKnownIssueTest, DownloadsThatStartDuringAFloodAreKept) {
+  downloaders.packets_per_second = 0;
+  run_for(20s);
+  causers.packets_per_second = 1.3 * kCapacity;
+  run_for(1s);
+  downloaders.packets_per_second = 0.2 * kCapacity;
+  reset_counters();
+  run_for(1s);
+
+  EXPECT_GT(causers.get_shed_share(), 0.5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(downloaders.get_shed_share(), 0.001), "get_shed_share");
+}
+
 TEST_F(LoadShedderTest, ShedsCostlyPayloadFromItsSubscribers) {
   causers.reported_cost = 9 * kPacketCost;
   causers.packets_per_second = 0.13 * kCapacity;
