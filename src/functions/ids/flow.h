@@ -110,6 +110,7 @@ struct Flow {
   // A payload rule has matched in this or an earlier connection of the row.
   std::uint8_t has_payload_match : 1 = 0;
   // A handshake has replaced a connection that may still be open. FlowTable usually has its state.
+  // In the row with that state, it means that the state of a further such connection is lost.
   std::uint8_t has_displaced_connection : 1 = 0;
 
   Stream& get_stream(Direction direction) { return streams[static_cast<int>(direction)]; }

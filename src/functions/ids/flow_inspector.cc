@@ -194,8 +194,8 @@ void FlowInspector::inspect_unconfirmed(Inspection& inspection, bool has_bad_che
 void FlowInspector::inspect_proposed_syn(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   const Stream& stream = inspection.get_stream();
-  inspection.may_be_repeated = inspection.flow.has_payload_match && stream.has_origin &&
-                               get_payload_sequence(packet) == stream.origin_sequence;
+  inspection.may_be_repeated |= inspection.flow.has_payload_match && stream.has_origin &&
+                                get_payload_sequence(packet) == stream.origin_sequence;
   inspect_alone(inspection, make_flow(packet));
   // The client then repeats its SYN without data.
   if (!record_syn(inspection) && settings_.has_payload_drop_rules) {
@@ -211,7 +211,7 @@ bool FlowInspector::record_syn(const Inspection& inspection) {
 }
 
 // Updates the connection's state. Late packets of an earlier connection may restart the flow, so
-// the client's SYNs are kept until the handshake ends, and a SYN-ACK restores the one that it
+// each SYN of the client is kept until its handshake ends, and a SYN-ACK restores the one that it
 // answers.
 void FlowInspector::update_handshake(Inspection& inspection) {
   const Packet& packet = inspection.packet;
@@ -229,7 +229,10 @@ void FlowInspector::update_handshake(Inspection& inspection) {
   auto answered = is_syn_ack && !is_from_client
                       ? proposed_syns_.find_answered_syn(packet.tcp_acknowledgement)
                       : std::nullopt;
-  if (answered && !flows_.accept_syn(inspection, answered->origin_sequence)) answered.reset();
+  if (answered &&
+      !flows_.accept_syn(inspection, answered->origin_sequence, std::ssize(answered->payload))) {
+    answered.reset();
+  }
   flows_.update_state(inspection);
   if (answered && !answered->payload.empty()) inspect_accepted_syn(inspection, *answered);
 
@@ -237,7 +240,7 @@ void FlowInspector::update_handshake(Inspection& inspection) {
   if (was_opening && client.origin_sequence != earlier_origin) {
     is_recorded = proposed_syns_.add_syn({earlier_origin});
   } else if (was_opening && !flow.is_opening && flow.has_server_syn && !client.is_reopening) {
-    proposed_syns_.clear();
+    proposed_syns_.remove_accepted_syns(client.origin_sequence);
   }
   if (is_syn && is_from_client && client.is_reopening) {
     is_recorded &= proposed_syns_.add_syn({get_payload_sequence(packet)});
@@ -269,23 +272,29 @@ bool FlowInspector::accept_payload(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   Flow& flow = inspection.flow;
   const Stream& stream = inspection.get_stream();
+  if (has_syn_flags(packet, kTcpSyn)) [[unlikely]] {
+    proposed_syns_.load_syns(inspection, packet.direction);
+    inspection.may_be_repeated =
+        proposed_syns_.contains_syn({get_payload_sequence(packet), get_text(packet.payload)});
+  }
   if ((packet.tcp_flags & kTcpSyn) != 0 && stream.is_reopening) [[unlikely]] {
     inspect_proposed_syn(inspection);
     return false;
   }
   if (is_outside_window(packet, flow)) [[unlikely]] {
     const Position position = stream.get_position(packet.tcp_sequence);
-    if (position - kOrigin >= settings_.stream_depth && !flow.has_displaced_connection) return true;
+    const bool has_lost_connection = flows_.has_lost_connection(flow, packet.flow);
+    if (position - kOrigin >= settings_.stream_depth && !has_lost_connection) return true;
     inspection.may_be_repeated = flow.has_payload_match;
     inspect_alone(inspection, flow);
     // A receiver with a larger window, which ignores the acknowledgement, could keep the bytes. So
     // could one whose connection was displaced, and whose state is lost.
-    if (settings_.has_payload_drop_rules && (position > 0 || flow.has_displaced_connection)) {
+    if (settings_.has_payload_drop_rules && (position > 0 || has_lost_connection)) {
       inspection.drop_packet(DropReason::kStreamOverlap);
     }
     return false;
   }
-  // The close was lost behind the detector, and the parser cannot continue the message.
+  // The FIN was lost behind the detector, and the parser cannot continue the message.
   if (has_unconfirmed_close(stream) && settings_.has_payload_drop_rules &&
       stream.get_position(get_end_sequence(packet)) > stream.get_next_position()) [[unlikely]] {
     drop_conflicting_segment(inspection);
@@ -353,7 +362,11 @@ void FlowInspector::drop_conflicting_segment(const Inspection& inspection) {
   apply_matches(inspection);
   if (inspection.flow.is_undecided(packet.direction)) [[unlikely]] {
     if (closes_stream(packet)) {
-      finish_message(inspection, packet.direction, get_end_sequence(packet), /*is_closed=*/true);
+      // Data may follow a RST that has overtaken it or is lost behind the detector. A drop rule
+      // must see that data, so the parser runs until the flow expires.
+      const bool stops_parser =
+          (packet.tcp_flags & kTcpRst) == 0 || !settings_.has_payload_drop_rules;
+      finish_message(inspection, packet.direction, get_end_sequence(packet), stops_parser);
     } else {
       update_public_endpoint(inspection);
     }

@@ -120,6 +120,21 @@ bool have_same_origin(const Stream& left, const Stream& right) {
   return left.has_origin && right.has_origin && left.origin_sequence == right.origin_sequence;
 }
 
+// One endpoint can fake a close, but not a later handshake in which both take part.
+bool is_later_handshake(const Flow& flow, const Flow& other) {
+  return flow.has_server_syn && flow.allocation.id > other.allocation.id;
+}
+
+bool has_exchanged_data(const Flow& flow) {
+  return std::ranges::all_of(
+      flow.streams, [](const Stream& stream) { return stream.get_next_position() > kOrigin; });
+}
+
+// Returns whether `successor` shows that the connection of `flow` has ended.
+bool is_superseded(const Flow& flow, const Flow& successor) {
+  return is_later_handshake(successor, flow) && (flow.is_closed() || has_exchanged_data(successor));
+}
+
 std::uint64_t allocate_flow_id(Counters& counters) { return ++counters.flows + counters.datagrams; }
 
 Flow make_tracked_flow(const Packet& packet, Counters& counters) {
@@ -159,7 +174,8 @@ FlowTable::FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& qu
 void FlowTable::declare_displaced_table(TableSetup& setup) {
   displaced_flows_.emplace(setup, "displaced_flows");
   displaced_flows_->set_expiry_handler([this](const TcpRow& row, Context& context) {
-    tcp_flows_.find(row.get_key())->has_displaced_connection = false;
+    tcp_flows_.find(row.get_key())->has_displaced_connection = row->has_displaced_connection;
+    row->has_displaced_connection = false;
     release_flow(row.get_key(), *row, context);
   });
 }
@@ -397,23 +413,38 @@ void FlowTable::replace_connection(Inspection& inspection) {
 // connection. Returns whether it did.
 bool FlowTable::displace_connection(Flow& flow, const Packet& packet) {
   const auto& [outbound, inbound] = flow.streams;
-  if (!(flow.is_established || flow.has_server_syn) || !outbound.has_origin ||
-      !inbound.has_origin || (outbound.has_fin && inbound.has_fin)) {
+  const bool is_accepted = flow.has_server_syn || (flow.is_established && !flow.is_opening);
+  if (!is_accepted || !outbound.has_origin || !inbound.has_origin ||
+      (outbound.has_fin && inbound.has_fin)) {
     return false;
   }
+  bool is_lost = has_lost_connection(flow, packet.flow);
   flow.has_displaced_connection = true;
-  if (flow.may_be_blocked) return false;
-  if (const TcpRow earlier = displaced_flows_->find(packet.flow)) {
-    if (flow.is_reset && !earlier->is_closed()) return false;
-    erase_displaced_row(earlier);
+  if (const TcpRow other = displaced_flows_->find(packet.flow)) {
+    if (flow.may_be_blocked || (flow.is_reset && !other->is_closed())) {
+      other->has_displaced_connection |= !is_superseded(flow, *other);
+      return false;
+    }
+    is_lost |= !is_superseded(*other, flow);
+    erase_displaced_row(other);
   }
+  if (flow.may_be_blocked) return false;
   if (!quotas_.charge(packet.flow, flow.allocation.get_pool(), Resource::kFlows, 1)) return false;
   const TcpRow row =
       displaced_flows_->insert(packet.flow, packet.time + get_timeout(flow, packet.flow));
   *row = flow;
-  row->has_timestamp_row = row->has_displaced_connection = false;
+  row->has_timestamp_row = false;
+  row->has_displaced_connection = is_lost;
   flow.allocation.blob_mask = flow.unacknowledged_mask = flow.has_rare_blobs = 0;
   return true;
+}
+
+bool FlowTable::has_lost_connection(const Flow& flow, const FlowKey& key) const {
+  if (!flow.has_displaced_connection) return false;
+  const Flow* displaced = displaced_flows_->peek(key);
+  return displaced == nullptr ||
+         (displaced->has_displaced_connection &&
+          !(is_later_handshake(flow, *displaced) && has_exchanged_data(flow)));
 }
 
 bool FlowTable::belongs_to_displaced_connection(const Flow& flow, const Packet& packet) const {
@@ -427,19 +458,22 @@ bool FlowTable::belongs_to_displaced_connection(const Flow& flow, const Packet& 
   const bool is_nearer = measure_distance(*displaced, packet) <
                          std::min(measure_distance(flow, packet), kMaxUnseenBytes);
   if (!has_flags(packet, kTcpSyn)) return is_nearer;
+  if (has_flags(packet, kTcpAck) && measure_distance(flow, packet) == 0) return false;
   // A late segment may have interrupted the handshake.
   return (displaced->is_opening && !displaced->has_server_syn) ||
-         (is_nearer && has_flags(packet, kTcpAck) && !repeats_outbound && !repeats_inbound &&
+         (is_nearer && (has_flags(packet, kTcpAck) || !displaced->is_closed()) &&
+          !repeats_outbound && !repeats_inbound &&
           repeats_syn(displaced->get_stream(packet.direction), packet));
 }
 
 void FlowTable::swap_connections(Flow& flow, const Packet& packet) {
   const TcpRow row = displaced_flows_->find(packet.flow);
   std::swap(flow, *row);
+  row->has_displaced_connection = flow.has_displaced_connection;
   flow.has_displaced_connection = true;
   flow.has_timestamp_row = row->has_timestamp_row;
   flow.obsolete_timestamp_mask = flow.has_timestamp_row ? 3 : 0;
-  row->has_timestamp_row = row->has_displaced_connection = false;
+  row->has_timestamp_row = false;
   row.set_deadline(packet.time + get_timeout(*row, packet.flow));
 }
 
@@ -458,9 +492,13 @@ void FlowTable::erase_displaced_row(const TcpRow& row) {
   row.erase();
 }
 
-bool FlowTable::accept_syn(Inspection& inspection, std::uint32_t origin_sequence) {
+bool FlowTable::accept_syn(Inspection& inspection, std::uint32_t origin_sequence,
+                           Position byte_count) {
   Stream& client = inspection.flow.get_stream(reverse_direction(inspection.packet.direction));
-  if (client.has_origin && client.origin_sequence == origin_sequence &&
+  // A client repeats its SYN without the data.
+  const bool lacks_data =
+      inspection.flow.is_opening && client.get_next_position() < kOrigin + byte_count;
+  if (client.has_origin && client.origin_sequence == origin_sequence && !lacks_data &&
       (!client.is_reopening || repeats_syn(inspection.get_stream(), inspection.packet))) {
     return false;
   }

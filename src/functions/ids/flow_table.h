@@ -30,6 +30,9 @@ class FlowTable {
   // Returns whether `packet` fits the connection that `flow` has displaced better than `flow`.
   bool belongs_to_displaced_connection(const Flow& flow, const Packet& packet) const;
 
+  // Returns whether `flow` has replaced a connection that may be open, and whose state is lost.
+  bool has_lost_connection(const Flow& flow, const FlowKey& key) const;
+
   // For a flow whose inspection has ended, and which is therefore no stray handshake. Forgets its
   // displaced connection, unless that began later.
   void discard_older_connection(Flow& flow, const FlowKey& key);
@@ -83,8 +86,8 @@ class FlowTable {
   void update_state(Inspection& inspection);
 
   // Starts the connection of the client's SYN that the inspected SYN-ACK answers. Returns false if
-  // that is the current connection.
-  bool accept_syn(Inspection& inspection, std::uint32_t origin_sequence);
+  // that is the current connection, and it has the `byte_count` bytes of that SYN.
+  bool accept_syn(Inspection& inspection, std::uint32_t origin_sequence, Position byte_count);
 
   // For a packet of a passed flow, which needs only the position that validates a RST.
   void skip_payload(Flow& flow, const Packet& packet);

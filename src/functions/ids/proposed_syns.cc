@@ -1,6 +1,7 @@
 #include "proposed_syns.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "stage_search.h"
 
@@ -32,13 +33,20 @@ void ProposedSyns::load_syns(const Inspection& inspection, Direction client_dire
   buffers_.load(inspection.get_owner(client_direction), RareBlobKind::kProposedSyns, records_);
 }
 
-bool ProposedSyns::add_syn(const ProposedSyn& syn) {
+bool ProposedSyns::contains_syn(const ProposedSyn& syn) const {
   bool is_known = false;
+  visit_proposed_syns(records_, [&](const ProposedSyn& earlier) {
+    is_known |=
+        earlier.origin_sequence == syn.origin_sequence && earlier.payload.starts_with(syn.payload);
+  });
+  return is_known;
+}
+
+bool ProposedSyns::add_syn(const ProposedSyn& syn) {
   bool has_conflict = false;
   visit_proposed_syns(records_, [&](const ProposedSyn& earlier) {
     const Position begin = static_cast<std::int32_t>(earlier.origin_sequence - syn.origin_sequence);
     if (begin == 0) {
-      is_known |= earlier.payload.starts_with(syn.payload);
       has_conflict |=
           !earlier.payload.starts_with(syn.payload) && !syn.payload.starts_with(earlier.payload);
     } else if (!earlier.payload.empty() && !syn.payload.empty()) {
@@ -47,7 +55,7 @@ bool ProposedSyns::add_syn(const ProposedSyn& syn) {
     }
   });
   if (has_conflict) return false;
-  if (is_known) return true;
+  if (contains_syn(syn)) return true;
   if (records_.size() >= kMaxProposedBytes) return false;
   const ProposedSynHeader header{syn.origin_sequence,
                                  static_cast<std::uint32_t>(syn.payload.size())};
@@ -65,6 +73,13 @@ std::optional<ProposedSyn> ProposedSyns::find_answered_syn(std::uint32_t acknowl
     }
   });
   return answered;
+}
+
+void ProposedSyns::remove_accepted_syns(std::uint32_t origin_sequence) {
+  visit_proposed_syns(std::exchange(records_, {}), [&](const ProposedSyn& syn) {
+    if (syn.origin_sequence != origin_sequence) add_syn(syn);
+  });
+  if (records_.size() > kMaxProposedBytes / 4) records_.clear();
 }
 
 bool ProposedSyns::store_syns(const Inspection& inspection) {

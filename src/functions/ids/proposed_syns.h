@@ -28,10 +28,15 @@ class ProposedSyns {
   // sequence numbers.
   bool add_syn(const ProposedSyn& syn);
 
+  // Returns whether an earlier SYN has proposed all bytes of `syn`.
+  bool contains_syn(const ProposedSyn& syn) const;
+
   // Returns the longest SYN that `acknowledgement` can answer. It is valid until the next change.
   std::optional<ProposedSyn> find_answered_syn(std::uint32_t acknowledgement) const;
 
-  void clear() { records_.clear(); }
+  // For the end of a handshake. The other SYNs stay, unless they are many, since the whole
+  // handshake may have consisted of late segments.
+  void remove_accepted_syns(std::uint32_t origin_sequence);
 
   // Returns false if the quota has no room.
   bool store_syns(const Inspection& inspection);

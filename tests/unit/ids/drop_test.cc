@@ -53,7 +53,7 @@ TEST(IdsDropTest, HonestRetransmissionsPassAndAcknowledgementsFreeTheCopies) {
 }
 
 // The RST or FIN is lost behind the detector.
-TEST(IdsDropTest, NoDataFollowsACloseThatEndedAMessage) {
+TEST(IdsDropTest, ACloseWithinAMessageHidesNoSignature) {
   for (const std::uint8_t flags : std::array<std::uint8_t, 2>{kTcpRst, kTcpFin | kTcpAck}) {
     Detector detector(kDropRules);
     Connection connection = open_connection(detector);
@@ -61,8 +61,20 @@ TEST(IdsDropTest, NoDataFollowsACloseThatEndedAMessage) {
     EXPECT_EQ(trace_packets(detector, {start, connection.make_next_segment(kOut, "", flags), start,
                                        connection.make_next_segment(kIn, ""),
                                        connection.make_next_segment(kOut, kEvilRequest.substr(7))}),
-              "....d");
+              flags == kTcpRst ? "....D" : "....d");
   }
+}
+
+TEST(IdsDropTest, DataThatAResetHasOvertakenPassesAndTheMessageEndsAtExpiry) {
+  Detector detector(kDropRules + make_rule("http", R"(http.host; content:"cut"; endswith;)", 4));
+  Connection connection = open_connection(detector);
+  EXPECT_EQ(trace_packets(detector, {connection.make_next_segment(kOut, "GET / HTTP/1.1\r\nHo"),
+                                     connection.make_next_segment(kOut, "", kTcpRst),
+                                     connection.make_next_segment(kOut, "st: cut\r\n"),
+                                     connection.make_next_segment(kOut, "", kTcpRst)}),
+            "....");
+  detector.advance_time(12s);
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{4, 1}}));
 }
 
 TEST(IdsDropTest, AKeepaliveFollowsAnAcknowledgedFinThatEndedAMessage) {

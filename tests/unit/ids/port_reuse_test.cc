@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "drop_fixture.h"
@@ -16,6 +17,7 @@ constexpr std::uint8_t kSynAndAck = kTcpSyn | kTcpAck;
 constexpr std::uint8_t kFinAndAck = kTcpFin | kTcpAck;
 
 constexpr std::size_t kOpenSegmentCount = 7;
+constexpr std::size_t kClientResetIndex = 9;
 constexpr std::size_t kEarlierSegmentCount = 11;
 constexpr std::size_t kNewSegmentCount = 6;
 
@@ -90,24 +92,29 @@ std::vector<ReuseCase> make_reuse_cases(std::array<std::uint32_t, 2> distances) 
 }
 
 struct LateSegment {
-  std::size_t earlier_index = 0;
-  std::size_t new_index = 0;  // It precedes this segment of the new connection.
+  std::size_t earlier_index = 0;  // From kEarlierSegmentCount on: a copy of the new SYN.
+  std::size_t new_index = 0;      // It precedes this segment of the new connection.
 };
 
 // The parameter tells whether the rules drop.
 class IdsPortReuseTest : public testing::TestWithParam<bool> {
  protected:
   void expect_exact_result(const ReuseCase& reuse, const std::vector<LateSegment>& late_segments) {
+    const std::vector<HarnessInput> segments = make_new_segments({}, reuse);
+    ReuseCase without_data = reuse;
+    without_data.syn_byte_count = 0;
+    earlier_.resize(kEarlierSegmentCount);
+    earlier_.push_back({"own SYN", segments[0]});
+    earlier_.push_back({"own SYN without data", make_new_segments({}, without_data)[0]});
     if (reuse.ending != Ending::kExpired) {
       for (std::size_t index = 0; index < kOpenSegmentCount; ++index) send_earlier(index);
     }
     if (reuse.ending == Ending::kFin) {
       for (const std::size_t index : {7, 8}) send_earlier(index);
     }
-    if (reuse.ending == Ending::kReset) send_earlier(9);
+    if (reuse.ending == Ending::kReset) send_earlier(kClientResetIndex);
     std::string description;
     bool has_dropped = false;
-    const std::vector<HarnessInput> segments = make_new_segments({}, reuse);
     for (std::size_t index = 0; index < segments.size(); ++index) {
       for (const LateSegment& late : late_segments) {
         if (late.new_index != index) continue;
@@ -187,6 +194,48 @@ TEST_P(IdsPortReuseTest, NoSegmentAfterALateSynOrResponseChangesTheResult) {
   }
 }
 
+using IdsPortReuseKnownIssueTest = IdsPortReuseTest;
+
+INSTANTIATE_TEST_SUITE_P(Actions, IdsPortReuseKnownIssueTest, testing::Values(false));
+
+// A late ACK selects the earlier connection, whose late SYN then restarts it.
+TEST_P(IdsPortReuseKnownIssueTest, ACopyOfTheSynAfterALateAckAndALateSynRaisesNoSecondAlert) {
+  const ReuseCase reuse{Ending::kReset, {200'000, 300'000}, true, kEvilRequest.size(),
+                        kEvilRequest,   kResponseHead,      1};
+  EXPECT_NONFATAL_FAILURE(expect_exact_result(reuse, {{4, 3}, {0, 3}, {kEarlierSegmentCount, 4}}),
+                          "2 of 1 alerts");
+}
+
+// A Linux client answers a late segment with a RST, and repeats its SYN without the data.
+TEST_P(IdsPortReuseTest, NoCopyOfTheSynAmongLateSegmentsChangesTheResult) {
+  for (const ReuseCase& reuse : make_reuse_cases(kFarDistances)) {
+    for (const std::size_t copy : {kEarlierSegmentCount, kEarlierSegmentCount + 1}) {
+      for (std::size_t earlier = 0; earlier < kEarlierSegmentCount && !HasFailure(); ++earlier) {
+        expect_exact_result(reuse, {{earlier, 1}, {copy, 1}});
+        expect_exact_result(reuse, {{earlier, 1}, {kClientResetIndex, 1}, {copy, 1}});
+        expect_exact_result(reuse, {{earlier, 2}, {copy, 2}});
+        expect_exact_result(reuse, {{copy, 3}, {earlier, 4}});
+      }
+    }
+  }
+}
+
+TEST_P(IdsPortReuseTest, AWholeLateHandshakeBeforeTheSynAckChangesNoResult) {
+  for (const ReuseCase& reuse : make_reuse_cases(kFarDistances)) {
+    expect_exact_result(reuse, {{0, 1}, {2, 1}, {3, 1}});
+  }
+}
+
+TEST(IdsDisplacedConnectionTest, ALateRetransmissionAfterTheNextSynRaisesNoSecondAlert) {
+  Detector detector(make_evil_rule());
+  const Connection earlier = open_connection(detector);
+  const HarnessInput response = earlier.make_segment(kIn, 0, "evil signature");
+  const Connection next{.initial_sequences = kFarDistances};
+  EXPECT_EQ(trace_packets(detector, {response, earlier.make_segment(kOut, 0, "", kTcpRst),
+                                     next.make_segment(kOut, -1, "", kTcpSyn), response}),
+            "a...");
+}
+
 // The client's RST and SYN are lost behind the detector.
 TEST(IdsDisplacedConnectionTest, AResetAndASynWithinASignatureHideNothing) {
   for (const std::int64_t syn_offset : {-1, 6, 5000, 0x40000000}) {
@@ -217,6 +266,17 @@ TEST(IdsDisplacedConnectionTest, BytesOfAConnectionWithoutStateAreDropped) {
     detector.release_subscriber(kClient.address);
     EXPECT_EQ(detector.count_expiring_rows() + detector.count_rows("ids", "displaced_flows"), 0);
   }
+}
+
+TEST(IdsDisplacedConnectionTest, LateBytesOfAResetAndSupersededConnectionPass) {
+  Detector detector(kDropRules);
+  for (const std::uint32_t sequence : {0x10000000U, 0x20000000U, 0x30000000U}) {
+    const Connection connection{.initial_sequences = {sequence, sequence}};
+    connection.open(detector);
+    detector.send(connection.make_segment(kOut, 0, "", kTcpRst));
+  }
+  const Connection first{.initial_sequences = {0x10000000, 0x10000000}};
+  EXPECT_EQ(trace_packets(detector, {first.make_segment(kOut, 0, "late")}), ".");
 }
 
 TEST(IdsDisplacedConnectionTest, ALateSegmentBeyondTheDepthErasesNoNewerConnection) {

@@ -28,7 +28,7 @@ enum class Parser : std::uint8_t {
   kSmtp,
   kSmb,
   kNfs,
-  // Like kNone. A RST or FIN, which the receiver has not acknowledged, has cut a message short.
+  // Like kNone. A close, which the receiver has not acknowledged, has cut a message short.
   kClosed
 };
 
