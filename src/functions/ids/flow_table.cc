@@ -412,6 +412,11 @@ void FlowTable::replace_connection(Inspection& inspection) {
 // Moves the state and the buffers of `flow` to displaced_flows_, if its endpoints may still use the
 // connection. Returns whether it did.
 bool FlowTable::displace_connection(Flow& flow, const Packet& packet) {
+  if (flow.has_displaced_connection && has_exchanged_data(flow)) {
+    const Flow* other = displaced_flows_->peek(packet.flow);
+    if (other != nullptr && is_superseded(*other, flow))
+      discard_older_connection(flow, packet.flow);
+  }
   const auto& [outbound, inbound] = flow.streams;
   const bool is_accepted = flow.has_server_syn || (flow.is_established && !flow.is_opening);
   if (!is_accepted || !outbound.has_origin || !inbound.has_origin ||
@@ -421,7 +426,9 @@ bool FlowTable::displace_connection(Flow& flow, const Packet& packet) {
   bool is_lost = has_lost_connection(flow, packet.flow);
   flow.has_displaced_connection = true;
   if (const TcpRow other = displaced_flows_->find(packet.flow)) {
-    if (flow.may_be_blocked || (flow.is_reset && !other->is_closed())) {
+    const bool prefers_other =
+        flow.is_reset && !other->is_closed() && other->allocation.id > flow.allocation.id;
+    if (flow.may_be_blocked || prefers_other) {
       other->has_displaced_connection |= !is_superseded(flow, *other);
       return false;
     }

@@ -33,7 +33,7 @@ class FlowTable {
   // Returns whether `flow` has replaced a connection that may be open, and whose state is lost.
   bool has_lost_connection(const Flow& flow, const FlowKey& key) const;
 
-  // For a flow whose inspection has ended, and which is therefore no stray handshake. Forgets its
+  // For a flow that is evidently no stray handshake. Forgets its
   // displaced connection, unless that began later.
   void discard_older_connection(Flow& flow, const FlowKey& key);
 
