@@ -6,7 +6,7 @@
   Also, a late response before the SYN-ACK left the server's origin disputed, so that a late acknowledgement moved it, and
   an acknowledgement did not choose between two SYN-ACKs less than 64 KiB apart.
 - **Fix:** The replaced connection moves to the table `displaced_flows`, and each segment goes to the connection that it
-  fits. If a third connection erases it, data outside the window is dropped. The server's first SYN is never disputed,
+  fits. If a third connection erases it while it may be open, data outside the window is dropped. The server's first SYN is never disputed,
   and before the server's data the acknowledgement selects the origin exactly.
 - **On the way:** Routing only segments without SYN let a late segment separate a SYN from its SYN-ACK. Routing each
   repeated SYN to its old connection erased the new one. Refusing all waivers cost the payload bypass, so a flow whose
@@ -14,3 +14,4 @@
 - **Test:** `IdsPortReuseTest.NoSegmentAfterALateSynOrResponseChangesTheResult` and `IdsDisplacedConnectionTest`. The whole
   search failed in 1,890 cases before, and in none after.
 - **Cost:** A replaced connection counts as a flow and keeps its buffers until its timeout, or until the newer one ends.
+  With a drop rule, a late segment of a connection whose state is lost can be dropped as `stream_overlap`.

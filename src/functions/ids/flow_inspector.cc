@@ -9,6 +9,9 @@
 namespace chainkeeper::ids {
 namespace {
 
+// The window of a SYN is not scaled (RFC 7323 section 2.2).
+constexpr std::uint32_t kMaxEarlyDataOffset = 64 << 10;
+
 // A TCP stream has already consumed the segment, and would not inspect its retransmission.
 void drop_at_limit(const Inspection& inspection) {
   inspection.drop_packet(DropReason::kInspectionLimit);
@@ -225,6 +228,9 @@ void FlowInspector::update_handshake(Inspection& inspection) {
   Stream& client = flow.get_stream(direction);
   const bool was_opening = flow.is_opening;
   const std::uint32_t earlier_origin = client.origin_sequence;
+  const bool is_first_answer = is_syn_ack && !is_from_client && was_opening && !flow.has_server_syn;
+  const auto early_runs = is_first_answer ? unacknowledged_.read_runs(inspection)
+                                          : std::vector<UnacknowledgedBytes::Run>{};
   proposed_syns_.load_syns(inspection, direction);
   auto answered = is_syn_ack && !is_from_client
                       ? proposed_syns_.find_answered_syn(packet.tcp_acknowledgement)
@@ -234,7 +240,11 @@ void FlowInspector::update_handshake(Inspection& inspection) {
     answered.reset();
   }
   flows_.update_state(inspection);
-  if (answered && !answered->payload.empty()) inspect_accepted_syn(inspection, *answered);
+  if (answered && !answered->payload.empty()) {
+    inspect_forwarded_data(inspection, direction, answered->origin_sequence, answered->payload,
+                           Repetition::kReported);
+  }
+  restore_early_data(inspection, early_runs);
 
   bool is_recorded = true;
   if (was_opening && client.origin_sequence != earlier_origin) {
@@ -249,20 +259,37 @@ void FlowInspector::update_handshake(Inspection& inspection) {
   if (!proposed_syns_.store_syns(inspection) || !is_recorded) client.is_reopening = true;
 }
 
-// Starts the client's new stream with the data of `syn`, which has had its alerts.
-void FlowInspector::inspect_accepted_syn(Inspection& inspection, const ProposedSyn& syn) {
-  Packet segment = make_empty_segment(
-      inspection.packet, reverse_direction(inspection.packet.direction), syn.origin_sequence);
-  segment.payload = get_text_bytes(syn.payload);
+// A Fast Open server's data may pass here before its SYN-ACK, and still reach the client after it.
+// So it joins the stream that the inspected SYN-ACK has restarted.
+void FlowInspector::restore_early_data(Inspection& inspection,
+                                       const std::vector<UnacknowledgedBytes::Run>& runs) {
+  const Packet& packet = inspection.packet;
+  const Stream& stream = inspection.get_stream();
+  if (stream.origin_sequence != get_payload_sequence(packet) ||
+      stream.get_next_position() != kOrigin)
+    return;
+  for (const auto& [sequence, bytes] : runs) {
+    if (sequence - stream.origin_sequence < kMaxEarlyDataOffset && !inspection.flow.is_blocked) {
+      inspect_forwarded_data(inspection, packet.direction, sequence, bytes, Repetition::kNone);
+    }
+  }
+}
+
+// Joins `bytes`, which an earlier packet has carried, to the restarted stream in `direction`.
+void FlowInspector::inspect_forwarded_data(Inspection& inspection, Direction direction,
+                                           std::uint32_t sequence, std::string_view bytes,
+                                           Repetition repetition) {
+  Packet segment = make_empty_segment(inspection.packet, direction, sequence);
+  segment.payload = get_text_bytes(bytes);
   Inspection data = inspection.derive(segment);
-  // The server may have refused the data, and would then accept other bytes.
+  // The receiver may have refused the data, and would then accept other bytes.
   if (settings_.has_payload_drop_rules &&
       !unacknowledged_.add_segment(data, {kOrigin, kOrigin + settings_.stream_depth})) {
     data.record_limit(&Counters::buffer_limit_hits);
   }
   matcher_.start_packet(data);
   reassembler_.inspect_segment(data);
-  for (Match& match : matcher_.get_matches()) match.repetition = Repetition::kReported;
+  for (Match& match : matcher_.get_matches()) match.repetition = repetition;
   apply_matches(data);
   inspection.is_over_limit |= data.is_over_limit;
 }

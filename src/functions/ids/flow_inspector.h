@@ -56,7 +56,10 @@ class FlowInspector {
 
   void review_block(Inspection& inspection);
   void update_handshake(Inspection& inspection);
-  void inspect_accepted_syn(Inspection& inspection, const ProposedSyn& syn);
+  void restore_early_data(Inspection& inspection,
+                          const std::vector<UnacknowledgedBytes::Run>& runs);
+  void inspect_forwarded_data(Inspection& inspection, Direction direction, std::uint32_t sequence,
+                              std::string_view bytes, Repetition repetition);
   bool record_syn(const Inspection& inspection);
   void inspect_proposed_syn(Inspection& inspection);
   bool accept_segment(Inspection& inspection);

@@ -45,6 +45,19 @@ bool UnacknowledgedBytes::add_segment(const Inspection& inspection, Range range)
   });
 }
 
+std::vector<UnacknowledgedBytes::Run> UnacknowledgedBytes::read_runs(const Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  std::vector<Run> runs;
+  use_copies(packet.flow, inspection.flow, packet.direction, [&](const BufferOwner& owner) {
+    for (const Range& range : ranges_.intervals) {
+      runs.push_back(
+          {static_cast<std::uint32_t>(range.begin), std::string(range.get_size(), '\0')});
+      buffers_.copy_held(owner, ranges_, range, runs.back().bytes.data());
+    }
+  });
+  return runs;
+}
+
 void UnacknowledgedBytes::release_acknowledged(const Inspection& inspection) {
   const Packet& packet = inspection.packet;
   const Direction direction = reverse_direction(packet.direction);

@@ -5,12 +5,20 @@
 // only the first bytes for each position may pass.
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include "flow.h"
 
 namespace chainkeeper::ids {
 
 class UnacknowledgedBytes {
  public:
+  struct Run {
+    std::uint32_t sequence = 0;
+    std::string bytes;
+  };
+
   explicit UnacknowledgedBytes(BufferStore& buffers) : buffers_(buffers) {}
 
   // The next two apply to the bytes of the inspected payload within `range` of its stream.
@@ -20,6 +28,9 @@ class UnacknowledgedBytes {
 
   // Returns false if the quota has no room.
   bool add_segment(const Inspection& inspection, Range range);
+
+  // Returns the copies of the inspected packet's stream.
+  std::vector<Run> read_runs(const Inspection& inspection);
 
   // Frees the peer's bytes that the inspected packet acknowledges.
   void release_acknowledged(const Inspection& inspection);

@@ -91,6 +91,26 @@ TEST(IdsConnectionStartTest, ASecondSynAckErasesNoDataOfTheFirst) {
             "...d.D");
 }
 
+// The client receives the SYN-ACK first, so the server does not repeat the early segment.
+TEST(IdsConnectionStartTest, DataThatOvertakesTheSynAckJoinsTheResponse) {
+  for (const std::size_t padding_size : {0, 5000}) {
+    for (const std::string tail : {"WARE", "...."}) {
+      Detector detector(kDropRules);
+      Connection connection;
+      detector.send(connection.make_segment(kOut, -1, kGoodRequest, kTcpSyn));
+      connection.sent_byte_counts[0] = std::ssize(kGoodRequest);
+      const std::string start = kResponseHead + "MAL";
+      const HarnessInput early =
+          connection.make_segment(kIn, std::ssize(start), tail + std::string(padding_size, '.'));
+      EXPECT_EQ(trace_packets(detector, {early, connection.make_segment(kIn, -1, "", kSynAck),
+                                         connection.make_next_segment(kOut, ""),
+                                         connection.make_segment(kIn, 0, start)}),
+                tail == "WARE" ? "...D" : "....");
+      EXPECT_EQ(detector.send(early).is_forwarded, tail != "WARE");
+    }
+  }
+}
+
 TEST(IdsConnectionStartTest, AReusedPortInheritsNoTimestamp) {
   Detector detector(kDropRules);
   Connection connection;
