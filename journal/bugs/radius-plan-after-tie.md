@@ -9,5 +9,4 @@
 - **Test:** `RequestOrderTest.HolderGetsItsPlanBackAfterATie`,
   `RequestOrderTest.UpdateWithoutAPlanThatDecidesATieRestoresThePlan`, and `LocalListenerTest` on real processes.
 - **Rerun:** There is no script.
-- **Cost:** The plan's name per session. The address has the default plan for one commit. If a listener crashes within a
-  Stop without an address that decides a tie, the plan returns with the session's next request.
+- **Cost:** The plan's name per session. The address has the default plan for one commit.

@@ -56,7 +56,11 @@ void HoldingEvidence::add_report(const SessionReport& report, const EventTime& t
 EventTime reconcile_clocks(const SessionReport& report, EventTime time,
                            const HoldingEvidence& evidence) {
   if (!report.listener_time) return time;
-  const Duration lead = *report.listener_time - evidence.first_listener_time;
+  // An imported session has no listener time. Only a delay can date a report before its import.
+  const bool uses_client_time =
+      evidence.first_listener_time == Time{} && report.has_delay && !report.has_zero_delay;
+  const Duration lead = *report.listener_time -
+                        (uses_client_time ? evidence.first_time : evidence.first_listener_time);
   const bool is_lagging = *report.listener_time - get_event_time(report).latest > kMaxTimestampLag;
   if ((report.has_delay && lead > kMaxDelayError) || (is_lagging && lead > Duration::zero())) {
     time.latest = std::max(time.latest, evidence.last_time);

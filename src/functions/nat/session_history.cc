@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 #include <span>
+#include <utility>
 
 #include <nlohmann/json.hpp>
 
@@ -40,6 +41,15 @@ bool has_clock_conflict(const SessionReport& report, const HoldingEvidence& evid
   return reconcile_clocks(report, time, evidence).latest != time.latest;
 }
 
+// Identifies one arrival of a request. Its follow-up has the same hash, a retransmission has not.
+std::uint64_t hash_arrival(const SessionReport& report) {
+  const Time time = report.listener_time.value_or(report.start_time);
+  const std::array<std::uint64_t, 3> fields{
+      report.session_id, report.datagram_hash,
+      static_cast<std::uint64_t>(time.time_since_epoch().count())};
+  return hash_value(fields) | 1U;
+}
+
 }  // namespace
 
 // Each entry is a StoredEntry, its identity, a zero byte, each plan after its length, and a zero.
@@ -63,7 +73,7 @@ std::vector<std::uint8_t> SessionHistory::encode_entries() const {
     if (entry.is_candidate()) std::ranges::copy(entry.identity, std::back_inserter(encoded));
     encoded.push_back(0);
     for (const std::string& plan : entry.plans) {
-      if (!entry.is_candidate()) break;
+      if (!entry.is_candidate() && entry.state != State::kDisplaced) break;
       encoded.push_back(plan.size());
       std::ranges::copy(plan, std::back_inserter(encoded));
     }
@@ -86,7 +96,7 @@ void SessionHistory::import_session(std::uint64_t id, Time start_time, Time last
   entry.is_owner = !identity.empty();
   entry.state = entry.is_owner ? State::kCandidate : State::kDisplaced;
   if (entry.is_owner) {
-    // Such state has U+FFFD for the bytes that were not UTF-8, so those values match any report.
+    // Such state has U+FFFD for the bytes that were not UTF-8, so those values have no hash.
     auto fields = nlohmann::json::parse(identity);
     for (const char* key : kIdentityKeys) {
       if (fields.contains(key) && fields[key].dump().find("\ufffd") != std::string::npos) {
@@ -116,7 +126,7 @@ SessionHistory::Entry* SessionHistory::find_entry(const SessionReport& report) {
   const EventTime time = get_reconciled_time(report);
   Entry* found = nullptr;
   for (Entry& entry : entries_) {
-    if (entry.id != report.session_id) continue;
+    if (entry.id != report.session_id || !entry.matches_imported_identity(report)) continue;
     const bool is_current = entry.is_candidate() && time.latest >= entry.start_time;
     if (std::ranges::equal(entry.identity_hashes, hashes, is_compatible)) {
       if (found == nullptr || is_current) found = &entry;
@@ -155,7 +165,8 @@ bool SessionHistory::Entry::may_be_reused_by(const SessionReport& report,
   return report.status == SessionStatus::kStart && report.has_delay &&
          report.datagram_hash != start_datagram_hash &&
          time.earliest > std::max(evidence.first_time, evidence.last_time) &&
-         (state == State::kDisplaced || (state == State::kStopped && time.latest >= end_time));
+         (state == State::kDisplaced || (state == State::kStopped && time.latest >= end_time) ||
+          (state == State::kReleased && time.earliest > end_time));
 }
 
 // Returns whether the report belongs to an earlier session with the same ID. If it may precede this
@@ -163,8 +174,29 @@ bool SessionHistory::Entry::may_be_reused_by(const SessionReport& report,
 bool SessionHistory::Entry::is_of_previous_session(const SessionReport& report,
                                                    const EventTime& time) const {
   if (time.latest < reuse_time) return true;
-  return reuse_time != Time{} && get_earliest_repeated_time(report) <= evidence.first_time &&
-         time.latest - report.get_session_time() + kTimestampResolution < reuse_time;
+  // The earlier session of a Stop without an address may have had another address.
+  const bool uses_start = report.scope == SessionScope::kSession && start_datagram_hash != 0;
+  const Time boundary = uses_start ? std::max(reuse_time, start_time) : reuse_time;
+  return boundary != Time{} && get_earliest_repeated_time(report) <= evidence.first_time &&
+         time.latest - report.get_session_time() + kTimestampResolution < boundary;
+}
+
+// An imported value with U+FFFD matches only a value that has the same ASCII prefix, and either
+// U+FFFD or bytes that are not UTF-8.
+bool SessionHistory::Entry::matches_imported_identity(const SessionReport& report) const {
+  if (identity.empty() || identity == report.identity) return true;
+  const auto known_fields = nlohmann::json::parse(identity);
+  const auto fields = nlohmann::json::parse(report.identity);
+  return std::ranges::all_of(kIdentityKeys, [&](const std::string& key) {
+    if (!known_fields.contains(key) || !fields.contains(key)) return true;
+    const std::string known = known_fields[key].dump();
+    if (known.find("\ufffd") == std::string::npos) return true;
+    const auto prefix_end = std::ranges::find_if(
+        known, [](unsigned char byte) { return byte > INT8_MAX || byte == '\\'; });
+    const std::string value = fields[key].dump();
+    return value.starts_with(std::string_view(known.begin(), prefix_end)) &&
+           (fields.contains(key + "_hex") || value.find("\ufffd") != std::string::npos);
+  });
 }
 
 bool SessionHistory::Entry::is_resumed_by(const SessionReport& report, Time proven_time) const {
@@ -195,9 +227,10 @@ bool SessionHistory::Entry::advance_revision(const SessionReport& report) {
       static_cast<std::uint64_t>(report.get_session_time().count()), report.request_hash};
   const std::uint32_t hash = hash_bytes(get_text_bytes(report.plan), hash_value(fields)) | 1U;
   // A plan that returns within one second has the attributes of an earlier request. A repetition
-  // would have a delay, or else be the same datagram.
+  // would have a delay, be the same datagram, or arrive after that second.
   const auto datagram_hash = static_cast<std::uint32_t>(report.datagram_hash);
   const bool is_original = report.has_zero_delay && report.listener_time > request_time &&
+                           report.listener_time < request_time + kTimestampResolution &&
                            std::ranges::count(datagram_hashes, datagram_hash) == 0;
   const bool is_known = !is_original && std::ranges::count(request_hashes, hash) != 0;
   const bool is_last = request_hashes.front() == hash;
@@ -221,6 +254,13 @@ bool SessionHistory::Entry::advance_revision(const SessionReport& report) {
 
 SessionEffect SessionHistory::add_report(const SessionReport& report,
                                          const HoldingEvidence* client_reset) {
+  // A follow-up only completes an end. Later sessions may have started since then.
+  const auto ended = std::ranges::find(entries_, hash_arrival(report), &Entry::end_arrival_hash);
+  if (report.status == SessionStatus::kStop && ended != entries_.end()) {
+    return !ended->is_candidate() && std::exchange(ended->is_owner, false)
+               ? SessionEffect::kHandover
+               : SessionEffect::kNone;
+  }
   EventTime time = get_reconciled_time(report);
   Entry* entry = find_entry(report);
   bool is_new = entry == nullptr;
@@ -324,7 +364,7 @@ SessionEffect SessionHistory::stop_session(Entry& entry, const SessionReport& re
   displace_candidates();
   if (is_repeated) {
     if (report.has_timestamp) entry.end_time = std::max(entry.end_time, time.latest);
-    return SessionEffect::kNone;
+    return std::exchange(entry.is_owner, false) ? SessionEffect::kHandover : SessionEffect::kNone;
   }
   const bool is_late = entry.state == State::kDisplaced ||
                        (entry.state == State::kReleased &&
@@ -389,21 +429,30 @@ bool SessionHistory::is_displaced(const SessionReport& report) {
   return entry != nullptr && entry->state == State::kDisplaced;
 }
 
-bool SessionHistory::has_stopped_candidate(const SessionReport& report) {
-  const Entry* entry = find_entry(report);
+bool SessionHistory::needs_follow_up(const SessionReport& report) const {
+  return std::ranges::count(entries_, hash_arrival(report), &Entry::end_arrival_hash) != 0;
+}
+
+// An ended session remains so while a follow-up is outstanding, since its listener may fail.
+bool SessionHistory::is_stoppable(const Entry& entry) {
+  return entry.is_candidate() || entry.is_owner ||
+         (entry.end_arrival_hash != 0 && !list_lost_plans().empty());
+}
+
+bool SessionHistory::stop_session_without_address(const SessionReport& report) {
+  Entry* entry = find_entry(report);
   const EventTime time = get_reconciled_time(report);
-  return entry != nullptr && entry->is_candidate() && time.latest >= entry->evidence.last_time &&
-         !entry->is_of_previous_session(report, time) && !entry->client.differs_from(report.client);
+  if (entry == nullptr || !is_stoppable(*entry) || time.latest < entry->evidence.last_time ||
+      entry->is_of_previous_session(report, time) || entry->client.differs_from(report.client)) {
+    return false;
+  }
+  entry->is_owner = stop_session(*entry, report, time) == SessionEffect::kHandover;
+  entry->end_arrival_hash = hash_arrival(report);
+  return true;
 }
 
 bool SessionHistory::end_sessions(const SessionReport& report) {
-  if (report.scope == SessionScope::kSession) {
-    if (!has_stopped_candidate(report)) return false;
-    Entry* entry = find_entry(report);
-    entry->state = State::kStopped;
-    entry->end_time = get_reconciled_time(report).latest;
-    return true;
-  }
+  if (report.scope == SessionScope::kSession) return stop_session_without_address(report);
   const auto is_of_client = [&](const Entry& entry) {
     return entry.is_candidate() && (!entry.has_client || entry.client.is_same_as(report.client));
   };
@@ -420,6 +469,11 @@ bool SessionHistory::end_sessions(const SessionReport& report) {
     entry.state = State::kClientReset;
     entry.end_time =
         has_clock_conflict(report, entry.evidence) ? listener_time : std::min(time, listener_time);
+  }
+  // The session that remains of a tie must not inherit the owner's flows and plan.
+  const auto owner = std::ranges::find_if(entries_, &Entry::is_owner);
+  if (owner != entries_.end() && owner->state == State::kClientReset && count_candidates() == 1) {
+    owner->end_arrival_hash = hash_arrival(report);
   }
   return true;
 }
@@ -479,6 +533,14 @@ std::vector<std::uint64_t> SessionHistory::list_candidate_ids() const {
   std::vector<std::uint64_t> ids;
   for (const Entry& entry : entries_) {
     if (entry.is_candidate()) ids.push_back(entry.id);
+  }
+  return ids;
+}
+
+std::vector<std::uint64_t> SessionHistory::list_stoppable_ids() {
+  std::vector<std::uint64_t> ids;
+  for (const Entry& entry : entries_) {
+    if (is_stoppable(entry)) ids.push_back(entry.id);
   }
   return ids;
 }

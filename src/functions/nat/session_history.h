@@ -35,13 +35,14 @@ class SessionHistory {
   // Returns false if `report` does not have exactly those plans.
   bool restore_plan(const SessionReport& report);
 
-  // Returns whether a Stop without an address names a candidate.
-  bool has_stopped_candidate(const SessionReport& report);
+  // Returns whether end_sessions needs `report` to be repeated with the address.
+  bool needs_follow_up(const SessionReport& report) const;
 
   // Returns whether the report's session has lost the address to another, and has not stopped.
   bool is_displaced(const SessionReport& report);
 
   // Ends the sessions that a report without an address names. Returns false if there are none.
+  // An ended owner keeps the flows and the plan until the report's follow-up.
   bool end_sessions(const SessionReport& report);
 
   // Ends every session, until it proves that it had the address after `time`.
@@ -52,6 +53,8 @@ class SessionHistory {
   // Empty if it is unknown.
   std::string get_identity() const;
   std::vector<std::uint64_t> list_candidate_ids() const;
+  // Returns the IDs of the sessions on which a Stop without an address has an effect.
+  std::vector<std::uint64_t> list_stoppable_ids();
 
  private:
   enum class State : std::uint8_t { kCandidate, kDisplaced, kStopped, kReleased, kClientReset };
@@ -69,6 +72,7 @@ class SessionHistory {
     Time update_time;          // A stamp's. Zero until evict_entries.
     Time request_time;         // The listener_time of the first of request_hashes.
     std::uint64_t start_datagram_hash = 0;
+    std::uint64_t end_arrival_hash = 0;  // Of the report without an address that has ended it.
     ReportRevision revision;
     ReportRevision plan_revision;                    // Of the reports that name a plan.
     std::array<std::uint32_t, 4> request_hashes{};   // Newest first.
@@ -82,13 +86,14 @@ class SessionHistory {
   };
 
   struct Entry : StoredEntry {
-    std::string identity;  // These two are stored only for a candidate.
-    std::vector<std::string> plans;
+    std::string identity;            // Stored only for a candidate.
+    std::vector<std::string> plans;  // Also stored for a displaced session.
 
     bool is_candidate() const { return state == State::kCandidate; }
     bool is_reused_by(const SessionReport& report, Time proven_time) const;
     bool may_be_reused_by(const SessionReport& report, const EventTime& time) const;
     bool is_of_previous_session(const SessionReport& report, const EventTime& time) const;
+    bool matches_imported_identity(const SessionReport& report) const;
     bool is_resumed_by(const SessionReport& report, Time proven_time) const;
     void merge_identity(const SessionReport& report);
     // Returns false for a repeated or late report.
@@ -98,6 +103,8 @@ class SessionHistory {
   static IdentityHashes hash_identity(const std::string& identity);
   Entry* find_entry(const SessionReport& report);
   Entry* find_entry_with_lost_plan();
+  bool is_stoppable(const Entry& entry);
+  bool stop_session_without_address(const SessionReport& report);
   EventTime get_reconciled_time(const SessionReport& report) const;
   void apply_earlier_ends(Entry& entry, const SessionReport& report,
                           const HoldingEvidence* client_reset);

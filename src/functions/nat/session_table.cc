@@ -45,6 +45,9 @@ void SessionTable::declare_histories(TableSetup& setup, BlockEventEmitter emit_b
   candidates_->set_group_function([](const CandidateKey& key) { return key.session_id; });
   sessions_.set_expiry_handler([this](Table<HostId, Session>::Row row, Context&) {
     if (row->id != 0) return;
+    for (const std::uint64_t id : read_history(row.get_key()).list_stoppable_ids()) {
+      if (const auto candidate = candidates_->find({id, row.get_key()})) candidate.erase();
+    }
     histories_->erase(row.get_key());
     const auto count = active_count_.find(kHistoryCountKey);
     if (--*count == 0) count.erase();
@@ -83,11 +86,14 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
   }
   const HostId subscriber = get_host_id(report.subscriber);
   report_overtaken_stop(report, context);
-  const CandidateKey key{report.session_id, subscriber};
-  const bool was_candidate = candidates_->peek(key) != nullptr;
+  const auto is_candidate = [&](const SessionHistory& history) {
+    return std::ranges::count(history.list_candidate_ids(), report.session_id) != 0;
+  };
+  const bool is_new_candidate =
+      is_candidate(*admitted_history_) && !is_candidate(read_history(subscriber));
   write_history(subscriber, std::exchange(admitted_history_, {}).value(),
                 find_late_change_time(report, /*is_handover=*/false, context.get_time()), context);
-  if (!was_candidate && candidates_->peek(key) != nullptr && !is_active(subscriber)) {
+  if (is_new_candidate && !is_active(subscriber)) {
     emit_session_event("conflict", subscriber, report.identity, context);
   }
 }
@@ -106,13 +112,11 @@ void SessionTable::apply_report_without_address(const SessionReport& report, Con
   std::size_t follow_up_count = 0;
   const auto end_sessions = [&](HostId subscriber) {
     SessionHistory history = read_history(subscriber);
-    // The other functions need the address. Until the follow-up nothing changes, so a repeated
-    // request finds the session again.
-    if (report.scope == SessionScope::kSession && history.has_stopped_candidate(report) &&
-        ++follow_up_count <= kMaxFollowUpCount) {
-      return context.request_follow_up({get_host_key(subscriber)});
-    }
     if (!history.end_sessions(report)) return;
+    // The other functions need the address.
+    if (history.needs_follow_up(report) && ++follow_up_count <= kMaxFollowUpCount) {
+      context.request_follow_up({get_host_key(subscriber)});
+    }
     write_history(subscriber, std::move(history), find_late_event_time(report, context.get_time()),
                   context);
   };
@@ -190,8 +194,8 @@ SessionHistory SessionTable::read_history(HostId subscriber) const {
 void SessionTable::write_history(HostId subscriber, SessionHistory history,
                                  std::optional<Time> late_since, Context& context) {
   history.evict_entries(context.get_time());
-  const std::vector<std::uint64_t> ids = history.list_candidate_ids();
-  for (const std::uint64_t id : read_history(subscriber).list_candidate_ids()) {
+  const std::vector<std::uint64_t> ids = history.list_stoppable_ids();
+  for (const std::uint64_t id : read_history(subscriber).list_stoppable_ids()) {
     if (std::ranges::count(ids, id) != 0) continue;
     if (const auto row = candidates_->find({id, subscriber})) row.erase();
   }
@@ -201,7 +205,9 @@ void SessionTable::write_history(HostId subscriber, SessionHistory history,
   histories_->write(subscriber, history.encode_entries());
   const auto session = sessions_.find_or_insert(subscriber);
   *session = {};
-  session.set_deadline(ids.empty() ? context.get_time() + SessionHistory::kRetention : kNever);
+  session.set_deadline(history.list_candidate_ids().empty()
+                           ? context.get_time() + SessionHistory::kRetention
+                           : kNever);
   set_identity(subscriber, history.get_identity(), late_since, context);
 }
 

@@ -76,7 +76,7 @@ class SessionTable {
   BlobTable<HostId> identities_;                     // Of the active sessions.
   Table<std::uint8_t, std::uint64_t> active_count_;  // Key 0: identities. Key 1: histories.
   std::optional<BlobTable<HostId>> histories_;
-  std::optional<Table<CandidateKey, std::uint8_t>> candidates_;  // Grouped by session.
+  std::optional<Table<CandidateKey, std::uint8_t>> candidates_;  // See list_stoppable_ids.
   std::optional<Table<SessionClient, HoldingEvidence>> client_resets_;
   BlockEventEmitter emit_block_events_;
   std::optional<SessionHistory> admitted_history_;  // Empty between two records.

@@ -46,6 +46,22 @@ TEST_F(ImportedSessionTest, UpdateAfterAnAccountingOnRestoresTheIdentityAndKeeps
   EXPECT_EQ(history_.get_identity(), kAliceIdentity);
 }
 
+TEST_F(ImportedSessionTest, StartWhoseDelayDatesItBeforeTheSessionIsLate) {
+  history_.import_session(1, kStartTime, kStartTime + 4s, kAliceIdentity);
+  EXPECT_EQ(history_.add_report({.session_id = 3,
+                                 .start_time = kStartTime - 20s,
+                                 .listener_time = kStartTime - 20s,
+                                 .has_delay = true},
+                                nullptr),
+            SessionEffect::kNone);
+  EXPECT_EQ(history_.get_identity(), kAliceIdentity);
+}
+
+TEST_F(ImportedSessionTest, IdentityWithAReplacementCharacterMatchesNoOtherUser) {
+  history_.import_session(1, kStartTime, kStartTime, R"({"user_name":"j\ufffd"})");
+  EXPECT_EQ(send_update(kAliceIdentity), SessionEffect::kHandover);
+}
+
 using ImportedSessionKnownIssueTest = ImportedSessionTest;
 
 // The saved row does not name its client.

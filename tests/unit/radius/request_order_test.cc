@@ -277,7 +277,85 @@ TEST_F(RequestOrderTest, RepeatedStopDoesNotEndTheNextSessionWithItsId) {
   }
 }
 
+TEST_F(RequestOrderTest, RepeatedStopWithoutAnAddressSparesTheNextSessionOnAnotherAddress) {
+  send_request({kStart, "alice", 0, {}, 0, "", {"premium"}});
+  advance_to(2);
+  send_request({kStop, "alice", 0, 100, 2, "", {}, "gateway", /*has_address=*/false});
+  EXPECT_EQ(look_up_user(), "alice");
+  EXPECT_EQ(get_plan(), "premium");
+}
+
+TEST_F(RequestOrderTest, StopWithoutAnAddressEndsThePlanAfterAClientReset) {
+  send_request({kStart, "alice", 0, {}, 0, "", {"premium"}});
+  advance_to(100);
+  send_request({kAccountingOn, "", 100});
+  send_request({kStop, "alice", 100, 100, 0, "", {}, "gateway", /*has_address=*/false});
+  EXPECT_EQ(get_plan(), "");
+}
+
+TEST_F(RequestOrderTest, ClientResetLeavesNoRowAfterTheRetention) {
+  send_request({kStart, "alice", 0});
+  advance_to(5);
+  send_request({kAccountingOn, "", 5});
+  advance_to(606);
+  EXPECT_EQ(harness.count_rows("nat", "session_candidates"), 0);
+}
+
+TEST_F(RequestOrderTest, ReconnectWithTheSameIdAfterAReleaseIsANewSession) {
+  RequestFields start{kStart, "alice", {}, {}, 0, "", {"premium"}};
+  send_request(start);
+  advance_to(2);
+  release_address();
+  advance_to(6);
+  EXPECT_EQ(send_request(start), kNone);  // The same datagram.
+  start.identifier = 1;
+  send_request(start);
+  EXPECT_EQ(look_up_user(), "alice");
+  EXPECT_EQ(get_plan(), "premium");
+}
+
+TEST_F(RequestOrderTest, DisplacedSessionGetsItsPlanBackWithItsIdentity) {
+  send_request({kStart, "bob", 0, {}, 0, "", {"premium"}});
+  send_request({kStart, "alice", 0, {}, 0, "", {"basic"}});
+  advance_to(1);
+  send_request({kStop, "alice", 1, 1, 0});
+  advance_to(3);
+  send_request({kInterim, "bob", 3, 3, 0});
+  EXPECT_EQ(look_up_user(), "bob");
+  EXPECT_EQ(get_plan(), "premium");
+}
+
+TEST_F(RequestOrderTest, AccountingOnThatDecidesATieRestoresThePlan) {
+  send_request({kStart, "bob", 0, {}, 0, "", {"premium"}});
+  send_request({kStart, "alice", 0, {}, 0, "", {"basic"}, "other"});
+  advance_to(2);
+  send_request({.status = kAccountingOn, .timestamp = 2, .client = "other"});
+  EXPECT_EQ(look_up_user(), "bob");
+  EXPECT_EQ(get_plan(), "premium");
+}
+
+TEST_F(RequestOrderTest, UpdateThatIsRepeatedWithANewIdentifierAndNoDelaySetsNoOlderPlan) {
+  send_request({kStart, "alice", 0});
+  advance_to(100);
+  send_request({kInterim, "alice", 100, 100, 0, "", {"basic"}, "gateway", true, 1});
+  send_request({kInterim, "alice", 100, 100, 0, "", {"premium"}, "gateway", true, 2});
+  advance_to(103);
+  send_request({kInterim, "alice", 100, 100, 0, "", {"basic"}, "gateway", true, 3});
+  EXPECT_EQ(get_plan(), "premium");
+}
+
 using RequestOrderKnownIssueTest = RequestOrderTest;
+
+// On arrival the second Start equals a repetition by a client that does not increase its delay.
+TEST_F(RequestOrderKnownIssueTest, StartWithTheSameIdAndOnlyADelaySurvivesTheStopThatItOvertook) {
+  send_request({kStart, "alice", {}, {}, 0});
+  advance_to(6);
+  send_request({.user = "alice", .delay = 0, .identifier = 1});
+  advance_to(7);
+  send_request({kStop, "alice", {}, 3, 4});
+  const std::string user = look_up_user();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(user, "alice"), "alice");
+}
 
 TEST_F(RequestOrderKnownIssueTest, PlanReturnsWithinOneSecondWithoutADelayAttribute) {
   send_request({kStart, "alice", 0});
