@@ -111,8 +111,10 @@ Position measure_distance(const Stream& stream, std::uint32_t sequence) {
 }
 
 Position measure_distance(const Flow& flow, const Packet& packet) {
+  const Stream& stream = flow.get_stream(packet.direction);
   const Stream& peer = flow.get_stream(reverse_direction(packet.direction));
-  return measure_distance(flow.get_stream(packet.direction), get_payload_sequence(packet)) +
+  // A server's data may overtake its SYN-ACK. Only a connection that it fits exactly is nearer.
+  return (stream.has_origin ? measure_distance(stream, get_payload_sequence(packet)) : 1) +
          (has_flags(packet, kTcpAck) ? measure_distance(peer, packet.tcp_acknowledgement) : 0);
 }
 

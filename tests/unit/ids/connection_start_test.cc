@@ -91,12 +91,15 @@ TEST(IdsConnectionStartTest, ASecondSynAckErasesNoDataOfTheFirst) {
             "...d.D");
 }
 
-// The client receives the SYN-ACK first, so the server does not repeat the early segment.
+// The client receives the SYN-ACK first, so the server does not repeat the early segment. The long
+// one follows an earlier connection with nearby sequence numbers.
 TEST(IdsConnectionStartTest, DataThatOvertakesTheSynAckJoinsTheResponse) {
   for (const std::size_t padding_size : {0, 5000}) {
     for (const std::string tail : {"WARE", "...."}) {
       Detector detector(kDropRules);
-      Connection connection;
+      if (padding_size != 0)
+        detector.send(open_connection(detector).make_segment(kOut, 0, "", kTcpRst));
+      Connection connection{.initial_sequences = {500'000, 1'200'000}};
       detector.send(connection.make_segment(kOut, -1, kGoodRequest, kTcpSyn));
       connection.sent_byte_counts[0] = std::ssize(kGoodRequest);
       const std::string start = kResponseHead + "MAL";
