@@ -12,7 +12,8 @@ Acct-Delay-Time, Event-Timestamp, its arrival, or the session time of a successo
 exits with 3 for that identity from then on. `packets_delayed` was rejected for this: one late request would put every
 handover of its partition in doubt.
 
-**Open.** A look-up that runs before the late report has arrived still names the previous holder.
+**Open.** A look-up that runs before the late report has arrived still names the previous holder, since
+the files then equal those of a session that continues. `LateReportKnownIssueTest` shows it.
 
 **Test.** `LateReportTest` and `PortLookupTest.LateReportLeavesTheIdentityUnknownSinceItsEvent`.
 

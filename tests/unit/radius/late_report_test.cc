@@ -1,5 +1,6 @@
 // What the `session` events say about a report that packets may have overtaken.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/radius/accounting_chain.h"
 
@@ -67,6 +68,13 @@ TEST_F(LateReportTest, StopThatAStartOvertookIsReportedOnce) {
   expect_late_end(std::chrono::seconds(10));
   send_request({kStop, "alice", 90, 90});
   EXPECT_THAT(take_late_ends(), ElementsAre());
+}
+
+class LateReportKnownIssueTest : public LateReportTest {};
+
+// The address has passed to Bob, but no listener has received the requests yet.
+TEST_F(LateReportKnownIssueTest, PacketBeforeTheReportDoesNotNameThePreviousHolder) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "alice"), "alice");
 }
 
 }  // namespace
