@@ -69,7 +69,7 @@ chainkeeper_add_module(traffic traffic chainkeeper_edge chainkeeper_verify PkgCo
 
 chainkeeper_add_module(launcher launcher chainkeeper_control chainkeeper_monitoring OpenSSL::Crypto)
 if(CHAINKEEPER_SANITIZE)
-  target_compile_definitions(chainkeeper_launcher PRIVATE CHAINKEEPER_SANITIZE)
+  target_compile_definitions(chainkeeper_launcher PUBLIC CHAINKEEPER_SANITIZE)
 else()
   target_link_libraries(chainkeeper_launcher PUBLIC PkgConfig::jemalloc)
 endif()

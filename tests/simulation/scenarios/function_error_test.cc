@@ -1,6 +1,5 @@
 // Nothing that a function throws or asks for ends a node.
 #include <gmock/gmock.h>
-#include <nlohmann/json.hpp>
 
 #include "simulation/scenarios/scenario.h"
 #include "store/store_node.h"
@@ -117,18 +116,7 @@ TEST_P(FunctionErrorTest, CostsAtMostItsPacketAndIsReported) {
   cluster.get_edge(0).set_outcome_observer({});
   EXPECT_THAT(verdicts, testing::ElementsAre(GetParam().verdict, Verdict::kForward));
 
-  std::vector<std::string> messages;
-  StateMachine* state = wait_for_leader(kFirstPartition)
-                            .process->get_node<StoreNode>()
-                            .find_replica(kFirstPartition)
-                            ->get_state();
-  for (const LoggedBatch& batch : dynamic_cast<PartitionState&>(*state).get_event_log().batches) {
-    visit_logged_events(batch.events.get_view(), [&](const LoggedEvent& event) {
-      const std::string* json = find_event_json(event);
-      if (json == nullptr || json->find(kFunctionErrorEvent) == std::string::npos) return;
-      messages.push_back(Json::parse(*json).at("message"));
-    });
-  }
+  const std::vector<std::string> messages = list_function_errors();
   if (GetParam().message.empty()) {
     EXPECT_THAT(messages, testing::IsEmpty());
   } else {

@@ -1,5 +1,7 @@
 #include "simulation/scenarios/scenario.h"
 
+#include <nlohmann/json.hpp>
+
 #include "chainkeeper/packet_builder.h"
 #include "store/store_node.h"
 
@@ -73,6 +75,22 @@ std::size_t Scenario::count_events(std::string_view text) {
     });
   }
   return count;
+}
+
+std::vector<std::string> Scenario::list_function_errors() {
+  std::vector<std::string> messages;
+  StateMachine* state = wait_for_leader(kFirstPartition)
+                            .process->get_node<StoreNode>()
+                            .find_replica(kFirstPartition)
+                            ->get_state();
+  for (const LoggedBatch& batch : dynamic_cast<PartitionState&>(*state).get_event_log().batches) {
+    visit_logged_events(batch.events.get_view(), [&](const LoggedEvent& event) {
+      const std::string* json = find_event_json(event);
+      if (json == nullptr || json->find(kFunctionErrorEvent) == std::string::npos) return;
+      messages.push_back(Json::parse(*json).at("message"));
+    });
+  }
+  return messages;
 }
 
 void Scenario::withhold_commits(Duration duration) {

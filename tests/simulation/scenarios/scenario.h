@@ -35,6 +35,8 @@ class Scenario : public testing::Test {
   std::uint64_t count_drops(std::string_view reason);
   // Returns the number of collected events that contain `text`.
   std::size_t count_events(std::string_view text);
+  // Returns the messages of the first partition's uncollected `function_error` events.
+  std::vector<std::string> list_function_errors();
 
   void withhold_commits(Duration duration);
   // Starts a reload, and returns its version.

@@ -1,4 +1,5 @@
 // Instances of two builds. The oracle requires that no batch reaches both.
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include "chainkeeper/shared.h"
@@ -255,11 +256,9 @@ TEST_F(UpgradeTest, RefusesNodesWithAnotherStateVersion) {
 
 TEST_F(UpgradeTest, OperationWithoutAHandlerIsReported) {
   Cluster& cluster = start_incrementing_chain(/*factor=*/std::nullopt);
-  std::string message;
-  observe<ShardReply>(
-      [&](const Envelope&, const ShardReply& reply) { message = reply.errors.first_message; });
   cluster.run_for(100ms);
-  EXPECT_EQ(message, "the store node has no handler for operation 1 with 4 bytes");
+  EXPECT_THAT(list_function_errors(),
+              testing::Contains("the store node has no handler for operation 1 with 4 bytes"));
   cluster.finish();
 }
 

@@ -264,6 +264,19 @@ TEST_F(LoadShedderKnownIssueTest,
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(browsers.counters.max_delay, 250ms), "max_delay");
 }
 
+// Each subscriber's cost is unknown until its own first outcome.
+TEST_F(LoadShedderKnownIssueTest, CostlyFloodOfManySubscribersDelaysOthersByUnderTwoSeconds) {
+  max_batch_count = 1000;
+  browsers.packets_per_second = 3000;
+  downloaders.packets_per_second = 0;
+  run_for(10s);
+  reset_counters();
+  causers = {causers.first_subscriber, 200, 2000, /*outbound_share=*/1, /*reported_cost=*/5ms};
+  run_for(20s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(browsers.counters.max_delay, 2s), "max_delay");
+}
+
 // An edge learns the NAT's mappings only from outcomes.
 TEST_F(LoadShedderKnownIssueTest, FloodOfNewFlowsToUnmappedPortsSparesTheFlowsOfThatAddress) {
   causers = {causers.first_subscriber, 1, 1.3 * kCapacity};

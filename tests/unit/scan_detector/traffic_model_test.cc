@@ -206,7 +206,7 @@ std::vector<TrafficModel> list_fault_models() {
       {.name = "LongStoreStall",
        .groups = {{.burst_attempt_count = 120, .answer_share = 1}},
        .store_stall = {50ms, 100s},
-       .duration = 120s},
+       .duration = 600s},
       {.name = "ClusterStall", .groups = groups, .cluster_stall = {5s, 35s}},
       {.name = "ClusterStallWithOnePhone",
        .groups = {{.attempts_per_second = 20, .answer_share = 1}},
