@@ -24,6 +24,8 @@ constexpr std::size_t kMaxWaiverEntryCount = 2'000'000;
 constexpr Duration kMaxWaiverClockLag = 100ms;
 // Long enough for the report of a loss to outlast a failover, and to reach a stamped packet.
 constexpr Duration kLossReportDuration = 1s;
+// The kernel's buffers bound the backlog of a pause, however long that was.
+constexpr Duration kMaxBacklogReadDuration = 1s;
 
 }  // namespace
 
@@ -102,7 +104,7 @@ void EdgeClient::record_loss() {
 
 void EdgeClient::record_input_delay(Duration duration, MonotonicTime now) {
   input_delay_ = std::max(duration, now < input_delay_end_ ? input_delay_ : 0s);
-  input_delay_end_ = std::max(input_delay_end_, now + duration);
+  input_delay_end_ = std::max(input_delay_end_, now + std::min(duration, kMaxBacklogReadDuration));
   // A poll can come between the end of the delay and this call.
   for (Stream& stream : streams_) {
     for (auto frame = stream.frames.rbegin();

@@ -12,8 +12,9 @@ namespace chainkeeper {
 namespace {
 
 // Returns the wait that an edge reports for a record that it reads after a pause of `pause`, and
-// can send only after a further `cut`.
-Duration get_reported_wait(Duration pause, Duration cut) {
+// can send only after a further `cut`. The pause ended `time_since_pause` before it reads the
+// record.
+Duration get_reported_wait(Duration pause, Duration cut, Duration time_since_pause = 0s) {
   constexpr std::uint32_t kLoopbackIp = 0x7f000001;
   const FileDescriptor leader = open_shared_datagram_socket({get_process_loopback_ip(), 0});
   const SocketAddress address = get_local_address(leader);
@@ -21,7 +22,8 @@ Duration get_reported_wait(Duration pause, Duration cut) {
   ClusterClient client(transport, {{.cluster_id = 1, .partition_count = 1}, {address}});
   EdgeClient& edge = client.get_edge();
   const MonotonicTime now = get_monotonic_time();
-  edge.record_input_delay(pause, now);
+  edge.record_input_delay(pause, now - time_since_pause);
+  edge.poll(now);
   edge.submit_record(0, {RecordKind::kTick});
   edge.flush();
   edge.poll(now);
@@ -47,6 +49,11 @@ TEST(EdgeClientTest, ReportedWaitIncludesAPauseAfterALongerCut) {
 
 TEST(EdgeClientTest, ReportedWaitCanExceedAMinute) {
   EXPECT_EQ(get_reported_wait(/*pause=*/70s, /*cut=*/0s), 70s);
+}
+
+TEST(EdgeClientTest, PauseCountsOnlyWhileItsBacklogCanBeInTheKernel) {
+  EXPECT_EQ(get_reported_wait(/*pause=*/12s, /*cut=*/0s, /*time_since_pause=*/900ms), 12s);
+  EXPECT_EQ(get_reported_wait(/*pause=*/12s, /*cut=*/0s, /*time_since_pause=*/1100ms), 0s);
 }
 
 }  // namespace
