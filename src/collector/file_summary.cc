@@ -193,9 +193,10 @@ bool is_late_session_end(const EventPrefix& prefix) {
 
 LateSessionEnd parse_late_session_end(std::string_view line) {
   const Json event = Json::parse(line);
-  return {{parse_time_field(event, "late_since"), parse_time_field(event, "timestamp")},
+  return {{parse_time_field(event, "late_since"),
+           parse_time_field(event, event.contains("late_until") ? "late_until" : "timestamp")},
           event.at("subscriber_ip"),
-          event.at("identity").dump()};
+          event.at("action") == "late_start" ? "{}" : event.at("identity").dump()};
 }
 
 // For a line without a hash, only its syntax can show damage.

@@ -36,10 +36,10 @@ struct LogSegment {
   std::vector<LogLine> lines;
 };
 
-// A session that ended at some time of the interval, whose end is the stamp of its report.
+// A session that ended at some time of the interval, according to a late report.
 struct LateSessionEnd : TimeInterval {
   std::string subscriber;
-  std::string identity;  // As in PortLease.
+  std::string identity;  // A JSON object. It has no attribute if any session may have ended.
 };
 
 struct FileSummary {

@@ -8,6 +8,21 @@
 #include "collector/event_query.h"
 
 namespace chainkeeper {
+namespace {
+
+// The reports of one session can have different attributes, so only the common ones must be equal.
+bool may_have_identity(const PortLease& lease, const std::string& identity) {
+  if (lease.identity.empty()) return false;
+  const Json lease_fields = Json::parse(lease.identity);
+  const Json fields = Json::parse(identity);
+  for (auto field = fields.begin(); fields.is_object() && field != fields.end(); ++field) {
+    const auto found = lease_fields.find(field.key());
+    if (found != lease_fields.end() && *found != *field) return false;
+  }
+  return true;
+}
+
+}  // namespace
 
 HandoverCheck::HandoverCheck(const std::vector<std::filesystem::path>& directories,
                              const FileSummaries& files, const TimeInterval& range)
@@ -22,7 +37,7 @@ void HandoverCheck::mark_late_session_ends(PortHistory& history) const {
   for (const PortLease& lease : history.leases) {
     const auto [first, last] = late_ends_.equal_range(lease.subscriber);
     for (const auto& [subscriber, end] : std::ranges::subrange(first, last)) {
-      if (end->identity != lease.identity || !lease.overlaps(*end)) continue;
+      if (!lease.overlaps(*end) || !may_have_identity(lease, end->identity)) continue;
       history.unknown_intervals.push_back(
           {{std::max(end->start, lease.start), std::min(end->end, lease.end)},
            "the session may have ended, since the report of its end arrived late"});

@@ -7,6 +7,7 @@
 
 #include "collector/handover_check.h"
 #include "collector/holder_timeline.h"
+#include "runtime/event.h"
 
 namespace chainkeeper {
 namespace {
@@ -77,14 +78,19 @@ std::set<std::uint16_t> list_range_starts(const FileSummaries& files) {
 PortHistory answer_query(const std::vector<std::filesystem::path>& directories,
                          const PortQuery& query) {
   const FileSummaries files = summarize_files(directories, query.public_address, query.port);
-  HandoverCheck handovers(
-      directories, files,
-      query.time ? TimeInterval{*query.time, *query.time + Duration{1}} : query.range);
+  const TimeInterval range =
+      query.time ? TimeInterval{*query.time, *query.time + Duration{1}} : query.range;
+  HandoverCheck handovers(directories, files, range);
   const std::vector<ArchivedClusters> clusters = select_clusters(files);
   PortHistory answer;
+  bool follows_release = false;
   for (const std::uint16_t port : query.port ? std::set{*query.port} : list_range_starts(files)) {
     PortHistory history = make_port_history(clusters, port);
     handovers.mark_handovers(history);
+    follows_release |= std::ranges::any_of(history.leases, [&](const PortLease& lease) {
+      return lease.has_release && lease.end < range.start &&
+             range.start - lease.end <= kMaxUnreportedDelay;
+    });
     query.time ? history.restrict_to_time(*query.time) : history.restrict_to_range(query.range);
     // After a change of port_block_size, a block can have several of these ports.
     std::ranges::copy_if(
@@ -93,6 +99,12 @@ PortHistory answer_query(const std::vector<std::filesystem::path>& directories,
     std::ranges::move(history.unknown_intervals, std::back_inserter(answer.unknown_intervals));
     answer.delays = std::move(history.delays);
     answer.clock_offsets = std::move(history.clock_offsets);
+  }
+  // No event reports a packet that leaves within kMaxUnreportedDelay of its stamp.
+  if (follows_release && answer.leases.empty() && answer.unknown_intervals.empty()) {
+    answer.unknown_intervals.push_back(
+        {{range.start, std::min(range.end, range.start + kMaxUnreportedDelay)},
+         "a lease had ended at most 50 ms earlier, and its last packets may have left after that"});
   }
   std::ranges::stable_sort(answer.leases, {}, &TimeInterval::start);
   merge_overlaps(answer.unknown_intervals);

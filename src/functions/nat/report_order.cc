@@ -30,15 +30,14 @@ EventTime get_event_time(const SessionReport& report) {
 std::optional<Time> find_late_event_time(const SessionReport& report, Time now) {
   if (!report.listener_time) return std::nullopt;
   EventTime time = get_event_time(report);
-  if (report.has_delay && !report.has_zero_delay) {
-    // The delay does not depend on the client's clock.
-    time = {*report.listener_time - kMaxDelayError, *report.listener_time};
-  } else if (*report.listener_time < time.latest) {
-    time = {std::min(time.earliest, *report.listener_time - kMaxDelayError), *report.listener_time};
+  if ((report.has_delay && !report.has_zero_delay) || *report.listener_time < time.latest) {
+    // The earlier bound counts, since a client may repeat a request without increasing its delay.
+    time = {std::min(time.earliest, *report.listener_time - kMaxDelayError),
+            std::min(time.latest, *report.listener_time)};
   }
-  // A client that leaves the delay at 0 repeats a request for a limited time.
-  if (report.has_zero_delay)
-    time.earliest = std::max(time.earliest, *report.listener_time - kMaxUnstatedDelay);
+  // This limits the effect of a slow clock.
+  if (report.has_delay)
+    time.earliest = std::max(time.earliest, *report.listener_time - kMaxTimestampLag);
   if (now - time.latest <= kMinReportedLateness) return std::nullopt;
   return time.earliest;
 }

@@ -426,7 +426,29 @@ bool SessionHistory::restore_plan(const SessionReport& report) {
 
 bool SessionHistory::is_displaced(const SessionReport& report) {
   const Entry* entry = find_entry(report);
-  return entry != nullptr && entry->state == State::kDisplaced;
+  return entry != nullptr && !entry->is_candidate() && entry->state != State::kStopped;
+}
+
+std::optional<Time> SessionHistory::find_overlap_end(const SessionReport& report,
+                                                     const SessionHistory& updated) {
+  const Entry* known = find_entry(report);
+  const bool follows_its_stop =
+      known != nullptr && known->start_time == kNever && report.status != SessionStatus::kStop;
+  if (updated.entries_.size() == entries_.size() && !follows_its_stop) return std::nullopt;
+  const Time start_time = get_event_time(report).latest - report.get_session_time();
+  bool has_overlap = false;
+  Time end_time = kNever;
+  for (const Entry& entry : entries_) {
+    if (entry.start_time == kNever) continue;  // It has never had the identity.
+    if (entry.evidence.first_time > start_time) {
+      end_time = std::min(end_time, entry.evidence.first_listener_time);
+    } else if (entry.is_candidate()) {
+      has_overlap |= count_candidates() > 1;  // The `stop` event of a sole candidate dates its end.
+    } else {
+      has_overlap |= entry.state != State::kStopped || entry.id == 0 || entry.end_time > start_time;
+    }
+  }
+  return has_overlap ? std::optional(end_time) : std::nullopt;
 }
 
 bool SessionHistory::needs_follow_up(const SessionReport& report) const {

@@ -38,8 +38,12 @@ class SessionHistory {
   // Returns whether end_sessions needs `report` to be repeated with the address.
   bool needs_follow_up(const SessionReport& report) const;
 
-  // Returns whether the report's session has lost the address to another, and has not stopped.
+  // Returns whether the report's session has lost the address, and has not stopped.
   bool is_displaced(const SessionReport& report);
+
+  // If `report` first shows a session that may have started while an ended one had the identity,
+  // returns the listener time of the next session's start, or kNever. `updated` has the report.
+  std::optional<Time> find_overlap_end(const SessionReport& report, const SessionHistory& updated);
 
   // Ends the sessions that a report without an address names. Returns false if there are none.
   // An ended owner keeps the flows and the plan until the report's follow-up.

@@ -16,12 +16,21 @@ constexpr std::uint32_t kMaxClientResetCount = 4096;
 constexpr std::size_t kMaxFollowUpCount = 64;  // The further addresses lose only their identity.
 
 void emit_session_event(std::string_view action, HostId subscriber, const std::string& identity,
-                        Context& context, std::optional<Time> late_since = {}) {
+                        Context& context, std::optional<Time> late_since = {},
+                        Time late_until = kNever) {
   Json fields{{"action", action},
               {"subscriber_ip", to_string(subscriber)},
               {"identity", Json::parse(identity)}};
   if (late_since) fields["late_since"] = format_time(std::max(*late_since, Time{}));
+  if (late_until != kNever) fields["late_until"] = format_time(late_until);
   context.emit_record("session", fields);
+}
+
+// Returns the earliest time of the start of the report's session, if that was over 500 ms ago.
+std::optional<Time> find_late_start_time(const SessionReport& report, Time now) {
+  const Duration session_time = report.get_session_time();
+  const std::optional<Time> time = find_late_event_time(report, now + session_time);
+  return time ? std::optional(*time - session_time) : std::nullopt;
 }
 
 }  // namespace
@@ -86,6 +95,7 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
   }
   const HostId subscriber = get_host_id(report.subscriber);
   report_overtaken_stop(report, context);
+  report_overtaken_start(report, *admitted_history_, context);
   const auto is_candidate = [&](const SessionHistory& history) {
     return std::ranges::count(history.list_candidate_ids(), report.session_id) != 0;
   };
@@ -98,7 +108,7 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
   }
 }
 
-// A successor's report has ended the identity, but this Stop may date its end earlier.
+// Another report or a release has ended the identity, but this Stop may date its end earlier.
 void SessionTable::report_overtaken_stop(const SessionReport& report, Context& context) const {
   if (report.status != SessionStatus::kStop) return;
   const HostId subscriber = get_host_id(report.subscriber);
@@ -106,6 +116,17 @@ void SessionTable::report_overtaken_stop(const SessionReport& report, Context& c
   if (since && read_history(subscriber).is_displaced(report)) {
     emit_session_event("late_stop", subscriber, report.identity, context, since);
   }
+}
+
+// The identities that have ended since this session's start may have named its packets.
+void SessionTable::report_overtaken_start(const SessionReport& report,
+                                          const SessionHistory& updated, Context& context) const {
+  const std::optional<Time> since = find_late_start_time(report, context.get_time());
+  if (!since || report.restores_plan) return;
+  const HostId subscriber = get_host_id(report.subscriber);
+  const std::optional<Time> until = read_history(subscriber).find_overlap_end(report, updated);
+  if (until > since)
+    emit_session_event("late_start", subscriber, report.identity, context, since, *until);
 }
 
 void SessionTable::apply_report_without_address(const SessionReport& report, Context& context) {
@@ -168,9 +189,7 @@ std::optional<Time> SessionTable::find_late_change_time(const SessionReport& rep
     if (!is_handover) return std::nullopt;  // It can only complete the holder's identity.
   }
   // Another session has had the address since its start, whose request may be lost.
-  const Duration session_time = report.get_session_time();
-  const std::optional<Time> time = find_late_event_time(report, now + session_time);
-  return time ? std::optional(*time - session_time) : std::nullopt;
+  return find_late_start_time(report, now);
 }
 
 SessionHistory SessionTable::read_history(HostId subscriber) const {

@@ -452,6 +452,61 @@ TEST_F(PortLookupTest, LateReportLeavesTheIdentityUnknownSinceItsEvent) {
   EXPECT_EQ(find_holder(21), "100.64.0.7");
 }
 
+class LateSessionLookupTest : public PortLookupTest {
+ protected:
+  // Alice has the port in the seconds 5 to 20, and Carol from 21. `fields` are stamped at 30.
+  void collect_late_event(Json fields) {
+    const auto format_lease = [](int second, int sequence, const char* action, const char* name) {
+      Json lease = Json::parse(format_block(second, sequence, action, "100.64.0.7"));
+      for (const char* key : {"timestamp", "event_type", "partition", "sequence"}) lease.erase(key);
+      lease["identity"] = {{"user_name", name}, {"imsi", name}};
+      return format_line(second, "nat_block", sequence, lease);
+    };
+    fields.update({{"subscriber_ip", "100.64.0.7"}, {"late_since", format_second(15)}});
+    collect_lines(
+        "events", {make_cluster_start(1), make_position(50, 9)},
+        format_lease(5, 0, "allocate", "alice") + format_lease(20, 1, "release", "alice") +
+            format_lease(21, 2, "allocate", "carol") + format_line(30, "session", 3, fields));
+    EXPECT_EQ(find_holder(14), "100.64.0.7");
+    EXPECT_EQ(find_holder(15), "unknown");
+    EXPECT_EQ(find_holder(21), "100.64.0.7");
+  }
+};
+
+TEST_F(LateSessionLookupTest, StopWithOtherAttributesConcernsItsHolder) {
+  collect_late_event({{"action", "late_stop"},
+                      {"identity", {{"user_name", "alice"}, {"calling_station_id", "1"}}}});
+}
+
+TEST_F(LateSessionLookupTest, StartConcernsEveryHolderUntilItsSuccessor) {
+  collect_late_event({{"action", "late_start"},
+                      {"identity", {{"user_name", "bob"}}},
+                      {"late_until", format_second(20)}});
+}
+
+TEST_F(PortLookupTest, PacketMayLeaveJustAfterItsLease) {
+  collect_lines("events", {make_cluster_start(1), make_position(20, 2)},
+                format_block(5, 0, "allocate", "alice") + format_block(10, 1, "release", "alice"));
+  const auto is_unknown = [&](Duration offset) {
+    const PortQuery query{*parse_address("198.18.0.1"), 1024, Time(10s) + offset};
+    return !find_port_history(list_directories(), query).unknown_intervals.empty();
+  };
+  EXPECT_FALSE(is_unknown(-1us));
+  EXPECT_TRUE(is_unknown(1us));
+  EXPECT_TRUE(is_unknown(50ms));
+  EXPECT_FALSE(is_unknown(51ms));
+}
+
+class LeaseEndKnownIssueTest : public PortLookupTest {};
+
+TEST_F(LeaseEndKnownIssueTest, PacketMayLeaveAtTheReleaseOrInTheNextLease) {
+  collect_lines("events", {make_cluster_start(1), make_position(20, 4)},
+                format_block(5, 0, "allocate", "alice") + format_block(10, 1, "release", "alice") +
+                    format_block(10, 2, "allocate", "bob") + format_block(15, 3, "release", "bob"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(find_holder(10), "bob"), "bob");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(find_holder(15), "nobody"), "nobody");
+}
+
 TEST_F(PortLookupTest, RestoredClusterStartsAtItsFirstStamp) {
   collect_lines("events", {make_cluster_start(1), make_position(10, 1)},
                 format_block(5, 0, "allocate", "alice"));

@@ -70,7 +70,81 @@ TEST_F(LateReportTest, StopThatAStartOvertookIsReportedOnce) {
   EXPECT_THAT(take_late_ends(), ElementsAre());
 }
 
+TEST_F(LateReportTest, UnchangedRepetitionHasItsTimestamp) {
+  send_request({kStop, "alice", 90, 90, 1});
+  expect_late_end(std::chrono::seconds(10));
+}
+
+TEST_F(LateReportTest, UnchangedRepetitionWithAZeroDelayHasItsTimestamp) {
+  send_request({kStop, "alice", 40, 40, 0});
+  expect_late_end(std::chrono::seconds(60));
+}
+
+TEST_F(LateReportTest, StopAfterAReleaseIsReported) {
+  release_address();
+  send_request({kStop, "alice", 90, 90});
+  expect_late_end(std::chrono::seconds(10));
+}
+
+TEST_F(LateReportTest, StopAfterAnAccountingOnIsReported) {
+  send_request({.status = kAccountingOn, .timestamp = 100, .delay = 0, .has_address = false});
+  send_request({kStop, "alice", 90, 90});
+  expect_late_end(std::chrono::seconds(10));
+}
+
+TEST_F(LateReportTest, StartBetweenTwoKnownSessionsIsReportedOnce) {
+  send_request({kStart, "carol", 100, {}, 0});
+  const Time successor_time = harness.get_time();
+  advance_to(105);
+  harness.take_events();
+  send_request({kStart, "bob", 90});
+  const auto events = harness.take_events();
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_EQ(events[0]["action"], "late_start");
+  EXPECT_EQ(events[0]["late_since"], format_time(successor_time - std::chrono::seconds(10)));
+  EXPECT_EQ(events[0]["late_until"], format_time(successor_time));
+  send_request({kStart, "bob", 90});
+  EXPECT_THAT(take_late_ends(), ElementsAre());
+}
+
+TEST_F(LateReportTest, StartAfterThePreviousStopIsNotReported) {
+  send_request({kStop, "alice", 100, 100, 0});
+  advance_to(110);
+  send_request({kStart, "bob", 105});
+  EXPECT_THAT(take_late_ends(), ElementsAre());
+}
+
 class LateReportKnownIssueTest : public LateReportTest {};
+
+// The request equals a punctual one from a client whose clock is 400 s slow.
+TEST_F(LateReportKnownIssueTest, UnchangedRepetitionAfterFiveMinutesHasItsTimestamp) {
+  advance_to(500);
+  send_request({kStop, "alice", 100, 100, 0});
+  EXPECT_NONFATAL_FAILURE(expect_late_end(std::chrono::seconds(400)), "take_late_ends");
+}
+
+class StopWithoutAddressKnownIssueTest : public LateReportTest {};
+
+TEST_F(StopWithoutAddressKnownIssueTest, StopThatOvertakesItsStartEndsTheSession) {
+  send_request({kStop, "alice", 90, 90, 10});
+  send_request({.status = kStop,
+                .user = "bob",
+                .timestamp = 100,
+                .session_time = 4,
+                .delay = 0,
+                .has_address = false});
+  send_request({kStart, "bob", 96, {}, 4});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "bob"), "bob");
+}
+
+// The Start is an unchanged repetition, 4 s after its event.
+TEST_F(StopWithoutAddressKnownIssueTest, StopAfterARepeatedStartEndsTheSession) {
+  send_request({.status = kStart, .user = "bob", .delay = 0});
+  advance_to(102);
+  send_request(
+      {.status = kStop, .user = "bob", .session_time = 6, .delay = 0, .has_address = false});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "bob"), "bob");
+}
 
 // The address has passed to Bob, but no listener has received the requests yet.
 TEST_F(LateReportKnownIssueTest, PacketBeforeTheReportDoesNotNameThePreviousHolder) {
