@@ -6,6 +6,6 @@
 - **Fix:** The copies of `UnacknowledgedBytes` within 64 KiB after the SYN-ACK join the restarted stream.
 - **On the way:** After cd34e66 such data went to a replaced connection with nearby sequence numbers, which hid 2 of 2,042
   signatures. Now only one that it fits exactly gets it.
-- **Remaining:** Without a drop rule on TCP payload there are no copies, and such a response can miss its alert.
+- **Later:** ids-early-data-without-drop-rules.md and ids-early-data-after-open-connection.md complete this fix.
 - **Test:** `IdsConnectionStartTest.DataThatOvertakesTheSynAckJoinsTheResponse`.
 - **Cost:** An `alert` rule that matches within the early data can alert again at the SYN-ACK, as it did at a retransmission.

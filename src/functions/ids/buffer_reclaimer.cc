@@ -54,7 +54,8 @@ void BufferReclaimer::reclaim_account(const Inspection& inspection,
     return std::pair(candidate.has_large_buffers, candidate.idle_time);
   });
   for (const Candidate& candidate : candidates_) {
-    if (flows_.free_buffers(candidate.key, resource)) ++inspection.counters.buffer_limit_hits;
+    if (flows_.free_buffers(candidate.key, resource, inspection.context))
+      ++inspection.counters.buffer_limit_hits;
     if (!quotas_.exceeds_eighths(account, resource, kLowUsageEighths)) return;
   }
   recent_searches_.insert(

@@ -48,6 +48,12 @@ void Defragmenter::add_fragment(const Arrival& arrival, FragmentHistory& history
                                 const DatagramHandler& inspect) {
   const Packet& fragment = arrival.fragment;
   DatagramKey key = make_datagram_key(fragment);
+  // A datagram that a rate rule has counted was usually delivered, so other bytes start a new one.
+  for (key.version = 0; key.version < kLastBytesVersion; ++key.version) {
+    const Row row = datagrams_.find(key);
+    if (row && row->has_rate_match && conflicts_with_row(row, fragment)) erase_datagram(row);
+  }
+  key.version = 0;
   Row newer = datagrams_.find(key);
   key.version = 1;
   Row older = datagrams_.find(key);
@@ -103,6 +109,7 @@ void Defragmenter::add_fragment(const Arrival& arrival, FragmentHistory& history
     if ((may_be_dropped || row->was_complete) && !row->is_blocked &&
         row->allocation.blob_mask != 0) {
       row->was_complete = true;
+      row->has_rate_match = arrival.has_rate_match;
     } else {
       erase_datagram(row);
     }

@@ -28,6 +28,8 @@ class Defragmenter {
     // Drops this fragment and the datagram's later ones. They are still reassembled, so that the
     // last one frees the memory.
     std::optional<DropReason> block_reason;
+    // The DatagramHandler sets it if a drop rule with a rate condition has matched.
+    const bool& has_rate_match;
   };
 
   using ConflictHandler = std::function<void(const Packet& fragment, Context&)>;
@@ -63,7 +65,8 @@ class Defragmenter {
     bool uses_fragment_quota = false;       // False only in a row that an older program saved.
     std::uint8_t is_later_version : 1 = 0;  // It is not counted as a datagram.
     std::uint8_t was_complete : 1 = 0;      // With a fragment that may have been dropped.
-    std::uint8_t reserved : 6 = 0;
+    std::uint8_t has_rate_match : 1 = 0;    // That fragment has usually been forwarded.
+    std::uint8_t reserved : 5 = 0;
   };
 
   using Row = Table<DatagramKey, Datagram>::Row;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdlib>
+#include <utility>
 
 #include "application/parser_stream.h"
 #include "message_end.h"
@@ -76,8 +77,9 @@ void FlowInspector::inspect_packet(Inspection& inspection) {
   if (flow.is_blocked || flow.may_be_blocked) [[unlikely]] {
     review_block(inspection);
   }
-  if (packet.protocol == kTcp && may_replace_syn(packet, flow) && inspection.has_row())
-      [[unlikely]] {
+  if (packet.protocol == kTcp &&
+      (may_replace_syn(packet, flow) || (flow.has_rare_blobs && is_early_answer(inspection))) &&
+      inspection.has_row()) [[unlikely]] {
     update_handshake(inspection);
   } else {
     flows_.update_state(inspection);
@@ -213,6 +215,13 @@ bool FlowInspector::record_syn(const Inspection& inspection) {
          proposed_syns_.store_syns(inspection);
 }
 
+// Data that acknowledges a proposed SYN shows that the server has accepted it, as the SYN-ACK does.
+bool FlowInspector::is_early_answer(const Inspection& inspection) const {
+  const Flow& flow = inspection.flow;
+  return !flow.is_blocked && flows_.has_overtaken_syn_ack(flow, inspection.packet) &&
+         !ignores_payload(inspection.packet, flow);
+}
+
 // Updates the connection's state. Late packets of an earlier connection may restart the flow, so
 // each SYN of the client is kept until its handshake ends, and a SYN-ACK restores the one that it
 // answers.
@@ -229,10 +238,14 @@ void FlowInspector::update_handshake(Inspection& inspection) {
   const bool was_opening = flow.is_opening;
   const std::uint32_t earlier_origin = client.origin_sequence;
   const bool is_first_answer = is_syn_ack && !is_from_client && was_opening && !flow.has_server_syn;
-  const auto early_runs = is_first_answer ? unacknowledged_.read_runs(inspection)
-                                          : std::vector<UnacknowledgedBytes::Run>{};
+  std::vector<UnacknowledgedBytes::Run> early_runs;
+  if (is_first_answer) {
+    early_runs = settings_.has_payload_drop_rules
+                     ? unacknowledged_.read_runs(inspection)
+                     : reassembler_.read_held_runs(inspection, early_rule_hashes_);
+  }
   proposed_syns_.load_syns(inspection, direction);
-  auto answered = is_syn_ack && !is_from_client
+  auto answered = (is_syn_ack && !is_from_client) || is_early_answer(inspection)
                       ? proposed_syns_.find_answered_syn(packet.tcp_acknowledgement)
                       : std::nullopt;
   if (answered &&
@@ -260,7 +273,8 @@ void FlowInspector::update_handshake(Inspection& inspection) {
 }
 
 // A Fast Open server's data may pass here before its SYN-ACK, and still reach the client after it.
-// So it joins the stream that the inspected SYN-ACK has restarted.
+// So it joins the stream that the inspected SYN-ACK has restarted. Without a drop rule no segment
+// that contradicts it is dropped, so it joins only as unconfirmed bytes.
 void FlowInspector::restore_early_data(Inspection& inspection,
                                        const std::vector<UnacknowledgedBytes::Run>& runs) {
   const Packet& packet = inspection.packet;
@@ -269,9 +283,17 @@ void FlowInspector::restore_early_data(Inspection& inspection,
       stream.get_next_position() != kOrigin)
     return;
   for (const auto& [sequence, bytes] : runs) {
-    if (sequence - stream.origin_sequence < kMaxEarlyDataOffset && !inspection.flow.is_blocked) {
+    if (sequence - stream.origin_sequence >= kMaxEarlyDataOffset || inspection.flow.is_blocked)
+      continue;
+    if (settings_.has_payload_drop_rules) {
       inspect_forwarded_data(inspection, packet.direction, sequence, bytes, Repetition::kNone);
+      continue;
     }
+    Packet segment = make_empty_segment(packet, packet.direction, sequence);
+    segment.payload = get_text_bytes(bytes);
+    Inspection data = inspection.derive(segment);
+    unconfirmed_.add_segment(data, /*has_bad_checksum=*/false,
+                             std::exchange(early_rule_hashes_, {}));
   }
 }
 

@@ -55,6 +55,7 @@ class FlowInspector {
   };
 
   void review_block(Inspection& inspection);
+  bool is_early_answer(const Inspection& inspection) const;
   void update_handshake(Inspection& inspection);
   void restore_early_data(Inspection& inspection,
                           const std::vector<UnacknowledgedBytes::Run>& runs);
@@ -93,6 +94,7 @@ class FlowInspector {
   BufferReclaimer reclaimer_;
   std::vector<PublicEndpoint> public_endpoint_;  // Of the expiring flow. At most one element.
   std::vector<std::uint64_t> rule_hashes_;
+  std::vector<std::uint64_t> early_rule_hashes_;  // The matches of the data before a SYN-ACK.
 };
 
 }  // namespace chainkeeper::ids

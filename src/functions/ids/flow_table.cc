@@ -6,6 +6,7 @@
 
 #include "application/application_inspector.h"
 #include "message_end.h"
+#include "proposed_syns.h"
 
 namespace chainkeeper::ids {
 namespace {
@@ -161,7 +162,7 @@ FlowTable::FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& qu
       tcp_flows_(setup, "flows"),
       connectionless_flows_(setup, "flows") {
   tcp_flows_.set_expiry_handler(
-      [this](const TcpRow& row, Context& context) { release_flow(row.get_key(), *row, context); });
+      [this](const TcpRow& row, Context& context) { expire_tcp_row(row, context); });
   tcp_flows_.set_expiry_prefetcher([this](const FlowKey& key, const Flow& flow) {
     quotas_.prefetch_accounts(key, flow.allocation.get_pool());
   });
@@ -255,11 +256,11 @@ void FlowTable::visit_buffered_flows(
   tcp_flows_.visit_rows_if([](const Flow& flow) { return flow.has_buffers(); }, visit_row);
 }
 
-bool FlowTable::free_buffers(const FlowKey& key, Resource resource) {
+bool FlowTable::free_buffers(const FlowKey& key, Resource resource, Context& context) {
   Flow& flow = *tcp_flows_.find(key);
   const Flow old_flow = flow;
   const TcpRow displaced = displaced_flows_->find(key);
-  if (displaced) erase_displaced_row(displaced);
+  if (displaced) erase_displaced_row(displaced, context);
   for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
     if (resource == Resource::kUnacknowledgedBytes) {
       unacknowledged_.erase_stream(key, flow, direction);
@@ -301,12 +302,25 @@ FlowTable::ConnectionlessRow FlowTable::find_or_create_connectionless_row(const 
   return row;
 }
 
+// A late segment may have displaced the open connection, which then takes over the row.
+void FlowTable::expire_tcp_row(const TcpRow& row, Context& context) {
+  const FlowKey key = row.get_key();
+  const TcpRow displaced = row->has_displaced_connection ? displaced_flows_->find(key) : TcpRow{};
+  if (!displaced || displaced.get_deadline() <= context.get_time() ||
+      is_superseded(*displaced, *row)) {
+    return release_flow(key, *row, context);
+  }
+  row->has_displaced_connection = false;
+  release_flow(key, *row, context);
+  *row = *displaced;
+  row.set_deadline(displaced.get_deadline());
+  displaced.erase();
+}
+
 void FlowTable::release_flow(const FlowKey& key, Flow flow, Context& context) {
   if (flow.has_displaced_connection) [[unlikely]] {
-    if (const TcpRow displaced = displaced_flows_->find(key)) {
-      handle_expiry_(key, *displaced, context);
-      erase_displaced_row(displaced);
-    }
+    if (const TcpRow displaced = displaced_flows_->find(key))
+      erase_displaced_row(displaced, context);
   }
   handle_expiry_(key, flow, context);
   erase_buffers(key, flow);
@@ -404,20 +418,27 @@ void FlowTable::skip_payload(Flow& flow, const Packet& packet) {
 
 void FlowTable::replace_connection(Inspection& inspection) {
   Flow& flow = inspection.flow;
+  const bool is_displaced =
+      inspection.has_row() && displace_connection(flow, inspection.packet, inspection.context);
   // A block is known by the flow's ID, and a flow without a row has none.
-  const bool needs_new_id = inspection.has_row() && (displace_connection(flow, inspection.packet) ||
-                                                     (flow.is_established && !flow.may_be_blocked));
+  const bool needs_new_id =
+      is_displaced || (inspection.has_row() && flow.is_established && !flow.may_be_blocked);
+  if (needs_new_id && !is_displaced && flow.is_reset) {
+    // The message that the RST has cut ends here. Its verdict does not apply to the new connection.
+    handle_expiry_(inspection.packet.flow, flow, inspection.context);
+    flow.may_be_blocked = false;
+  }
   restart_flow(flow, inspection.packet);
   if (needs_new_id) flow.allocation.id = allocate_flow_id(inspection.counters);
 }
 
 // Moves the state and the buffers of `flow` to displaced_flows_, if its endpoints may still use the
 // connection. Returns whether it did.
-bool FlowTable::displace_connection(Flow& flow, const Packet& packet) {
+bool FlowTable::displace_connection(Flow& flow, const Packet& packet, Context& context) {
   if (flow.has_displaced_connection && has_exchanged_data(flow)) {
     const Flow* other = displaced_flows_->peek(packet.flow);
     if (other != nullptr && is_superseded(*other, flow))
-      discard_older_connection(flow, packet.flow);
+      discard_older_connection(flow, packet.flow, context);
   }
   const auto& [outbound, inbound] = flow.streams;
   const bool is_accepted = flow.has_server_syn || (flow.is_established && !flow.is_opening);
@@ -435,7 +456,7 @@ bool FlowTable::displace_connection(Flow& flow, const Packet& packet) {
       return false;
     }
     is_lost |= !is_superseded(*other, flow);
-    erase_displaced_row(other);
+    erase_displaced_row(other, context);
   }
   if (flow.may_be_blocked) return false;
   if (!quotas_.charge(packet.flow, flow.allocation.get_pool(), Resource::kFlows, 1)) return false;
@@ -456,6 +477,30 @@ bool FlowTable::has_lost_connection(const Flow& flow, const FlowKey& key) const 
           !(is_later_handshake(flow, *displaced) && has_exchanged_data(flow)));
 }
 
+bool FlowTable::answers_proposed_syn(const Flow& flow, const Packet& packet) const {
+  const Direction direction = reverse_direction(packet.direction);
+  if (!flow.has_rare_blobs || !flow.get_stream(direction).is_reopening ||
+      (packet.tcp_flags & (kTcpAck | kTcpRst)) != kTcpAck) {
+    return false;
+  }
+  Allocation allocation = flow.allocation;
+  ProposedSyns syns(buffers_);
+  syns.load_syns({packet.flow, allocation, direction});
+  return syns.answers_latest_syn(packet.tcp_acknowledgement);
+}
+
+bool FlowTable::has_overtaken_syn_ack(const Flow& flow, const Packet& packet) const {
+  // A newer connection has already answered the proposal.
+  const Flow* displaced =
+      flow.has_displaced_connection ? displaced_flows_->peek(packet.flow) : nullptr;
+  if (displaced != nullptr && displaced->allocation.id > flow.allocation.id) return false;
+  const Stream& client = flow.get_stream(flow.client_direction);
+  return packet.direction != flow.client_direction && !flow.is_opening && !packet.payload.empty() &&
+         !has_flags(packet, kTcpSyn) && measure_distance(client, packet.tcp_acknowledgement) != 0 &&
+         measure_distance(flow.get_stream(packet.direction), packet.tcp_sequence) != 0 &&
+         answers_proposed_syn(flow, packet);
+}
+
 bool FlowTable::belongs_to_displaced_connection(const Flow& flow, const Packet& packet) const {
   if (!flow.has_displaced_connection || flow.is_blocked || flow.may_be_blocked) return false;
   const Flow* displaced = displaced_flows_->peek(packet.flow);
@@ -470,6 +515,8 @@ bool FlowTable::belongs_to_displaced_connection(const Flow& flow, const Packet& 
   if (has_flags(packet, kTcpAck) && measure_distance(flow, packet) == 0) return false;
   // A late segment may have interrupted the handshake.
   return (displaced->is_opening && !displaced->has_server_syn) ||
+         (displaced->allocation.id > flow.allocation.id &&
+          answers_proposed_syn(*displaced, packet)) ||
          (is_nearer && (has_flags(packet, kTcpAck) || !displaced->is_closed()) &&
           !repeats_outbound && !repeats_inbound &&
           repeats_syn(displaced->get_stream(packet.direction), packet));
@@ -486,16 +533,17 @@ void FlowTable::swap_connections(Flow& flow, const Packet& packet) {
   row.set_deadline(packet.time + get_timeout(*row, packet.flow));
 }
 
-void FlowTable::discard_older_connection(Flow& flow, const FlowKey& key) {
+void FlowTable::discard_older_connection(Flow& flow, const FlowKey& key, Context& context) {
   if (const TcpRow row = displaced_flows_->find(key)) {
     if (row->allocation.id > flow.allocation.id && !flow.is_blocked) return;
-    erase_displaced_row(row);
+    erase_displaced_row(row, context);
   }
   flow.has_displaced_connection = false;
 }
 
-void FlowTable::erase_displaced_row(const TcpRow& row) {
+void FlowTable::erase_displaced_row(const TcpRow& row, Context& context) {
   const FlowKey key = row.get_key();
+  handle_expiry_(key, *row, context);
   erase_buffers(key, *row);
   quotas_.charge(key, row->allocation.get_pool(), Resource::kFlows, -1);
   row.erase();
@@ -512,6 +560,7 @@ bool FlowTable::accept_syn(Inspection& inspection, std::uint32_t origin_sequence
     return false;
   }
   replace_connection(inspection);
+  inspection.flow.client_direction = reverse_direction(inspection.packet.direction);
   set_origin(client, origin_sequence);
   inspection.flow.is_opening = true;
   return true;

@@ -30,12 +30,16 @@ class FlowTable {
   // Returns whether `packet` fits the connection that `flow` has displaced better than `flow`.
   bool belongs_to_displaced_connection(const Flow& flow, const Packet& packet) const;
 
+  // Returns whether `packet` has the server's data for a SYN that is proposed on the ports of
+  // `flow`.
+  bool has_overtaken_syn_ack(const Flow& flow, const Packet& packet) const;
+
   // Returns whether `flow` has replaced a connection that may be open, and whose state is lost.
   bool has_lost_connection(const Flow& flow, const FlowKey& key) const;
 
   // For a flow that is evidently no stray handshake. Forgets its
   // displaced connection, unless that began later.
-  void discard_older_connection(Flow& flow, const FlowKey& key);
+  void discard_older_connection(Flow& flow, const FlowKey& key, Context& context);
 
   void release_subscriber(const IpAddress& subscriber, Context& context);
 
@@ -48,7 +52,7 @@ class FlowTable {
                             const std::function<void(const FlowKey&, Flow&, Duration)>& visit);
 
   // Frees what a TCP flow has of `resource`, except its flowbits. Returns whether it had any.
-  bool free_buffers(const FlowKey& key, Resource resource);
+  bool free_buffers(const FlowKey& key, Resource resource, Context& context);
 
   // Forgets all that is known about the connection, as if `packet` were its first.
   void restart_flow(Flow& flow, const Packet& packet);
@@ -85,7 +89,7 @@ class FlowTable {
   // Applies the packet to the state of its connection, before its payload is inspected.
   void update_state(Inspection& inspection);
 
-  // Starts the connection of the client's SYN that the inspected SYN-ACK answers. Returns false if
+  // Starts the connection of the client's SYN that the inspected packet answers. Returns false if
   // that is the current connection, and it has the `byte_count` bytes of that SYN.
   bool accept_syn(Inspection& inspection, std::uint32_t origin_sequence, Position byte_count);
 
@@ -100,13 +104,15 @@ class FlowTable {
   TcpRow find_or_create_tcp_row(const Packet& packet, Counters& counters);
   ConnectionlessRow find_or_create_connectionless_row(const Packet& packet, Counters& counters);
   void finish_packet(const RowHandle& row, Flow& flow, const Packet& packet);
+  void expire_tcp_row(const TcpRow& row, Context& context);
   void release_flow(const FlowKey& key, Flow flow, Context& context);
   void update_connection(Inspection& inspection);
   bool follows_keepalive(const Inspection& inspection) const;
   void replace_connection(Inspection& inspection);
-  bool displace_connection(Flow& flow, const Packet& packet);
+  bool displace_connection(Flow& flow, const Packet& packet, Context& context);
+  bool answers_proposed_syn(const Flow& flow, const Packet& packet) const;
   void swap_connections(Flow& flow, const Packet& packet);
-  void erase_displaced_row(const TcpRow& row);
+  void erase_displaced_row(const TcpRow& row, Context& context);
   void handle_syn(Inspection& inspection);
   void handle_server_syn(Inspection& inspection);
   void resolve_disputed_origin(Flow& flow, const Packet& packet);

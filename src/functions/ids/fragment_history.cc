@@ -19,6 +19,10 @@ constexpr std::size_t kMaxRecordCount = 128;
 constexpr std::size_t kMaxCombinationCount = 16;
 constexpr std::size_t kMaxCombinedBytes = 128 << 10;
 
+// A fragment with this TTL is taken to reach its receiver. Paths of unequal length, as with
+// per-packet ECMP, give the fragments of an ordinary datagram unequal TTLs above it.
+constexpr std::uint8_t kSufficientTtl = 32;
+
 Range get_range(const Record& record) { return {record.begin, record.end}; }
 
 bool is_same_fragment(const Record& left, const Record& right) {
@@ -217,7 +221,8 @@ void FragmentHistory::store_records(const DatagramKey& key) {
 
 void FragmentHistory::record_ttl(History& history, const Packet& fragment,
                                  bool completes_datagram) const {
-  history.has_unequal_ttls |= history.has_ttl && history.ttl != fragment.ttl;
+  history.has_unequal_ttls |= history.has_ttl && history.ttl != fragment.ttl &&
+                              std::min(history.ttl, fragment.ttl) < kSufficientTtl;
   history.ttl = fragment.ttl;
   history.has_ttl = !completes_datagram;
   if (completes_datagram && history.has_unequal_ttls) {

@@ -51,7 +51,8 @@ class FragmentHistory {
 
   // Calls `inspect` for the datagrams that `fragment` forms with earlier fragments, unless they do
   // not overlap at all. Returns false if `fragment` must be dropped: its combinations cannot all be
-  // inspected, and an earlier datagram had unequal TTLs, so that only a part may have arrived.
+  // inspected, and an earlier datagram had low and unequal TTLs, so that only a part may have
+  // arrived.
   bool add_fragment(const Packet& fragment, Direction pool, bool completes_datagram,
                     const CombinationHandler& inspect);
 

@@ -113,6 +113,7 @@ class IntrusionDetector : public Function {
   }
 
   void process_fragment(const Packet& fragment, Context& context, Counters& counters) {
+    reporter_.take_rate_match();  // That of an earlier packet.
     // Only a first fragment has the ports that name its flow.
     const std::optional<Flow> flow =
         fragment.fragment_offset == 0 ? flows_.read_flow(fragment.flow) : std::nullopt;
@@ -125,11 +126,14 @@ class IntrusionDetector : public Function {
     }
     const Direction pool =
         flow && !fragment.is_outbound() ? flow->allocation.get_pool() : fragment.direction;
-    defragmenter_.add_fragment({fragment, context, counters, pool, block_reason}, fragment_history_,
-                               [&](const Packet& datagram, const PacketHeaders& headers) {
-                                 return process_datagram(datagram, headers, context, counters) ||
-                                        may_be_dropped;
-                               });
+    bool has_rate_match = false;
+    defragmenter_.add_fragment(
+        {fragment, context, counters, pool, block_reason, has_rate_match}, fragment_history_,
+        [&](const Packet& datagram, const PacketHeaders& headers) {
+          const bool may_drop_datagram = process_datagram(datagram, headers, context, counters);
+          has_rate_match |= reporter_.take_rate_match();
+          return may_drop_datagram || may_be_dropped;
+        });
   }
 
   // Returns whether the packet may be dropped.
@@ -163,7 +167,8 @@ class IntrusionDetector : public Function {
           !inspector_.ignores_payload(packet, flow)) {
         return;
       }
-      if (flow.has_displaced_connection) flows_.discard_older_connection(flow, packet.flow);
+      if (flow.has_displaced_connection)
+        flows_.discard_older_connection(flow, packet.flow, context);
       if (!packet.is_payload_omitted && !flow.has_displaced_connection) {
         context.waive_payload(get_waiver_lifetime(settings_));
       }

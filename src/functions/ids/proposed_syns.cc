@@ -29,8 +29,12 @@ void visit_proposed_syns(const std::vector<char>& records, Visit visit) {
 void ProposedSyns::load_syns(const Inspection& inspection, Direction client_direction) {
   client_direction_ = client_direction;
   records_.clear();
-  if (!inspection.flow.has_rare_blobs) return;
-  buffers_.load(inspection.get_owner(client_direction), RareBlobKind::kProposedSyns, records_);
+  if (inspection.flow.has_rare_blobs) load_syns(inspection.get_owner(client_direction));
+}
+
+void ProposedSyns::load_syns(const BufferOwner& client) {
+  client_direction_ = client.direction;
+  buffers_.load(client, RareBlobKind::kProposedSyns, records_);
 }
 
 bool ProposedSyns::contains_syn(const ProposedSyn& syn) const {
@@ -73,6 +77,14 @@ std::optional<ProposedSyn> ProposedSyns::find_answered_syn(std::uint32_t acknowl
     }
   });
   return answered;
+}
+
+bool ProposedSyns::answers_latest_syn(std::uint32_t acknowledgement) const {
+  bool is_answered = false;
+  visit_proposed_syns(records_, [&](const ProposedSyn& syn) {
+    is_answered = acknowledgement - syn.origin_sequence <= syn.payload.size();
+  });
+  return is_answered;
 }
 
 void ProposedSyns::remove_accepted_syns(std::uint32_t origin_sequence) {

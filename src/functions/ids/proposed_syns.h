@@ -23,6 +23,7 @@ class ProposedSyns {
   explicit ProposedSyns(BufferStore& buffers) : buffers_(buffers) {}
 
   void load_syns(const Inspection& inspection, Direction client_direction);
+  void load_syns(const BufferOwner& client);
 
   // Returns false if there is no room, or if an earlier SYN has proposed other bytes for the same
   // sequence numbers.
@@ -33,6 +34,9 @@ class ProposedSyns {
 
   // Returns the longest SYN that `acknowledgement` can answer. It is valid until the next change.
   std::optional<ProposedSyn> find_answered_syn(std::uint32_t acknowledgement) const;
+
+  // Returns whether `acknowledgement` can answer the SYN that was added last.
+  bool answers_latest_syn(std::uint32_t acknowledgement) const;
 
   // For the end of a handshake. The other SYNs stay, unless they are many, since the whole
   // handshake may have consisted of late segments.

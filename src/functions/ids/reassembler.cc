@@ -90,6 +90,23 @@ void Reassembler::record_acknowledgement(const Inspection& inspection) {
   buffers_.store(peer, BlobKind::kAcknowledgement, acknowledgement_);
 }
 
+std::vector<UnacknowledgedBytes::Run> Reassembler::read_held_runs(
+    const Inspection& inspection, std::vector<std::uint64_t>& rule_hashes) {
+  const BufferOwner owner = inspection.get_owner();
+  buffers_.load(owner, BlobKind::kReportedMatches, reported_);
+  rule_hashes.clear();
+  for (const ReportedMatch& report : reported_) rule_hashes.push_back(report.rule_hash);
+  buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
+  std::vector<UnacknowledgedBytes::Run> runs;
+  for (const Range& range : held_.intervals) {
+    runs.push_back({inspection.get_stream().origin_sequence +
+                        static_cast<std::uint32_t>(range.begin - kOrigin),
+                    std::string(range.get_size(), '\0')});
+    buffers_.copy_held(owner, held_, range, runs.back().bytes.data());
+  }
+  return runs;
+}
+
 // Inspects a payload that has no position in a stream, as if it were a stream by itself.
 void Reassembler::inspect_alone(Inspection& inspection) {
   const Window window{

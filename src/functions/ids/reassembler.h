@@ -13,6 +13,7 @@
 #include "matcher.h"
 #include "settings.h"
 #include "stream_inspector.h"
+#include "unacknowledged_bytes.h"
 #include "urgent_filter.h"
 
 namespace chainkeeper::ids {
@@ -41,6 +42,11 @@ class Reassembler {
 
   // Records the packet's acknowledgement for the gaps of the opposite stream.
   void record_acknowledgement(const Inspection& inspection);
+
+  // Returns the held bytes of the inspected packet's stream. Sets `rule_hashes` to the
+  // Rule::text_hash of each match that they have had.
+  std::vector<UnacknowledgedBytes::Run> read_held_runs(const Inspection& inspection,
+                                                       std::vector<std::uint64_t>& rule_hashes);
 
   // Returns whether the segment has payload bytes that were not inspected before.
   bool inspect_segment(Inspection& inspection);

@@ -77,6 +77,7 @@ bool Reporter::report_matches(const Inspection& inspection, const RuleMatches& m
   if (is_drop_rule) {
     inspection.flow.has_dropped_packet = true;
     inspection.may_be_dropped = true;
+    has_rate_match_ |= rule.has_rate_condition();
     if (is_silenced ? !rule.tests_host_bits() : !rule.has_shared_condition()) {
       inspection.flow.is_blocked |= matches.acts_on_flow;
       if (inspection.has_packet) inspection.context.drop(DropReason::kDropRule);
@@ -93,6 +94,7 @@ bool Reporter::report_matches(const Inspection& inspection, const RuleMatches& m
                 .rejection = make_rejection(rule, packet),
                 .max_alert_count = is_silent ? 0 : matches.count,
                 .follows_count = threshold.count != 0 || !rule.host_bits.empty(),
+                .is_flow_ended = !inspection.has_packet,
                 .is_drop_rule = is_drop_rule,
                 .has_forwarded_bytes = inspection.has_forwarded_bytes};
   if (report.follows_count != 0) {
@@ -216,7 +218,7 @@ void Reporter::apply_results(std::span<const OperationResult> results, const Pac
     } else if (!was_blocked) {
       emit_alerts(report, report_details, report.max_alert_count, context);
     }
-    if (report.is_drop_rule == 0 || was_blocked) continue;
+    if (report.is_drop_rule == 0 || report.is_flow_ended != 0 || was_blocked) continue;
     must_drop = true;
     report.rejection.notifies_source |= rejection.notifies_source;
     report.rejection.notifies_destination |= rejection.notifies_destination;

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <span>
 #include <string_view>
+#include <utility>
 
 #include "alert_budget.h"
 #include "events.h"
@@ -45,6 +46,9 @@ class Reporter {
   // whether it may have blocked the flow.
   bool report_matches(const Inspection& inspection, const RuleMatches& matches);
 
+  // Returns whether a drop rule with a rate condition has matched since the previous call.
+  bool take_rate_match() { return std::exchange(has_rate_match_, false); }
+
   // Counts and reports a segment or fragment that differs from the earlier bytes at its position.
   void report_overlap(const Packet& packet, Context& context, Counters& counters,
                       std::string_view event_name);
@@ -69,7 +73,8 @@ class Reporter {
     AlertBudget::Key budget_key;
     Rejection rejection;
     std::uint32_t max_alert_count = 0;
-    std::uint16_t follows_count = 0;  // The preceding operation is its CountMatches.
+    std::uint8_t follows_count = 0;  // The preceding operation is its CountMatches.
+    std::uint8_t is_flow_ended = 0;  // The current packet, if any, is of another connection.
     std::uint8_t is_drop_rule = 0;
     std::uint8_t has_forwarded_bytes = 0;  // A drop stops only the rest of the flow.
 
@@ -96,6 +101,7 @@ class Reporter {
 
   const Settings& settings_;
   const RuleSet& rules_;
+  bool has_rate_match_ = false;
   AlertBudget alert_budget_;
   AlertBudget operation_budget_;
   AlertBudget counted_alert_budget_;  // For the alerts that the shared state has decided.

@@ -101,12 +101,14 @@ struct Rule {
 
   bool uses_shared_state() const { return threshold || !host_bits.empty(); }
 
-  // Returns whether the shared state decides if the action applies.
-  bool has_shared_condition() const {
-    return tests_host_bits() ||
-           (threshold && (threshold->type == Threshold::Type::kDetectionFilter ||
-                          (threshold->type != Threshold::Type::kLimit && threshold->count > 1)));
+  // Returns whether the action applies only after a number of matches.
+  bool has_rate_condition() const {
+    return threshold && (threshold->type == Threshold::Type::kDetectionFilter ||
+                         (threshold->type != Threshold::Type::kLimit && threshold->count > 1));
   }
+
+  // Returns whether the shared state decides if the action applies.
+  bool has_shared_condition() const { return tests_host_bits() || has_rate_condition(); }
 
   // Returns the longest lifetime of the rule's counts and host bits.
   std::uint32_t get_state_seconds() const {

@@ -30,7 +30,11 @@ const Rule* RuleActions::apply_matches(Inspection& inspection, std::vector<Match
   };
   for (const auto& [match, count] : runs_) {
     const Rule& rule = rules_.get_rule(match->rule_index);
-    if (inspection.headers.is_speculative && rule.action != Action::kDrop) continue;
+    // A speculative datagram may never have been sent, so it must not add to a threshold's count.
+    if (inspection.headers.is_speculative &&
+        (rule.action != Action::kDrop || rule.has_rate_condition())) {
+      continue;
+    }
     const bool is_hairpin = is_translated_hairpin(inspection) && !rule.uses_shared_state();
     const bool has_matched = has_matched_outbound(inspection, rule);
     if ((rule.action == Action::kPass) != is_passed || (has_matched && !is_hairpin)) continue;

@@ -157,5 +157,40 @@ TEST(IdsFragmentHistoryTest, UnequalTtlsDropNothingWithoutAReusedIdentification)
   }
 }
 
+TEST(IdsFragmentHistoryTest, UnequalPathLengthsDropNothingWithAReusedIdentification) {
+  Detector detector(kDropRule);
+  for (const std::size_t size : {80, 90, 100}) {
+    const Fragments fragments =
+        fragment_packet(make_datagram(std::string(size, '.')).bytes, kFragmentBytes, 7);
+    EXPECT_EQ(
+        count_dropped(detector, {replace_ttl(fragments[0], 60), replace_ttl(fragments[1], 59)}), 0);
+  }
+}
+
+const std::string kRateRule = R"(drop udp any any -> any any (content:"evil signature"; )"
+                              "detection_filter:track by_src, count 3, seconds 1000; sid:1;)\n";
+
+TEST(IdsFragmentHistoryTest, ARateRuleCountsEachDatagramOnce) {
+  Detector detector(kRateRule);
+  for (const char filler : {'a', 'b', 'c', 'd'}) {
+    PacketBytes bytes = make_datagram("evil signature" + std::string(90, filler)).bytes;
+    store_big_endian16(&bytes[26], 0);
+    EXPECT_EQ(count_dropped(detector, fragment_packet(bytes, kFragmentBytes, 7)),
+              filler == 'd' ? 1 : 0);
+  }
+}
+
+TEST(IdsDecoyKnownIssueTest, ADecoyThatCompletesADatagramHidesNoMatchFromARateRule) {
+  Detector detector(kRateRule);
+  std::size_t dropped_count = 0;
+  for (int index = 0; index < 4; ++index) {
+    Fragments fragments = make_fragments(2, '.', "evil signature");
+    fragments.insert(fragments.end() - 1, make_fragments(2, '.').back());
+    dropped_count += count_dropped(detector, fragments);
+    detector.advance_time(std::chrono::seconds(61));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(dropped_count, 0), "dropped_count");
+}
+
 }  // namespace
 }  // namespace chainkeeper::ids_testing

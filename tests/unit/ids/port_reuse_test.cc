@@ -304,5 +304,128 @@ TEST(IdsDisplacedConnectionTest, ASynAckWithANearbySequenceNumberHidesNoResponse
   }
 }
 
+TEST(IdsDisplacedConnectionTest, ALateAckOfAResetConnectionDoesNotExpireTheOpenOne) {
+  Detector detector(kDropRules);
+  const Connection earlier = open_connection(detector);
+  detector.send(earlier.make_segment(kOut, 0, "", kTcpRst));
+  Connection connection{.initial_sequences = kFarDistances};
+  connection.open(detector);
+  connection.write(detector, kOut, "ATT");
+  detector.send(earlier.make_segment(kIn, 0, ""));
+  detector.advance_time(std::chrono::seconds(15));
+  EXPECT_EQ(detector.count_rows("ids", "displaced_flows"), 0);
+  EXPECT_EQ(trace_packets(detector, {connection.make_next_segment(kOut, "ACK")}), "D");
+  detector.advance_time(std::chrono::hours(3));
+  EXPECT_EQ(detector.count_expiring_rows() + detector.count_buffer_rows(), 0);
+}
+
+TEST(IdsDisplacedConnectionTest, AResetMessageAlertsOnceAndDropsNoLaterConnection) {
+  for (const std::string action : {"alert", "drop"}) {
+    for (const std::string filter :
+         {"", "threshold:type both, track by_src, count 1, seconds 9;"}) {
+      Detector detector(
+          fmt::format("{}{} http any any -> any any (http.request_body; url_decode; "
+                      "content:\"a b\"; endswith; {} sid:4;)\n",
+                      kDropRules, action, filter));
+      Connection first = open_connection(detector);
+      first.write(detector, kOut, "POST / HTTP/1.1\r\nContent-Length: 99\r\n\r\na%20b");
+      detector.send(first.make_next_segment(kOut, "", kTcpRst));
+      for (const std::uint32_t sequence : {0x10000000U, 0x20000000U}) {
+        Connection connection{.initial_sequences = {sequence, sequence}};
+        EXPECT_EQ(trace_packets(detector, {connection.make_segment(kOut, -1, "", kTcpSyn),
+                                           connection.make_segment(kIn, -1, "", kSynAndAck),
+                                           connection.make_next_segment(kOut, kGoodRequest),
+                                           connection.make_next_segment(kIn, kResponseHead),
+                                           connection.make_next_segment(kOut, "", kTcpRst)})
+                      .find_first_of("dD"),
+                  std::string::npos);
+      }
+      EXPECT_EQ(detector.sum_counter("matches"), 1) << action << " " << filter;
+    }
+  }
+}
+
+TEST(IdsDisplacedConnectionTest, ALateSegmentAfterAProposedSynHidesNoRequest) {
+  Detector detector(kDropRules);
+  Connection first = open_connection(detector);
+  const HarnessInput late = first.make_next_segment(kOut, kGoodRequest);
+  detector.send(late);
+  detector.send(first.make_next_segment(kOut, "", kTcpRst));
+  Connection second{.initial_sequences = {2'000'000, 3'000'000}};
+  second.open(detector);
+  second.write(detector, kOut, kGoodRequest);
+  Connection third{.initial_sequences = {4'000'000, 6'000'000}};
+  EXPECT_EQ(trace_packets(detector, {third.make_segment(kOut, -1, "", kTcpSyn), late,
+                                     third.make_segment(kIn, -1, "", kSynAndAck),
+                                     third.make_next_segment(kOut, ""),
+                                     third.make_next_segment(kOut, kEvilRequest)}),
+            "....D");
+}
+
+TEST(IdsDisplacedConnectionTest, DataThatOvertakesTheSynAckAcceptsAProposedSyn) {
+  Detector detector(kDropRules);
+  Connection earlier = open_connection(detector);
+  earlier.write(detector, kOut, kGoodRequest);
+  earlier.write(detector, kIn, kResponseHead);
+  Connection connection{.initial_sequences = {2'000'000, 3'000'000}};
+  detector.send(connection.make_segment(kOut, -1, kGoodRequest, kTcpSyn));
+  connection.sent_byte_counts[0] = std::ssize(kGoodRequest);
+  EXPECT_EQ(trace_packets(detector, {connection.make_next_segment(kIn, kResponseHead),
+                                     connection.make_segment(kIn, -1, "", kSynAndAck),
+                                     connection.make_next_segment(kIn, "MALWARE")}),
+            "..D");
+}
+
+// The first connection's SYN is still recorded, because its client never acknowledged the SYN-ACK.
+TEST(IdsDisplacedConnectionTest, LateDataAcceptsNoSynOfAnEarlierConnection) {
+  Detector detector(kDropRules);
+  Connection first;
+  detector.send(first.make_segment(kOut, -1, kGoodRequest, kTcpSyn));
+  first.sent_byte_counts[0] = std::ssize(kGoodRequest);
+  detector.send(first.make_segment(kIn, -1, "", kSynAndAck));
+  const HarnessInput late = first.make_next_segment(kIn, kResponseHead);
+  detector.send(late);
+  detector.send(first.make_next_segment(kIn, "", kTcpRst | kTcpAck));
+  Connection{.initial_sequences = {2'000'000, 3'000'000}}.open(detector);
+  Connection third{.initial_sequences = kFarDistances};
+  third.open(detector);
+  detector.send(late);
+  EXPECT_EQ(trace_packets(detector, {third.make_next_segment(kOut, "ATT"),
+                                     third.make_next_segment(kOut, "ACK")}),
+            ".D");
+}
+
+TEST(IdsEarlyDataTest, DataThatOvertakesTheSynAckAlertsOnceWithoutDropRules) {
+  Detector detector(make_rule("http", R"(file.data; content:"MALWARE";)", 1) +
+                    make_rule("tcp", R"(content:"MALWARE";)", 2));
+  Connection connection;
+  detector.send(connection.make_segment(kOut, -1, kGoodRequest, kTcpSyn));
+  connection.sent_byte_counts[0] = std::ssize(kGoodRequest);
+  const HarnessInput head = connection.make_next_segment(kIn, kResponseHead);
+  detector.send(connection.make_next_segment(kIn, "MALWARE"));
+  detector.send(connection.make_segment(kIn, -1, "", kSynAndAck));
+  detector.send(head);
+  detector.send(connection.make_next_segment(kOut, ""));
+  detector.advance_time(std::chrono::hours(3));
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}}));
+}
+
+// The FIN delivers the held bytes as a stream that was joined midway, so they are not restored.
+TEST(IdsEarlyDataKnownIssueTest, DataAndAFinThatOvertakeTheSynAckAlertWithoutDropRules) {
+  Detector detector(make_rule("http", R"(file.data; content:"MALWARE";)", 1));
+  Connection connection;
+  detector.send(connection.make_segment(kOut, -1, kGoodRequest, kTcpSyn));
+  connection.sent_byte_counts[0] = std::ssize(kGoodRequest);
+  const HarnessInput head = connection.make_next_segment(kIn, kResponseHead);
+  detector.send(connection.make_next_segment(kIn, "MALWARE"));
+  detector.send(connection.make_next_segment(kIn, "", kFinAndAck));
+  detector.send(connection.make_segment(kIn, -1, "", kSynAndAck));
+  detector.send(head);
+  detector.send(connection.make_next_segment(kOut, ""));
+  detector.advance_time(std::chrono::hours(3));
+  const bool has_alert = detector.take_alerts().contains(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_alert), "has_alert");
+}
+
 }  // namespace
 }  // namespace chainkeeper::ids_testing
