@@ -50,7 +50,28 @@ std::uint64_t hash_arrival(const SessionReport& report) {
   return hash_value(fields) | 1U;
 }
 
+bool is_compatible(std::uint32_t left_hash, std::uint32_t right_hash) {
+  return left_hash == right_hash || left_hash == 0 || right_hash == 0;
+}
+
 }  // namespace
+
+SessionHistory::EarlyStop SessionHistory::EarlyStop::from_report(const SessionReport& stop) {
+  EarlyStop result{.client = stop.client,
+                   .identity_hashes = hash_identity(stop.identity),
+                   .session_seconds = stop.has_session_time ? stop.revision : UINT32_MAX};
+  result.evidence.add_report(stop, get_event_time(stop));
+  return result;
+}
+
+bool SessionHistory::EarlyStop::ends_session(const SessionReport& report) const {
+  // A report from before the session's start is another session's, or its clock was set back.
+  const Duration age = evidence.last_time - get_event_time(report).latest;
+  return report.status != SessionStatus::kStop && !client.differs_from(report.client) &&
+         is_report_before(report, evidence) &&
+         age <= std::chrono::seconds(session_seconds) + kTimestampResolution &&
+         std::ranges::equal(identity_hashes, hash_identity(report.identity), is_compatible);
+}
 
 // Each entry is a StoredEntry, its identity, a zero byte, each plan after its length, and a zero.
 SessionHistory::SessionHistory(ByteView encoded) {
@@ -120,9 +141,6 @@ SessionHistory::IdentityHashes SessionHistory::hash_identity(const std::string& 
 // Clients reuse IDs, so the identity is part of a session's key.
 SessionHistory::Entry* SessionHistory::find_entry(const SessionReport& report) {
   const IdentityHashes hashes = hash_identity(report.identity);
-  const auto is_compatible = [](std::uint32_t left, std::uint32_t right) {
-    return left == right || left == 0 || right == 0;
-  };
   const EventTime time = get_reconciled_time(report);
   Entry* found = nullptr;
   for (Entry& entry : entries_) {

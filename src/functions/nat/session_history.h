@@ -19,6 +19,21 @@ class SessionHistory {
   // Ended sessions recognize late reports for at least this long.
   static constexpr Duration kRetention = std::chrono::minutes(10);
 
+  // Of imsi, calling_station_id and user_name, or 0 for an absent one.
+  using IdentityHashes = std::array<std::uint32_t, 3>;
+
+  // A Stop without an address that has ended no session. It may have overtaken its Start.
+  struct EarlyStop {
+    HoldingEvidence evidence;
+    SessionClient client;
+    IdentityHashes identity_hashes{};
+    std::uint32_t session_seconds = 0;  // UINT32_MAX without Acct-Session-Time.
+
+    static EarlyStop from_report(const SessionReport& stop);
+    // Returns whether `report`, which has the same ID, is an earlier one of the stopped session.
+    bool ends_session(const SessionReport& report) const;
+  };
+
   SessionHistory() = default;
   explicit SessionHistory(ByteView encoded);
   std::vector<std::uint8_t> encode_entries() const;
@@ -27,7 +42,7 @@ class SessionHistory {
   void import_session(std::uint64_t id, Time start_time, Time last_time, std::string identity);
 
   // Returns the effect on the address's flows and plan. `client_reset` is the last Accounting-On or
-  // Accounting-Off of the report's client, or null.
+  // Accounting-Off of the report's client, or the session's EarlyStop, or null.
   SessionEffect add_report(const SessionReport& report, const HoldingEvidence* client_reset);
 
   // Returns the plans of the session that has regained the address, until restore_plan.
@@ -62,9 +77,6 @@ class SessionHistory {
 
  private:
   enum class State : std::uint8_t { kCandidate, kDisplaced, kStopped, kReleased, kClientReset };
-
-  // Of imsi, calling_station_id and user_name, or 0 for an absent one.
-  using IdentityHashes = std::array<std::uint32_t, 3>;
 
   struct StoredEntry {
     std::uint64_t id = 0;  // 0 for a release command, and for the evicted sessions.

@@ -13,6 +13,9 @@ namespace {
 
 constexpr std::uint8_t kHistoryCountKey = 1;
 constexpr std::uint32_t kMaxClientResetCount = 4096;
+// Every partition but the session's own stores each Stop without an address, so both are small.
+constexpr std::uint32_t kMaxEarlyStopCount = 4096;
+constexpr Duration kEarlyStopRetention = std::chrono::seconds(60);
 constexpr std::size_t kMaxFollowUpCount = 64;  // The further addresses lose only their identity.
 
 void emit_session_event(std::string_view action, HostId subscriber, const std::string& identity,
@@ -51,6 +54,7 @@ void SessionTable::declare_histories(TableSetup& setup, BlockEventEmitter emit_b
   histories_.emplace(setup, "session_histories");
   candidates_.emplace(setup, "session_candidates");
   client_resets_.emplace(setup, "session_client_resets", TableOptions{kMaxClientResetCount});
+  early_stops_.emplace(setup, "session_early_stops", TableOptions{kMaxEarlyStopCount});
   candidates_->set_group_function([](const CandidateKey& key) { return key.session_id; });
   sessions_.set_expiry_handler([this](Table<HostId, Session>::Row row, Context&) {
     if (row->id != 0) return;
@@ -81,7 +85,10 @@ SessionEffect SessionTable::admit_report(const SessionReport& report) {
                     sessions_.get_row_count()));
   }
   SessionHistory history = read_history(subscriber);
-  const SessionEffect effect = history.add_report(report, client_resets_->peek(report.client));
+  const SessionHistory::EarlyStop* stop = early_stops_->peek(report.session_id);
+  const SessionEffect effect = history.add_report(
+      report, stop != nullptr && stop->ends_session(report) ? &stop->evidence
+                                                            : client_resets_->peek(report.client));
   admitted_history_ = std::move(history);
   admitted_report_ = report;
   return effect;
@@ -159,6 +166,12 @@ void SessionTable::apply_report_without_address(const SessionReport& report, Con
   candidates_->visit_group(report.session_id,
                            [&](auto row) { subscribers.push_back(row.get_key().subscriber); });
   std::ranges::for_each(subscribers, end_sessions);
+  if (subscribers.empty()) {
+    if (const auto row = early_stops_->find_or_insert(report.session_id)) {
+      *row = SessionHistory::EarlyStop::from_report(report);
+      row.set_deadline(context.get_time() + kEarlyStopRetention);
+    }
+  }
   // A row without a history is not in `candidates_`.
   const std::uint64_t* history_count = active_count_.peek(kHistoryCountKey);
   if (history_count != nullptr && *history_count == sessions_.get_row_count()) return;

@@ -80,6 +80,7 @@ class SessionTable {
   std::optional<BlobTable<HostId>> histories_;
   std::optional<Table<CandidateKey, std::uint8_t>> candidates_;  // See list_stoppable_ids.
   std::optional<Table<SessionClient, HoldingEvidence>> client_resets_;
+  std::optional<Table<std::uint64_t, SessionHistory::EarlyStop>> early_stops_;  // By session ID.
   BlockEventEmitter emit_block_events_;
   std::optional<SessionHistory> admitted_history_;  // Empty between two records.
   SessionReport admitted_report_;                   // Valid with admitted_history_.

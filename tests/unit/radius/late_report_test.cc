@@ -123,9 +123,50 @@ TEST_F(LateReportKnownIssueTest, UnchangedRepetitionAfterFiveMinutesHasItsTimest
   EXPECT_NONFATAL_FAILURE(expect_late_end(std::chrono::seconds(400)), "take_late_ends");
 }
 
+class EarlyStopTest : public LateReportTest {
+ protected:
+  // Bob's session has lasted from 96 to 100, and its Start has not arrived.
+  EarlyStopTest() {
+    send_request({kStop, "alice", 90, 90, 10});
+    send_request({.status = kStop,
+                  .user = "bob",
+                  .timestamp = 100,
+                  .session_time = 4,
+                  .delay = 0,
+                  .has_address = false});
+  }
+};
+
+TEST_F(EarlyStopTest, OvertakenStartGivesNoIdentityOrPlan) {
+  send_request({kStart, "bob", 96, {}, 4, "bob", {"premium"}});
+  EXPECT_EQ(look_up_user(), "");
+  EXPECT_EQ(get_plan(), "");
+}
+
+TEST_F(EarlyStopTest, NextSessionWithTheSameIdStarts) {
+  send_request({kStart, "bob", 100, {}, 0});
+  EXPECT_EQ(look_up_user(), "bob");
+}
+
+TEST_F(EarlyStopTest, OtherUserWithTheSameIdStarts) {
+  send_request({kStart, "carol", 96, {}, 4, "bob"});
+  EXPECT_EQ(look_up_user(), "carol");
+}
+
+TEST_F(EarlyStopTest, OtherClientWithTheSameIdStarts) {
+  send_request({kStart, "bob", 96, {}, 4, "bob", {}, "other"});
+  EXPECT_EQ(look_up_user(), "bob");
+}
+
+TEST_F(EarlyStopTest, StopExpires) {
+  EXPECT_EQ(harness.count_rows("nat", "session_early_stops"), 1);
+  advance_to(161);
+  EXPECT_EQ(harness.count_rows("nat", "session_early_stops"), 0);
+}
+
 class StopWithoutAddressKnownIssueTest : public LateReportTest {};
 
-TEST_F(StopWithoutAddressKnownIssueTest, StopThatOvertakesItsStartEndsTheSession) {
+TEST_F(StopWithoutAddressKnownIssueTest, StopThatOvertakesItsStartByMinutesEndsTheSession) {
   send_request({kStop, "alice", 90, 90, 10});
   send_request({.status = kStop,
                 .user = "bob",
@@ -133,7 +174,8 @@ TEST_F(StopWithoutAddressKnownIssueTest, StopThatOvertakesItsStartEndsTheSession
                 .session_time = 4,
                 .delay = 0,
                 .has_address = false});
-  send_request({kStart, "bob", 96, {}, 4});
+  advance_to(220);
+  send_request({kStart, "bob", 96, {}, 124});
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "bob"), "bob");
 }
 
