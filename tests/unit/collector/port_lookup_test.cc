@@ -507,6 +507,16 @@ TEST_F(LeaseEndKnownIssueTest, PacketMayLeaveAtTheReleaseOrInTheNextLease) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(find_holder(15), "nobody"), "nobody");
 }
 
+TEST_F(LeaseEndKnownIssueTest, LookupWithoutAPortIsUnknownJustAfterOneOfItsLeases) {
+  collect_lines("events", {make_cluster_start(1), make_position(20, 3)},
+                format_block(5, 0, "allocate", "alice") +
+                    format_block(6, 1, "allocate", "bob", 2048) +
+                    format_block(10, 2, "release", "alice"));
+  const PortQuery query{*parse_address("198.18.0.1"), std::nullopt, Time(10s) + 1ms};
+  const bool is_unknown = !find_port_history(list_directories(), query).unknown_intervals.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unknown), "is_unknown");
+}
+
 TEST_F(PortLookupTest, RestoredClusterStartsAtItsFirstStamp) {
   collect_lines("events", {make_cluster_start(1), make_position(10, 1)},
                 format_block(5, 0, "allocate", "alice"));

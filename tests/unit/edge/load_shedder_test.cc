@@ -277,6 +277,16 @@ TEST_F(LoadShedderKnownIssueTest, CostlyFloodOfManySubscribersDelaysOthersByUnde
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(browsers.counters.max_delay, 2s), "max_delay");
 }
 
+TEST_F(LoadShedderKnownIssueTest, AdmitsRepliesWhileThePartitionIsStarvedOfCpuTime) {
+  causers = {causers.first_subscriber, 1, 1.3 * kCapacity, /*outbound_share=*/0};
+  causers.attempt_share = 0.001;
+  speed = 0.01;
+  run_for(15s);
+
+  EXPECT_GT(causers.counters.reply_count, 200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(causers.counters.shed_reply_count, 0), "shed_reply_count");
+}
+
 // An edge learns the NAT's mappings only from outcomes.
 TEST_F(LoadShedderKnownIssueTest, FloodOfNewFlowsToUnmappedPortsSparesTheFlowsOfThatAddress) {
   causers = {causers.first_subscriber, 1, 1.3 * kCapacity};

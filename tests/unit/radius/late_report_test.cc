@@ -179,6 +179,20 @@ TEST_F(StopWithoutAddressKnownIssueTest, StopThatOvertakesItsStartByMinutesEndsT
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "bob"), "bob");
 }
 
+TEST_F(StopWithoutAddressKnownIssueTest, StopAfterThousandsOfOthersEndsItsOvertakenSession) {
+  send_request({kStop, "alice", 90, 90, 10});
+  for (int index = 0; index <= 4096; ++index) {
+    send_request({.status = kStop,
+                  .user = index == 4096 ? "bob" : std::to_string(index),
+                  .timestamp = 100,
+                  .session_time = 4,
+                  .delay = 0,
+                  .has_address = false});
+  }
+  send_request({kStart, "bob", 96, {}, 4});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "bob"), "bob");
+}
+
 // The Start is an unchanged repetition, 4 s after its event.
 TEST_F(StopWithoutAddressKnownIssueTest, StopAfterARepeatedStartEndsTheSession) {
   send_request({.status = kStart, .user = "bob", .delay = 0});
