@@ -34,6 +34,11 @@ FileDescriptor ClusterDirectory::acquire_start_lock() const {
   return file;
 }
 
+bool ClusterDirectory::is_start_lock_held() const {
+  const FileDescriptor file(open(get_log_directory().c_str(), O_RDONLY | O_CLOEXEC));
+  return file.is_open() && flock(file.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+}
+
 FileDescriptor ClusterDirectory::acquire_lock() const {
   std::filesystem::create_directories(get_log_directory());
   const std::string lock_path = path_ / kLockFile;

@@ -36,6 +36,7 @@ class ClusterDirectory {
   // Waits until no other supervisor is starting, or is stopping because its start was interrupted.
   // The result must outlive that of acquire_lock, unless the cluster has started.
   FileDescriptor acquire_start_lock() const;
+  bool is_start_lock_held() const;
 
   // Makes this process the supervisor until it ends or closes the result. Throws InputError if
   // there is one already.

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 from contextlib import suppress
+from pathlib import Path
 
 from ..blackbox.chain import Chain
 from ..blackbox.fixture import wait_until
@@ -77,7 +78,7 @@ class PlannedStopTest(DeploymentTest):
         for path in (self.backup_path, *self.backup_path.iterdir()):
             self.assertEqual(path.stat().st_mode & 0o077, 0, path)
 
-    def test_up_is_repeated_after_an_interrupt_that_followed_the_mark(self) -> None:
+    def run_after_interrupted_up(self, *arguments: str | Path) -> None:
         self.run_command("down")
         # A full pipe holds the supervisor between the mark and its report of readiness.
         read_end, write_end = os.pipe2(os.O_NONBLOCK)
@@ -91,10 +92,19 @@ class PlannedStopTest(DeploymentTest):
             wait_until((self.cluster_directory / "endpoints").exists, "the set was marked")
             first.kill()
             first.wait()
-            second = self.start_command("up", "up", "--config", self.config_path)
-            wait_until((self.directory / "up.log").read_text, "the second `up` found the first")
+            second = self.start_command("second", *arguments)
+            log_path = self.directory / "second.log"
+            wait_until(log_path.read_text, "the second command found `up`")
             reader.read()
-        self.assertEqual(second.wait(), 0, (self.directory / "up.log").read_text())
+        self.assertEqual(second.wait(), 0, log_path.read_text())
+
+    def test_up_is_repeated_after_an_interrupt_that_followed_the_mark(self) -> None:
+        self.run_after_interrupted_up("up", "--config", self.config_path)
+        self.assertIn("192.0.2.1", self.run_command("state", "--table=blocks"))
+
+    def test_down_waits_for_an_interrupted_up(self) -> None:
+        self.run_after_interrupted_up("down")
+        self.run_command("up", "--config", self.config_path)
         self.assertIn("192.0.2.1", self.run_command("state", "--table=blocks"))
 
     def test_down_names_another_protocol_version(self) -> None:
