@@ -20,6 +20,9 @@ inline constexpr Position kOrigin = 1 << 16;
 // A connection's sequence and acknowledgement numbers are at most this far from those last seen.
 inline constexpr Position kMaxUnseenBytes = 16 << 20;
 
+// Bounds the data before a SYN-ACK: the window of a SYN is not scaled (RFC 7323 section 2.2).
+inline constexpr std::uint32_t kMaxEarlyDataOffset = 64 << 10;
+
 inline constexpr std::uint16_t kDnsPort = 53;
 
 // One direction of a flow. An in-order segment changes only the first two words.
@@ -118,6 +121,7 @@ struct Flow {
     return streams[static_cast<int>(direction)];
   }
   bool is_answered() const { return streams[0].has_sent && streams[1].has_sent; }
+  bool awaits_server_syn() const { return is_opening && !has_server_syn; }
   bool is_closed() const { return is_reset || (streams[0].has_fin && streams[1].has_fin); }
 
   // Held bytes count too, since the protocol parsers have not read them.

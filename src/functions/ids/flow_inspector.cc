@@ -10,9 +10,6 @@
 namespace chainkeeper::ids {
 namespace {
 
-// The window of a SYN is not scaled (RFC 7323 section 2.2).
-constexpr std::uint32_t kMaxEarlyDataOffset = 64 << 10;
-
 // A TCP stream has already consumed the segment, and would not inspect its retransmission.
 void drop_at_limit(const Inspection& inspection) {
   inspection.drop_packet(DropReason::kInspectionLimit);
@@ -236,8 +233,9 @@ void FlowInspector::update_handshake(Inspection& inspection) {
   const bool is_from_client = packet.direction == direction;
   Stream& client = flow.get_stream(direction);
   const bool was_opening = flow.is_opening;
+  const bool was_reopening = client.is_reopening;
   const std::uint32_t earlier_origin = client.origin_sequence;
-  const bool is_first_answer = is_syn_ack && !is_from_client && was_opening && !flow.has_server_syn;
+  const bool is_first_answer = is_syn_ack && !is_from_client && flow.awaits_server_syn();
   std::vector<UnacknowledgedBytes::Run> early_runs;
   if (is_first_answer) {
     early_runs = settings_.has_payload_drop_rules
@@ -252,12 +250,22 @@ void FlowInspector::update_handshake(Inspection& inspection) {
       !flows_.accept_syn(inspection, answered->origin_sequence, std::ssize(answered->payload))) {
     answered.reset();
   }
+  if (flow.awaits_server_syn() && !is_from_client) {
+    const auto syn = proposed_syns_.find_answered_syn(packet.tcp_acknowledgement);
+    if (syn && syn->origin_sequence == client.origin_sequence)
+      flows_.discard_stale_origin(inspection);
+  }
   flows_.update_state(inspection);
   if (answered && !answered->payload.empty()) {
     inspect_forwarded_data(inspection, direction, answered->origin_sequence, answered->payload,
                            Repetition::kReported);
   }
   restore_early_data(inspection, early_runs);
+  // A copy of this connection's SYN-ACK withdraws no proposal of another one.
+  if (was_reopening && is_syn_ack && !is_first_answer && client.origin_sequence == earlier_origin &&
+      !answered && proposed_syns_.find_latest_syn(earlier_origin)) {
+    client.is_reopening = true;
+  }
 
   bool is_recorded = true;
   if (was_opening && client.origin_sequence != earlier_origin) {

@@ -119,6 +119,12 @@ Position measure_distance(const Flow& flow, const Packet& packet) {
          (has_flags(packet, kTcpAck) ? measure_distance(peer, packet.tcp_acknowledgement) : 0);
 }
 
+bool fits_acknowledgement(const Flow& flow, const Packet& packet) {
+  return has_flags(packet, kTcpAck) &&
+         measure_distance(flow.get_stream(reverse_direction(packet.direction)),
+                          packet.tcp_acknowledgement) == 0;
+}
+
 bool have_same_origin(const Stream& left, const Stream& right) {
   return left.has_origin && right.has_origin && left.origin_sequence == right.origin_sequence;
 }
@@ -486,7 +492,9 @@ bool FlowTable::answers_proposed_syn(const Flow& flow, const Packet& packet) con
   Allocation allocation = flow.allocation;
   ProposedSyns syns(buffers_);
   syns.load_syns({packet.flow, allocation, direction});
-  return syns.answers_latest_syn(packet.tcp_acknowledgement);
+  // A copy of the connection's own SYN may follow the proposal.
+  const auto latest = syns.find_latest_syn(flow.get_stream(direction).origin_sequence);
+  return latest && latest->is_answered_by(packet.tcp_acknowledgement);
 }
 
 bool FlowTable::has_overtaken_syn_ack(const Flow& flow, const Packet& packet) const {
@@ -494,9 +502,8 @@ bool FlowTable::has_overtaken_syn_ack(const Flow& flow, const Packet& packet) co
   const Flow* displaced =
       flow.has_displaced_connection ? displaced_flows_->peek(packet.flow) : nullptr;
   if (displaced != nullptr && displaced->allocation.id > flow.allocation.id) return false;
-  const Stream& client = flow.get_stream(flow.client_direction);
-  return packet.direction != flow.client_direction && !flow.is_opening && !packet.payload.empty() &&
-         !has_flags(packet, kTcpSyn) && measure_distance(client, packet.tcp_acknowledgement) != 0 &&
+  return packet.direction != flow.client_direction && !packet.payload.empty() &&
+         !has_flags(packet, kTcpSyn) && !fits_acknowledgement(flow, packet) &&
          measure_distance(flow.get_stream(packet.direction), packet.tcp_sequence) != 0 &&
          answers_proposed_syn(flow, packet);
 }
@@ -511,12 +518,26 @@ bool FlowTable::belongs_to_displaced_connection(const Flow& flow, const Packet& 
   if (repeats_outbound && repeats_inbound) return false;
   const bool is_nearer = measure_distance(*displaced, packet) <
                          std::min(measure_distance(flow, packet), kMaxUnseenBytes);
-  if (!has_flags(packet, kTcpSyn)) return is_nearer;
+  const bool is_newer = displaced->allocation.id > flow.allocation.id;
+  if (!has_flags(packet, kTcpSyn)) {
+    // The server's stream has no known origin before the SYN-ACK, so the acknowledgement decides.
+    if (!fits_acknowledgement(*displaced, packet) &&
+        ((flow.awaits_server_syn() && packet.direction != flow.client_direction &&
+          fits_acknowledgement(flow, packet)) ||
+         has_overtaken_syn_ack(flow, packet))) {
+      return false;
+    }
+    return is_nearer || (is_newer && !fits_acknowledgement(flow, packet) &&
+                         has_overtaken_syn_ack(*displaced, packet));
+  }
   if (has_flags(packet, kTcpAck) && measure_distance(flow, packet) == 0) return false;
+  // A new SYN proposes to succeed the newer connection, whichever one had the latest segment.
+  if (!has_flags(packet, kTcpAck) && is_newer &&
+      !repeats_syn(flow.get_stream(packet.direction), packet)) {
+    return true;
+  }
   // A late segment may have interrupted the handshake.
-  return (displaced->is_opening && !displaced->has_server_syn) ||
-         (displaced->allocation.id > flow.allocation.id &&
-          answers_proposed_syn(*displaced, packet)) ||
+  return displaced->awaits_server_syn() || (is_newer && answers_proposed_syn(*displaced, packet)) ||
          (is_nearer && (has_flags(packet, kTcpAck) || !displaced->is_closed()) &&
           !repeats_outbound && !repeats_inbound &&
           repeats_syn(displaced->get_stream(packet.direction), packet));
@@ -564,6 +585,17 @@ bool FlowTable::accept_syn(Inspection& inspection, std::uint32_t origin_sequence
   set_origin(client, origin_sequence);
   inspection.flow.is_opening = true;
   return true;
+}
+
+// The stream's UnacknowledgedBytes stay, so a forged segment hides none of them from the SYN-ACK.
+void FlowTable::discard_stale_origin(Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  Stream& stream = inspection.get_stream();
+  if (packet.payload.empty() || (packet.tcp_flags & (kTcpSyn | kTcpAck | kTcpRst)) != kTcpAck ||
+      !stream.has_origin || measure_distance(stream, packet.tcp_sequence) <= kMaxEarlyDataOffset) {
+    return;
+  }
+  reset_stream(inspection.flow, packet.flow, packet.direction);
 }
 
 // Only a new connection changes the roles, so after a split handshake the sender of the first SYN
@@ -656,14 +688,19 @@ void FlowTable::resolve_disputed_origin(Flow& flow, const Packet& packet) {
 
 void FlowTable::restart_stream(Flow& flow, const FlowKey& key, Direction direction,
                                std::uint32_t origin_sequence) {
-  buffers_.erase_all({key, flow.allocation, direction}, flow.has_rare_blobs);
   unacknowledged_.erase_stream(key, flow, direction);
+  reset_stream(flow, key, direction);
+  set_origin(flow.get_stream(direction), origin_sequence);
+}
+
+// Leaves the stream without an origin, and with no buffers but its UnacknowledgedBytes.
+void FlowTable::reset_stream(Flow& flow, const FlowKey& key, Direction direction) {
+  buffers_.erase_all({key, flow.allocation, direction}, flow.has_rare_blobs);
   if (flow.has_timestamp_row) flow.obsolete_timestamp_mask |= get_direction_bit(direction);
   Stream& stream = flow.get_stream(direction);
   stream = {.has_sent = true,
             .has_sent_valid_checksum = stream.has_sent_valid_checksum,
             .is_reopening = stream.is_reopening};
-  set_origin(stream, origin_sequence);
 }
 
 void FlowTable::restart_flow(Flow& flow, const Packet& packet) {

@@ -93,6 +93,10 @@ class FlowTable {
   // that is the current connection, and it has the `byte_count` bytes of that SYN.
   bool accept_syn(Inspection& inspection, std::uint32_t origin_sequence, Position byte_count);
 
+  // For a server's segment that acknowledges the client's SYN before any SYN-ACK. If its data is
+  // far from the server's stream, that was joined at a late segment, and is joined again.
+  void discard_stale_origin(Inspection& inspection);
+
   // For a packet of a passed flow, which needs only the position that validates a RST.
   void skip_payload(Flow& flow, const Packet& packet);
 
@@ -118,6 +122,7 @@ class FlowTable {
   void resolve_disputed_origin(Flow& flow, const Packet& packet);
   void restart_stream(Flow& flow, const FlowKey& key, Direction direction,
                       std::uint32_t origin_sequence);
+  void reset_stream(Flow& flow, const FlowKey& key, Direction direction);
   void erase_buffers(const FlowKey& key, Flow& flow);
   Duration get_timeout(const Flow& flow, const FlowKey& key) const;
 

@@ -71,7 +71,7 @@ bool ProposedSyns::add_syn(const ProposedSyn& syn) {
 std::optional<ProposedSyn> ProposedSyns::find_answered_syn(std::uint32_t acknowledgement) const {
   std::optional<ProposedSyn> answered;
   visit_proposed_syns(records_, [&](const ProposedSyn& syn) {
-    if (acknowledgement - syn.origin_sequence <= syn.payload.size() &&
+    if (syn.is_answered_by(acknowledgement) &&
         (!answered || syn.payload.size() > answered->payload.size())) {
       answered = syn;
     }
@@ -79,12 +79,12 @@ std::optional<ProposedSyn> ProposedSyns::find_answered_syn(std::uint32_t acknowl
   return answered;
 }
 
-bool ProposedSyns::answers_latest_syn(std::uint32_t acknowledgement) const {
-  bool is_answered = false;
+std::optional<ProposedSyn> ProposedSyns::find_latest_syn(std::uint32_t excluded_origin) const {
+  std::optional<ProposedSyn> latest;
   visit_proposed_syns(records_, [&](const ProposedSyn& syn) {
-    is_answered = acknowledgement - syn.origin_sequence <= syn.payload.size();
+    if (syn.origin_sequence != excluded_origin) latest = syn;
   });
-  return is_answered;
+  return latest;
 }
 
 void ProposedSyns::remove_accepted_syns(std::uint32_t origin_sequence) {

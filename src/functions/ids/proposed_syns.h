@@ -15,6 +15,10 @@ namespace chainkeeper::ids {
 struct ProposedSyn {
   std::uint32_t origin_sequence = 0;
   std::string_view payload;
+
+  bool is_answered_by(std::uint32_t acknowledgement) const {
+    return acknowledgement - origin_sequence <= payload.size();
+  }
 };
 
 // The other methods use the SYNs of the latest call of load_syns.
@@ -35,8 +39,9 @@ class ProposedSyns {
   // Returns the longest SYN that `acknowledgement` can answer. It is valid until the next change.
   std::optional<ProposedSyn> find_answered_syn(std::uint32_t acknowledgement) const;
 
-  // Returns whether `acknowledgement` can answer the SYN that was added last.
-  bool answers_latest_syn(std::uint32_t acknowledgement) const;
+  // Returns the last added SYN whose origin is not `excluded_origin`. It is valid until the next
+  // change.
+  std::optional<ProposedSyn> find_latest_syn(std::uint32_t excluded_origin) const;
 
   // For the end of a handshake. The other SYNs stay, unless they are many, since the whole
   // handshake may have consisted of late segments.

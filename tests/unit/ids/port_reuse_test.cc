@@ -410,22 +410,5 @@ TEST(IdsEarlyDataTest, DataThatOvertakesTheSynAckAlertsOnceWithoutDropRules) {
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}}));
 }
 
-// The FIN delivers the held bytes as a stream that was joined midway, so they are not restored.
-TEST(IdsEarlyDataKnownIssueTest, DataAndAFinThatOvertakeTheSynAckAlertWithoutDropRules) {
-  Detector detector(make_rule("http", R"(file.data; content:"MALWARE";)", 1));
-  Connection connection;
-  detector.send(connection.make_segment(kOut, -1, kGoodRequest, kTcpSyn));
-  connection.sent_byte_counts[0] = std::ssize(kGoodRequest);
-  const HarnessInput head = connection.make_next_segment(kIn, kResponseHead);
-  detector.send(connection.make_next_segment(kIn, "MALWARE"));
-  detector.send(connection.make_next_segment(kIn, "", kFinAndAck));
-  detector.send(connection.make_segment(kIn, -1, "", kSynAndAck));
-  detector.send(head);
-  detector.send(connection.make_next_segment(kOut, ""));
-  detector.advance_time(std::chrono::hours(3));
-  const bool has_alert = detector.take_alerts().contains(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_alert), "has_alert");
-}
-
 }  // namespace
 }  // namespace chainkeeper::ids_testing

@@ -1,0 +1,140 @@
+// A Fast Open response that overtakes its SYN-ACK, among late segments of earlier connections.
+#include <algorithm>
+#include <regex>
+#include <string>
+#include <vector>
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "drop_fixture.h"
+
+namespace chainkeeper::ids_testing {
+namespace {
+
+using Segments = std::vector<HarnessInput>;
+
+struct Exchange {
+  HarnessInput syn;
+  HarnessInput syn_ack;
+  HarnessInput head;  // Ends within the signature.
+  HarnessInput tail;
+  HarnessInput server_fin;
+  HarnessInput server_reset;
+  HarnessInput client_ack;
+  HarnessInput client_reset;
+};
+
+Exchange make_exchange(std::uint32_t client_sequence, std::uint32_t server_sequence,
+                       const std::string& tail = "....") {
+  Connection connection{.initial_sequences = {client_sequence, server_sequence}};
+  const HarnessInput syn = connection.make_segment(kOut, -1, kGoodRequest, kTcpSyn);
+  connection.sent_byte_counts[0] = std::ssize(kGoodRequest);
+  return {syn,
+          connection.make_segment(kIn, -1, "", kTcpSyn | kTcpAck),
+          connection.make_next_segment(kIn, kResponseHead + "MAL"),
+          connection.make_next_segment(kIn, tail),
+          connection.make_next_segment(kIn, "", kTcpFin | kTcpAck),
+          connection.make_next_segment(kIn, "", kTcpRst | kTcpAck),
+          connection.make_next_segment(kOut, ""),
+          connection.make_next_segment(kOut, "", kTcpRst | kTcpAck)};
+}
+
+Segments make_open_connection(const Exchange& exchange) {
+  return {exchange.syn, exchange.syn_ack, exchange.head, exchange.tail, exchange.client_ack};
+}
+
+// The parameter tells whether the rules drop.
+class IdsEarlyResponseTest : public testing::TestWithParam<bool> {
+ protected:
+  // Expects one alert. With drop rules, also expects that the client lacks a segment that it needs
+  // for the signature.
+  void expect_detection(const std::vector<Segments>& parts) {
+    bool is_stopped = false;
+    for (const Segments& segments : parts) {
+      for (const HarnessInput& segment : segments) {
+        const bool is_required = segment.bytes == attack_.syn_ack.bytes ||
+                                 segment.bytes == attack_.head.bytes ||
+                                 segment.bytes == attack_.tail.bytes;
+        is_stopped |= !detector_.send(segment).is_forwarded && is_required;
+      }
+    }
+    detector_.advance_time(std::chrono::hours(3));
+    const AlertCounts alerts = detector_.take_alerts();
+    EXPECT_TRUE(is_stopped == GetParam() && alerts == (AlertCounts{{2, 1}}))
+        << "is_stopped " << is_stopped << ", alerts " << testing::PrintToString(alerts);
+    EXPECT_EQ(detector_.count_expiring_rows() + detector_.count_rows("ids", "displaced_flows"), 0);
+  }
+
+  const Exchange first_ = make_exchange(100'000'000, 200'000'000);
+  const Exchange second_ = make_exchange(110'000'000, 210'000'000);
+  const Exchange attack_ = make_exchange(110'100'000, 210'100'000, "WARE");
+  const Segments response_{attack_.tail, attack_.syn_ack, attack_.head, attack_.client_ack};
+
+ private:
+  Detector detector_{
+      std::regex_replace(kDropRules, std::regex("drop"), GetParam() ? "drop" : "alert"),
+      {.partition_count = 1}};
+};
+
+INSTANTIATE_TEST_SUITE_P(Actions, IdsEarlyResponseTest, testing::Bool());
+
+TEST_P(IdsEarlyResponseTest, EveryOrderOfTheResponseAndItsCloseIsDetected) {
+  for (const HarnessInput& close : {attack_.server_fin, attack_.server_reset}) {
+    const Segments burst{attack_.syn_ack, attack_.head, attack_.tail, close};
+    std::vector<int> order{0, 1, 2, 3};
+    do {
+      SCOPED_TRACE(testing::PrintToString(order));
+      Segments segments;
+      for (const int index : order) segments.push_back(burst[index]);
+      expect_detection({{attack_.syn}, segments, {attack_.client_ack}});
+    } while (std::ranges::next_permutation(order).found);
+  }
+}
+
+TEST_P(IdsEarlyResponseTest, ALongTailBeforeTheHeadAndTheSynAckIsDetected) {
+  const Exchange exchange =
+      make_exchange(110'100'000, 210'100'000, "WARE" + std::string(5000, '.'));
+  expect_detection(
+      {{attack_.syn, exchange.tail, attack_.head, attack_.syn_ack, exchange.client_ack}});
+}
+
+TEST_P(IdsEarlyResponseTest, AnUnacknowledgedEarlierHandshakeHidesNothing) {
+  expect_detection({{second_.syn, second_.syn_ack, second_.head, attack_.syn}, response_});
+}
+
+TEST_P(IdsEarlyResponseTest, ALateSynOrSynAckOfTheOpenConnectionHidesNothing) {
+  for (const HarnessInput& late : {second_.syn, second_.syn_ack}) {
+    expect_detection({make_open_connection(second_), {attack_.syn, late}, response_});
+  }
+}
+
+TEST_P(IdsEarlyResponseTest, ALateSegmentOfTheDisplacedConnectionHidesNothing) {
+  for (const Segments& segments :
+       {Segments{first_.client_ack, attack_.syn}, Segments{attack_.syn, first_.client_ack}}) {
+    expect_detection(
+        {make_open_connection(first_), make_open_connection(second_), segments, response_});
+  }
+}
+
+TEST_P(IdsEarlyResponseTest, ALateSegmentOfAForgottenConnectionHidesNothing) {
+  for (const HarnessInput& late : {first_.head, first_.server_fin}) {
+    expect_detection({{attack_.syn, late}, response_});
+    expect_detection(
+        {make_open_connection(second_), {second_.client_reset, attack_.syn, late}, response_});
+  }
+}
+
+using IdsEarlyResponseKnownIssueTest = IdsEarlyResponseTest;
+
+INSTANTIATE_TEST_SUITE_P(Actions, IdsEarlyResponseKnownIssueTest, testing::Bool());
+
+// The late SYN restarts the flow, which erases the early data.
+TEST_P(IdsEarlyResponseKnownIssueTest, ALateHandshakeBetweenTheDataAndTheSynAckHidesNothing) {
+  const Segments segments{attack_.syn,     attack_.tail, first_.syn,        first_.syn_ack,
+                          attack_.syn_ack, attack_.head, attack_.client_ack};
+  EXPECT_NONFATAL_FAILURE(expect_detection({segments}), "alerts {}");
+}
+
+}  // namespace
+}  // namespace chainkeeper::ids_testing
