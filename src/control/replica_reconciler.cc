@@ -36,12 +36,12 @@ void start_group(const ClusterView& view, const GroupView& group, const GroupOri
     if (origin.has_survivor) {
       sender.send_command(voter, RecoverGroup{view.get_cluster_id(), group.group, generation,
                                               view.spec.config.version, view.spec.config.chain,
-                                              view.spec.revision});
+                                              view.spec.revision, view.spec.pause_revision});
     } else {
-      sender.send_command(
-          voter, BootstrapGroup{view.get_cluster_id(), group.group, generation, origin.voters,
-                                origin.config_version, origin.snapshot_source,
-                                view.spec.config.chain, view.spec.revision});
+      sender.send_command(voter, BootstrapGroup{view.get_cluster_id(), group.group, generation,
+                                                origin.voters, origin.config_version,
+                                                origin.snapshot_source, view.spec.config.chain,
+                                                view.spec.revision, view.spec.pause_revision});
     }
   }
 }

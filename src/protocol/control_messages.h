@@ -225,6 +225,7 @@ struct BootstrapGroup {
   // empty.
   Chain chain;  // Of `config_version`.
   std::uint64_t spec_revision = 0;
+  PauseRevision pause_revision = 0;  // A partition logs it before it stamps anything.
 };
 
 // To the leader, which replicates `revision` unless the group has a later one. For a shard it is
@@ -275,6 +276,7 @@ struct RecoverGroup {
   ConfigVersion config_version{};
   Chain chain;
   std::uint64_t spec_revision = 0;
+  PauseRevision pause_revision = 0;  // As in BootstrapGroup.
 };
 
 // To the leader of a partition, which replicates the assignment.

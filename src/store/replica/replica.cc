@@ -27,6 +27,7 @@ Replica::Replica(StoreContext& store, const GroupId& group, Generation generatio
 void Replica::bootstrap(const BootstrapGroup& command) {
   if (std::ranges::find(command.voters, store_.transport.get_id()) == command.voters.end()) return;
   if (group_.is_partition() && !command.chain.is_valid()) return;
+  min_pause_revision_ = std::max(min_pause_revision_, command.pause_revision);
   if (command.snapshot_source.is_empty()) {
     if (raft_.bootstrap({.voters = command.voters}, store_.now)) state_ = make_state(command);
   } else if (raft_.get_term() == 0 && !download_) {
@@ -44,6 +45,7 @@ void Replica::recover(const RecoverGroup& command) {
     if (state.get_generation() >= generation_) kept_position_ = state.get_event_position();
   }
   generation_ = command.generation;
+  min_pause_revision_ = std::max(min_pause_revision_, command.pause_revision);
   recovery_chain_ = {command.config_version, command.chain};
   leading_term_ = 0;
   download_.reset();
@@ -314,6 +316,7 @@ void Replica::update_role() {
     partition_leader_ = std::make_unique<PartitionLeader>(
         LeaderContext{store_, static_cast<PartitionState&>(*state_), clock_, group_.index,
                       generation_, leading_term_});
+    set_pause_revision(min_pause_revision_);
   } else {
     announce_shard_leader();
   }

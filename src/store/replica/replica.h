@@ -139,6 +139,7 @@ class Replica final : private RaftHost {
   std::optional<ChainEntry> recovery_chain_;  // From the RecoverGroup of this generation.
   EventPosition kept_position_;               // As in RecoveryEntry.
   BootstrapGroup bootstrap_;                  // The latest one that has a snapshot source.
+  PauseRevision min_pause_revision_ = 0;      // From the commands that started this generation.
   std::tuple<Term, bool, LogIndex, bool> reported_status_;
 };
 

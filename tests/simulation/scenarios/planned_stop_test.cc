@@ -39,6 +39,40 @@ TEST_F(PlannedStopTest, PauseOutlastsItsLeadersAndResumeLosesNoRecord) {
   cluster.finish();
 }
 
+// The parameter says whether a replica survives. That one has missed the pause.
+class PausedRecoveryTest : public Scenario, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Survivors, PausedRecoveryTest, testing::Bool());
+
+TEST_P(PausedRecoveryTest, RecoveredPartitionStampsNothingUntilTheResume) {
+  settings.partition_count = 1;
+  Cluster& cluster = start_cluster();
+  const std::size_t leader_index = get_store_index(*wait_for_leader(kFirstPartition).process);
+  const Process* survivor = GetParam() ? cluster.get_stores()[leader_index == 0 ? 1 : 0] : nullptr;
+  drop_if<RaftEnvelope>([&](const Envelope& envelope, const RaftEnvelope&) {
+    return envelope.to == survivor || envelope.from == survivor;
+  });
+  PlannedStop stop(cluster);
+  cluster.wait_until("the pause",
+                     [&] { return wait_for_leader(kFirstPartition).report.pause_revision == 1; });
+
+  cluster.record_data_loss();
+  for (std::size_t index = 0; index < cluster.get_stores().size(); ++index) {
+    if (cluster.get_stores()[index] != survivor) cluster.start_store(index);
+  }
+  drop_if<SetPauseRevision>([](const Envelope&, const SetPauseRevision&) { return true; });
+  cluster.recover_lost_groups();
+  ASSERT_EQ(wait_for_leader(kFirstPartition).report.generation, 1);
+  const std::uint64_t stamped_count = get_partition_report(0).stamped_record_count;
+  cluster.run_for(1s);
+  EXPECT_EQ(get_partition_report(0).stamped_record_count, stamped_count);
+  EXPECT_EQ(stamped_count > 0, GetParam());
+
+  cluster.get_network().heal();
+  stop.resume();
+  wait_for_commits(0);
+}
+
 TEST_F(PlannedStopTest, DelayedRepeatOfAPauseRequestStartsNoSecondPause) {
   Cluster& cluster = start_cluster();
   PlannedStop stop(cluster);
