@@ -66,7 +66,9 @@ class Defragmenter {
     std::uint8_t is_later_version : 1 = 0;  // It is not counted as a datagram.
     std::uint8_t was_complete : 1 = 0;      // With a fragment that may have been dropped.
     std::uint8_t has_rate_match : 1 = 0;    // That fragment has usually been forwarded.
-    std::uint8_t reserved : 5 = 0;
+    // One of its fragments has completed the older version, which was then inspected.
+    std::uint8_t has_completed_older : 1 = 0;
+    std::uint8_t reserved : 4 = 0;
   };
 
   using Row = Table<DatagramKey, Datagram>::Row;
@@ -76,6 +78,7 @@ class Defragmenter {
   Row create_row(const DatagramKey& key, const Row& older, const Arrival& arrival);
   Row copy_row(const Row& original, const DatagramKey& key, const Arrival& arrival);
   bool conflicts_with_row(const Row& row, const Packet& fragment);
+  bool matches_held_bytes(const Row& row);
   bool join_fragment(const Row& row, const Arrival& arrival);
   std::optional<Packet> assemble_datagram(const Row& row, const Packet& fragment);
   std::optional<Packet> parse_datagram(const Datagram& joined, const Packet& fragment);

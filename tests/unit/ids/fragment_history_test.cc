@@ -180,6 +180,44 @@ TEST(IdsFragmentHistoryTest, ARateRuleCountsEachDatagramOnce) {
   }
 }
 
+// The datagrams have one identification and an equal last fragment, which overtakes the second's
+// first fragment.
+TEST(IdsFragmentHistoryTest, ARateRuleHidesNoLaterDatagramFromAnAlertRule) {
+  Detector detector(kRateRule + make_rule("udp", R"(content:"marker";)", 2));
+  const auto make_parts = [](const std::string& text) {
+    const std::string payload = "evil signature" + text + std::string(90, '.');
+    return fragment_packet(make_datagram(payload).bytes, kFragmentBytes, 7);
+  };
+  const Fragments first = make_parts("......");
+  const Fragments second = make_parts("marker");
+  ASSERT_EQ(first.size(), 2);
+  EXPECT_EQ(count_dropped(detector, {first[0], first[1], second[1], second[0]}), 0);
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{2, 1}}));
+  detector.advance_time(std::chrono::hours(1));
+  EXPECT_EQ(detector.count_expiring_rows(), 0);
+}
+
+TEST(IdsFragmentHistoryTest, ARateRuleCountsEachEqualDatagramOnceAndDropsCopiesOfItsLastFragment) {
+  Detector detector(kRateRule);
+  const Fragments fragments = fragment_packet(
+      make_datagram("evil signature" + std::string(90, '.')).bytes, kFragmentBytes, 7);
+  for (const std::size_t expected_count : {0, 0, 0, 1}) {
+    EXPECT_EQ(count_dropped(detector, fragments), expected_count);
+  }
+  EXPECT_EQ(count_dropped(detector, {fragments.back(), fragments.back()}), 2);
+}
+
+TEST(IdsFragmentHistoryTest, ARateRuleCountsEqualDatagramsOnceInAlternatingOrder) {
+  Detector detector(kRateRule + make_rule("udp", R"(content:"evil";)", 2));
+  Fragments fragments = fragment_packet(
+      make_datagram("evil signature" + std::string(90, '.')).bytes, kFragmentBytes, 7);
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_EQ(count_dropped(detector, fragments), 0);
+    std::ranges::reverse(fragments);
+  }
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{2, 2}}));
+}
+
 TEST(IdsDecoyKnownIssueTest, ADecoyThatCompletesADatagramHidesNoMatchFromARateRule) {
   Detector detector(kRateRule);
   std::size_t dropped_count = 0;
