@@ -10,11 +10,13 @@
   3. After a late segment had selected the displaced connection, the SYN or the data went to that one.
   4. A late segment set the origin of the server's stream, so the data was beyond the depth, or nearer to the displaced connection.
 - **Fix:** No leading gap is skipped while the server's SYN is pending. A new SYN goes to the newer connection. Early data goes
-  to the connection whose SYN it acknowledges, and replaces an origin that is over 64 KiB away.
+  to the connection whose SYN it acknowledges, and replaces an origin that is over 64 KiB away. With a `drop` rule, early data is
+  also copied if it lies before delivered bytes.
 - **On the way:** Letting the data accept any recorded SYN of an unanswered flow was undone. It fixed about as many cases as it
   broke, since late data then accepted the SYN of an earlier connection.
 - **Remaining:** Late segments that restart the flow or move an origin before the SYN-ACK can still lose the data
   (`IdsEarlyResponseKnownIssueTest`). A full fix keeps early segments apart from the connection's state, as `ProposedSyns` does
-  for SYNs, and needs a further kind of blob.
-- **Test:** `IdsEarlyResponseTest`.
+  for SYNs, and needs a further kind of blob. Without `drop` rules, so can a first segment that starts a message but not the
+  stream (`IdsEarlyAlertKnownIssueTest`).
+- **Test:** `IdsEarlyResponseTest` and `IdsEarlyResponseDropTest`.
 - **Cost:** If the detector never sees the SYN-ACK, a response that starts no known message is held until the client's next ACK.

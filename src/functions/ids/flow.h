@@ -213,6 +213,7 @@ struct Inspection {
   bool is_established() const { return flow.is_established && !ends_handshake; }
   bool has_row() const { return flow.allocation.id != 0; }
   bool is_to_server() const { return packet.direction == flow.client_direction; }
+  bool is_origin_pending() const { return flow.awaits_server_syn() && !is_to_server(); }
 
   // DNS is known by its port, on which TLS may be detected as well.
   bool is_dns() const { return is_dns_flow(packet.flow) && !packet.is_icmp_error; }

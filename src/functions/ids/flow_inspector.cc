@@ -381,17 +381,18 @@ bool FlowInspector::accept_payload(Inspection& inspection) {
 bool FlowInspector::copy_payload(Inspection& inspection, bool is_doubtful) {
   const Packet& packet = inspection.packet;
   const Stream& stream = inspection.get_stream();
-  if (!belongs_to_stream(packet, stream)) return true;
+  // The SYN-ACK may move the origin before the bytes that the stream has delivered.
+  const bool is_early = inspection.is_origin_pending() && (packet.tcp_flags & kTcpSyn) == 0;
+  if (!is_early && !belongs_to_stream(packet, stream)) return true;
   // The intact retransmission of a corrupted segment must pass.
   if (settings_.checksum_policy == ChecksumPolicy::kIgnore && !inspection.headers.is_reassembled &&
       !has_valid_checksum(packet)) {
     return true;
   }
   reclaimer_.reclaim_buffers(inspection, Resource::kUnacknowledgedBytes);
-  if (unacknowledged_.add_segment(inspection,
-                                  {stream.get_next_position(), kOrigin + settings_.stream_depth})) {
+  const Position begin = is_early ? 0 : stream.get_next_position();
+  if (unacknowledged_.add_segment(inspection, {begin, kOrigin + settings_.stream_depth}))
     return true;
-  }
   ++inspection.counters.buffer_limit_hits;
   // The stream is unchanged and will inspect the retransmission, so the flow is not blocked.
   if (!settings_.drops_at_limit && !is_doubtful) return true;

@@ -312,9 +312,8 @@ void Reassembler::skip_all_gaps(Inspection& inspection) {
 // do not while the server's SYN is pending, since that will set the origin.
 void Reassembler::skip_acknowledged_gaps(Inspection& inspection, Position min_held_byte_count) {
   buffers_.load(inspection.get_owner(), BlobKind::kAcknowledgement, acknowledgement_);
-  const bool is_origin_pending = inspection.flow.awaits_server_syn() && !inspection.is_to_server();
-  const Position acknowledged =
-      std::max(is_origin_pending ? 0 : kOrigin, acknowledgement_.empty() ? 0 : acknowledgement_[0]);
+  const Position acknowledged = std::max(inspection.is_origin_pending() ? 0 : kOrigin,
+                                         acknowledgement_.empty() ? 0 : acknowledgement_[0]);
   while (!held_.is_empty() && held_.intervals[0].begin <= acknowledged &&
          held_.count_values() >= min_held_byte_count) {
     skip_gap(inspection, held_.intervals[0].begin);

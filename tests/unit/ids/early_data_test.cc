@@ -66,6 +66,16 @@ class IdsEarlyResponseTest : public testing::TestWithParam<bool> {
     EXPECT_EQ(detector_.count_expiring_rows() + detector_.count_rows("ids", "displaced_flows"), 0);
   }
 
+  // The first segment looks like the start of a TLS record, so it is delivered instead of held.
+  void expect_detection_with_message_start() {
+    const Connection connection{.initial_sequences = {110'100'000, 210'100'000},
+                                .sent_byte_counts = {std::ssize(kGoodRequest), 0}};
+    const HarnessInput record =
+        connection.make_segment(kIn, std::ssize(kResponseHead) + 7, "\x16...");
+    expect_detection(
+        {{attack_.syn, record, attack_.head, attack_.tail, attack_.syn_ack, attack_.client_ack}});
+  }
+
   const Exchange first_ = make_exchange(100'000'000, 200'000'000);
   const Exchange second_ = make_exchange(110'000'000, 210'000'000);
   const Exchange attack_ = make_exchange(110'100'000, 210'100'000, "WARE");
@@ -125,6 +135,22 @@ TEST_P(IdsEarlyResponseTest, ALateSegmentOfAForgottenConnectionHidesNothing) {
   }
 }
 
+using IdsEarlyResponseDropTest = IdsEarlyResponseTest;
+
+INSTANTIATE_TEST_SUITE_P(Actions, IdsEarlyResponseDropTest, testing::Values(true));
+
+TEST_P(IdsEarlyResponseDropTest, ALaterSegmentThatStartsAMessageHidesNothing) {
+  expect_detection_with_message_start();
+}
+
+using IdsEarlyAlertKnownIssueTest = IdsEarlyResponseTest;
+
+INSTANTIATE_TEST_SUITE_P(Actions, IdsEarlyAlertKnownIssueTest, testing::Values(false));
+
+TEST_P(IdsEarlyAlertKnownIssueTest, ALaterSegmentThatStartsAMessageHidesNothing) {
+  EXPECT_NONFATAL_FAILURE(expect_detection_with_message_start(), "alerts {}");
+}
+
 using IdsEarlyResponseKnownIssueTest = IdsEarlyResponseTest;
 
 INSTANTIATE_TEST_SUITE_P(Actions, IdsEarlyResponseKnownIssueTest, testing::Bool());
@@ -134,6 +160,16 @@ TEST_P(IdsEarlyResponseKnownIssueTest, ALateHandshakeBetweenTheDataAndTheSynAckH
   const Segments segments{attack_.syn,     attack_.tail, first_.syn,        first_.syn_ack,
                           attack_.syn_ack, attack_.head, attack_.client_ack};
   EXPECT_NONFATAL_FAILURE(expect_detection({segments}), "alerts {}");
+}
+
+// The first reply is lost behind the detector, and the server has forgotten that connection.
+TEST(IdsSecondSynAckKnownIssueTest, TheAnswerToARepeatedSynIsForwarded) {
+  Detector detector(kDropRules);
+  const Exchange lost = make_exchange(1000, 200'000'000);
+  const Exchange repeated = make_exchange(1000, 216'000'000);
+  const std::string trace =
+      trace_packets(detector, {lost.syn, lost.syn_ack, lost.head, repeated.syn, repeated.syn_ack});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trace, "....."), "....d");
 }
 
 }  // namespace
