@@ -48,6 +48,9 @@ class ControlPlaneTest(DeploymentTest):
         self.send_signal(SIGCONT, "store:2")
         self.wait_for_status(lambda status: get_state(status, "store:2") == "drained",
                              "store:2 returned as a drained node")
+        self.run_command("drain", "--cancel", "2")
+        self.wait_for_status(lambda status: get_state(status, "store:2") != "drained",
+                             "the drain was undone")
 
     def test_etcd_name_that_does_not_resolve_is_skipped(self) -> None:
         # A label of over 63 characters fails without a query to any name server.

@@ -175,21 +175,31 @@ TEST(RateLimiterTest, R3R6PacketThatOneBucketRefusesTakesNothingFromTheOther) {
   EXPECT_EQ(chain.drain_tokens("100.64.0.8"), 1200U);
 }
 
+// The subscriber's bucket takes one second per 1,000 bytes of `burst_byte_count` to refill.
+void expect_full_burst_after_aggregate_drops(std::size_t burst_byte_count, Duration idle_duration,
+                                             Duration row_lifetime) {
+  SCOPED_TRACE(idle_duration / 1s);
+  LimiterChain chain(make_aggregate_plan(fmt::format(
+      "burst = {0}\naggregate_rate = '1Mbit/s'\naggregate_burst = {0}", burst_byte_count)));
+  ASSERT_EQ(chain.drain_tokens("100.64.0.8", Direction::kOutbound, 1000), burst_byte_count);
+  for (std::size_t index = 0; index < burst_byte_count / 1000; ++index) {
+    ASSERT_EQ(chain.send(kSubscriber, 1000).drop_reason, "over_aggregate_rate");
+  }
+  chain.advance_time(1s);
+  ASSERT_TRUE(chain.send(kSubscriber, 1000).is_forwarded);
+  chain.advance_time(idle_duration);
+  EXPECT_EQ(chain.drain_tokens(kSubscriber, Direction::kOutbound, 1000), burst_byte_count);
+  chain.advance_time(row_lifetime);
+  EXPECT_EQ(chain.count_rows("rate_limiter", "shared_subscriber_buckets"), 0U);
+}
+
+// A row lasts for 60 s plus the longer of the refill and 375 s, which is 5/4 of the idle timeout.
 TEST(RateLimiterTest, R3AggregateDropsTakeNoTokensFromASubscriberThatThenIdles) {
-  // The subscriber's bucket takes 200 s to refill.
-  for (const Duration idle_duration : {55s, 65s, 190s, 270s}) {
-    LimiterChain chain(make_aggregate_plan(
-        "burst = 200000\naggregate_rate = '1Mbit/s'\naggregate_burst = 200000"));
-    ASSERT_EQ(chain.drain_tokens("100.64.0.8", Direction::kOutbound, 1000), 200000U);
-    for (int index = 0; index < 200; ++index) {
-      ASSERT_EQ(chain.send(kSubscriber, 1000).drop_reason, "over_aggregate_rate");
-    }
-    chain.advance_time(1s);
-    ASSERT_TRUE(chain.send(kSubscriber, 1000).is_forwarded);
-    chain.advance_time(idle_duration);
-    EXPECT_EQ(chain.drain_tokens(kSubscriber, Direction::kOutbound, 1000), 200000U);
-    chain.advance_time(436s);  // The idle timeout, a quarter of it, and the retention.
-    EXPECT_EQ(chain.count_rows("rate_limiter", "shared_subscriber_buckets"), 0U);
+  for (const Duration idle_duration : {55s, 65s, 190s, 270s, 440s}) {
+    expect_full_burst_after_aggregate_drops(200'000, idle_duration, 436s);
+  }
+  for (const Duration idle_duration : {65s, 440s, 590s, 670s}) {
+    expect_full_burst_after_aggregate_drops(600'000, idle_duration, 661s);
   }
 }
 
