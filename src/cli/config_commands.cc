@@ -63,8 +63,18 @@ bool is_reload_complete(const ClusterStatus& status, ConfigVersion version) {
 bool is_repeated_restore(const ClusterStatus& status, const StateRestorer& restorer,
                          const LoadedChain& chain) {
   return status.layout && restorer.has_started(*status.layout) &&
-         !is_reload_abandoned(status, chain.version) &&
-         std::ranges::count(status.groups, GroupHealth::kLost, &GroupStatus::health) == 0;
+         !is_reload_abandoned(status, chain.version);
+}
+
+void check_restored_state_kept(const ClusterStatus& status) {
+  for (const GroupStatus& group : status.groups) {
+    if (group.health != GroupHealth::kLost && group.generation == 0) continue;
+    throw InputError(fmt::format(
+        "cluster {:016x} was restored from this set, but {} has lost its majority since. To load "
+        "the set again, stop all nodes, run `etcdctl del --prefix /chainkeeper/`, start them, and "
+        "run `init` with --accept-outdated-state; that discards all later changes",
+        status.layout->cluster_id, status.layout->format_group(group.group)));
+  }
 }
 
 int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
@@ -92,6 +102,7 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
       client.wait_for_status(has_stores, "the store nodes reported to the controller");
   if (restorer) {
     if (is_repeated_restore(before, *restorer, chain)) {
+      check_restored_state_kept(before);
       request.layout.cluster_id = before.layout->cluster_id;
     } else if (!options.accepts_outdated_state) {
       restorer->check_not_outdated();

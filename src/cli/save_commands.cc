@@ -197,12 +197,20 @@ int run_save(const SaveOptions& options) {
                   path));
 }
 
-// `named` is the directory of --state-dir. With the same path, it stands for one that is lost.
+// Another host can have a directory of its own at the same path, which another `save` has used.
+bool replaces_lost_directory(const StateDirectory& named, const StateLocation& location,
+                             const SavedSetId& id) {
+  return named.get_path() == location.path &&
+         (location.host_name == get_host_name() || !named.find_directory_id() ||
+          named.find_set_id() == id);
+}
+
+// `named` is the directory of --state-dir.
 std::optional<StateDirectory> find_saved_directory(const StateLocation& location,
                                                    const SavedSetId& id,
                                                    const std::optional<StateDirectory>& named) {
-  if (named &&
-      (named->find_directory_id() == location.directory_id || named->get_path() == location.path)) {
+  if (named && (named->find_directory_id() == location.directory_id ||
+                replaces_lost_directory(*named, location, id))) {
     return named;
   }
   const StateDirectory directory(location.path);
@@ -243,7 +251,7 @@ void end_pause(OperatorSession& session, const std::optional<StateDirectory>& na
   if (after.pause_revision != status.pause_revision) return;
   throw InputError(describe_remaining_directories(after) +
                    "; run it on the host that ran `save`. If that directory is lost for good, "
-                   "create its path here, and pass that as --state-dir");
+                   "create an empty one at its path here, and pass that as --state-dir");
 }
 
 // The controller confirms a request before the partitions have logged it.

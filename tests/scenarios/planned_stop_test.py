@@ -10,7 +10,7 @@ from pathlib import Path
 
 from ..blackbox.chain import Chain
 from ..blackbox.fixture import wait_until
-from .deployment import DeploymentTest
+from .deployment import DeploymentTest, list_groups
 
 
 class PlannedStopTest(DeploymentTest):
@@ -50,6 +50,23 @@ class PlannedStopTest(DeploymentTest):
         self.run_command("resume", "--state-dir", other_path, expected_status=2)
         self.run_command("resume", "--state-dir", moved_path)
         self.run_command("block", "192.0.2.2")
+
+    def test_resume_refuses_the_directory_of_another_host_at_the_same_path(self) -> None:
+        if subprocess.run(["unshare", "--uts", "true"], check=False).returncode != 0:
+            self.skipTest("needs a UTS namespace")
+        self.run_command("save", "--state-dir", self.backup_path)
+        self.run_command("resume")
+        own_path = self.backup_path.rename(self.directory / "own")
+        subprocess.run(["unshare", "--uts", "sh", "-c", 'hostname other-host && exec "$@"', "-",
+                        self.program, "save", "--state-dir", self.backup_path],
+                       env=self.environment, check=True)
+        self.backup_path.rename(self.directory / "remote")
+        own_path.rename(self.backup_path)
+        self.run_command("resume", "--state-dir", self.backup_path, expected_status=2)
+
+        shutil.rmtree(self.backup_path)
+        self.backup_path.mkdir()
+        self.run_command("resume", "--state-dir", self.backup_path)
 
     def test_resume_returns_after_the_partitions_have_resumed(self) -> None:
         self.run_command("save")
@@ -124,3 +141,20 @@ class PlannedStopTest(DeploymentTest):
         self.start_command("collector", "collector", "--events-dir",
                            self.cluster_directory / "events")
         self.run_command(*arguments)
+
+    def test_repeated_init_fails_after_the_restored_state_was_lost(self) -> None:
+        self.run_command("down")
+        self.start_etcd(self.reserve_etcd_urls())
+        self.start_nodes(instance_count=2)
+        arguments = ["init", "--config", str(self.config_path), "--state-dir", str(self.state_path)]
+        self.run_command(*arguments)
+        self.run_command(*arguments)
+        for index in range(3):
+            self.send_signal(signal.SIGKILL, f"store:{index}")
+            self.start_node(f"store:{index + 3}", "--failure-domain", str(index))
+        self.wait_for_status(
+            lambda status: all(group["health"] == "lost" for group in list_groups(status)),
+            "every group was lost")
+        self.run_command("recover", "--accept-data-loss")
+        self.assertEqual(self.start_command("init", *arguments).wait(), 2)
+        self.assertIn("has lost its majority since", (self.directory / "init.log").read_text())
